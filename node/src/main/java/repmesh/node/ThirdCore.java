@@ -139,8 +139,9 @@ final class ThirdCore implements Core, Network.Receiver {
 
   @Override
   public void firstLog(int reporter, boolean local, Consumer<OptionalInt> done) {
-    // Each number has a log of its own, and none counts for less because it began later.
-    done.accept(OptionalInt.of(reporter));
+    // Two logs of one key are of equal standing, so each is then read by its number.
+    boolean hasAnother = directory().hasAnotherLog(reporter, other -> lastPage(other) > 0);
+    done.accept(hasAnother ? OptionalInt.empty() : OptionalInt.of(reporter));
   }
 
   @Override

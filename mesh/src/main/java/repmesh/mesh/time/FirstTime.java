@@ -21,8 +21,7 @@ final class FirstTime {
   private long majoritySinceMillis = Long.MAX_VALUE;
 
   /** An offset within the range of the honest seats', if the readings of all seats allow one. */
-  OptionalLong find(TimeReadings readings, Roster roster, long uptimeMillis) {
-    int liars = roster.liarsAtMost();
+  OptionalLong find(TimeReadings readings, Roster roster, int liars, long uptimeMillis) {
     TimeReadings keepers = readings.keepers();
     // The first is no later than some honest keeper's time, and the second no earlier.
     if (keepers.count() > liars

@@ -158,6 +158,11 @@ public final class MeshClock {
     return membership.directory().roster();
   }
 
+  /** While a roster that retires seats waits, all the liars may be among those who are left. */
+  private int liars() {
+    return Math.min(membership.inForce().liarsAtMost(), (roster().seatCount() - 1) / 3);
+  }
+
   private Echo echo(long askedMillis) {
     long uptimeMillis = watchTheClock();
     return new Echo(
@@ -176,7 +181,7 @@ public final class MeshClock {
                 .where(it -> Math.abs(it.offset() - offset) <= PRECISION_MILLIS)
                 .areMost()
             ? OptionalLong.of(offset)
-            : firstTime.find(poll.ofAll(own), roster(), uptimeMillis);
+            : firstTime.find(poll.ofAll(own), roster(), liars(), uptimeMillis);
     if (found.isPresent()) {
       // A reading is behind by its delay, so a guess that is just ahead of it is the better.
       long aheadMillis = offset - found.getAsLong();
@@ -189,7 +194,7 @@ public final class MeshClock {
   }
 
   private void follow(long uptimeMillis) {
-    int liars = roster().liarsAtMost();
+    int liars = liars();
     TimeReadings keepers = poll.ofAll(echo(uptimeMillis)).keepers();
     if (keepers.count() > liars && keepers.reachedBy(liars + 1) > offset + PRECISION_MILLIS) {
       offset = keepers.reachedBy(liars + 1);
@@ -218,7 +223,7 @@ public final class MeshClock {
   private void waitIfAhead(TimeReadings keepers) {
     TimeReadings behind = keepers.where(it -> it.latestOffset() < offset - AGREEMENT_MILLIS);
     if (behind.areMost()) {
-      long theirs = behind.reachedBy(roster().liarsAtMost() + 1);
+      long theirs = behind.reachedBy(liars() + 1);
       diagnostics.warn(
           "this node's time is %d s ahead of most seats', so it signs nothing until theirs has come"
               .formatted((offset - theirs) / 1_000));

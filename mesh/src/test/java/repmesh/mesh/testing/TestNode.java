@@ -3,6 +3,7 @@ package repmesh.mesh.testing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.custody.Outcome;
 import repmesh.core.custody.Reading;
@@ -42,6 +43,8 @@ public final class TestNode implements MeshCore.Listener, Clock, PeerLinks {
   private long lastSyncMillis;
   private long syncMillis = 2;
   private long clockErrorMillis;
+  private long frozenMillis;
+  private long reportedFrozenMillis;
 
   TestNode(
       TestMesh mesh,
@@ -149,6 +152,18 @@ public final class TestNode implements MeshCore.Listener, Clock, PeerLinks {
     pausedUntilMillis = mesh.nowMillis() + millis;
   }
 
+  /** Its uptime stands still. Until it wakes, nothing may be asked of it. */
+  public void suspend(long millis, boolean isReported) {
+    pause(millis);
+    frozenMillis += millis;
+    reportedFrozenMillis += isReported ? millis : 0;
+  }
+
+  @Override
+  public OptionalLong suspendedMillis() {
+    return OptionalLong.of(reportedFrozenMillis);
+  }
+
   public void takeForEachSync(long millis) {
     syncMillis = millis;
   }
@@ -180,7 +195,7 @@ public final class TestNode implements MeshCore.Listener, Clock, PeerLinks {
 
   @Override
   public long uptimeMillis() {
-    return mesh.nowMillis() - TestMesh.START_MILLIS + 37L * number;
+    return mesh.nowMillis() - TestMesh.START_MILLIS + 37L * number - frozenMillis;
   }
 
   @Override
