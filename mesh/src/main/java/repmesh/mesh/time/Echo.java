@@ -1,5 +1,6 @@
 package repmesh.mesh.time;
 
+import java.util.List;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.mesh.log.PageHeader;
@@ -9,14 +10,15 @@ import repmesh.mesh.wire.MessageType;
 /**
  * A seat's answer to a {@link Probe}.
  *
- * @param timeMillis the mesh's time if it {@code keepsTheTime}, and else its guess
+ * @param timeMillis what it takes the mesh's time to be
  * @param hasRun whether it has ever held a certificate
  */
-record Echo(
-    long askedMillis, long wallMillis, long timeMillis, boolean keepsTheTime, boolean hasRun)
+record Echo(long askedMillis, long wallMillis, long timeMillis, Certainty certainty, boolean hasRun)
     implements Message {
+  private static final List<Certainty> CERTAINTIES = List.of(Certainty.values());
+
   static Echo read(ByteReader in) {
-    var echo = new Echo(in.number(), in.number(), in.number(), in.flag(), in.flag());
+    var echo = new Echo(in.number(), in.number(), in.number(), in.oneOf(CERTAINTIES), in.flag());
     ByteReader.require(
         (echo.wallMillis | echo.timeMillis) < PageHeader.LIMIT, "a time is below 2^48");
     return echo;
@@ -32,7 +34,7 @@ record Echo(
     out.number(askedMillis);
     out.number(Math.clamp(wallMillis, 0, PageHeader.LIMIT - 1));
     out.number(Math.clamp(timeMillis, 0, PageHeader.LIMIT - 1));
-    out.flag(keepsTheTime);
+    out.u8(CERTAINTIES.indexOf(certainty));
     out.flag(hasRun);
   }
 }

@@ -3,6 +3,7 @@ package repmesh.mesh.time;
 import static repmesh.mesh.time.TimeReadings.AGREEMENT_MILLIS;
 
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 import repmesh.core.roster.Roster;
 import repmesh.mesh.host.Timing;
 import repmesh.mesh.membership.Quorums;
@@ -20,15 +21,41 @@ final class FirstTime {
 
   private long majoritySinceMillis = Long.MAX_VALUE;
 
-  /** An offset within the range of the honest seats', if the readings of all seats allow one. */
-  OptionalLong find(TimeReadings readings, Roster roster, int liars, long uptimeMillis) {
+  /** An offset within the range of the honest seats', and what it rests on. */
+  record Step(Certainty certainty, long offset) {}
+
+  /** Null while the readings of all seats allow no step. */
+  @Nullable Step next(
+      Certainty certainty, TimeReadings readings, Roster roster, int liars, long uptimeMillis) {
     TimeReadings keepers = readings.keepers();
-    // The first is no later than some honest keeper's time, and the second no earlier.
-    if (keepers.count() > liars
-        && keepers.reachedBy(liars + 1)
-            >= keepers.reachedBy(keepers.count() - liars) - AGREEMENT_MILLIS) {
-      return OptionalLong.of(keepers.reachedBy(liars + 1));
+    if (keepers.count() > liars && keepers.spread(liars) <= AGREEMENT_MILLIS) {
+      return new Step(Certainty.KEPT, keepers.reachedBy(liars + 1));
     }
+    if (certainty == Certainty.GUESSED) {
+      OptionalLong offset = byClocks(readings, roster, liars, uptimeMillis);
+      return offset.isPresent() ? new Step(Certainty.PROPOSED, offset.getAsLong()) : null;
+    }
+    return byProposals(readings.where(it -> it.echo().certainty() != Certainty.GUESSED), liars);
+  }
+
+  /**
+   * Liars can have each node propose another time. This is approximate agreement: whatever they
+   * say, each round about halves the range of the honest proposals.
+   */
+  private static @Nullable Step byProposals(TimeReadings proposals, int liars) {
+    if (!proposals.areMost()) {
+      return null;
+    }
+    long highest = proposals.reachedBy(liars + 1);
+    long spread =
+        highest - proposals.reachedBy(proposals.count() - liars, TimeReading::latestOffset);
+    return spread <= AGREEMENT_MILLIS
+        ? new Step(Certainty.KEPT, highest)
+        : new Step(Certainty.PROPOSED, highest - spread / 2);
+  }
+
+  private OptionalLong byClocks(
+      TimeReadings readings, Roster roster, int liars, long uptimeMillis) {
     if (!readings.areMost()) {
       majoritySinceMillis = Long.MAX_VALUE;
       return OptionalLong.empty();

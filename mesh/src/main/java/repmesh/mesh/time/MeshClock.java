@@ -32,19 +32,6 @@ public final class MeshClock {
   /** A sample has so long to settle a doubt, and those who are behind to come forward. */
   private static final long SETTLING_MILLIS = 3 * Timing.SPREAD_MILLIS;
 
-  /**
-   * <pre>
-   * GUESSED  the sample keeps the guess, or {@link FirstTime} finds one  KEPT
-   * KEPT     the clock jumps ahead of the uptime, for no known reason  DOUBTED
-   * DOUBTED  most keep this node's time, in newer readings             KEPT
-   * </pre>
-   */
-  private enum Certainty {
-    GUESSED,
-    KEPT,
-    DOUBTED
-  }
-
   private final Clock clock;
   private final Membership membership;
   private final Diagnostics diagnostics;
@@ -138,7 +125,7 @@ public final class MeshClock {
 
   public void tick() {
     long uptimeMillis = watchTheClock();
-    if (certainty == Certainty.GUESSED) {
+    if (!certainty.keepsTheTime()) {
       start(uptimeMillis);
     } else {
       follow(uptimeMillis);
@@ -169,26 +156,28 @@ public final class MeshClock {
         askedMillis,
         uptimeMillis + wallOffset,
         uptimeMillis + offset,
-        certainty != Certainty.GUESSED,
+        certainty,
         savedMillis != Timing.NEVER);
   }
 
   private void start(long uptimeMillis) {
     Echo own = echo(uptimeMillis);
-    OptionalLong found =
+    FirstTime.Step step =
         poll.ofSample(own)
                 .keepers()
                 .where(it -> Math.abs(it.offset() - offset) <= PRECISION_MILLIS)
                 .areMost()
-            ? OptionalLong.of(offset)
-            : firstTime.find(poll.ofAll(own), roster(), liars(), uptimeMillis);
-    if (found.isPresent()) {
-      // A reading is behind by its delay, so a guess that is just ahead of it is the better.
-      long aheadMillis = offset - found.getAsLong();
-      if (aheadMillis < 0 || aheadMillis > PRECISION_MILLIS) {
-        offset = Math.max(found.getAsLong(), certifiedOffset);
-      }
-      certainty = Certainty.KEPT;
+            ? new FirstTime.Step(Certainty.KEPT, offset)
+            : firstTime.next(certainty, poll.ofAll(own), roster(), liars(), uptimeMillis);
+    if (step == null) {
+      return;
+    }
+    // A reading is behind by its delay, so a guess that is just ahead of it is the better.
+    if (offset < step.offset() || offset > step.offset() + PRECISION_MILLIS) {
+      offset = Math.max(step.offset(), certifiedOffset);
+    }
+    certainty = step.certainty();
+    if (certainty == Certainty.KEPT) {
       settledMillis = uptimeMillis;
     }
   }

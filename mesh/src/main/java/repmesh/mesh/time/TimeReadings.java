@@ -30,7 +30,7 @@ record TimeReadings(List<TimeReading> all, int seats) {
 
   /** Of those who know the mesh's time. */
   TimeReadings keepers() {
-    return where(reading -> reading.echo().keepsTheTime());
+    return where(reading -> reading.echo().certainty().keepsTheTime());
   }
 
   TimeReadings where(Predicate<TimeReading> test) {
@@ -41,6 +41,11 @@ record TimeReadings(List<TimeReading> all, int seats) {
   TimeReadings near(long offset, long millis) {
     return where(reading ->
         reading.offset() <= offset + millis && reading.latestOffset() >= offset - millis);
+  }
+
+  /** From the lowest offset to the highest, without so many at either end. It can be negative. */
+  long spread(int dropped) {
+    return reachedBy(dropped + 1) - reachedBy(count() - dropped);
   }
 
   /** The highest offset that so many have reached. */

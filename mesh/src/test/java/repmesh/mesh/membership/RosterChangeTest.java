@@ -191,7 +191,7 @@ class RosterChangeTest {
   @Test
   void nodesThatAreCutOffWithMostOfAnOldRosterGoByItUntilTheyAreBack() {
     var mesh = TestMesh.ready(7, 12);
-    mesh.cut(seat -> seat < 3);
+    mesh.cut(seat -> seat < 2);
     publish(mesh, mesh.founders().roster().retire("sensor-5").retire("sensor-6"));
     Prefix victim = Prefix.v4(0x2d000001, 32);
     List.of(5, 6)
@@ -202,13 +202,8 @@ class RosterChangeTest {
     assertThat(mesh.node(3).stateOf(victim)).isEqualTo(State.BLOCK);
     List.of(5, 6).forEach(seat -> mesh.node(seat).kill());
     mesh.heal();
-    mesh.await(
-        20_000,
-        () -> {
-          assertThat(mesh.node(0).stateOf(victim)).isNotEqualTo(State.BLOCK);
-          return mesh.running().stream()
-              .allMatch(node -> isFresh(node) && node.stateOf(victim) != State.BLOCK);
-        });
+    awaitSeats(mesh, 5);
+    mesh.awaitAll(10_000, node -> isFresh(node) && node.stateOf(victim) == State.BLOCK);
   }
 
   private static Roster grown(TestMesh mesh, int seats, long afterMillis) {

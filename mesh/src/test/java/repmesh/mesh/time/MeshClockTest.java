@@ -224,7 +224,8 @@ class MeshClockTest {
       var in = new ByteReader(frame);
       in.skip(1);
       long time = mesh.nowMillis() + errorMillis.applyAsLong(to);
-      mesh.inject(from, to, new Echo(Echo.read(in).askedMillis(), time, time, true, false));
+      mesh.inject(
+          from, to, new Echo(Echo.read(in).askedMillis(), time, time, Certainty.KEPT, false));
       return false;
     });
   }
