@@ -93,7 +93,14 @@ final class GossipNode implements Gossip.Listener, Clock, PeerLinks {
             this,
             disk,
             disk,
-            new KeyFolder(unused, unused, unused, unused, unused),
+            new KeyFolder(
+                unused,
+                unused,
+                unused,
+                unused,
+                disk.sideRecord("in-force"),
+                disk.sideRecord("time"),
+                unused),
             key,
             FakeSigner.VERIFIER,
             mesh.random.split());
