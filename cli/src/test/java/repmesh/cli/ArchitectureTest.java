@@ -81,7 +81,7 @@ class ArchitectureTest {
     layeredArchitecture()
         .consideringOnlyDependenciesInLayers()
         .layer("core")
-        .definedBy("repmesh.core..")
+        .definedBy("repmesh.core..", "repmesh.mesh..")
         .layer("node")
         .definedBy("repmesh.node..")
         .layer("sensor")
@@ -108,7 +108,8 @@ class ArchitectureTest {
 
   @Test
   void coreTouchesNoThreadSocketFileClockOrUnseededRandomness() {
-    noWorld(noClasses().that().resideInAPackage("repmesh.core..").should()).check(PROJECT);
+    noWorld(noClasses().that().resideInAnyPackage("repmesh.core..", "repmesh.mesh..").should())
+        .check(PROJECT);
   }
 
   @Test
@@ -150,6 +151,25 @@ class ArchitectureTest {
   @Test
   void coreHasNoMutableStaticField() {
     noGlobalState("repmesh.core..").check(PROJECT);
+    noGlobalState("repmesh.mesh..").check(PROJECT);
+  }
+
+  @Test
+  void theThirdCoreUsesOnlyThePortsAndValuesOfTheSecond() {
+    String kept =
+        """
+        (?x) bytes\\..* | table\\..* | roster\\..* | Status | quorum.Rules
+        | host.(Clock|Disk|Shelf|SideRecord|Every) | log.(Prefix|Entry|Kind|Category|RequestKey)
+        | decision.(Allowlist|Block|BlockList|Decision|State) | sync.(Condition|SyncStatus)
+        | custody.(Outcome|Reading|RepairStatus)(\\$.*)? | trust.(Conduct|Standing)(\\$.*)?
+        """;
+    noClasses()
+        .that()
+        .resideInAPackage("repmesh.mesh..")
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching("repmesh\\.core\\.(?!(" + kept + ")$).*")
+        .check(PROJECT);
   }
 
   @ParameterizedTest

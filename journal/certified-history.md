@@ -1,0 +1,49 @@
+# Certification: where the code leaves the model
+
+[The protocol](../docs/protocol.md) comes from an executable model of one seat, in which a reference to a claim is as good as the claim, and a sweep fetches everything.
+These are the choices that real bytes, disks and bounds forced. Unless a figure is given, a choice rests on the argument here and on the tests in `mesh/.../certification`, and no rival was built.
+
+## A vote is state, not an event
+
+In the model a seat gives each endorsement once, so every heartbeat must reach every node. Then heartbeats would need a log and anti-entropy of their own, and one that waits behind a slow fsync with its page would hold a vote up.
+Here a heartbeat repeats what has no certificate yet, so only each seat's newest one matters. That costs about 45 bytes for each open claim, for about a second.
+
+## No vouching for ancestry that is not certified
+
+The model counts a vote for a claim as a vote for all its ancestors, which means fetching whatever ancestry a liar names. Here a node fetches a claim only if over f seats vouch for it, and ancestors only of a claim that is certified.
+Liars alone can make it fetch nothing. A node that is behind sees the next claim certified live, and then has all before it by hash.
+
+The model needed those votes to carry the history across a change of roster. Here the newest claims go on gathering votes after they are certified, and a roster waits until W of its seats hold the history, so the new seats' heartbeats certify them again.
+
+A certified claim enters the history with all its ancestors or not at all. I first meant to apply its findings at once and fetch the rest later. But after a loss of all disks a liar could replay an old certificate whose ancestors nobody has, and every node would wait for them for good.
+
+## Progress is a finding
+
+The model has blank findings, a horizon in each heartbeat, a saved horizon, and a rule for taking the horizon of f + 1 others. All four are one finding here: the watermark of W seats, certified once a minute.
+It merges by maximum, is saved and fetched with everything else, and gives every node the same horizon.
+
+Expiring evidence behind the newest *certificate* would be simpler still, and is wrong: after an outage of all, a liar's trivial claim would expire verdicts before anyone had claimed their quorum.
+
+Each claim also states the floor below which claims are dropped, since a wiped node must know where to stop fetching. Endorsers check it against their own count of certified minutes.
+
+## A log is in reach only past the moment of the clears
+
+The model takes a log to be in reach if its heartbeat is under 5 s old. So in the first 5 s of a cut, liars can top up old clears while the other side renews the block: the second core's D9-quick and J4-island.
+Here the heartbeat must be newer than the moment at which the node first saw the quorum of clears. That removes a constant, and costs a lift up to one heartbeat.
+For the same reason a seat endorses only a lift that it has found itself, at 21%: at 20% it would have no such moment.
+
+A lift holds its node's watermark back for its first 4 s. Otherwise a node that is cut off just before the certificate could be fresh without a lift that is 10 s old. After 4 s the lift is waiting for something, and makes nobody stale.
+
+## Renewals wait for a budget, not for a timer
+
+The model renews a block when its quorum has moved on by a minute, so a block's last minute can be lost, and needs further rules for the last quorum, for falls and for rosters.
+Here every newer quorum joins a queue, and each claim takes 64, or enough to empty the queue twice a minute. A small mesh therefore renews within a second or two.
+
+What is left: before the weights change, only the first 64 to 1,024 renewals in the queue are tallied again, by the size of the mesh, because each costs two tallies.
+In a mesh with more renewals waiting than that, one whose accuser sinks can lose up to a minute of its hold. And a renewal in the last second before an outage of all is lost if the mesh returns to a roster that retires its accuser.
+
+## A false finding is read slowly
+
+Checking a finding can cost a tally, 38 µs at 3,000 seats in the prototype, and a claim holds up to 8,192. A liar's claim would cost 0.3 s at each retry.
+So a claim gets 16 refusals in a tick, and true findings are free. Only the findings that are certified take effect, but the history keeps the whole claim for an hour:
+liars who pad each of their turns to the limit of 512 KiB can make that about 900 MB at 20% of the seats. That is a bound, but a poor one.

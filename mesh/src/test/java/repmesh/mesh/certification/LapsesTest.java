@@ -1,0 +1,61 @@
+package repmesh.mesh.certification;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static repmesh.mesh.certification.Story.TARGET;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.core.log.Kind;
+import repmesh.core.quorum.Rules;
+
+/** A liar gives the deciding vote, and then takes it away before the block is certified. */
+class LapsesTest {
+  /** The gap is from the vote to the fork, which comes first if it is negative. */
+  @ParameterizedTest
+  @ValueSource(ints = {-3_900, -1_000, -10, 0, 5, 100, 400, 900})
+  void aVoteThatOneNodeSawAndThatIsThenForkedEndsNoBlock(int gapMillis) {
+    var story = new Story(16, gapMillis);
+    Liar liar = story.capture(15);
+    story.say(Kind.ATTACK, TARGET, 0, 3);
+    Runnable vote =
+        () ->
+            liar.show(
+                seat -> seat == 7, story.mesh.nowMillis(), Story.verdict(Kind.ATTACK, TARGET));
+    Runnable fork =
+        () ->
+            IntStream.of(1, 2)
+                .forEach(other ->
+                    liar.show(
+                        seat -> seat != 7,
+                        story.mesh.nowMillis(),
+                        Story.verdict(Kind.ATTACK, Story.prefix(other))));
+
+    (gapMillis < 0 ? fork : vote).run();
+    story.mesh.run(Math.abs(gapMillis));
+    (gapMillis < 0 ? vote : fork).run();
+
+    assertAllAgreeAndNoBlockEnded(story);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {19_000, 21_000, 23_000, 29_000, 31_000, 32_000, 33_000, 60_000})
+  void aBackdatedVoteThatOneNodeSawEndsNoBlock(int ageMillis) {
+    var story = new Story(16, ageMillis, new Rules(0.21, 20_000, 600_000));
+    Liar liar = story.capture(15);
+    story.say(Kind.ATTACK, TARGET, 0, 3);
+    long stampMillis = story.mesh.nowMillis();
+    story.mesh.run(ageMillis);
+
+    liar.show(seat -> seat == 7, stampMillis, Story.verdict(Kind.ATTACK, TARGET));
+
+    assertAllAgreeAndNoBlockEnded(story);
+  }
+
+  private static void assertAllAgreeAndNoBlockEnded(Story story) {
+    story.always(20_000, Story::isFresh);
+    assertThat(story.unblocked()).isEmpty();
+    assertThat(story.honest().stream().map(Story::blocks).distinct()).hasSize(1);
+    story.awaitReady();
+  }
+}

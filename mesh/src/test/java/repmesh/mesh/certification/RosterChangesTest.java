@@ -1,0 +1,103 @@
+package repmesh.mesh.certification;
+
+import static repmesh.mesh.certification.Story.TARGET;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.core.log.Kind;
+import repmesh.core.quorum.Rules;
+import repmesh.core.roster.Roster;
+import repmesh.mesh.testing.TestMesh;
+import repmesh.mesh.testing.TestNode;
+
+class RosterChangesTest {
+  /** CA4-rest, W6-wiped, and a certified block whose signers and accusers all leave. */
+  @ParameterizedTest
+  @ValueSource(ints = {150, 1_000, 20_000})
+  void aBlockOutlivesAnOutageOfAllAndTheRetirementOfItsAccusers(int millisBeforeTheOutage) {
+    var story = new Story(11, 1);
+    IntStream.range(7, 11).forEach(seat -> story.mesh.node(seat).kill());
+    story.block(0, 3);
+    story.mesh.run(millisBeforeTheOutage);
+    story.mesh.running().forEach(TestNode::cutPower);
+    Roster next = story.mesh.founders().roster();
+    for (int seat = 0; seat < 6; seat++) {
+      next = next.retire("sensor-" + seat);
+    }
+
+    for (int seat = 6; seat < 11; seat++) {
+      story.mesh.node(seat).enrolled(TestMesh.sign(next));
+      story.mesh.node(seat).start();
+    }
+
+    story.always(40_000, Story::blocksIfFresh);
+    story.await(Story::isFresh);
+    story.restartAll(1_000);
+    story.always(20_000, Story::blocksIfFresh);
+    story.await(Story::isFresh);
+  }
+
+  /** N7-undated. */
+  @Test
+  void aBlockStaysIfAnAccuserIsRetiredTheMomentAfter() {
+    var story = new Story(16, 2);
+    story.say(Kind.ATTACK, TARGET, 12, 16);
+    story.mesh.node(15).kill();
+
+    story.publish(story.mesh.founders().roster().retire("sensor-15"));
+
+    story.always(4_000, node -> Story.isFresh(node) && Story.enforces(node));
+    story.always(30_000, node -> Story.isFresh(node) && Story.blocks(node));
+  }
+
+  /** DA3 and N6-quiet. */
+  @Test
+  void aRenewalIsKeptIfAnAccuserIsRetiredTheMomentAfter() {
+    var story = new Story(7, 3, new Rules(0.21, 20_000, 200_000));
+    story.block(0, 2);
+    story.mesh.run(30_000);
+    story.say(Kind.ATTACK, TARGET, 5, 7);
+    story.mesh.node(6).kill();
+
+    story.publish(story.mesh.founders().roster().retire("sensor-6"));
+
+    story.always(219_000, Story::blocks);
+  }
+
+  /** I4. */
+  @Test
+  void seatsThatStartAfterTheirDateTakeOverEveryBlockAndNobodyTurnsStale() {
+    var story = new Story(4, 4);
+    story.block(0, 1);
+    Roster next = story.mesh.founders().roster();
+    for (int seat = 4; seat < 20; seat++) {
+      next = next.add(TestMesh.applicant(seat), story.mesh.nowMillis());
+    }
+    story.publish(next);
+    story.always(15_000, node -> Story.isFresh(node) && Story.blocks(node));
+
+    for (int seat = 4; seat < 20; seat++) {
+      story.mesh.add(seat, TestMesh.sign(next), null).start();
+    }
+
+    story.always(
+        30_000, node -> Story.blocksIfFresh(node) && (node.number() >= 4 || Story.isFresh(node)));
+    story.await(node -> Story.isFresh(node) && node.core().rosterWaitsFor() == null);
+  }
+
+  /** PA1-turns. */
+  @Test
+  void aRosterThatComesDuringALiftDelaysItNowhere() {
+    var story = new Story(11, 5);
+    story.block(8, 11);
+    story.say(Kind.CLEAR, TARGET, 0, 3);
+    story.mesh.node(10).kill();
+
+    story.publish(story.mesh.founders().roster().retire("sensor-10"));
+
+    story.await(node -> !Story.blocks(node));
+    story.always(25_000, node -> Story.isFresh(node) && !Story.blocks(node));
+  }
+}
