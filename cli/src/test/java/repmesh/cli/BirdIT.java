@@ -3,12 +3,18 @@ package repmesh.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import repmesh.core.log.Prefix;
 import repmesh.lab.cluster.Namespace;
+import repmesh.node.config.Enforcing;
+import repmesh.node.enforce.device.Bird;
 
 /** Debian's BIRD, with the guide's config, and real packets. */
 @ExtendWith(OwnNetwork.class)
@@ -23,6 +29,32 @@ class BirdIT {
       protocol device {}
       protocol kernel { ipv4 { export all; }; }
       protocol kernel { ipv6 { export all; }; }
+      """;
+
+  /** A customer, whose routes the router prefers, as is usual. */
+  private static final String CUSTOMER =
+      """
+      router id 172.16.0.3;
+      protocol device {}
+      protocol static { ipv4; route 198.51.100.0/24 unreachable; route 100.64.0.0/24 unreachable; }
+      protocol static { ipv6; route 2001:db8::/64 unreachable; }
+      protocol bgp {
+        local 127.0.0.3 port 1181 as 64500; neighbor 127.0.0.2 port 1180 as 64512;
+        strict bind; multihop; passive;
+        ipv4 { import none; export all; next hop address 172.16.0.2; };
+        ipv6 { import none; export all; next hop address fd00::2; };
+      }
+      """;
+
+  private static final String TO_CUSTOMER =
+      """
+      protocol direct { ipv4; ipv6; interface "wan"; }
+      protocol bgp customer {
+        local 127.0.0.2 port 1180 as 64512; neighbor 127.0.0.3 port 1181 as 64500;
+        strict bind; multihop; connect delay time 1; connect retry time 1;
+        ipv4 { import filter { bgp_local_pref = 200; accept; }; export none; };
+        ipv6 { import filter { bgp_local_pref = 200; accept; }; export none; };
+      }
       """;
 
   @BeforeAll
@@ -125,6 +157,58 @@ class BirdIT {
       edge.configure("allowlist=[\"100.64.0.7/32\"]");
       edge.startAlone(() -> outside.awaitPassing(REFORMED));
       assertThat(outside.passed(ATTACKER)).isEqualTo(passed);
+    }
+  }
+
+  @Test
+  void aBlockBeatsRoutesAsLongAndLongerAndOneThatDoesNotIsReported() throws IOException {
+    try (var outside = new Outside(ATTACKER, ATTACKER_V6, REFORMED);
+        var _ = new Daemon("bird -f -c config -s control", CUSTOMER);
+        var _ =
+            new Daemon(
+                "bird -f -c config -s control", KERNEL + TO_CUSTOMER + Daemon.documented("bird"));
+        var edge = new Edge("enforce.bird.mode=enforce")) {
+      Namespace.shell("nft '" + Daemon.documented("nft") + "'");
+      Mesh.within(Mesh.PROMISED)
+          .until(() -> Namespace.shell("ip route").contains("100.64.0.0/24 via"));
+      edge.block("198.51.100.0/24", "100.64.0.0/16", "2001:db8::/48");
+      List.of(ATTACKER, REFORMED, ATTACKER_V6).forEach(outside::awaitDropped);
+
+      edge.block("172.16.0.0/24");
+      edge.awaitProblem("1 of the blackholes; see `birdc show route all 172.16.0.0/30`");
+
+      edge.lift("172.16.0.0/24", "198.51.100.0/24", "100.64.0.0/16", "2001:db8::/48");
+      List.of(ATTACKER, REFORMED, ATTACKER_V6).forEach(outside::awaitPassing);
+      edge.awaitWorking();
+    }
+  }
+
+  /** As when a node crashes just after a start, or has lost its ledgers and stops again. */
+  @Test
+  void sessionsThatEndBeforeTheyHaveAnnouncedAllFlushNothing() throws IOException {
+    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 1179);
+    var node = new Bird(new Enforcing.ToBird(address, 64_666), 3_600_000);
+    List<String> blocks =
+        List.of("198.51.100.0/24", "2001:db8::/48", "203.0.113.0/24", "100.64.0.0/24");
+    try (var bird =
+        new Daemon("bird -f -c config -s control", KERNEL + Daemon.documented("bird"))) {
+      String show = "birdcl -s control show route all table ";
+      for (String block : blocks) {
+        Mesh.within(Mesh.PROMISED)
+            .ignoreExceptions()
+            .untilAsserted(() -> {
+              node.close();
+              node.open(0);
+            });
+        node.change(List.of(Prefix.parse(block)), List.of(), 0);
+        Mesh.within(Mesh.PROMISED).until(() -> bird.shell(show + "all").contains(block));
+        node.close();
+      }
+      Mesh.within(Mesh.PROMISED)
+          .until(() -> bird.shell(show + "repmesh4 " + blocks.getLast()).contains("(65535,6)"));
+      assertThat(bird.shell(show + "master4 table master6"))
+          .contains(blocks)
+          .doesNotContain("(65535,6)");
     }
   }
 }

@@ -66,4 +66,28 @@ class BouncerIT {
       outside.assertNeverDropped(PARTNER);
     }
   }
+
+  @Test
+  void inNftablesModeItBlocksAllOfARangeAndWhatItCannotIsReported() throws IOException {
+    try (var outside = new Outside(ATTACKER, CUSTOMER);
+        var edge =
+            new Edge("enforce.crowdsec.mode=enforce", "enforce.crowdsec.address_keys=" + KEY)) {
+      String config =
+          Daemon.documented("yaml")
+              .replace("http://127.0.0.1:7400", edge.url().toString())
+              .replace("KEY", KEY)
+              .replace("mode: iptables", "mode: nftables");
+      try (var _ = new Daemon("crowdsec-firewall-bouncer -c config", config + QUIET)) {
+        edge.block("198.51.100.0/24", "100.64.0.0/24", "2001:db8::/48");
+        outside.awaitDropped(ATTACKER);
+        outside.awaitDropped(CUSTOMER);
+        edge.awaitProblem("lacks 1 of the ranges, such as 2001:db8::/48");
+
+        edge.lift("198.51.100.0/24", "2001:db8::/48");
+        outside.awaitPassing(ATTACKER);
+        outside.awaitDropped(CUSTOMER);
+        edge.awaitWorking();
+      }
+    }
+  }
 }

@@ -26,7 +26,7 @@ public record Enforcing(long leaseMillis, List<Plan> plans) {
               Stream.of("enforce.lease_seconds"),
               keys("nftables", "table"),
               keys("bird", "address", "as"),
-              keys("crowdsec", "keys"),
+              keys("crowdsec", "keys", "address_keys"),
               keys("list", "file", "line", "reload"))
           .flatMap(keys -> keys)
           .toList();
@@ -49,7 +49,8 @@ public record Enforcing(long leaseMillis, List<Plan> plans) {
 
   public record ToBird(InetSocketAddress address, long as) implements Target {}
 
-  public record ToBouncers(List<String> keys) implements Target {}
+  /** A bouncer with one of {@code addressKeys} is given each range as its addresses. */
+  public record ToBouncers(List<String> keys, List<String> addressKeys) implements Target {}
 
   /** {@code line} has {@code {}} in the place of the prefix. {@code reload} may be empty. */
   public record ToList(Path file, String line, List<String> reload) implements Target {}
@@ -100,7 +101,9 @@ public record Enforcing(long leaseMillis, List<Plan> plans) {
     Target target = read.apply(table);
     if (!mode.equals("off")) {
       in.require(
-          !(target instanceof ToBouncers bouncers && bouncers.keys().isEmpty()),
+          !(target instanceof ToBouncers bouncers
+              && bouncers.keys().isEmpty()
+              && bouncers.addressKeys().isEmpty()),
           table + "keys",
           () -> "needs a key for each bouncer; try: openssl rand -hex 16");
       on.add(new Plan(name, mode.equals("shadow"), states, (int) cap, target));
@@ -126,8 +129,11 @@ public record Enforcing(long leaseMillis, List<Plan> plans) {
   }
 
   private static Target bouncers(Fields in, String table) {
-    return new ToBouncers(
-        in.has(table + "keys") ? in.texts(table + "keys", Enforcing::bouncerKey) : List.of());
+    return new ToBouncers(bouncerKeys(in, table + "keys"), bouncerKeys(in, table + "address_keys"));
+  }
+
+  private static List<String> bouncerKeys(Fields in, String key) {
+    return in.has(key) ? in.texts(key, Enforcing::bouncerKey) : List.of();
   }
 
   private static Target list(Fields in, String table, Path folder) {

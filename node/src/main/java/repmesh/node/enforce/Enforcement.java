@@ -136,7 +136,7 @@ public final class Enforcement implements AutoCloseable {
       case Enforcing.ToBird bird -> new Bird(bird, leaseMillis);
       case Enforcing.ToList list -> new CidrList(list);
       case Enforcing.ToBouncers crowdsec -> {
-        bouncers = new Bouncers(crowdsec.keys(), leaseMillis);
+        bouncers = new Bouncers(crowdsec, leaseMillis);
         yield bouncers;
       }
     };

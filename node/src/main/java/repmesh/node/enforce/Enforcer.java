@@ -50,15 +50,14 @@ final class Enforcer {
         ledger.read(wallMillis, plan.shadow(), device.canSweep() ? 0 : leaseMillis);
     long leftMillis = found.vouchedMillis() + leaseMillis - wallMillis;
     // Both copies may have been put back, so their age is no reason to sweep.
-    boolean sweeps = device.canSweep() && !plan.shadow();
-    Ledger.Legacy legacy = sweeps && leftMillis <= 0 ? found.asLapsed() : found;
+    Ledger.Legacy legacy = !plan.shadow() && leftMillis <= 0 ? found.asLapsed() : found;
     List<Prefix> leftovers =
         Stream.concat(legacy.held().stream(), legacy.lifted().stream()).toList();
     this.plan = plan;
     this.ledger = ledger;
     this.hasLedger = !legacy.isMissing();
     this.lapseAtMillis = Uptime.millis() + leftMillis;
-    this.sureAtMillis = sweeps ? Uptime.millis() + leaseMillis : lapseAtMillis;
+    this.sureAtMillis = plan.shadow() ? lapseAtMillis : Uptime.millis() + leaseMillis;
     this.selection = new Selection(plan.cap(), legacy.held());
     this.supply =
         new Supply(

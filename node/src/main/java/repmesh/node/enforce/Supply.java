@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Prefix;
@@ -71,6 +72,7 @@ final class Supply {
 
   private final long blindUntilMillis;
   private boolean hasAllowlist;
+  private boolean hasNotedRenewal;
   private boolean suspectsStrays;
   private Step step = Step.CLOSED;
   private long renewAtMillis;
@@ -104,7 +106,9 @@ final class Supply {
     }
     this.suspectsStrays = legacy.isMissing() || device.canRead();
     this.blindUntilMillis =
-        legacy.isMissing() && !device.canSweep() ? Uptime.millis() + leaseMillis : Long.MIN_VALUE;
+        legacy.isMissing() && legacy.lapsed().isEmpty() && !device.canSweep()
+            ? Uptime.millis() + leaseMillis
+            : Long.MIN_VALUE;
   }
 
   /** The selection has a new allowlist. At a start, none of its networks counts as added. */
@@ -200,12 +204,17 @@ final class Supply {
     device.loaded();
     if (sure && step == Step.LOADING) {
       device.sweep(selection.pieces());
+      liftLapsed(_ -> true, nowMillis);
       step = Step.SWEPT;
     }
     if (sure) {
       ledger.vouch(selection.pieces(), System.currentTimeMillis());
     }
     long dueMillis = Math.min(renewAtMillis, device.tend(nowMillis));
+    if (sure && !hasNotedRenewal) {
+      device.renewed();
+      hasNotedRenewal = true;
+    }
     if (problem != null) {
       LOG.info("the {} enforcer works again", name);
       problem = null;
@@ -214,15 +223,33 @@ final class Supply {
     return dueMillis;
   }
 
-  /** Anything else that the device holds shows that the ledger is a backup. */
+  /**
+   * A recent renewal, or anything else that the device holds, shows that the ledger is a backup.
+   */
   private void endLapsedLeases(long nowMillis) throws IOException {
-    if (!lapsed.isEmpty() && !device.endsLeases()) {
+    if (!lapsed.isEmpty()
+        && !device.endsLeases()
+        && device.renewedMillis() + leaseMillis < System.currentTimeMillis()) {
       remove(device.read().filter(lapsed::containsAll).orElse(List.of()), nowMillis);
     }
-    lapsed = Set.of();
+    if (device.canSweep()) {
+      lapsed = Set.of();
+    }
+  }
+
+  /** At a device that cannot be swept, only an outdated ledger can name the strays. */
+  private void liftLapsed(Predicate<Prefix> isDue, long nowMillis) throws IOException {
+    List<Prefix> due = lapsed.stream().filter(isDue).toList();
+    if (!due.isEmpty()) {
+      remove(due, nowMillis);
+      due.forEach(lapsed::remove);
+    }
   }
 
   private void freeAllowedStrays(boolean sure, long nowMillis) throws IOException {
+    if (suspectsStrays || !newlyAllowed.isEmpty()) {
+      liftLapsed(selection::allowsAnyOf, nowMillis);
+    }
     liftWhatMayHold(allowedAtStart, nowMillis);
     allowedAtStart = List.of();
     if (isBlind(nowMillis)) {
@@ -275,6 +302,7 @@ final class Supply {
     Set<Prefix> wanted = selection.pieces();
     if (renewals.isEmpty() && nowMillis >= renewAtMillis) {
       renewals.addAll(wanted);
+      hasNotedRenewal = false;
       renewAtMillis = nowMillis + leaseMillis / RENEWALS_PER_LEASE;
     }
     var slice = new ArrayList<Prefix>();

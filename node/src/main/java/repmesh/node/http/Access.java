@@ -18,7 +18,7 @@ enum Access {
 
   /** Anything but reading and reporting needs the most, so that a new route starts out closed. */
   static Access neededFor(Route route) {
-    if (route.method().equals("GET")) {
+    if (route.open() || route.method().equals("GET")) {
       return READ;
     }
     return REPORTS.contains(route.path()) ? SENSOR : FULL;

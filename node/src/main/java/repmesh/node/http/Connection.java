@@ -87,7 +87,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
     if (part instanceof HttpRequest head && takesRequests) {
-      incoming = new Exchange(head, limits, this::sendSoon);
+      incoming = new Exchange(head, channel.remoteAddress().getAddress(), limits, this::sendSoon);
       unanswered.add(incoming);
       ticksReading = 0;
     }

@@ -8,6 +8,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import java.io.ByteArrayOutputStream;
+import java.net.InetAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +42,7 @@ final class Exchange {
     ANSWERED
   }
 
+  private final InetAddress client;
   private final Limits limits;
   private final Runnable onAnswer;
   private HttpRequest head;
@@ -49,6 +51,7 @@ final class Exchange {
   private Router.@Nullable Match match;
   private @Nullable Answer answer;
   private boolean isLengthy;
+  private boolean keepsBody;
   private boolean mayReport;
   private @Nullable Budget budget;
   private long takenBytes;
@@ -56,8 +59,9 @@ final class Exchange {
   private boolean isClosed;
   private boolean last;
 
-  Exchange(HttpRequest head, Limits limits, Runnable onAnswer) {
+  Exchange(HttpRequest head, InetAddress client, Limits limits, Runnable onAnswer) {
     this.head = head;
+    this.client = client;
     this.limits = limits;
     this.onAnswer = onAnswer;
     this.last = !HttpUtil.isKeepAlive(head);
@@ -72,6 +76,7 @@ final class Exchange {
   void route(Router router, Access access) {
     match = router.match(head);
     isLengthy = match.route().lengthy();
+    keepsBody = !match.route().open() && !head.method().equals(HttpMethod.GET);
     mayReport = access != Access.READ;
     access.checkAllows(match.route());
     checkSize(HttpUtil.getContentLength(head, 0L));
@@ -85,9 +90,9 @@ final class Exchange {
     take(bytes);
   }
 
-  /** The body of a GET, or of a refused request, is dropped as it comes. */
+  /** The body of a GET, of an open route or of a refused request, is dropped as it comes. */
   void append(ByteBuf content) {
-    if (step == Step.READING && content.isReadable() && !head.method().equals(HttpMethod.GET)) {
+    if (step == Step.READING && content.isReadable() && keepsBody) {
       checkSize((long) body.size() + content.readableBytes());
       take(content.readableBytes());
       body.writeBytes(ByteBufUtil.getBytes(content));
@@ -108,7 +113,8 @@ final class Exchange {
     step = Step.RUNNING;
     isWithRoute = true;
     var request =
-        new Request(match.subject(), match.query(), head.headers(), body.toByteArray(), mayReport);
+        new Request(
+            match.subject(), match.query(), head.headers(), body.toByteArray(), mayReport, client);
     body = new ByteArrayOutputStream(0);
     CompletableFuture<Answer> outcome;
     try {

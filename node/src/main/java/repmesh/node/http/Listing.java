@@ -15,7 +15,11 @@ public final class Listing<T> implements Source {
    */
   public static final int ITEM_BYTES = 72;
 
-  private static final int SHORT_LIST = 256;
+  /** So many items are rendered at once, and take no budget. */
+  public static final int SHORT_LIST = 256;
+
+  /** The name of a list that is the whole answer. */
+  private static final String BARE = "";
 
   private final ByteArrayOutputStream piece = new ByteArrayOutputStream();
   private final JsonGenerator out = Json.generator(piece);
@@ -54,6 +58,12 @@ public final class Listing<T> implements Source {
         Answer.JSON, Map.of(), streamed(budget, count * ITEM_BYTES, head, parts));
   }
 
+  /** A list with no object around it. */
+  public static <T> Answer array(
+      Budget budget, List<T> items, BiConsumer<T, JsonGenerator> itemFields) {
+    return answer(budget, _ -> {}, BARE, items, itemFields);
+  }
+
   /** The same object, for items that keep {@code bytes} on the heap in all. */
   public static <T> Source streamed(
       Budget budget, long bytes, Consumer<JsonGenerator> head, List<Part<T>> parts) {
@@ -77,6 +87,10 @@ public final class Listing<T> implements Source {
   }
 
   private Listing<T> begin(Consumer<JsonGenerator> head) {
+    if (part.name.equals(BARE)) {
+      out.writeStartArray();
+      return this;
+    }
     out.writeStartObject();
     head.accept(out);
     out.writeArrayPropertyStart(part.name);
@@ -105,7 +119,9 @@ public final class Listing<T> implements Source {
       items = part.items.iterator();
       out.writeArrayPropertyStart(part.name);
     } else {
-      out.writeEndObject();
+      if (!part.name.equals(BARE)) {
+        out.writeEndObject();
+      }
       out.close();
     }
   }

@@ -1,6 +1,7 @@
 package repmesh.node.http;
 
 import io.netty.handler.codec.http.HttpHeaders;
+import java.net.InetAddress;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +17,8 @@ public record Request(
     Map<String, List<String>> query,
     HttpHeaders headers,
     byte[] body,
-    boolean mayReport) {
+    boolean mayReport,
+    InetAddress client) {
   public @Nullable String header(String name) {
     return atMostOne(name, headers.getAll(name));
   }

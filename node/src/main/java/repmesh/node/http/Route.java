@@ -22,7 +22,12 @@ public record Route(String method, String path, Handler handler, boolean lengthy
 
   /** A GET for anyone who can connect. */
   public static Route open(String path, Handler handler) {
-    return new Route("GET", path, handler, false, true);
+    return open("GET", path, handler);
+  }
+
+  /** For anyone who can connect, so its body is dropped unread. */
+  public static Route open(String method, String path, Handler handler) {
+    return new Route(method, path, handler, false, true);
   }
 
   public static Route post(String path, Handler handler) {

@@ -45,15 +45,18 @@ public final class Router {
     throw unauthorized("The token is wrong. Use one from [api] in this node's config.");
   }
 
-  /** A body would be kept while it comes, which only a client with a token may cause. */
+  /** Only a POST may have a body, and that of an open route is not kept. */
   boolean isOpen(HttpRequest head) {
-    if (!head.method().equals(HttpMethod.GET)
-        || HttpUtil.isTransferEncodingChunked(head)
-        || HttpUtil.getContentLength(head, 0L) > 0) {
+    if (!head.method().equals(HttpMethod.POST)
+        && (HttpUtil.isTransferEncodingChunked(head) || HttpUtil.getContentLength(head, 0L) > 0)) {
       return false;
     }
     String path = new QueryStringDecoder(head.uri()).rawPath();
-    return routes.stream().anyMatch(route -> route.open() && route.subjectOf(path) != null);
+    return routes.stream()
+        .anyMatch(route ->
+            route.open()
+                && route.method().equals(head.method().name())
+                && route.subjectOf(path) != null);
   }
 
   public Match match(HttpRequest head) {

@@ -288,6 +288,9 @@ final class ApiTest {
             "GET /healthz",
             "GET /readyz",
             "GET /openapi.json",
+            "HEAD /v1/decisions",
+            "HEAD /v1/decisions/stream",
+            "POST /v1/usage-metrics",
             "GET /v1/decisions",
             "GET /v1/decisions/stream");
     assertThat(unusual)
@@ -298,6 +301,12 @@ final class ApiTest {
                 404,
                 "GET /v1/enforcers/{name}",
                 404,
+                "HEAD /v1/decisions",
+                403,
+                "HEAD /v1/decisions/stream",
+                403,
+                "POST /v1/usage-metrics",
+                403,
                 "GET /v1/decisions",
                 403,
                 "GET /v1/decisions/stream",
@@ -310,7 +319,7 @@ final class ApiTest {
     var reports = List.of("POST /v1/verdicts", "POST /v1/confirmations");
     for (String operation : client.description().operations()) {
       String[] parts = operation.replaceAll("\\{.*}", "x").split(" ", 2);
-      if (parts[1].startsWith("/v1/decisions")) {
+      if (parts[1].startsWith("/v1/decisions") || parts[1].equals("/v1/usage-metrics")) {
         // They take a bouncer's key, and no token.
         continue;
       }

@@ -4,32 +4,43 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.io.ByteArrayOutputStream;
+import java.net.InetAddress;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import repmesh.core.log.Prefix;
+import repmesh.node.config.Enforcing;
 import repmesh.node.enforce.device.Bouncers;
 import repmesh.node.enforce.device.Uptime;
 import repmesh.node.http.Answer;
 import repmesh.node.http.Budget;
 import repmesh.node.http.Problem;
 import repmesh.node.http.Request;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** The bans have been in three answers, so only the next one repeats them by itself. */
 final class BouncerRoutesTest {
-  private static final int BANS = 1_000;
+  private static final int BANS = 300;
+  private static final Bouncers.Client CLIENT = new Bouncers.Client(0, "192.0.2.1", "nginx", true);
 
-  private final Bouncers bouncers = new Bouncers(List.of("key"), 3_600_000);
+  private final Bouncers bouncers =
+      new Bouncers(new Enforcing.ToBouncers(List.of("key"), List.of("address-key")), 3_600_000);
   private final Budget answers = new Budget(1);
 
   BouncerRoutesTest() {
     bouncers.change(
         IntStream.range(0, BANS).mapToObj(i -> Prefix.v4(i << 8, 24)).toList(),
         List.of(),
-        Uptime.millis() - 60_000);
+        Uptime.millis() - 600_000);
     for (long agoMillis = 30_000; agoMillis > 0; agoMillis -= 10_000) {
-      bouncers.poll(0, false, Uptime.millis() - agoMillis);
+      bouncers.poll(CLIENT, false, Uptime.millis() - agoMillis);
     }
   }
 
@@ -37,13 +48,13 @@ final class BouncerRoutesTest {
   void aRefusedPollSkipsNothing() {
     answers.take(1);
     assertThatThrownBy(this::poll).isInstanceOf(Problem.class);
-    assertThat(bouncers.poll(0, false).added()).hasSize(BANS);
+    assertThat(bouncers.poll(CLIENT, false, Uptime.millis()).added()).hasSize(BANS);
   }
 
   @Test
   void norDoesAnAnswerThatIsCutShort() {
     poll().source().close();
-    assertThat(bouncers.poll(0, false).added()).hasSize(BANS);
+    assertThat(bouncers.poll(CLIENT, false, Uptime.millis()).added()).hasSize(BANS);
   }
 
   @Test
@@ -53,30 +64,89 @@ final class BouncerRoutesTest {
       answer.source().next();
     }
     answer.source().close();
-    assertThat(bouncers.poll(0, false).added()).isEmpty();
+    assertThat(bouncers.poll(CLIENT, false, Uptime.millis()).added()).isEmpty();
   }
 
   @Test
   void aQuestionAboutAnAddressWaitsUntilTheLastRunsBansAreBack() {
-    var request =
-        new Request(
-            "",
-            Map.of("ip", List.of("192.0.2.7")),
-            new DefaultHttpHeaders().add("X-Api-Key", "key"),
-            new byte[0],
-            false);
-    var answer = new BouncerRoutes(bouncers, answers).routes().getLast().handler().handle(request);
+    var answer = ask("/v1/decisions?ip=192.0.2.7", "key", "nginx", "192.0.2.1");
     assertThat(answer).isNotDone();
 
     bouncers.loaded();
     assertThat(answer).isCompleted();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "'',key,nginx/2,192.0.2.1,0",
+    "'',key,nginx,192.0.2.2,300",
+    "'',key,caddy,192.0.2.1,300",
+    "'',key,Crowdsec-Bouncer-Traefik-Plugin/1.8,192.0.2.1,65536",
+    "'',address-key,nginx,192.0.2.1,65536",
+    "scopes=Ip,key,nginx,192.0.2.1,65536",
+    "startup=true&scopes=country,key,nginx,192.0.2.1,0"
+  })
+  void eachBouncerHasItsOwnPlaceAndGetsWhatItUnderstands(
+      String query, String key, String agent, String address, int bans) {
+    bouncers.poll(CLIENT, false, Uptime.millis());
+    assertThat(
+            json(ask("/v1/decisions/stream?" + query, key, agent, address).join())
+                .get("new")
+                .size())
+        .isEqualTo(bans);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ip=0.0.1.7,1",
+    "ip=::ffff:0.0.1.7,1",
+    "ip=::ffff:0:107,1",
+    "ip=fe80::1%25eth0,0",
+    "scope=ip&value=0.0.1.7,1",
+    "ip=0.0.1.7&type=captcha,0",
+    "ip=0.0.1.7&origins=CAPI,1",
+    "scope=Country&value=FR,0",
+    "range=0.0.0.0/22,0",
+    "range=0.0.0.0/22&contains=false,4",
+    "type=ban,300",
+    "limit=100&offset=250,50"
+  })
+  void aQuestionIsAnsweredAsCrowdSecWould(String query, int bans) {
+    bouncers.loaded();
+    JsonNode answer = json(ask("/v1/decisions?" + query, "key", "nginx", "192.0.2.1").join());
+    assertThat(answer.size()).isEqualTo(bans);
+    assertThat(bans == 0 ? answer.isNull() : answer.isArray()).isTrue();
+  }
+
   private Answer.Streamed poll() {
+    return (Answer.Streamed) ask("/v1/decisions/stream", "key", "nginx", "192.0.2.1").join();
+  }
+
+  private CompletableFuture<Answer> ask(String url, String key, String agent, String address) {
+    var target = new QueryStringDecoder(url);
+    var headers = new DefaultHttpHeaders().add("X-Api-Key", key).add("User-Agent", agent);
     var request =
         new Request(
-            "", Map.of(), new DefaultHttpHeaders().add("X-Api-Key", "key"), new byte[0], false);
-    return (Answer.Streamed)
-        new BouncerRoutes(bouncers, answers).routes().getFirst().handler().handle(request).join();
+            "", target.parameters(), headers, new byte[0], false, InetAddress.ofLiteral(address));
+    var routes = new BouncerRoutes(bouncers, answers).routes();
+    return routes.stream()
+        .filter(route -> route.method().equals("GET") && route.path().equals(target.path()))
+        .findAny()
+        .orElseThrow()
+        .handler()
+        .handle(request);
+  }
+
+  private static JsonNode json(Answer answer) {
+    var body = new ByteArrayOutputStream();
+    switch (answer) {
+      case Answer.Whole whole -> body.writeBytes(whole.body());
+      case Answer.Streamed streamed -> {
+        while (!streamed.source().isFinished()) {
+          body.writeBytes(Objects.requireNonNull(streamed.source().next()));
+        }
+      }
+    }
+    return JsonMapper.shared().readTree(body.toByteArray());
   }
 }

@@ -59,7 +59,8 @@ final class CheckedClient {
 
   Reply send(String request) {
     try (RawClient client = connect()) {
-      return client.send(request).reply();
+      client.send(request);
+      return request.startsWith("HEAD ") ? client.replyHead() : client.reply();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -52,7 +52,7 @@ final class Description {
         .as("the documented types of %s %s: %s", method, target, reply)
         .contains(type);
     assertThat(response.path("headers").propertyNames()).allMatch(reply.headers()::containsKey);
-    if (type.endsWith("json")) {
+    if (type.endsWith("json") && !method.equals("HEAD")) {
       check(response.path("content").path(type).path("schema"), reply.json());
     }
     if (reply.status() == 200 && !body.isEmpty()) {

@@ -32,7 +32,9 @@ final class EnforcingApiTest {
   void start() throws IOException {
     var list = new Enforcing.ToList(folder.resolve("missing/list"), "{}", List.of());
     var plans =
-        List.of(plan("crowdsec", new Enforcing.ToBouncers(List.of(KEY))), plan("list", list));
+        List.of(
+            plan("crowdsec", new Enforcing.ToBouncers(List.of(KEY), List.of())),
+            plan("list", list));
     mesh = new SmallMesh(folder, 6, new Enforcing(3_600_000, plans));
     mesh.start(0);
     client = mesh.client(0);
@@ -88,6 +90,15 @@ final class EnforcingApiTest {
   }
 
   @Test
+  void aBouncerMayTryItsKeyAndReportItsCounts() {
+    for (String route : List.of("/v1/decisions", "/v1/decisions/stream")) {
+      assertThat(client.send(asBouncer("HEAD", route, "")).status()).isEqualTo(200);
+    }
+    assertThat(client.send(asBouncer("POST", "/v1/usage-metrics", "{}")).status()).isEqualTo(201);
+    assertThat(client.send(asBouncer("POST", "/v1/verdicts", "[]")).status()).isEqualTo(401);
+  }
+
+  @Test
   void aBouncersKeyOpensNothingElseAndNothingElseOpensItsRoutes() {
     for (String route : List.of("/v1/decisions/stream", "/v1/decisions?ip=192.0.2.7")) {
       assertThat(client.get(route).status()).as(route).isEqualTo(403);
@@ -127,5 +138,10 @@ final class EnforcingApiTest {
 
   private static Enforcing.Plan plan(String name, Enforcing.Target target) {
     return new Enforcing.Plan(name, false, Set.of(State.LOCAL), Enforcing.NO_CAP, target);
+  }
+
+  private static String asBouncer(String method, String route, String body) {
+    return "%s %s HTTP/1.1\r\nX-Api-Key: %s\r\nContent-Length: %d\r\n\r\n%s"
+        .formatted(method, route, KEY, body.length(), body);
   }
 }

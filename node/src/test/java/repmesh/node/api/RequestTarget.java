@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
+import java.net.InetAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -55,7 +56,14 @@ public final class RequestTarget implements Target {
     if (url.chars().allMatch(c -> c > ' ' && c != 0x7f)) {
       var head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, url);
       Router.Match match = router.match(head);
-      var request = new Request(match.subject(), match.query(), head.headers(), new byte[0], true);
+      var request =
+          new Request(
+              match.subject(),
+              match.query(),
+              head.headers(),
+              new byte[0],
+              true,
+              InetAddress.getLoopbackAddress());
       mayRefuse(() -> request.positiveNumber("from", 1));
       mayRefuse(() -> request.flag("local"));
       Fields.parse("prefix", match.subject(), Prefix::parse);

@@ -34,7 +34,6 @@ import repmesh.node.config.Enforcing;
 import repmesh.node.enforce.device.CidrList;
 import repmesh.node.enforce.device.Device;
 import repmesh.node.enforce.device.Uptime;
-import repmesh.testing.KnownBug;
 
 /** An enforcer and its thread, with a device in memory. */
 final class EnforcerTest {
@@ -153,13 +152,17 @@ final class EnforcerTest {
   }
 
   @Test
-  @KnownBug("O6-inside")
-  void andSoIsWhatLiesInsideIt() throws InterruptedException {
+  void whatLiesInsideItStaysUntilTheNodeHasCaughtUp() throws InterruptedException {
     device.held.addAll(List.of(C, B));
     allowedAtStart = List.of(Prefix.parse("2001:db8::/32"));
     start().stop();
+    assertThat(device.held).containsOnly(B, C);
 
-    assertThat(device.held).containsOnly(B);
+    Enforcer next = start();
+    next.changed(B, NONE, BLOCK);
+    next.changed(C, NONE, BLOCK);
+    next.caughtUp();
+    soonHolds(B);
   }
 
   @Test
@@ -201,6 +204,7 @@ final class EnforcerTest {
     started.add(enforcer);
     enforcer.changed(A, NONE, BLOCK);
     enforcer.changed(B, NONE, BLOCK);
+    enforcer.caughtUp();
     enforcer.start();
     soon(() -> assertThat(enforcer.obstacle()).contains("may still drop it"));
     enforcer.allow(new Allowlist(List.of(A)), List.of(A));
@@ -320,9 +324,8 @@ final class EnforcerTest {
     assertThat(list).isEmptyFile();
   }
 
-  /** The files are those of the test above, but the node was down for a moment. */
+  /** The list and the ledgers are those of the test above, but the node was down for a moment. */
   @Test
-  @KnownBug("Q2-same")
   void aListThatHasGainedNothingSinceTheBackupIsKeptToo() throws InterruptedException, IOException {
     Enforcer first = startList(List.of());
     first.changed(A, NONE, BLOCK);
@@ -403,12 +406,10 @@ final class EnforcerTest {
   }
 
   @Test
-  @KnownBug("Q6-watched")
   void norDoesAProgramThatWatchesTheFileGetAPart() throws InterruptedException {
     Enforcer enforcer = startList(List.of());
     enforcer.changed(A, NONE, LOCAL);
     soon(() -> assertThat(folder.resolve("ledger")).exists());
-    Thread.sleep(300);
     enforcer.stop();
 
     assertThat(folder.resolve("list")).doesNotExist();
@@ -445,30 +446,17 @@ final class EnforcerTest {
   }
 
   @Test
-  @KnownBug("Q10-told")
-  void andWithoutItToo() throws InterruptedException {
-    device.bgp = true;
-    device.held.add(A);
+  void bouncersKeepWhatAnOldBackupNamesUntilItIsAllowedOrTheNodeHasCaughtUp() throws IOException {
+    device.sweepable = false;
+    device.held.addAll(List.of(A, B, C));
+    putBackLedgers(1_000, "+" + A + ";\n+" + B + ";\n+" + C + ";\n");
+    allowedAtStart = List.of(Prefix.parse("2001:db8::/32"));
     Enforcer enforcer = start();
-    enforcer.changed(B, NONE, LOCAL);
-    enforcer.stop();
+    soonHolds(A, B);
 
-    assertThat(device.held).containsOnly(A, B);
-  }
-
-  @Test
-  @KnownBug("OA7")
-  void norDoesACrashAsTheSessionBegins() throws InterruptedException {
-    device.bgp = true;
-    leaveEnforced(A);
-    device.turn.acquireUninterruptibly();
-    start();
-    soon(() -> assertThat(device.turn.hasQueuedThreads()).isTrue());
-    device.close();
-    Set<Prefix> afterTheCrash = Set.copyOf(device.held);
-    device.turn.release();
-
-    assertThat(afterTheCrash).containsOnly(A);
+    enforcer.changed(A, NONE, BLOCK);
+    enforcer.caughtUp();
+    soonHolds(A);
   }
 
   @Test

@@ -1,20 +1,28 @@
 package repmesh.node.enforce.device;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
+import repmesh.node.config.Enforcing;
 
-/** One connection to a BGP peer, whose routes it ignores. No call waits long for the peer. */
+/** One connection to a BGP peer. No call waits long for the peer. */
 final class BgpSession {
   private static final int PATIENCE_MILLIS = 10_000;
   private static final int KEEPALIVES_PER_HOLD = 4;
   private static final int LONGEST_MESSAGE_BYTES = 4_096;
   private static final int READS_PER_CALL = 64;
 
+  /** BIRD's own default. A node that is frozen for so long loses its session. */
+  private static final int LONGEST_HOLD_SECONDS = 240;
+
+  private final Enforcing.ToBird peer;
+  private final int leaseSeconds;
+  private final Blackholes blackholes;
   private final SocketChannel socket;
   private final Selector selector;
   private final ByteBuffer input = ByteBuffer.allocate(4 * LONGEST_MESSAGE_BYTES);
@@ -23,17 +31,20 @@ final class BgpSession {
   private long keepAliveAtMillis;
   private boolean established;
 
-  BgpSession() throws IOException {
+  /** {@code blackholes} hears of the peer's routes. */
+  BgpSession(Enforcing.ToBird peer, int leaseSeconds, Blackholes blackholes) throws IOException {
+    this.peer = peer;
+    this.leaseSeconds = leaseSeconds;
+    this.blackholes = blackholes;
     socket = SocketChannel.open();
     selector = Selector.open();
   }
 
-  void establish(InetSocketAddress peer, byte[] open, int holdSeconds) throws IOException {
-    holdMillis = holdSeconds * 1000L;
+  /** The peer opens first, since what this end offers depends on that. */
+  void establish() throws IOException {
     socket.setOption(StandardSocketOptions.TCP_NODELAY, true);
-    socket.socket().connect(peer, PATIENCE_MILLIS);
+    socket.socket().connect(peer.address(), PATIENCE_MILLIS);
     socket.configureBlocking(false);
-    send(open);
     long deadlineMillis = Uptime.millis() + PATIENCE_MILLIS;
     while (!established) {
       await(SelectionKey.OP_READ, deadlineMillis);
@@ -51,10 +62,10 @@ final class BgpSession {
 
   /** Listens, and shows that this end is alive. Returns when to call again at the latest. */
   long tend() throws IOException {
-    read();
+    boolean hasMore = read();
     long nowMillis = Uptime.millis();
     if (holdMillis == 0) {
-      return Long.MAX_VALUE;
+      return hasMore ? nowMillis : Long.MAX_VALUE;
     }
     if (nowMillis - heardMillis > holdMillis) {
       throw new IOException("it has been silent for the whole hold time");
@@ -63,7 +74,7 @@ final class BgpSession {
       keepAliveAtMillis = nowMillis + holdMillis / KEEPALIVES_PER_HOLD;
       send(Bgp.keepAlive());
     }
-    return keepAliveAtMillis;
+    return hasMore ? nowMillis : keepAliveAtMillis;
   }
 
   /** Sends no notification, since one would make the peer drop the routes. */
@@ -75,11 +86,12 @@ final class BgpSession {
     }
   }
 
-  private void read() throws IOException {
+  /** Returns whether anything came, so that more may follow. */
+  private boolean read() throws IOException {
     for (int i = 0; i < READS_PER_CALL; i++) {
       int count = socket.read(input);
       if (count == 0) {
-        return;
+        return i > 0;
       }
       if (count < 0) {
         throw new IOException("it closed the connection");
@@ -88,6 +100,7 @@ final class BgpSession {
       takeWholeMessages(input.flip());
       input.compact();
     }
+    return true;
   }
 
   private void takeWholeMessages(ByteBuffer in) throws IOException {
@@ -100,20 +113,35 @@ final class BgpSession {
       if (in.remaining() < length) {
         return;
       }
-      take(in.get(start + 18), in.slice(start + Bgp.HEADER_BYTES, length - Bgp.HEADER_BYTES));
+      ByteBuffer body = in.slice(start + Bgp.HEADER_BYTES, length - Bgp.HEADER_BYTES);
+      try {
+        take(in.get(start + 18), Unpooled.wrappedBuffer(body));
+      } catch (IndexOutOfBoundsException e) {
+        throw new IOException("it sent a malformed message", e);
+      }
       in.position(start + length);
     }
   }
 
-  private void take(int type, ByteBuffer body) throws IOException {
-    if (type == Bgp.OPEN && body.remaining() >= 5) {
-      holdMillis = Math.min(holdMillis, body.getChar(3) * 1000L);
-      send(Bgp.keepAlive());
-    } else if (type == Bgp.KEEPALIVE) {
-      established = true;
-    } else if (type == Bgp.NOTIFICATION && body.remaining() >= 2) {
-      throw new IOException(
-          "it ended the session with error %d/%d".formatted(body.get(0), body.get(1)));
+  private void take(int type, ByteBuf body) throws IOException {
+    switch (type) {
+      case Bgp.OPEN -> {
+        int holdSeconds = Math.min(leaseSeconds, LONGEST_HOLD_SECONDS);
+        holdMillis = Math.min(holdSeconds, body.getUnsignedShort(3)) * 1000L;
+        send(
+            Bgp.open(peer.as(), holdSeconds, leaseSeconds, BgpInput.asksForLongLivedRestart(body)));
+        send(Bgp.keepAlive());
+      }
+      case Bgp.KEEPALIVE -> established = true;
+      case Bgp.UPDATE ->
+          BgpInput.update(
+              body,
+              route -> blackholes.routeAnnounced(route, heardMillis),
+              blackholes::routeWithdrawn);
+      case Bgp.NOTIFICATION ->
+          throw new IOException(
+              "it ended the session with error %d/%d".formatted(body.getByte(0), body.getByte(1)));
+      default -> {}
     }
   }
 

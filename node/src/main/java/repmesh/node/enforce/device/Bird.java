@@ -16,11 +16,9 @@ import repmesh.node.config.Enforcing;
  * keeps the routes for a lease after the node has gone, and then drops them by itself.
  */
 public final class Bird implements Device {
-  /** BIRD's own default. A node that is frozen for so long loses its routes. */
-  private static final int LONGEST_HOLD_SECONDS = 240;
-
   private final Enforcing.ToBird target;
-  private final long leaseSeconds;
+  private final int leaseSeconds;
+  private Blackholes blackholes = new Blackholes();
   private @Nullable BgpSession session;
 
   private interface Talk {
@@ -29,22 +27,20 @@ public final class Bird implements Device {
 
   public Bird(Enforcing.ToBird target, long leaseMillis) {
     this.target = target;
-    this.leaseSeconds = leaseMillis / 1000;
+    this.leaseSeconds = (int) (leaseMillis / 1000);
   }
 
   @Override
   public void open(long nowMillis) throws IOException {
-    int holdSeconds = (int) Math.min(leaseSeconds, LONGEST_HOLD_SECONDS);
-    int restartSeconds = (int) Math.min(leaseSeconds, Bgp.LONGEST_RESTART_SECONDS);
-    byte[] open = Bgp.open(target.as(), holdSeconds, restartSeconds);
-    session = new BgpSession();
-    talk(bird -> bird.establish(target.address(), open, holdSeconds));
+    session = new BgpSession(target, leaseSeconds, blackholes);
+    talk(BgpSession::establish);
   }
 
   @Override
   public void change(List<Prefix> added, List<Prefix> removed, long nowMillis) throws IOException {
-    send(added, (v6, some) -> Bgp.announce(target.as(), v6, some));
-    send(removed, Bgp::withdraw);
+    added.forEach(prefix -> blackholes.block(prefix, nowMillis));
+    removed.forEach(blackholes::lift);
+    sendUpdate();
   }
 
   @Override
@@ -63,11 +59,19 @@ public final class Bird implements Device {
 
   @Override
   public long tend(long nowMillis) throws IOException {
+    long dueMillis;
     try {
-      return Objects.requireNonNull(session).tend();
+      dueMillis = Objects.requireNonNull(session).tend();
     } catch (IOException e) {
       throw explain(e);
     }
+    sendUpdate();
+    return dueMillis;
+  }
+
+  @Override
+  public @Nullable String complaint(long nowMillis) {
+    return blackholes.complaint(nowMillis);
   }
 
   @Override
@@ -76,6 +80,13 @@ public final class Bird implements Device {
       session.close();
       session = null;
     }
+    blackholes = new Blackholes();
+  }
+
+  private void sendUpdate() throws IOException {
+    Blackholes.Update update = blackholes.takeUpdate();
+    send(update.announced(), (v6, some) -> Bgp.announce(target.as(), v6, some));
+    send(update.withdrawn(), Bgp::withdraw);
   }
 
   private void send(List<Prefix> prefixes, BiFunction<Boolean, List<Prefix>, byte[]> update)

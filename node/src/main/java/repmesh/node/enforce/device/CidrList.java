@@ -126,9 +126,25 @@ public final class CidrList implements Device {
   }
 
   @Override
+  public void renewed() {
+    try {
+      onDisk(file::markRenewed);
+    } catch (IOException _) {
+      // Writing the list reports what is wrong with its disk.
+    }
+  }
+
+  @Override
+  public long renewedMillis() throws IOException {
+    return onDisk(file::renewedMillis);
+  }
+
+  @Override
   public long tend(long nowMillis) throws IOException {
     // A reload may hand the file to a device that outlived this machine, and flush that.
-    isLost = isLost && (listed.isEmpty() || !target.reload().isEmpty());
+    // So may a watcher, but a node that is cut off must enforce its own blocks in the end.
+    boolean mayCatchUpSoon = nowMillis - openedMillis < USUAL_CATCH_UP_MILLIS;
+    isLost = isLost && (listed.isEmpty() || !target.reload().isEmpty() || mayCatchUpSoon);
     if (isLost) {
       checkFolder();
       return Long.MAX_VALUE;

@@ -47,6 +47,14 @@ public interface Device {
     return true;
   }
 
+  /** If it does not end leases: the node, which is sure, has renewed all that it holds. */
+  default void renewed() {}
+
+  /** The wall time of the last {@link #renewed()}, in any run, or 0. */
+  default long renewedMillis() throws IOException {
+    return 0;
+  }
+
   /** Whether closing it takes away all that has not been added since it was opened. */
   default boolean dropsStraysAtClose() {
     return false;

@@ -24,19 +24,23 @@ final class NftElements {
   private static final int BATCH_END = 0x11;
   static final int SUBSYSTEM = 10;
   private static final int GET_TABLE = SUBSYSTEM << 8 | 1;
+  private static final int GET_CHAIN = SUBSYSTEM << 8 | 4;
   private static final int GET_RULE = SUBSYSTEM << 8 | 7;
   static final int NEW_ELEMENTS = SUBSYSTEM << 8 | 12;
   private static final int GET_ELEMENTS = SUBSYSTEM << 8 | 13;
   static final int DELETE_ELEMENTS = SUBSYSTEM << 8 | 14;
+  private static final int GET_FLOWTABLE = SUBSYSTEM << 8 | 23;
 
   private static final int REQUEST = 1;
   private static final int DUMP = 0x300;
   private static final int CREATE = 0x400;
   static final byte INET = 1;
+  private static final byte ANY_FAMILY = 0;
 
   private static final int NESTED = 0x8000;
   static final int TABLE = 1;
   private static final int CHAIN = 2;
+  private static final int CHAIN_NAME = 3;
   private static final int SET = 2;
   private static final int ELEMENTS = NESTED | 3;
   private static final int ELEMENT = NESTED | 1;
@@ -134,6 +138,28 @@ final class NftElements {
     return marks(RULE_HANDLE, RULE_EXPRESSIONS);
   }
 
+  /** The names of the table's chains, or none if there is no table. */
+  List<String> chains() throws IOException {
+    out = netlink.request();
+    message(GET_CHAIN, DUMP, () -> {});
+    var found = new ArrayList<String>();
+    netlink.exchange(chain -> {
+      if (values(chain, TABLE).map(Flowtable::text).anyMatch(table::equals)) {
+        values(chain, CHAIN_NAME).map(Flowtable::text).forEach(found::add);
+      }
+    });
+    return found;
+  }
+
+  /** Those of every table. */
+  List<Flowtable> flowtables() throws IOException {
+    out = netlink.request();
+    message(GET_FLOWTABLE, DUMP, () -> {});
+    var found = new ArrayList<Flowtable>();
+    netlink.exchange(attributes -> found.add(Flowtable.read(attributes)));
+    return found;
+  }
+
   /** The kernel's name for the maker of these edits. Known once it has answered a question. */
   int port() {
     return netlink.port();
@@ -192,7 +218,7 @@ final class NftElements {
   private void message(int type, int flags, Runnable attributes) {
     int start = out.position();
     out.putInt(0).putChar((char) type).putChar((char) (REQUEST | flags)).putLong(0);
-    out.put(new byte[] {INET, 0, 0, SUBSYSTEM});
+    out.put(new byte[] {type == GET_FLOWTABLE ? ANY_FAMILY : INET, 0, 0, SUBSYSTEM});
     attributes.run();
     out.putInt(start, out.position() - start);
   }

@@ -25,6 +25,9 @@ import tools.jackson.databind.json.JsonMapper;
 public final class Nftables implements Device {
   private static final String CHAIN = "sources";
 
+  /** Begins the name of a chain that sees a device's packets before a flowtable takes them. */
+  private static final String INGRESS = "ingress_";
+
   /** An empty set that says that the others were filled only to count. */
   private static final String SHADOW_MARK = "shadow";
 
@@ -54,6 +57,8 @@ public final class Nftables implements Device {
   private List<String> tableMarks = List.of();
 
   private List<String> ruleMarks = List.of();
+  private List<Flowtable> flowtables = List.of();
+  private List<String> chains = List.of(CHAIN);
   private boolean wasInShadow;
   private long checkAtMillis;
 
@@ -77,11 +82,11 @@ public final class Nftables implements Device {
     neverEnforced.forEach(sets::remove);
     inherited = !sets.isEmpty();
     samples.clear();
+    elements = new NftElements(table);
     nft(script(neverEnforced));
     wasInShadow = !drops;
-    elements = new NftElements(table);
     tableMarks = elements.tableMarks();
-    ruleMarks = elements.ruleMarks(CHAIN);
+    ruleMarks = readRuleMarks();
     events = new NftEvents(table, elements.port());
   }
 
@@ -145,7 +150,7 @@ public final class Nftables implements Device {
     if (nowMillis >= checkAtMillis) {
       checkAtMillis = nowMillis + CHECK_MILLIS;
       requireSameMarks();
-      if (ruleMarks.size() != EXEMPTIONS.size() + sets.size()) {
+      if (ruleMarks.size() != chains.size() * (EXEMPTIONS.size() + sets.size())) {
         throw new IOException("something else has changed the rules in the node's table");
       }
       if (Objects.requireNonNull(events).wasEdited()) {
@@ -154,8 +159,20 @@ public final class Nftables implements Device {
       for (var sample : samples.entrySet()) {
         elements().require(sample.getKey().name(), sample.getValue());
       }
+      if (!readFlowtables().equals(flowtables)) {
+        layOut(List.of());
+      }
     }
     return checkAtMillis;
+  }
+
+  @Override
+  public @Nullable String complaint(long nowMillis) {
+    return flowtables.stream()
+        .map(Flowtable::complaint)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
   }
 
   @Override
@@ -180,10 +197,22 @@ public final class Nftables implements Device {
   }
 
   private void requireSameMarks() throws IOException {
-    if (!elements().tableMarks().equals(tableMarks)
-        || !elements().ruleMarks(CHAIN).equals(ruleMarks)) {
+    if (!elements().tableMarks().equals(tableMarks) || !readRuleMarks().equals(ruleMarks)) {
       throw new IOException("something else has changed the rules in the node's table");
     }
+  }
+
+  private List<String> readRuleMarks() throws IOException {
+    var marks = new ArrayList<String>();
+    for (String chain : chains) {
+      marks.addAll(elements().ruleMarks(chain));
+    }
+    return marks;
+  }
+
+  /** In shadow mode a second chain would count each packet twice. */
+  private List<Flowtable> readFlowtables() throws IOException {
+    return drops ? elements().flowtables() : List.of();
   }
 
   private void findSets() throws IOException {
@@ -213,19 +242,16 @@ public final class Nftables implements Device {
   private void layOut(List<NftSet> dropped) throws IOException {
     requireSameMarks();
     nft(script(dropped));
-    ruleMarks = elements().ruleMarks(CHAIN);
+    ruleMarks = readRuleMarks();
   }
 
   /** One transaction, which keeps the elements of every set that is not {@code dropped}. */
-  private String script(List<NftSet> dropped) {
+  private String script(List<NftSet> dropped) throws IOException {
     String own = "inet " + table;
     var script = new ArrayList<String>();
     script.add("add table " + own);
     script.add("add counter %s matched".formatted(own));
-    script.add(
-        "add chain %s %s { type filter hook prerouting priority raw; }".formatted(own, CHAIN));
-    script.add("flush chain %s %s".formatted(own, CHAIN));
-    EXEMPTIONS.forEach(rule -> script.add("add rule %s %s %s".formatted(own, CHAIN, rule)));
+    script.addAll(emptyChains(own));
     dropped.forEach(set -> script.add("delete set %s %s".formatted(own, set.name())));
     if (!drops) {
       script.add("add set %s %s { type ipv4_addr; }".formatted(own, SHADOW_MARK));
@@ -234,11 +260,42 @@ public final class Nftables implements Device {
     }
     for (NftSet set : sets) {
       script.add("add set %s %s %s".formatted(own, set.name(), set.declaration()));
-      script.add(
-          "add rule %s %s %s counter name matched %s"
-              .formatted(own, CHAIN, set.match(), drops ? "drop" : "accept"));
+    }
+    for (String chain : chains) {
+      String rule = "add rule %s %s ".formatted(own, chain);
+      String verdict = " counter name matched " + (drops ? "drop" : "accept");
+      EXEMPTIONS.forEach(exemption -> script.add(rule + exemption));
+      sets.forEach(set -> script.add(rule + set.match() + verdict));
     }
     return String.join("; ", script);
+  }
+
+  /**
+   * Chooses the chains for the present flowtables, and gives the commands that leave just those.
+   */
+  private List<String> emptyChains(String own) throws IOException {
+    flowtables = readFlowtables();
+    var commands = new ArrayList<String>();
+    commands.add(
+        "add chain %s %s { type filter hook prerouting priority raw; }".formatted(own, CHAIN));
+    for (String chain : elements().chains()) {
+      if (chain.equals(CHAIN) || chain.startsWith(INGRESS)) {
+        commands.add("flush chain %s %s".formatted(own, chain));
+      }
+      if (chain.startsWith(INGRESS)) {
+        commands.add("delete chain %s %s".formatted(own, chain));
+      }
+    }
+    var names = new ArrayList<>(List.of(CHAIN));
+    Flowtable.hooksBefore(flowtables)
+        .forEach((device, priority) -> {
+          names.add(INGRESS + names.size());
+          commands.add(
+              "add chain %s %s { type filter hook ingress device \"%s\" priority %d; }"
+                  .formatted(own, names.getLast(), device, priority));
+        });
+    chains = List.copyOf(names);
+    return commands;
   }
 
   private static String nft(String... arguments) throws IOException {

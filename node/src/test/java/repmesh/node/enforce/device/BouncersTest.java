@@ -4,41 +4,47 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.log.Prefix;
-import repmesh.node.enforce.device.Bouncers.Ban;
-import repmesh.testing.KnownBug;
+import repmesh.node.config.Enforcing;
 
 final class BouncersTest {
   private static final Prefix A = Prefix.parse("10.0.1.0/24");
   private static final Prefix B = Prefix.parse("2001:db8::7/128");
 
-  private final Bouncers bouncers = new Bouncers(List.of("first", "second"), 3_600_000);
+  private static final Bouncers.Client FIRST = new Bouncers.Client(0, "192.0.2.1", "nginx", true);
+  private static final Bouncers.Client SECOND = new Bouncers.Client(0, "192.0.2.2", "nginx", true);
+  private static final Bouncers.Client NO_RANGES =
+      new Bouncers.Client(0, "192.0.2.3", "traefik", false);
+
+  private final Bouncers bouncers =
+      new Bouncers(new Enforcing.ToBouncers(List.of("key"), List.of()), 3_600_000);
 
   @Test
   void aChangeIsRepeatedForAWhileInCaseAnAnswerWasLost() {
-    bouncers.poll(0, true, 0);
+    bouncers.poll(FIRST, true, 0);
     bouncers.change(List.of(A), List.of(), 5_000);
-    for (long millis = 10_000; millis <= 30_000; millis += 10_000) {
-      assertThat(bouncers.poll(0, false, millis).added()).map(Ban::prefix).containsExactly(A);
+    for (long millis = 10_000; millis <= 300_000; millis += 10_000) {
+      assertThat(bouncers.poll(FIRST, false, millis).added()).map(Ban::prefix).containsExactly(A);
     }
-    bouncers.poll(0, false, 40_000);
-    assertThat(bouncers.poll(0, false, 50_000).added()).isEmpty();
-    assertThat(bouncers.poll(0, true, 60_000).added()).map(Ban::prefix).containsExactly(A);
+    bouncers.poll(FIRST, false, 310_000);
+    assertThat(bouncers.poll(FIRST, false, 320_000).added()).isEmpty();
+    assertThat(bouncers.poll(FIRST, true, 330_000).added()).map(Ban::prefix).containsExactly(A);
   }
 
   @Test
   void aBouncerThatWasAwayHearsOnlyHowEachPrefixEndedUp() {
-    bouncers.poll(1, true, 0);
+    bouncers.poll(SECOND, true, 0);
     bouncers.change(List.of(A, B), List.of(), 1_000);
     bouncers.change(List.of(), List.of(A, B), 2_000);
     bouncers.change(List.of(B), List.of(), 3_000);
-    bouncers.poll(0, false, 500_000);
+    bouncers.poll(FIRST, false, 500_000);
     bouncers.tend(600_000);
 
-    Bouncers.Poll poll = bouncers.poll(1, false, 600_000);
+    Bouncers.Poll poll = bouncers.poll(SECOND, false, 600_000);
     assertThat(poll.deleted()).map(Ban::value).containsExactly("10.0.1.0/24");
     assertThat(poll.added()).map(Ban::value).containsExactly("2001:db8::7");
   }
@@ -46,15 +52,15 @@ final class BouncersTest {
   @Test
   void requestsThatWereGivenUpInPausesSkipNothing() {
     bouncers.change(List.of(B), List.of(), 0);
-    bouncers.poll(0, true, 0);
+    bouncers.poll(FIRST, true, 0);
     bouncers.change(List.of(A), List.of(B), 1_000);
     for (long resumedMillis : List.of(41_000L, 600_000L)) {
       for (int i = 0; i < 40; i++) {
-        bouncers.poll(0, false, resumedMillis + i);
+        bouncers.poll(FIRST, false, resumedMillis + i);
       }
     }
 
-    Bouncers.Poll poll = bouncers.poll(0, false, 610_000);
+    Bouncers.Poll poll = bouncers.poll(FIRST, false, 610_000);
     assertThat(poll.added()).map(Ban::prefix).containsExactly(A);
     assertThat(poll.deleted()).map(Ban::prefix).containsExactly(B);
   }
@@ -62,23 +68,22 @@ final class BouncersTest {
   @Test
   void aChangeThatWasHeldUpOnItsWayIsStillTold() {
     for (long millis = 0; millis <= 60_000; millis += 1_000) {
-      bouncers.poll(0, false, millis);
+      bouncers.poll(FIRST, false, millis);
     }
     bouncers.change(List.of(A), List.of(), 1_000);
 
-    assertThat(bouncers.poll(0, false, 61_000).added()).map(Ban::prefix).containsExactly(A);
+    assertThat(bouncers.poll(FIRST, false, 61_000).added()).map(Ban::prefix).containsExactly(A);
   }
 
   @Test
-  @KnownBug("Q1-lost")
   void norDoesAMinuteOfLostAnswersSkipAnything() {
-    bouncers.poll(0, true, 0);
+    bouncers.poll(FIRST, true, 0);
     bouncers.change(List.of(A), List.of(), 1_000);
     for (long millis = 10_000; millis <= 60_000; millis += 10_000) {
-      bouncers.poll(0, false, millis);
+      bouncers.poll(FIRST, false, millis);
     }
 
-    assertThat(bouncers.poll(0, false, 70_000).added()).map(Ban::prefix).containsExactly(A);
+    assertThat(bouncers.poll(FIRST, false, 70_000).added()).map(Ban::prefix).containsExactly(A);
   }
 
   @ParameterizedTest
@@ -86,20 +91,22 @@ final class BouncersTest {
   void whatLostAnswersHadComesAgainWithinAsLongAndTwoMinutes(long lostMillis) {
     bouncers.change(List.of(B), List.of(), 0);
     for (long millis = 0; millis <= 300_000; millis += 10_000) {
-      bouncers.poll(0, millis == 0, millis);
+      bouncers.poll(FIRST, millis == 0, millis);
     }
     bouncers.change(List.of(A), List.of(B), 301_000);
     bouncers.change(List.of(A), List.of(), 302_000);
+    List<Prefix> burst = networks(3_000);
+    bouncers.change(burst, List.of(), 303_000);
     var added = new ArrayList<Ban>();
     var deleted = new ArrayList<Ban>();
     for (long millis = 10_000; millis <= 2 * lostMillis + 120_000; millis += 10_000) {
-      Bouncers.Poll poll = bouncers.poll(0, false, 300_000 + millis);
+      Bouncers.Poll poll = bouncers.poll(FIRST, false, 300_000 + millis);
       if (millis > lostMillis) {
         added.addAll(poll.added());
         deleted.addAll(poll.deleted());
       }
     }
-    assertThat(added).map(Ban::prefix).containsOnly(A);
+    assertThat(added).map(Ban::prefix).contains(A).doesNotContain(B);
     assertThat(deleted).map(Ban::prefix).containsOnly(B);
   }
 
@@ -112,7 +119,7 @@ final class BouncersTest {
         bouncers.change(List.of(A), List.of(), millis);
         told = 0;
       }
-      told += bouncers.poll(0, false, millis).added().size();
+      told += bouncers.poll(FIRST, false, millis).added().size();
     }
     assertThat(told).isEqualTo(4);
   }
@@ -121,7 +128,61 @@ final class BouncersTest {
   void itComplainsWhenNoBouncerAsks() {
     bouncers.open(0);
     assertThat(bouncers.complaint(200_000)).contains("no bouncer");
-    bouncers.poll(0, false, 200_000);
+    bouncers.poll(FIRST, false, 200_000);
     assertThat(bouncers.complaint(201_000)).isNull();
+  }
+
+  @Test
+  void ofABurstOnlyTheNewestAreRepeatedForLong() {
+    List<Prefix> burst = networks(1_000);
+    bouncers.change(burst, List.of(), 0);
+    for (long millis = 0; millis <= 30_000; millis += 10_000) {
+      assertThat(bouncers.poll(FIRST, false, millis).added()).hasSize(1_000);
+    }
+    assertThat(bouncers.poll(FIRST, false, 40_000).added())
+        .map(Ban::prefix)
+        .isEqualTo(burst.reversed().subList(0, 200));
+  }
+
+  @Test
+  void anAddressStaysBannedWhileAnyRangeHoldsIt() {
+    Prefix half = Prefix.parse("10.0.1.128/25");
+    bouncers.change(List.of(A, B), List.of(), 0);
+    assertThat(bouncers.poll(NO_RANGES, true, 0).added())
+        .hasSize(257)
+        .allMatch(ban -> ban.scope().equals("Ip"));
+
+    bouncers.change(List.of(half), List.of(A, B), 1_000);
+    Bouncers.Poll poll = bouncers.poll(NO_RANGES, false, 2_000);
+    assertThat(poll.added()).hasSize(128).allMatch(ban -> half.contains(ban.prefix()));
+    assertThat(poll.deleted()).hasSize(129).noneMatch(ban -> half.contains(ban.prefix()));
+    assertThat(bouncers.complaint(2_000)).isNull();
+  }
+
+  @Test
+  void aRangeThatTheLastRunLiftedIsLiftedAsAddressesToo() {
+    bouncers.change(List.of(), List.of(A), 0);
+    assertThat(bouncers.poll(NO_RANGES, false, 0).deleted()).hasSize(256);
+  }
+
+  @Test
+  void whatCannotBeExpandedIsReportedUntilItFitsOrIsLifted() {
+    Prefix wide = Prefix.parse("2001:db8::/48");
+    List<Prefix> full = networks(RangeExpansion.MOST_ADDRESSES / 256);
+    bouncers.change(full, List.of(), 0);
+    bouncers.change(List.of(A, B, wide), List.of(), 0);
+    assertThat(bouncers.poll(NO_RANGES, true, 0).added().size())
+        .isEqualTo(RangeExpansion.MOST_ADDRESSES + 1);
+    assertThat(bouncers.complaint(0)).contains("traefik at 192.0.2.3", "2 of the ranges");
+
+    bouncers.change(List.of(), List.of(wide, full.getFirst()), 1_000);
+    bouncers.tend(1_000);
+    assertThat(bouncers.poll(NO_RANGES, false, 1_000).added().getLast().value())
+        .isEqualTo("10.0.1.255");
+    assertThat(bouncers.complaint(1_000)).isNull();
+  }
+
+  private static List<Prefix> networks(int count) {
+    return IntStream.range(0, count).mapToObj(i -> Prefix.v4((11 << 24) + (i << 8), 24)).toList();
   }
 }

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import repmesh.core.log.Prefix;
 import repmesh.node.config.Enforcing;
-import repmesh.testing.KnownBug;
 
 final class CidrListTest {
   private static final Prefix A = Prefix.parse("10.0.1.0/24");
@@ -98,16 +97,28 @@ final class CidrListTest {
 
   /** A pipe that nobody reads stands for the disk. */
   @Test
-  @KnownBug("F3-list")
-  void andOnADiskThatHangs() throws Exception {
+  void onADiskThatHangsALineStaysAndTheListSaysSo() throws Exception {
     Path file = Files.writeString(folder.resolve("list"), A + "\n10.0.2.0/24\n");
     Path pipe = folder.resolve(".list.new");
     assertThat(run("mkfifo", pipe.toString())).isTrue();
     var list = new CidrList(new Enforcing.ToList(file, "{}", List.of()));
     list.open(0);
     list.change(List.of(), List.of(A), 0);
-    assertThatCode(() -> list.tend(0)).doesNotThrowAnyException();
-    assertThat(file).hasContent("10.0.2.0/24\n");
+    assertThatThrownBy(() -> list.tend(0)).hasMessageContaining("cannot write the list");
+    assertThat(file).hasContent(A + "\n10.0.2.0/24\n");
+  }
+
+  @Test
+  void aLostListIsWrittenInPartOnlyIfTheNodeHasNotCaughtUpInTenSeconds() throws IOException {
+    Path file = folder.resolve("lost");
+    var list = new CidrList(new Enforcing.ToList(file, "{}", List.of()));
+    list.expectStrays();
+    list.open(0);
+    list.change(List.of(A), List.of(), 0);
+    list.tend(9_999);
+    assertThat(file).doesNotExist();
+    list.tend(10_000);
+    assertThat(file).hasContent(A + "\n");
   }
 
   private static List<Prefix> addresses(int from, int to) {

@@ -1,0 +1,109 @@
+package repmesh.node.enforce.device;
+
+import static repmesh.node.crypto.NodeSalt.SALT;
+
+import java.util.Comparator;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.log.Prefix;
+import repmesh.core.table.SaltedSet;
+
+/**
+ * The bans as single addresses, for bouncers that understand no range. A ban is expanded whole or
+ * not at all, and those that are not are counted.
+ */
+final class RangeExpansion {
+  /** Traefik is slow to take them, and waits for that: journal/what-a-device-cannot-express.md. */
+  static final int MOST_ADDRESSES = 1 << 16;
+
+  private static final int MOST_HOST_BITS = 16;
+
+  private final BanLog addresses = new BanLog();
+  private final SaltedSet<Prefix> expanded = new SaltedSet<>(SALT);
+
+  /** Oldest first. */
+  private final SaltedSet<Prefix> waitingForRoom = new SaltedSet<>(SALT);
+
+  private final SaltedSet<Prefix> tooWide = new SaltedSet<>(SALT);
+  private long room = MOST_ADDRESSES;
+
+  RangeExpansion(BanLog ranges) {
+    ranges.liftsAfter(0).reversed().stream()
+        .sorted(Comparator.comparingInt(lift -> hostBits(lift.prefix())))
+        .forEach(lift -> lift(lift.prefix(), lift.changedMillis()));
+    ranges.bansAfter(0).forEach(ban -> ban(ban.prefix(), ban.changedMillis()));
+  }
+
+  BanLog log() {
+    return addresses;
+  }
+
+  void ban(Prefix prefix, long nowMillis) {
+    if (hostBits(prefix) > MOST_HOST_BITS) {
+      tooWide.add(prefix);
+    } else if (expanded.contains(prefix) || cost(prefix) <= room) {
+      room -= expanded.add(prefix) ? cost(prefix) : 0;
+      waitingForRoom.remove(prefix);
+      addressesOf(prefix).forEach(address -> addresses.ban(address, nowMillis));
+    } else {
+      waitingForRoom.add(prefix);
+    }
+  }
+
+  void lift(Prefix prefix, long nowMillis) {
+    tooWide.remove(prefix);
+    if (hostBits(prefix) > MOST_HOST_BITS) {
+      return;
+    }
+    waitingForRoom.remove(prefix);
+    boolean wasExpanded = expanded.remove(prefix);
+    room += wasExpanded ? cost(prefix) : 0;
+    // If this run has not expanded it, the last may have.
+    if (wasExpanded || cost(prefix) == 0 || addresses.liftCount() < MOST_ADDRESSES) {
+      addressesOf(prefix)
+          .filter(address -> !addresses.isBanned(address) || !isExpanded(address))
+          .forEach(address -> addresses.lift(address, nowMillis));
+      addresses.forgetLifts(Long.MIN_VALUE, 3 * MOST_ADDRESSES);
+    }
+  }
+
+  /** Gives the room that lifts have made to the bans that have waited longest. */
+  void fill(long nowMillis) {
+    while (!waitingForRoom.isEmpty() && cost(waitingForRoom.first()) <= room) {
+      ban(waitingForRoom.first(), nowMillis);
+    }
+  }
+
+  /** What is not in force, or null. */
+  @Nullable String shortfall() {
+    int count = tooWide.size() + waitingForRoom.size();
+    return count == 0
+        ? null
+        : "%,d of the ranges, such as %s"
+            .formatted(count, (tooWide.isEmpty() ? waitingForRoom : tooWide).first());
+  }
+
+  private boolean isExpanded(Prefix address) {
+    return Stream.iterate(address, Prefix::wider)
+        .limit(MOST_HOST_BITS + 1)
+        .anyMatch(expanded::contains);
+  }
+
+  /** A ban of one address is passed on as it is. */
+  private static long cost(Prefix prefix) {
+    return hostBits(prefix) == 0 ? 0 : 1L << hostBits(prefix);
+  }
+
+  private static int hostBits(Prefix prefix) {
+    return (prefix.v6() ? 128 : 32) - prefix.length();
+  }
+
+  private static Stream<Prefix> addressesOf(Prefix prefix) {
+    return LongStream.range(0, 1L << hostBits(prefix))
+        .mapToObj(host ->
+            prefix.v6()
+                ? new Prefix(true, prefix.high(), prefix.low() | host, 128)
+                : new Prefix(false, prefix.high() | host << 32, 0, 32));
+  }
+}
