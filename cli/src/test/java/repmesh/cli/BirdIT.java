@@ -185,14 +185,13 @@ class BirdIT {
 
   /** As when a node crashes just after a start, or has lost its ledgers and stops again. */
   @Test
-  void sessionsThatEndBeforeTheyHaveAnnouncedAllFlushNothing() throws IOException {
+  void aRouteOutlivesOneSessionButNotTheNext() throws IOException {
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 1179);
     var node = new Bird(new Enforcing.ToBird(address, 64_666), 3_600_000);
-    List<String> blocks =
-        List.of("198.51.100.0/24", "2001:db8::/48", "203.0.113.0/24", "100.64.0.0/24");
+    List<String> blocks = List.of("198.51.100.0/24", "203.0.113.0/24");
     try (var bird =
         new Daemon("bird -f -c config -s control", KERNEL + Daemon.documented("bird"))) {
-      String show = "birdcl -s control show route all table ";
+      String show = "birdcl -s control show route";
       for (String block : blocks) {
         Mesh.within(Mesh.PROMISED)
             .ignoreExceptions()
@@ -201,14 +200,12 @@ class BirdIT {
               node.open(0);
             });
         node.change(List.of(Prefix.parse(block)), List.of(), 0);
-        Mesh.within(Mesh.PROMISED).until(() -> bird.shell(show + "all").contains(block));
+        Mesh.within(Mesh.PROMISED).until(() -> bird.shell(show).contains(block));
+        assertThat(bird.shell(show)).contains(blocks.getFirst());
         node.close();
       }
-      Mesh.within(Mesh.PROMISED)
-          .until(() -> bird.shell(show + "repmesh4 " + blocks.getLast()).contains("(65535,6)"));
-      assertThat(bird.shell(show + "master4 table master6"))
-          .contains(blocks)
-          .doesNotContain("(65535,6)");
+      Mesh.within(Mesh.PROMISED).until(() -> !bird.shell(show).contains(blocks.getFirst()));
+      assertThat(bird.shell(show)).contains(blocks.getLast());
     }
   }
 }

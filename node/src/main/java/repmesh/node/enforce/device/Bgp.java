@@ -9,7 +9,7 @@ import repmesh.core.log.Prefix;
 
 /**
  * The few messages of BGP that announcing blackholes takes: RFC 4271, with both families (4760),
- * long AS numbers (6793) and graceful restart (4724, 9494).
+ * long AS numbers (6793) and graceful restart (4724).
  */
 final class Bgp {
   static final int HEADER_BYTES = 19;
@@ -20,15 +20,14 @@ final class Bgp {
   /** So many of the longest prefixes fit a message's 4,096 bytes. */
   static final int PREFIXES_PER_UPDATE = 230;
 
-  private static final int LONGEST_RESTART_SECONDS = 4_095;
+  static final int LONGEST_RESTART_SECONDS = 4_095;
 
   static final int UPDATE = 2;
   private static final int VERSION = 4;
   private static final int STAND_IN_AS = 23_456;
   private static final int UNICAST = 1;
 
-  static final int CAPABILITIES = 2;
-  static final int LONG_LIVED_RESTART = 71;
+  private static final int CAPABILITIES = 2;
   private static final int MULTIPROTOCOL = 1;
   private static final int GRACEFUL_RESTART = 64;
   private static final int LONG_AS = 65;
@@ -54,12 +53,8 @@ final class Bgp {
 
   private Bgp() {}
 
-  /**
-   * Asks the peer to keep the routes for {@code keepSeconds} after the connection ends. Unless that
-   * is {@code longLived}, the end of the next connection drops those that it has not announced.
-   */
-  static byte[] open(long as, int holdSeconds, int keepSeconds, boolean longLived) {
-    int restartSeconds = longLived ? 0 : Math.min(keepSeconds, LONGEST_RESTART_SECONDS);
+  /** Asks the peer to keep the routes for {@code restartSeconds} after the connection ends. */
+  static byte[] open(long as, int holdSeconds, int restartSeconds) {
     ByteBuf offers = Unpooled.buffer();
     offers.writeByte(LONG_AS).writeByte(4).writeInt((int) as);
     for (boolean v6 : List.of(false, true)) {
@@ -68,16 +63,6 @@ final class Bgp {
     offers.writeByte(GRACEFUL_RESTART).writeByte(10).writeShort(RESTARTED | restartSeconds);
     for (boolean v6 : List.of(false, true)) {
       offers.writeShort(family(v6)).writeByte(UNICAST).writeByte(FORWARDING_KEPT);
-    }
-    if (longLived) {
-      offers.writeByte(LONG_LIVED_RESTART).writeByte(14);
-      for (boolean v6 : List.of(false, true)) {
-        offers
-            .writeShort(family(v6))
-            .writeByte(UNICAST)
-            .writeByte(FORWARDING_KEPT)
-            .writeMedium(keepSeconds);
-      }
     }
     return message(
         OPEN,

@@ -5,28 +5,13 @@ import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import repmesh.core.log.Prefix;
 
-/** Reads the bodies of a peer's messages. A bad length throws {@link IndexOutOfBoundsException}. */
+/** Reads the routes in a peer's updates. A bad length throws {@link IndexOutOfBoundsException}. */
 final class BgpInput {
-  private static final int OPEN_BYTES = 9;
   private static final int LONG_LENGTH = 0x10;
   private static final int REACHABLE = 14;
   private static final int UNREACHABLE = 15;
 
   private BgpInput() {}
-
-  /** A peer that merely knows of long-lived graceful restart offers it for no family. */
-  static boolean asksForLongLivedRestart(ByteBuf open) {
-    for (ByteBuf parameters = counted(open.skipBytes(OPEN_BYTES)); parameters.isReadable(); ) {
-      boolean isCapabilities = parameters.readByte() == Bgp.CAPABILITIES;
-      for (ByteBuf offers = counted(parameters); isCapabilities && offers.isReadable(); ) {
-        int code = offers.readUnsignedByte();
-        if (counted(offers).isReadable() && code == Bgp.LONG_LIVED_RESTART) {
-          return true;
-        }
-      }
-    }
-    return false;
-  }
 
   static void update(ByteBuf body, Consumer<Prefix> announced, Consumer<Prefix> withdrawn) {
     prefixes(false, body.readSlice(body.readUnsignedShort()), withdrawn);

@@ -1,5 +1,6 @@
 package repmesh.node.enforce.device;
 
+import java.net.InetSocketAddress;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -17,11 +18,6 @@ final class BgpSession {
   private static final int LONGEST_MESSAGE_BYTES = 4_096;
   private static final int READS_PER_CALL = 64;
 
-  /** BIRD's own default. A node that is frozen for so long loses its session. */
-  private static final int LONGEST_HOLD_SECONDS = 240;
-
-  private final Enforcing.ToBird peer;
-  private final int leaseSeconds;
   private final Blackholes blackholes;
   private final SocketChannel socket;
   private final Selector selector;
@@ -32,19 +28,18 @@ final class BgpSession {
   private boolean established;
 
   /** {@code blackholes} hears of the peer's routes. */
-  BgpSession(Enforcing.ToBird peer, int leaseSeconds, Blackholes blackholes) throws IOException {
-    this.peer = peer;
-    this.leaseSeconds = leaseSeconds;
+  BgpSession(Blackholes blackholes) throws IOException {
     this.blackholes = blackholes;
     socket = SocketChannel.open();
     selector = Selector.open();
   }
 
-  /** The peer opens first, since what this end offers depends on that. */
-  void establish() throws IOException {
+  void establish(InetSocketAddress peer, byte[] open, int holdSeconds) throws IOException {
+    holdMillis = holdSeconds * 1000L;
     socket.setOption(StandardSocketOptions.TCP_NODELAY, true);
-    socket.socket().connect(peer.address(), PATIENCE_MILLIS);
+    socket.socket().connect(peer, PATIENCE_MILLIS);
     socket.configureBlocking(false);
+    send(open);
     long deadlineMillis = Uptime.millis() + PATIENCE_MILLIS;
     while (!established) {
       await(SelectionKey.OP_READ, deadlineMillis);
@@ -126,10 +121,7 @@ final class BgpSession {
   private void take(int type, ByteBuf body) throws IOException {
     switch (type) {
       case Bgp.OPEN -> {
-        int holdSeconds = Math.min(leaseSeconds, LONGEST_HOLD_SECONDS);
-        holdMillis = Math.min(holdSeconds, body.getUnsignedShort(3)) * 1000L;
-        send(
-            Bgp.open(peer.as(), holdSeconds, leaseSeconds, BgpInput.asksForLongLivedRestart(body)));
+        holdMillis = Math.min(holdMillis, body.getUnsignedShort(3) * 1000L);
         send(Bgp.keepAlive());
       }
       case Bgp.KEEPALIVE -> established = true;

@@ -16,6 +16,9 @@ import repmesh.node.config.Enforcing;
  * keeps the routes for a lease after the node has gone, and then drops them by itself.
  */
 public final class Bird implements Device {
+  /** BIRD's own default. A node that is frozen for so long loses its routes. */
+  private static final int LONGEST_HOLD_SECONDS = 240;
+
   private final Enforcing.ToBird target;
   private final int leaseSeconds;
   private Blackholes blackholes = new Blackholes();
@@ -32,8 +35,11 @@ public final class Bird implements Device {
 
   @Override
   public void open(long nowMillis) throws IOException {
-    session = new BgpSession(target, leaseSeconds, blackholes);
-    talk(BgpSession::establish);
+    int holdSeconds = Math.min(leaseSeconds, LONGEST_HOLD_SECONDS);
+    int restartSeconds = Math.min(leaseSeconds, Bgp.LONGEST_RESTART_SECONDS);
+    byte[] open = Bgp.open(target.as(), holdSeconds, restartSeconds);
+    session = new BgpSession(blackholes);
+    talk(bird -> bird.establish(target.address(), open, holdSeconds));
   }
 
   @Override
