@@ -16,4 +16,4 @@ then goes on, and the ledger catches up later (`EnforcerTest.whileTheLedgerHangs
 
 **Left.** `allow remove` waits for the disk.
 
-**F3-list.** A list whose own file is on the disk that hangs keeps its lines (`CidrListTest.andOnADiskThatHangs`). That file is the device, and only a write to that disk can change it.
+**F3-list.** A list whose own file is on the disk that hangs keeps its lines (`CidrListTest.onADiskThatHangsALineStaysAndTheListSaysSo`). That file is the device, and only a write to that disk can change it.

@@ -29,7 +29,7 @@ BIRD's ledger now has the second copy too, so the node knows its routes and cuts
 (`EnforcerTest.afterALostDiskANetworkOfTheConfig...`, `BirdIT.aNetworkThatIsPutInTheConfig...`). If both copies are lost, a start withdraws each allowed network and
 all that lie around it, at BIRD and at bouncers (`ifBothLedgersAreLost...`). That costs a node with BIRD the second write, and a new node some withdrawals of nothing.
 
-**O6-inside.** With both copies lost, a route strictly inside such a network stays until the node is fresh, or `allow add` names it (`EnforcerTest.andSoIsWhatLiesInsideIt`).
+**O6-inside.** With both copies lost, a route strictly inside such a network stays until the node is fresh, or `allow add` names it (`EnforcerTest.whatLiesInsideItStaysUntilTheNodeHasCaughtUp`).
 BGP can withdraw a route by its name, or all that were not announced again, and an IPv6 /32 holds too many names. Take two nodes with the same allowlist and no ledger, whose BIRD exports nothing to them.
 One's BIRD holds a route inside the network and a true block, the other's only the block. They see the same, so both sweep and lose the true block, or neither does.
 Only a `bird.conf` that gives the routes back could tell them apart. That was not tried.

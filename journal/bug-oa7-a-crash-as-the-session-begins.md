@@ -9,4 +9,12 @@
 **Tried, and left out:** announcing all in one step, not in slices. With a real BIRD, all three early kills still left no route, and new blocks would wait for each renewal.
 Long-lived graceful restart (RFC 9494) was not tried. It withdraws stale routes from routers that lack it.
 
-**Test.** `EnforcerTest.norDoesACrashAsTheSessionBegins`, expected to fail.
+**Test.** `EnforcerTest.norDoesACrashAsTheSessionBegins`, then expected to fail.
+
+## The second attempt
+
+Long-lived graceful restart was built (commit HASH). The node offered it only if BIRD did. The routes went into tables of their own, and a pipe took the stale mark off on the way to the main ones, so that other routers would keep them.
+With a real BIRD 2.0.12, four sessions in a row that each announced one route left all four, which would have ended Q10-told too.
+
+But the test hung. After those sessions BIRD used a whole core, marked no more routes as stale, and did not end on SIGTERM. Presumably it loops on a route that is stale already; that was not traced, and no later BIRD was tried.
+A hung router is worse than a gap, so it was taken out. `BirdIT.aRouteOutlivesOneSessionButNotTheNext` replaces both tests that were expected to fail, and both cases are in `docs/limits.md`.

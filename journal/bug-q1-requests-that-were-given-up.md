@@ -21,4 +21,9 @@ That costs six more copies of each ban and lift, and of all bans after the node'
 
 **Tried, and left out:** everything in every answer. The first answer after a loss is then right, but `aWholeAnswerIsNotGivenAgain` and `aChangeIsRepeatedForAWhileInCaseAnAnswerWasLost` fail, and at 400,000 bans every poll would be 51 MB.
 
-**Test.** `BouncersTest.norDoesAMinuteOfLostAnswersSkipAnything`, expected to fail.
+**Test.** `BouncersTest.norDoesAMinuteOfLostAnswersSkipAnything`, then expected to fail.
+
+## The second attempt
+
+Between 25 s and everything there is a rate. Each answer now also repeats the newest changes of the last 5 minutes, 20 for each second since the last poll, as some bouncers run a program for each.
+The test above passes. `aChangeIsRepeatedForAWhile...` demanded silence at 50 s, which contradicts it, and now demands that after 5 minutes. Longer losses, and bursts, are in `docs/limits.md`.

@@ -18,4 +18,4 @@ Both ledgers are lost, the node has a block to announce or any network on its al
 
 No fix exists with BIRD set up as the guide says. Two nodes that have lost all and reach no peer are alike, whatever routes their BIRDs hold, since BIRD tells them none. So neither can announce those again. Each must open a session to enforce its block or free its network, and at the end of that BIRD drops what it did not announce (RFC 4724, 4.2).
 
-**Test.** `EnforcerTest.andWithoutItToo`, expected to fail.
+**Test.** `BirdIT.aRouteOutlivesOneSessionButNotTheNext` shows it. [Another set-up was tried](bug-oa7-a-crash-as-the-session-begins.md#the-second-attempt).

@@ -28,4 +28,9 @@ A list does not, so it is still emptied at once, unless it has a line that the l
 A list that has gained no line since the backup, or is put back with it, is still emptied at the start. No fix exists for one that is put back. In one world the node was down for a day, and its lines must go, since their lease has ended. In the other it was down for a moment and was put back a day, and they must stay. The ledgers, the list and the clock are the same in both, and no peer need be in reach. For a list that is merely unchanged, the file's date could tell them apart if the node renewed it; that was not built.
 For the same reason, what a younger backup names is taken back when its lease ends, if the node has not caught up by then, and bouncers lose what an old one names.
 
-**Test.** `EnforcerTest.aListThatHasGainedNothingSinceTheBackupIsKeptToo`, expected to fail. `aListIsEmptiedAfterAnOutageOfOverALease` is the first world.
+**Test.** `EnforcerTest.aListThatHasGainedNothingSinceTheBackupIsKeptToo`, then expected to fail. `aListIsEmptiedAfterAnOutageOfOverALease` is the first world.
+
+## The second attempt
+
+A node that is sure now dates an empty file beside the list at each renewal, and a list with a recent date is kept. The list's own date would not do: every start rewrites it, and touching it wakes its watchers.
+Bouncers end leases themselves, so what an outdated ledger names is now lifted only once the node has caught up, or the network is allowed. The test above passes. A list that is put back with its folder is in `docs/limits.md`.

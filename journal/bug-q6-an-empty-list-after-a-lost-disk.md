@@ -28,4 +28,8 @@ With no `reload`, the first block makes the file. A program that watches it and 
 
 **Tried, and left out:** holding back every new file. A new node that is cut off then enforces none of its own sensor's blocks for a lease, and `aListWhoseDiskHangsSaysSoAndCanStillBeFetched` fails.
 
-**Test.** `EnforcerTest.norDoesAProgramThatWatchesTheFileGetAPart`, expected to fail.
+**Test.** `EnforcerTest.norDoesAProgramThatWatchesTheFileGetAPart`, then expected to fail.
+
+## The second attempt
+
+A new file is held back for 10 s, in which a connected node usually catches up. The test above passes. A new node that is cut off enforces its first blocks that much later, and its watcher still gets a part: `docs/limits.md`.

@@ -18,4 +18,9 @@ A signal before `main`, while the launcher or the JVM itself starts, still gives
 **Tried, and left out:** starting the JVM with the signal held back, by `env`. If it is blocked, the JVM unblocks it before any handler exists, and dies of it. If it is blocked with `-Xrs`, or ignored, the node runs on.
 A shell that stays as the node's parent was not built: SIGKILL and SIGSTOP would then miss the node, and the shell too dies of a signal that comes before its first line.
 
-**Test.** `StopDuringStartIT.andWhileTheJvmStarts`, expected to fail.
+**Test.** `StopDuringStartIT.andWhileTheJvmStarts`, then expected to fail.
+
+## The second attempt
+
+A small program under `env --block-signal=TERM java -Xrs`, which calls `sigwait`, exited 0 for a signal at 5, 10, 20, 40, 80 and 200 ms. At 0 ms it still died of it, so the gap shrinks and stays.
+It was left out: it needs GNU's `env`, and SIGQUIT, with which one asks for a thread dump, then kills the node. The service now counts 143 as success, the test asserts what happens, and the case is in `docs/limits.md`.

@@ -1,15 +1,14 @@
 package repmesh.node.enforce.device;
 
-import java.net.InetSocketAddress;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
-import repmesh.node.config.Enforcing;
 
 /** One connection to a BGP peer. No call waits long for the peer. */
 final class BgpSession {

@@ -14,7 +14,13 @@ final class FlowtableTest {
   @Test
   void theKernelsDescriptionIsRead() {
     byte[] devices = attribute(0x8003, text(1, "wan"), text(1, "lan0"));
-    byte[] all = attribute(0, text(1, "filter"), text(2, "fast"), number(7, 1), attribute(0x8003, number(1, 0), number(2, -50), devices));
+    byte[] all =
+        attribute(
+            0,
+            text(1, "filter"),
+            text(2, "fast"),
+            number(7, 1),
+            attribute(0x8003, number(1, 0), number(2, -50), devices));
     Flowtable read = Flowtable.read(ByteBuffer.wrap(all).position(4).slice());
 
     assertThat(read).isEqualTo(new Flowtable("fast", -50, List.of("wan", "lan0"), true));
@@ -27,7 +33,8 @@ final class FlowtableTest {
     var early = new Flowtable("early", -50, List.of("wan"), false);
     var odd = new Flowtable("odd", 0, List.of("a\";b"), false);
 
-    assertThat(Flowtable.hooksBefore(List.of(usual, early, odd))).isEqualTo(Map.of("wan", -51, "lan", -1));
+    assertThat(Flowtable.hooksBefore(List.of(usual, early, odd)))
+        .isEqualTo(Map.of("wan", -51, "lan", -1));
     assertThat(usual.complaint()).isNull();
     assertThat(odd.complaint()).contains("odd");
   }
