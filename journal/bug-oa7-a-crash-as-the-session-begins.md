@@ -13,7 +13,7 @@ Long-lived graceful restart (RFC 9494) was not tried. It withdraws stale routes 
 
 ## The second attempt
 
-Long-lived graceful restart was built (commit HASH). The node offered it only if BIRD did. The routes went into tables of their own, and a pipe took the stale mark off on the way to the main ones, so that other routers would keep them.
+Long-lived graceful restart was built (commit `32991bcf`). The node offered it only if BIRD did. The routes went into tables of their own, and a pipe took the stale mark off on the way to the main ones, so that other routers would keep them.
 With a real BIRD 2.0.12, four sessions in a row that each announced one route left all four, which would have ended Q10-told too.
 
 But the test hung. After those sessions BIRD used a whole core, marked no more routes as stale, and did not end on SIGTERM. Presumably it loops on a route that is stale already; that was not traced, and no later BIRD was tried.
