@@ -3,13 +3,19 @@ package repmesh.mesh.gossip;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.core.roster.Invitation;
+import repmesh.core.roster.Reporter;
 import repmesh.mesh.host.Timing;
 import repmesh.mesh.log.Heartbeat;
 import repmesh.mesh.log.Page;
 import repmesh.mesh.log.Sections;
+import repmesh.mesh.testing.FakeSigner;
 import repmesh.mesh.wire.MessageType;
 
 @SuppressWarnings("UnnecessaryLambda")
@@ -58,6 +64,25 @@ class RelayTest {
       mesh.inject(0, witness, List.of(Item.of(page, Sections.NONE)));
     }
     mesh.awaitHeard(TWO_HOPS_MILLIS, ALL, List.of(page));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 48})
+  void aGuestHearsAndIsHeardEvenWithoutItsSponsor(int seats) {
+    var mesh = GossipMesh.running(seats, 5);
+    List<Page> earlier = mesh.write(1_000, ALL, 1);
+    var invitation = new ArrayList<Invitation>();
+    mesh.node(0)
+        .membership()
+        .invite(FakeSigner.numbered(Reporter.FIRST_GUEST).key(), "guest", invitation::add);
+    mesh.run(12_000);
+    GossipNode guest = mesh.add(Reporter.FIRST_GUEST, invitation.getFirst());
+    mesh.await(10_000, () -> guest.sweepLagMillis() < 1_000);
+    assertThat(guest.hasHeard(earlier)).isTrue();
+    mesh.run(2_000);
+    mesh.awaitHeard(TWO_HOPS_MILLIS, ALL, mesh.write(1_000, ALL, 1));
+    mesh.node(0).kill();
+    mesh.awaitHeard(Timing.SPREAD_MILLIS, ALL, mesh.write(1_000, ALL, 1));
   }
 
   @Test
