@@ -171,7 +171,7 @@ final class Line {
 
   private boolean step(PageHeader next, Head head, long uptimeMillis) {
     PageHeader last = next.number() == mark.number() + 1 ? markHeader() : null;
-    if (last == null || !next.follows(last, mark.hash()) || !SkipLink.follows(last, next)) {
+    if (last == null || !next.continues(last, mark.hash())) {
       return false;
     }
     // A page on the disk may have this node's receipt, so it was seen first.
