@@ -30,12 +30,13 @@ class NewMembersTest {
     TestMesh mesh = TestMesh.ready(7, 1);
     write(mesh, 0, 1, 5);
     mesh.run(900_000);
-    var thief = new Thief(mesh, 0, 0);
+
     Roster grown = mesh.founders().roster();
     for (int seat = 7; seat < 24; seat++) {
       grown = grown.add(TestMesh.applicant(seat), mesh.nowMillis());
     }
     SignedRoster next = enrol(mesh, grown);
+    var thief = new Thief(mesh, 0, 0);
     mesh.filter((from, _, frame) ->
         from != 0
             && MessageType.of(frame) != MessageType.CHECKPOINT
@@ -99,9 +100,7 @@ class NewMembersTest {
         5_000,
         () ->
             mesh.running().stream()
-                .allMatch(node ->
-                    node.number() == 0
-                        || node.core().roster().roster().version() == roster.version()));
+                .allMatch(node -> node.core().roster().roster().version() == roster.version()));
     return signed;
   }
 }
