@@ -20,9 +20,11 @@ import repmesh.core.bytes.Hash;
  */
 public final class Roster {
   public static final int MIN_SEATS = 3;
+  private static final int MAX_SETTINGS = 256;
 
   private final Charter charter;
   private final long version;
+  private final List<String> settings;
   private final List<Reporter> rows;
   private final List<Reporter> listed;
   private final List<Reporter> seats;
@@ -39,10 +41,16 @@ public final class Roster {
 
   /** Throws {@link RefusedException} if the rows make no roster. */
   public Roster(Charter charter, long version, List<Reporter> rows) {
-    this(charter, version, rows, true);
+    this(charter, version, rows, List.of());
   }
 
-  private Roster(Charter charter, long version, List<Reporter> rows, boolean check) {
+  public Roster(Charter charter, long version, List<Reporter> rows, List<String> settings) {
+    this(charter, version, rows, settings, true);
+  }
+
+  private Roster(
+      Charter charter, long version, List<Reporter> rows, List<String> settings, boolean check) {
+    this.settings = List.copyOf(settings);
     this.charter = charter;
     this.version = version;
     this.rows = List.copyOf(rows);
@@ -72,12 +80,12 @@ public final class Roster {
   public Roster add(Applicant applicant, long countsFromMillis) {
     var next = new ArrayList<>(rows);
     next.add(newSeat(rows.size(), applicant, countsFromMillis));
-    return new Roster(charter, version + 1, next);
+    return new Roster(charter, version + 1, next, settings);
   }
 
   /** The next version, without the seat. */
   public Roster retire(String name) {
-    return new Roster(charter, version + 1, without(seatNamed(name)));
+    return new Roster(charter, version + 1, without(seatNamed(name)), settings);
   }
 
   /** The next version, in which the seat has a new key and a new log, and keeps its record. */
@@ -94,7 +102,7 @@ public final class Roster {
             old.address(),
             old.countsFromMillis(),
             false));
-    return new Roster(charter, version + 1, next);
+    return new Roster(charter, version + 1, next, settings);
   }
 
   /** The next version, in which the seat listens at another address. */
@@ -102,7 +110,7 @@ public final class Roster {
     Reporter old = seatNamed(name);
     var next = new ArrayList<>(rows);
     next.set(old.number(), old.movedTo(address));
-    return new Roster(charter, version + 1, next);
+    return new Roster(charter, version + 1, next, settings);
   }
 
   /** The next version, in which these seats count from another time. */
@@ -113,7 +121,7 @@ public final class Roster {
         rows.stream()
             .map(row -> numbers.get(row.seat()) ? row.countingFrom(countsFromMillis) : row)
             .toList();
-    return new Roster(charter, version + 1, next);
+    return new Roster(charter, version + 1, next, settings);
   }
 
   /**
@@ -124,7 +132,7 @@ public final class Roster {
     long time = Math.max(millis, countsFromMillis[MIN_SEATS - 1]);
     return countUpTo(countsFromMillis, time) == seats.size()
         ? this
-        : new Roster(charter, version, rows.stream().map(row -> row.at(time)).toList());
+        : new Roster(charter, version, rows.stream().map(row -> row.at(time)).toList(), settings);
   }
 
   public Charter charter() {
@@ -133,6 +141,13 @@ public final class Roster {
 
   public Hash meshId() {
     return meshId;
+  }
+
+  /**
+   * Signed lines for later versions, such as policy keys. This one only keeps and passes them on.
+   */
+  public List<String> settings() {
+    return settings;
   }
 
   public long version() {
@@ -246,12 +261,25 @@ public final class Roster {
 
   /** Anyone can send rows, so they are left for {@link SignedRoster#check} to check. */
   static Roster read(ByteReader in) {
+    Charter charter = Charter.read(in);
+    long version = in.number();
+    List<String> settings = List.of();
+    if (version == 0) {
+      settings = in.list(MAX_SETTINGS, ByteReader::text);
+      ByteReader.require(!settings.isEmpty(), "a roster's version is 1 or more");
+      version = in.number();
+    }
     return new Roster(
-        Charter.read(in), in.number(), in.list(Reporter.FIRST_GUEST, Reporter::read), false);
+        charter, version, in.list(Reporter.FIRST_GUEST, Reporter::read), settings, false);
   }
 
   void write(ByteWriter out) {
     charter.write(out);
+    if (!settings.isEmpty()) {
+      // No version is 0, so a roster without settings needs no byte to say so.
+      out.number(0);
+      out.list(settings, (setting, to) -> to.text(setting));
+    }
     out.number(version);
     out.list(rows, Reporter::write);
   }
@@ -286,6 +314,8 @@ public final class Roster {
     RefusedException.unless(
         rows.size() <= Reporter.FIRST_GUEST, "a roster has at most 65,536 rows");
     RefusedException.unless(seats.size() >= MIN_SEATS, "a mesh needs at least 3 seats");
+    RefusedException.unless(settings.size() <= MAX_SETTINGS, "a roster has at most 256 settings");
+    settings.forEach(setting -> checkText("a setting", setting));
     var keys = new TreeSet<Key>();
     for (int number = 0; number < rows.size(); number++) {
       Reporter row = rows.get(number);

@@ -47,7 +47,7 @@ public final class RosterFile {
       "mesh": %s,
       "version": %s,
       "enrolment_keys": %s,
-      "signatures_needed": %s,
+      "signatures_needed": %s,%s
       "rows": %s,
       "signatures": %s
     }
@@ -57,6 +57,9 @@ public final class RosterFile {
             roster.version(),
             lines(charter.enrolmentKeys(), key -> text(key.toString())),
             charter.needed(),
+            roster.settings().isEmpty()
+                ? ""
+                : "\n  \"settings\": " + lines(roster.settings(), RosterFile::text) + ",",
             lines(roster.rows(), RosterFile::json),
             lines(signed.approvals(), RosterFile::json));
   }
@@ -68,7 +71,8 @@ public final class RosterFile {
             in.texts("enrolment_keys", Key::parse),
             (int) in.whole("signatures_needed", 1, Integer.MAX_VALUE));
     long version = in.whole("version", 1, ByteReader.MAX_NUMBER);
-    var roster = new Roster(charter, version, in.objects("rows", RosterFile::row));
+    List<String> settings = in.has("settings") ? in.texts("settings", text -> text) : List.of();
+    var roster = new Roster(charter, version, in.objects("rows", RosterFile::row), settings);
     List<Approval> approvals =
         in.objects(
             "signatures",
