@@ -268,6 +268,11 @@ public final class RosterCommand {
     node.post("/v1/roster", RosterFile.format(signed));
     long version = signed.roster().version();
     JsonNode after = node.getJson("/v1/status");
+    // Seats that are ready need a heartbeat or two to say so.
+    for (int tries = 0; tries < 12 && after.has("roster_waits"); tries++) {
+      Thread.sleep(250);
+      after = node.getJson("/v1/status");
+    }
     boolean waits = after.has("roster_waits");
     List<String> warnings =
         after.required("warnings").valueStream().map(JsonNode::asString).toList();

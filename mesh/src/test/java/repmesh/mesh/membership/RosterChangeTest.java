@@ -9,6 +9,9 @@ import static repmesh.mesh.testing.Attacks.staysFresh;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.Hash;
 import repmesh.core.decision.State;
 import repmesh.core.log.Category;
@@ -18,6 +21,9 @@ import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.SignedRoster;
+import repmesh.mesh.log.Head;
+import repmesh.mesh.log.Heartbeat;
+import repmesh.mesh.log.Sections;
 import repmesh.mesh.testing.Attacks;
 import repmesh.mesh.testing.TestMesh;
 import repmesh.mesh.testing.TestNode;
@@ -185,6 +191,34 @@ class RosterChangeTest {
     mesh.run(1_000);
     assertThat(victim.core().roster().roster().version()).isEqualTo(later.roster().version());
     assertThat(victim.core().rosterInForce().seatCount()).isEqualTo(16);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anOldProofBeginsAnOverlapOnlyIfTheMeshHasNotChangedYet(boolean wasHeldBack) {
+    var mesh = TestMesh.ready(6, 13);
+    SignedRoster grown = TestMesh.sign(grown(mesh, 7, 0));
+    var terms =
+        new Terms(
+            0, mesh.node(0).signatures(), mesh.node(0).data().sideRecord("term"), _ -> true, grown);
+    long nowMillis = mesh.nowMillis() + 60_000;
+    terms.take(proof(mesh, mesh.founders(), 6, TestMesh.START_MILLIS, 0, 1, 2, 3));
+    TermProof next = proof(mesh, grown, 7, mesh.nowMillis(), 0, 1, 2, 3, 4);
+    for (TestNode node : mesh.nodes()) {
+      var said =
+          new MembershipSection(
+              wasHeldBack || node.number() < 2 ? terms.proven() : next.term(), next.term(), null);
+      terms.heard(
+          Heartbeat.sign(
+              node.signatures(),
+              node.number(),
+              nowMillis,
+              Head.NONE,
+              Sections.NONE.with(Sections.Tag.MEMBERSHIP, ByteWriter.encode(said::write))));
+    }
+    terms.take(next);
+    assertThat(terms.outgoing(nowMillis) != null).isEqualTo(wasHeldBack);
+    assertThat(terms.outgoing(nowMillis + 10_000)).isNull();
   }
 
   /** A limit: it gets the same messages as if no roster had been signed. */

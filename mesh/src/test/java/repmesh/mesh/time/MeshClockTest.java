@@ -5,6 +5,7 @@ import static repmesh.mesh.testing.Attacks.awaitReadyWith;
 import static repmesh.mesh.testing.Attacks.block;
 import static repmesh.mesh.testing.Attacks.isFresh;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -16,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.decision.State;
 import repmesh.core.log.Prefix;
+import repmesh.core.quorum.Rules;
 import repmesh.mesh.testing.Attacks;
 import repmesh.mesh.testing.TestMesh;
 import repmesh.mesh.testing.TestNode;
@@ -212,6 +214,29 @@ class MeshClockTest {
     mesh.run(30_000);
     mesh.heal();
     awaitReadyWith(mesh, blocked);
+    assertTheTimeIsOffBy(0);
+  }
+
+  @Test
+  void aNodeWhoseSampleDoesNotBearOutItsClockAsksEverySeat() {
+    mesh = new TestMesh(70, 5, Rules.DEFAULT);
+    var asked = new BitSet();
+    mesh.filter((from, to, frame) -> {
+      if (from == 0 && MessageType.of(frame) == MessageType.PROBE) {
+        asked.set(to);
+      }
+      return MessageType.of(frame) == MessageType.PROBE
+          || MessageType.of(frame) == MessageType.ECHO;
+    });
+    nodes(36, 70).forEach(TestNode::kill);
+    mesh.node(0).stepClock(YEAR);
+    mesh.cut(seat -> seat == 0);
+    mesh.run(1_000);
+    assertThat(asked.cardinality()).isLessThanOrEqualTo(64);
+    mesh.run(3_000);
+    mesh.heal();
+    mesh.run(1_000);
+    assertThat(asked.cardinality()).isEqualTo(69);
     assertTheTimeIsOffBy(0);
   }
 

@@ -3,6 +3,7 @@ package repmesh.node.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.net.InetAddress;
@@ -29,6 +30,7 @@ import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Charter;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.SignedRoster;
+import repmesh.node.BootMarker;
 import repmesh.node.Node;
 import repmesh.node.Tap;
 import repmesh.node.config.Config;
@@ -211,6 +213,13 @@ final class SmallMesh implements AutoCloseable {
   @Override
   public void close() {
     running.values().forEach(Node::close);
+    try {
+      for (int seat = 0; seat < configs.size(); seat++) {
+        BootMarker.remove(roster.rows().get(seat).key());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Waits out the allowance, and nothing else. */

@@ -1,0 +1,62 @@
+package repmesh.node.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FileSegmentLogTest {
+  @TempDir Path folder;
+
+  @Test
+  void segmentsReplayInOrderAndAreDroppedWhole() throws IOException {
+    try (var log = open()) {
+      log.append(10, new byte[] {1});
+      log.append(9, new byte[] {2});
+      log.append(10, new byte[] {3});
+    }
+    assertThat(replay()).containsExactly(2, 1, 3);
+    try (var log = open()) {
+      log.dropBefore(10);
+    }
+    assertThat(replay()).containsExactly(1, 3);
+  }
+
+  @Test
+  void aTornRecordCostsNoOther() throws IOException {
+    try (var log = open()) {
+      log.append(1, new byte[] {1});
+      log.append(1, new byte[100]);
+    }
+    try (var file =
+        FileChannel.open(store().root().resolve("claims/1.segment"), StandardOpenOption.WRITE)) {
+      file.truncate(file.size() - 21);
+    }
+    try (var log = open()) {
+      log.append(1, new byte[] {3});
+    }
+    assertThat(replay()).containsExactly(1, 3);
+  }
+
+  private List<Integer> replay() throws IOException {
+    var found = new ArrayList<Integer>();
+    try (var log = open()) {
+      log.replay(record -> found.add((int) record[0]));
+    }
+    return found;
+  }
+
+  private FileSegmentLog open() throws IOException {
+    return new FileSegmentLog(store());
+  }
+
+  private Store store() throws IOException {
+    return Store.in(folder, StoreFormat.V9, new Drive());
+  }
+}
