@@ -46,6 +46,9 @@ public final class Node implements AutoCloseable {
   /** What to undo, last first, so that a start that fails half way leaves nothing open. */
   private final Deque<Runnable> stops = new ArrayDeque<>();
 
+  /** The core opens these, and may write to them until its thread has stopped. */
+  private final Deque<Runnable> sideRecords = new ArrayDeque<>();
+
   private final Network network;
   private final Api api;
 
@@ -59,6 +62,7 @@ public final class Node implements AutoCloseable {
       kind.tailCheck().accept(config.keyFile(), own.key().key());
       FileDisk disk = FileDisk.open(config.dataDir(), kind.format(), this::atNextBeat);
       stops.push(disk::close);
+      stops.push(() -> undo(sideRecords));
       var rosterCopy = new RosterCopy(config, own.roster());
       stops.push(rosterCopy::close);
       // Again, since the core must have stopped before its disk closes.
@@ -142,15 +146,19 @@ public final class Node implements AutoCloseable {
   /** Saves blocks and credibility, syncs the disk, and lets go of ports and folder. */
   @Override
   public synchronized void close() {
-    while (!stops.isEmpty()) {
+    undo(stops);
+    ended.complete(null);
+  }
+
+  private static void undo(Deque<Runnable> steps) {
+    while (!steps.isEmpty()) {
       try {
-        stops.pop().run();
+        steps.pop().run();
       } catch (RuntimeException e) {
         LOG.warn(
             "the stop was not clean, which costs only time at the next start: {}", e.toString());
       }
     }
-    ended.complete(null);
   }
 
   private static Core newCore(CoreKind kind, CoreParts parts, Tap tap) {
@@ -163,7 +171,7 @@ public final class Node implements AutoCloseable {
 
   private FileSideRecord open(SideStorage file) {
     var record = new FileSideRecord(file, thread);
-    stops.push(record::close);
+    sideRecords.push(record::close);
     return record;
   }
 
