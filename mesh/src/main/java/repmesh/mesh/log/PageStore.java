@@ -23,6 +23,14 @@ public record PageStore(Shelf shelf) {
     return stored != null && stored.page().head().equals(page.head());
   }
 
+  /**
+   * Null too for a page without its requests, which would hide idempotency keys from its author.
+   */
+  public @Nullable StoredPage getWhole(int reporter, long number) {
+    StoredPage stored = get(reporter, number);
+    return stored != null && stored.isWhole() ? stored : null;
+  }
+
   public @Nullable StoredPage get(int reporter, long number) {
     byte[] bytes = shelf.get(reporter, number);
     return bytes == null ? null : StoredPage.readHeld(new ByteReader(bytes));

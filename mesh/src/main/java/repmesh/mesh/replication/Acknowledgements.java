@@ -93,8 +93,9 @@ final class Acknowledgements {
 
   /** False while the page is not at hand. */
   private boolean find(Retry retry) {
-    StoredPage stored = retry.page > file.synced().number() ? null : pages.get(self, retry.page);
-    if (stored == null || !stored.isWhole() || !rounds.hasRoomFor(retry.page)) {
+    StoredPage stored =
+        retry.page > file.synced().number() ? null : pages.getWhole(self, retry.page);
+    if (stored == null || !rounds.hasRoomFor(retry.page)) {
       return false;
     }
     Post post = retry.post;

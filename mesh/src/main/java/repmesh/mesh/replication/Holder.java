@@ -4,7 +4,9 @@ import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -23,7 +25,6 @@ import repmesh.mesh.log.Allowance;
 import repmesh.mesh.log.ForkProof;
 import repmesh.mesh.log.Head;
 import repmesh.mesh.log.Page;
-import repmesh.mesh.log.PageHeader;
 import repmesh.mesh.log.PageStore;
 import repmesh.mesh.log.Sections;
 import repmesh.mesh.log.StoredPage;
@@ -41,6 +42,8 @@ final class Holder {
 
   /** Receipts that may wait for the disk, for each log. Its author asks again for any others. */
   private static final int MAX_WAITING = 128;
+
+  private static final int MAX_BATCHES = 32;
 
   /** So many bytes that are read from the disk and hashed are charged as one. */
   private static final int READ_BYTES_PER_BYTE = 16;
@@ -63,8 +66,12 @@ final class Holder {
   private final Int2ObjectMap<Allowance.Usage> usage = new Int2ObjectOpenHashMap<>();
 
   private final Int2LongMap volumesSpentUntilMillis = new Int2LongOpenHashMap();
+  private final Deque<Map<Integer, List<Head>>> syncing = new ArrayDeque<>();
   private Map<Integer, List<Head>> unsynced = new TreeMap<>();
-  private int syncsRunning;
+  private long batchesSynced;
+  private long batchesListed;
+  private long batchesAnswered;
+  private boolean isSavingList;
   private long syncDueMillis;
 
   Holder(
@@ -103,8 +110,7 @@ final class Holder {
     if (waiting.size() >= MAX_WAITING || waiting.contains(page.head()) || disk.failure() != null) {
       return;
     }
-    StoredPage held = pages.get(log, page.number());
-    if (held == null ? !pages.isArchived(log, page.number()) : !held.isWhole()) {
+    if (pages.getWhole(log, page.number()) == null && !pages.isArchived(log, page.number())) {
       if (!spend(page)) {
         diagnostics.count("pages_over_allowance");
         return;
@@ -119,26 +125,42 @@ final class Holder {
 
   /** Begins one sync for all that waits, and returns the uptime at which to call again. */
   long poll() {
-    if (unsynced.isEmpty() || syncsRunning > 0) {
+    if (unsynced.isEmpty() || syncing.size() >= MAX_BATCHES) {
       return Long.MAX_VALUE;
     }
     if (clock.uptimeMillis() < syncDueMillis) {
       return syncDueMillis;
     }
     syncDueMillis = clock.uptimeMillis() + Timing.pageMillis(membership.inForce().seatCount()) / 4;
-    Map<Integer, List<Head>> batch = unsynced;
+    unsynced.forEach((log, heads) -> heads.forEach(head -> kept.add(log, head.number())));
+    syncing.add(unsynced);
     unsynced = new TreeMap<>();
-    batch.forEach((log, heads) -> heads.forEach(head -> kept.add(log, head.number())));
-    Runnable synced =
-        () -> {
-          if (--syncsRunning == 0) {
-            batch.forEach((log, heads) -> heads.forEach(it -> peers.send(log, new Receipt(it))));
-          }
-        };
-    syncsRunning = 2;
-    disk.sync(synced);
-    kept.save(this::markBeyondFinal, synced);
+    disk.sync(() -> {
+      batchesSynced++;
+      sendReceipts();
+    });
+    saveList();
     return Long.MAX_VALUE;
+  }
+
+  /** The disk shares its syncs by itself. The list does not, so one save covers all that came. */
+  private void saveList() {
+    long begun = batchesAnswered + syncing.size();
+    if (!isSavingList && batchesListed < begun) {
+      isSavingList = true;
+      kept.save(this::markBeyondFinal, () -> {
+        isSavingList = false;
+        batchesListed = begun;
+        sendReceipts();
+        saveList();
+      });
+    }
+  }
+
+  private void sendReceipts() {
+    for (; batchesAnswered < Math.min(batchesSynced, batchesListed); batchesAnswered++) {
+      syncing.remove().forEach((log, heads) -> heads.forEach(it -> peers.send(log, new Receipt(it))));
+    }
   }
 
   private Head markBeyondFinal(int log) {
@@ -166,25 +188,35 @@ final class Holder {
 
   /** A page on this disk may have been acknowledged, so no rival ever takes its place. */
   private boolean conflictsWithDisk(Page page) {
-    long last = Math.min(page.number() + 1, PageHeader.LIMIT - 1);
-    for (long number = Math.max(1, page.number() - 1); number <= last; number++) {
-      StoredPage stored = pages.get(page.reporter(), number);
-      if (stored == null) {
-        continue;
-      }
-      peers.charge(page.reporter(), stored.page().content().length / READ_BYTES_PER_BYTE);
-      Page first = number <= page.number() ? stored.page() : page;
-      Page second = number <= page.number() ? page : stored.page();
-      boolean isNext = first.number() < second.number();
-      if (isNext
-          ? !second.header().follows(first.header(), first.head().hash())
-          : !second.head().equals(first.head())) {
-        membership.prove(
-            new ForkProof(first.signed(), second.signed(), isNext ? second.header() : null));
-        return true;
+    int log = page.reporter();
+    long before = Math.min(page.number() - 1, pages.shelf().highest(log));
+    for (long number : new long[] {before, pages.shelf().ceiling(log, page.number())}) {
+      StoredPage stored = number == 0 ? null : pages.get(log, number);
+      if (stored != null) {
+        peers.charge(log, stored.page().content().length / READ_BYTES_PER_BYTE);
+        if (number < page.number()
+            ? conflict(stored.page(), page)
+            : conflict(page, stored.page())) {
+          return true;
+        }
       }
     }
     return false;
+  }
+
+  private boolean conflict(Page first, Page second) {
+    var proof =
+        new ForkProof(
+            first.signed(),
+            second.signed(),
+            first.number() < second.number() ? second.header() : null,
+            first.header());
+    if (proof.conflicts()) {
+      membership.prove(proof);
+      return true;
+    }
+    return first.number() < second.number()
+        && first.header().nextSeq() > second.header().firstSeq();
   }
 
   private boolean spendVolume(Page page, Allowance allowance) {

@@ -35,7 +35,7 @@ record LogEnd(
         in.flag(),
         in.number(),
         in.optional(SignedHead::read),
-        in.list(MAX_PAGES, StoredPage::readHeld));
+        in.list(MAX_PAGES, StoredPage::read));
   }
 
   @Override

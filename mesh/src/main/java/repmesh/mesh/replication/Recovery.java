@@ -304,7 +304,7 @@ final class Recovery {
   private void follow(StoredPage stored) {
     Tail tail = file.tail();
     if (stored.page().header().follows(tail.last(), tail.head().hash())) {
-      if (pages.get(peers.self(), stored.page().number()) == null) {
+      if (pages.getWhole(peers.self(), stored.page().number()) == null) {
         pages.put(stored);
       }
       file.append(stored, 0);
@@ -340,7 +340,7 @@ final class Recovery {
   private List<StoredPage> after(int log, long page, int bytes) {
     var next = new ArrayList<StoredPage>();
     for (long left = bytes; left > 0 && next.size() < LogEnd.MAX_PAGES; ) {
-      StoredPage stored = pages.get(log, page + next.size() + 1);
+      StoredPage stored = pages.getWhole(log, page + next.size() + 1);
       if (stored == null) {
         break;
       }

@@ -82,7 +82,7 @@ final class RequestIndex {
   void rebuild(PageStore pages, int self, long lastPage) {
     long end = Math.min(lastPage, indexedThrough + PAGES_PER_STEP);
     while (indexedThrough < end) {
-      StoredPage stored = pages.get(self, indexedThrough + 1);
+      StoredPage stored = pages.getWhole(self, indexedThrough + 1);
       if (stored != null) {
         add(stored);
       } else if (pages.isArchived(self, indexedThrough + 1)) {

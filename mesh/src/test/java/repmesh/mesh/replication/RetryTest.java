@@ -1,19 +1,22 @@
 package repmesh.mesh.replication;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.mesh.replication.Writes.answer;
 import static repmesh.mesh.replication.Writes.awaitWritable;
 import static repmesh.mesh.replication.Writes.holders;
 import static repmesh.mesh.replication.Writes.numbers;
 import static repmesh.mesh.replication.Writes.post;
+import static repmesh.mesh.replication.Writes.synced;
 import static repmesh.mesh.replication.Writes.verdict;
 import static repmesh.mesh.replication.Writes.verdicts;
 import static repmesh.mesh.replication.Writes.write;
-
+import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import repmesh.core.custody.Outcome;
+import repmesh.mesh.log.Head;
+import repmesh.mesh.log.StoredPage;
 import repmesh.mesh.testing.MemoryFolder;
 import repmesh.mesh.testing.TestMesh;
 import repmesh.mesh.testing.TestNode;
@@ -50,6 +53,32 @@ class RetryTest {
     author.cutPower();
 
     startAndRetry(150);
+  }
+
+  @Test
+  void keysOutliveAWipe() {
+    writeUpTo(150);
+    author.kill();
+    author.data().wipe();
+
+    startAndRetry(150);
+  }
+
+  @Test
+  void aLiarCannotHideKeysFromAMachineThatIsPutBack() {
+    Writes.Snapshot snapshot = Writes.Snapshot.of(author);
+    writeUpTo(1);
+    var stripped = new StoredPage(Objects.requireNonNull(synced(author, 0, 1)).page(), List.of());
+    snapshot.putBack();
+    mesh.filter((_, to, _) -> to != 0);
+    author.start();
+    mesh.run(500);
+    mesh.inject(4, 0, new LogEnd(1, Head.NONE, true, 0, null, List.of(stripped)));
+    mesh.run(500);
+    mesh.filter((_, _, _) -> true);
+    awaitWritable(mesh, 0);
+
+    write(mesh, 0, 1);
   }
 
   @Test

@@ -1,15 +1,17 @@
 package repmesh.mesh.replication;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static repmesh.mesh.replication.Writes.awaitWritable;
 import static repmesh.mesh.replication.Writes.confirmation;
 import static repmesh.mesh.replication.Writes.entriesAt;
 import static repmesh.mesh.replication.Writes.is;
+import static repmesh.mesh.replication.Writes.numbers;
+import static repmesh.mesh.replication.Writes.post;
 import static repmesh.mesh.replication.Writes.refusal;
 import static repmesh.mesh.replication.Writes.verdict;
+import static repmesh.mesh.replication.Writes.verdicts;
 import static repmesh.mesh.replication.Writes.write;
-
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -131,6 +133,19 @@ class StartTest {
     assertThat(refusal(mesh, 0)).contains("waits for sensor-1, sensor-2");
     mesh.heal();
     write(mesh, 0, 3);
+  }
+
+  /** A limit that no rule ends. The first entry 2 stays on the disk that has it. */
+  @Test
+  void snapshotsOfTheAuthorAndOfTheOnlyHolderInReachRepeatANumberAndCostTheKey() {
+    TestMesh mesh = putBackBehindACut(Writes.Snapshot::putBack);
+    awaitWritable(mesh, 0);
+
+    assertThat(post(mesh, 0, null, verdict(99))).isEqualTo(numbers(2, 2));
+    mesh.heal();
+    mesh.awaitAll(10_000, node -> node.core().status().forked().contains(0));
+    assertThat(refusal(mesh, 0)).contains("new key");
+    assertThat(entriesAt(mesh.node(2), 0)).containsExactly(verdicts(1, 2));
   }
 
   @Test

@@ -1,0 +1,87 @@
+package repmesh.mesh.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import repmesh.core.roster.Cells;
+import repmesh.core.roster.Charter;
+import repmesh.core.roster.Directory;
+import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Roster;
+import repmesh.mesh.testing.FakeSigner;
+import repmesh.mesh.testing.TestMesh;
+
+class RecoveryQuorumTest {
+  @Test
+  void aMajorityOfFiveIsNotLostAmongThirty() {
+    Roster five = roster(5);
+    Roster grown = five;
+    for (int seat = 5; seat < 30; seat++) {
+      grown = grown.add(TestMesh.applicant(seat), 1_000);
+    }
+    IntPredicate answered = seat -> seat > 2;
+
+    assertThat(shortfall(grown, five, answered)).contains("earlier roster", "sensor-1, sensor-2");
+    assertThat(shortfall(grown, grown, answered)).isNull();
+  }
+
+  @Test
+  void theSeatsThatAreLeftMakeUpForRetiredHolders() {
+    Roster nine = roster(9);
+    Roster five = nine.retire("sensor-5").retire("sensor-6").retire("sensor-7").retire("sensor-8");
+
+    assertThat(shortfall(five, nine, seat -> seat != 1)).contains("waits for sensor-1");
+    assertThat(shortfall(five, five, seat -> seat != 1)).isNull();
+  }
+
+  @Test
+  void onlyASeatsNewerKeyKnowsNothingOfItsReceipts() {
+    Roster before = roster(5);
+    Roster after = before.rotate("sensor-1", FakeSigner.numbered(99).key());
+
+    assertThat(after.seats())
+        .filteredOn(RosterAge.of(before)::precedesKeyOf)
+        .containsExactly(after.seatNamed("sensor-1"));
+    assertThat(after.seats()).noneMatch(RosterAge.of(after)::precedesKeyOf);
+  }
+
+  @Test
+  void nearlyAllTheLikelyHoldersStandForALargeMeshButNeverWithoutTheWitnesses() {
+    Roster roster = roster(3_000);
+    IntList likely = likelyHolders(roster);
+
+    assertThat(shortfall(roster, roster, likely.subList(0, 150)::contains)).isNull();
+    assertThat(shortfall(roster, roster, likely.subList(0, 149)::contains)).contains("the seats");
+    assertThat(shortfall(roster, roster, likely.subList(25, 2_999)::contains))
+        .contains("witnesses");
+  }
+
+  private static @Nullable String shortfall(Roster now, Roster then, IntPredicate answered) {
+    return RecoveryQuorum.shortfall(
+        new Directory(now),
+        now,
+        now.rows().getFirst(),
+        RosterAge.of(then),
+        likelyHolders(now),
+        answered);
+  }
+
+  private static IntList likelyHolders(Roster roster) {
+    Cells cells = new Directory(roster).cells();
+    return IntArrayList.toList(
+        IntStream.concat(
+                IntStream.range(0, cells.count()).map(cell -> cells.witness(cell, 0)),
+                roster.seats().stream().mapToInt(Reporter::number).skip(1))
+            .distinct());
+  }
+
+  private static Roster roster(int seats) {
+    var charter = new Charter("test", List.of(FakeSigner.numbered(-1).key()), 1);
+    return Roster.found(charter, IntStream.range(0, seats).mapToObj(TestMesh::applicant).toList());
+  }
+}
