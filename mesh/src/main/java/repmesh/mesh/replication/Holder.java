@@ -148,18 +148,22 @@ final class Holder {
     long begun = batchesAnswered + syncing.size();
     if (!isSavingList && batchesListed < begun) {
       isSavingList = true;
-      kept.save(this::markBeyondFinal, () -> {
-        isSavingList = false;
-        batchesListed = begun;
-        sendReceipts();
-        saveList();
-      });
+      kept.save(
+          this::markBeyondFinal,
+          () -> {
+            isSavingList = false;
+            batchesListed = begun;
+            sendReceipts();
+            saveList();
+          });
     }
   }
 
   private void sendReceipts() {
     for (; batchesAnswered < Math.min(batchesSynced, batchesListed); batchesAnswered++) {
-      syncing.remove().forEach((log, heads) -> heads.forEach(it -> peers.send(log, new Receipt(it))));
+      syncing
+          .remove()
+          .forEach((log, heads) -> heads.forEach(it -> peers.send(log, new Receipt(it))));
     }
   }
 

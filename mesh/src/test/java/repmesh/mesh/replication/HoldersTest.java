@@ -1,5 +1,6 @@
 package repmesh.mesh.replication;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.mesh.replication.Writes.awaitWritable;
 import static repmesh.mesh.replication.Writes.entriesAt;
 import static repmesh.mesh.replication.Writes.is;
@@ -8,8 +9,7 @@ import static repmesh.mesh.replication.Writes.post;
 import static repmesh.mesh.replication.Writes.verdict;
 import static repmesh.mesh.replication.Writes.verdicts;
 import static repmesh.mesh.replication.Writes.write;
-import org.junit.jupiter.params.provider.CsvSource;
-import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import repmesh.core.bytes.Hash;
 import repmesh.core.custody.Outcome;
 import repmesh.core.host.Shelf;

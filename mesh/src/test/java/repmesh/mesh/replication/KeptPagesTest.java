@@ -1,6 +1,7 @@
 package repmesh.mesh.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;

@@ -1,5 +1,6 @@
 package repmesh.mesh.replication;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.mesh.replication.Writes.answer;
 import static repmesh.mesh.replication.Writes.awaitWritable;
 import static repmesh.mesh.replication.Writes.confirmation;
@@ -11,7 +12,7 @@ import static repmesh.mesh.replication.Writes.refusal;
 import static repmesh.mesh.replication.Writes.verdict;
 import static repmesh.mesh.replication.Writes.verdicts;
 import static repmesh.mesh.replication.Writes.write;
-import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

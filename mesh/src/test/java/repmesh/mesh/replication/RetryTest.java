@@ -1,5 +1,6 @@
 package repmesh.mesh.replication;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.mesh.replication.Writes.answer;
 import static repmesh.mesh.replication.Writes.awaitWritable;
 import static repmesh.mesh.replication.Writes.holders;
@@ -9,7 +10,7 @@ import static repmesh.mesh.replication.Writes.synced;
 import static repmesh.mesh.replication.Writes.verdict;
 import static repmesh.mesh.replication.Writes.verdicts;
 import static repmesh.mesh.replication.Writes.write;
-import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;

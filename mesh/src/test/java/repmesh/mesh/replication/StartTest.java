@@ -1,5 +1,7 @@
 package repmesh.mesh.replication;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static repmesh.mesh.replication.Writes.awaitWritable;
 import static repmesh.mesh.replication.Writes.confirmation;
 import static repmesh.mesh.replication.Writes.entriesAt;
@@ -10,8 +12,7 @@ import static repmesh.mesh.replication.Writes.refusal;
 import static repmesh.mesh.replication.Writes.verdict;
 import static repmesh.mesh.replication.Writes.verdicts;
 import static repmesh.mesh.replication.Writes.write;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -137,7 +138,7 @@ class StartTest {
 
   /** A limit that no rule ends. The first entry 2 stays on the disk that has it. */
   @Test
-  void snapshotsOfTheAuthorAndOfTheOnlyHolderInReachRepeatANumberAndCostTheKey() {
+  void snapshotsOfTheAuthorAndOfTheOnlyHolderInReachRepeatANumber() {
     TestMesh mesh = putBackBehindACut(Writes.Snapshot::putBack);
     awaitWritable(mesh, 0);
 

@@ -1,6 +1,7 @@
 package repmesh.mesh.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
