@@ -45,7 +45,19 @@ I guessed that refusing receipts to rivals is what stops a thief. Without it the
 
 ## Slow disks
 
-SLOWDISK
+An acknowledgement waits for two fsyncs in a row, the author's and a holder's, and for any that is under way at the holder.
+At first a holder also began no batch until the last had ended. Now it asks the disk at once, and only the list beside the key is saved one at a time.
+
+Ten real nodes took 150 verdicts a second each, with every fsync delayed by a preloaded shim, on 12 cores of a machine whose load was 30 to 40. Each row is one run, with two spells of 25 s at 50 ms and one at 500 ms.
+So the gain is a hint, and no measurement of its size.
+
+| a holder's batches | 50 ms: median | p99 | slowest | 500 ms: median | p99 | posts that failed |
+|---|---|---|---|---|---|---|
+| one at a time | 0.178, 0.172 s | 0.317, 0.279 | 0.404 | 1.52 s | 2.04 | 0 of 179 |
+| **overlapping** | 0.162, 0.157 s | 0.236, 0.210 | 0.311 | 1.51 s | 1.98 | 0 of 178 |
+
+A later run of the overlapping version, which shared its cores with a second mesh, had a median of 0.213 s and a p99 of 0.562 at 50 ms.
+With every fsync at 2 s, about half the tries got a 503, and their retries a 200 (one run, one batch at a time).
 
 ## The old bugs
 
@@ -62,6 +74,8 @@ SLOWDISK
 | C1 | A holder refuses a page whose entry numbers or allowance contradict its neighbours on the disk. Reads prove their pages |
 | C7 | `RetryTest.aNewKeyNeedsNoOldPage` |
 | K4, V7 | The last 250,000 keys are kept whatever their age. A retry whose page is archived gets a 503 |
+| O17 | `StartTest.aRetiredNodeDoesNotSayThatItWrites` |
+| O1 | A tail of another log bars the key from writing. No test yet |
 | Y4 | `RetryTest.aRetryIsNeverToldThatNothingWasLogged...` |
 | E9, C6 | A receipt waits for the list: `StartTest.aWipedHolderStillKnows...`, `KeptPagesTest` |
 | E9-author | **Not ported.** An author names no heir for a retired keeper |

@@ -120,6 +120,7 @@ class HoldersTest {
     assertThat(receipts).isEmpty();
     for (TestNode node : mesh.nodes()) {
       assertThat(entriesAt(node, 0)).containsExactly(verdict(1));
+      assertThat(node.core().status().forked()).containsExactly(0);
     }
   }
 
@@ -174,7 +175,7 @@ class HoldersTest {
 
   private static List<Integer> countReceipts(TestMesh mesh) {
     var senders = new ArrayList<Integer>();
-    takeReceiptsOf(mesh, senders::add);
+    mesh.filter((from, _, frame) -> !is(MessageType.RECEIPT, frame) || senders.add(from));
     return senders;
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static repmesh.mesh.replication.Writes.awaitWritable;
 import static repmesh.mesh.replication.Writes.confirmation;
 import static repmesh.mesh.replication.Writes.entriesAt;
+import static repmesh.mesh.replication.Writes.holders;
 import static repmesh.mesh.replication.Writes.is;
 import static repmesh.mesh.replication.Writes.numbers;
 import static repmesh.mesh.replication.Writes.post;
@@ -13,10 +14,14 @@ import static repmesh.mesh.replication.Writes.verdict;
 import static repmesh.mesh.replication.Writes.verdicts;
 import static repmesh.mesh.replication.Writes.write;
 
+import java.util.ArrayList;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import repmesh.core.roster.Invitation;
+import repmesh.core.roster.Reporter;
 import repmesh.core.sync.Condition;
+import repmesh.mesh.testing.FakeSigner;
 import repmesh.mesh.testing.TestMesh;
 import repmesh.mesh.testing.TestNode;
 import repmesh.mesh.wire.MessageType;
@@ -162,6 +167,36 @@ class StartTest {
     assertThat(refusal(mesh, 0)).contains("waits for sensor-5, sensor-6");
     mesh.node(5).start();
     write(mesh, 0, 2);
+  }
+
+  @Test
+  void aGuestWritesOnThreeSeatsAndGoesOnAfterASnapshot() {
+    TestMesh mesh = written(5);
+    var invitation = new ArrayList<Invitation>();
+    int number = Reporter.FIRST_GUEST;
+    mesh.node(0).core().invite(FakeSigner.numbered(number).key(), "guest", invitation::add);
+    mesh.run(2_000);
+    TestNode guest = mesh.add(number, mesh.founders(), invitation.getFirst());
+    Writes.Snapshot snapshot = Writes.Snapshot.of(guest);
+    guest.start();
+    awaitWritable(mesh, number);
+    write(mesh, number, 1);
+    assertThat(holders(mesh, number, 1)).contains(number).hasSizeGreaterThanOrEqualTo(4);
+
+    snapshot.putBack();
+    guest.start();
+    awaitWritable(mesh, number);
+    write(mesh, number, 2);
+  }
+
+  @Test
+  void aRetiredNodeDoesNotSayThatItWrites() {
+    TestMesh mesh = written(5);
+    mesh.node(0).core().enrol(TestMesh.sign(mesh.founders().roster().retire("sensor-0")), _ -> {});
+    mesh.run(1_000);
+
+    assertThat(mesh.node(0).core().status().writable()).isFalse();
+    assertThat(refusal(mesh, 0)).contains("retired");
   }
 
   /** Seats 0 to 2 store entry 2. Then 0 is put back, 1 suffers too, and 2 is cut off. */
