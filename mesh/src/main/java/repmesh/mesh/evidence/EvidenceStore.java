@@ -1,19 +1,15 @@
 package repmesh.mesh.evidence;
 
 import static repmesh.mesh.host.Timing.NEVER;
-
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.NavigableSet;
-import java.util.TreeMap;
-import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.core.table.Salt;
-import repmesh.core.table.SaltedMap;
+
+import static repmesh.mesh.evidence.BlockPool.NONE;
 
 /**
  * Every verdict since the horizon, by prefix. The order in which pages come makes no difference.
@@ -31,52 +27,109 @@ public final class EvidenceStore {
     void watched(Prefix prefix, boolean isWatched);
   }
 
-  /** Receives verdicts, in no order. A reporter may come more than once. */
+  /**
+   * Receives verdicts, in no order. A reporter may come more than once. A repeat may be left out if
+   * it lies between two that are at least as confident and at most a life apart.
+   */
   public interface Visitor {
     void verdict(int reporter, Stance stance, int confidence, long stampMillis);
   }
 
-  private record Verdict(int reporter, Stance stance, int confidence, long stampMillis) {}
+  /** Of records and chunks. With their index, that leaves a node's heap of 4 GiB room to work. */
+  private static final long MOST_BYTES = 2_560L << 20;
 
-  private static final class PrefixEvidence {
-    final List<Verdict> verdicts = new ArrayList<>();
-    final long[] alertAfterMillis = {NEVER, NEVER};
+  /** In verdicts read: about 2 ms. */
+  private static final int WORK_PER_STEP = 100_000;
+
+  private static final int WORK_PER_RECORD = 8;
+  private static final int WORK_PER_VERDICT_PURGED = 3;
+
+  /** So many verdicts wait for memory together. */
+  private static final int BATCH = 64;
+
+  /** What the first verdicts of a prefix share, and what each verdict takes. */
+  private static final int PREFIX_BYTES = 128;
+
+  private static final int VERDICT_BYTES = 6;
+
+  /** What a pass over all records has to do. */
+  private static final class Pass {
+    long rise;
+    long fall;
+    boolean trims;
+    boolean purges;
+    long owedSinceMillis = Long.MAX_VALUE;
+
+    boolean isUrgent() {
+      return rise > 0 || fall > 0 || purges;
+    }
   }
 
-  private final Rules rules;
-  private final SaltedMap<Prefix, PrefixEvidence> prefixes;
-  private final NavigableSet<Prefix> changed = new TreeSet<>();
-  private final NavigableSet<Prefix> watched = new TreeSet<>();
-  private Weights weights;
-  private long horizonMillis = NEVER;
-  private long steppedMillis = NEVER;
+  private final long lifeMillis;
+  private final long mostBytes;
+  private final PrefixTable table;
+  private final Retention retention;
+  private final VerdictChains chains;
+  private final Tally tally;
+  private final Alerts alerts;
+  private final Entry[] batch = new Entry[BATCH];
+  private final long[] hashes = new long[BATCH];
+  private final int[] records = new int[BATCH];
+
+  /** Null while a visitor has it, which may ask for other verdicts meanwhile. */
+  private VerdictChains.@Nullable Reader spareReader;
+
+  /** Java has no prefetch. Loads whose sum is kept serve as one. */
+  @SuppressWarnings("UnusedVariable")
+  private long touched;
+
+  private Pass pass = new Pass();
+  private Pass nextPass = new Pass();
+  private int passedRecord = NONE;
+  private long nowMillis = NEVER;
 
   public EvidenceStore(Rules rules, Weights weights, Salt salt) {
-    this.rules = rules;
-    this.weights = weights;
-    this.prefixes = new SaltedMap<>(salt);
+    this(rules, weights, salt, MOST_BYTES);
+  }
+
+  EvidenceStore(Rules rules, Weights weights, Salt salt, long mostBytes) {
+    this.mostBytes = mostBytes;
+    lifeMillis = rules.lifeMillis();
+    table = new PrefixTable(salt);
+    retention = new Retention(rules.memoryMillis());
+    retention.allow(weights.roster());
+    chains = new VerdictChains(table.records(), retention, lifeMillis);
+    tally = new Tally(chains, lifeMillis);
+    alerts = new Alerts(table, chains, tally, weights);
   }
 
   /** Files the verdicts of one page, whatever its reporter weighs. */
   public void file(int reporter, long stampMillis, List<Entry> entries) {
+    if (stampMillis == NEVER || stampMillis < horizonMillis() || !retention.keeps(reporter, stampMillis)) {
+      return;
+    }
+    int verdicts = 0;
+    long bytes = 0;
     for (Entry entry : entries) {
-      if (stampMillis >= horizonMillis
-          && entry.kind() != Kind.CONFIRM_ATTACK
-          && entry.confidence() > 0) {
-        Stance stance = entry.kind() == Kind.ATTACK ? Stance.ATTACK : Stance.CLEAR;
-        prefixes
-            .computeIfAbsent(entry.prefix(), _ -> new PrefixEvidence())
-            .verdicts
-            .add(new Verdict(reporter, stance, entry.confidence(), stampMillis));
-        changed.add(entry.prefix());
+      if (entry.kind() != Kind.CONFIRM_ATTACK && entry.confidence() > 0) {
+        batch[verdicts++ % BATCH] = entry;
+        if (verdicts % BATCH == 0) {
+          bytes += fileBatch(reporter, stampMillis, BATCH);
+        }
       }
+    }
+    if (verdicts > 0) {
+      bytes += fileBatch(reporter, stampMillis, verdicts % BATCH);
+      retention.add(reporter, stampMillis, verdicts, bytes);
     }
   }
 
   /** Alerts and {@link #support} go by these from now on. The tallying is left to {@link #step}. */
   public void weigh(Weights next) {
-    weights = next;
-    changed.addAll(prefixes.keySet());
+    Weights before = alerts.weights();
+    alerts.weigh(next);
+    retention.allow(next.roster());
+    oweReview(next.mostGainedSince(before), before.mostGainedSince(next));
   }
 
   /**
@@ -84,10 +137,9 @@ public final class EvidenceStore {
    * prefix that is new to the store, or whose verdicts had all expired, asks for any quorum.
    */
   public void alertAfter(Prefix prefix, Stance stance, long quorumMillis) {
-    PrefixEvidence held = prefixes.get(prefix);
-    if (held != null) {
-      held.alertAfterMillis[stance.ordinal()] = quorumMillis;
-      changed.add(prefix);
+    int record = table.find(prefix, stance);
+    if (record != NONE) {
+      alerts.alertAfter(record, quorumMillis);
     }
   }
 
@@ -96,113 +148,168 @@ public final class EvidenceStore {
    * NEVER. A reporter counts once, at its highest confidence.
    */
   public long quorumMillis(Prefix prefix, Stance stance, Weights weights, long bar) {
-    List<Verdict> newestFirst =
-        verdictsOn(prefix).stream()
-            .filter(verdict -> verdict.stance == stance)
-            .sorted(Comparator.comparingLong(Verdict::stampMillis).reversed())
-            .toList();
-    if (tally(newestFirst, weights) < bar) {
-      return NEVER;
-    }
-    for (Verdict first : newestFirst) {
-      List<Verdict> life =
-          newestFirst.stream()
-              .filter(verdict ->
-                  verdict.stampMillis >= first.stampMillis
-                      && verdict.stampMillis < first.stampMillis + rules.lifeMillis())
-              .toList();
-      if (tally(life, weights) >= bar) {
-        return first.stampMillis;
-      }
-    }
-    return NEVER;
+    int record = table.find(prefix, stance);
+    return record == NONE ? NEVER : tally.quorum(record, NEVER, weights, bar).millis();
   }
 
   public Support support(Prefix prefix, long nowMillis) {
-    List<Verdict> attacks = live(prefix, Stance.ATTACK, nowMillis);
-    return new Support(
-        weights.share(tally(attacks, weights)),
-        weights.share(tally(live(prefix, Stance.CLEAR, nowMillis), weights)),
-        sitesOf(attacks));
+    Weights weights = alerts.weights();
+    Tally.Live attack = tally.live(table.find(prefix, Stance.ATTACK), nowMillis, weights, Long.MAX_VALUE);
+    Tally.Live clear = tally.live(table.find(prefix, Stance.CLEAR), nowMillis, weights, Long.MAX_VALUE);
+    return new Support(weights.share(attack.sum()), weights.share(clear.sum()), attack.sites());
   }
 
   public void forEachVerdict(Prefix prefix, Visitor visitor) {
-    for (Verdict verdict : verdictsOn(prefix)) {
-      visitor.verdict(verdict.reporter, verdict.stance, verdict.confidence, verdict.stampMillis);
+    VerdictChains.Reader reader = spareReader != null ? spareReader : chains.new Reader();
+    spareReader = null;
+    for (Stance stance : Stance.values()) {
+      VerdictBuffer verdicts = reader.open(table.find(prefix, stance));
+      reader.readRest(NEVER);
+      for (int i = 0; i < verdicts.size(); i++) {
+        visitor.verdict(verdicts.reporter(i), stance, verdicts.confidence(i), verdicts.stampMillis(i));
+      }
     }
+    spareReader = reader;
   }
 
   public long horizonMillis() {
-    return horizonMillis;
+    return retention.horizonMillis();
   }
 
   /** Verdicts stamped before this count no longer. It never takes back an earlier call. */
   public void expire(long horizonMillis) {
-    if (horizonMillis > this.horizonMillis) {
-      this.horizonMillis = horizonMillis;
-      prefixes
-          .values()
-          .forEach(held -> held.verdicts.removeIf(verdict -> verdict.stampMillis < horizonMillis));
-      prefixes.values().removeIf(held -> held.verdicts.isEmpty());
-    }
-  }
-
-  /**
-   * Does a few milliseconds of tallying. Returns false once no alert is owed for what was filed.
-   */
-  public boolean step(long nowMillis, Listener listener) {
-    if (nowMillis != steppedMillis) {
-      steppedMillis = nowMillis;
-      changed.addAll(watched);
-    }
-    for (int left = changed.size(); left > 0; left--) {
-      alert(changed.removeFirst(), nowMillis, listener);
-    }
-    return !changed.isEmpty();
-  }
-
-  private void alert(Prefix prefix, long nowMillis, Listener listener) {
-    List<Verdict> attacks = live(prefix, Stance.ATTACK, nowMillis);
-    boolean isWatched = tally(attacks, weights) >= weights.watchBar() && sitesOf(attacks) >= 3;
-    if (isWatched ? watched.add(prefix) : watched.remove(prefix)) {
-      listener.watched(prefix, isWatched);
-    }
-    for (Stance stance : Stance.values()) {
-      PrefixEvidence held = prefixes.get(prefix);
-      long quorumMillis = quorumMillis(prefix, stance, weights, weights.findBar());
-      if (held != null && quorumMillis > held.alertAfterMillis[stance.ordinal()]) {
-        held.alertAfterMillis[stance.ordinal()] = Long.MAX_VALUE;
-        listener.quorum(prefix, stance, quorumMillis);
+    if (retention.expire(horizonMillis)) {
+      nextPass.trims = true;
+      if (horizonMillis > nowMillis - lifeMillis) {
+        oweReview(0, Weights.ANY_TALLY);
       }
     }
   }
 
-  private List<Verdict> verdictsOn(Prefix prefix) {
-    PrefixEvidence held = prefixes.get(prefix);
-    return held == null ? List.of() : List.copyOf(held.verdicts);
+  /**
+   * Does a few milliseconds of tallying, and tells whether there is more to do now. Once there is
+   * not, no alert is owed for what was filed, unless {@link #owedSinceMillis} says so.
+   */
+  public boolean step(long nowMillis, Listener listener) {
+    this.nowMillis = nowMillis;
+ alerts.advanceTo(nowMillis);
+    continuePass(listener);
+    return alerts.step( alerts.work() + WORK_PER_STEP, listener) || pass.isUrgent() || nextPass.isUrgent();
   }
 
-  private List<Verdict> live(Prefix prefix, Stance stance, long nowMillis) {
-    return verdictsOn(prefix).stream()
-        .filter(verdict ->
-            verdict.stance == stance && nowMillis < verdict.stampMillis + rules.lifeMillis())
-        .toList();
+  /**
+   * Every alert has been raised for what was filed or weighed before the step of this time. It is
+   * {@link Long#MAX_VALUE} if none is owed. A prefix whose repeats keep calling for tallies can be
+   * put off for a second, and only while such prefixes take a tenth of a core.
+   */
+  public long owedSinceMillis() {
+    return Math.min(alerts.waitingSinceMillis(), Math.min(pass.owedSinceMillis, nextPass.owedSinceMillis));
   }
 
-  private int sitesOf(List<Verdict> verdicts) {
-    return (int)
-        verdicts.stream()
-            .filter(verdict -> weights.of(verdict.reporter) > 0)
-            .map(verdict -> weights.roster().rows().get(verdict.reporter).site())
-            .distinct()
-            .count();
+  /** What its records and chunks take. */
+  public long takenBytes() {
+    return table.records().takenBytes() + chains.takenBytes();
   }
 
-  private static long tally(List<Verdict> verdicts, Weights weights) {
-    var highest = new TreeMap<Integer, Long>();
-    verdicts.forEach(verdict ->
-        highest.merge(
-            verdict.reporter, (long) weights.of(verdict.reporter) * verdict.confidence, Math::max));
-    return highest.values().stream().mapToLong(Long::longValue).sum();
+  /** In verdicts read so far. */
+  long work() {
+    return alerts.work();
+  }
+
+  /** Short loops of independent loads overlap their misses. Returns the bytes to charge. */
+  private long fileBatch(int reporter, long stampMillis, int size) {
+    long sum = 0;
+    for (int i = 0; i < size; i++) {
+      hashes[i] = table.hash(batch[i].prefix(), stanceOf(batch[i]));
+    }
+    for (int i = 0; i < size; i++) {
+      sum += table.touch(hashes[i]);
+    }
+    for (int i = 0; i < size; i++) {
+      records[i] = table.likely(hashes[i]);
+    }
+    for (int i = 0; i < size; i++) {
+      sum += records[i] == NONE ? 0 : chains.count(records[i]);
+    }
+    for (int i = 0; i < size; i++) {
+      sum += records[i] == NONE ? 0 : chains.touch(records[i]);
+    }
+    touched += sum;
+    long bytes = 0;
+    for (int i = 0; i < size; i++) {
+      bytes += fileOne(reporter, stampMillis, batch[i], hashes[i]);
+    }
+    return bytes;
+  }
+
+  private int fileOne(int reporter, long stampMillis, Entry entry, long hash) {
+    int record = table.find(entry.prefix(), stanceOf(entry), hash);
+    if (record == NONE) {
+      record = table.add(entry.prefix(), stanceOf(entry), hash);
+    }
+    int before = chains.count(record);
+    if (before == 0 || chains.newestMillis(record) < horizonMillis()) {
+      alerts.open(record);
+    }
+    chains.add(record, stampMillis, VerdictBuffer.vote(reporter, entry.confidence()));
+    alerts.filed(record, (long) alerts.weights().of(reporter) * entry.confidence());
+    return VERDICT_BYTES + PREFIX_BYTES / (before + 1);
+  }
+
+  private void oweReview(long rise, long fall) {
+    if (rise > 0 || fall > 0) {
+      nextPass.rise = Math.min(Weights.ANY_TALLY, nextPass.rise + rise);
+      nextPass.fall = Math.min(Weights.ANY_TALLY, nextPass.fall + fall);
+      nextPass.owedSinceMillis = Math.min(nextPass.owedSinceMillis, nowMillis);
+    }
+  }
+
+  private void continuePass(Listener listener) {
+    purgeIfDue();
+    if (passedRecord == NONE && (nextPass.isUrgent() || nextPass.trims)) {
+      pass = nextPass;
+      nextPass = new Pass();
+    }
+    long untilWork = alerts.work() + WORK_PER_STEP;
+    while ((pass.isUrgent() || pass.trims) && alerts.work() < untilWork) {
+      passedRecord = table.records().after(passedRecord);
+      untilWork -= WORK_PER_RECORD;
+      if (passedRecord == NONE) {
+        pass = new Pass();
+      } else if (table.isInUse(passedRecord)) {
+        untilWork -= pass.purges ? (long) WORK_PER_VERDICT_PURGED * chains.count(passedRecord) : 0;
+        visit(passedRecord, listener);
+      }
+    }
+  }
+
+  private void purgeIfDue() {
+    if (pass.purges || nextPass.purges) {
+      return;
+    }
+    if (takenBytes() > mostBytes) {
+      retention.shed();
+    }
+    if (retention.isPurgeDue()) {
+      retention.purgeBegins();
+      nextPass.purges = true;
+      nextPass.fall = Weights.ANY_TALLY;
+    }
+  }
+
+  private void visit(int record, Listener listener) {
+    if (pass.purges) {
+      chains.compact(record);
+    } else if (pass.trims) {
+      chains.trim(record);
+    }
+    alerts.reweighed(record, pass.rise, pass.fall, listener);
+    if (chains.count(record) == 0 && alerts.isIdle(record)) {
+      table.remove(record);
+    }
+  }
+
+  private static Stance stanceOf(Entry entry) {
+    return entry.kind() == Kind.ATTACK ? Stance.ATTACK : Stance.CLEAR;
   }
 }

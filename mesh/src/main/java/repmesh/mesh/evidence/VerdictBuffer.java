@@ -1,0 +1,129 @@
+package repmesh.mesh.evidence;
+
+import static repmesh.mesh.host.Timing.NEVER;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.Arrays;
+
+/** Verdicts of one chain, unpacked for a tally. A vote is a reporter and a confidence. */
+final class VerdictBuffer {
+  static final int CONFIDENCE_BITS = 7;
+
+  private static final int DIGIT_BITS = 7;
+  private static final int DIGITS = 1 << DIGIT_BITS;
+
+  private long[] stamps = new long[16];
+  private int[] votes = new int[stamps.length];
+  private long[] spareStamps = {};
+  private int[] spareVotes = {};
+  private final int[] places = new int[DIGITS];
+  private int size;
+
+  static int vote(int reporter, int confidence) {
+    return reporter << CONFIDENCE_BITS | confidence;
+  }
+
+  int size() {
+    return size;
+  }
+
+  long stampMillis(int index) {
+    return stamps[index];
+  }
+
+  int voteAt(int index) {
+    return votes[index];
+  }
+
+  int reporter(int index) {
+    return votes[index] >>> CONFIDENCE_BITS;
+  }
+
+  int confidence(int index) {
+    return votes[index] & ((1 << CONFIDENCE_BITS) - 1);
+  }
+
+  void clear() {
+    size = 0;
+  }
+
+  /** Comes before {@link #add}. */
+  void makeRoomFor(int more) {
+    if (size + more > stamps.length) {
+      stamps = Arrays.copyOf(stamps, 2 * (size + more));
+      votes = Arrays.copyOf(votes, stamps.length);
+    }
+  }
+
+  void add(long stampMillis, int vote) {
+    stamps[size] = stampMillis;
+    votes[size++] = vote;
+  }
+
+  /** A radix sort, so that no choice of stamps makes it slow. */
+  void sortNewestFirst() {
+    long newest = NEVER;
+    long oldest = Long.MAX_VALUE;
+    for (int i = 0; i < size; i++) {
+      newest = Math.max(newest, stamps[i]);
+      oldest = Math.min(oldest, stamps[i]);
+    }
+    if (spareStamps.length < stamps.length) {
+      spareStamps = new long[stamps.length];
+      spareVotes = new int[stamps.length];
+    }
+    for (int shift = 0; (newest - oldest) >> shift > 0; shift += DIGIT_BITS) {
+      sortByDigitOfAge(newest, shift);
+    }
+  }
+
+  /**
+   * Drops each verdict that lies between two of its reporter's that are at least as confident and
+   * at most a life apart. Any life that has it has one of those, so no tally changes, past or
+   * future. What is left is newest first.
+   */
+  void dropRepeats(long lifeMillis) {
+    sortNewestFirst();
+    var oldestKept = new Int2IntOpenHashMap();
+    oldestKept.defaultReturnValue(-1);
+    int[] newer = spareVotes;
+    for (int i = 0; i < size; i++) {
+      int middle = oldestKept.put(reporter(i), i);
+      while (middle >= 0
+          && newer[middle] >= 0
+          && confidence(middle) <= Math.min(confidence(i), confidence(newer[middle]))
+          && stamps[newer[middle]] - stamps[i] <= lifeMillis) {
+        votes[middle] = 0;
+        middle = newer[middle];
+      }
+      newer[i] = middle;
+    }
+    int before = size;
+    clear();
+    for (int i = 0; i < before; i++) {
+      if (votes[i] != 0) {
+        add(stamps[i], votes[i]);
+      }
+    }
+  }
+
+  private void sortByDigitOfAge(long newest, int shift) {
+    long[] fromStamps = stamps;
+    int[] fromVotes = votes;
+    stamps = spareStamps;
+    votes = spareVotes;
+    spareStamps = fromStamps;
+    spareVotes = fromVotes;
+    Arrays.fill(places, 0);
+    for (int i = 0; i < size; i++) {
+      places[(int) ((newest - fromStamps[i]) >> shift) & (DIGITS - 1)]++;
+    }
+    for (int digit = 1; digit < DIGITS; digit++) {
+      places[digit] += places[digit - 1];
+    }
+    for (int i = size - 1; i >= 0; i--) {
+      int place = --places[(int) ((newest - fromStamps[i]) >> shift) & (DIGITS - 1)];
+      stamps[place] = fromStamps[i];
+      votes[place] = fromVotes[i];
+    }
+  }
+}
