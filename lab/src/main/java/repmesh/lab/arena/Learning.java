@@ -152,7 +152,7 @@ final class Learning {
   }
 
   private static double heaviest(Viewer viewer, List<Integer> seats) {
-    return most(seats, viewer.trust().weights()::of) / Weights.FULL;
+    return most(seats, viewer::weight);
   }
 
   private static void say(Viewer viewer, List<Integer> seats, Kind kind, List<Prefix> prefixes) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import repmesh.lab.arena.play.Viewer;
 
 /** A question that the arena answers. */
 public enum Study {
@@ -35,6 +36,9 @@ public enum Study {
   COST;
 
   public static final List<Study> USUAL = List.of(ATTACKS, PROMISE, CAUGHT);
+
+  /** Two studies save and adopt credibility, which the third core never does. */
+ public boolean canRun() { return !Viewer.IS_THIRD_CORE || (this != DIVERGENCE && this != COST); }
 
   public Table run(Arena arena) {
     return switch (this) {

@@ -57,7 +57,7 @@ public record Bout(Cast cast, Weather weather, Tactics tactics, long seed) {
     for (int minute = 0; minute < Script.MINUTES; minute++) {
       List<Told> pages = script.minute(minute);
       audience.accept(pages, minute);
-      viewer.trust().admit(cast.directory(tactics.guestsIn(minute)));
+      viewer.admit(cast.directory(tactics.guestsIn(minute)));
       pages.forEach(viewer::expect);
       viewer.runUntil(viewer.nowMillis() + Script.MINUTE_MILLIS, TICK_MILLIS);
       peakShare = Math.max(peakShare, liarsShare(viewer));
@@ -76,7 +76,7 @@ public record Bout(Cast cast, Weather weather, Tactics tactics, long seed) {
   }
 
   private double liarsShare(Viewer viewer) {
-    var standings = viewer.trust().standings();
+    var standings = viewer.standings();
     double all = standings.stream().mapToDouble(standing -> standing.share()).sum();
     double honest = cast.honest().stream().mapToDouble(seat -> standings.get(seat).share()).sum();
     return Math.max(0, all - honest);

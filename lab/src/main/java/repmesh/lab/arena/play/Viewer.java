@@ -10,13 +10,14 @@ import java.util.SplittableRandom;
 import repmesh.core.decision.DecisionEngine;
 import repmesh.core.decision.State;
 import repmesh.core.log.Prefix;
+import repmesh.core.roster.Directory;
 import repmesh.core.quorum.Rules;
 import repmesh.core.table.Salt;
 import repmesh.core.trust.Standing;
 import repmesh.core.trust.Trust;
 import repmesh.core.trust.Weights;
 
-/** An honest node's real pool and trust, joined as a node joins them. */
+/** An honest node's real evidence and credibility: the third core's if REPMESH_CORE is 3. */
 public final class Viewer {
   /** On a whole minute. */
   public static final long START_MILLIS = 1_800_000_000_000L;
@@ -24,18 +25,19 @@ public final class Viewer {
   /** As often as a node ticks. */
   public static final long TICK_MILLIS = 50;
 
-  private record Due(Told page, long order) {}
+  public static final boolean IS_THIRD_CORE = "3".equals(System.getenv("REPMESH_CORE"));
+
+ private record Due(Told page, long order) {}
 
   private final Cast cast;
-  private final DecisionEngine pool;
-  private final Trust trust;
+  private final Scorer scorer;
   private final Set<Prefix> everBlocked = new HashSet<>();
   private final Set<Prefix> everLifted = new HashSet<>();
   private final Queue<Due> due =
       new PriorityQueue<>(
           Comparator.<Due>comparingLong(each -> each.page().heardMillis())
               .thenComparingLong(Due::order));
-  private Weights weights;
+  
   private long nowMillis;
 
   private long expected;
@@ -43,20 +45,17 @@ public final class Viewer {
   public Viewer(Cast cast, long nowMillis) {
     this.cast = cast;
     this.nowMillis = nowMillis;
-    int ownSeat = cast.honest().getFirst();
-    pool =
-        new DecisionEngine(
-            Rules.DEFAULT, cast.roster(), ownSeat, new SplittableRandom(0), this::changed);
-    trust = new Trust(cast.directory(0), pool, new Salt(0));
-    weights = trust.weights();
-    pool.reweigh(weights, nowMillis);
-    pool.startTally(true, nowMillis);
-    pool.setFresh(true, nowMillis);
+    scorer = IS_THIRD_CORE ? new CertifiedScorer(cast, this::changed) : new PrivateScorer(cast, this::changed, nowMillis);
   }
 
-  public Trust trust() {
-    return trust;
-  }
+  /** Only the second core has credibility of its own, to save and to adopt. */
+ public Trust trust() { return ((PrivateScorer) scorer).trust(); }
+
+ public double weight(int seat) { return scorer.weight(seat); }
+
+ void admit(Directory directory) { scorer.admit(directory); }
+
+ List<Standing> standings() { return scorer.standings(); }
 
   public long nowMillis() {
     return nowMillis;
@@ -72,17 +71,8 @@ public final class Viewer {
     while (nowMillis < millis) {
       nowMillis += tickMillis;
       while (!due.isEmpty() && due.element().page().heardMillis() <= nowMillis) {
-        Told page = due.remove().page();
-        pool.count(page.seat(), page.stampMillis(), page.news(), nowMillis);
-        trust.count(page.seat(), page.stampMillis(), page.news(), nowMillis);
-      }
-
-      trust.tick(nowMillis);
-      if (!trust.weights().equals(weights) || !trust.weights().isAttestedAs(weights)) {
-        weights = trust.weights();
-        pool.reweigh(weights, nowMillis);
-      }
-      pool.tick(nowMillis);
+        scorer.hear(due.remove().page(), nowMillis); }
+ scorer.tick(nowMillis);
     }
   }
 
@@ -90,7 +80,7 @@ public final class Viewer {
   public double[] weights() {
     double[] bySeat = new double[cast.seats()];
     for (int seat = 0; seat < bySeat.length; seat++) {
-      bySeat[seat] = (double) trust.weights().of(seat) / Weights.FULL;
+      bySeat[seat] = weight(seat);
     }
     return bySeat;
   }
@@ -110,7 +100,7 @@ public final class Viewer {
 
   /** Of the given seats, in their order. */
   public double[] credibility(List<Integer> seats) {
-    List<Standing> standings = trust.standings();
+    List<Standing> standings = standings();
     return seats.stream().mapToDouble(seat -> standings.get(seat).credibility()).toArray();
   }
 
@@ -122,11 +112,6 @@ public final class Viewer {
     return prefixes.stream().filter(everLifted::contains).count();
   }
 
-  private void changed(Prefix prefix, State from, State to) {
-    if (to == State.BLOCK) {
-      everBlocked.add(prefix);
-    } else if (from == State.BLOCK) {
-      everLifted.add(prefix);
-    }
+  private void changed(Prefix prefix, boolean isBlocked) { (isBlocked ? everBlocked : everLifted).add(prefix);
   }
 }

@@ -1,0 +1,138 @@
+package repmesh.lab.arena.play;
+
+import static repmesh.mesh.host.Timing.NEVER;
+
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import repmesh.core.log.Category;
+import repmesh.core.log.Entry;
+import repmesh.core.log.Prefix;
+import repmesh.core.quorum.Rules;
+import repmesh.core.roster.Directory;
+import repmesh.core.table.Salt;
+import repmesh.core.trust.Standing;
+import repmesh.mesh.credibility.CertifiedDebts;
+import repmesh.mesh.credibility.Credibility;
+import repmesh.mesh.credibility.DebtWeights;
+import repmesh.mesh.evidence.EvidenceStore;
+import repmesh.mesh.evidence.Stance;
+import repmesh.mesh.evidence.Weights;
+
+/**
+ * The third core's evidence and credibility. There is no mesh to certify anything, so the node's
+ * estimates are taken as certified a second later, and its quorums at once: the newer wins, a tie
+ * blocks, and no block runs out.
+ */
+final class CertifiedScorer implements Scorer, EvidenceStore.Listener {
+  private static final long CERTIFYING_MILLIS = 1_000;
+  private static final Rules RULES = Rules.DEFAULT;
+
+  private record Claim(long turnMillis, Int2IntMap levels, long progressMillis) {}
+
+  private record Quorums(long attackMillis, long clearMillis) {
+    static final Quorums NONE = new Quorums(NEVER, NEVER);
+
+    Quorums with(Stance stance, long millis) {
+      return stance == Stance.ATTACK
+          ? new Quorums(Math.max(attackMillis, millis), clearMillis)
+          : new Quorums(attackMillis, Math.max(clearMillis, millis));
+    }
+
+    boolean block() {
+      return attackMillis != NEVER && attackMillis >= clearMillis;
+    }
+  }
+
+  private final Blocks blocks;
+  private final CertifiedDebts debts = new CertifiedDebts();
+  private final EvidenceStore evidence;
+  private final Credibility credibility;
+  private final Queue<Claim> claims = new ArrayDeque<>();
+  private final Map<Prefix, Quorums> quorums = new HashMap<>();
+  private Directory directory;
+  private Weights weights;
+  private long progressMinute;
+
+  CertifiedScorer(Cast cast, Blocks blocks) {
+    this.blocks = blocks;
+    directory = cast.directory(0);
+    weights = dueWeights();
+    evidence = new EvidenceStore(RULES, weights, new Salt(0));
+    credibility = new Credibility(evidence, debts, () -> directory, () -> weights, _ -> false, new Salt(0));
+  }
+
+  @Override
+  public void admit(Directory next) {
+    directory = next;
+  }
+
+  @Override
+  public void hear(Told page, long nowMillis) {
+    List<Entry> entries =
+        page.news().items().stream().map(item -> new Entry(item.kind(), item.prefix(), Category.OTHER, item.confidence())).toList();
+    evidence.file(page.seat(), page.stampMillis(), entries);
+    credibility.heard(page.seat(), page.stampMillis(), entries, nowMillis);
+  }
+
+  @Override
+  public void tick(long nowMillis) {
+    long version = debts.version();
+    while (!claims.isEmpty() && claims.element().turnMillis + CERTIFYING_MILLIS <= nowMillis) {
+      certify(claims.remove());
+    }
+    if (debts.version() != version) {
+      weights = dueWeights();
+      evidence.weigh(weights);
+    }
+    for (boolean hasMore = true; hasMore; ) {
+      hasMore = evidence.step(nowMillis, this);
+      hasMore |= credibility.step(nowMillis, true);
+    }
+    claims.add(new Claim(nowMillis, credibility.estimates(), credibility.scoredUntilMillis()));
+  }
+
+  @Override
+  public double weight(int seat) {
+    return (double) weights.of(seat) / Weights.FULL;
+  }
+
+  @Override
+  public List<Standing> standings() {
+    return credibility.standings();
+  }
+
+  @Override
+  public void quorum(Prefix prefix, Stance stance, long quorumMillis) {
+    Quorums before = quorums.getOrDefault(prefix, Quorums.NONE);
+    Quorums after = before.with(stance, quorumMillis);
+    quorums.put(prefix, after);
+    evidence.alertAfter(prefix, stance, quorumMillis);
+    if (after.block() != before.block()) {
+      blocks.changed(prefix, after.block());
+    }
+  }
+
+  @Override
+  public void watched(Prefix prefix, boolean isWatched) {}
+
+  private void certify(Claim claim) {
+    for (Int2IntMap.Entry debt : claim.levels.int2IntEntrySet()) {
+      if (debt.getIntValue() > debts.statedAt(claim.turnMillis, debt.getIntKey())) {
+        debts.add(claim.turnMillis, debt.getIntKey(), debt.getIntValue());
+      }
+    }
+    if (claim.progressMillis != NEVER && claim.turnMillis / CertifiedDebts.MINUTE_MILLIS > progressMinute) {
+      progressMinute = claim.turnMillis / CertifiedDebts.MINUTE_MILLIS;
+      debts.noteClaim(claim.turnMillis);
+      evidence.expire(claim.progressMillis - RULES.memoryMillis());
+    }
+  }
+
+  private Weights dueWeights() {
+    return DebtWeights.of(debts, directory.roster(), RULES, _ -> false, _ -> false);
+  }
+}
