@@ -134,7 +134,7 @@ public final class EvidenceStore {
 
   /**
    * Asks to be told once the prefix has a quorum that is newer than this, which may be at once. A
-   * prefix that is new to the store, or whose verdicts had all expired, asks for any quorum.
+   * stance of a prefix that is new to the store, or whose verdicts had all expired, asks for any.
    */
   public void alertAfter(Prefix prefix, Stance stance, long quorumMillis) {
     int record = table.find(prefix, stance);

@@ -1,6 +1,7 @@
 package repmesh.mesh.evidence;
 
 import static repmesh.mesh.host.Timing.NEVER;
+import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 
 import static repmesh.mesh.evidence.BlockPool.NONE;
@@ -75,11 +76,11 @@ final class VerdictChains {
       if (chunk == NONE || endsBefore(chunk, leastMillis)) {
         return false;
       }
-      byte[] slab = pool(chunk).slab(block(chunk));
-      int first = pool(chunk).offset(block(chunk)) + VERDICTS;
+      MemorySegment slab = pool(chunk).slab(block(chunk));
+      long first = pool(chunk).offset(block(chunk)) + VERDICTS;
       long baseMillis = (long) get(chunk, BASE) << BASE_UNIT_BITS;
       buffer.makeRoomFor(capacity(chunk));
-      for (int at = first + (capacity(chunk) - 1) * VERDICT_BYTES; at >= first; at -= VERDICT_BYTES) {
+      for (long at = first + (capacity(chunk) - 1L) * VERDICT_BYTES; at >= first; at -= VERDICT_BYTES) {
         long verdict = BlockPool.get48(slab, at);
         int vote = (int) (verdict >>> OFFSET_BITS);
         long stampMillis = baseMillis + (verdict & ((1 << OFFSET_BITS) - 1));

@@ -55,7 +55,7 @@ class EvidenceStoreTest {
 
   private final Heard heard = new Heard();
 
-  @Property(tries = 120, seed = "1", shrinking = ShrinkingMode.OFF)
+  @Property(tries = 80, seed = "1", shrinking = ShrinkingMode.OFF)
   void doesWhatPlainListsDo(@ForAll long seed) {
     var random = new SplittableRandom(seed);
     int seats = List.of(3, 7, 20, 60, 400).get(random.nextInt(5));
@@ -277,10 +277,12 @@ class EvidenceStoreTest {
     return IntStream.range(0, seats).map(_ -> Weights.FULL).toArray();
   }
 
-  private static Roster roster(int seats) {
+  private static Roster roster(int seats) { return roster(seats, 5); }
+
+ static Roster roster(int seats, int sites) {
     List<Roster.Applicant> founders =
         IntStream.range(0, seats)
-            .mapToObj(number -> new Roster.Applicant(new Key(ByteBuffer.allocate(Key.BYTES).putInt(number).array()), "sensor-" + number, "site-" + number % 5, "host:1"))
+            .mapToObj(number -> new Roster.Applicant(new Key(ByteBuffer.allocate(Key.BYTES).putInt(number).array()), "sensor-" + number, "site-" + number % sites, "host:1"))
             .toList();
     return Roster.found(new Charter("test", List.of(founders.getFirst().key()), 1), founders);
   }

@@ -30,7 +30,7 @@ final class PlainEvidenceStore {
   private final NavigableSet<Prefix> watched = new TreeSet<>();
   private Weights weights;
   private long horizonMillis = NEVER;
-  private long steppedMillis = NEVER;
+  
 
   PlainEvidenceStore(Rules rules, Weights weights, Salt salt) {
     this.rules = rules;
@@ -44,9 +44,9 @@ final class PlainEvidenceStore {
           && entry.kind() != Kind.CONFIRM_ATTACK
           && entry.confidence() > 0) {
         Stance stance = entry.kind() == Kind.ATTACK ? Stance.ATTACK : Stance.CLEAR;
-        prefixes
-            .computeIfAbsent(entry.prefix(), _ -> new PrefixEvidence())
-            .verdicts
+        PrefixEvidence held = prefixes.computeIfAbsent(entry.prefix(), _ -> new PrefixEvidence());
+ if (held.verdicts.stream().noneMatch(verdict -> verdict.stance == stance)) { held.alertAfterMillis[stance.ordinal()] = NEVER; }
+ held.verdicts
             .add(new Verdict(reporter, stance, entry.confidence(), stampMillis));
         changed.add(entry.prefix());
       }
@@ -118,10 +118,7 @@ final class PlainEvidenceStore {
   }
 
   boolean step(long nowMillis, EvidenceStore.Listener listener) {
-    if (nowMillis != steppedMillis) {
-      steppedMillis = nowMillis;
-      changed.addAll(watched);
-    }
+    changed.addAll(watched);
     for (int left = changed.size(); left > 0; left--) {
       alert(changed.removeFirst(), nowMillis, listener);
     }
