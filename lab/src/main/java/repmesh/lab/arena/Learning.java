@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
-import repmesh.core.trust.Weights;
 import repmesh.lab.arena.play.Cast;
 import repmesh.lab.arena.play.Draw;
 import repmesh.lab.arena.play.Pages;

@@ -38,7 +38,9 @@ public enum Study {
   public static final List<Study> USUAL = List.of(ATTACKS, PROMISE, CAUGHT);
 
   /** Two studies save and adopt credibility, which the third core never does. */
- public boolean canRun() { return !Viewer.IS_THIRD_CORE || (this != DIVERGENCE && this != COST); }
+  public boolean canRun() {
+    return !Viewer.IS_THIRD_CORE || (this != DIVERGENCE && this != COST);
+  }
 
   public Table run(Arena arena) {
     return switch (this) {

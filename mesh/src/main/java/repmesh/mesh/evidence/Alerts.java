@@ -57,7 +57,8 @@ final class Alerts {
   private final ReviewQueue deferred = new ReviewQueue();
 
   /** The low bits of a time, and a record. They are compared by their difference, so may wrap. */
-  private final LongHeapPriorityQueue timers = new LongHeapPriorityQueue((one, other) -> Long.signum(one - other));
+  private final LongHeapPriorityQueue timers =
+      new LongHeapPriorityQueue((one, other) -> Long.signum(one - other));
 
   private Weights weights;
   private long nowMillis = NEVER;
@@ -130,8 +131,10 @@ final class Alerts {
   }
 
   void advanceTo(long nextMillis) {
-    long gained = Math.clamp(nextMillis - nowMillis, 0, DEFERRED_BURST_MILLIS) * DEFERRED_WORK_PER_MILLI;
-    deferredBudget = Math.min(deferredBudget + gained, DEFERRED_BURST_MILLIS * DEFERRED_WORK_PER_MILLI);
+    long gained =
+        Math.clamp(nextMillis - nowMillis, 0, DEFERRED_BURST_MILLIS) * DEFERRED_WORK_PER_MILLI;
+    deferredBudget =
+        Math.min(deferredBudget + gained, DEFERRED_BURST_MILLIS * DEFERRED_WORK_PER_MILLI);
     nowMillis = nextMillis;
   }
 
@@ -154,7 +157,8 @@ final class Alerts {
   }
 
   private boolean isDeferredDue() {
-    return !deferred.isEmpty() && (deferredBudget > 0 || nowMillis - deferred.sinceMillis() >= MOST_DEFERRED_MILLIS);
+    return !deferred.isEmpty()
+        && (deferredBudget > 0 || nowMillis - deferred.sinceMillis() >= MOST_DEFERRED_MILLIS);
   }
 
   private boolean isTimerDue() {
@@ -203,13 +207,16 @@ final class Alerts {
     reviews++;
     Stance stance = table.stance(record);
     boolean wasWatched = has(record, WATCHED);
-    long slack = stance == Stance.ATTACK && !has(record, TIMED) ? reviewWatch(record) : Long.MAX_VALUE;
+    long slack =
+        stance == Stance.ATTACK && !has(record, TIMED) ? reviewWatch(record) : Long.MAX_VALUE;
     long afterMillis = records.get48(record, ALERT_AFTER);
     long quorumMillis = NEVER;
     if (afterMillis != OFF) {
       long bar = weights.findBar();
       Tally.Quorum quorum =
-          mostOf(record) < bar / 2 ? new Tally.Quorum(NEVER, mostOf(record)) : tally.quorum(record, afterMillis + 1, weights, bar);
+          mostOf(record) < bar / 2
+              ? new Tally.Quorum(NEVER, mostOf(record))
+              : tally.quorum(record, afterMillis + 1, weights, bar);
       quorumMillis = quorum.millis();
       if (quorumMillis == NEVER) {
         slack = Math.min(slack, bar - quorum.peak());
@@ -238,7 +245,8 @@ final class Alerts {
       return bar - live.sum();
     }
     long margin = (live.sum() - bar) / 4;
-    long dueMillis = Math.min(live.sitesUntilMillis(), tally.lastsUntilMillis(bar + margin, nowMillis));
+    long dueMillis =
+        Math.min(live.sitesUntilMillis(), tally.lastsUntilMillis(bar + margin, nowMillis));
     set(record, WATCHED | TIMED, true);
     records.putChar(record, MARGIN, (char) Math.min(Character.MAX_VALUE, margin / MARGIN_UNIT));
     // A time to come that is still in the record is still in the queue.

@@ -4,9 +4,9 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_CHAR_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
+
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
-
 
 /**
  * Blocks of one size, numbered from 1, in slabs that the collector need neither trace nor copy. The
@@ -15,7 +15,6 @@ import java.util.Arrays;
 final class BlockPool {
   static final int NONE = 0;
   static final long MAX_48 = (1L << 48) - 1;
-
 
   /**
    * A slab fills one region of the heap, and its header takes the place of its first block. So
@@ -31,9 +30,9 @@ final class BlockPool {
   private final int blockBits;
   private final int indexBits;
   private final int indexMask;
-  
-/** An array's length is at the start of its region, where all would compete for one cache set. */
-private MemorySegment[] slabs = {MemorySegment.ofArray(new byte[0])};
+
+  /** An array's length is at the start of its region, where all would compete for one cache set. */
+  private MemorySegment[] slabs = {MemorySegment.ofArray(new byte[0])};
 
   private int limit = 1;
   private int firstFree = NONE;
@@ -126,7 +125,7 @@ private MemorySegment[] slabs = {MemorySegment.ofArray(new byte[0])};
 
   void put48(int block, int at, long value) {
     MemorySegment slab = slab(block);
- long offset = offset(block) + at;
+    long offset = offset(block) + at;
     slab.set(JAVA_INT_UNALIGNED, offset, (int) value);
     slab.set(JAVA_CHAR_UNALIGNED, offset + Integer.BYTES, (char) (value >>> Integer.SIZE));
   }
@@ -143,7 +142,9 @@ private MemorySegment[] slabs = {MemorySegment.ofArray(new byte[0])};
       slabs = Arrays.copyOf(slabs, slabs.length + 1);
       slabs[slabs.length - 1] = MemorySegment.ofArray(new byte[slabBytes]);
     } else if (slab(block).byteSize() < offset(block + 1)) {
-      slabs[0] = MemorySegment.ofArray(new byte[(int) Math.min(slabBytes, 2 * offset(block + 1))]).copyFrom(slabs[0]);
+      slabs[0] =
+          MemorySegment.ofArray(new byte[(int) Math.min(slabBytes, 2 * offset(block + 1))])
+              .copyFrom(slabs[0]);
     }
     return block;
   }

@@ -1,6 +1,8 @@
 package repmesh.mesh.evidence;
 
+import static repmesh.mesh.evidence.BlockPool.NONE;
 import static repmesh.mesh.host.Timing.NEVER;
+
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Entry;
@@ -8,8 +10,6 @@ import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.core.table.Salt;
-
-import static repmesh.mesh.evidence.BlockPool.NONE;
 
 /**
  * Every verdict since the horizon, by prefix. The order in which pages come makes no difference.
@@ -105,7 +105,9 @@ public final class EvidenceStore {
 
   /** Files the verdicts of one page, whatever its reporter weighs. */
   public void file(int reporter, long stampMillis, List<Entry> entries) {
-    if (stampMillis == NEVER || stampMillis < horizonMillis() || !retention.keeps(reporter, stampMillis)) {
+    if (stampMillis == NEVER
+        || stampMillis < horizonMillis()
+        || !retention.keeps(reporter, stampMillis)) {
       return;
     }
     int verdicts = 0;
@@ -154,8 +156,10 @@ public final class EvidenceStore {
 
   public Support support(Prefix prefix, long nowMillis) {
     Weights weights = alerts.weights();
-    Tally.Live attack = tally.live(table.find(prefix, Stance.ATTACK), nowMillis, weights, Long.MAX_VALUE);
-    Tally.Live clear = tally.live(table.find(prefix, Stance.CLEAR), nowMillis, weights, Long.MAX_VALUE);
+    Tally.Live attack =
+        tally.live(table.find(prefix, Stance.ATTACK), nowMillis, weights, Long.MAX_VALUE);
+    Tally.Live clear =
+        tally.live(table.find(prefix, Stance.CLEAR), nowMillis, weights, Long.MAX_VALUE);
     return new Support(weights.share(attack.sum()), weights.share(clear.sum()), attack.sites());
   }
 
@@ -166,7 +170,8 @@ public final class EvidenceStore {
       VerdictBuffer verdicts = reader.open(table.find(prefix, stance));
       reader.readRest(NEVER);
       for (int i = 0; i < verdicts.size(); i++) {
-        visitor.verdict(verdicts.reporter(i), stance, verdicts.confidence(i), verdicts.stampMillis(i));
+        visitor.verdict(
+            verdicts.reporter(i), stance, verdicts.confidence(i), verdicts.stampMillis(i));
       }
     }
     spareReader = reader;
@@ -192,9 +197,11 @@ public final class EvidenceStore {
    */
   public boolean step(long nowMillis, Listener listener) {
     this.nowMillis = nowMillis;
- alerts.advanceTo(nowMillis);
+    alerts.advanceTo(nowMillis);
     continuePass(listener);
-    return alerts.step( alerts.work() + WORK_PER_STEP, listener) || pass.isUrgent() || nextPass.isUrgent();
+    return alerts.step(alerts.work() + WORK_PER_STEP, listener)
+        || pass.isUrgent()
+        || nextPass.isUrgent();
   }
 
   /**
@@ -203,7 +210,8 @@ public final class EvidenceStore {
    * put off for a second, and only while such prefixes take a tenth of a core.
    */
   public long owedSinceMillis() {
-    return Math.min(alerts.waitingSinceMillis(), Math.min(pass.owedSinceMillis, nextPass.owedSinceMillis));
+    return Math.min(
+        alerts.waitingSinceMillis(), Math.min(pass.owedSinceMillis, nextPass.owedSinceMillis));
   }
 
   /** What its records and chunks take. */

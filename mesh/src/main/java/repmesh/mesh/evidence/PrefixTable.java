@@ -4,8 +4,6 @@ import java.util.Arrays;
 import repmesh.core.log.Prefix;
 import repmesh.core.table.Salt;
 
-import static repmesh.mesh.evidence.BlockPool.NONE;
-
 /**
  * One record of a cache line for each prefix and stance, under a number that never changes. This
  * class owns the key, {@link VerdictChains} the next bytes, and {@link Alerts} the last.
@@ -120,11 +118,17 @@ final class PrefixTable {
   Prefix prefix(int record) {
     int shape = records.getByte(record, SHAPE);
     boolean v6 = shape >= FIRST_V6_SHAPE;
-    return new Prefix(v6, records.getLong(record, HIGH), records.getLong(record, LOW), v6 ? shape - FIRST_V6_SHAPE : shape);
+    return new Prefix(
+        v6,
+        records.getLong(record, HIGH),
+        records.getLong(record, LOW),
+        v6 ? shape - FIRST_V6_SHAPE : shape);
   }
 
   Stance stance(int record) {
-    return records.getByte(record, STANCE) == Stance.ATTACK.ordinal() ? Stance.ATTACK : Stance.CLEAR;
+    return records.getByte(record, STANCE) == Stance.ATTACK.ordinal()
+        ? Stance.ATTACK
+        : Stance.CLEAR;
   }
 
   private boolean isOf(int record, Prefix prefix, Stance stance) {

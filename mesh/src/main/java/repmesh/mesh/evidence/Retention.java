@@ -1,6 +1,7 @@
 package repmesh.mesh.evidence;
 
 import static repmesh.mesh.host.Timing.NEVER;
+
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Comparator;
@@ -55,7 +56,10 @@ final class Retention {
   /** A bound never shrinks, since what was written under a larger allowance still counts. */
   void allow(Roster roster) {
     mostOfSeat = Math.max(mostOfSeat, Allowance.toWrite(roster, 0).mostEntriesIn(2 * memoryMillis));
-    mostOfGuest = Math.max(mostOfGuest, Allowance.toWrite(roster, Reporter.FIRST_GUEST).mostEntriesIn(2 * memoryMillis));
+    mostOfGuest =
+        Math.max(
+            mostOfGuest,
+            Allowance.toWrite(roster, Reporter.FIRST_GUEST).mostEntriesIn(2 * memoryMillis));
   }
 
   long horizonMillis() {

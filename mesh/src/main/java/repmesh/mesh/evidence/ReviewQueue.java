@@ -1,7 +1,5 @@
 package repmesh.mesh.evidence;
 
-
-
 import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 

@@ -1,9 +1,12 @@
 package repmesh.mesh.evidence;
 
 import static repmesh.mesh.host.Timing.NEVER;
+
 import java.util.Arrays;
 
-/** Adds up the verdicts of one chain at a time. A reporter counts once, at its highest confidence. */
+/**
+ * Adds up the verdicts of one chain at a time. A reporter counts once, at its highest confidence.
+ */
 final class Tally {
   private static final int NOBODY = -1;
   private static final int AGE_BUCKETS = 32;
@@ -14,7 +17,9 @@ final class Tally {
    */
   record Quorum(long millis, long peak) {}
 
-  /** Live verdicts. Of their sites, so many as a watch needs stay until {@code sitesUntilMillis}. */
+  /**
+   * Live verdicts. Of their sites, so many as a watch needs stay until {@code sitesUntilMillis}.
+   */
   record Live(long sum, int sites, long sitesUntilMillis) {}
 
   private final VerdictChains.Reader reader;
@@ -61,7 +66,8 @@ final class Tally {
       oldestMillis = Math.min(oldestMillis, verdicts.stampMillis(i));
     }
     // If what has been read is a quorum, nothing older than it can matter.
-    reader.readRest(chains.newestMillis(record) < oldestMillis + lifeMillis ? oldestMillis : fromMillis);
+    reader.readRest(
+        chains.newestMillis(record) < oldestMillis + lifeMillis ? oldestMillis : fromMillis);
     close();
     verdicts.sortNewestFirst();
     return slideBack(weights, bar);
@@ -72,7 +78,8 @@ final class Tally {
     open(record, weights);
     long[] newestBySite = new long[weights.siteCount()];
     int sites = 0;
-    while ((sum < enough || sites < Weights.WATCH_SITES) && reader.readMore(nowMillis - lifeMillis + 1)) {
+    while ((sum < enough || sites < Weights.WATCH_SITES)
+        && reader.readMore(nowMillis - lifeMillis + 1)) {
       for (int i = counted; i < verdicts.size(); i++) {
         if (weights.of(verdicts.reporter(i)) > 0) {
           int site = weights.siteOf(verdicts.reporter(i));

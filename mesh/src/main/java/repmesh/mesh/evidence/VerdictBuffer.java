@@ -1,6 +1,7 @@
 package repmesh.mesh.evidence;
 
 import static repmesh.mesh.host.Timing.NEVER;
+
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
 

@@ -1,10 +1,10 @@
 package repmesh.mesh.evidence;
 
+import static repmesh.mesh.evidence.BlockPool.NONE;
 import static repmesh.mesh.host.Timing.NEVER;
+
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
-
-import static repmesh.mesh.evidence.BlockPool.NONE;
 
 /**
  * The verdicts of each record, in the order of their arrival, in a chain of chunks. A verdict is
@@ -43,10 +43,12 @@ final class VerdictChains {
   private static final int CLASS_BITS = 2;
 
   private static final int[] CHUNK_BYTES = {64, 256, 1024};
-  private static final int[] CAPACITY = Arrays.stream(CHUNK_BYTES).map(bytes -> (bytes - VERDICTS) / VERDICT_BYTES).toArray();
+  private static final int[] CAPACITY =
+      Arrays.stream(CHUNK_BYTES).map(bytes -> (bytes - VERDICTS) / VERDICT_BYTES).toArray();
 
   private final BlockPool records;
-  private final BlockPool[] pools = Arrays.stream(CHUNK_BYTES).mapToObj(BlockPool::new).toArray(BlockPool[]::new);
+  private final BlockPool[] pools =
+      Arrays.stream(CHUNK_BYTES).mapToObj(BlockPool::new).toArray(BlockPool[]::new);
   private final Retention retention;
   private final long lifeMillis;
   private final Reader compacting = new Reader();
@@ -80,11 +82,15 @@ final class VerdictChains {
       long first = pool(chunk).offset(block(chunk)) + VERDICTS;
       long baseMillis = (long) get(chunk, BASE) << BASE_UNIT_BITS;
       buffer.makeRoomFor(capacity(chunk));
-      for (long at = first + (capacity(chunk) - 1L) * VERDICT_BYTES; at >= first; at -= VERDICT_BYTES) {
+      for (long at = first + (capacity(chunk) - 1L) * VERDICT_BYTES;
+          at >= first;
+          at -= VERDICT_BYTES) {
         long verdict = BlockPool.get48(slab, at);
         int vote = (int) (verdict >>> OFFSET_BITS);
         long stampMillis = baseMillis + (verdict & ((1 << OFFSET_BITS) - 1));
-        if (vote != 0 && stampMillis >= leastMillis && retention.keeps(vote >>> VerdictBuffer.CONFIDENCE_BITS, stampMillis)) {
+        if (vote != 0
+            && stampMillis >= leastMillis
+            && retention.keeps(vote >>> VerdictBuffer.CONFIDENCE_BITS, stampMillis)) {
           buffer.add(stampMillis, vote);
         }
       }
@@ -149,14 +155,18 @@ final class VerdictChains {
     for (int i = kept.size() - 1; i >= 0; i--) {
       append(record, kept.stampMillis(i), kept.voteAt(i));
     }
-    records.putByte(record, DOUBLINGS, Integer.SIZE - Integer.numberOfLeadingZeros(2 * kept.size() / LEAST_TO_COMPACT));
+    records.putByte(
+        record,
+        DOUBLINGS,
+        Integer.SIZE - Integer.numberOfLeadingZeros(2 * kept.size() / LEAST_TO_COMPACT));
   }
 
   /** Frees the chunks at the start of the chain that are all behind the horizon. */
   void trim(int record) {
     long horizonMillis = retention.horizonMillis();
     while (count(record) > 0
-        && (newestMillis(record) < horizonMillis || endsBefore(records.getInt(record, FIRST_CHUNK), horizonMillis))) {
+        && (newestMillis(record) < horizonMillis
+            || endsBefore(records.getInt(record, FIRST_CHUNK), horizonMillis))) {
       dropFirstChunk(record);
     }
   }
@@ -170,7 +180,8 @@ final class VerdictChains {
       fill = 0;
       offset = stampMillis - ((long) get(chunk, BASE) << BASE_UNIT_BITS);
     }
-    pool(chunk).put48(block(chunk), VERDICTS + fill * VERDICT_BYTES, (long) vote << OFFSET_BITS | offset);
+    pool(chunk)
+        .put48(block(chunk), VERDICTS + fill * VERDICT_BYTES, (long) vote << OFFSET_BITS | offset);
     records.putByte(record, LAST_FILL, fill + 1);
     records.putInt(record, COUNT, count(record) + 1);
     if (stampMillis > newestMillis(record)) {

@@ -1,10 +1,10 @@
 package repmesh.mesh.evidence;
 
 import java.util.Arrays;
+import java.util.TreeMap;
 import repmesh.core.log.Entry;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
-import java.util.TreeMap;
 
 /**
  * What each key weighs, and the bars to meet, under one roster. Immutable. A tally is a sum of
@@ -26,8 +26,8 @@ public final class Weights {
 
   private final Roster roster;
   private final int[] byKey;
- private final int[] siteByKey;
- private final int siteCount;
+  private final int[] siteByKey;
+  private final int siteCount;
   private final long thresholdBasisPoints;
 
   /** {@code byKey} is by reporter number, and must be 0 for any key that does not count. */

@@ -2,11 +2,11 @@ package repmesh.mesh.evidence;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -18,12 +18,11 @@ import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Roster;
 import repmesh.core.table.Salt;
 
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
-
 /**
- * Times the store in simulated time, on 150 verdicts a second from each of 3,000 reporters: 11 minutes to fill it, and 3 that are measured, one of them a burst. It is no test. Run its main method with a node's
- * flags, and the Zipf exponent as the argument. The results are in journal/packed-evidence.md.
+ * Times the store in simulated time, on 150 verdicts a second from each of 3,000 reporters: 11
+ * minutes to fill it, and 3 that are measured, one of them a burst. It is no test. Run its main
+ * method with a node's flags, and the Zipf exponent as the argument. The results are in
+ * journal/packed-evidence.md.
  */
 final class EvidenceBenchmark implements EvidenceStore.Listener {
   private static final int REPORTERS = 3_000;
@@ -32,7 +31,7 @@ final class EvidenceBenchmark implements EvidenceStore.Listener {
   private static final int BURST = 400_000;
   private static final int TICK_MILLIS = 20;
   private static final int TICKS_PER_PAGE = 33;
- private static final int PAGES_AHEAD = 48;
+  private static final int PAGES_AHEAD = 48;
   private static final long START_MILLIS = 1_800_000_000_000L;
   private static final long MINUTE = 60_000;
 
@@ -49,7 +48,10 @@ final class EvidenceBenchmark implements EvidenceStore.Listener {
   private final List<Prefix> blocked = new ArrayList<>();
 
   /** For the next pages of each reporter. */
-  private final IntList[] accusations = IntStream.range(0, PAGES_AHEAD * REPORTERS).mapToObj(_ -> new IntArrayList()).toArray(IntList[]::new);
+  private final IntList[] accusations =
+      IntStream.range(0, PAGES_AHEAD * REPORTERS)
+          .mapToObj(_ -> new IntArrayList())
+          .toArray(IntList[]::new);
 
   private final long[] nanos = new long[Stage.values().length];
   private final long[] longestNanos = new long[nanos.length];
@@ -88,12 +90,16 @@ final class EvidenceBenchmark implements EvidenceStore.Listener {
       }
       startAttack(millis / TICK_MILLIS);
       var pages = new TreeMap<Integer, List<Entry>>();
-      for (int r = (int) (millis / TICK_MILLIS % TICKS_PER_PAGE); r < REPORTERS; r += TICKS_PER_PAGE) {
+      for (int r = (int) (millis / TICK_MILLIS % TICKS_PER_PAGE);
+          r < REPORTERS;
+          r += TICKS_PER_PAGE) {
         List<Entry> page = page(r, millis);
         pages.put(r, page);
         verdicts += page.size();
       }
-      time(Stage.FILE, () -> pages.forEach((r, page) -> store.file(r, now - random.nextInt(500), page)));
+      time(
+          Stage.FILE,
+          () -> pages.forEach((r, page) -> store.file(r, now - random.nextInt(500), page)));
       if (millis % MINUTE == 0) {
         store.expire(now - Rules.DEFAULT.memoryMillis());
       }
@@ -115,7 +121,10 @@ final class EvidenceBenchmark implements EvidenceStore.Listener {
     System.gc();
     System.out.printf(
         "%d verdicts a second, %d watched, %d alerts, %d MB taken, %d MB of heap%n",
-        verdicts / (3 * 60), watched, blocked.size(), store.takenBytes() / 1_000_000,
+        verdicts / (3 * 60),
+        watched,
+        blocked.size(),
+        store.takenBytes() / 1_000_000,
         ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() / 1_000_000);
   }
 
@@ -125,7 +134,8 @@ final class EvidenceBenchmark implements EvidenceStore.Listener {
         Stage.QUORUMS,
         () -> {
           for (int i = 0; i < 10 && blocked.size() > 30_000; i++) {
-            Prefix prefix = blocked.get(Math.floorMod(random.nextInt(-30_000, 5_000), blocked.size()));
+            Prefix prefix =
+                blocked.get(Math.floorMod(random.nextInt(-30_000, 5_000), blocked.size()));
             store.quorumMillis(prefix, Stance.ATTACK, weights, weights.findBar());
           }
         });
@@ -147,13 +157,17 @@ final class EvidenceBenchmark implements EvidenceStore.Listener {
 
   private List<Entry> page(int reporter, long millis) {
     var entries = new ArrayList<Entry>();
-    IntList accused = accusationsOf(reporter, millis / TICK_MILLIS); accused.forEach((int number) -> entries.add(entry(number, random.nextInt(80, 101)))); accused.clear();
+    IntList accused = accusationsOf(reporter, millis / TICK_MILLIS);
+    accused.forEach((int number) -> entries.add(entry(number, random.nextInt(80, 101))));
+    accused.clear();
     double rate = RATE * (0.25 + 3.75 * Math.pow((reporter + 0.5) / REPORTERS, 4));
     double size = rate * TICKS_PER_PAGE * TICK_MILLIS / 1_000 - random.nextDouble();
     while (entries.size() < size) {
       long number =
           millis / MINUTE == 12 && random.nextDouble() < 0.84
-              ? PREFIXES + 1 + (millis % MINUTE * BURST / MINUTE + random.nextInt(BURST / 6)) % BURST
+              ? PREFIXES
+                  + 1
+                  + (millis % MINUTE * BURST / MINUTE + random.nextInt(BURST / 6)) % BURST
               : drawRank();
       entries.add(entry(number, random.nextInt(101)));
     }
@@ -168,9 +182,11 @@ final class EvidenceBenchmark implements EvidenceStore.Listener {
     longestNanos[stage.ordinal()] = Math.max(longestNanos[stage.ordinal()], spent);
   }
 
-  private IntList accusationsOf(int reporter, long tick) { return accusations[(int) (tick / TICKS_PER_PAGE % PAGES_AHEAD) * REPORTERS + reporter]; }
+  private IntList accusationsOf(int reporter, long tick) {
+    return accusations[(int) (tick / TICKS_PER_PAGE % PAGES_AHEAD) * REPORTERS + reporter];
+  }
 
- private long drawRank() {
+  private long drawRank() {
     double at = random.nextDouble(integral(1.5) - 1, integral(PREFIXES + 0.5));
     return Math.round(zipf == 1 ? Math.exp(at) : Math.pow(at * (1 - zipf), 1 / (1 - zipf)));
   }

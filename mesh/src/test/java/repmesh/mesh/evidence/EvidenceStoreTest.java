@@ -2,6 +2,8 @@ package repmesh.mesh.evidence;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.mesh.host.Timing.NEVER;
+
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -12,6 +14,9 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,11 +31,6 @@ import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 import repmesh.core.table.Salt;
 import repmesh.mesh.log.Allowance;
-
-import java.nio.ByteBuffer;
-import net.jqwik.api.ForAll;
-import net.jqwik.api.Property;
-import net.jqwik.api.ShrinkingMode;
 
 class EvidenceStoreTest {
   private static final long START_MILLIS = 1_800_000_000_000L;
@@ -77,7 +77,10 @@ class EvidenceStoreTest {
       clock += random.nextInt(60) == 0 ? random.nextLong(20 * LIFE_MILLIS) : random.nextLong(pace);
       long now = clock / unit * unit;
       for (int moves = random.nextInt(8); moves > 0; moves--) {
-        long time = (now + 2_000 - random.nextLong(random.nextInt(4) == 0 ? 3 * LIFE_MILLIS : 4_000)) / unit * unit;
+        long time =
+            (now + 2_000 - random.nextLong(random.nextInt(4) == 0 ? 3 * LIFE_MILLIS : 4_000))
+                / unit
+                * unit;
         switch (random.nextInt(14)) {
           case 0 -> {
             long horizon = time - (random.nextInt(8) == 0 ? 0 : rules.memoryMillis());
@@ -85,8 +88,10 @@ class EvidenceStoreTest {
             plain.expire(horizon);
           }
           case 1 -> {
-            byKey[random.nextInt(speakers)] = Math.clamp(random.nextInt(-20_000, 100_000), 0, Weights.FULL);
-            Roster roster = random.nextInt(8) == 0 ? roster(seats + random.nextInt(seats)) : weights.roster();
+            byKey[random.nextInt(speakers)] =
+                Math.clamp(random.nextInt(-20_000, 100_000), 0, Weights.FULL);
+            Roster roster =
+                random.nextInt(8) == 0 ? roster(seats + random.nextInt(seats)) : weights.roster();
             weights = new Weights(roster, rules.threshold(), byKey);
             packed.weigh(weights);
             plain.weigh(weights);
@@ -94,16 +99,26 @@ class EvidenceStoreTest {
           case 2, 3, 4 -> {
             Prefix prefix = prefix(random.nextInt(prefixes));
             Stance stance = random.nextInt(4) == 0 ? Stance.CLEAR : Stance.ATTACK;
-            long after = random.nextBoolean() ? time : plain.quorumMillis(prefix, stance, weights, weights.findBar());
+            long after =
+                random.nextBoolean()
+                    ? time
+                    : plain.quorumMillis(prefix, stance, weights, weights.findBar());
             packed.alertAfter(prefix, stance, after);
             plain.alertAfter(prefix, stance, after);
           }
           default -> {
             int reporter = random.nextInt(12) == 0 ? Reporter.LIMIT - 1 : random.nextInt(speakers);
             var entries = new ArrayList<Entry>();
-            for (int left = random.nextInt(40) == 0 ? 130 : 1 + random.nextInt(4); left > 0; left--) {
+            for (int left = random.nextInt(40) == 0 ? 130 : 1 + random.nextInt(4);
+                left > 0;
+                left--) {
               Kind kind = random.nextBoolean() ? Kind.ATTACK : Kind.values()[random.nextInt(4)];
-              entries.add(new Entry(kind, prefix(random.nextInt(prefixes)), Category.SCAN, random.nextInt(mostConfidence + 1)));
+              entries.add(
+                  new Entry(
+                      kind,
+                      prefix(random.nextInt(prefixes)),
+                      Category.SCAN,
+                      random.nextInt(mostConfidence + 1)));
             }
             packed.file(reporter, time, entries);
             plain.file(reporter, time, entries);
@@ -121,7 +136,8 @@ class EvidenceStoreTest {
       assertThat(packed.support(prefix, now)).isEqualTo(plain.support(prefix, now));
       long bar = 1 + random.nextLong(2 * weights.findBar());
       for (Stance stance : Stance.values()) {
-        assertThat(packed.quorumMillis(prefix, stance, weights, bar)).isEqualTo(plain.quorumMillis(prefix, stance, weights, bar));
+        assertThat(packed.quorumMillis(prefix, stance, weights, bar))
+            .isEqualTo(plain.quorumMillis(prefix, stance, weights, bar));
       }
       long from = Math.max(packed.horizonMillis(), now - random.nextLong(2 * LIFE_MILLIS));
       assertThat(highestInLife(visitor -> packed.forEachVerdict(prefix, visitor), from))
@@ -141,7 +157,8 @@ class EvidenceStoreTest {
       settle(store, now, heard);
       for (int number = 0; number < 140_000; number += 7) {
         boolean isHeld = number >= 30_000 * round && number < 30_000 * round + 40_000;
-        assertThat(store.quorumMillis(prefix(number), Stance.ATTACK, weights, weights.findBar())).isEqualTo(isHeld ? now : NEVER);
+        assertThat(store.quorumMillis(prefix(number), Stance.ATTACK, weights, weights.findBar()))
+            .isEqualTo(isHeld ? now : NEVER);
       }
     }
     store.expire(START_MILLIS + 5 * LIFE_MILLIS);
@@ -185,7 +202,8 @@ class EvidenceStoreTest {
   void aChangeOfWeightsIsTalliedInShortStepsAndNewsGoesAhead() {
     int[] byKey = full(1_000);
     Arrays.fill(byKey, 0, 100, 1);
-    var store = new EvidenceStore(RULES, new Weights(roster(1_000), RULES.threshold(), byKey), new Salt(1));
+    var store =
+        new EvidenceStore(RULES, new Weights(roster(1_000), RULES.threshold(), byKey), new Salt(1));
     List<Entry> page = accusations(0, 4_000);
     IntStream.range(0, 250).forEach(seat -> store.file(seat, START_MILLIS, page));
     settle(store, START_MILLIS, heard);
@@ -193,7 +211,9 @@ class EvidenceStoreTest {
     store.weigh(weights(1_000));
     IntStream.range(0, 250).forEach(seat -> store.file(seat, START_MILLIS, accusations(9_000, 1)));
     assertThat(store.step(START_MILLIS, heard)).isTrue();
-    assertThat(heard.quorums).hasSizeLessThan(500).anyMatch(quorum -> quorum.startsWith(prefix(9_000) + " "));
+    assertThat(heard.quorums)
+        .hasSizeLessThan(500)
+        .anyMatch(quorum -> quorum.startsWith(prefix(9_000) + " "));
     assertThat(store.owedSinceMillis()).isEqualTo(START_MILLIS);
     settle(store, START_MILLIS, heard);
     assertThat(heard.quorums).hasSize(4_001);
@@ -228,7 +248,11 @@ class EvidenceStoreTest {
       settle(store, now, heard);
       assertThat(store.takenBytes()).isLessThanOrEqualTo(mostBytes);
     }
-    assertThat(highestInLife(visitor -> store.forEachVerdict(prefix(0), visitor), START_MILLIS + 17_000 - LIFE_MILLIS)).hasSize(17);
+    assertThat(
+            highestInLife(
+                visitor -> store.forEachVerdict(prefix(0), visitor),
+                START_MILLIS + 17_000 - LIFE_MILLIS))
+        .hasSize(17);
   }
 
   private static Set<Integer> reportersOf(EvidenceStore store, int number) {
@@ -237,14 +261,14 @@ class EvidenceStoreTest {
     return reporters;
   }
 
-  private static Map<String, Integer> highestInLife(Consumer<EvidenceStore.Visitor> verdicts, long fromMillis) {
+  private static Map<String, Integer> highestInLife(
+      Consumer<EvidenceStore.Visitor> verdicts, long fromMillis) {
     var highest = new TreeMap<String, Integer>();
-    verdicts.accept(
-        (reporter, stance, confidence, stampMillis) -> {
-          if (stampMillis >= fromMillis && stampMillis < fromMillis + LIFE_MILLIS) {
-            highest.merge(reporter + " " + stance, confidence, Math::max);
-          }
-        });
+    verdicts.accept((reporter, stance, confidence, stampMillis) -> {
+      if (stampMillis >= fromMillis && stampMillis < fromMillis + LIFE_MILLIS) {
+        highest.merge(reporter + " " + stance, confidence, Math::max);
+      }
+    });
     return highest;
   }
 
@@ -255,7 +279,9 @@ class EvidenceStoreTest {
   }
 
   private static List<Entry> accusations(int first, int count) {
-    return IntStream.range(first, first + count).mapToObj(number -> new Entry(Kind.ATTACK, prefix(number), Category.SCAN, Entry.CERTAIN)).toList();
+    return IntStream.range(first, first + count)
+        .mapToObj(number -> new Entry(Kind.ATTACK, prefix(number), Category.SCAN, Entry.CERTAIN))
+        .toList();
   }
 
   /** Neighbours differ only in length, family or the lower half. */
@@ -277,12 +303,19 @@ class EvidenceStoreTest {
     return IntStream.range(0, seats).map(_ -> Weights.FULL).toArray();
   }
 
-  private static Roster roster(int seats) { return roster(seats, 5); }
+  private static Roster roster(int seats) {
+    return roster(seats, 5);
+  }
 
- static Roster roster(int seats, int sites) {
+  static Roster roster(int seats, int sites) {
     List<Roster.Applicant> founders =
         IntStream.range(0, seats)
-            .mapToObj(number -> new Roster.Applicant(new Key(ByteBuffer.allocate(Key.BYTES).putInt(number).array()), "sensor-" + number, "site-" + number % sites, "host:1"))
+            .mapToObj(number ->
+                new Roster.Applicant(
+                    new Key(ByteBuffer.allocate(Key.BYTES).putInt(number).array()),
+                    "sensor-" + number,
+                    "site-" + number % sites,
+                    "host:1"))
             .toList();
     return Roster.found(new Charter("test", List.of(founders.getFirst().key()), 1), founders);
   }

@@ -30,7 +30,6 @@ final class PlainEvidenceStore {
   private final NavigableSet<Prefix> watched = new TreeSet<>();
   private Weights weights;
   private long horizonMillis = NEVER;
-  
 
   PlainEvidenceStore(Rules rules, Weights weights, Salt salt) {
     this.rules = rules;
@@ -45,9 +44,10 @@ final class PlainEvidenceStore {
           && entry.confidence() > 0) {
         Stance stance = entry.kind() == Kind.ATTACK ? Stance.ATTACK : Stance.CLEAR;
         PrefixEvidence held = prefixes.computeIfAbsent(entry.prefix(), _ -> new PrefixEvidence());
- if (held.verdicts.stream().noneMatch(verdict -> verdict.stance == stance)) { held.alertAfterMillis[stance.ordinal()] = NEVER; }
- held.verdicts
-            .add(new Verdict(reporter, stance, entry.confidence(), stampMillis));
+        if (held.verdicts.stream().noneMatch(verdict -> verdict.stance == stance)) {
+          held.alertAfterMillis[stance.ordinal()] = NEVER;
+        }
+        held.verdicts.add(new Verdict(reporter, stance, entry.confidence(), stampMillis));
         changed.add(entry.prefix());
       }
     }

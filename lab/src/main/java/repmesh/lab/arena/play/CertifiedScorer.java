@@ -62,7 +62,8 @@ final class CertifiedScorer implements Scorer, EvidenceStore.Listener {
     directory = cast.directory(0);
     weights = dueWeights();
     evidence = new EvidenceStore(RULES, weights, new Salt(0));
-    credibility = new Credibility(evidence, debts, () -> directory, () -> weights, _ -> false, new Salt(0));
+    credibility =
+        new Credibility(evidence, debts, () -> directory, () -> weights, _ -> false, new Salt(0));
   }
 
   @Override
@@ -73,7 +74,9 @@ final class CertifiedScorer implements Scorer, EvidenceStore.Listener {
   @Override
   public void hear(Told page, long nowMillis) {
     List<Entry> entries =
-        page.news().items().stream().map(item -> new Entry(item.kind(), item.prefix(), Category.OTHER, item.confidence())).toList();
+        page.news().items().stream()
+            .map(item -> new Entry(item.kind(), item.prefix(), Category.OTHER, item.confidence()))
+            .toList();
     evidence.file(page.seat(), page.stampMillis(), entries);
     credibility.heard(page.seat(), page.stampMillis(), entries, nowMillis);
   }
@@ -125,7 +128,8 @@ final class CertifiedScorer implements Scorer, EvidenceStore.Listener {
         debts.add(claim.turnMillis, debt.getIntKey(), debt.getIntValue());
       }
     }
-    if (claim.progressMillis != NEVER && claim.turnMillis / CertifiedDebts.MINUTE_MILLIS > progressMinute) {
+    if (claim.progressMillis != NEVER
+        && claim.turnMillis / CertifiedDebts.MINUTE_MILLIS > progressMinute) {
       progressMinute = claim.turnMillis / CertifiedDebts.MINUTE_MILLIS;
       debts.noteClaim(claim.turnMillis);
       evidence.expire(claim.progressMillis - RULES.memoryMillis());

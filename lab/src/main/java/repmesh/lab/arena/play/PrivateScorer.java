@@ -20,7 +20,10 @@ final class PrivateScorer implements Scorer {
   PrivateScorer(Cast cast, Blocks blocks, long nowMillis) {
     pool =
         new DecisionEngine(
-            Rules.DEFAULT, cast.roster(), cast.honest().getFirst(), new SplittableRandom(0),
+            Rules.DEFAULT,
+            cast.roster(),
+            cast.honest().getFirst(),
+            new SplittableRandom(0),
             (prefix, from, to) -> {
               if (from == State.BLOCK || to == State.BLOCK) {
                 blocks.changed(prefix, to == State.BLOCK);

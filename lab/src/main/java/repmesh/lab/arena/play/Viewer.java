@@ -6,16 +6,10 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
-import java.util.SplittableRandom;
-import repmesh.core.decision.DecisionEngine;
-import repmesh.core.decision.State;
 import repmesh.core.log.Prefix;
 import repmesh.core.roster.Directory;
-import repmesh.core.quorum.Rules;
-import repmesh.core.table.Salt;
 import repmesh.core.trust.Standing;
 import repmesh.core.trust.Trust;
-import repmesh.core.trust.Weights;
 
 /** An honest node's real evidence and credibility: the third core's if REPMESH_CORE is 3. */
 public final class Viewer {
@@ -27,7 +21,7 @@ public final class Viewer {
 
   public static final boolean IS_THIRD_CORE = "3".equals(System.getenv("REPMESH_CORE"));
 
- private record Due(Told page, long order) {}
+  private record Due(Told page, long order) {}
 
   private final Cast cast;
   private final Scorer scorer;
@@ -37,7 +31,7 @@ public final class Viewer {
       new PriorityQueue<>(
           Comparator.<Due>comparingLong(each -> each.page().heardMillis())
               .thenComparingLong(Due::order));
-  
+
   private long nowMillis;
 
   private long expected;
@@ -45,17 +39,28 @@ public final class Viewer {
   public Viewer(Cast cast, long nowMillis) {
     this.cast = cast;
     this.nowMillis = nowMillis;
-    scorer = IS_THIRD_CORE ? new CertifiedScorer(cast, this::changed) : new PrivateScorer(cast, this::changed, nowMillis);
+    scorer =
+        IS_THIRD_CORE
+            ? new CertifiedScorer(cast, this::changed)
+            : new PrivateScorer(cast, this::changed, nowMillis);
   }
 
   /** Only the second core has credibility of its own, to save and to adopt. */
- public Trust trust() { return ((PrivateScorer) scorer).trust(); }
+  public Trust trust() {
+    return ((PrivateScorer) scorer).trust();
+  }
 
- public double weight(int seat) { return scorer.weight(seat); }
+  public double weight(int seat) {
+    return scorer.weight(seat);
+  }
 
- void admit(Directory directory) { scorer.admit(directory); }
+  void admit(Directory directory) {
+    scorer.admit(directory);
+  }
 
- List<Standing> standings() { return scorer.standings(); }
+  List<Standing> standings() {
+    return scorer.standings();
+  }
 
   public long nowMillis() {
     return nowMillis;
@@ -71,8 +76,9 @@ public final class Viewer {
     while (nowMillis < millis) {
       nowMillis += tickMillis;
       while (!due.isEmpty() && due.element().page().heardMillis() <= nowMillis) {
-        scorer.hear(due.remove().page(), nowMillis); }
- scorer.tick(nowMillis);
+        scorer.hear(due.remove().page(), nowMillis);
+      }
+      scorer.tick(nowMillis);
     }
   }
 
@@ -112,6 +118,7 @@ public final class Viewer {
     return prefixes.stream().filter(everLifted::contains).count();
   }
 
-  private void changed(Prefix prefix, boolean isBlocked) { (isBlocked ? everBlocked : everLifted).add(prefix);
+  private void changed(Prefix prefix, boolean isBlocked) {
+    (isBlocked ? everBlocked : everLifted).add(prefix);
   }
 }

@@ -1,0 +1,73 @@
+package repmesh.mesh.credibility;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import repmesh.core.custody.Outcome;
+import repmesh.core.log.Category;
+import repmesh.core.log.Entry;
+import repmesh.core.log.Kind;
+import repmesh.core.log.Prefix;
+import repmesh.mesh.testing.TestMesh;
+import repmesh.mesh.testing.TestNode;
+
+/** What clients of whole nodes see. Of 11 seats, 3 are a quorum, and seat 0 smears. */
+class FallsTest {
+  private static final long HOUR_MILLIS = 3_600_000;
+
+  private final TestMesh mesh = TestMesh.ready(11, 1);
+
+  @Test
+  void aCaughtLiarLosesNineTenthsEverywhereWithinTwoSeconds() {
+    smear();
+    confirm(5);
+    mesh.awaitAll(2_000, FallsTest::hasSunkTheLiar);
+    assertThat(mesh.node(3).core().credibility().standings().stream().skip(1)).allMatch(standing -> standing.credibility() == 1);
+  }
+
+  @Test
+  void aFallThatNobodyHadCertifiedSurvivesALongOutageOfAll() {
+    smear();
+    confirm(3);
+    assertThat(mesh.nodes()).noneMatch(FallsTest::hasSunkTheLiar);
+    mesh.nodes().forEach(TestNode::cutPower);
+    mesh.run(3 * HOUR_MILLIS);
+    mesh.nodes().forEach(TestNode::start);
+    mesh.awaitAll(30_000, FallsTest::hasSunkTheLiar);
+  }
+
+  @Test
+  void aFallWhoseEvidenceHasExpiredSurvivesADayWithoutPower() {
+    smear();
+    confirm(3);
+    mesh.run(14 * Minutes.MILLIS);
+    mesh.nodes().forEach(TestNode::cutPower);
+    mesh.run(24 * HOUR_MILLIS);
+    mesh.nodes().forEach(TestNode::start);
+    mesh.run(4 * Minutes.MILLIS);
+    assertThat(mesh.nodes()).allSatisfy(node -> assertThat(weightOfLiar(node)).isBetween(0.004, 0.007));
+  }
+
+  private void smear() {
+    List<Outcome> answers = mesh.node(0).post(null, entries(Kind.ATTACK));
+    mesh.await(5_000, () -> !answers.isEmpty());
+  }
+
+  private void confirm(int seats) {
+    List<List<Outcome>> answers = IntStream.rangeClosed(1, seats).mapToObj(seat -> mesh.node(seat).post(null, entries(Kind.CONFIRM_BENIGN))).toList();
+    mesh.await(5_000, () -> answers.stream().noneMatch(List::isEmpty));
+  }
+
+  private static Entry[] entries(Kind kind) {
+    return IntStream.range(0, 100).mapToObj(number -> new Entry(kind, Prefix.v4((11 << 24) + (number << 8), 24), Category.OTHER, Entry.CERTAIN)).toArray(Entry[]::new);
+  }
+
+  private static boolean hasSunkTheLiar(TestNode node) {
+    return weightOfLiar(node) < 0.1;
+  }
+
+  private static double weightOfLiar(TestNode node) {
+    return node.core().credibility().standings().getFirst().credibility();
+  }
+}
