@@ -1,11 +1,8 @@
 package repmesh.mesh.evidence;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static java.lang.foreign.ValueLayout.JAVA_CHAR_UNALIGNED;
-import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
-import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
-
-import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
@@ -16,11 +13,18 @@ final class BlockPool {
   static final int NONE = 0;
   static final long MAX_48 = (1L << 48) - 1;
 
+  private static final VarHandle CHAR =
+      MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
   /**
-   * A slab fills one region of the heap, and its header takes the place of its first block. So
-   * blocks begin on cache lines.
+   * A slab fills whole regions of the heap, and its header takes the place of its first block, so
+   * blocks begin on cache lines. The headers all compete for one cache set, so slabs are few.
    */
-  private static final int SLAB_BITS = 20;
+  private static final int SLAB_BITS = 24;
 
   private static final int ARRAY_HEADER_BYTES = 12;
 
@@ -30,10 +34,7 @@ final class BlockPool {
   private final int blockBits;
   private final int indexBits;
   private final int indexMask;
-
-  /** An array's length is at the start of its region, where all would compete for one cache set. */
-  private MemorySegment[] slabs = {MemorySegment.ofArray(new byte[0])};
-
+  private byte[][] slabs = {new byte[0]};
   private int limit = 1;
   private int firstFree = NONE;
   private int taken;
@@ -59,7 +60,7 @@ final class BlockPool {
   /** All but its first four bytes read as zeros from now on. */
   void free(int block) {
     taken--;
-    slab(block).asSlice(offset(block), 1L << blockBits).fill((byte) 0);
+    Arrays.fill(slab(block), offset(block), offset(block) + (1 << blockBits), (byte) 0);
     putInt(block, 0, firstFree);
     firstFree = block;
   }
@@ -74,44 +75,44 @@ final class BlockPool {
     return (long) taken << blockBits;
   }
 
-  MemorySegment slab(int block) {
+  byte[] slab(int block) {
     return slabs[block >>> indexBits];
   }
 
-  long offset(int block) {
-    return ((long) (block & indexMask) << blockBits) - ARRAY_HEADER_BYTES;
+  int offset(int block) {
+    return ((block & indexMask) << blockBits) - ARRAY_HEADER_BYTES;
   }
 
   int getByte(int block, int at) {
-    return slab(block).get(JAVA_BYTE, offset(block) + at) & 0xff;
+    return slab(block)[offset(block) + at] & 0xff;
   }
 
   void putByte(int block, int at, int value) {
-    slab(block).set(JAVA_BYTE, offset(block) + at, (byte) value);
+    slab(block)[offset(block) + at] = (byte) value;
   }
 
   char getChar(int block, int at) {
-    return slab(block).get(JAVA_CHAR_UNALIGNED, offset(block) + at);
+    return (char) CHAR.get(slab(block), offset(block) + at);
   }
 
   void putChar(int block, int at, char value) {
-    slab(block).set(JAVA_CHAR_UNALIGNED, offset(block) + at, value);
+    CHAR.set(slab(block), offset(block) + at, value);
   }
 
   int getInt(int block, int at) {
-    return slab(block).get(JAVA_INT_UNALIGNED, offset(block) + at);
+    return (int) INT.get(slab(block), offset(block) + at);
   }
 
   void putInt(int block, int at, int value) {
-    slab(block).set(JAVA_INT_UNALIGNED, offset(block) + at, value);
+    INT.set(slab(block), offset(block) + at, value);
   }
 
   long getLong(int block, int at) {
-    return slab(block).get(JAVA_LONG_UNALIGNED, offset(block) + at);
+    return (long) LONG.get(slab(block), offset(block) + at);
   }
 
   void putLong(int block, int at, long value) {
-    slab(block).set(JAVA_LONG_UNALIGNED, offset(block) + at, value);
+    LONG.set(slab(block), offset(block) + at, value);
   }
 
   long get48(int block, int at) {
@@ -119,15 +120,15 @@ final class BlockPool {
   }
 
   /** Not from the first two bytes of a block. */
-  static long get48(MemorySegment slab, long offset) {
-    return slab.get(JAVA_LONG_UNALIGNED, offset - Character.BYTES) >>> Character.SIZE;
+  static long get48(byte[] slab, int offset) {
+    return (long) LONG.get(slab, offset - Character.BYTES) >>> Character.SIZE;
   }
 
   void put48(int block, int at, long value) {
-    MemorySegment slab = slab(block);
-    long offset = offset(block) + at;
-    slab.set(JAVA_INT_UNALIGNED, offset, (int) value);
-    slab.set(JAVA_CHAR_UNALIGNED, offset + Integer.BYTES, (char) (value >>> Integer.SIZE));
+    byte[] slab = slab(block);
+    int offset = offset(block) + at;
+    INT.set(slab, offset, (int) value);
+    CHAR.set(slab, offset + Integer.BYTES, (char) (value >>> Integer.SIZE));
   }
 
   private int usableFrom(int block) {
@@ -137,14 +138,12 @@ final class BlockPool {
   private int extend() {
     int block = usableFrom(limit);
     limit = block + 1;
-    int slabBytes = (int) offset(indexMask - SPARE_BLOCKS + 1);
+    int slabBytes = offset(indexMask - SPARE_BLOCKS + 1);
     if (block >>> indexBits == slabs.length) {
       slabs = Arrays.copyOf(slabs, slabs.length + 1);
-      slabs[slabs.length - 1] = MemorySegment.ofArray(new byte[slabBytes]);
-    } else if (slab(block).byteSize() < offset(block + 1)) {
-      slabs[0] =
-          MemorySegment.ofArray(new byte[(int) Math.min(slabBytes, 2 * offset(block + 1))])
-              .copyFrom(slabs[0]);
+      slabs[slabs.length - 1] = new byte[slabBytes];
+    } else if (slab(block).length < offset(block + 1)) {
+      slabs[0] = Arrays.copyOf(slabs[0], Math.min(slabBytes, 2 * offset(block + 1)));
     }
     return block;
   }

@@ -226,6 +226,8 @@ public final class EvidenceStore {
 
   /** Short loops of independent loads overlap their misses. Returns the bytes to charge. */
   private long fileBatch(int reporter, long stampMillis, int size) {
+    // A young object takes references without the collector's barrier.
+    var prefetch = new Prefetch(size);
     long sum = 0;
     for (int i = 0; i < size; i++) {
       hashes[i] = table.hash(batch[i].prefix(), stanceOf(batch[i]));
@@ -235,14 +237,17 @@ public final class EvidenceStore {
     }
     for (int i = 0; i < size; i++) {
       records[i] = table.likely(hashes[i]);
+      if (records[i] != NONE) {
+        prefetch.add(table.records(), records[i], 0);
+      }
     }
+    sum += prefetch.load();
     for (int i = 0; i < size; i++) {
-      sum += records[i] == NONE ? 0 : chains.count(records[i]);
+      if (records[i] != NONE) {
+        chains.prefetchEnd(records[i], prefetch);
+      }
     }
-    for (int i = 0; i < size; i++) {
-      sum += records[i] == NONE ? 0 : chains.touch(records[i]);
-    }
-    touched += sum;
+    touched += sum + prefetch.load();
     long bytes = 0;
     for (int i = 0; i < size; i++) {
       bytes += fileOne(reporter, stampMillis, batch[i], hashes[i]);

@@ -3,7 +3,6 @@ package repmesh.mesh.evidence;
 import static repmesh.mesh.evidence.BlockPool.NONE;
 import static repmesh.mesh.host.Timing.NEVER;
 
-import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 
 /**
@@ -78,11 +77,11 @@ final class VerdictChains {
       if (chunk == NONE || endsBefore(chunk, leastMillis)) {
         return false;
       }
-      MemorySegment slab = pool(chunk).slab(block(chunk));
-      long first = pool(chunk).offset(block(chunk)) + VERDICTS;
+      byte[] slab = pool(chunk).slab(block(chunk));
+      int first = pool(chunk).offset(block(chunk)) + VERDICTS;
       long baseMillis = (long) get(chunk, BASE) << BASE_UNIT_BITS;
       buffer.makeRoomFor(capacity(chunk));
-      for (long at = first + (capacity(chunk) - 1L) * VERDICT_BYTES;
+      for (int at = first + (capacity(chunk) - 1) * VERDICT_BYTES;
           at >= first;
           at -= VERDICT_BYTES) {
         long verdict = BlockPool.get48(slab, at);
@@ -127,11 +126,13 @@ final class VerdictChains {
     return bytes;
   }
 
-  /** Reads where {@link #add} will write, so that the misses of a batch overlap. */
-  int touch(int record) {
+  /** Where {@link #add} will write. */
+  void prefetchEnd(int record, Prefetch prefetch) {
     int chunk = records.getInt(record, LAST_CHUNK);
     int end = VERDICTS + records.getByte(record, LAST_FILL) * VERDICT_BYTES;
-    return chunk == NONE ? 0 : pool(chunk).getByte(block(chunk), end - 1);
+    if (chunk != NONE) {
+      prefetch.add(pool(chunk), block(chunk), end - 1);
+    }
   }
 
   void add(int record, long stampMillis, int vote) {

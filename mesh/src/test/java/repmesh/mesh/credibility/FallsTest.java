@@ -1,6 +1,7 @@
 package repmesh.mesh.credibility;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -23,7 +24,8 @@ class FallsTest {
     smear();
     confirm(5);
     mesh.awaitAll(2_000, FallsTest::hasSunkTheLiar);
-    assertThat(mesh.node(3).core().credibility().standings().stream().skip(1)).allMatch(standing -> standing.credibility() == 1);
+    assertThat(mesh.node(3).core().credibility().standings().stream().skip(1))
+        .allMatch(standing -> standing.credibility() == 1);
   }
 
   @Test
@@ -46,7 +48,8 @@ class FallsTest {
     mesh.run(24 * HOUR_MILLIS);
     mesh.nodes().forEach(TestNode::start);
     mesh.run(4 * Minutes.MILLIS);
-    assertThat(mesh.nodes()).allSatisfy(node -> assertThat(weightOfLiar(node)).isBetween(0.004, 0.007));
+    assertThat(mesh.nodes())
+        .allSatisfy(node -> assertThat(weightOfLiar(node)).isBetween(0.004, 0.007));
   }
 
   private void smear() {
@@ -55,12 +58,19 @@ class FallsTest {
   }
 
   private void confirm(int seats) {
-    List<List<Outcome>> answers = IntStream.rangeClosed(1, seats).mapToObj(seat -> mesh.node(seat).post(null, entries(Kind.CONFIRM_BENIGN))).toList();
+    List<List<Outcome>> answers =
+        IntStream.rangeClosed(1, seats)
+            .mapToObj(seat -> mesh.node(seat).post(null, entries(Kind.CONFIRM_BENIGN)))
+            .toList();
     mesh.await(5_000, () -> answers.stream().noneMatch(List::isEmpty));
   }
 
   private static Entry[] entries(Kind kind) {
-    return IntStream.range(0, 100).mapToObj(number -> new Entry(kind, Prefix.v4((11 << 24) + (number << 8), 24), Category.OTHER, Entry.CERTAIN)).toArray(Entry[]::new);
+    return IntStream.range(0, 100)
+        .mapToObj(number ->
+            new Entry(
+                kind, Prefix.v4((11 << 24) + (number << 8), 24), Category.OTHER, Entry.CERTAIN))
+        .toArray(Entry[]::new);
   }
 
   private static boolean hasSunkTheLiar(TestNode node) {
