@@ -35,7 +35,7 @@ The prototype was not run again beside it.
 | variant | result |
 |---|---|
 | Slabs of 1 MiB; each batch touched through the ordinary accessors | 23 simulated minutes did not end in 500 s. A fifth of the samples were in `BlockPool.slab` |
-| The same through `MemorySegment`, on the guess that the slabs' headers, which share a cache set, were the cause | 14 did not end in 500 s, on a core that it shared. Two fifths of the store's samples were in the two loops that should overlap misses |
+| The same through `MemorySegment` (`df6d7c69`), on the guess that the slabs' headers, which share a cache set, were the cause | 14 did not end in 500 s, on a core that it shared. Two fifths of the store's samples were in the two loops that should overlap misses |
 | Arrays again, slabs of 16 MiB, and loops that do nothing but load (`Prefetch`). The two changes were not measured apart | 776 ns a verdict: 460 to file, 256 in steps, and 59 for 500 quorums a second. 1,852 MB of records and chunks, in 1,980 MB of heap, with 223,079 prefixes watched |
 
 **That is 0.35 core, over three times the prototype.** How much of it is the machine is not known. The longest step took 21 ms, and the longest 20 ms of pages took 87 ms to file.

@@ -23,6 +23,11 @@ final class Tallies {
   private Weights weights;
   private long talliedMillis = NEVER;
 
+  /** A sweep is tallied once no alert is owed from when it was noted, whatever came since. */
+  private long notedSweptMillis = NEVER;
+
+  private long notedAtMillis = NEVER;
+
   Tallies(Rules rules, EvidenceStore evidence, Weights weights, Freshness freshness) {
     this.rules = rules;
     this.evidence = evidence;
@@ -33,8 +38,13 @@ final class Tallies {
   /** Does a few milliseconds of tallying, and tells whether there is more. */
   boolean step(long nowMillis, EvidenceStore.Listener alerts) {
     boolean hasMore = evidence.step(nowMillis, alerts);
-    if (!hasMore) {
-      talliedMillis = freshness.sweptMillis();
+    long owedSinceMillis = evidence.owedSinceMillis();
+    if (owedSinceMillis > notedAtMillis) {
+      long sweptMillis = freshness.sweptMillis();
+      boolean owesNothing = owedSinceMillis == Long.MAX_VALUE;
+      talliedMillis = owesNothing ? sweptMillis : Math.min(sweptMillis, notedSweptMillis);
+      notedSweptMillis = sweptMillis;
+      notedAtMillis = nowMillis;
     }
     return hasMore;
   }
