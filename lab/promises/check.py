@@ -3,6 +3,7 @@
 
   check.py                          the whole suite, on as many lanes as the cores allow
   check.py directed                 the scenarios of directed.py, which the suite leaves out
+  check.py operations --core 3      those of operations.py, which are for the third core
   check.py list                     the scenarios
   check.py top-up slow --scaled     some scenarios; with --scaled, on the code paths of a large mesh
   check.py judge OUT/top-up-*       judges kept records again; --prefix P shows all that is known of P
@@ -30,14 +31,16 @@ sys.dont_write_bytecode = True
 os.environ["PYTHONDONTWRITEBYTECODE"] = "1"
 import directed
 import judge
+import operations
 import plant
-from directed_judge import DirectedJudge
 from scenarios import SCENARIOS, Play
+from third_judge import judge_of
 
 HERE = Path(__file__).resolve().parent
 DEFAULTS = dict(nodes=20, sites=5, liars=-1, tricks="", seed=1, seconds=130, life=600, hold=3600, rate=20.0, post_every=0.5, confirm_every=3.0,
                 look_every=0.4, hurry=6, weigh_every=5.0, story_every=1.5, copies_every=1.0, stagger=0.05, start_patience=90, start_grace=60,
-                drivers=1, warm_up=3, linger=14, relayed=False, jvm="", sample=0, cells=0, load=0, captives=0, preloaded=False)
+                drivers=1, warm_up=3, linger=14, relayed=False, jvm="", sample=0, cells=0, load=0, captives=0, preloaded=False,
+                core=int(os.environ.get("REPMESH_CORE") or 2), reboots=0.0)
 SCALED = dict(scaled=True)
 SUITE = [("stalls", SCALED), ("top-up", SCALED), ("top-up-restarts", SCALED), ("expiry", SCALED), ("starved", SCALED), ("slow", SCALED), ("cuts", SCALED), ("hostile", SCALED),
          ("mixed", SCALED), ("restarts", SCALED), ("roster", SCALED), ("lost-accusers", SCALED), ("disks", SCALED), ("partial-cuts", SCALED), ("cut-in-a-lift", SCALED),
@@ -50,7 +53,7 @@ SUITE = [("stalls", SCALED), ("top-up", SCALED), ("top-up-restarts", SCALED), ("
 def plan_of(name, preset, options):
     plan = {**DEFAULTS, "scaled": False, **SCENARIOS[name][1], **preset, **{k: v for k, v in vars(options).items() if k in DEFAULTS and v is not None}}
     seats, most_liars = plan["nodes"], (plan["nodes"] - 1) // 5
-    plan.update(scenario=name, liars=most_liars if plan["liars"] < 0 else plan["liars"], scaled=plan["scaled"] or options.scaled)
+    plan.update(scenario=name, liars=most_liars if plan["liars"] < 0 else plan["liars"], scaled=(plan["scaled"] or options.scaled) and plan["core"] == 2)
     if plan["scaled"]:  # within what lab.sim.Plan draws; by default at the pace of 3,000 seats
         plan.update(sample=plan["sample"] or min(3 * most_liars + 3, seats - 2), cells=plan["cells"] or max(2, seats // 9), load=plan["load"] or 3000 // seats)
         plan["jvm"] += "".join(f" -Dscaled.{key}={plan[key]}" for key in ("sample", "cells", "load"))
@@ -114,7 +117,7 @@ def run_all(plans, options, scratch):
 
 def report(folder):
     try:
-        findings = DirectedJudge(judge.load(folder)).run()
+        findings = judge_of(judge.load(folder)).run()
     except Exception:  # the other runs must still be reported
         findings = judge.Findings()
         findings.broken.append(traceback.format_exc())
@@ -144,12 +147,12 @@ def main():
     if verb == "plant":
         return plant.prove([judge.load(folder) for folder in rest])
     if verb == "judge" and options.prefix:
-        return DirectedJudge(judge.load(rest[0])).explain(options.prefix)
+        return judge_of(judge.load(rest[0])).explain(options.prefix)
     if verb == "judge":
         results = [report(folder) for folder in rest]
     else:
-        if verb == "directed":
-            options.words = [name for name, (script, _) in reversed(SCENARIOS.items()) if getattr(script, "stage", Play) is directed.Directed
+        if stage := {"directed": directed.Directed, "operations": operations.Operations}.get(verb):
+            options.words = [name for name, (script, _) in reversed(SCENARIOS.items()) if getattr(script, "stage", Play) is stage
                              and not getattr(script, "is_long", False)]
         if unknown := set(options.words) - set(SCENARIOS):
             parser.error(f"no such scenario: {', '.join(unknown)}")

@@ -176,9 +176,9 @@ class Directed(Play):
         node.api.read_log = read_log
 
 
-def directed(**defaults):
+def directed(stage=Directed, **defaults):
     def register(play):
-        play.stage = Directed
+        play.stage = stage
         return scenario(**defaults)(play)
     return register
 
@@ -307,7 +307,7 @@ async def old_roster_file(m):
     await m.capture(m.captives)
     m.command_all(m.captives, "hide-papers", *(f"attest attack {prefix}" for prefix in m.prefixes("attested", 2)))
     async with m.fault("rebuilt", [victim]), m.cut([victim], bridge=m.captives):
-        async with m.down([victim], "wipe"):
+        async with m.down([victim], "wipe", reboot=True):
             shutil.rmtree(victim.folder / "newest-roster", ignore_errors=True)
         await sleep(40)
     await sleep(35)

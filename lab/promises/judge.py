@@ -24,7 +24,9 @@ RULES = {
     "goes_stale": "answers after 30 s of a cut", "local_decisions": "verdicts of 0.95 after 30 s of a cut",
     "no_stale_confirmation": "confirmations after 30 s of a cut", "returns": "returns of a node from a fault",
     "events_match": "copies kept from events", "no_crash": "starts of a process",
-    "says_unready": "probes of a node whose disk has long failed"}
+    "says_unready": "probes of a node whose disk has long failed",
+    "exact_support": "tallies that were fresh and not partial (third core)", "exact_watch": "such tallies that must or must not be a watch (third core)",
+    "ready_is_safe": "first 200s from /readyz, and posts and answers during a rollout (third core)"}
 STALE_AFTER = 30
 MILD_DELAY = 0.6  # each way. With more, or short of CPU, a node is held only to what it says when fresh
 
@@ -76,6 +78,8 @@ class Findings:
 
 
 class Judge:
+    reference = Reference
+
     def __init__(self, lines):
         self.of, self.found = collections.defaultdict(list), Findings()
         for line in lines:
@@ -334,7 +338,7 @@ class Judge:
                     stance = "attack" if what == "attack" else "clear"
                     self.votes[prefix].append(Vote(node, stance, hundredths, request["sent"], request["acked"], reachable, node not in self.liars))
         known = {}
-        self.references = {prefix: known.get(key := tuple(votes)) or known.setdefault(key, Reference(votes, self)) for prefix, votes in self.votes.items()}
+        self.references = {prefix: known.get(key := tuple(votes)) or known.setdefault(key, self.reference(votes, self)) for prefix, votes in self.votes.items()}
 
     def name(self, prefix):
         return f"{prefix} ({self.stories.get(prefix, 'background')})"

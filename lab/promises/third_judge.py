@@ -1,0 +1,137 @@
+"""What the third core changes in the judge: the rows of "The third core" in docs/promise-list.md, and nothing else."""
+import collections
+import functools
+
+from directed_judge import DirectedJudge
+from judge import merged, touches
+from reference import DUE, INF, SKEW, Reference, quorum_time, tenth_up
+
+OUT_OF_REACH = ("start", "kill", "wipe", "old", "pause", "cut", "bridge")
+ROUNDING = 0.0002  # of a share, as the API prints it
+
+
+class Tally(collections.namedtuple("Tally", "share sites")):
+    @property
+    def is_watch(self):
+        return self.share >= 0.01 and self.sites >= 3
+
+
+class ThirdReference(Reference):
+    def certain(self, stance):
+        """Items 32 and 33: of the clear quorums that the second core owes, those that need no liar or that nobody can have outdone."""
+        steps = super().certain(stance)
+        if stance == "attack" or not steps:
+            return steps
+        clears = [vote for vote in self.votes if vote.stance == "clear" and vote.truthful and vote.reachable < INF]
+        owed = []
+        for t in sorted({tenth_up(vote.reachable) for vote in clears} | {due - DUE for due, _ in steps} | self.run.returns):
+            bare = max((at for due, at in steps if due - DUE <= t + 1e-6), default=-INF)
+            if t < bare + self.run.life - DUE - SKEW:
+                best = min(self.lifting(bare, clears, t, roster["seats"]) for roster in self.run.rosters_in(t - 1, t + DUE + 2))
+                if best > (owed[-1][1] if owed else -INF):
+                    owed.append((t + DUE, best))
+        return owed
+
+    def lifting(self, bare, clears, t, seats):
+        """The time of the newest clear quorum that must lift in the 10 s from `t`. At 21% alone that would be `bare`."""
+        run, most_liars = self.run, (len(seats) - 1) // 5
+        away = run.out_of_reach(t, t + DUE) & seats
+        against = dict.fromkeys(away, 100)
+        for vote in self.votes:
+            if vote.stance == "attack" and vote.node in seats and vote.acked + SKEW >= bare and vote.sent < t + DUE:
+                against[vote.node] = max(vote.hundredths, against.get(vote.node, 0))
+        if sum(against.values()) < 21 * len(seats):
+            return bare
+        if 2 * len(seats - away) <= len(seats) + most_liars:
+            return -INF
+        live = [(v.sent, v.acked + SKEW, v.node, v.hundredths * run.least_weight[v.node]) for v in clears
+                if v.node in seats and v.reachable <= t < v.sent + run.life - DUE - SKEW]
+        return quorum_time(live, 21 * len(seats) + 100 * most_liars, run.life)
+
+
+class ThirdJudge(DirectedJudge):
+    reference = ThirdReference
+
+    def read_faults(self):
+        """A seat is out of reach from a fault that stops it or cuts it off until it is fresh again, or should be. A slow seat is in reach."""
+        super().read_faults()
+        self.away, self.out_of_reach = {}, functools.cache(self.out_of_reach)
+        for i in self.nodes:
+            fresh = [view["t0"] for view in self.of["view"] if view["node"] == i and view["state"] == "fresh"]
+            spans = [(line["t"] - 2, INF) for line in self.of["exit"] + self.of["retired"] if line["node"] == i]
+            spans.append((0, min((line["t"] for line in self.of["started"] if line["node"] == i), default=INF)))
+            for fault in self.faults[i]:
+                if fault["kind"] in ("pause", "cut", "bridge"):  # it may have stayed fresh throughout, and its links may have ended
+                    spans.append((fault["t0"], fault["t1"] + DUE))
+                elif fault["kind"] in OUT_OF_REACH:
+                    spans.append((fault["t0"], min([fault["t1"] + 60] + [t for t in fresh if t > fault["t1"]][:1])))
+            self.away[i] = merged(spans)
+        self.returns = {end + 0.001 for spans in self.away.values() for _, end in spans if end < INF}
+
+    def out_of_reach(self, t0, t1):
+        return self.hostile | {i for i, spans in self.away.items() if touches(spans, t0, t1)}
+
+    def rosters_in(self, t0, t1):
+        return [roster for roster in self.rosters if roster["t0"] <= t1 and t0 <= roster["over"]]
+
+    def bounds(self, line, stance):
+        """The least and the most that a fresh node with whole evidence can have tallied."""
+        def tally(votes, weights, seats, slack):
+            best = {vote.node: vote.hundredths * weights(vote.node) for vote in sorted(votes, key=lambda vote: vote.hundredths) if vote.node in seats}
+            return Tally(sum(best.values()) / 100 / len(seats) + slack, len({self.nodes[i]["site"] for i in best if best[i]}))
+
+        t0, t1, rosters = line["t0"], line["t1"], self.rosters_in(line["t0"] - DUE, line["t1"])
+        votes = [vote for vote in self.votes[line["prefix"]] if vote.stance == stance]
+        sure = [vote for vote in votes if vote.node not in self.hostile and vote.reachable < t0 - DUE and t1 < vote.sent + self.life - SKEW]
+        maybe = [vote for vote in votes if vote.sent < t1 and t0 < vote.acked + self.life + SKEW]
+        weighty = set.intersection(*(roster["seats"] for roster in rosters)) - self.liars  # a retired key loses its weight while its roster still waits
+        least = [tally(sure, lambda i: self.least_weight[i] * (i in weighty), roster["seats"], -ROUNDING) for roster in rosters]
+        most = [tally(maybe, lambda _: 1, roster["seats"], ROUNDING + len(self.hostile) / len(roster["seats"])) for roster in rosters]
+        return Tally(*map(min, zip(*least))), Tally(max(t.share for t in most), max(t.sites for t in most) + len(self.hostile))
+
+    def judge_tallies(self):
+        """Items 41 and 42."""
+        for line in self.of["tally"]:
+            if line["stale"] or line["partial"]:
+                continue
+            self.found.tested["exact_support"] += 1
+            who, name = self.where(line["node"], line["t0"]), self.name(line["prefix"])
+            for stance, field in ("clear", "clear"), ("attack", "support"):
+                least, most = self.bounds(line, stance)
+                if not least.share <= line[field] <= most.share:
+                    self.fail("exact_support", line["t0"], f"{who} gives {name} a {field} of {line[field]}, not {least.share:.4f} to {most.share:.4f}")
+            if line["state"] in ("watch", "none") and least.is_watch == most.is_watch:
+                self.found.tested["exact_watch"] += 1
+                if (line["state"] == "watch") != least.is_watch:
+                    self.fail("exact_watch", line["t0"], f"{who} says {line['state']} of {name}, with {least} to {most}")
+
+    def judge_readiness(self):
+        """Item 59. In a rollout only the node whose turn it is may refuse a verdict or be other than fresh."""
+        tested = self.found.tested
+        for line in self.of["ready"]:
+            if not any(line["t0"] - DUE < fault["t0"] < line["t1"] and fault["t1"] > line["t0"] for fault in self.of["fault"][1:]
+                       if line["node"] in fault["nodes"] or len(fault["nodes"]) > 1):
+                tested["ready_is_safe"] += 1
+                last = self.requests[line["id"]]["tries"][-1]
+                if line["partial"] or line["writable"] is False or last["code"] != 200:
+                    self.fail("ready_is_safe", line["t0"], f"{self.where(line['node'], line['t0'])} is ready, with partial={line['partial']} and "
+                                                           f"writable={line['writable']}, and a post gets {last['code']}: {last['detail']}")
+        for turn in self.of["turn"]:
+            tries = [(request["node"], one, one["code"] == 200, f"answers {one['code']}: {one['detail']}")
+                     for request in self.requests.values() for one in request["tries"] if turn["t0"] < one["t0"] and one["t1"] < turn["t1"]]
+            views = [(view["node"], view, view["state"] == "fresh", f"is {view['state']}") for view in self.of["view"] if turn["t0"] < view["t0"] and view["t1"] < turn["t1"]]
+            for node, line, is_right, text in tries + views:
+                if node in turn["others"]:
+                    tested["ready_is_safe"] += 1
+                    if not is_right:
+                        self.fail("ready_is_safe", line["t0"], f"in a rollout, {self.where(node, line['t0'])} {text}")
+
+    def judge_rest(self):
+        super().judge_rest()
+        self.judge_tallies()
+        self.judge_readiness()
+
+
+def judge_of(lines):
+    is_third = any(line["k"] == "run" and line.get("core") == 3 for line in lines)
+    return (ThirdJudge if is_third else DirectedJudge)(lines)
