@@ -81,7 +81,7 @@ public final class Certification {
     var votes = new SeatVotes(history, membership::holdsRosterOf);
     replica = new HistoryReplica(machine, peers, signatures, membership, clock, history, votes);
     freshness = new Freshness(votes, gossip, membership, clock);
-    tallies = new Tallies(rules, evidence, first, freshness);
+    tallies = new Tallies(rules, evidence, first, freshness, certified);
     credibility =
         new Credibility(
             evidence, debts, membership::directory, this::weights, membership::hasForked, salt);

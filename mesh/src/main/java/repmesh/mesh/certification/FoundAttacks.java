@@ -156,6 +156,10 @@ public final class FoundAttacks {
   }
 
   boolean bearsOut(Prefix prefix, long quorumMillis) {
+    // A claim stays open so long after its maker found the quorum in time.
+    if (tallies.isTooLate(quorumMillis + Timing.PROMISE_MILLIS)) {
+      return false;
+    }
     Found found = due.get(prefix);
     return (found != null && quorumMillis <= found.quorumMillis)
         || quorumMillis <= tallies.borneOutMillis(prefix);

@@ -20,6 +20,7 @@ final class Tallies {
   private final EvidenceStore evidence;
 
   private final Freshness freshness;
+  private final CertifiedFindings certified;
   private Weights weights;
   private long talliedMillis = NEVER;
 
@@ -28,7 +29,13 @@ final class Tallies {
 
   private long notedAtMillis = NEVER;
 
-  Tallies(Rules rules, EvidenceStore evidence, Weights weights, Freshness freshness) {
+  Tallies(
+      Rules rules,
+      EvidenceStore evidence,
+      Weights weights,
+      Freshness freshness,
+      CertifiedFindings certified) {
+    this.certified = certified;
     this.rules = rules;
     this.evidence = evidence;
     this.weights = weights;
@@ -95,7 +102,7 @@ final class Tallies {
   /** Whether the mesh ran on past the quorum's life before it came into this node's reach. */
   boolean isTooLate(long quorumMillis) {
     return quorumMillis + rules.lifeMillis() + Timing.PROMISE_MILLIS
-        < freshness.meshWatermarkMillis();
+        < Math.max(freshness.meshWatermarkMillis(), certified.progressMillis());
   }
 
   void alertAfter(Prefix prefix, Stance stance, long quorumMillis) {

@@ -13,6 +13,7 @@ import repmesh.core.log.Category;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
+import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Roster;
 import repmesh.mesh.evidence.Stance;
 import repmesh.mesh.log.Heartbeat;
@@ -112,6 +113,24 @@ class LiarsTest {
 
     story.always(8_000, Story::isFresh);
     assertThat(story.honest()).allMatch(node -> node.core().decisions().isCertified(TARGET));
+  }
+
+  /** N1, L17. */
+  @Test
+  void aVoteDatedBackAmongExpiredVerdictsBlocksNeitherByAClaimNorAfterARestartOfAll() {
+    var brief = new Story(7, 2, new Rules(0.21, 20_000, 3_600_000));
+    Liar liar = brief.capture(6);
+    long stampMillis = brief.mesh.nowMillis();
+    brief.say(Kind.ATTACK, TARGET, 0, 1);
+    brief.mesh.run(120_000);
+    liar.show(_ -> true, stampMillis, Story.verdict(Kind.ATTACK, TARGET));
+
+    liar.claimInTurn(NEVER, List.of(), new Finding.Quorum(Stance.ATTACK, TARGET, stampMillis));
+    brief.always(8_000, node -> !Story.enforces(node));
+    brief.restartAll(1_000);
+
+    brief.always(20_000, node -> !Story.enforces(node));
+    brief.await(Story::isFresh);
   }
 
   /** In heartbeats, and in a certificate that repeats each of them. */
