@@ -93,6 +93,12 @@ class HonestTrafficTest {
   }
 
   @Test
+  void identCallbacksAreNoScanThoughAScanMayPassTheirPort() throws Exception {
+    assertThat(verdicts(lines(200, i -> conn(VISITOR, i, 113, SYN)))).isEmpty();
+    assertThat(verdicts(lines(20, i -> conn(VISITOR, 5, 100 + i, SYN)))).containsExactly(SCAN);
+  }
+
+  @Test
   void aMonitorThatFindsARackDownIsNoScanner() throws Exception {
     assertThat(verdicts(lines(130, i -> conn(VISITOR, i, 443, i < 100 ? SESSION : SYN)))).isEmpty();
   }

@@ -88,6 +88,18 @@ class RouterTrafficTest {
   }
 
   @Test
+  void aFloodsVictimIsNoScannerThoughItsSynAcksShowNoFlags() throws Exception {
+    assertThat(
+            verdicts(
+                lines(
+                    20_000,
+                    i ->
+                        "1767261600,0,TCP,198.51.100.7,25565,203.0.113.%d,%d,........,1,44"
+                            .formatted(i % 250, i * 7_919 % 65_536))))
+        .isEmpty();
+  }
+
+  @Test
   void aFirewallsEventsWithNoCountsAreNoTries() throws Exception {
     DryRun run =
         DryRun.of(Format.NFDUMP, lines(40, i -> tcp(i, "198.51.100.7", i, 443, "........", 0, 0)));

@@ -26,6 +26,9 @@ final class ListenBenchCommand implements Callable<Integer> {
   @Option(names = "--seconds", paramLabel = "S", description = "Default: 30.")
   private int seconds = 30;
 
+  @Option(names = "--calm", description = "One flow in 40 is of an attack, and not one in 4.")
+  private boolean isCalm;
+
   @Option(names = "--seed", paramLabel = "X", description = "Default: 1.")
   private long seed = 1;
 
@@ -33,11 +36,11 @@ final class ListenBenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (rate < 1_000 || seconds < 1 || (long) rate * seconds > MAX_FLOWS) {
+    if (rate < 10_000 || seconds < 1 || (long) rate * seconds > MAX_FLOWS) {
       throw new ParameterException(
-          command.commandLine(), "--rate is 1000 or more, and a run has up to 100 million flows.");
+          command.commandLine(), "--rate is 10000 or more, and a run has up to 100 million flows.");
     }
-    ListenBench.Run run = ListenBench.run(rate, seconds, seed);
+    ListenBench.Run run = ListenBench.run(rate, seconds, isCalm ? 10 : 1, seed);
     var table =
         new Table("SENT", "PER S", "TAKEN", "CORES", "PEAK MiB", "ATTACKERS", "MISSING", "FALSE");
     table.row(

@@ -59,10 +59,11 @@ public final class ListenBench {
 
   private ListenBench() {}
 
-  public static Run run(int flowsPerSecond, int seconds, long seed)
+  /** One flow in {@code dilution} is of that mix, and the others are ordinary visits. */
+  public static Run run(int flowsPerSecond, int seconds, int dilution, long seed)
       throws IOException, InterruptedException {
     // Whole datagrams, and whole attacks.
-    int flows = flowsPerSecond * seconds / 400 * 400;
+    int flows = flowsPerSecond * seconds / (400 * dilution) * (400 * dilution);
     Path printed = Files.createTempFile("repmesh-verdicts", ".json");
     Process sensor =
         new ProcessBuilder(
@@ -72,7 +73,7 @@ public final class ListenBench {
     try (BufferedReader notes = sensor.errorReader()) {
       InetSocketAddress address = addressIn(notes);
       Duration cpuBefore = cpu(sensor);
-      long nanos = send(address, flows, flowsPerSecond, new SplittableRandom(seed));
+      long nanos = send(address, flows, flowsPerSecond, dilution, new SplittableRandom(seed));
       Thread.sleep(DRAINING);
       double cores = (double) cpu(sensor).minus(cpuBefore).toNanos() / nanos;
       long peakKib = Long.parseLong(SenseBench.status(sensor.pid(), "VmHWM:").replace(" kB", ""));
@@ -83,7 +84,7 @@ public final class ListenBench {
               .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
               .build()
               .readValue(Files.readAllLines(printed).getLast(), Figures.class);
-      Set<String> attackers = SenseBench.attackersAmong(flows);
+      Set<String> attackers = SenseBench.attackersAmong(flows / dilution);
       Set<String> accused = SenseBench.accusedIn(printed);
       return new Run(
           flows,
@@ -111,7 +112,8 @@ public final class ListenBench {
   }
 
   /** Returns how long it took. */
-  private static long send(InetSocketAddress to, int flows, int perSecond, SplittableRandom random)
+  private static long send(
+      InetSocketAddress to, int flows, int perSecond, int dilution, SplittableRandom random)
       throws IOException {
     ByteBuffer out = ByteBuffer.allocateDirect(1_500);
     long startNanos = System.nanoTime();
@@ -125,7 +127,11 @@ public final class ListenBench {
         }
         out.putChar((char) DATA_SET).putChar((char) (4 + FLOWS_PER_DATAGRAM * RECORD_BYTES));
         for (int i = sent; i < sent + FLOWS_PER_DATAGRAM; i++) {
-          put(out, SenseBench.flow(i, 0, random), nowMillis);
+          Flow flow =
+              i % dilution == 0
+                  ? SenseBench.flow(i / dilution, 0, random)
+                  : new Visit(0, 0, SenseBench.stranger(random), Visit.Act.BROWSE, 1).flow(0, 0);
+          put(out, flow, nowMillis);
         }
         channel.write(out.putChar(2, (char) out.position()).flip());
       }

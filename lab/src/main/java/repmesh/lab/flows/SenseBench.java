@@ -109,7 +109,7 @@ public final class SenseBench {
    * quarter is attacks.
    */
   static Flow flow(int i, long startMillis, SplittableRandom random) {
-    Prefix prefix = Prefix.v4(OTHERS_FROM + (random.nextInt(OTHER_NETWORKS) << 8), 24);
+    Prefix prefix = stranger(random);
     Act act = i % 4 < 2 ? Act.BROWSE : random.nextInt(4) == 0 ? Act.LOG_IN : Act.PROBE;
     if (i % 4 == 3) {
       int attacker = i / 4 / FLOWS_PER_ATTACKER;
@@ -117,6 +117,10 @@ public final class SenseBench {
       act = attacker % 4 == 0 ? Act.LOG_IN : Act.PROBE;
     }
     return new Visit(0, 0, prefix, act, 1).flow(i / 4 % FLOWS_PER_ATTACKER, startMillis + i / 200);
+  }
+
+  static Prefix stranger(SplittableRandom random) {
+    return Prefix.v4(OTHERS_FROM + (random.nextInt(OTHER_NETWORKS) << 8), 24);
   }
 
   static Set<String> attackersAmong(int flows) {

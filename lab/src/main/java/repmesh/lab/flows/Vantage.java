@@ -1,5 +1,6 @@
 package repmesh.lab.flows;
 
+import java.util.Locale;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import repmesh.lab.flows.Conversation.Course;
@@ -83,7 +84,7 @@ public enum Vantage {
         ",",
         start,
         FlowText.seconds(millis),
-        protocol,
+        protocol.toUpperCase(Locale.ROOT),
         address(talk.source()),
         talk.sourcePort(),
         address(talk.host()),

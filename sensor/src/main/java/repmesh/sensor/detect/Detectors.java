@@ -158,7 +158,7 @@ public final class Detectors {
       case REFUSED, ABORTED -> note(synFloods.weigh(suspect, flow));
       case CLAIMED, COMPLETED, PARTIAL -> synFloods.sawSession(suspect, flow);
       case UNANSWERED, ONE_WAY -> note(datagramFloods.weigh(suspect, flow));
-      case ANSWERED -> {}
+      case REPLY, ANSWERED -> {}
     }
     note(scans.weigh(suspect, flow));
   }

@@ -50,7 +50,7 @@ final class Scans {
   /** Takes any flow. */
   @Nullable Finding weigh(Prefix suspect, Flow flow) {
     return switch (flow.fate()) {
-      case CLAIMED, COMPLETED, PARTIAL, ANSWERED -> {
+      case CLAIMED, COMPLETED, PARTIAL, REPLY, ANSWERED -> {
         gotThrough(suspects.find(suspect), flow, flow.isSampled() ? SYNS_PER_OTHER_SAMPLE : 1);
         yield null;
       }
@@ -102,10 +102,9 @@ final class Scans {
     return tried(suspect, flow, hostCounts ? target(flow) : port);
   }
 
-  private @Nullable Finding tried(Prefix suspect, Flow flow, int target) {
-    if (Ports.isOftenClosed(flow.port())) {
-      return null;
-    }
+  private @Nullable Finding tried(Prefix suspect, Flow flow, int itsTarget) {
+    // At such a port, all hosts together are one target.
+    int target = Ports.isOftenClosed(flow.port()) ? flow.port() : itsTarget;
     ScanEvidence evidence = suspects.use(suspect);
     if (flow.fate() == Fate.ABORTED) {
       gotThrough(evidence, flow, CLOSED_PER_OPEN_PORT);

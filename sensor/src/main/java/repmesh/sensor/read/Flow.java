@@ -35,6 +35,8 @@ public record Flow(
     COMPLETED,
     /** Some packets of a TCP connection, of which the start or the rest is not in the record. */
     PARTIAL,
+    /** TCP with no flags, from what its ports say is the server. */
+    REPLY,
     /** Datagrams that were answered. */
     ANSWERED,
     /** A few datagrams with no answer, in a log that would have shown one. */

@@ -111,7 +111,8 @@ public final class RouterFlows {
 
   private @Nullable Fate bySize(RouterRecord record, boolean isSampled) {
     if (record.sourcePort() <= record.port() || Ports.isEphemeral(record.port())) {
-      return null;
+      // A server whose SYN-ACKs go to all ports looks like a scanner at those below its own.
+      return isSampled || Ports.isEphemeral(record.sourcePort()) ? null : Fate.REPLY;
     }
     long samples = samples(record);
     long size = record.bytes() / record.packets() - (record.source().v6() ? V6_EXTRA_BYTES : 0);
