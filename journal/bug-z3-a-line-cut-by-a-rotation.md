@@ -18,4 +18,4 @@ What a writer adds between logrotate's copying and its emptying is in neither fi
 
 No fix exists for a sensor that did not see those bytes. In one world the writer wrote `1` before the emptying and `98.51.100.7,...` after it. In the other it wrote only `98.51.100.7,...`. Both files are the same, byte for byte. Counting the line accuses the innocent in the first; dropping it loses a true record in the second. Rotate by renaming, write whole lines, or keep the time as the first column.
 
-**Test.** `RotationTest.theRestOfALineWhoseStartIsInNeitherFileAccusesNobody`, expected to fail.
+**Test.** `RotationTest.theRestOfALineWhoseStartIsInNeitherFileCountsAsOneRecord` shows what happens.

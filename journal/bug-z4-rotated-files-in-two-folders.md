@@ -14,8 +14,10 @@
 
 ## Left: Z4-late
 
-Such a file is still skipped if most of its first records are dated before the last write to the file before it, as long flows can be, or if their times cannot be read without an earlier file's header.
+Such a file was still skipped if most of its first records were dated before the last write to the file before it, as long flows can be.
 
 **Tried, and left out:** going by the time of writing alone. Old backups and other logs are then read, and `filesWhoseNamesGiveNoOrder...` and `aLaterFileElsewhere...` fail.
 
-**Test.** `RotationTest.evenIfTheirRecordsWereWrittenLate`, expected to fail.
+**Fix.** First find the next file that is placed for sure. A late file is read if its last write lies before that one's records, so in a time that nothing else covers, and it is a copy of no file in reach. A backup of a file that is gone passes too, but records over 10 minutes old do not count. A file that overlaps the next one is still skipped, with a note: [the limit](../docs/limits.md#at-the-sensor). So is one whose times cannot be read.
+
+**Test.** `RotationTest.aFileWhoseRecordsWereWrittenLateIsPlacedByItsLastWrite` and `aBackupOfAnOlderFileIsNotReadThoughItWasMadeInTheGap`.

@@ -39,6 +39,7 @@ class SavedFilesTest {
             clean.replace(',', '\t'),
             clean.replace(",", ", "),
             clean.replace("src", "SRC"),
+            clean.replace(",1,", ",1.0,").replace("1767261600000", "1.7672616e+12"),
             clean + ",,,,,,,\n",
             clean.replace("\n", ",\n"))) {
       assertThat(DryRun.of(format, saved))

@@ -1,5 +1,6 @@
 package repmesh.sensor.read;
 
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -17,6 +18,7 @@ public final class FlowsReader implements LogReader {
   private static final List<String> NEEDED = KNOWN.subList(0, KNOWN.indexOf("packets"));
   private static final Pattern BETWEEN_WORDS = Pattern.compile("[^a-z0-9_]+");
   private static final int MAX_RECORD_CHARS = 16_384;
+  private static final int SPREADSHEET_DIGITS = 6;
   private static final int MAX_SYN_BYTES = 100;
 
   /** Unix times of these years in seconds, and where those in microseconds begin. */
@@ -113,6 +115,10 @@ public final class FlowsReader implements LogReader {
     long atMillis = row.neededCount("at_ms");
     if ((atMillis >= FIRST_SECOND && atMillis <= LAST_SECOND) || atMillis >= FIRST_MICROSECOND) {
       throw BadLine.of("at_ms", row.text("at_ms"), "a Unix time in milliseconds");
+    }
+    String time = row.text("at_ms");
+    if (time.contains("E") && new BigDecimal(time).precision() <= SPREADSHEET_DIGITS) {
+      throw BadLine.of("at_ms", time, "exact; a spreadsheet has rounded it");
     }
     long packets = row.count("packets");
     long bytes = row.count("bytes");

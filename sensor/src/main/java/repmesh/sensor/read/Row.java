@@ -1,5 +1,6 @@
 package repmesh.sensor.read;
 
+import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Prefix;
 
@@ -25,14 +26,22 @@ interface Row {
   default long count(String name) {
     String text = find(name);
     try {
-      long count = text == null ? 0 : Long.parseLong(text);
+      long count = text == null ? 0 : wholeNumber(text);
       if (count >= 0) {
         return count;
       }
-    } catch (NumberFormatException _) {
+    } catch (NumberFormatException | ArithmeticException _) {
       // Told below.
     }
     throw BadLine.of(name, text(name), "a count");
+  }
+
+  /** pandas writes 22.0, and R writes 1e+05. */
+  private static long wholeNumber(String text) {
+    boolean isPlain = text.indexOf('.') < 0 && text.indexOf('e') < 0 && text.indexOf('E') < 0;
+    return isPlain || text.length() > Long.SIZE
+        ? Long.parseLong(text)
+        : new BigDecimal(text).longValueExact();
   }
 
   default long neededCount(String name) {
