@@ -67,6 +67,7 @@ class HashTablesTest {
           """
           core.OwnVerdicts core.custody.Batch core.inquiry.Inquiries core.inquiry.Subject
           node.StartCheck node.config.Enforcing node.config.Fields node.config.Tokens sensor.read.Columns
+          node.enforce.device.Bouncers
           """,
           "its keys are lengths of prefixes",
           "sensor.detect.Vouching");

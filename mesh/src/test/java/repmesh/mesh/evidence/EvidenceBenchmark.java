@@ -22,7 +22,7 @@ import repmesh.core.table.Salt;
  * Times the store in simulated time, on 150 verdicts a second from each of 3,000 reporters: 11
  * minutes to fill it, and 3 that are measured, one of them a burst. It is no test. Run its main
  * method with a node's flags, and the Zipf exponent as the argument. The results are in
- * journal/packed-evidence.md.
+ * journal/evidence-store.md.
  */
 final class EvidenceBenchmark implements EvidenceStore.Listener {
   private static final int REPORTERS = 3_000;
