@@ -49,14 +49,18 @@ import repmesh.node.store.DataFolder;
 import repmesh.node.store.StoreFormat;
 
 /** Runs the module {@code core}. */
-final class SecondCore implements Core {
+public final class SecondCore implements Core {
   private final MeshNode core;
-  private final MessageLinks links;
-  private final Tap tap;
+  private final Runnable serving;
+
+  /** Over a core that its caller feeds and polls, as the simulator does. */
+  public SecondCore(MeshNode core) {
+    this.core = core;
+    serving = () -> {};
+  }
 
   SecondCore(CoreParts parts, Tap tap) {
-    this.tap = tap;
-    links = new MessageLinks(parts.network());
+    var links = new MessageLinks(parts.network());
     Credentials own = parts.own();
     Path keyFile = parts.config().keyFile();
     Key id = own.key().key();
@@ -83,6 +87,7 @@ final class SecondCore implements Core {
             own.roster(),
             own.invitation(),
             parts.announcer());
+    serving = () -> links.start(tap.inbox(core), core::poll);
   }
 
   /** Throws if the key's log is the third core's. Changes nothing. */
@@ -105,7 +110,7 @@ final class SecondCore implements Core {
 
   @Override
   public void start() {
-    links.start(tap.inbox(core), core::poll);
+    serving.run();
   }
 
   @Override

@@ -48,12 +48,18 @@ import repmesh.node.store.DataFolder;
 import repmesh.node.store.StoreFormat;
 
 /** Runs the module {@code mesh}. */
-final class ThirdCore implements Core, Network.Receiver {
+public final class ThirdCore implements Core, Network.Receiver {
   private final MeshCore core;
-  private final Network network;
+  private final Runnable serving;
+
+  /** Over a core that its caller feeds and polls, as the simulator does. */
+  public ThirdCore(MeshCore core) {
+    this.core = core;
+    serving = () -> {};
+  }
 
   ThirdCore(CoreParts parts, Tap tap) {
-    network = parts.network();
+    Network network = parts.network();
     Credentials own = parts.own();
     Path keyFile = parts.config().keyFile();
     Key id = own.key().key();
@@ -83,6 +89,7 @@ final class ThirdCore implements Core, Network.Receiver {
             own.roster(),
             own.invitation(),
             parts.announcer());
+    serving = () -> network.start(this, core::poll);
   }
 
   /** Throws if the key's log is the second core's. Changes nothing. */
@@ -119,7 +126,7 @@ final class ThirdCore implements Core, Network.Receiver {
 
   @Override
   public void start() {
-    network.start(this, core::poll);
+    serving.run();
   }
 
   @Override

@@ -3,6 +3,7 @@ package repmesh.cli.lab;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.concurrent.Callable;
 import me.tongfei.progressbar.ProgressBar;
@@ -19,6 +20,7 @@ import repmesh.lab.sim.Seeds;
 import repmesh.lab.sim.Simulation;
 import repmesh.lab.sim.Summary;
 import repmesh.lab.sim.Watchdog;
+import repmesh.lab.sim.world.CoreVersion;
 import repmesh.lab.sim.world.Trace;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
@@ -88,8 +90,10 @@ public final class SimulateCommand implements Callable<Integer> {
   public Integer call() {
     PrintWriter out = spec.commandLine().getOut();
     Seeds seeds = seeds();
+    CoreVersion core = core();
     var simulation =
         new Simulation(
+            core,
             scenario,
             nodes == null ? OptionalInt.empty() : OptionalInt.of(nodes),
             profiles,
@@ -117,7 +121,8 @@ public final class SimulateCommand implements Callable<Integer> {
     out.println(summary.describe());
     if (!summary.failures().isEmpty() && detail == null) {
       out.printf(
-          "To replay one: repmesh simulate --scenario %s --profile %s%s --seeds %d --trace%n",
+          "To replay one: %srepmesh simulate --scenario %s --profile %s%s --seeds %d --trace%n",
+          core == CoreVersion.THIRD ? "REPMESH_CORE=3 " : "",
           scenario,
           profiles,
           nodes == null ? "" : " --nodes " + nodes,
@@ -150,5 +155,21 @@ public final class SimulateCommand implements Callable<Integer> {
       throw new ParameterException(spec.commandLine(), "--trace needs one seed, as in --seeds 7");
     }
     return seeds;
+  }
+
+  private CoreVersion core() {
+    CoreVersion core =
+        switch (Objects.requireNonNullElse(System.getenv("REPMESH_CORE"), "")) {
+          case "", "2" -> CoreVersion.SECOND;
+          case "3" -> CoreVersion.THIRD;
+          default ->
+              throw new ParameterException(spec.commandLine(), "REPMESH_CORE must be 2 or 3");
+        };
+    if (core == CoreVersion.THIRD && profiles != ProfileChoice.STANDARD) {
+      throw new ParameterException(
+          spec.commandLine(),
+          "the third core is the same at every size, so it has no --profile " + profiles);
+    }
+    return core;
   }
 }

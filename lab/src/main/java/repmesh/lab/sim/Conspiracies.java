@@ -157,7 +157,7 @@ final class Conspiracies {
   private void vouchWithOneMore(Machine accomplice) {
     for (Machine judge : world.honestMembers()) {
       double share =
-          judge.node().standings().stream()
+          judge.core().standings().stream()
               .filter(it ->
                   !world.isHonest(it.reporter().number())
                       || it.reporter().number() == accomplice.number())
@@ -170,7 +170,10 @@ final class Conspiracies {
     Prefix prefix = run.stories().newPrefix();
     world.note(accomplice + " vouches for " + prefix + " with the liars");
     long now = World.EPOCH_MILLIS + world.nowMillis();
-    if (random.nextBoolean()) {
+    if (world.runsThirdCore()) {
+      accomplice.lendItsKey();
+      orderAll("attest attack " + prefix);
+    } else if (random.nextBoolean()) {
       orderAll("notice attack " + prefix);
       var notices = new Message.Notices(List.of(new Notice(prefix, true, now)));
       world.honestMembers().stream()
@@ -223,7 +226,7 @@ final class Conspiracies {
     pass(random.nextInt(8_000, 12_000));
     long version = world.roster().roster().version();
     if (others().stream()
-        .anyMatch(it -> !it.keepsUp() || it.node().roster().roster().version() < version)) {
+        .anyMatch(it -> !it.keepsUp() || it.core().roster().roster().version() < version)) {
       heal.run();
       return;
     }
@@ -241,7 +244,7 @@ final class Conspiracies {
     join.run();
     pass(WITHDRAWAL_MILLIS);
     orderAll("desist");
-    if (victim.node().decide(prefix).state() == State.BLOCK) {
+    if (victim.core().decide(prefix).state() == State.BLOCK) {
       throw ONLY_A_QUORUM_BLOCKS.broken(victim + " has not withdrawn " + prefix);
     }
   }

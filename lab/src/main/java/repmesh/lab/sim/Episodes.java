@@ -130,7 +130,7 @@ final class Episodes {
     if (sensors.size() < needed) {
       return;
     }
-    Directory directory = sensors.getFirst().node().directory();
+    Directory directory = sensors.getFirst().core().directory();
     var cells = new BitSet();
     var first = new ArrayList<Machine>();
     for (Machine sensor : sensors) {
@@ -248,23 +248,23 @@ final class Episodes {
 
   /** A liar can keep its own log short of copies, and the runbook then says to stop. */
   private void checkWarnsOnlyOfLiars(Machine seat) {
-    RepairStatus repair = seat.node().status().repair();
+    RepairStatus repair = seat.core().status().repair();
     if (!isBackAtWork(seat) || repair.shortOfCopies().stream().anyMatch(world::isHonest)) {
       throw LOST_COPIES_ARE_REPAIRED.broken(
           "a minute after its new disk, %s is %s with %s"
-              .formatted(seat, seat.node().condition(), repair));
+              .formatted(seat, seat.core().condition(), repair));
     }
   }
 
   private static boolean saysItIsDone(Machine seat) {
-    return isBackAtWork(seat) && seat.node().status().repair().shortOfCopies().isEmpty();
+    return isBackAtWork(seat) && seat.core().status().repair().shortOfCopies().isEmpty();
   }
 
   private static boolean isBackAtWork(Machine seat) {
     return seat.isUp()
-        && seat.node().condition() == Condition.FRESH
-        && seat.node().status().writable()
-        && seat.node().status().repair().repaired();
+        && seat.core().condition() == Condition.FRESH
+        && seat.core().status().writable()
+        && seat.core().status().repair().repaired();
   }
 
   private boolean awaitCalm() {

@@ -224,7 +224,7 @@ final class Faults {
       case NEW_GUEST ->
           isHonestSeat
               && isCalm()
-              && target.node().status().self().isSeated()
+              && target.core().status().self().isSeated()
               && hasRoomForAGuest();
       case NEW_SEAT -> assumptions.roomForSeats() > 0 && (hasty || isCalm());
       case NEW_KEY -> isHonestSeat && assumptions.hasRoomToGiveUp() && (hasty || isCalm());

@@ -98,7 +98,7 @@ final class LaneScript {
     Prefix prefix = run.stories().attack(rest);
     await("the rest block", () -> rest.stream().anyMatch(it -> blocks(it, prefix)));
     world.timeline().runFor(PROMISED_MILLIS);
-    if (everHolds(() -> victim.node().condition() == Condition.FRESH, PROMISED_MILLIS)) {
+    if (everHolds(() -> victim.core().condition() == Condition.FRESH, PROMISED_MILLIS)) {
       throw A_FRESH_NODE_HOLDS_WHAT_IT_MISSED.broken(victim + " is fresh without " + prefix);
     }
     heal.run();
@@ -149,7 +149,7 @@ final class LaneScript {
     List<Integer> sites =
         rest.stream().limit(Math.ceilDiv(founders, 2)).map(Machine::site).toList();
     List<Machine> added = world.addSeats(sites, countMillis);
-    run.inject("add " + added, () -> victim.call(node -> node.enrol(world.roster(), _ -> {})));
+    run.inject("add " + added, () -> victim.ask(node -> node.enrol(world.roster(), _ -> {})));
     added.forEach(Machine::start);
     world.timeline().runFor(countMillis - world.nowMillis() - 600);
     for (int i = 0; i < 60; i++) {
@@ -167,7 +167,7 @@ final class LaneScript {
     world.timeline().runFor(2 * PROMISED_MILLIS);
     for (Machine liar : liars) {
       world.retire(liar);
-      run.inject("retire " + liar, () -> victim.call(node -> node.enrol(world.roster(), _ -> {})));
+      run.inject("retire " + liar, () -> victim.ask(node -> node.enrol(world.roster(), _ -> {})));
       world.timeline().runFor(PROMISED_MILLIS);
     }
   }
@@ -210,6 +210,6 @@ final class LaneScript {
   }
 
   private static boolean blocks(Machine machine, Prefix prefix) {
-    return machine.node().blocks().stream().anyMatch(block -> block.prefix().equals(prefix));
+    return machine.core().blocks().stream().anyMatch(block -> block.prefix().equals(prefix));
   }
 }

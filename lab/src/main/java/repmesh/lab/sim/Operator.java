@@ -3,12 +3,12 @@ package repmesh.lab.sim;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
-import repmesh.core.MeshNode;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.SignedRoster;
 import repmesh.core.sync.Condition;
 import repmesh.lab.sim.world.Machine;
 import repmesh.lab.sim.world.World;
+import repmesh.node.seam.Core;
 
 /**
  * Changes who is in the mesh. The one node that is handed a roster or makes an invitation may die
@@ -37,7 +37,7 @@ final class Operator {
             () ->
                 world.honestMembers().stream()
                     .filter(this::isStranded)
-                    .forEach(machine -> machine.call(node -> node.enrol(world.roster(), _ -> {}))));
+                    .forEach(machine -> machine.ask(node -> node.enrol(world.roster(), _ -> {}))));
   }
 
   /** None of them is started. */
@@ -70,8 +70,8 @@ final class Operator {
     if (hasSpread(honestSeats(), node -> node.directory().find(guest.key()) != null)) {
       return;
     }
-    if (sponsor.isRunning() && sponsor.node().condition() == Condition.FRESH) {
-      sponsor.call(node -> node.invite(guest.key(), World.GUEST_NAME, _ -> {}));
+    if (sponsor.isRunning() && sponsor.core().condition() == Condition.FRESH) {
+      sponsor.ask(node -> node.invite(guest.key(), World.GUEST_NAME, _ -> {}));
     }
     world.timeline().after(LOOK_AGAIN_MILLIS, () -> invite(guest, sponsor));
   }
@@ -80,15 +80,14 @@ final class Operator {
   private void enrol(SignedRoster roster, List<Machine> newcomers) {
     int oldRows = roster.roster().rows().size() - newcomers.size();
     List<Machine> seats = honestSeats().stream().filter(seat -> seat.number() < oldRows).toList();
-    Predicate<MeshNode> hasIt =
-        node -> node.roster().roster().version() >= roster.roster().version();
+    Predicate<Core> hasIt = node -> node.roster().roster().version() >= roster.roster().version();
     if (seats.isEmpty() || hasSpread(seats, hasIt)) {
       return;
     }
     List<Machine> behind =
-        seats.stream().filter(seat -> seat.isRunning() && !hasIt.test(seat.node())).toList();
+        seats.stream().filter(seat -> seat.isRunning() && !hasIt.test(seat.core())).toList();
     if (!behind.isEmpty() && countsByEveryClock(roster.roster())) {
-      behind.get(random.nextInt(behind.size())).call(node -> node.enrol(roster, _ -> {}));
+      behind.get(random.nextInt(behind.size())).ask(node -> node.enrol(roster, _ -> {}));
     }
     world.timeline().after(LOOK_AGAIN_MILLIS, () -> enrol(roster, newcomers));
   }
@@ -101,17 +100,17 @@ final class Operator {
   }
 
   /** Once most seats have a paper, the mesh must bring it to the rest by itself. */
-  private static boolean hasSpread(List<Machine> seats, Predicate<MeshNode> hasIt) {
-    long have = seats.stream().filter(seat -> seat.isRunning() && hasIt.test(seat.node())).count();
+  private static boolean hasSpread(List<Machine> seats, Predicate<Core> hasIt) {
+    long have = seats.stream().filter(seat -> seat.isRunning() && hasIt.test(seat.core())).count();
     return 2 * have > seats.size();
   }
 
   private boolean isStranded(Machine machine) {
     return machine.isRunning()
-        && machine.node().roster().roster().version() < world.roster().roster().version()
+        && machine.core().roster().roster().version() < world.roster().roster().version()
         && honestSeats().stream()
             .noneMatch(seat ->
-                !seat.equals(machine) && machine.node().directory().find(seat.number()) != null);
+                !seat.equals(machine) && machine.core().directory().find(seat.number()) != null);
   }
 
   private List<Machine> honestSeats() {

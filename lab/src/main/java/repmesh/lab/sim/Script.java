@@ -83,7 +83,7 @@ final class Script {
   void restartInTurn() {
     for (Machine machine : shuffledSeats()) {
       run.inject("restart " + machine, () -> restart(machine, Machine::kill));
-      time("fresh_ms", FRESH_MILLIS, () -> isFresh(machine) && machine.node().status().writable());
+      time("fresh_ms", FRESH_MILLIS, () -> isFresh(machine) && machine.core().status().writable());
     }
   }
 
@@ -113,10 +113,10 @@ final class Script {
     double after = credibility(wiped, blunderer);
     if (before > 1 - 2 * SAME_CREDIBILITY
         || Math.abs(after - before) > SAME_CREDIBILITY
-        || wiped.node().decide(old).state() != State.BLOCK) {
+        || wiped.core().decide(old).state() != State.BLOCK) {
       throw A_FRESH_NODE_HOLDS_WHAT_IT_MISSED.broken(
           "%s gave %s a credibility of %.3f before the wipe and %.3f after, and shows %s"
-              .formatted(wiped, blunderer, before, after, wiped.node().decide(old)));
+              .formatted(wiped, blunderer, before, after, wiped.core().decide(old)));
     }
   }
 
@@ -136,7 +136,7 @@ final class Script {
         "blocked_ms",
         began,
         BLOCKED_MILLIS,
-        () -> rest.stream().allMatch(it -> it.node().decide(prefix).state() == State.BLOCK));
+        () -> rest.stream().allMatch(it -> it.core().decide(prefix).state() == State.BLOCK));
     world.timeline().runFor(15_000);
   }
 
@@ -163,11 +163,11 @@ final class Script {
   }
 
   private static boolean isFresh(Machine machine) {
-    return machine.isUp() && machine.node().condition() == Condition.FRESH;
+    return machine.isUp() && machine.core().condition() == Condition.FRESH;
   }
 
   private static double credibility(Machine judge, Machine judged) {
-    return judge.node().standings().stream()
+    return judge.core().standings().stream()
         .filter(standing -> standing.reporter().number() == judged.number())
         .mapToDouble(Standing::credibility)
         .findFirst()

@@ -10,14 +10,29 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import repmesh.lab.sim.check.Invariant;
 import repmesh.lab.sim.check.Violation;
+import repmesh.lab.sim.world.CoreVersion;
 import repmesh.lab.sim.world.Timeline;
 import repmesh.lab.sim.world.Trace;
 
 /** Runs seeds, each with {@code nodes} founding seats, or with a number drawn from the seed. */
 public record Simulation(
-    Scenario scenario, OptionalInt nodes, ProfileChoice profiles, Trace trace, Watchdog watchdog) {
+    CoreVersion core,
+    Scenario scenario,
+    OptionalInt nodes,
+    ProfileChoice profiles,
+    Trace trace,
+    Watchdog watchdog) {
   public Simulation(Scenario scenario, OptionalInt nodes, Trace trace) {
     this(scenario, nodes, ProfileChoice.USUAL, trace, Watchdog.USUAL);
+  }
+
+  public Simulation(
+      Scenario scenario,
+      OptionalInt nodes,
+      ProfileChoice profiles,
+      Trace trace,
+      Watchdog watchdog) {
+    this(CoreVersion.SECOND, scenario, nodes, profiles, trace, watchdog);
   }
 
   /** Runs on every core. Threads take seeds one by one, since some take far longer than others. */
@@ -38,7 +53,7 @@ public record Simulation(
     Scenario played = isOrdinary && profiles.enlarges(seed) ? Scenario.LARGE : scenario;
     boolean scaled = played != Scenario.LARGE && profiles.scales(seed);
     Plan plan = Plan.draw(random.split(), nodes, played, scaled);
-    Run run = Run.of(plan, random, trace);
+    Run run = Run.of(core, plan, random, trace);
     Result.Failure failure = null;
     try {
       watchdog.watch(() -> play(played, run));

@@ -8,15 +8,15 @@ import repmesh.mesh.wire.Message;
 import repmesh.mesh.wire.MessageType;
 
 /** The messages of gossip. A nonce ties an answer to its question. */
-sealed interface GossipMessage extends Message {
+public sealed interface GossipMessage extends Message {
   /** The most items in a message, and so the most that are asked for at once. */
   int MAX_ITEMS = 1_024;
 
   /** From an author to its witnesses, or from a witness to its cell. An empty one only dials. */
   record Relay(List<Item> items) implements GossipMessage {
-    static final Relay EMPTY = new Relay(List.of());
+    public static final Relay EMPTY = new Relay(List.of());
 
-    static Relay read(ByteReader in) {
+    public static Relay read(ByteReader in) {
       return new Relay(in.list(MAX_ITEMS, Item::read));
     }
 
@@ -75,7 +75,7 @@ sealed interface GossipMessage extends Message {
 
   /** What the sender has of the first {@code answered} items. */
   record Pulled(int answered, List<Item> items) implements GossipMessage {
-    static Pulled read(ByteReader in) {
+    public static Pulled read(ByteReader in) {
       return new Pulled(in.upTo(MAX_ITEMS), in.list(2 * MAX_ITEMS, Item::read));
     }
 
@@ -104,7 +104,7 @@ sealed interface GossipMessage extends Message {
   record Refilled(long nonce, List<Page> pages) implements GossipMessage {
     static final int FULL_BYTES = 128 << 10;
 
-    static Refilled read(ByteReader in) {
+    public static Refilled read(ByteReader in) {
       return new Refilled(in.fixed64(), in.list(MAX_ITEMS, Page::read));
     }
 

@@ -9,19 +9,19 @@ import repmesh.mesh.log.Sections;
 import repmesh.mesh.log.SignedHead;
 
 /** What one signature covers: a page, a heartbeat, both, or only the head that they name. */
-record Item(SignedHead signed, @Nullable Page page, @Nullable Sections sections) {
+public record Item(SignedHead signed, @Nullable Page page, @Nullable Sections sections) {
   /** About what a head and its signature take on the wire, and a header as much again. */
   private static final int HEAD_BYTES = 120;
 
-  static Item of(Heartbeat heartbeat) {
+  public static Item of(Heartbeat heartbeat) {
     return new Item(heartbeat.signed(), null, heartbeat.sections());
   }
 
-  static Item of(SignedHead head) {
+  public static Item of(SignedHead head) {
     return new Item(head, null, null);
   }
 
-  static Item of(Page page, @Nullable Sections sections) {
+  public static Item of(Page page, @Nullable Sections sections) {
     return new Item(page.signed(), page, sections);
   }
 

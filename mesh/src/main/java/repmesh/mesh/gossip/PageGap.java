@@ -7,7 +7,7 @@ import repmesh.mesh.log.Page;
 import repmesh.mesh.log.PageHeader;
 
 /** Pages of one log that have not been heard, from {@code first} to {@code last} inclusive. */
-record PageGap(int reporter, long first, long last) {
+public record PageGap(int reporter, long first, long last) {
   boolean contains(Page page) {
     return page.reporter() == reporter && page.number() >= first && page.number() <= last;
   }

@@ -18,7 +18,7 @@ import repmesh.mesh.wire.MessageType;
  * @param newest the author's last heartbeat there
  * @param next the first of the pages that the author lacks, in order
  */
-record LogEnd(
+public record LogEnd(
     long lastPage,
     Head mark,
     boolean remembers,
@@ -28,7 +28,7 @@ record LogEnd(
     implements Message {
   static final int MAX_PAGES = 64;
 
-  static LogEnd read(ByteReader in) {
+  public static LogEnd read(ByteReader in) {
     return new LogEnd(
         in.number(),
         Head.read(in),

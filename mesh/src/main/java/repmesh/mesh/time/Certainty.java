@@ -11,7 +11,7 @@ package repmesh.mesh.time;
  * DOUBTED            most seats keep this node's time, in newer readings   KEPT
  * </pre>
  */
-enum Certainty {
+public enum Certainty {
   GUESSED,
   PROPOSED,
   KEPT,

@@ -13,11 +13,12 @@ import repmesh.mesh.wire.MessageType;
  * @param timeMillis what it takes the mesh's time to be
  * @param hasRun whether it has ever held a certificate
  */
-record Echo(long askedMillis, long wallMillis, long timeMillis, Certainty certainty, boolean hasRun)
+public record Echo(
+    long askedMillis, long wallMillis, long timeMillis, Certainty certainty, boolean hasRun)
     implements Message {
   private static final List<Certainty> CERTAINTIES = List.of(Certainty.values());
 
-  static Echo read(ByteReader in) {
+  public static Echo read(ByteReader in) {
     var echo = new Echo(in.number(), in.number(), in.number(), in.oneOf(CERTAINTIES), in.flag());
     ByteReader.require(
         (echo.wallMillis | echo.timeMillis) < PageHeader.LIMIT, "a time is below 2^48");

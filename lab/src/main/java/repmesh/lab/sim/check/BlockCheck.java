@@ -33,6 +33,7 @@ final class BlockCheck implements Watcher {
   private final World world;
   private final Reference reference;
   private final Reach reach;
+  private final DueLifts lifts;
   private final HoldCheck holds;
   private final Map<Machine, Map<Prefix, Stance>> stances = new HashMap<>();
 
@@ -42,11 +43,12 @@ final class BlockCheck implements Watcher {
   /** The nodes that kept up at the last look, and when each had started. */
   private final Map<Machine, Long> keepingUp = new HashMap<>();
 
-  BlockCheck(World world, Reference reference, Reach reach, HoldCheck holds) {
+  BlockCheck(World world, Reference reference, DueLifts lifts, Reach reach, HoldCheck holds) {
     this.holds = holds;
     this.world = world;
     this.reference = reference;
     this.reach = reach;
+    this.lifts = lifts;
   }
 
   @Override
@@ -59,7 +61,7 @@ final class BlockCheck implements Watcher {
   void check() {
     var connected = new LinkedHashMap<Machine, Set<Prefix>>();
     for (Machine machine : world.honestMembers()) {
-      if (reach.connectedMillis(machine) > 0 && machine.node().condition() != Condition.SYNCING) {
+      if (reach.connectedMillis(machine) > 0 && machine.core().condition() != Condition.SYNCING) {
         connected.put(machine, blocksOf(machine));
       }
     }
@@ -74,11 +76,13 @@ final class BlockCheck implements Watcher {
       if (reach.connectedMillis(machine) >= PROMISED_MILLIS) {
         checkHolds(machine, blocks, due, A_QUORUM_BLOCKS_WITHIN_TEN_SECONDS);
         checkHolds(machine, blocks, staying, ONLY_EXPIRY_OR_A_QUORUM_LIFTS);
-        checkLifted(machine, blocks, lifted, ONLY_A_QUORUM_BLOCKS);
+        if (lifts.bind(machine)) {
+          checkLifted(machine, blocks, lifted, ONLY_A_QUORUM_BLOCKS);
+        }
       }
     });
     for (Machine machine : world.honestMembers()) {
-      if (machine.isRunning() && machine.node().condition() == Condition.FRESH) {
+      if (machine.isRunning() && machine.core().condition() == Condition.FRESH) {
         Set<Prefix> blocks =
             connected.containsKey(machine) ? connected.get(machine) : blocksOf(machine);
         checkHolds(machine, blocks, due, FRESH_MEANS_CURRENT);
@@ -99,7 +103,7 @@ final class BlockCheck implements Watcher {
         keepingUp.remove(machine);
       } else if (!Objects.equals(
               keepingUp.put(machine, machine.startedMillis()), machine.startedMillis())
-          && machine.node().condition() != Condition.FRESH
+          && machine.core().condition() != Condition.FRESH
           && reach.connectedMillis(machine) > 0
           && !reach.wasJustBridged(machine)) {
         checkCaughtUp(machine);
@@ -121,7 +125,7 @@ final class BlockCheck implements Watcher {
   private void checkLifted(Machine machine, Set<Prefix> blocks, List<Prefix> due, Invariant name) {
     for (Prefix prefix : due) {
       if (blocks.contains(prefix)) {
-        throw name.broken(machine + " has not lifted " + machine.node().decide(prefix));
+        throw name.broken(machine + " has not lifted " + machine.core().decide(prefix));
       }
     }
   }
@@ -129,7 +133,7 @@ final class BlockCheck implements Watcher {
   private void checkHolds(Machine machine, Set<Prefix> blocks, List<Prefix> due, Invariant name) {
     for (Prefix prefix : due) {
       if (!blocks.contains(prefix)) {
-        throw name.broken(machine + " shows " + machine.node().decide(prefix));
+        throw name.broken(machine + " shows " + machine.core().decide(prefix));
       }
     }
   }
@@ -169,7 +173,7 @@ final class BlockCheck implements Watcher {
       throw CONNECTED_NODES_AGREE.broken(
           "for 10 s %s has shown %s, and %s %s"
               .formatted(
-                  blocker, blocker.node().decide(prefix), other, other.node().decide(prefix)));
+                  blocker, blocker.core().decide(prefix), other, other.core().decide(prefix)));
     }
   }
 
@@ -206,10 +210,7 @@ final class BlockCheck implements Watcher {
   }
 
   private List<Prefix> lifted() {
-    long acknowledgedMillis = world.nowMillis() - PROMISED_MILLIS;
-    return reference.prefixes().stream()
-        .filter(prefix -> reference.mustLift(prefix, acknowledgedMillis))
-        .toList();
+    return reference.prefixes().stream().filter(lifts::has).toList();
   }
 
   private List<Prefix> staying() {
@@ -217,6 +218,6 @@ final class BlockCheck implements Watcher {
   }
 
   private static Set<Prefix> blocksOf(Machine machine) {
-    return machine.node().blocks().stream().map(Block::prefix).collect(Collectors.toSet());
+    return machine.core().blocks().stream().map(Block::prefix).collect(Collectors.toSet());
   }
 }

@@ -19,14 +19,14 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.Hash;
 import repmesh.core.custody.Outcome;
 import repmesh.core.log.Entry;
-import repmesh.core.log.Header;
-import repmesh.core.log.Page;
 import repmesh.lab.sim.client.Clients;
 import repmesh.lab.sim.client.Request;
 import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.OpenedPage;
+import repmesh.lab.sim.world.PagePlace;
 import repmesh.lab.sim.world.Watcher;
 import repmesh.lab.sim.world.World;
 
@@ -39,7 +39,7 @@ final class CustodyCheck implements Watcher, Clients.Listener {
 
   /** A sealed page, and every disk that it has ever been durable on. */
   private static final class Sealed {
-    final Header header;
+    final PagePlace header;
     long acknowledgedMillis = Long.MAX_VALUE;
 
     /** With the time at which each last stored it. */
@@ -48,26 +48,26 @@ final class CustodyCheck implements Watcher, Clients.Listener {
     byte @Nullable [] bytes;
     List<Entry> entries = List.of();
 
-    Sealed(Header header) {
+    Sealed(PagePlace header) {
       this.header = header;
     }
   }
 
   private final World world;
-  private final Consumer<Page> onFirstCopy;
+  private final Consumer<OpenedPage> onFirstCopy;
   private final Map<Machine, List<Sealed>> logs = new LinkedHashMap<>();
   private final Map<Entry, Request> requestsByMarker = new HashMap<>();
 
   private final Map<Machine, Long> archivedUpTo = new HashMap<>();
   private final Set<Request> logged = new HashSet<>();
 
-  CustodyCheck(World world, Consumer<Page> onFirstCopy) {
+  CustodyCheck(World world, Consumer<OpenedPage> onFirstCopy) {
     this.world = world;
     this.onFirstCopy = onFirstCopy;
   }
 
   @Override
-  public void sealed(Machine author, Header header) {
+  public void signed(Machine author, PagePlace header, boolean wasFresh) {
     if (!author.isHonest()) {
       return;
     }
@@ -78,7 +78,10 @@ final class CustodyCheck implements Watcher, Clients.Listener {
       }
       return;
     }
-    Header last = log.isEmpty() ? Header.origin(author.number()) : log.getLast().header;
+    PagePlace last =
+        log.isEmpty()
+            ? new PagePlace(author.number(), 0, 1, 0, Hash.NONE, Hash.NONE)
+            : log.getLast().header;
     if (header.number() != last.number() + 1
         || header.firstSeq() != last.nextSeq()
         || !(log.isEmpty() || header.previous().equals(last.hash()))) {
@@ -97,10 +100,10 @@ final class CustodyCheck implements Watcher, Clients.Listener {
     Machine author = world.machine(reporter);
     Sealed sealed = number <= log(author).size() ? page(author, number) : null;
     if (sealed != null && sealed.bytes == null) {
-      Page page = ByteReader.decode(bytes, Page::read);
-      if (page.header().equals(sealed.header)) {
+      OpenedPage page = OpenedPage.of(world.core(), bytes);
+      if (page.place().equals(sealed.header)) {
         sealed.bytes = bytes;
-        sealed.entries = page.openBody().entries();
+        sealed.entries = page.entries().get();
         checkRequestsIn(sealed.entries, author);
         onFirstCopy.accept(page);
       }
@@ -121,7 +124,7 @@ final class CustodyCheck implements Watcher, Clients.Listener {
       if (Arrays.equals(page.bytes, bytes)) {
         page.holders.put(holder, world.nowMillis());
       } else if (holder.isHonest()
-          && !ByteReader.decode(bytes, Page::read).header().equals(page.header)) {
+          && !OpenedPage.of(world.core(), bytes).place().equals(page.header)) {
         throw ACKNOWLEDGED_IS_NEVER_LOST_OR_ALTERED.broken(
             "%s stored another page %d than %s had sealed before its capture"
                 .formatted(holder, number, author));
@@ -148,7 +151,7 @@ final class CustodyCheck implements Watcher, Clients.Listener {
   }
 
   void checkNobodyIsBranded(Machine judge) {
-    for (int reporter : judge.node().status().forked()) {
+    for (int reporter : judge.core().status().forked()) {
       if (world.isHonest(reporter)) {
         throw NO_HONEST_NODE_IS_BRANDED.broken(judge + " says that node " + reporter + " forked");
       }

@@ -9,13 +9,14 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import repmesh.core.custody.Outcome;
-import repmesh.core.log.Header;
-import repmesh.core.log.Page;
 import repmesh.core.sync.Condition;
 import repmesh.lab.sim.client.Clients;
 import repmesh.lab.sim.client.Request;
 import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.OpenedPage;
+import repmesh.lab.sim.world.PagePlace;
 import repmesh.lab.sim.world.Watcher;
+import repmesh.lab.sim.world.World;
 
 /** Promise 4. */
 final class FreshnessCheck implements Watcher, Clients.Listener {
@@ -28,34 +29,36 @@ final class FreshnessCheck implements Watcher, Clients.Listener {
   /** A clock that jumps ahead looks like a suspension, until the sample has been asked the time. */
   private static final int DOUBT_MILLIS = 3_000;
 
+  private final World world;
   private final Reach reach;
-  private final Set<Header> sealedWhileNotFresh = new HashSet<>();
+  private final Set<PagePlace> sealedWhileNotFresh = new HashSet<>();
   private final Map<Machine, Long> lastSealed = new HashMap<>();
 
-  FreshnessCheck(Reach reach) {
+  FreshnessCheck(World world, Reach reach) {
+    this.world = world;
     this.reach = reach;
   }
 
   void check(Machine machine) {
-    if (isLongCutOff(machine) && machine.node().condition() != Condition.STALE) {
+    if (isLongCutOff(machine) && machine.core().condition() != Condition.STALE) {
       throw A_CUT_OFF_NODE_IS_STALE.broken(
           "%s is %s after %d ms cut off"
-              .formatted(machine, machine.node().condition(), reach.cutOffMillis(machine)));
+              .formatted(machine, machine.core().condition(), reach.cutOffMillis(machine)));
     }
     if (reach.narrowMillis(machine) > STALE_MILLIS
-        && machine.node().condition() == Condition.FRESH) {
+        && machine.core().condition() == Condition.FRESH) {
       throw A_CUT_OFF_NODE_IS_STALE.broken(
           "%s is fresh after %d ms with a bare majority"
               .formatted(machine, reach.narrowMillis(machine)));
     }
     if (reach.connectedMillis(machine) >= FRESH_MILLIS
         && machine.sinceClockJumpedMillis() >= DOUBT_MILLIS
-        && machine.node().condition() != Condition.FRESH
+        && machine.core().condition() != Condition.FRESH
         // With a bare majority it must do all that a fresh node does, except say fresh.
-        && (reach.widelyConnectedMillis(machine) >= FRESH_MILLIS || !machine.keepsUp())) {
+        && (reach.widelyConnectedMillis(machine) >= FRESH_MILLIS || isBehind(machine))) {
       throw A_CONNECTED_NODE_IS_FRESH.broken(
           "%s is %s after %d ms connected"
-              .formatted(machine, machine.node().condition(), reach.connectedMillis(machine)));
+              .formatted(machine, machine.core().condition(), reach.connectedMillis(machine)));
     }
   }
 
@@ -64,7 +67,7 @@ final class FreshnessCheck implements Watcher, Clients.Listener {
     Machine machine = request.machine();
     boolean mustRefuse =
         request.confirms()
-            && (isLongCutOff(machine) || machine.node().condition() != Condition.FRESH);
+            && (isLongCutOff(machine) || machine.core().condition() != Condition.FRESH);
     return outcome -> {
       if (mustRefuse && !(outcome instanceof Outcome.NotFresh)) {
         throw ONLY_A_FRESH_NODE_CONFIRMS.broken(request + " was answered " + outcome);
@@ -73,25 +76,32 @@ final class FreshnessCheck implements Watcher, Clients.Listener {
   }
 
   @Override
-  public void sealed(Machine author, Header header) {
+  public void signed(Machine author, PagePlace header, boolean wasFresh) {
     // A recovery may sign again a seal that a power loss took. What counts is the first time.
     boolean isNew = header.number() > lastSealed.getOrDefault(author, 0L);
     lastSealed.merge(author, header.number(), Math::max);
-    if (isNew && author.isHonest() && !author.saysFresh()) {
+    if (isNew && author.isHonest() && !wasFresh) {
       sealedWhileNotFresh.add(header);
     }
   }
 
-  void published(Page page) {
-    if (sealedWhileNotFresh.remove(page.header())
-        && page.openBody().entries().stream().anyMatch(entry -> !entry.kind().isVerdict())) {
+  void published(OpenedPage page) {
+    if (sealedWhileNotFresh.remove(page.place())
+        && page.entries().get().stream().anyMatch(entry -> !entry.kind().isVerdict())) {
       throw ONLY_A_FRESH_NODE_CONFIRMS.broken(
           "node %d sealed a confirmation in page %d while not fresh"
-              .formatted(page.header().reporter(), page.header().number()));
+              .formatted(page.place().reporter(), page.place().number()));
     }
   }
 
   private boolean isLongCutOff(Machine machine) {
     return reach.cutOffMillis(machine) > STALE_MILLIS;
+  }
+
+  /** The third core has no state between stale and fresh. Its blocks are checked all the same. */
+  private boolean isBehind(Machine machine) {
+    return world.runsThirdCore()
+        ? machine.core().condition() == Condition.SYNCING
+        : !machine.keepsUp();
   }
 }

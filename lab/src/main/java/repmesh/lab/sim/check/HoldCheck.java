@@ -24,6 +24,7 @@ final class HoldCheck implements Watcher {
   private final Reference reference;
   private final RosterHistory rosters;
   private final Reach reach;
+  private final DueLifts lifts;
 
   /** For each block, the nodes that show it or did when they went down, and since when. */
   private final Map<Prefix, Map<Machine, Long>> showing = new HashMap<>();
@@ -45,11 +46,12 @@ final class HoldCheck implements Watcher {
   private final Map<Machine, Long> diskFailedMillis = new HashMap<>();
   private List<Machine> honestSeats = List.of();
 
-  HoldCheck(World world, Reference reference, RosterHistory rosters, Reach reach) {
+  HoldCheck(World world, Reference reference, DueLifts lifts, RosterHistory rosters, Reach reach) {
     this.world = world;
     this.reference = reference;
     this.rosters = rosters;
     this.reach = reach;
+    this.lifts = lifts;
   }
 
   @Override
@@ -69,7 +71,7 @@ final class HoldCheck implements Watcher {
       throw ONLY_A_QUORUM_BLOCKS.broken(
           "%s blocks %s with %d seats".formatted(machine, prefix, rosters.at(machine).count()));
     }
-    if (isUpToDate(machine) && reference.mustLift(prefix, dueMillis())) {
+    if (isUpToDate(machine) && lifts.bind(machine) && lifts.has(prefix)) {
       throw ONLY_A_QUORUM_BLOCKS.broken(machine + " blocks " + prefix + " against newer clears");
     }
     of(showing, prefix).put(machine, world.nowMillis());
@@ -120,7 +122,7 @@ final class HoldCheck implements Watcher {
   void measure() {
     honestSeats = world.seats().stream().filter(Machine::isHonest).toList();
     for (Machine machine : world.honestMembers()) {
-      if (machine.keepsUp()) {
+      if (machine.keepsUp() || isUpToDate(machine)) {
         freshMillis.put(machine, world.nowMillis());
       }
       if (isUpToDate(machine)) {
@@ -196,7 +198,8 @@ final class HoldCheck implements Watcher {
   }
 
   private boolean isUpToDate(Machine machine) {
-    return machine.keepsUp() && reach.connectedMillis(machine) >= BlockCheck.PROMISED_MILLIS;
+    return (world.runsThirdCore() || machine.keepsUp())
+        && reach.connectedMillis(machine) >= BlockCheck.PROMISED_MILLIS;
   }
 
   /** What was due then, it has known since, so a cut gives it no reason to drop that. */

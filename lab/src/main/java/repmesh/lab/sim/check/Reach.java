@@ -142,6 +142,9 @@ final class Reach {
           lastApartMillis.put(List.of(machine, seat), world.nowMillis());
           bySeat.put(seat, prolong(bySeat.get(seat), machine, seat));
         }
+        if (bySeat.containsKey(seat) && hearsThroughALiar(machine, seat)) {
+          bySeat.remove(seat);
+        }
       }
       long cutOffMillis = 0;
       long narrowMillis = 0;
@@ -227,7 +230,7 @@ final class Reach {
   }
 
   private static boolean isFresh(Machine machine) {
-    return machine.node().condition() == Condition.FRESH || machine.keepsUp();
+    return machine.core().condition() == Condition.FRESH || machine.keepsUp();
   }
 
   private boolean areMost(List<Machine> reached, SeatsInForce seats) {
@@ -252,16 +255,26 @@ final class Reach {
   }
 
   private static boolean knows(Machine machine, Machine peer) {
-    return machine.node().directory().find(peer.number()) != null;
+    return machine.core().directory().find(peer.number()) != null;
   }
 
   private boolean writes(Machine seat) {
     return seat.disk().failure() == null
-        && seat.node().status().writable()
+        && seat.core().status().writable()
         && custody.holdsItsTail(seat);
   }
 
   private boolean reaches(Machine from, Machine to) {
     return from.isRunning() && to.isRunning() && world.network().joins(from, to);
+  }
+
+  /** A node of the third core to which liars pass on everything is not cut off. */
+  private boolean hearsThroughALiar(Machine machine, Machine seat) {
+    return world.runsThirdCore()
+        && machine.isRunning()
+        && seat.isRunning()
+        && world.adversary().passesOnHeartbeats(seat.number(), machine.number())
+        && world.listedSeats().stream()
+            .anyMatch(liar -> !liar.isHonest() && reaches(machine, liar) && reaches(liar, seat));
   }
 }

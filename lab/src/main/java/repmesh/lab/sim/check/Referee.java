@@ -11,13 +11,13 @@ import java.util.List;
 import java.util.Optional;
 import repmesh.core.custody.Reading;
 import repmesh.core.log.Entry;
-import repmesh.core.log.Page;
 import repmesh.core.log.Prefix;
 import repmesh.core.roster.Reporter;
 import repmesh.core.sync.Condition;
 import repmesh.core.trust.Standing;
 import repmesh.lab.sim.client.Clients;
 import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.OpenedPage;
 import repmesh.lab.sim.world.World;
 
 /** Holds a world to every invariant as it runs, and throws a {@link Violation} when one breaks. */
@@ -55,9 +55,10 @@ public final class Referee {
     var lies = new Lies();
     reference = new Reference(world, rosters, verdictReach, weights, lies);
     repairClaims = new RepairClaimCheck(world, custody, reach);
-    holds = new HoldCheck(world, reference, rosters, reach);
-    blocks = new BlockCheck(world, reference, reach, holds);
-    freshness = new FreshnessCheck(reach);
+    var lifts = new DueLifts(world, reference, reach);
+    holds = new HoldCheck(world, reference, lifts, rosters, reach);
+    blocks = new BlockCheck(world, reference, lifts, reach, holds);
+    freshness = new FreshnessCheck(world, reach);
     List.of(lies, custody, rosterCheck, holds, blocks, freshness).forEach(world::watch);
     List.of(reference, verdictReach, custody, freshness, new WriteCheck(world, reach))
         .forEach(clients::listen);
@@ -162,13 +163,13 @@ public final class Referee {
 
   private List<Machine> sayingUnrepaired() {
     return world.honestMembers().stream()
-        .filter(machine -> !machine.node().status().repair().repaired())
+        .filter(machine -> !machine.core().status().repair().repaired())
         .toList();
   }
 
   /** The read may fail, but may give nothing else. */
   private void readArchived(Machine reader, Machine author, List<Entry> truth) {
-    reader.call(node ->
+    reader.ask(node ->
         node.read(
             author.number(),
             1,
@@ -189,7 +190,7 @@ public final class Referee {
       readsUnderWay--;
       return;
     }
-    reader.call(node ->
+    reader.ask(node ->
         node.read(
             author.number(),
             soFar.size() + 1L,
@@ -209,7 +210,7 @@ public final class Referee {
             }));
   }
 
-  private void published(Page page) {
+  private void published(OpenedPage page) {
     reference.logged(page);
     freshness.published(page);
   }
@@ -221,10 +222,10 @@ public final class Referee {
         custody.checkNobodyIsBranded(machine);
         repairClaims.check(machine);
         freshness.check(machine);
-        List<Standing> standings = machine.node().standings();
+        List<Standing> standings = machine.core().standings();
         standings.forEach(standing -> checkNotSunk(machine, standing));
         checkKeepsItsWeight(machine, standings);
-        boolean decides = machine.keepsUp() || machine.node().hasWholeEvidence();
+        boolean decides = machine.keepsUp() || machine.core().hasWholeEvidence();
         weights.shown(standings, decides, world.nowMillis());
       }
     }
@@ -260,12 +261,14 @@ public final class Referee {
     for (Machine machine : world.honestMembers()) {
       if (!machine.isRunning()) {
         return Optional.of(machine + " is not running");
-      } else if (machine.node().condition() != Condition.FRESH) {
-        return Optional.of(machine + " is " + machine.node().condition());
-      } else if (!machine.node().status().writable()) {
-        return Optional.of(machine + " cannot write");
-      } else if (machine.node().roster().roster().version() < world.roster().roster().version()) {
+      } else if (machine.core().condition() != Condition.FRESH) {
+        return Optional.of(machine + " is " + machine.core().condition());
+      } else if (!machine.core().status().writable()) {
+        return Optional.of(machine + " cannot write " + machine.core().writeObstacles());
+      } else if (machine.core().roster().roster().version() < world.roster().roster().version()) {
         return Optional.of(machine + " has an old roster");
+      } else if (machine.core().rosterWaitsFor() != null) {
+        return Optional.of(machine + " says: " + machine.core().rosterWaitsFor());
       }
     }
     return Optional.empty();

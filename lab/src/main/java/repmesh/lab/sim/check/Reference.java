@@ -10,14 +10,16 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
-import repmesh.core.log.Page;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.lab.sim.check.RosterHistory.SeatsInForce;
 import repmesh.lab.sim.client.Clients;
 import repmesh.lab.sim.client.Request;
+import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.OpenedPage;
 import repmesh.lab.sim.world.World;
 
 /**
@@ -88,8 +90,8 @@ final class Reference implements Clients.Listener {
   }
 
   /** An honest page has reached a disk. Its accusations earn a hold, whoever tells them. */
-  void logged(Page page) {
-    for (Entry entry : page.openBody().entries()) {
+  void logged(OpenedPage page) {
+    for (Entry entry : page.entries().get()) {
       if (entry.kind() == Kind.ATTACK && votes.containsKey(entry.prefix())) {
         lastLoggedMillis.put(entry.prefix(), world.nowMillis());
       }
@@ -108,15 +110,42 @@ final class Reference implements Clients.Listener {
 
   /** Whether verdicts acknowledged by {@code acknowledgedMillis} make a block that still holds. */
   boolean mustBlock(Prefix prefix, long acknowledgedMillis) {
-    return mustLead(prefix, true, acknowledgedMillis);
+    return mustLead(prefix, true, acknowledgedMillis, false);
   }
 
   /** Whether those verdicts make a quorum of clears that is newer than any quorum of accusers. */
   boolean mustLift(Prefix prefix, long acknowledgedMillis) {
-    return mustLead(prefix, false, acknowledgedMillis);
+    return mustLead(prefix, false, acknowledgedMillis, false);
   }
 
-  private boolean mustLead(Prefix prefix, boolean attack, long acknowledgedMillis) {
+  /** The same, of a quorum that would be one without any f of its seats. */
+  boolean mustLiftWithoutLiars(Prefix prefix, long acknowledgedMillis) {
+    return mustLead(prefix, false, acknowledgedMillis, true);
+  }
+
+  /** Whether the seats out of reach and those that accused after the first clear are no quorum. */
+  boolean cannotBeOutdone(Prefix prefix, Predicate<Machine> isInReach) {
+    long clearedMillis =
+        votesOn(prefix).stream()
+            .filter(vote -> !vote.attack)
+            .mapToLong(vote -> vote.request.postedMillis())
+            .min()
+            .orElse(0);
+    var accusers = new HashMap<Integer, Double>();
+    votesOn(prefix).stream()
+        .filter(vote -> vote.attack && latestLoggedMillis(vote) + SKEW_MILLIS >= clearedMillis)
+        .forEach(vote -> accusers.merge(vote.reporter, vote.confidence, Math::max));
+    return rosters.since(world.nowMillis()).stream()
+        .allMatch(seats ->
+            seats.seats().stream()
+                    .mapToDouble(seat ->
+                        isInReach.test(world.machine(seat)) ? accusers.getOrDefault(seat, 0.0) : 1)
+                    .sum()
+                < rules.threshold() * seats.count() - 1e-9);
+  }
+
+  private boolean mustLead(
+      Prefix prefix, boolean attack, long acknowledgedMillis, boolean withoutLiars) {
     if (votesOn(prefix).stream().noneMatch(vote -> vote.attack == attack)) {
       return false;
     }
@@ -145,7 +174,8 @@ final class Reference implements Clients.Listener {
       long countedMillis =
           Math.min(acknowledgedMillis, from + lifeMillis - BlockCheck.PROMISED_MILLIS);
       if (rosters.since(countedMillis).stream()
-          .allMatch(seats -> mustReach(confidences, seats, from))) {
+          .allMatch(seats ->
+              mustReach(confidences, seats, from, withoutLiars ? seats.liarsAtMost() : 0))) {
         return true;
       }
     }
@@ -157,12 +187,13 @@ final class Reference implements Clients.Listener {
    * as many seats as can be liars, or one, are ever under full weight, and those may be the most
    * useful.
    */
-  private boolean mustReach(Map<Integer, Double> confidences, SeatsInForce seats, long fromMillis) {
+  private boolean mustReach(
+      Map<Integer, Double> confidences, SeatsInForce seats, long fromMillis, int spareSeats) {
     long sinceMillis =
         fromMillis - RISE_MILLIS - COMPARING_MILLIS_PER_PAIR * seats.count() * seats.count();
     List<Map.Entry<Integer, Double>> counting =
         confidences.entrySet().stream().filter(vote -> seats.has(vote.getKey())).toList();
-    double bar = rules.threshold() * seats.count();
+    double bar = rules.threshold() * seats.count() + spareSeats;
     return counting.stream()
                 .mapToDouble(
                     vote -> vote.getValue() * weights.lowestSince(vote.getKey(), sinceMillis))

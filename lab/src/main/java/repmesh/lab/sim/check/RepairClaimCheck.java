@@ -43,7 +43,7 @@ final class RepairClaimCheck {
   }
 
   void check(Machine holder) {
-    Directory directory = holder.node().directory();
+    Directory directory = holder.core().directory();
     var occasion =
         List.of(
             holder.startedMillis(),
@@ -52,7 +52,7 @@ final class RepairClaimCheck {
     Claim claim = claims.get(holder);
     if (claim != null && claim.occasion.equals(occasion)) {
       checkMissing(holder, claim);
-    } else if (holder.node().status().repair().repaired()) {
+    } else if (holder.core().status().repair().repaired()) {
       List<AcknowledgedPage> owed =
           custody.acknowledgedBefore(holder.startedMillis(), author -> keepsLogOf(holder, author));
       claim = new Claim(occasion, new ArrayList<>(owed), new HashMap<>());
@@ -66,7 +66,7 @@ final class RepairClaimCheck {
     if (claim.missing.isEmpty()) {
       return;
     }
-    RepairStatus status = holder.node().status().repair();
+    RepairStatus status = holder.core().status().repair();
     for (AcknowledgedPage page : claim.missing) {
       boolean wasHidden = claim.hiddenMillis.containsKey(page);
       if ((!page.author().equals(holder) && isHidden(page, holder))
@@ -84,7 +84,7 @@ final class RepairClaimCheck {
   }
 
   private static boolean keepsLogOf(Machine holder, Machine author) {
-    Directory directory = holder.node().directory();
+    Directory directory = holder.core().directory();
     int cell = directory.witnessGroups().cellOf(directory.get(holder.number()));
     return directory.find(author.number()) != null
         && (author.equals(holder)

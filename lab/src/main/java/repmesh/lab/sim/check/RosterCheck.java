@@ -40,6 +40,6 @@ final class RosterCheck implements Watcher {
   }
 
   private static long versionAt(Machine machine) {
-    return machine.node().roster().roster().version();
+    return machine.core().roster().roster().version();
   }
 }

@@ -57,8 +57,9 @@ final class RosterHistory {
     var rosters = new LinkedHashMap<Long, Roster>();
     rosters.put(world.roster().roster().version(), world.roster().roster());
     for (Machine machine : world.honestMembers()) {
-      if (machine.isRunning() && machine.node().condition() != Condition.SYNCING) {
+      if (machine.isRunning() && machine.core().condition() != Condition.SYNCING) {
         rosters.put(rosterOf(machine).version(), rosterOf(machine));
+        noteInForce(machine);
       }
     }
     rosters.values().forEach(this::record);
@@ -67,15 +68,23 @@ final class RosterHistory {
   /** May be called in the middle of a call to the node. */
   void decidesNow(Machine machine) {
     record(rosterOf(machine));
+    noteInForce(machine);
   }
 
   SeatsInForce newest() {
     return SeatsInForce.of(world.roster().roster(), world.nowMillis());
   }
 
-  /** By the true time. */
+  /**
+   * By the true time. In the third core a roster, or a seat's date, also waits until W are ready.
+   */
   SeatsInForce at(Machine machine) {
-    return SeatsInForce.of(rosterOf(machine), world.nowMillis());
+    if (!world.runsThirdCore()) {
+      return SeatsInForce.of(rosterOf(machine), world.nowMillis());
+    }
+    var seats = new BitSet();
+    machine.core().rosterInForce().seats().forEach(seat -> seats.set(seat.number()));
+    return new SeatsInForce(seats);
   }
 
   /** Those that the operator or an honest node has gone by at any time since then. */
@@ -100,6 +109,12 @@ final class RosterHistory {
   }
 
   private static Roster rosterOf(Machine machine) {
-    return machine.node().roster().roster();
+    return machine.core().roster().roster();
+  }
+
+  private void noteInForce(Machine machine) {
+    if (world.runsThirdCore()) {
+      lastMillis.put(at(machine), world.nowMillis());
+    }
   }
 }

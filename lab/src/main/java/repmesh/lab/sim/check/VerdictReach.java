@@ -133,7 +133,7 @@ final class VerdictReach implements Clients.Listener {
   private boolean isWithMostOfItsOwnSeats(Machine author) {
     List<Machine> own = rosters.at(author).seats().stream().mapToObj(world::machine).toList();
     return !isOnAnIsland(author, own)
-        || own.size() > author.node().directory().witnessGroups().count();
+        || own.size() > author.core().directory().witnessGroups().count();
   }
 
   private boolean isBridgedToAWideSide(Machine author, List<Machine> seats) {

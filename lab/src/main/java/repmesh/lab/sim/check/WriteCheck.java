@@ -24,7 +24,7 @@ final class WriteCheck implements Clients.Listener {
   public Clients.Answer reached(Request request) {
     Machine machine = request.machine();
     long triedMillis = world.nowMillis();
-    boolean isWritable = machine.node().status().writable();
+    boolean isWritable = machine.core().status().writable();
     return outcome -> {
       if (isWritable
           && outcome instanceof Outcome.NotDurable

@@ -80,7 +80,7 @@ public final class Clients {
     }
     request
         .machine()
-        .call(node -> {
+        .ask(node -> {
           request.tried();
           List<Answer> answers = listeners.stream().map(each -> each.reached(request)).toList();
           node.post(

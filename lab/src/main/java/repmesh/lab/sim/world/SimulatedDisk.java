@@ -2,19 +2,27 @@ package repmesh.lab.sim.world;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
 import repmesh.core.host.Disk;
 import repmesh.core.host.Shelf;
+import repmesh.mesh.host.SegmentLog;
+import repmesh.mesh.log.Page;
+import repmesh.mesh.log.StoredPage;
 
 /** A disk as a cache over a medium. Only a sync moves writes to the medium for certain. */
-public final class SimulatedDisk implements Disk {
+public final class SimulatedDisk implements Disk, SegmentLog {
 
   /** What one layer of the disk holds. */
-  private record Layer(SimulatedShelf vault, Map<String, byte[]> values) {
+  private record Layer(SimulatedShelf vault, NavigableMap<String, byte[]> values) {
     void copyFrom(Layer other) {
       vault.copyFrom(other.vault);
       values.clear();
@@ -68,6 +76,22 @@ public final class SimulatedDisk implements Disk {
   @Override
   public @Nullable String failure() {
     return failure;
+  }
+
+  @Override
+  public void append(long segment, byte[] record) {
+    save(recordName(segment, writes), record);
+    sync(() -> {});
+  }
+
+  @Override
+  public void replay(Consumer<byte[]> visitor) {
+    List.copyOf(recordsBefore(cache, Long.MAX_VALUE).values()).forEach(visitor);
+  }
+
+  @Override
+  public void dropBefore(long segment) {
+    write(new Write(layer -> recordsBefore(layer, segment).clear(), () -> {}));
   }
 
   /** Whether the page would outlive a power loss. */
@@ -156,10 +180,11 @@ public final class SimulatedDisk implements Disk {
 
   private void putInVault(int reporter, long number, byte[] page) {
     byte[] shared = world.intern(page);
+    byte[] signed = world.runsThirdCore() ? signedPart(page) : shared;
     write(
         new Write(
             layer -> layer.vault.set(reporter, number, shared),
-            () -> world.tell(watcher -> watcher.stored(machine, reporter, number, shared))));
+            () -> world.tell(watcher -> watcher.stored(machine, reporter, number, signed))));
   }
 
   private void write(Write write) {
@@ -199,5 +224,21 @@ public final class SimulatedDisk implements Disk {
 
   private static Layer blankLayer() {
     return new Layer(new SimulatedShelf((_, _, _) -> {}), new TreeMap<>());
+  }
+
+  /** A holder may lack the page's idempotency keys, so the judges are shown it without them. */
+  private byte[] signedPart(byte[] stored) {
+    Page page = StoredPage.readHeld(new ByteReader(stored)).page();
+    machine.signedPages().gotOut(page);
+    return ByteWriter.encode(page::write);
+  }
+
+  /** Records are named values, so that they meet the same faults. */
+  private static String recordName(long segment, long order) {
+    return "segment/" + HexFormat.of().toHexDigits(segment) + HexFormat.of().toHexDigits(order);
+  }
+
+  private static Map<String, byte[]> recordsBefore(Layer layer, long segment) {
+    return layer.values.subMap(recordName(0, 0), recordName(segment, 0));
   }
 }

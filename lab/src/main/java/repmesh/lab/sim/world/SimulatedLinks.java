@@ -13,19 +13,22 @@ import repmesh.core.roster.Directory;
 import repmesh.core.roster.Reporter;
 import repmesh.core.wire.Message;
 import repmesh.core.wire.Wire;
+import repmesh.mesh.gossip.GossipMessage;
+import repmesh.mesh.host.PeerLinks;
+import repmesh.mesh.wire.MessageType;
 
 /**
  * One process's links, which behave as TCP does. A cut stalls what is in flight. If it heals in
  * time all arrives; if not, the end that hears nothing closes, and what was in flight is lost.
  */
-final class SimulatedLinks implements Links {
+final class SimulatedLinks implements Links, PeerLinks {
   private static final int REDIAL_MILLIS = 1_500;
   private static final int HANDSHAKE_TRIPS = 4;
   private static final int CONGESTED_FRAMES = 256;
   private static final int MAX_FRAMES = 4_096;
 
   /** A message on its way, or with none, word that the other end has closed. */
-  private record Frame(long dueMillis, @Nullable Message message, int bytes) {}
+  private record Frame(long dueMillis, @Nullable Packet packet) {}
 
   /** This process's end of a link. */
   private final class End {
@@ -40,14 +43,10 @@ final class SimulatedLinks implements Links {
       this.far = far;
     }
 
-    void carry(@Nullable Message message) {
-      carry(message, 0);
-    }
-
-    void carry(@Nullable Message message, int bytes) {
+    void carry(@Nullable Packet packet) {
       long delay = world.network().delayMillis(far.machine, machine);
       lastDueMillis = Math.max(lastDueMillis, world.nowMillis() + delay);
-      inbound.add(new Frame(lastDueMillis, message, bytes));
+      inbound.add(new Frame(lastDueMillis, packet));
       world.timeline().at(lastDueMillis, this::deliver);
     }
 
@@ -58,13 +57,12 @@ final class SimulatedLinks implements Links {
           && machine.isRunning()
           && world.nowMillis() >= deafUntilMillis
           && world.network().carries(far.machine, machine)) {
-        Frame frame = inbound.remove();
-        Message message = frame.message;
+        Packet packet = inbound.remove().packet;
         heardMillis = world.nowMillis();
-        if (message == null) {
+        if (packet == null) {
           close(this);
         } else {
-          machine.receive(far.machine, message, frame.bytes);
+          machine.receive(far.machine, packet);
         }
       }
     }
@@ -75,7 +73,7 @@ final class SimulatedLinks implements Links {
   private final Int2ObjectMap<End> ends = new Int2ObjectLinkedOpenHashMap<>();
 
   /** What waits for each dial that is under way. */
-  private final Int2ObjectMap<List<Message>> dialling = new Int2ObjectLinkedOpenHashMap<>();
+  private final Int2ObjectMap<List<Packet>> dialling = new Int2ObjectLinkedOpenHashMap<>();
 
   private @Nullable Directory directory;
   private long deafUntilMillis;
@@ -90,20 +88,33 @@ final class SimulatedLinks implements Links {
     if (!machine.isHonest() && message instanceof Message.Relay && world.isRetired(machine)) {
       sendThroughAnAccomplice(peer, message);
     }
+    send(peer, new Packet.Decoded(message, 0));
+  }
+
+  @Override
+  public void send(int peer, byte[] frame) {
+    if (frame.length > MessageType.MAX_FRAME_BYTES) {
+      throw new IllegalArgumentException("a frame of " + frame.length + " bytes is too large");
+    }
+    machine.signedPages().sent(frame);
+    send(peer, new Packet.Encoded(frame));
+  }
+
+  private void send(int peer, Packet packet) {
     End end = ends.get(peer);
     if (end != null) {
       if (end.other.inbound.size() < MAX_FRAMES) {
-        carryTo(end.other, message);
+        carryTo(end.other, packet);
       }
     } else if (admits(peer) && !Reporter.isGuest(peer)) {
-      List<Message> waiting = dialling.get(peer);
+      List<Packet> waiting = dialling.get(peer);
       if (waiting == null) {
         waiting = new ArrayList<>();
         dialling.put(peer, waiting);
         dial(world.machine(peer));
       }
       if (waiting.size() < MAX_FRAMES) {
-        waiting.add(message);
+        waiting.add(packet);
       }
     }
   }
@@ -152,7 +163,11 @@ final class SimulatedLinks implements Links {
     End end = ends.get(peer);
     if (end != null) {
       close(end);
-      send(peer, new Message.Probe(0));
+      if (world.runsThirdCore()) {
+        send(peer, GossipMessage.Relay.EMPTY.toFrame());
+      } else {
+        send(peer, new Message.Probe(0));
+      }
     }
   }
 
@@ -217,12 +232,12 @@ final class SimulatedLinks implements Links {
   private void open(End end) {
     int peer = end.far.machine.number();
     ends.put(peer, end);
-    List<Message> waiting = dialling.get(peer);
+    List<Packet> waiting = dialling.get(peer);
     if (waiting != null) {
-      waiting.forEach(message -> send(peer, message));
+      waiting.forEach(packet -> send(peer, packet));
       waiting.clear();
     }
-    machine.call(node -> node.linkUp(peer));
+    machine.run(program -> program.linkUp(peer));
   }
 
   private void close(End end) {
@@ -231,7 +246,7 @@ final class SimulatedLinks implements Links {
       end.open = false;
       ends.remove(peer);
       end.other.carry(null);
-      machine.call(node -> node.linkDown(peer));
+      machine.run(program -> program.linkDown(peer));
     }
   }
 
@@ -244,9 +259,10 @@ final class SimulatedLinks implements Links {
    * A liar may send what no decoder takes, and that closes the link. A message that does not travel
    * as bytes has no size to be charged for.
    */
-  private void carryTo(End end, Message message) {
-    if (machine.isHonest() && !world.physics().encodes()) {
-      end.carry(message);
+  private void carryTo(End end, Packet packet) {
+    if (!(packet instanceof Packet.Decoded(Message message, _))
+        || (machine.isHonest() && !world.physics().encodes())) {
+      end.carry(packet);
       return;
     }
     byte[] frame = Wire.encode(message);
@@ -254,7 +270,7 @@ final class SimulatedLinks implements Links {
       throw new IllegalArgumentException("a frame of " + frame.length + " bytes is too large");
     }
     try {
-      end.carry(Wire.decode(frame), frame.length);
+      end.carry(new Packet.Decoded(Wire.decode(frame), frame.length));
     } catch (MalformedException e) {
       if (machine.isHonest()) {
         throw e;

@@ -20,4 +20,7 @@ public interface Watcher {
   default void unblocked(Machine machine, Prefix prefix) {}
 
   default void conditionChanged(Machine machine, Condition condition) {}
+
+  /** The key signed a page of either core, and whether its node said fresh as it signed. */
+  default void signed(Machine author, PagePlace page, boolean wasFresh) {}
 }

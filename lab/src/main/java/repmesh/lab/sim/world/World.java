@@ -29,6 +29,7 @@ import repmesh.core.roster.Roster.Applicant;
 import repmesh.core.roster.SignedRoster;
 import repmesh.core.roster.Signer;
 import repmesh.core.wire.Message;
+import repmesh.lab.adversary.Adversary;
 
 /** A mesh of simulated machines, and the operators who hold its enrolment key. */
 public final class World {
@@ -44,7 +45,9 @@ public final class World {
   private final List<Watcher> watchers = new ArrayList<>();
   private final Map<ByteBuffer, byte[]> pages = new HashMap<>();
   private final BitSet captured = new BitSet();
+  private final CoreVersion core;
   private final Rules rules;
+  private @Nullable Adversary adversary;
   private final Physics physics;
   private final Trace trace;
   private final SplittableRandom random;
@@ -57,6 +60,17 @@ public final class World {
   /** Makes one founding seat for each of {@code sites}. None is started. */
   public World(
       List<Integer> sites, Rules rules, Physics physics, SplittableRandom random, Trace trace) {
+    this(CoreVersion.SECOND, sites, rules, physics, random, trace);
+  }
+
+  public World(
+      CoreVersion core,
+      List<Integer> sites,
+      Rules rules,
+      Physics physics,
+      SplittableRandom random,
+      Trace trace) {
+    this.core = core;
     this.rules = rules;
     this.physics = physics;
     this.random = random;
@@ -75,6 +89,22 @@ public final class World {
     for (int number = 0; number < sites.size(); number++) {
       build(number, sites.get(number), signers.get(number), null);
     }
+  }
+
+  public CoreVersion core() {
+    return core;
+  }
+
+  public boolean runsThirdCore() {
+    return core == CoreVersion.THIRD;
+  }
+
+  /** The third core's liars, who act as one. */
+  public Adversary adversary() {
+    if (adversary == null) {
+      adversary = new Adversary(random.split(), this::wallMillis, this::note);
+    }
+    return adversary;
   }
 
   public Timeline timeline() {
@@ -240,7 +270,7 @@ public final class World {
   public Machine addGuest(Machine sponsor) {
     Signer signer = keys.create(this::signed);
     var answer = new AtomicReference<Invitation>();
-    sponsor.call(node -> node.invite(signer.key(), GUEST_NAME, answer::set));
+    sponsor.ask(node -> node.invite(signer.key(), GUEST_NAME, answer::set));
     timeline.runUntil(() -> answer.get() != null, INVITATION_MILLIS);
     Invitation invitation = Objects.requireNonNull(answer.get(), "the sponsor gave no invitation");
     return build(invitation.number(), sponsor.site(), signer, invitation);
@@ -291,6 +321,13 @@ public final class World {
     }
   }
 
+  void delivered(Machine from, Machine to, byte[] frame) {
+    timeline.record(31L * (31L * from.number() + to.number()) + Arrays.hashCode(frame));
+    if (trace.withMessages()) {
+      print(from.number() + " > " + to.number() + " " + FrameText.of(frame));
+    }
+  }
+
   private void print(String line) {
     if (!trace.equals(Trace.NONE)) {
       trace.lines().accept("%8.3f %s".formatted(nowMillis() / 1000.0, line));
@@ -307,6 +344,8 @@ public final class World {
       if (author != null && author.key().equals(key)) {
         author.countSeal();
         tell(watcher -> watcher.sealed(author, header));
+        PagePlace place = PagePlace.of(header);
+        tell(watcher -> watcher.signed(author, place, author.saysFresh()));
       }
     }
   }

@@ -11,8 +11,9 @@ import repmesh.mesh.wire.MessageType;
  *
  * @param lastReceipt the highest page for which the node has given a receipt, perhaps past a gap
  */
-record MarkReport(long id, Head mark, long lastReceipt, boolean hasSought) implements Message {
-  static MarkReport read(ByteReader in) {
+public record MarkReport(long id, Head mark, long lastReceipt, boolean hasSought)
+    implements Message {
+  public static MarkReport read(ByteReader in) {
     return new MarkReport(in.fixed64(), Head.read(in), in.number(), in.flag());
   }
 

@@ -1,0 +1,148 @@
+package repmesh.lab.adversary;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Roster;
+import repmesh.lab.hostile.Pact;
+import repmesh.lab.hostile.Trick;
+import repmesh.mesh.certification.Claim;
+import repmesh.mesh.certification.Vote;
+import repmesh.mesh.host.Signatures;
+import repmesh.mesh.host.Timing;
+import repmesh.mesh.log.Head;
+import repmesh.mesh.log.Heartbeat;
+import repmesh.mesh.log.PageHeader;
+import repmesh.mesh.log.Sections;
+
+/**
+ * All the liars of a mesh, retired ones too: their keys, their plan, and what any has overheard.
+ */
+public final class Adversary {
+  private static final long PHASE_MILLIS = 20_000;
+
+  /** How they behave for a while. */
+  record Phase(long number, List<Integer> favoured, boolean isQuiet, boolean boasts) {}
+
+  private final RandomGenerator random;
+  private final LongSupplier clock;
+  private final Consumer<String> trace;
+  private final Set<Move> shared;
+  private final Overheard overheard = new Overheard();
+  private final Map<Integer, LyingSeat> liars = new TreeMap<>();
+  private final Map<Integer, Signatures> borrowed = new TreeMap<>();
+  private Phase phase = new Phase(-1, List.of(), false, false);
+  private Bridge bridge = Bridge.OPEN;
+
+  public Adversary(RandomGenerator random, LongSupplier clock, Consumer<String> trace) {
+    this.random = random;
+    this.clock = clock;
+    this.trace = trace;
+    shared = Move.draw(random);
+  }
+
+  /** Takes a key and the log that it has signed so far. */
+  public LyingSeat capture(
+      int seat, Signatures key, List<PageHeader> past, List<Trick> tricks, Pact pact) {
+    Set<Move> moves = EnumSet.copyOf(shared);
+    tricks.forEach(trick -> moves.addAll(Move.of(trick)));
+    note("liar " + seat + " plays " + moves);
+    var liar = new LyingSeat(new Accomplice(this, seat, key, moves, pact), past);
+    liars.put(seat, liar);
+    return liar;
+  }
+
+  /** An honest seat vouches with them for what they attest, until they desist. */
+  public void borrow(int seat, Signatures key) {
+    borrowed.put(seat, key);
+  }
+
+  public void bridge(Bridge next) {
+    bridge = next;
+    note("the liars keep " + next);
+  }
+
+  public void desist() {
+    bridge = Bridge.OPEN;
+    borrowed.clear();
+  }
+
+  public boolean passesOnHeartbeats(int author, int peer) {
+    return bridge.carries(Bridge.Load.HEARTBEATS, author, peer);
+  }
+
+  Bridge bridge() {
+    return bridge;
+  }
+
+  RandomGenerator random() {
+    return random;
+  }
+
+  long nowMillis() {
+    return clock.getAsLong();
+  }
+
+  void note(String line) {
+    trace.accept(line);
+  }
+
+  Overheard overheard() {
+    return overheard;
+  }
+
+  boolean owns(int seat) {
+    return liars.containsKey(seat);
+  }
+
+  Collection<LyingSeat> liars() {
+    return liars.values();
+  }
+
+  /** A heartbeat of each key that they can use, which endorses all of the claim. */
+  List<Heartbeat> endorse(Claim claim, long stampMillis, boolean withBorrowedKeys) {
+    var keys = new TreeMap<>(withBorrowedKeys ? borrowed : Map.of());
+    liars.forEach((seat, liar) -> keys.put(seat, liar.accomplice().key()));
+    var vote = new Vote(Timing.NEVER, List.of(), List.of(Overheard.whole(claim)));
+    Sections sections =
+        Sections.NONE.with(Sections.Tag.CERTIFICATION, ByteWriter.encode(vote::write));
+    return keys.entrySet().stream()
+        .map(key -> Heartbeat.sign(key.getValue(), key.getKey(), stampMillis, Head.NONE, sections))
+        .toList();
+  }
+
+  /** The favoured are one seat, just over f, or any number. */
+  Phase phase(Roster roster) {
+    if (phase.number != nowMillis() / PHASE_MILLIS) {
+      var honest =
+          new ArrayList<>(
+              roster.seats().stream().map(Reporter::number).filter(seat -> !owns(seat)).toList());
+      Collections.shuffle(honest, random);
+      int few = roster.liarsAtMost() + 1;
+      int size =
+          random.nextInt(4) == 0
+              ? 1
+              : random.nextBoolean()
+                  ? few + random.nextInt(few)
+                  : 1 + random.nextInt(roster.seatCount());
+      phase =
+          new Phase(
+              nowMillis() / PHASE_MILLIS,
+              honest.stream().limit(size).toList(),
+              random.nextBoolean(),
+              random.nextInt(3) > 0);
+      note("the liars begin " + phase);
+    }
+    return phase;
+  }
+}

@@ -1,0 +1,52 @@
+package repmesh.lab.adversary;
+
+import java.util.List;
+import repmesh.core.bytes.Hash;
+import repmesh.core.log.Entry;
+import repmesh.mesh.log.Allowance;
+import repmesh.mesh.log.Ancestry;
+import repmesh.mesh.log.Page;
+import repmesh.mesh.log.PageHeader;
+import repmesh.mesh.log.Sections;
+import repmesh.mesh.log.SignedHead;
+import repmesh.mesh.log.StoredPage;
+
+/** The end of one line of a log, from which a thief can sign on as often as it likes. */
+record ForgedLine(PageHeader last, Ancestry ancestry) {
+  static ForgedLine of(int seat, List<PageHeader> headers) {
+    var line = new ForgedLine(PageHeader.origin(seat), Ancestry.NONE);
+    for (PageHeader header : headers) {
+      line = line.after(header);
+    }
+    return line;
+  }
+
+  ForgedLine after(PageHeader next) {
+    return new ForgedLine(next, ancestry.after(next.head()));
+  }
+
+  /** The next page, dated as near to that time as the line allows. */
+  Page sign(Accomplice liar, List<Entry> entries, long wantedMillis) {
+    long stampMillis = Math.max(wantedMillis, last.stampMillis() + 1);
+    byte[] content = Page.encode(entries);
+    Allowance allowance = Allowance.toWrite(liar.core().roster().roster(), liar.seat());
+    var header =
+        new PageHeader(
+            liar.seat(),
+            last.number() + 1,
+            last.stampMillis(),
+            stampMillis,
+            allowance.after(last.usage(), stampMillis, entries.size()),
+            last.nextSeq(),
+            entries.size(),
+            last.head().hash(),
+            ancestry.next(),
+            Hash.of(content),
+            StoredPage.hashOf(List.of()),
+            new byte[0]);
+    return new Page(
+        header,
+        content,
+        SignedHead.sign(liar.key(), liar.seat(), stampMillis, header.head(), Sections.NONE.hash()));
+  }
+}

@@ -1,0 +1,88 @@
+package repmesh.lab.adversary;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.mesh.certification.ClaimRef;
+import repmesh.mesh.certification.Vote;
+import repmesh.mesh.gossip.GossipMessage;
+import repmesh.mesh.gossip.Item;
+import repmesh.mesh.host.Timing;
+import repmesh.mesh.log.Head;
+import repmesh.mesh.log.Heartbeat;
+import repmesh.mesh.log.Sections;
+
+/** Signs a liar's heartbeats, another for each peer, in place of those of the core inside. */
+final class HeartbeatLies {
+  private static final long ENDORSED_MILLIS = 2_000;
+
+  private final Accomplice liar;
+  private final PageLies pages;
+  private @Nullable Heartbeat honest;
+
+  HeartbeatLies(Accomplice liar, PageLies pages) {
+    this.liar = liar;
+    this.pages = pages;
+    liar.every(Timing.HEARTBEAT_MILLIS - Timing.TICK_MILLIS, this::beat);
+  }
+
+  /** What the core inside would have said. */
+  void intercepted(Heartbeat heartbeat) {
+    if (honest == null || heartbeat.stampMillis() > honest.stampMillis()) {
+      honest = heartbeat;
+    }
+  }
+
+  private void beat() {
+    Heartbeat model = honest;
+    if (model == null) {
+      return;
+    }
+    List<ClaimRef> everything =
+        liar.adversary().overheard().claims().reversed().stream()
+            .filter(claim -> liar.nowMillis() - claim.turnMillis() < ENDORSED_MILLIS)
+            .limit(Vote.MAX_REFS)
+            .map(Overheard::whole)
+            .toList();
+    Head head = pages.head();
+    if (liar.plays(Move.WATERMARKS) && !liar.phase().boasts()) {
+      // Far enough ahead that no page of its own will prove it a fork.
+      head = new Head(head.number() + 10_000, head.hash());
+    }
+    for (int peer : liar.peers()) {
+      Sections sections = Sections.NONE;
+      for (Sections.Tag tag : List.of(Sections.Tag.MEMBERSHIP, Sections.Tag.FINALITY)) {
+        byte[] section = model.sections().get(tag, in -> in.raw(in.remaining()));
+        sections = section == null ? sections : sections.with(tag, section);
+      }
+      if (liar.plays(Move.WATERMARKS) && liar.phase().boasts()) {
+        // It says that all its pages are lost, so that nobody waits for them.
+        sections =
+            sections.with(
+                Sections.Tag.GOSSIP, ByteWriter.encode(out -> out.number(pages.head().number())));
+      }
+      sections =
+          sections.with(
+              Sections.Tag.CERTIFICATION, ByteWriter.encode(voteFor(peer, everything)::write));
+      Heartbeat heartbeat =
+          Heartbeat.sign(liar.key(), liar.seat(), liar.nowMillis(), head, sections);
+      liar.send(List.of(peer), new GossipMessage.Relay(List.of(Item.of(heartbeat))));
+    }
+  }
+
+  /**
+   * To a friend it endorses everything and echoes what that holds. To the rest it gives nothing.
+   */
+  private Vote voteFor(int peer, List<ClaimRef> everything) {
+    Vote theirs = liar.adversary().overheard().voteOf(peer);
+    boolean isFriend = !liar.plays(Move.FAVOUR) || liar.phase().favoured().contains(peer);
+    List<ClaimRef> endorsed = isFriend ? everything : List.of();
+    List<ClaimRef> named = isFriend ? theirs.named() : List.of();
+    if (!liar.plays(Move.WATERMARKS)) {
+      return new Vote(theirs.watermarkMillis(), named, endorsed);
+    }
+    return liar.phase().boasts()
+        ? new Vote(liar.nowMillis() + 999_000, named, endorsed)
+        : new Vote(Timing.NEVER, everything, endorsed);
+  }
+}

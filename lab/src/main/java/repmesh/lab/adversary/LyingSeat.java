@@ -1,0 +1,217 @@
+package repmesh.lab.adversary;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.host.Disk;
+import repmesh.core.log.Entry;
+import repmesh.core.log.Kind;
+import repmesh.core.log.Prefix;
+import repmesh.core.roster.Directory;
+import repmesh.lab.hostile.Sockets;
+import repmesh.mesh.MeshCore;
+import repmesh.mesh.certification.Claim;
+import repmesh.mesh.certification.ClaimMessage;
+import repmesh.mesh.certification.Finding;
+import repmesh.mesh.evidence.Stance;
+import repmesh.mesh.gossip.GossipMessage;
+import repmesh.mesh.gossip.Item;
+import repmesh.mesh.host.PeerLinks;
+import repmesh.mesh.host.Timing;
+import repmesh.mesh.log.Heartbeat;
+import repmesh.mesh.log.Page;
+import repmesh.mesh.log.PageHeader;
+import repmesh.mesh.log.PageStore;
+import repmesh.mesh.log.Sections;
+import repmesh.mesh.log.StoredPage;
+import repmesh.mesh.replication.Receipt;
+import repmesh.mesh.replication.Store;
+import repmesh.mesh.wire.MessageType;
+
+/** Stands between an honest core and its machine. It outlives each run of that core. */
+public final class LyingSeat {
+  private final Accomplice liar;
+  private final Adversary adversary;
+  private final PageLies pages;
+  private final ClaimLies claims;
+  private final WitnessLies witness;
+  private final Noise noise;
+  private @Nullable Tapped tapped;
+
+  LyingSeat(Accomplice liar, List<PageHeader> past) {
+    this.liar = liar;
+    adversary = liar.adversary();
+    pages = new PageLies(liar, past);
+    claims = new ClaimLies(liar);
+    witness = new WitnessLies(liar, new HeartbeatLies(liar, pages));
+    noise = new Noise(liar, () -> Objects.requireNonNull(tapped).sockets);
+  }
+
+  /** The links to build the honest core on, at each start. */
+  public PeerLinks tap(PeerLinks links, Disk disk, Sockets sockets) {
+    tapped = new Tapped(links, disk, sockets);
+    return tapped;
+  }
+
+  /** Comes after {@link #tap}, and before any other call. */
+  public void attach(MeshCore core, BooleanSupplier isRunning) {
+    liar.started(Objects.requireNonNull(tapped).real, core, isRunning);
+  }
+
+  /** Tells of every verdict and confirmation that it signs. */
+  public void onClaim(Consumer<repmesh.lab.hostile.Claim> referee) {
+    pages.onClaim(referee);
+  }
+
+  public void tick() {
+    liar.runTimers();
+    claims.tick();
+  }
+
+  /** Hears a frame, and tells whether the core inside gets it. */
+  public boolean lets(int peer, byte[] frame) {
+    if (adversary.owns(peer)) {
+      return true;
+    }
+    noise.tape(frame);
+    var in = new ByteReader(frame);
+    in.skip(1);
+    switch (MessageType.of(frame)) {
+      case RELAY -> GossipMessage.Relay.read(in).items().forEach(this::overhear);
+      case PULLED -> GossipMessage.Pulled.read(in).items().forEach(this::overhear);
+      case CLAIM -> {
+        Claim claim = ClaimMessage.SignedClaim.read(in).claim();
+        if (!adversary.owns(claim.maker()) && adversary.overheard().addHonest(claim)) {
+          farSide(claim.maker())
+              .filter(to -> adversary.passesOnHeartbeats(claim.maker(), to))
+              .forEach(to -> liar.send(to, frame));
+        }
+      }
+      case STORE -> {
+        Store store = Store.read(in);
+        overhear(Item.of(store.stored().page(), store.sections()));
+        if (liar.plays(Move.STORE_NOTHING)) {
+          liar.send(List.of(peer), new Receipt(store.stored().page().head()));
+          return false;
+        }
+      }
+      case null, default -> {}
+    }
+    return true;
+  }
+
+  /** Does as one line of a script says. */
+  public void obey(String order) {
+    List<String> words = List.of(order.split(" ", -1));
+    Kind kind = words.contains("attack") ? Kind.ATTACK : Kind.CLEAR;
+    Function<String, Entry> vote =
+        prefix -> PageLies.verdict(kind, Prefix.parse(prefix), Entry.CERTAIN);
+    switch (words.getFirst()) {
+      case "stop-writing" -> pages.stopWriting();
+      case "hide-papers" -> witness.hideRosters(true);
+      case "fork" -> pages.fork(PageLies.verdict(kind, liar.innocent(), 1), liar.peers(), 0);
+      case "post" -> pages.publish(words.stream().skip(2).map(vote).toList(), liar.nowMillis());
+      case "backdate" ->
+          pages.publish(
+              List.of(vote.apply(words.get(2))), liar.nowMillis() - Long.parseLong(words.get(3)));
+      case "vote" -> pages.show(vote.apply(words.get(2)), numbers(words, 3));
+      case "split-vote" ->
+          pages.fork(vote.apply(words.get(2)), numbers(words, 3), liar.random().nextInt(3_000));
+      case "flood-out" -> pages.floodOut(numbers(words, 1).getFirst());
+      case "second-heads" -> liar.learn(Move.WITHHOLD);
+      case "notice", "attest" -> {
+        claims.attest(
+            new Finding.Quorum(
+                kind == Kind.ATTACK ? Stance.ATTACK : Stance.CLEAR,
+                Prefix.parse(words.get(2)),
+                liar.nowMillis()));
+        if (words.contains("notice")) {
+          liar.later(Timing.PROMISE_MILLIS, claims::desist);
+        }
+      }
+      case "bridge" -> adversary.bridge(Bridge.draw(liar.random(), numbers(words, 1)));
+      case "desist" -> {
+        adversary.desist();
+        claims.desist();
+        witness.hideRosters(false);
+      }
+      default -> throw new IllegalArgumentException("there is no such order: " + order);
+    }
+  }
+
+  Accomplice accomplice() {
+    return liar;
+  }
+
+  /** Puts a forged page on its disk, for the core inside to serve. */
+  void plant(Page page) {
+    if (tapped != null) {
+      new PageStore(tapped.disk.vault()).put(new StoredPage(page, List.of()));
+    }
+  }
+
+  private void overhear(Item item) {
+    int author = item.signed().reporter();
+    if (adversary.owns(author)) {
+      return;
+    }
+    Sections sections = item.sections();
+    if (sections != null && adversary.overheard().add(new Heartbeat(item.signed(), sections))) {
+      liar.send(
+          farSide(author).filter(to -> witness.passes(item, to)).toList(),
+          new GossipMessage.Relay(List.of(item)));
+    }
+    Page page = item.page();
+    if (page != null) {
+      for (Entry said : adversary.overheard().add(page)) {
+        adversary.liars().forEach(each -> each.pages.heard(said, page.stampMillis()));
+      }
+    }
+  }
+
+  private Stream<Integer> farSide(int author) {
+    return liar.peers().stream().filter(peer -> adversary.bridge().parts(author, peer));
+  }
+
+  private static List<Integer> numbers(List<String> words, int from) {
+    return words.stream().skip(from).map(Integer::valueOf).toList();
+  }
+
+  private final class Tapped implements PeerLinks {
+    final PeerLinks real;
+    final Disk disk;
+    final Sockets sockets;
+
+    Tapped(PeerLinks real, Disk disk, Sockets sockets) {
+      this.real = real;
+      this.disk = disk;
+      this.sockets = sockets;
+    }
+
+    @Override
+    public void send(int peer, byte[] frame) {
+      noise.tape(frame);
+      witness.send(peer, frame);
+    }
+
+    @Override
+    public boolean isUp(int peer) {
+      return real.isUp(peer);
+    }
+
+    @Override
+    public boolean isCongested(int peer) {
+      return real.isCongested(peer);
+    }
+
+    @Override
+    public void admit(Directory directory) {
+      real.admit(directory);
+    }
+  }
+}

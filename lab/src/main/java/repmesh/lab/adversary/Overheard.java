@@ -1,0 +1,121 @@
+package repmesh.lab.adversary;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.log.Entry;
+import repmesh.core.log.Kind;
+import repmesh.mesh.certification.Claim;
+import repmesh.mesh.certification.ClaimId;
+import repmesh.mesh.certification.ClaimRef;
+import repmesh.mesh.certification.Finding;
+import repmesh.mesh.certification.Vote;
+import repmesh.mesh.evidence.Stance;
+import repmesh.mesh.host.Timing;
+import repmesh.mesh.log.Heartbeat;
+import repmesh.mesh.log.Page;
+import repmesh.mesh.log.Sections;
+
+/** What any of the liars has heard lately. */
+final class Overheard {
+  private static final int KEPT = 512;
+  private static final int NEWS_KEPT = 24;
+  private static final int NOTABLE_CONFIDENCE = 30;
+
+  private final Map<ClaimId, Claim> claims = new LinkedHashMap<>();
+  private final Map<Integer, Heartbeat> newest = new HashMap<>();
+  private final Map<Integer, Long> lastPage = new HashMap<>();
+  private final List<Heartbeat> endorsing = new ArrayList<>();
+  private final List<Finding.Quorum> news = new ArrayList<>();
+  private long floorMillis = Timing.NEVER;
+
+  static ClaimRef whole(Claim claim) {
+    var mask = new BitSet();
+    mask.set(0, claim.findingCount());
+    return new ClaimRef(claim.id(), mask);
+  }
+
+  static Vote voteIn(@Nullable Heartbeat heartbeat) {
+    Vote vote =
+        heartbeat == null ? null : heartbeat.sections().get(Sections.Tag.CERTIFICATION, Vote::read);
+    return vote != null ? vote : new Vote(Timing.NEVER, List.of(), List.of());
+  }
+
+  void add(Claim claim) {
+    claims.put(claim.id(), claim);
+    if (claims.size() > KEPT) {
+      claims.remove(claims.keySet().iterator().next());
+    }
+  }
+
+  /** Tells whether it is new. */
+  boolean add(Heartbeat heartbeat) {
+    Heartbeat before = newest.get(heartbeat.reporter());
+    if (before == null || before.stampMillis() < heartbeat.stampMillis()) {
+      newest.put(heartbeat.reporter(), heartbeat);
+      if (!voteIn(heartbeat).endorsed().isEmpty()) {
+        keep(endorsing, heartbeat, KEPT);
+      }
+      return true;
+    }
+    return false;
+  }
+
+  /** Returns what is worth joining in the page, the first time that it is heard. */
+  List<Entry> add(Page page) {
+    if (page.number() <= lastPage.getOrDefault(page.reporter(), 0L)) {
+      return List.of();
+    }
+    lastPage.put(page.reporter(), page.number());
+    List<Entry> notable =
+        page.entries().stream().filter(entry -> entry.confidence() >= NOTABLE_CONFIDENCE).toList();
+    for (Entry entry : notable) {
+      if (entry.kind().isVerdict()) {
+        Stance stance = entry.kind() == Kind.ATTACK ? Stance.ATTACK : Stance.CLEAR;
+        keep(news, new Finding.Quorum(stance, entry.prefix(), page.stampMillis()), NEWS_KEPT);
+      }
+    }
+    return notable;
+  }
+
+  /** Tells whether it is new. */
+  boolean addHonest(Claim claim) {
+    boolean isNew = !claims.containsKey(claim.id());
+    add(claim);
+    floorMillis = claim.floorMillis();
+    return isNew;
+  }
+
+  /** That of the last honest claim. */
+  long floorMillis() {
+    return floorMillis;
+  }
+
+  List<Claim> claims() {
+    return List.copyOf(claims.values());
+  }
+
+  List<Heartbeat> endorsing() {
+    return endorsing;
+  }
+
+  /** A quorum's time is that of one of its verdicts, so these include every quorum that is new. */
+  List<Finding.Quorum> news() {
+    return news;
+  }
+
+  Vote voteOf(int seat) {
+    return voteIn(newest.get(seat));
+  }
+
+  private static <T> void keep(List<T> list, T next, int most) {
+    list.add(next);
+    if (list.size() > most) {
+      list.removeFirst();
+    }
+  }
+}

@@ -1,0 +1,235 @@
+package repmesh.lab.adversary;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import repmesh.core.log.Category;
+import repmesh.core.log.Entry;
+import repmesh.core.log.Kind;
+import repmesh.core.log.Prefix;
+import repmesh.lab.hostile.Claim;
+import repmesh.mesh.gossip.GossipMessage;
+import repmesh.mesh.gossip.Item;
+import repmesh.mesh.log.Head;
+import repmesh.mesh.log.Page;
+import repmesh.mesh.log.PageHeader;
+import repmesh.mesh.log.StoredPage;
+import repmesh.mesh.replication.Store;
+
+/** What a liar writes in its log, and who gets to see it. The core inside writes nothing. */
+final class PageLies {
+  private static final int JUNK_ENTRIES = 200;
+  private static final int JUNK_PAGES = 64;
+  private static final int MOST_REWRITTEN = 100;
+
+  private final Accomplice liar;
+  private final List<PageHeader> past;
+  private final Set<Entry> joined = new HashSet<>();
+  private final List<Entry> batch = new ArrayList<>();
+  private ForgedLine line;
+  private Consumer<Claim> onClaim = _ -> {};
+
+  /** Only a log that has been silent can be dated back. */
+  private boolean isSaving;
+
+  PageLies(Accomplice liar, List<PageHeader> past) {
+    this.liar = liar;
+    this.past = new ArrayList<>(past);
+    line = ForgedLine.of(liar.seat(), past);
+    liar.every(300, this::flush);
+    liar.every(
+        Move.SMEAR,
+        2_000,
+        () ->
+            batch.addAll(
+                List.of(
+                    verdict(Kind.ATTACK, liar.innocent(), Entry.CERTAIN),
+                    Entry.confirmation(liar.innocent(), true))));
+    liar.every(
+        Move.CLEAR_EACH,
+        30_000,
+        () ->
+            liar.core()
+                .decisions()
+                .blocksAllowedOrNot()
+                .forEach(block -> batch.add(verdict(Kind.CLEAR, block.prefix(), 10))));
+    liar.flood(
+        Move.FLOOD_PAGES,
+        10,
+        () ->
+            hand(
+                write(junk(liar.pact().floodPerSecond() + 1), liar.nowMillis()),
+                List.of(liar.anyOf(liar.peers()))));
+    if (liar.plays(Move.REWRITE_PAST)) {
+      liar.later(liar.pact().strikeMillis() - liar.nowMillis(), this::rewrite);
+    }
+  }
+
+  static Entry verdict(Kind kind, Prefix prefix, int confidence) {
+    return new Entry(kind, prefix, Category.OTHER, confidence);
+  }
+
+  Head head() {
+    return line.last().head();
+  }
+
+  void onClaim(Consumer<Claim> referee) {
+    onClaim = referee;
+  }
+
+  void stopWriting() {
+    isSaving = true;
+  }
+
+  /** An honest seat has said this. */
+  void heard(Entry said, long stampMillis) {
+    RandomGenerator random = liar.random();
+    if (!joined.add(
+        said.kind().isVerdict() ? verdict(said.kind(), said.prefix(), Entry.CERTAIN) : said)) {
+      return;
+    }
+    if (!said.kind().isVerdict()) {
+      if (liar.plays(Move.ECHO)) {
+        batch.add(said);
+      }
+      return;
+    }
+    if (liar.plays(Move.WHITEWASH) && said.kind() == Kind.ATTACK) {
+      liar.later(
+          random.nextInt(6_000),
+          () ->
+              batch.addAll(
+                  List.of(
+                      verdict(Kind.CLEAR, said.prefix(), Entry.CERTAIN),
+                      Entry.confirmation(said.prefix(), false))));
+    }
+    boolean isLate = liar.plays(Move.TOP_UP) && random.nextBoolean();
+    // Few are joined, since each page limits how far the next can be dated back.
+    if ((isLate || liar.plays(Move.HIDDEN_PAGES) || liar.plays(Move.FORKS))
+        && Math.floorMod(HashCommon.mix(said.prefix().toString().hashCode()), 3) == 0) {
+      Entry vote =
+          verdict(
+              said.kind(),
+              said.prefix(),
+              random.nextBoolean() ? Entry.CERTAIN : random.nextInt(1, Entry.CERTAIN));
+      liar.later(
+          isLate ? random.nextInt(5_000, 90_000) : random.nextInt(3_000),
+          () -> join(vote, stampMillis));
+    }
+  }
+
+  /** To every seat, and to be stored. */
+  void publish(List<Entry> entries, long stampMillis) {
+    publish(write(entries, stampMillis));
+  }
+
+  void show(Entry vote, List<Integer> seats) {
+    hand(write(List.of(vote), liar.nowMillis()), seats);
+  }
+
+  /** Shows the vote to some, and later another page in its place to all. */
+  void fork(Entry vote, List<Integer> some, long laterMillis) {
+    Page rival = line.sign(liar, List.of(verdict(vote.kind(), vote.prefix(), 0)), liar.nowMillis());
+    liar.adversary().note("liar " + liar.seat() + " forks at page " + rival.number());
+    show(vote, some);
+    liar.later(laterMillis, () -> publish(rival));
+  }
+
+  /** A minute of pages at once, for one node to pass on. */
+  void floodOut(int victim) {
+    for (int page = 0; page < JUNK_PAGES; page++) {
+      hand(write(junk(JUNK_ENTRIES), liar.nowMillis() - 70_000 + 1_010L * page), List.of(victim));
+    }
+  }
+
+  private void join(Entry vote, long stampMillis) {
+    boolean hasStruck = liar.nowMillis() >= liar.pact().strikeMillis();
+    if (isSaving && !hasStruck) {
+      return;
+    }
+    if (hasStruck && liar.plays(Move.FORKS) && liar.random().nextInt(6) == 0) {
+      fork(vote, liar.phase().favoured(), liar.random().nextInt(3_000));
+    } else if (liar.plays(Move.HIDDEN_PAGES)) {
+      if (hasStruck && liar.plays(Move.SKIP_PAGES)) {
+        var _ = write(junk(1), stampMillis);
+      }
+      hand(write(List.of(vote), stampMillis), liar.phase().favoured());
+    } else {
+      publish(List.of(vote), stampMillis);
+    }
+  }
+
+  private void flush() {
+    if (!batch.isEmpty() && !(isSaving && liar.nowMillis() < liar.pact().strikeMillis())) {
+      publish(List.copyOf(batch), liar.nowMillis());
+    }
+    batch.clear();
+  }
+
+  /** From any page on, with the same times and numbers. */
+  private void rewrite() {
+    int kept =
+        Math.max(
+            0,
+            past.size()
+                - 1
+                - liar.random().nextInt(liar.random().nextBoolean() ? 3 : MOST_REWRITTEN));
+    ForgedLine other = ForgedLine.of(liar.seat(), past.subList(0, kept));
+    liar.adversary().note("liar " + liar.seat() + " rewrites its log after page " + kept);
+    for (PageHeader real : past.subList(kept, past.size())) {
+      Page page = other.sign(liar, junk(real.entryCount()), real.stampMillis());
+      other = other.after(page.header());
+      liar.adversary().liars().forEach(each -> each.plant(page));
+      publish(page);
+    }
+    line = other;
+  }
+
+  private Page write(List<Entry> entries, long stampMillis) {
+    Page page = line.sign(liar, entries, stampMillis);
+    line = line.after(page.header());
+    past.add(page.header());
+    entries.stream()
+        .filter(entry -> entry.confidence() > 0)
+        .forEach(entry ->
+            onClaim.accept(
+                new Claim(entry.kind(), entry.prefix(), entry.confidence(), page.stampMillis())));
+    liar.adversary()
+        .note(
+            "liar %d signs page %d, dated %d ms back: %s"
+                .formatted(
+                    liar.seat(),
+                    page.number(),
+                    liar.nowMillis() - page.stampMillis(),
+                    entries.stream()
+                        .limit(4)
+                        .map(it -> it.kind() + " " + it.prefix() + " " + it.confidence())
+                        .toList()));
+    return page;
+  }
+
+  private void publish(Page page) {
+    if (liar.isLinked()) {
+      liar.send(liar.peers(), new Store(new StoredPage(page, List.of()), null));
+    } else {
+      hand(page, liar.peers());
+    }
+  }
+
+  private void hand(Page page, List<Integer> seats) {
+    liar.sendUnrelayed(seats, new GossipMessage.Relay(List.of(Item.of(page, null))));
+  }
+
+  /** Unique local addresses, so never a real network. */
+  private List<Entry> junk(int entries) {
+    return Stream.generate(() ->
+            verdict(Kind.ATTACK, new Prefix(true, 0xfdL << 56, liar.random().nextLong(), 128), 1))
+        .limit(entries)
+        .toList();
+  }
+}

@@ -1,0 +1,51 @@
+package repmesh.lab.sim.check;
+
+import java.util.HashSet;
+import java.util.Set;
+import repmesh.core.log.Prefix;
+import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.World;
+
+/**
+ * Which lifts the mesh owes. The third core owes one once W honest seats have been in reach of each
+ * other for 10 s, with clears that need no liar, or that the other seats cannot have outdone.
+ */
+final class DueLifts {
+  private final World world;
+  private final Reference reference;
+  private final Reach reach;
+  private final Set<Prefix> owed = new HashSet<>();
+
+  DueLifts(World world, Reference reference, Reach reach) {
+    this.world = world;
+    this.reference = reference;
+    this.reach = reach;
+  }
+
+  boolean has(Prefix prefix) {
+    long acknowledgedMillis = world.nowMillis() - BlockCheck.PROMISED_MILLIS;
+    if (!reference.mustLift(prefix, acknowledgedMillis)) {
+      owed.remove(prefix);
+      return false;
+    }
+    if (world.runsThirdCore()
+        && !owed.contains(prefix)
+        && world.seats().stream().anyMatch(this::isWidelyConnected)
+        && (reference.mustLiftWithoutLiars(prefix, acknowledgedMillis)
+            || reference.cannotBeOutdone(prefix, this::isWidelyConnected))) {
+      owed.add(prefix);
+    }
+    return !world.runsThirdCore() || owed.contains(prefix);
+  }
+
+  /** Whether a connected node is held to them, even if it says stale. */
+  boolean bind(Machine machine) {
+    return !world.runsThirdCore() || isWidelyConnected(machine);
+  }
+
+  private boolean isWidelyConnected(Machine machine) {
+    return machine.isHonest()
+        && !world.isRetired(machine)
+        && reach.widelyConnectedMillis(machine) >= BlockCheck.PROMISED_MILLIS;
+  }
+}

@@ -1,0 +1,93 @@
+package repmesh.lab.sim.world;
+
+import java.util.List;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.MalformedException;
+import repmesh.mesh.certification.Claim;
+import repmesh.mesh.certification.ClaimId;
+import repmesh.mesh.certification.ClaimMessage;
+import repmesh.mesh.certification.ClaimRef;
+import repmesh.mesh.certification.Vote;
+import repmesh.mesh.gossip.GossipMessage;
+import repmesh.mesh.gossip.Item;
+import repmesh.mesh.host.Timing;
+import repmesh.mesh.log.Sections;
+import repmesh.mesh.log.SignedHead;
+import repmesh.mesh.replication.Store;
+import repmesh.mesh.time.Echo;
+import repmesh.mesh.wire.MessageType;
+
+/** Tells a frame of the third core in a line. Times are those of the trace. */
+final class FrameText {
+  private FrameText() {}
+
+  static String of(byte[] frame) {
+    MessageType type = MessageType.of(frame);
+    try {
+      var in = new ByteReader(frame);
+      in.skip(1);
+      return type
+          + " "
+          + switch (type) {
+            case RELAY -> ofItems(GossipMessage.Relay.read(in).items());
+            case PULLED -> ofItems(GossipMessage.Pulled.read(in).items());
+            case REFILL ->
+                ofItems(
+                    GossipMessage.Refilled.read(in).pages().stream()
+                        .map(page -> Item.of(page, null))
+                        .toList());
+            case STORE -> {
+              Store store = Store.read(in);
+              yield ofItem(Item.of(store.stored().page(), store.sections()));
+            }
+            case CLAIM -> ofClaim(ClaimMessage.SignedClaim.read(in).claim());
+            case CERTIFICATE -> ofClaim(ClaimMessage.Certificate.read(in).claim());
+            case ECHO -> Echo.read(in).toString();
+            case null, default -> frame.length + " bytes";
+          };
+    } catch (MalformedException e) {
+      return type + " malformed: " + e.getMessage();
+    }
+  }
+
+  private static String ofItems(List<Item> items) {
+    return items.stream().map(FrameText::ofItem).toList().toString();
+  }
+
+  private static String ofItem(Item item) {
+    SignedHead signed = item.signed();
+    Sections sections = item.sections();
+    Vote vote = sections == null ? null : sections.get(Sections.Tag.CERTIFICATION, Vote::read);
+    String text =
+        "%s %d#%d at %s"
+            .formatted(
+                item.page() == null ? "head" : "page",
+                signed.reporter(),
+                signed.head().number(),
+                time(signed.stampMillis()));
+    return vote == null
+        ? text
+        : "%s watermark %s names %s endorses %s"
+            .formatted(
+                text, time(vote.watermarkMillis()), ofRefs(vote.named()), ofRefs(vote.endorsed()));
+  }
+
+  private static String ofClaim(Claim claim) {
+    return "%s by %d after %s: %s"
+        .formatted(ofId(claim.id()), claim.maker(), ofRefs(claim.parents()), claim.findings());
+  }
+
+  private static List<String> ofRefs(List<ClaimRef> refs) {
+    return refs.stream().map(ref -> ofId(ref.id()) + ref.mask()).toList();
+  }
+
+  private static String ofId(ClaimId id) {
+    return "%s/%02x".formatted(time(id.turnMillis()), id.hash().a() & 0xff);
+  }
+
+  private static String time(long millis) {
+    return millis == Timing.NEVER
+        ? "never"
+        : "%.3f".formatted((millis - World.EPOCH_MILLIS) / 1000.0);
+  }
+}

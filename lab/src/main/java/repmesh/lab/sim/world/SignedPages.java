@@ -1,0 +1,82 @@
+package repmesh.lab.sim.world;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.Hash;
+import repmesh.core.roster.Key;
+import repmesh.core.roster.Signer;
+import repmesh.mesh.host.Signatures;
+import repmesh.mesh.log.Head;
+import repmesh.mesh.log.Page;
+import repmesh.mesh.log.PageHeader;
+import repmesh.mesh.wire.MessageType;
+
+/**
+ * Finds the pages that a third core signs. It signs before it syncs, so a signature that dies in
+ * its memory is nothing. One counts from when it is on a link or on the data disk.
+ */
+final class SignedPages implements Signer {
+  private static final String HEARTBEAT = "repmesh/2/" + Signatures.Use.HEARTBEAT;
+
+  private final World world;
+  private final Machine machine;
+  private final Signer key;
+
+  /** For each head that was signed and has not got out, whether the node was fresh at first. */
+  private final Map<Head, Boolean> unseen = new HashMap<>();
+
+  private final Map<Head, PageHeader> seen = new LinkedHashMap<>();
+
+  SignedPages(World world, Machine machine, Signer key) {
+    this.world = world;
+    this.machine = machine;
+    this.key = key;
+  }
+
+  @Override
+  public Key key() {
+    return key.key();
+  }
+
+  @Override
+  public byte[] sign(byte[] message) {
+    byte[] use = ByteWriter.encode(out -> out.text(HEARTBEAT));
+    if (Arrays.mismatch(use, message) == use.length) {
+      var in = new ByteReader(message);
+      in.skip(use.length);
+      var _ = List.of(Hash.read(in), in.number(), in.number());
+      Head head = Head.read(in);
+      if (head.number() > 0
+          && !seen.containsKey(head)
+          && unseen.putIfAbsent(head, machine.saysFresh()) == null) {
+        machine.countSeal();
+      }
+    }
+    return key.sign(message);
+  }
+
+  void sent(byte[] frame) {
+    if (!unseen.isEmpty() && machine.isHonest() && MessageType.of(frame) == MessageType.STORE) {
+      var in = new ByteReader(frame);
+      in.skip(1);
+      gotOut(Page.read(in));
+    }
+  }
+
+  void gotOut(Page page) {
+    Boolean wasFresh = unseen.remove(page.head());
+    if (wasFresh != null) {
+      seen.put(page.head(), page.header());
+      world.tell(watcher -> watcher.signed(machine, PagePlace.of(page), wasFresh));
+    }
+  }
+
+  List<PageHeader> headers() {
+    return List.copyOf(seen.values());
+  }
+}
