@@ -125,6 +125,7 @@ public final class MeshClock {
 
   public void tick() {
     long uptimeMillis = watchTheClock();
+    poll.follow(roster());
     if (!certainty.keepsTheTime()) {
       start(uptimeMillis);
     } else {
@@ -134,7 +135,6 @@ public final class MeshClock {
       poll.askAll();
     }
     poll.tick(
-        roster(),
         certainty == Certainty.KEPT && settledMillis == uptimeMillis
             ? TimePoll.Pace.IDLE
             : TimePoll.Pace.URGENT);

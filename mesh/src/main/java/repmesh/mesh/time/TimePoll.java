@@ -63,11 +63,14 @@ final class TimePoll {
   }
 
   @SuppressWarnings("ReferenceEquality") // A roster in force is one object.
-  void tick(Roster inForce, Pace pace) {
+  void follow(Roster inForce) {
     if (inForce != roster) {
       roster = inForce;
       draw();
     }
+  }
+
+  void tick(Pace pace) {
     long now = clock.uptimeMillis();
     BitSet asked = asked();
     long period = (now < askAllUntilMillis ? Pace.URGENT : pace).periodMillis(asked.cardinality());

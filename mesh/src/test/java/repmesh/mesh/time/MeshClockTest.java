@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -18,6 +19,8 @@ import repmesh.core.bytes.ByteReader;
 import repmesh.core.decision.State;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
+import repmesh.core.roster.Roster;
+import repmesh.core.roster.SignedRoster;
 import repmesh.mesh.testing.Attacks;
 import repmesh.mesh.testing.TestMesh;
 import repmesh.mesh.testing.TestNode;
@@ -293,5 +296,27 @@ class MeshClockTest {
 
   private static long timeOf(TestNode node) {
     return node.core().status().meshMillis();
+  }
+
+  @Test
+  void aNodeFindsTheTimeThoughItLearnsOfALargerRosterMeanwhile() {
+    TestMesh mesh = TestMesh.ready(3, 1);
+    mesh.node(0).kill();
+    Roster grown = mesh.founders().roster();
+    for (int seat = 3; seat < 9; seat++) {
+      grown = grown.add(TestMesh.applicant(seat), mesh.nowMillis());
+    }
+    SignedRoster signed = TestMesh.sign(grown);
+    mesh.node(1).core().enrol(signed, _ -> {});
+    IntStream.range(3, 9).forEach(seat -> mesh.add(seat, signed, null).start());
+    mesh.awaitAll(
+        30_000,
+        node ->
+            node.core().rosterInForce().seatCount() == 9 && node.core().unreadyReason() == null);
+
+    mesh.node(0).start();
+    mesh.awaitAll(20_000, Attacks::isFresh);
+
+    assertThat(mesh.node(0).core().rosterInForce().seatCount()).isEqualTo(9);
   }
 }
