@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
@@ -67,7 +68,10 @@ final class Repair {
   private final PageStore pages;
   private final Finality finality;
   private final PageSearches searches;
-  private final MarkCatchUp catchUp;
+
+  /** For each log, a page that the mesh has shown it to have. */
+  private final IntToLongFunction extent;
+
   private final Diagnostics diagnostics;
   private final Map<Start, Duty> duties = new TreeMap<>(ORDER);
 
@@ -86,7 +90,7 @@ final class Repair {
       PageStore pages,
       Finality finality,
       PageSearches searches,
-      MarkCatchUp catchUp,
+      IntToLongFunction extent,
       Diagnostics diagnostics) {
     this.self = self;
     this.disk = machine.disk();
@@ -96,7 +100,7 @@ final class Repair {
     this.pages = pages;
     this.finality = finality;
     this.searches = searches;
-    this.catchUp = catchUp;
+    this.extent = extent;
     this.diagnostics = diagnostics;
     saved = Objects.requireNonNullElse(disk.load(FILE), new byte[0]);
     var in = new ByteReader(saved);
@@ -213,7 +217,7 @@ final class Repair {
     void checkHealth() {
       boolean isLate = pass != null && clock.uptimeMillis() - passMillis > GRACE_MILLIS;
       long owed =
-          Math.min(last, Math.max(catchUp.extent(log).page(), isLate ? olderMark.number() : 0));
+          Math.min(last, Math.max(extent.applyAsLong(log), isLate ? olderMark.number() : 0));
       if (health == Health.WHOLE
           && (doubtedFrom <= last || pages.shelf().firstMissing(log, start.page) <= owed)) {
         health = Health.LACKING;

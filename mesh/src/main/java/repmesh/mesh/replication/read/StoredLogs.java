@@ -40,6 +40,7 @@ public final class StoredLogs {
   private final LogReads reads;
   private final MarkCatchUp catchUp;
   private final HeardPages heardPages;
+  private final MissedEnds missedEnds;
   private final Repair repair;
   private final Every reviews = new Every(REVIEW_MILLIS);
 
@@ -81,10 +82,19 @@ public final class StoredLogs {
             log -> log == self ? replication.head().number() : replication.lastReceipt(log));
     reads = new LogReads(self, machine, pages, finality, replication, searches, polls);
     catchUp = new MarkCatchUp(machine.clock(), signatures, membership, finality, searches, polls);
+    missedEnds = new MissedEnds(polls);
     heardPages = new HeardPages(machine, pages, finality);
     repair =
         new Repair(
-            self, machine, signatures, membership, pages, finality, searches, catchUp, diagnostics);
+            self,
+            machine,
+            signatures,
+            membership,
+            pages,
+            finality,
+            searches,
+            log -> Math.max(catchUp.extent(log).page(), missedEnds.of(log)),
+            diagnostics);
     unfreshMillis = machine.clock().uptimeMillis();
   }
 
@@ -96,6 +106,7 @@ public final class StoredLogs {
   public RepairStatus repairStatus() {
     var left = new TreeSet<>(repair.lacking());
     left.addAll(doubted());
+    wholeLogs.stream().filter(log -> !missedEnds.knows(log)).forEach(left::add);
     boolean isSound = isFresh.getAsBoolean() && machine.disk().failure() == null;
     return new RepairStatus(isSound && left.isEmpty(), left.size(), repair.givenUp());
   }
@@ -121,6 +132,9 @@ public final class StoredLogs {
     long uptimeMillis = machine.clock().uptimeMillis();
     if (!isFresh.getAsBoolean()) {
       unfreshMillis = uptimeMillis;
+      missedEnds.forget();
+    } else {
+      wholeLogs.forEach(missedEnds::ask);
     }
     if (wholeLogs.isEmpty()) {
       membershipChanged();
@@ -130,6 +144,7 @@ public final class StoredLogs {
     heardPages.tick();
     searches.tick();
     var suspected = new ArrayList<>(reads.lagging());
+    suspected.addAll(missedEnds.lagging());
     // A checkpoint usually ends the doubt sooner, and asks nobody.
     if (uptimeMillis - unfreshMillis >= Timing.PROMISE_MILLIS) {
       suspected.addAll(doubted());

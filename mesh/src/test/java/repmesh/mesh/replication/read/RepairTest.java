@@ -148,4 +148,19 @@ class RepairTest {
     content.pages().remove(new MemoryFolder.Place(0, page));
     node.data().restore(content);
   }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+  void aCheckpointFromBeforeAStartDoesNotHideThePagesAfterIt(int seconds) {
+    TestMesh mesh = TestMesh.ready(5, 9);
+    write(mesh, 0, 1, 2);
+    mesh.run(FINAL_MILLIS + seconds * 1_000L);
+    mesh.node(4).kill();
+    write(mesh, 0, 3, 4);
+    mesh.node(4).start();
+
+    mesh.await(20_000, () -> isRepaired(mesh.node(4)));
+
+    assertThat(synced(mesh.node(4), 0)).isEqualTo(verdicts(1, 4));
+  }
 }
