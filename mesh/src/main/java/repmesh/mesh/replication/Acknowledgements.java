@@ -74,7 +74,8 @@ final class Acknowledgements {
             answer(
                 it.post,
                 isBarred(it.post)
-                    ? new Outcome.NotFresh(true)
+                    ? new Outcome.NotDurable(
+                        "this node turned stale after it had signed the confirmation")
                     : new Outcome.Acknowledged(it.firstSeq, lastSeq));
           }
           return isStored;

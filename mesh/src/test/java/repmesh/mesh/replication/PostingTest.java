@@ -24,6 +24,7 @@ import repmesh.core.roster.Roster;
 import repmesh.core.sync.Condition;
 import repmesh.mesh.testing.TestMesh;
 import repmesh.mesh.testing.TestNode;
+import repmesh.mesh.wire.MessageType;
 
 class PostingTest {
   @ParameterizedTest
@@ -147,5 +148,17 @@ class PostingTest {
     }
     assertThat(outcomes).allMatch(it -> answer(mesh, it) instanceof Outcome.Acknowledged);
     return Collections.max(took);
+  }
+
+  @Test
+  void aSignedConfirmationIsNeverRefusedThoughItsNodeTurnsStale() {
+    TestMesh mesh = TestMesh.ready(5, 6);
+    mesh.filter((_, _, frame) -> MessageType.of(frame) != MessageType.ECHO);
+    List<Outcome> outcome = mesh.node(0).post(null, confirmation(1));
+    mesh.run(4);
+    mesh.node(0).stepClock(60_000);
+
+    assertThat(Writes.answer(mesh, outcome)).isInstanceOf(Outcome.NotDurable.class);
+    assertThat(Writes.entriesAt(mesh.node(1), 0)).containsExactly(confirmation(1));
   }
 }

@@ -29,9 +29,15 @@ final class WriteCheck implements Clients.Listener {
       if (isWritable
           && outcome instanceof Outcome.NotDurable
           && !world.isRetired(machine)
+          && !isSignedButStale(request)
           && reach.steadyMillis(machine) >= STEADY_MILLIS + world.nowMillis() - triedMillis) {
         throw A_STEADY_MAJORITY_ACKNOWLEDGES.broken(request + " was answered " + outcome);
       }
     };
+  }
+
+  /** In the third core signing is publishing, so such a confirmation's outcome is unknown. */
+  private boolean isSignedButStale(Request request) {
+    return world.runsThirdCore() && request.confirms() && !request.machine().saysFresh();
   }
 }
