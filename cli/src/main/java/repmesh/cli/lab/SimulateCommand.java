@@ -165,6 +165,10 @@ public final class SimulateCommand implements Callable<Integer> {
           default ->
               throw new ParameterException(spec.commandLine(), "REPMESH_CORE must be 2 or 3");
         };
+    if (core == CoreVersion.SECOND && scenario.needsThirdCore()) {
+      throw new ParameterException(
+          spec.commandLine(), "--scenario " + scenario + " needs REPMESH_CORE=3");
+    }
     if (core == CoreVersion.THIRD && profiles != ProfileChoice.STANDARD) {
       throw new ParameterException(
           spec.commandLine(),

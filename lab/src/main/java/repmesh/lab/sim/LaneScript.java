@@ -188,11 +188,7 @@ final class LaneScript {
 
   /** The first of the rest post until their confidences add up to so many points of support. */
   private void tell(Kind kind, Prefix prefix, double points) {
-    int left = (int) Math.ceil(points * founders);
-    for (int i = 0; i < rest.size() && left > 0; i++, left -= Entry.CERTAIN) {
-      run.clients()
-          .post(rest.get(i), List.of(verdict(kind, prefix, Math.min(left, Entry.CERTAIN))));
-    }
+    run.stories().tellNow(rest, kind, prefix, (int) Math.ceil(points * founders));
   }
 
   private Runnable cut(List<Machine> island) {

@@ -33,7 +33,7 @@ record Plan(List<Integer> sites, Rules rules, Physics physics) {
     long shortLife = random.nextInt(24, scaled ? 80 : 49) * 1_000L;
     long shortHold = random.nextInt(15, 40) * 1_000L;
     Rules rules =
-        switch (scenario == Scenario.LATE_WIPE ? 2 : random.nextInt(4)) {
+        switch (scenario.drawRules(random)) {
           case 0 -> new Rules(0.21, shortLife, Rules.DEFAULT.holdMillis());
           case 1 -> new Rules(0.21, shortLife, shortHold);
           default -> Rules.DEFAULT;

@@ -1,6 +1,7 @@
 package repmesh.lab.sim;
 
 import java.util.Locale;
+import java.util.random.RandomGenerator;
 import repmesh.lab.hostile.Trick;
 import repmesh.lab.sim.world.Machine;
 
@@ -27,7 +28,34 @@ public enum Scenario {
   MISSED_FALL,
   BLACKOUT_IN_A_LIFT,
   QUORUMS_AS_SEATS_JOIN,
-  LIARS_RETIRED;
+  LIARS_RETIRED,
+  /** This and the rest are for the third core alone. */
+  HIDDEN_RENEWAL,
+  SPLIT_VOTE,
+  LIFT_PAST_THE_DEAD,
+  LATE_HEAL,
+  ONE_WAY_BRIDGE,
+  THREE_ISLANDS,
+  SLOW_LINKS,
+  ACCUSERS_DIE,
+  ONE_DISK,
+  NO_AMNESTY,
+  REKEY_IN_AN_OUTAGE,
+  RESTART_WHEN_READY;
+
+  public boolean needsThirdCore() {
+    return compareTo(HIDDEN_RENEWAL) >= 0;
+  }
+
+  /** 0 for a short life, 1 for a short hold too, and more for the default rules. */
+  int drawRules(RandomGenerator random) {
+    return switch (this) {
+      case LATE_WIPE, HIDDEN_RENEWAL -> 2;
+      case LATE_HEAL, THREE_ISLANDS, ACCUSERS_DIE -> 0;
+      case NO_AMNESTY -> 1;
+      default -> random.nextInt(4);
+    };
+  }
 
   /** As it is typed. */
   @Override
@@ -56,6 +84,18 @@ public enum Scenario {
       case BLACKOUT_IN_A_LIFT -> new LaneScript(run)::losePowerWhileALiftWaits;
       case QUORUMS_AS_SEATS_JOIN -> new LaneScript(run)::findQuorumsAsSeatsJoin;
       case LIARS_RETIRED -> new LaneScript(run).withLiars(Trick.FALSE_QUORUMS)::retireLiarsInTurn;
+      case HIDDEN_RENEWAL -> new CutScript(run)::hideARenewal;
+      case SPLIT_VOTE -> new CutScript(run)::splitAVote;
+      case LIFT_PAST_THE_DEAD -> new CutScript(run)::liftPastTheDead;
+      case LATE_HEAL -> new CutScript(run)::healLate;
+      case ONE_WAY_BRIDGE -> new CutScript(run)::relayOneWay;
+      case THREE_ISLANDS -> new CutScript(run)::relayBetweenIslands;
+      case SLOW_LINKS -> new CutScript(run)::slowTheLinks;
+      case ACCUSERS_DIE -> new OutageScript(run)::loseTheAccusers;
+      case ONE_DISK -> new OutageScript(run)::keepOneDisk;
+      case NO_AMNESTY -> new OutageScript(run)::outlastADebt;
+      case REKEY_IN_AN_OUTAGE -> new OutageScript(run)::rekeyAsAllStop;
+      case RESTART_WHEN_READY -> new OutageScript(run)::restartWhenReady;
     };
   }
 }

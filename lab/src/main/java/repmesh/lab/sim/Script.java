@@ -166,7 +166,7 @@ final class Script {
     return machine.isUp() && machine.core().condition() == Condition.FRESH;
   }
 
-  private static double credibility(Machine judge, Machine judged) {
+  static double credibility(Machine judge, Machine judged) {
     return judge.core().standings().stream()
         .filter(standing -> standing.reporter().number() == judged.number())
         .mapToDouble(Standing::credibility)

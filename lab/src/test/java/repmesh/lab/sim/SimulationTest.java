@@ -23,9 +23,7 @@ class SimulationTest {
   }
 
   @ParameterizedTest
-  @EnumSource(
-      names = {"RANDOM", "LARGE", "LONG_RANDOM"},
-      mode = EnumSource.Mode.EXCLUDE)
+  @EnumSource(from = "FIFTH_DEAD", to = "LIARS_RETIRED")
   void theMeshRecoversInTime(Scenario scenario) {
     int nodes = scenario == Scenario.LATE_WIPE ? 6 : 20;
     assertThat(failures(run(scenario, nodes, "1"))).isEmpty();

@@ -197,6 +197,16 @@ public final class Stories {
     clients.post(shuffledSensors().getFirst(), entries);
   }
 
+  /** Has the first of the sensors post, now, until their confidences add up to so much. */
+  public void tellNow(List<Machine> sensors, Kind kind, Prefix prefix, int confidence) {
+    int left = confidence;
+    for (int i = 0; i < sensors.size() && left > 0; i++, left -= Entry.CERTAIN) {
+      clients.post(
+          sensors.get(i),
+          List.of(new Entry(kind, prefix, Category.SCAN, Math.min(left, Entry.CERTAIN))));
+    }
+  }
+
   /** Has sensors post, within 5 s after the delay, what adds up to a share of the seats. */
   public void tell(Kind kind, Prefix prefix, double share, int delayMillis) {
     tell(shuffledSensors(), kind, prefix, share, delayMillis);

@@ -1,0 +1,100 @@
+package repmesh.lab.sim;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.TreeMap;
+import repmesh.core.log.Entry;
+import repmesh.core.log.Kind;
+import repmesh.core.log.Prefix;
+import repmesh.lab.adversary.Bridge;
+import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.World;
+
+/**
+ * As many liars as there can be, the honest seats in a drawn order, and what a script has them do.
+ */
+final class Cast {
+  /** A share of the seats that is only just a quorum. */
+  static final double BARE = 0.212;
+
+  private final Run run;
+  private final World world;
+  private final List<Machine> honest;
+  private final List<Machine> liars;
+
+  /** Comes before the first start. */
+  Cast(Run run) {
+    this.run = run;
+    world = run.world();
+    new Liars(world, run.random().split(), List.of()).recruit(Conspiracy.OLD_CLEARS);
+    honest = new ArrayList<>(world.honestMembers());
+    Collections.shuffle(honest, run.random());
+    liars = world.seats().stream().filter(seat -> !seat.isHonest()).toList();
+  }
+
+  List<Machine> honest() {
+    return honest;
+  }
+
+  List<Machine> liars() {
+    return liars;
+  }
+
+  /** How many honest seats can be away, and leave a wide majority of honest ones. */
+  int spare() {
+    return honest.size() - wide();
+  }
+
+  int wide() {
+    return (world.seats().size() + liars.size()) / 2 + 1;
+  }
+
+  /** The first of the sensors post until their confidences add up to a share of the seats. */
+  void tell(List<Machine> sensors, Kind kind, Prefix prefix, double share) {
+    run.stories()
+        .tellNow(
+            sensors, kind, prefix, (int) Math.ceil(share * Entry.CERTAIN * world.seats().size()));
+  }
+
+  Prefix attack(List<Machine> sensors, double share) {
+    Prefix prefix = run.stories().newPrefix();
+    world.note("the script accuses " + prefix);
+    tell(sensors, Kind.ATTACK, prefix, share);
+    return prefix;
+  }
+
+  /** Parts the sides, which the liars all still reach, and returns what joins them again. */
+  Runnable bridge(List<List<Machine>> sides, Bridge.Load load, boolean isOneWay) {
+    var sideOf = new TreeMap<Integer, Integer>();
+    var cures = new ArrayList<Runnable>(List.of(world.adversary()::desist));
+    for (int side = 0; side < sides.size(); side++) {
+      for (Machine seat : sides.get(side)) {
+        sideOf.put(seat.number(), side);
+      }
+      for (List<Machine> other : sides.subList(0, side)) {
+        cures.add(world.network().separate(sides.get(side), other));
+      }
+    }
+    run.inject("part " + sides, () -> world.adversary().bridge(new Bridge(sideOf, load, isOneWay)));
+    return () -> run.inject("join " + sides, () -> cures.forEach(Runnable::run));
+  }
+
+  void losePower(List<Machine> seats) {
+    run.inject("lose power at " + seats, () -> seats.forEach(Machine::losePower));
+  }
+
+  /** All at once, or over up to 12 s. */
+  void start(List<Machine> seats) {
+    int gapMillis = run.random().nextBoolean() ? 0 : 12_000 / Math.max(1, seats.size());
+    for (Machine seat : seats) {
+      seat.start();
+      pass(0, gapMillis);
+    }
+  }
+
+  void pass(long leastMillis, long mostMillis) {
+    run.referee().worldChanged();
+    world.timeline().runFor(run.random().nextLong(leastMillis, mostMillis + 1));
+  }
+}

@@ -1,0 +1,136 @@
+package repmesh.lab.sim;
+
+import static repmesh.lab.sim.check.Invariant.A_CONNECTED_NODE_IS_FRESH;
+import static repmesh.lab.sim.check.Invariant.A_FRESH_NODE_HOLDS_WHAT_IT_MISSED;
+import static repmesh.lab.sim.check.Invariant.RECOVERY_IS_IN_TIME;
+
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import repmesh.core.log.Category;
+import repmesh.core.log.Entry;
+import repmesh.core.log.Kind;
+import repmesh.core.log.Prefix;
+import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.World;
+
+/** The scenarios in which every honest seat of the third core stops, at once or in turn. */
+final class OutageScript {
+  private static final int READY_MILLIS = 60_000;
+  private static final double MOST_REPAID = 0.1;
+
+  private final Run run;
+  private final World world;
+  private final Cast cast;
+  private final List<Machine> honest;
+
+  OutageScript(Run run) {
+    this.run = run;
+    world = run.world();
+    cast = new Cast(run);
+    honest = cast.honest();
+  }
+
+  /** All lose power just after a quorum, for over a life, and its accusers stay away for longer. */
+  void loseTheAccusers() {
+    var _ = cast.attack(honest, Cast.BARE);
+    cast.pass(200, 750);
+    cast.losePower(honest);
+    cast.pass(world.rules().lifeMillis(), world.rules().lifeMillis() + 60_000);
+    cast.start(honest.subList(cast.spare(), honest.size()));
+    cast.pass(30_000, 30_000);
+    cast.start(honest.subList(0, cast.spare()));
+  }
+
+  /** All stop, and all disks but one are wiped. Up to 16 seats, that one has every log too. */
+  void keepOneDisk() {
+    cast.pass(10_000, 30_000);
+    run.stories().stop();
+    run.clients().stopRetrying();
+    cast.pass(15_000, 15_000);
+    cast.losePower(honest);
+    honest.stream().skip(1).forEach(seat -> seat.disk().damage(1));
+    cast.pass(1_000, 30_000);
+    // Until it is back, the others cannot know that the mesh had a past.
+    honest.getFirst().start();
+    cast.start(honest.subList(1, honest.size()));
+  }
+
+  /** A seat sinks. Then come an outage that outlasts the hold, a lost disk and a second restart. */
+  void outlastADebt() {
+    run.stories().stop();
+    Machine debtor = honest.getLast();
+    List<Prefix> innocents = Stream.generate(run.stories()::newPrefix).limit(100).toList();
+    run.clients()
+        .post(
+            debtor,
+            innocents.stream().map(it -> new Entry(Kind.ATTACK, it, Category.SCAN, 50)).toList());
+    cast.pass(3_000, 3_000);
+    List<Entry> corrections = innocents.stream().map(it -> Entry.confirmation(it, false)).toList();
+    honest.subList(0, honest.size() - 1).forEach(it -> run.clients().post(it, corrections));
+    cast.pass(20_000, 90_000);
+    double before = Script.credibility(honest.getFirst(), debtor);
+    cast.losePower(world.seats());
+    honest.getFirst().disk().damage(1);
+    cast.pass(1_200_000, 1_200_000);
+    cast.start(world.seats());
+    cast.pass(4_000, 12_000);
+    cast.losePower(honest);
+    cast.start(honest);
+    run.demandSettled();
+    for (Machine judge : honest) {
+      double after = Script.credibility(judge, debtor);
+      if (after > before + MOST_REPAID) {
+        throw A_FRESH_NODE_HOLDS_WHAT_IT_MISSED.broken(
+            "%s gives %s a credibility of %.3f, which was %.3f before the outage"
+                .formatted(judge, debtor, after, before));
+      }
+    }
+  }
+
+  /** All stop as a block's certificate forms, and as a roster that replaces keys is handed in. */
+  void rekeyAsAllStop() {
+    cast.pass(5_000, 20_000);
+    var _ = cast.attack(honest.reversed(), 0.3);
+    cast.pass(500, 2_250);
+    var operator = new Operator(world, run.random().split());
+    operator.beginRounds();
+    int replaced = run.random().nextInt(Math.max(1, cast.spare())) + 1;
+    honest.subList(0, replaced).forEach(operator::rotateKey);
+    cast.pass(0, 500);
+    cast.losePower(honest);
+    cast.pass(3_000, 30_000);
+    cast.start(honest.subList(replaced, honest.size()));
+  }
+
+  /** Each restart waits until the last node is ready, so no other may turn stale. */
+  void restartWhenReady() {
+    for (Machine seat : honest) {
+      awaitReady(seat);
+      run.inject(
+          "restart " + seat,
+          () -> {
+            seat.kill();
+            seat.start();
+          });
+      awaitReady(seat);
+    }
+  }
+
+  private void awaitReady(Machine restarted) {
+    BooleanSupplier allAreReady =
+        () -> {
+          for (Machine other : honest) {
+            if (!other.equals(restarted) && !other.keepsUp()) {
+              throw A_CONNECTED_NODE_IS_FRESH.broken(
+                  other + " is stale as " + restarted + " restarts");
+            }
+          }
+          return honest.stream().allMatch(seat -> seat.core().unreadyReason() == null);
+        };
+    if (!world.timeline().runUntil(allAreReady, READY_MILLIS)) {
+      throw RECOVERY_IS_IN_TIME.broken(
+          "not all are ready a minute after " + restarted + " started");
+    }
+  }
+}
