@@ -77,7 +77,7 @@ final class Ballots {
       if (ballot != null
           && (history.isTip(ref.id()) || !history.holds(ref))
           && ballot.add(signed.heartbeat(), signed.vote())
-          && !history.holds(ref)) {
+          && !history.holdsAll(signed.vote().vouchedFor())) {
         unsettled.add(ref.id());
       }
     }

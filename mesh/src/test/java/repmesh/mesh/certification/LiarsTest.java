@@ -133,6 +133,27 @@ class LiarsTest {
     brief.await(Story::isFresh);
   }
 
+  @Test
+  void aFindingThatIsEndorsedAfterTheRestOfItsClaimIsCertifiedToo() {
+    long nowMillis = story.mesh.nowMillis();
+    List<Prefix> edges = List.of(Story.prefix(1), Story.prefix(2));
+    liars
+        .getFirst()
+        .claimInTurn(
+            NEVER,
+            List.of(),
+            edges.stream()
+                .map(edge -> new Finding.Quorum(Stance.ATTACK, edge, nowMillis))
+                .toArray(Finding[]::new));
+
+    for (Prefix edge : edges) {
+      IntStream.range(0, 4)
+          .forEach(seat ->
+              story.mesh.node(seat).post(null, new Entry(Kind.ATTACK, edge, Category.SCAN, 81)));
+      story.await(node -> node.stateOf(edge) == State.BLOCK);
+    }
+  }
+
   /** In heartbeats, and in a certificate that repeats each of them. */
   private void vouchFor(Claim... claims) {
     List<ClaimRef> refs = Stream.of(claims).map(Liar::all).toList();
