@@ -180,7 +180,17 @@ final class HoldCheck implements Watcher {
             .map(Map.Entry::getKey)
             .filter(this::isUpToDate);
     return isStarting(machine)
+        || stayedOutOfReach(machine, prefix)
         || (reference.spansARosterChange(prefix) && !(isUpToDate(machine) && areMost(attesting)));
+  }
+
+  /** In the third core, verdicts that stayed on an island for a whole life never count. */
+  private boolean stayedOutOfReach(Machine machine, Prefix prefix) {
+    long shownMillis = of(showing, prefix).getOrDefault(machine, 0L);
+    return world.runsThirdCore()
+        && upToDateMillis.getOrDefault(machine, 0L) < shownMillis
+        && world.nowMillis() >= reference.firstVoteMillis(prefix) + world.rules().lifeMillis()
+        && of(showing, prefix).keySet().stream().noneMatch(this::isUpToDate);
   }
 
   private boolean areMost(Stream<Machine> machines) {
