@@ -301,9 +301,10 @@ final class Recovery {
     provenPage = Math.max(provenPage, page);
   }
 
+  /** Without its requests a page could not be stored again, and a retry would be logged twice. */
   private void follow(StoredPage stored) {
     Tail tail = file.tail();
-    if (stored.page().header().follows(tail.last(), tail.head().hash())) {
+    if (stored.isWhole() && stored.page().header().follows(tail.last(), tail.head().hash())) {
       if (pages.getWhole(peers.self(), stored.page().number()) == null) {
         pages.put(stored);
       }

@@ -23,6 +23,7 @@ import repmesh.mesh.host.Machine;
 import repmesh.mesh.host.Peers;
 import repmesh.mesh.host.Signatures;
 import repmesh.mesh.log.Head;
+import repmesh.mesh.log.PageHeader;
 import repmesh.mesh.log.PageStore;
 import repmesh.mesh.log.Sections;
 import repmesh.mesh.membership.Membership;
@@ -143,9 +144,12 @@ public final class Replication {
     return kept.stretches();
   }
 
-  /** The highest page of a log that this node has given a receipt for, or 0. */
+  /**
+   * The highest page of a log that this node may have given a receipt for: any, if it has lost the
+   * folder beside its key.
+   */
   public long lastReceipt(int log) {
-    return kept.lastPage(log);
+    return file.found() == TailFile.Found.OWN ? kept.lastPage(log) : PageHeader.LIMIT - 1;
   }
 
   /** Who holds this node's pages besides its witnesses. No other node may learn this. */

@@ -15,12 +15,16 @@ import static repmesh.mesh.replication.Writes.verdicts;
 import static repmesh.mesh.replication.Writes.write;
 
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import repmesh.core.roster.Invitation;
 import repmesh.core.roster.Reporter;
 import repmesh.core.sync.Condition;
+import repmesh.mesh.log.PageStore;
+import repmesh.mesh.log.StoredPage;
 import repmesh.mesh.testing.FakeSigner;
 import repmesh.mesh.testing.TestMesh;
 import repmesh.mesh.testing.TestNode;
@@ -117,6 +121,28 @@ class StartTest {
     assertThatThrownBy(mesh.node(0).core()::attestDisk).hasMessageContaining("old copy");
     mesh.heal();
     write(mesh, 0, 3);
+  }
+
+  @Test
+  void aPageThatComesBackWithoutItsRequestsStopsNoPostAndNoStart() {
+    TestMesh mesh = written(7);
+    Writes.Snapshot snapshot = Writes.Snapshot.of(mesh.node(0));
+    write(mesh, 0, 2);
+    mesh.run(100);
+    // So a liar gives it, and so does a witness that has only heard it.
+    var disk = new PageStore(mesh.node(1).data());
+    disk.put(new StoredPage(Objects.requireNonNull(disk.get(0, 2)).page(), List.of()));
+    snapshot.putBack();
+    mesh.cut(seat -> seat < 2);
+    mesh.node(0).start();
+    mesh.run(2_000);
+    mesh.heal();
+
+    awaitWritable(mesh, 0);
+    write(mesh, 0, 3);
+    mesh.node(0).kill();
+    mesh.node(0).start();
+    write(mesh, 0, 2);
   }
 
   @Test

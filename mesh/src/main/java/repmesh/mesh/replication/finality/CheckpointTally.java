@@ -3,10 +3,13 @@ package repmesh.mesh.replication.finality;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.Hash;
+import repmesh.core.roster.Cells;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
@@ -92,11 +95,27 @@ final class CheckpointTally {
       int votes = voted - objections[i];
       BitSet authors = voters.get(log) ? exceptBySeat.get(log) : null;
       int others = votes - (authors != null && !authors.get(i) ? 1 : 0);
-      boolean isFinal = others >= finalQuorum(roster, seated.get(log));
+      boolean isFinal =
+          others >= finalQuorum(roster, seated.get(log))
+              && isWitnessed(i, voters, roster, directory.cells());
       if ((isFinal || votes >= wide) && directory.find(log) != null) {
         result.endorsed(log, rows.get(i).head(), isFinal);
       }
     }
     return voted >= wide;
+  }
+
+  /**
+   * Whether more of the log's witnesses have endorsed the row than can be liars, or most of them.
+   */
+  private boolean isWitnessed(int row, BitSet voters, Roster roster, Cells cells) {
+    int needed = Math.min(roster.liarsAtMost(), cells.count() / 2) + 1;
+    return IntStream.range(0, cells.count())
+            .map(cell -> cells.witness(cell, rows.get(row).log()))
+            .filter(seat ->
+                voters.get(seat) && !Objects.requireNonNull(exceptBySeat.get(seat)).get(row))
+            .limit(needed)
+            .count()
+        == needed;
   }
 }

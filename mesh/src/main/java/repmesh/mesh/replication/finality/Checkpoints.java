@@ -222,7 +222,7 @@ public final class Checkpoints {
     }
     var except = new BitSet();
     for (int i = 0; i < rows.size(); i++) {
-      except.set(i, !isOnLine(rows.get(i)));
+      except.set(i, !isOnLine(rows.get(i)) || lacksPages(rows.get(i)));
     }
     var endorsement = new HeadEndorsement(it.turn, it.tally.hash(), except);
     marks.sync(() -> said.add(new Said(endorsement, clock.uptimeMillis() + SAID_MILLIS)));
@@ -231,7 +231,15 @@ public final class Checkpoints {
 
   private boolean isAhead(Checkpoint.Row row) {
     return membership.directory().find(row.log()) != null
-        && row.head().number() > marks.line(row.log()).mark().number();
+        && (row.head().number() > marks.line(row.log()).mark().number() || lacksPages(row));
+  }
+
+  /** Every proof of a log's past will begin with that head, so a witness answers for having it. */
+  private boolean lacksPages(Checkpoint.Row row) {
+    Directory directory = membership.directory();
+    int cell = directory.cells().cellOf(directory.get(peers.self()));
+    return directory.cells().witness(cell, row.log()) == peers.self()
+        && !marks.line(row.log()).isOnDisk(row.head());
   }
 
   private boolean isOnLine(Checkpoint.Row row) {

@@ -44,7 +44,13 @@ public final class Finality {
     this.clock = machine.clock();
     this.diagnostics = diagnostics;
     marks =
-        new Marks(machine.keyFolder().marks(), machine.clock(), pages, membership, peers.self());
+        new Marks(
+            machine.keyFolder().marks(),
+            machine.disk(),
+            machine.clock(),
+            pages,
+            membership,
+            peers.self());
     checkpoints =
         new Checkpoints(
             peers, signatures, membership, clock, gossip, machine.random(), marks, this::endorsed);

@@ -95,6 +95,18 @@ final class Line {
     return head;
   }
 
+  /** Whether the disk has every page after the final head, up to that one of the line. */
+  boolean isOnDisk(Head head) {
+    if (head.number() <= finalHead.number()) {
+      return true;
+    }
+    StoredPage last =
+        pages.shelf().firstMissing(log, finalHead.number() + 1) > head.number()
+            ? held(head.number())
+            : null;
+    return last != null && last.page().head().equals(head);
+  }
+
   void heardOf(long number) {
     highestHeard = Math.max(highestHeard, number);
   }
@@ -176,9 +188,7 @@ final class Line {
     }
     // A page on the disk may have this node's receipt, so it was seen first.
     StoredPage stored = held(next.number());
-    if (stored != null
-        && !stored.page().head().equals(head)
-        && stored.page().header().previous().equals(mark.hash())) {
+    if (stored != null && !stored.page().head().equals(head)) {
       return false;
     }
     moveTo(head, next, uptimeMillis);

@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.host.Clock;
+import repmesh.core.host.Disk;
 import repmesh.core.host.SideRecord;
 import repmesh.core.roster.Reporter;
 import repmesh.mesh.log.Head;
@@ -30,6 +31,7 @@ final class Marks {
   private record Waiter(long version, Runnable done) {}
 
   private final SideRecord file;
+  private final Disk disk;
   private final Clock clock;
   private final PageStore pages;
   private final Membership membership;
@@ -44,9 +46,11 @@ final class Marks {
   private long savingVersion;
   private long savedVersion;
   private long savedMillis;
+  private int pageSyncs;
 
-  Marks(SideRecord file, Clock clock, PageStore pages, Membership membership, int self) {
+  Marks(SideRecord file, Disk disk, Clock clock, PageStore pages, Membership membership, int self) {
     this.file = file;
+    this.disk = disk;
     this.clock = clock;
     this.pages = pages;
     this.membership = membership;
@@ -108,8 +112,22 @@ final class Marks {
     }
   }
 
-  /** Calls back once the present marks would outlive a power cut. A hung disk drops old calls. */
+  /**
+   * Calls back once the present marks and pages would outlive a power cut. A hung disk drops calls.
+   */
   void sync(Runnable done) {
+    syncFile(() -> {
+      if (pageSyncs < Checkpoints.OPEN_TURNS) {
+        pageSyncs++;
+        disk.syncSoon(() -> {
+          pageSyncs--;
+          done.run();
+        });
+      }
+    });
+  }
+
+  private void syncFile(Runnable done) {
     if (markVersion <= savedVersion) {
       done.run();
       return;

@@ -109,9 +109,11 @@ final class MarkPoll {
 
   /** No page beyond this one of this node's line, and none off it, had been acknowledged. */
   long end() {
-    // The holders of a page that is still spreading can be too few to be heard. Its author knows.
-    long byAuthor =
-        sources.isSilent(log) || ageMillis() >= Timing.SPREAD_MILLIS ? 0 : endsBy.get(log);
+    // The holders of a page can be too few to be missed by a count of seats. Its author knows.
+    long byAuthor = endsBy.get(log);
+    if (sources.isSilent(log) || ageMillis() >= Timing.SPREAD_MILLIS) {
+      byAuthor = Math.min(byAuthor, endByHolders());
+    }
     return Math.max(
         byAuthor, Math.min(endAmong(seats), Math.max(endAmong(witnesses), endAmong(sample))));
   }
@@ -143,6 +145,25 @@ final class MarkPoll {
         endsBy.put(peer, Math.min(endsBy.get(peer), last));
       }
     }
+  }
+
+  /** The seats that may have more than this page are too few, or in too few cells, to store one. */
+  private long endByHolders() {
+    int others = seats.size() - (seats.contains(log) ? 1 : 0);
+    long end = nthLowest(seats, endsBy, Math.max(1, others - Roster.liarsAmong(seats.size()) - 1));
+    var cellEnds = new TreeMap<Long, Integer>();
+    for (IntList cell : sources.cells()) {
+      cellEnds.merge(
+          cell.intStream().mapToLong(endsBy::get).max().orElse(0), cell.size(), Integer::sum);
+    }
+    int left = seats.size();
+    for (Map.Entry<Long, Integer> cells : cellEnds.entrySet()) {
+      left -= cells.getValue();
+      if (left <= seats.size() / 2) {
+        return Math.min(end, cells.getKey());
+      }
+    }
+    return end;
   }
 
   private long endAmong(IntList group) {

@@ -79,7 +79,9 @@ public final class StoredLogs {
             sources,
             finality,
             membership,
-            log -> log == self ? replication.head().number() : replication.lastReceipt(log));
+            log ->
+                Math.max(
+                    log == self ? replication.head().number() : 0, replication.lastReceipt(log)));
     reads = new LogReads(self, machine, pages, finality, replication, searches, polls);
     catchUp = new MarkCatchUp(machine.clock(), signatures, membership, finality, searches, polls);
     missedEnds = new MissedEnds(polls);

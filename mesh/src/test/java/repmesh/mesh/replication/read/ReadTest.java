@@ -84,6 +84,42 @@ class ReadTest {
   }
 
   @Test
+  void aHolderThatHasLostBothFoldersNeverSaysThatALogEnds() {
+    TestMesh mesh = TestMesh.ready(5, 7);
+    write(mesh, 0, 1, 3);
+    mesh.run(FINAL_MILLIS);
+    mesh.cut(node -> node < 3);
+    write(mesh, 0, 4, 4);
+    mesh.node(2).kill();
+    mesh.node(2).data().wipe();
+    mesh.node(2).besideKey().wipe();
+    mesh.cut(node -> node < 2);
+    mesh.node(2).start();
+    mesh.run(FINAL_MILLIS);
+    assertThat(readAt(mesh, node -> node >= 2, 0, 100, false))
+        .hasOnlyElementsOfType(Reading.Unavailable.class);
+
+    mesh.heal();
+    assertThat(readAt(mesh, _ -> true, 0, 100, false)).containsOnly(entries(1, 4));
+  }
+
+  @Test
+  void theRestNeverSayThatALogEndsWhileAThirdOfTheSeatsWriteOn() {
+    TestMesh mesh = TestMesh.ready(40, 8);
+    write(mesh, 0, 1, 3);
+    mesh.run(FINAL_MILLIS);
+    List<Integer> holders = Reads.witnesses(mesh, 0).subList(0, 12);
+    mesh.cut(node -> node == 0 || holders.contains(node));
+    write(mesh, 0, 4, 4);
+    mesh.run(FINAL_MILLIS);
+    assertThat(readAt(mesh, node -> node > 0 && !holders.contains(node), 0, 100, false))
+        .hasOnlyElementsOfType(Reading.Unavailable.class);
+
+    mesh.heal();
+    assertThat(readAt(mesh, _ -> true, 0, 100, false)).containsOnly(entries(1, 4));
+  }
+
+  @Test
   void aNodeThatIsCutOffGivesWhatIsFinalButNeverSaysThatALogEnds() {
     TestMesh mesh = TestMesh.ready(7, 4);
     write(mesh, 0, 1, 3);

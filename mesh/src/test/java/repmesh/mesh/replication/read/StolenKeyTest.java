@@ -112,6 +112,46 @@ class StolenKeyTest {
     assertThat(read(mesh, 2, 0, 1, 5, false)).isEqualTo(entries(1, 5));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {7, 16, 40, 64})
+  void aPageWhosePlaceOnTheDisksIsTakenLeavesThePastReadable(int seats) {
+    TestMesh mesh = withFinalPast(seats);
+    var squatter = new Thief(mesh, 0, 5);
+    squatter.forge();
+    // Gossip ignores a page from the future, so this proves no fork.
+    squatter.send(
+        squatter.forge(squatter.nextLink(), mesh.nowMillis() + 86_400_000),
+        witnesses(mesh, 0)::contains);
+    var thief = new Thief(mesh, 0, 5);
+    IntStream.range(0, 2).forEach(_ -> thief.gossip(thief.forge(), _ -> true));
+    mesh.node(0).kill();
+    mesh.run(FINAL_MILLIS);
+
+    assertThat(readAt(mesh, _ -> true, 0, 5, false)).containsOnly(entries(1, 5));
+  }
+
+  @Test
+  void aHeardPageThatAPowerCutTakesFromEveryDiskLeavesThePastReadable() {
+    TestMesh mesh = withFinalPast(7);
+    var thief = new Thief(mesh, 0, 5);
+    mesh.node(0).kill();
+    var checkpoints = new ArrayList<byte[]>();
+    mesh.filter(
+        (_, _, frame) -> MessageType.of(frame) != MessageType.CHECKPOINT || checkpoints.add(frame));
+    for (int page = 0; page < 100 && checkpoints.isEmpty(); page++) {
+      thief.gossip(thief.forge(), _ -> true);
+      mesh.run(200);
+    }
+    // The marks are synced for the checkpoint, and the last page is not.
+    mesh.run(100);
+    assertThat(checkpoints).isNotEmpty();
+    mesh.running().forEach(TestNode::cutPower);
+    mesh.nodes().stream().skip(1).forEach(TestNode::start);
+    mesh.run(FINAL_MILLIS);
+
+    assertThat(readAt(mesh, _ -> true, 0, 5, false)).containsOnly(entries(1, 5));
+  }
+
   @Test
   void aWitnessThatSawTheForgeryFirstNeverGivesItAndEndsWithTheFinalLine() {
     TestMesh mesh = withFinalPast(7);

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.Hash;
 import repmesh.core.custody.Reading;
 import repmesh.core.log.RequestKey;
+import repmesh.mesh.gossip.GossipMessage;
+import repmesh.mesh.gossip.Item;
 import repmesh.mesh.log.Allowance;
 import repmesh.mesh.log.Ancestry;
 import repmesh.mesh.log.Head;
@@ -63,10 +65,14 @@ final class Thief {
   }
 
   StoredPage forge(SkipLink link) {
+    return forge(link, mesh.nowMillis());
+  }
+
+  StoredPage forge(SkipLink link, long stamp) {
     PageHeader last = line.isEmpty() ? PageHeader.origin(log) : line.getLast().page().header();
     byte[] content = Page.encode(List.of(verdict(1_000 + (int) last.nextSeq())));
     var requests = List.of(new StoredPage.Request(new RequestKey(1, last.number()), 0, 1));
-    long stamp = mesh.nowMillis();
+
     var header =
         new PageHeader(
             log,
@@ -94,6 +100,15 @@ final class Thief {
         .map(TestNode::number)
         .filter(to -> to != log && nodes.test(to))
         .forEach(to -> mesh.inject(log, to, new Store(page, Sections.NONE)));
+  }
+
+  /** Lets those nodes hear the page, and asks none to store it. */
+  void gossip(StoredPage page, IntPredicate nodes) {
+    mesh.running().stream()
+        .map(TestNode::number)
+        .filter(to -> to != log && nodes.test(to))
+        .forEach(to ->
+            mesh.inject(log, to, new GossipMessage.Relay(List.of(Item.of(page.page(), null)))));
   }
 
   /** Puts its line on a node's disk, in place of what is there. */
