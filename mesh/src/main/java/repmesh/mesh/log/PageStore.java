@@ -14,8 +14,14 @@ public record PageStore(Shelf shelf) {
 
   /** Whether an operator has moved the page off this disk. */
   public boolean isArchived(int reporter, long number) {
-    return shelf.firstMissing(reporter, number) > number
-        && shelf.ceiling(reporter, number) != number;
+    return archivedThrough(reporter, number) > 0;
+  }
+
+  /** The last of the archived pages that begin with this one, or 0. */
+  public long archivedThrough(int reporter, long from) {
+    long held = shelf.ceiling(reporter, from);
+    long end = Math.min(shelf.firstMissing(reporter, from), held == 0 ? Long.MAX_VALUE : held);
+    return end > from ? end - 1 : 0;
   }
 
   public boolean holds(Page page) {

@@ -24,6 +24,9 @@ final class Keepers {
   /** Enough with half the seats out of reach. */
   private static final int MOST = 256;
 
+  /** Of so many, expected, three are honest at the {@link #ODDS}. */
+  private static final int VOLUNTEERS = 40;
+
   /** For each size of the sample. The fleet's odds add up over sizes, rosters and nodes. */
   private static final double ODDS = 2.5e-11;
 
@@ -50,6 +53,15 @@ final class Keepers {
         Math.clamp(
             (long) Placement.COPIES + liars - witnesses, 0, Math.min(USUAL_MOST, order.size()));
     this.size = usualSize;
+  }
+
+  /**
+   * The chance with which each seat stands in for keepers that are gone, when that share of the
+   * keys has been retired. The fewer the keepers, the less any can be spared.
+   */
+  double volunteerChance(double retiredShare) {
+    double need = 3 * retiredShare + 1 - (double) usualSize / USUAL_MOST;
+    return usualSize == 0 || retiredShare == 0 ? 0 : Math.min(1, need) * VOLUNTEERS / candidates;
   }
 
   /** Every candidate, in the private order. */
@@ -134,7 +146,7 @@ final class Keepers {
     return Math.min(order.size(), from + Math.max(2, Math.ceilDiv(from, 5)));
   }
 
-  private static long rank(Hash secret, int seat) {
+  static long rank(Hash secret, int seat) {
     var out = new ByteWriter();
     secret.write(out);
     out.number(seat);

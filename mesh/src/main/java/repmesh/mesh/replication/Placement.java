@@ -73,6 +73,20 @@ final class Placement {
     return seats;
   }
 
+  /**
+   * Whether this seat keeps that whole log in place of retired keepers. Only the author knew those,
+   * and it may be gone too, so each seat decides by a private draw.
+   */
+  boolean volunteersFor(Reporter author) {
+    Roster roster = membership.directory().roster();
+    double retiredShare =
+        author.retired()
+            ? 1
+            : (double) (roster.rows().size() - roster.listed().size()) / roster.seatCount();
+    double draw = (Keepers.rank(secret, Reporter.LIMIT + author.number()) >>> 11) * 0x1p-53;
+    return !Reporter.isGuest(peers.self()) && draw < layout().keepers.volunteerChance(retiredShare);
+  }
+
   void passOver(int seat) {
     passedOver.add(seat);
   }

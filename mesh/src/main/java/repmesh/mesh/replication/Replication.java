@@ -152,6 +152,11 @@ public final class Replication {
     return file.found() == TailFile.Found.OWN ? kept.lastPage(log) : PageHeader.LIMIT - 1;
   }
 
+  /** Whether this node keeps that whole log though it is no witness of it. */
+  public boolean volunteersFor(Reporter author) {
+    return placement.volunteersFor(author);
+  }
+
   /** Who holds this node's pages besides its witnesses. No other node may learn this. */
   public IntList keepers() {
     return placement.keepers();

@@ -4,6 +4,8 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +15,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import repmesh.core.bytes.ByteWriter;
 import repmesh.core.host.Clock;
 import repmesh.mesh.host.Peers;
 import repmesh.mesh.log.Head;
@@ -32,6 +35,9 @@ final class PageSearches {
 
   /** A pass that got part of the way down is followed by another, from there. */
   private static final int MAX_PASSES = 4;
+
+  private static final Comparator<Head> BY_BYTES =
+      Comparator.comparing(it -> ByteWriter.encode(it::write), Arrays::compare);
 
   /** Who is asked after this node itself. */
   enum Reach {
@@ -59,8 +65,15 @@ final class PageSearches {
    * @param pages the first of the span, or none
    * @param stuckAt if none, the page from which nobody showed the way on
    * @param mostAnswered whether most of the log's witnesses answered
+   * @param isExhaustive whether {@linkplain Sources#leaveNoHope nobody is left} to wait for
+   * @param archivedThrough the last page from the span's first that the holders have archived, or 0
    */
-  record Found(List<StoredPage> pages, long stuckAt, boolean mostAnswered) {}
+  record Found(
+      List<StoredPage> pages,
+      long stuckAt,
+      boolean mostAnswered,
+      boolean isExhaustive,
+      long archivedThrough) {}
 
   private final Peers peers;
   private final Clock clock;
@@ -68,6 +81,9 @@ final class PageSearches {
   private final Sources sources;
   private final RandomGenerator random;
   private final Map<Long, Search> searches = new TreeMap<>();
+
+  /** For each log, the last final head up to which this disk had no gap. */
+  private final Map<Integer, Head> gapFreeHeads = new TreeMap<>();
 
   PageSearches(Peers peers, Clock clock, PageStore pages, Sources sources, RandomGenerator random) {
     this.peers = peers;
@@ -86,6 +102,15 @@ final class PageSearches {
     search.beginPass();
   }
 
+  /** Later heads lead through any later gap, so the pages before it are proved from this one. */
+  void holdsUpTo(int log, Head finalHead) {
+    gapFreeHeads.put(log, finalHead);
+  }
+
+  Head gapFreeHead(int log) {
+    return gapFreeHeads.getOrDefault(log, Head.NONE);
+  }
+
   void tick() {
     List.copyOf(searches.values()).forEach(Search::tick);
   }
@@ -94,6 +119,9 @@ final class PageSearches {
     if (peers.mayServe(peer)) {
       var prover = new Prover(pages, ask);
       Proof proof = prover.prove();
+      if (proof.pages().isEmpty()) {
+        proof = prover.withWordOnPages(proof, gapFreeHead(ask.log()));
+      }
       if (peer != peers.self()) {
         peers.charge(peer, proof.bytes() + prover.bytesRead() / 16);
       }
@@ -116,6 +144,8 @@ final class PageSearches {
     private final Deque<Integer> unasked = new ArrayDeque<>();
     private final Map<Integer, Head> waiting = new TreeMap<>();
     private final IntSet answered = new IntOpenHashSet();
+    private final Map<Head, IntSet> vouchers = new TreeMap<>(BY_BYTES);
+    private final Map<Integer, Long> archived = new TreeMap<>();
     private Head anchor;
     private Head anchorOfPass;
     private int passes;
@@ -168,13 +198,33 @@ final class PageSearches {
           finish(proof.pages());
           return;
         }
-      } else if (!proof.path().isEmpty()) {
-        PageHeader lowest = proof.path().getLast();
-        if (lowest.number() > 1 && lowest.number() <= anchor.number()) {
-          anchor = new Head(lowest.number() - 1, lowest.previous());
-        }
+      } else {
+        goDown(peer, asked, proof);
       }
       ask(peer == peers.self() || waiting.size() >= MAX_WAITING ? 1 : 2);
+    }
+
+    private void goDown(int peer, Head asked, Proof proof) {
+      PageHeader lowest = proof.path().isEmpty() ? null : proof.path().getLast();
+      if (lowest != null && lowest.number() > 1 && lowest.number() <= anchor.number()) {
+        anchor = new Head(lowest.number() - 1, lowest.previous());
+      }
+      boolean isSelf = peer == peers.self();
+      if (!isSelf && !sources.isSeat(peer)) {
+        return;
+      }
+      archived.put(peer, proof.archivedThrough());
+      for (Head head : isSelf || peer != query.log ? proof.vouched() : List.<Head>of()) {
+        IntSet seats = vouchers.computeIfAbsent(head, _ -> new IntOpenHashSet());
+        seats.add(peer);
+        // Even where no seat may lie, one stolen key is not to rewrite a past.
+        if (head.number() < asked.number()
+            && (isSelf || seats.size() > Math.max(1, sources.liars()))) {
+          anchor = head.number() < anchor.number() ? head : anchor;
+          unasked.addFirst(peer);
+          return;
+        }
+      }
     }
 
     private void ask(int count) {
@@ -200,9 +250,25 @@ final class PageSearches {
 
     private void finish(List<StoredPage> found) {
       searches.remove(id);
-      IntList witnesses = found.isEmpty() ? sources.witnesses(query.log) : IntList.of();
+      if (!found.isEmpty()) {
+        done.accept(new Found(found, 0, false, false, 0));
+        return;
+      }
+      IntList witnesses = sources.witnesses(query.log);
       long heard = witnesses.intStream().filter(answered::contains).count();
-      done.accept(new Found(found, anchor.number(), 2 * heard > witnesses.size()));
+      long archivedThrough =
+          archived.values().stream()
+              .sorted(Comparator.reverseOrder())
+              .skip(Math.min(sources.liars(), witnesses.size() / 2))
+              .findFirst()
+              .orElse(0L);
+      done.accept(
+          new Found(
+              found,
+              anchor.number(),
+              2 * heard > witnesses.size(),
+              sources.leaveNoHope(query.log, answered),
+              Math.min(archivedThrough, query.anchor.number())));
     }
   }
 }

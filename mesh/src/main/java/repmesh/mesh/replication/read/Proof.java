@@ -18,10 +18,22 @@ import repmesh.mesh.wire.MessageType;
  *
  * @param path headers from the anchor's down, each of which the one before links to
  * @param pages in order, with no gap. The end of the path links to the last, or that is the anchor
+ * @param vouched without pages, the way to them from an earlier final head, on the holder's word
+ * @param archivedThrough the last page of those from the span's first that it has archived, or 0
  */
-record Proof(long id, List<PageHeader> path, List<StoredPage> pages) implements Message {
+record Proof(
+    long id,
+    List<PageHeader> path,
+    List<StoredPage> pages,
+    List<Head> vouched,
+    long archivedThrough)
+    implements Message {
   static final int MAX_PATH = 160;
   static final int MAX_PAGES = 128;
+
+  Proof(long id, List<PageHeader> path, List<StoredPage> pages) {
+    this(id, path, pages, List.of(), 0);
+  }
 
   /**
    * Whether all of it is on the anchor's line, and its pages begin where the span does. For a span
@@ -62,7 +74,9 @@ record Proof(long id, List<PageHeader> path, List<StoredPage> pages) implements 
     return new Proof(
         in.fixed64(),
         in.list(MAX_PATH, PageHeader::read),
-        in.list(MAX_PAGES, StoredPage::readHeld));
+        in.list(MAX_PAGES, StoredPage::readHeld),
+        in.list(MAX_PATH, Head::read),
+        in.number());
   }
 
   @Override
@@ -75,5 +89,7 @@ record Proof(long id, List<PageHeader> path, List<StoredPage> pages) implements 
     out.fixed64(id);
     out.list(path, PageHeader::write);
     out.list(pages, StoredPage::write);
+    out.list(vouched, Head::write);
+    out.number(archivedThrough);
   }
 }

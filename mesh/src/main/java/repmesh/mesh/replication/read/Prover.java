@@ -34,7 +34,7 @@ final class Prover {
     if (ask.anchor().number() == 0) {
       return new Proof(ask.id(), List.of(), runFrom(ask.span().from(), PageHeader.LIMIT - 1));
     }
-    List<PageHeader> toFirst = descend(ask.span());
+    List<PageHeader> toFirst = descend(ask.anchor(), ask.span());
     if (toFirst.isEmpty() || ask.span().beginsBefore(toFirst.getLast())) {
       return new Proof(ask.id(), toFirst, List.of());
     }
@@ -42,7 +42,7 @@ final class Prover {
     // The run may turn onto a dead branch, or the way to its end may have a gap.
     for (int size = run.size(); size > 1; size /= 2) {
       long last = run.get(size - 1).page().number();
-      List<PageHeader> path = descend(Span.pages(last, last));
+      List<PageHeader> path = descend(ask.anchor(), Span.pages(last, last));
       if (path.getLast().number() == last) {
         return new Proof(ask.id(), path.subList(0, path.size() - 1), run.subList(0, size));
       }
@@ -50,14 +50,27 @@ final class Prover {
     return new Proof(ask.id(), toFirst.subList(0, toFirst.size() - 1), run.subList(0, 1));
   }
 
+  /** Adds to a proof without pages what this node knows of them otherwise. */
+  Proof withWordOnPages(Proof partial, Head earlierFinalHead) {
+    Span span = ask.span();
+    List<Head> vouched =
+        descend(earlierFinalHead, span).stream()
+            .filter(it -> !span.beginsAfter(it))
+            .map(PageHeader::head)
+            .toList();
+    long archived =
+        span.unit() == Span.Unit.PAGES ? pages.archivedThrough(ask.log(), span.from()) : 0;
+    return new Proof(ask.id(), partial.path(), List.of(), vouched, archived);
+  }
+
   long bytesRead() {
     return read.values().stream().flatMap(Optional::stream).mapToLong(Proof::bytesOf).sum();
   }
 
-  /** The headers from the anchor's to that of the span's first page, or as far as they are here. */
-  private List<PageHeader> descend(Span span) {
+  /** The headers from that head's to that of the span's first page, or as far as they are here. */
+  private List<PageHeader> descend(Head from, Span span) {
     var path = new ArrayList<PageHeader>();
-    PageHeader at = header(ask.anchor());
+    PageHeader at = header(from);
     while (at != null && path.size() < Proof.MAX_PATH) {
       path.add(at);
       if (!span.beginsBefore(at)) {

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntToLongFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
@@ -39,15 +40,19 @@ final class Repair {
   /** A whole stretch stays so while its newest pages take no longer than this to come. */
   private static final long GRACE_MILLIS = 3_000;
 
-  /** Pages that nobody has given for so long are no longer waited for. */
+  /** Pages that nobody has given for so long are warned of, and perhaps no longer waited for. */
   private static final long GIVE_UP_MILLIS = 20_000;
+
+  /** Liars may have said that pages are archived, so those are sought again this often. */
+  private static final long RECHECK_MILLIS = 600_000;
 
   /** A search in vain asks every seat, so the time between two grows with the mesh. */
   private static final long BACKOFF_MILLIS_PER_SEAT = 1_000;
 
   /**
    * LACKING -> WHOLE when a pass has got all and is synced; LACKING -> SHORT when passes have long
-   * been in vain; SHORT -> WHOLE; WHOLE -> LACKING when a page is missing that is not the newest.
+   * left nobody to wait for; SHORT -> WHOLE; WHOLE -> LACKING when a page is missing that is not
+   * the newest.
    */
   private enum Health {
     LACKING,
@@ -105,7 +110,9 @@ final class Repair {
     saved = Objects.requireNonNullElse(disk.load(FILE), new byte[0]);
     var in = new ByteReader(saved);
     while (in.remaining() > 0) {
-      proved.put(new Start(Reporter.readNumber(in), in.number()), in.number());
+      var start = new Start(Reporter.readNumber(in), in.number());
+      proved.put(start, in.number());
+      searches.holdsUpTo(start.log, Head.read(in));
     }
   }
 
@@ -127,22 +134,18 @@ final class Repair {
 
   /** The logs of which pages are still waited for. */
   List<Integer> lacking() {
-    return logsThatAre(Health.LACKING);
+    return logsWhere(it -> it.health == Health.LACKING);
   }
 
   /** The logs with pages that nobody in reach gives. */
   List<Integer> givenUp() {
-    return logsThatAre(Health.SHORT);
+    return logsWhere(Duty::hasLongLacked);
   }
 
-  private List<Integer> logsThatAre(Health health) {
+  private List<Integer> logsWhere(Predicate<Duty> test) {
     takeDoubts();
     duties.values().forEach(Duty::checkHealth);
-    return duties.values().stream()
-        .filter(it -> it.health == health)
-        .map(it -> it.log)
-        .distinct()
-        .toList();
+    return duties.values().stream().filter(test).map(it -> it.log).distinct().toList();
   }
 
   private void takeDoubts() {
@@ -173,6 +176,7 @@ final class Repair {
       out.number(start.log);
       out.number(start.page);
       out.number(page);
+      searches.gapFreeHead(start.log).write(out);
     });
     if (!Arrays.equals(saved, out.toBytes())) {
       saved = out.toBytes();
@@ -192,7 +196,17 @@ final class Repair {
     private @Nullable Pass pass;
     private long passMillis;
 
-    /** When a pass last ended other than with the witnesses' word that they lack a page. */
+    /** When a pass last got all, and when one last did not. */
+    private long wholeMillis = clock.uptimeMillis();
+
+    private long inVainMillis = wholeMillis;
+
+    /** Earlier pages are on this disk, or in their other holders' archives. */
+    private long owedFrom;
+
+    private final Every rechecks = new Every(RECHECK_MILLIS);
+
+    /** When a pass last ended with nothing missing, or with someone to wait for. */
     private long hopeMillis = clock.uptimeMillis();
 
     /** The mark at the last two reviews. Later pages are likely on their way from their author. */
@@ -203,6 +217,7 @@ final class Repair {
     Duty(Start start) {
       this.start = start;
       this.log = start.log;
+      this.owedFrom = start.page;
       this.newerMark = finality.mark(log);
       this.olderMark = newerMark;
     }
@@ -211,6 +226,10 @@ final class Repair {
       last = lastPage;
       olderMark = newerMark;
       newerMark = finality.mark(log);
+      Head settled = finality.finalHead(log);
+      if (start.page == 1 && pages.shelf().firstMissing(log, owedFrom) > settled.number()) {
+        searches.holdsUpTo(log, settled);
+      }
       checkHealth();
     }
 
@@ -219,9 +238,13 @@ final class Repair {
       long owed =
           Math.min(last, Math.max(extent.applyAsLong(log), isLate ? olderMark.number() : 0));
       if (health == Health.WHOLE
-          && (doubtedFrom <= last || pages.shelf().firstMissing(log, start.page) <= owed)) {
+          && (doubtedFrom <= last || pages.shelf().firstMissing(log, owedFrom) <= owed)) {
         health = Health.LACKING;
       }
+    }
+
+    boolean hasLongLacked() {
+      return inVainMillis - wholeMillis >= GIVE_UP_MILLIS;
     }
 
     boolean isDue() {
@@ -239,7 +262,7 @@ final class Repair {
               && olderMark.number() > finality.finalHead(log).number()
               && olderMark.equals(finality.onLine(log, olderMark.number()));
       pass = new Pass(this, mayWait ? olderMark : finality.mark(log));
-      pass.proceed(start.page);
+      pass.proceed(rechecks.isDue(passMillis) ? start.page : owedFrom);
     }
 
     void endPass(Pass ended) {
@@ -254,9 +277,11 @@ final class Repair {
       }
       if (ended.failures == 0) {
         health = Health.WHOLE;
+        wholeMillis = uptimeMillis;
         backoff.succeeded(uptimeMillis + StoredLogs.REVIEW_MILLIS / 2);
       } else {
         health = uptimeMillis - hopeMillis >= GIVE_UP_MILLIS ? Health.SHORT : Health.LACKING;
+        inVainMillis = uptimeMillis;
         backoff.failed(uptimeMillis);
       }
     }
@@ -324,13 +349,19 @@ final class Repair {
     /** A proof covers neither a page's signature nor that its holder kept the requests' keys. */
     private boolean isFit(StoredPage stored) {
       return pages.holds(stored.page())
-          || ((log != self || stored.isWhole() || duty.health == Health.SHORT)
+          || ((log != self || stored.isWhole() || duty.hasLongLacked())
               && stored.page().signed().isGenuine(membership.directory(), signatures));
     }
 
     private void take(long first, PageSearches.Found found) {
+      if (found.archivedThrough() >= first) {
+        duty.owedFrom =
+            failures == 0 ? Math.max(duty.owedFrom, found.archivedThrough() + 1) : duty.owedFrom;
+        proceed(found.archivedThrough() + 1);
+        return;
+      }
       if (found.pages().isEmpty()) {
-        leaveOut(first, found.stuckAt(), found.mostAnswered());
+        leaveOut(first, found.stuckAt(), found.isExhaustive());
         proceed(found.stuckAt() + 1);
         return;
       }
@@ -346,9 +377,9 @@ final class Repair {
       proceed(found.pages().getLast().page().number() + 1);
     }
 
-    private void leaveOut(long first, long last, boolean mostAnswered) {
+    private void leaveOut(long first, long last, boolean isExhaustive) {
       failures++;
-      unanswered += mostAnswered ? 0 : 1;
+      unanswered += isExhaustive ? 0 : 1;
       long unproved = pages.shelf().ceiling(log, Math.max(first, provedBefore + 1));
       if (unproved > 0 && unproved <= last) {
         provedThrough = Math.min(provedThrough, unproved - 1);

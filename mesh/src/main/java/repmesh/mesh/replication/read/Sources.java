@@ -2,6 +2,7 @@ package repmesh.mesh.replication.read;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -73,6 +74,28 @@ final class Sources {
     return newest != null
         && clock.nowMillis() - newest.stampMillis()
             > Timing.HEARTBEAT_MILLIS + Timing.SPREAD_MILLIS;
+  }
+
+  int liars() {
+    return membership.inForce().liarsAtMost();
+  }
+
+  /** Whether the key counts, and has not been retired since. */
+  boolean isSeat(int node) {
+    List<Reporter> rows = membership.inForce().rows();
+    return node < rows.size()
+        && rows.get(node).isSeated()
+        && !membership.directory().get(node).retired();
+  }
+
+  /**
+   * Whether to stop waiting for pages that these nodes lack. A silent seat may have the last copy,
+   * unless the author has made the pages up, and then it is one of the liars itself.
+   */
+  boolean leaveNoHope(int log, IntSet lacking) {
+    long silent = seats().intStream().filter(it -> isSeat(it) && !lacking.contains(it)).count();
+    long suspects = silent + (isSeat(log) && lacking.contains(log) ? 1 : 0);
+    return silent == 0 || (log != self && suspects <= liars());
   }
 
   /** The log's other witnesses and its author, shuffled, with the silent ones last. */

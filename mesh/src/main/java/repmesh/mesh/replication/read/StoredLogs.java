@@ -123,7 +123,9 @@ public final class StoredLogs {
   public void membershipChanged() {
     wholeLogs.clear();
     for (Reporter author : membership.directory().reporters()) {
-      if (author.number() == self || sources.nearestWitness(author.number()) == self) {
+      if (author.number() == self
+          || sources.nearestWitness(author.number()) == self
+          || replication.volunteersFor(author)) {
         wholeLogs.add(author.number());
       }
     }

@@ -6,6 +6,7 @@ import static repmesh.mesh.replication.read.Reads.entries;
 import static repmesh.mesh.replication.read.Reads.isRepaired;
 import static repmesh.mesh.replication.read.Reads.read;
 import static repmesh.mesh.replication.read.Reads.readAll;
+import static repmesh.mesh.replication.read.Reads.readAt;
 import static repmesh.mesh.replication.read.Reads.synced;
 import static repmesh.mesh.replication.read.Reads.verdicts;
 import static repmesh.mesh.replication.read.Reads.wipe;
@@ -20,9 +21,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.custody.Reading;
 import repmesh.core.custody.RepairStatus;
 import repmesh.core.log.Entry;
+import repmesh.core.roster.Roster;
 import repmesh.mesh.testing.MemoryFolder;
 import repmesh.mesh.testing.TestMesh;
 import repmesh.mesh.testing.TestNode;
+import repmesh.mesh.wire.MessageType;
 
 class RepairTest {
   @ParameterizedTest
@@ -104,14 +107,98 @@ class RepairTest {
     mesh.running().forEach(node -> lose(node, 1));
     TestNode node = mesh.node(1);
     wipe(node);
-    mesh.await(60_000, () -> isRepaired(node));
-    assertThat(node.core().status().repair().shortOfCopies()).containsExactly(0);
+    mesh.run(60_000);
+    assertThat(node.core().status().repair()).isEqualTo(new RepairStatus(false, 1, List.of(0)));
     assertThat(synced(node, 0)).isEqualTo(verdicts(2, 9));
     assertThat(readAll(mesh, 1, 0)).isInstanceOf(Reading.Unavailable.class);
 
     mesh.node(0).start();
     mesh.await(30_000, () -> node.core().status().repair().shortOfCopies().isEmpty());
     assertThat(synced(node, 0)).isEqualTo(verdicts(1, 9));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 7})
+  void noNodeSaysRepairedWhileTheLastCopyIsOutOfReachAndEarlierPagesAreFetchedAndRead(int seats) {
+    TestMesh mesh = TestMesh.ready(seats, 9);
+    write(mesh, 0, 1, 20);
+    mesh.run(FINAL_MILLIS);
+    mesh.filter((_, _, frame) -> MessageType.of(frame) != MessageType.CHECKPOINT);
+    write(mesh, 0, 21, 40);
+    mesh.run(2_000);
+    mesh.cut(node -> node == 1);
+    List<TestNode> rest = mesh.nodes().stream().filter(it -> it.number() != 1).toList();
+    rest.forEach(node -> IntStream.rangeClosed(21, 32).forEach(page -> lose(node, page)));
+    wipe(mesh.node(0));
+    mesh.filter((_, _, _) -> true);
+    mesh.run(70_000);
+    assertThat(rest)
+        .extracting(node -> node.core().status().repair())
+        .containsOnly(new RepairStatus(false, 1, List.of(0)));
+    assertThat(synced(mesh.node(0), 0)).containsAll(verdicts(1, 20));
+
+    rest.forEach(TestNode::kill);
+    mesh.node(0).data().wipe();
+    rest.forEach(TestNode::start);
+    assertThat(readAt(mesh, node -> node != 1, 0, 20, false)).containsOnly(entries(1, 20));
+
+    mesh.heal();
+    mesh.awaitAll(60_000, Reads::isRepaired);
+    assertThat(mesh.nodes()).allMatch(node -> synced(node, 0).equals(verdicts(1, 40)));
+  }
+
+  @Test
+  void pagesThatALiarMayHaveMadeUpAreNotWaitedForThoughItStaysSilent() {
+    TestMesh mesh = TestMesh.ready(7, 10);
+    write(mesh, 0, 1, 9);
+    mesh.run(FINAL_MILLIS);
+    mesh.node(0).kill();
+    mesh.running().forEach(node -> lose(node, 1));
+    mesh.awaitAll(
+        60_000,
+        node -> node.core().status().repair().equals(new RepairStatus(true, 0, List.of(0))));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {7, 21})
+  void pagesThatAllOthersHaveArchivedAreNotShortOfCopiesAndSeldomSought(int seats) {
+    TestMesh mesh = TestMesh.ready(seats, 11);
+    write(mesh, 0, 1, 20);
+    mesh.run(FINAL_MILLIS);
+    witnesses(mesh, 0).forEach(node -> mesh.node(node).data().archive(0, 8));
+    // One holder's word is not enough.
+    mesh.node(witnesses(mesh, 0).getFirst()).data().archive(0, 12);
+    TestNode node = mesh.node(0);
+    wipe(node);
+    mesh.await(20_000, () -> isRepaired(node));
+    mesh.filter((_, _, frame) -> {
+      assertThat(MessageType.of(frame)).isNotEqualTo(MessageType.ASK_PROOF);
+      return true;
+    });
+    mesh.run(30_000);
+    assertThat(node.core().status().repair()).isEqualTo(new RepairStatus(true, 0, List.of()));
+    assertThat(synced(node, 0)).isEqualTo(verdicts(9, 20));
+  }
+
+  @Test
+  void whereAllWitnessesMayLieALogOutlivesItsAuthorAndKeepers() {
+    TestMesh mesh = TestMesh.ready(84, 12);
+    write(mesh, 0, 1, 3);
+    mesh.awaitAll(FINAL_MILLIS, node -> node.core().finalHead(0).number() == 3);
+    List<Integer> witnesses = witnesses(mesh, 0);
+    Roster next = mesh.founders().roster();
+    for (TestNode node : mesh.nodes()) {
+      if (!witnesses.contains(node.number()) && !synced(node, 0).isEmpty()) {
+        node.kill();
+        next = next.rotate("sensor-" + node.number(), TestMesh.applicant(next.rows().size()).key());
+      }
+    }
+    mesh.running().getFirst().core().enrol(TestMesh.sign(next), _ -> {});
+    mesh.run(5_000);
+    mesh.awaitAll(30_000, Reads::isRepaired);
+    assertThat(mesh.running())
+        .filteredOn(it -> !witnesses.contains(it.number()) && synced(it, 0).equals(verdicts(1, 3)))
+        .hasSizeBetween(3, 60);
   }
 
   @Test

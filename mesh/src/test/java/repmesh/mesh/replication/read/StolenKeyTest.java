@@ -79,6 +79,28 @@ class StolenKeyTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {5, 16})
+  void liarsThatVouchForAForgedPastAreNotBelieved(int seats) {
+    TestMesh mesh = withFinalPast(seats);
+    var thief = new Thief(mesh, 0, 0);
+    StoredPage forged = thief.forge();
+    int reader = seats - 1;
+    mesh.filter((from, to, frame) -> {
+      if (MessageType.of(frame) != MessageType.ASK_PROOF) {
+        return true;
+      }
+      AskProof ask = AskProof.read(Reads.body(frame));
+      if (to <= Math.max(1, Roster.liarsAmong(seats))) {
+        List<StoredPage> pages = ask.anchor().equals(thief.head()) ? List.of(forged) : List.of();
+        mesh.inject(to, from, new Proof(ask.id(), List.of(), pages, List.of(thief.head()), 0));
+      }
+      return false;
+    });
+    wipe(mesh.node(reader));
+    assertThat(read(mesh, reader, 0, 1, 1, false)).isInstanceOf(Reading.Unavailable.class);
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aPageWithTheRightParentThatLinksIntoAForgedPastMovesNoMark(boolean afterARestart) {
     TestMesh mesh = withFinalPast(21);
