@@ -1,9 +1,14 @@
 package repmesh.node;
 
+import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import repmesh.core.MeshNode;
+import repmesh.core.custody.Outcome;
 import repmesh.core.host.Host;
 import repmesh.core.host.Inbox;
+import repmesh.core.log.Entry;
+import repmesh.mesh.MeshCore;
 import repmesh.mesh.host.Machine;
 
 /** Stands between the core and its machine, for tests and experiments. All on the core's thread. */
@@ -13,6 +18,19 @@ public interface Tap {
   /** What the third core gets in place of the real machine. */
   default Machine machine(Machine real, Executor coreThread) {
     return real;
+  }
+
+  /** The third core has been built on that machine. */
+  default void attach(MeshCore core) {}
+
+  /** Whether the third core gets a frame. */
+  default boolean lets(int peer, byte[] frame) {
+    return true;
+  }
+
+  /** Whether the tap answers a client's post in place of the third core. */
+  default boolean takes(List<Entry> entries, Consumer<Outcome> done) {
+    return false;
   }
 
   /** What the second core gets in place of the real machine. Called first. */

@@ -51,11 +51,13 @@ import repmesh.node.store.StoreFormat;
 public final class ThirdCore implements Core, Network.Receiver {
   private final MeshCore core;
   private final Runnable serving;
+  private final Tap tap;
 
   /** Over a core that its caller feeds and polls, as the simulator does. */
   public ThirdCore(MeshCore core) {
     this.core = core;
     serving = () -> {};
+    tap = Tap.NONE;
   }
 
   ThirdCore(CoreParts parts, Tap tap) {
@@ -89,6 +91,8 @@ public final class ThirdCore implements Core, Network.Receiver {
             own.roster(),
             own.invitation(),
             parts.announcer());
+    this.tap = tap;
+    tap.attach(core);
     serving = () -> network.start(this, core::poll);
   }
 
@@ -121,7 +125,9 @@ public final class ThirdCore implements Core, Network.Receiver {
 
   @Override
   public void receive(int peer, byte[] frame) {
-    core.receive(peer, frame);
+    if (tap.lets(peer, frame)) {
+      core.receive(peer, frame);
+    }
   }
 
   @Override
@@ -136,7 +142,9 @@ public final class ThirdCore implements Core, Network.Receiver {
 
   @Override
   public void post(List<Entry> entries, @Nullable String idempotencyKey, Consumer<Outcome> done) {
-    core.post(entries, idempotencyKey, done);
+    if (!tap.takes(entries, done)) {
+      core.post(entries, idempotencyKey, done);
+    }
   }
 
   @Override

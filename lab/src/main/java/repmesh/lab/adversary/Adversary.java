@@ -45,16 +45,21 @@ public final class Adversary {
   private Bridge bridge = Bridge.OPEN;
 
   public Adversary(RandomGenerator random, LongSupplier clock, Consumer<String> trace) {
+    this(random, clock, trace, Move.draw(random));
+  }
+
+  Adversary(RandomGenerator random, LongSupplier clock, Consumer<String> trace, Set<Move> shared) {
     this.random = random;
     this.clock = clock;
     this.trace = trace;
-    shared = Move.draw(random);
+    this.shared = shared;
   }
 
   /** Takes a key and the log that it has signed so far. */
   public LyingSeat capture(
       int seat, Signatures key, List<PageHeader> past, List<Trick> tricks, Pact pact) {
-    Set<Move> moves = EnumSet.copyOf(shared);
+    Set<Move> moves = EnumSet.noneOf(Move.class);
+    moves.addAll(shared);
     tricks.forEach(trick -> moves.addAll(Move.of(trick)));
     note("liar " + seat + " plays " + moves);
     var liar = new LyingSeat(new Accomplice(this, seat, key, moves, pact), past);

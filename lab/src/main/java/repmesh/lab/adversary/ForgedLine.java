@@ -25,6 +25,29 @@ record ForgedLine(PageHeader last, Ancestry ancestry) {
     return new ForgedLine(next, ancestry.after(next.head()));
   }
 
+  /** As if so many pages had followed, and had ended before that entry. */
+  ForgedLine skip(long pages, long nextSeq) {
+    ForgedLine line = this;
+    for (long page = 1; page <= pages; page++) {
+      line =
+          line.after(
+              new PageHeader(
+                  last.reporter(),
+                  last.number() + page,
+                  last.stampMillis(),
+                  last.stampMillis(),
+                  last.usage(),
+                  nextSeq,
+                  0,
+                  Hash.NONE,
+                  line.ancestry.next(),
+                  Hash.NONE,
+                  Hash.NONE,
+                  new byte[0]));
+    }
+    return line;
+  }
+
   /** The next page, dated as near to that time as the line allows. */
   Page sign(Accomplice liar, List<Entry> entries, long wantedMillis) {
     long stampMillis = Math.max(wantedMillis, last.stampMillis() + 1);

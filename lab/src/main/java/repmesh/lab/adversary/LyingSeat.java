@@ -123,6 +123,11 @@ public final class LyingSeat {
       case "split-vote" ->
           pages.fork(vote.apply(words.get(2)), numbers(words, 3), liar.random().nextInt(3_000));
       case "flood-out" -> pages.floodOut(numbers(words, 1).getFirst());
+      case "rewrite" -> pages.rewrite(0);
+      case "renumber" ->
+          pages.renumber(Long.parseLong(words.get(1)), Integer.parseInt(words.get(2)));
+      case "branch" -> pages.branch(Integer.parseInt(words.get(1)), numbers(words, 2));
+      case "squat" -> pages.squat();
       case "second-heads" -> liar.learn(Move.WITHHOLD);
       case "notice", "attest" -> {
         claims.attest(
@@ -142,6 +147,11 @@ public final class LyingSeat {
       }
       default -> throw new IllegalArgumentException("there is no such order: " + order);
     }
+  }
+
+  PageHeader post(List<Entry> entries) {
+    pages.publish(entries, liar.nowMillis());
+    return pages.last();
   }
 
   Accomplice accomplice() {

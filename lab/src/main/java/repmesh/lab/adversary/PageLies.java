@@ -78,6 +78,10 @@ final class PageLies {
     return line.last().head();
   }
 
+  PageHeader last() {
+    return line.last();
+  }
+
   void onClaim(Consumer<Claim> referee) {
     onClaim = referee;
   }
@@ -147,6 +151,34 @@ final class PageLies {
     }
   }
 
+  /** Has those seats store other pages in place of the last so many, and one more. */
+  void branch(int dropped, List<Integer> seats) {
+    past.subList(Math.max(0, past.size() - dropped), past.size()).clear();
+    line = ForgedLine.of(liar.seat(), past);
+    for (int page = 0; page <= dropped; page++) {
+      liar.send(
+          seats, new Store(new StoredPage(write(junk(2), liar.nowMillis()), List.of()), null));
+    }
+  }
+
+  /** Two pages far beyond the end of the log, whose entry numbers begin again. */
+  void renumber(long firstSeq, int entries) {
+    for (int page = 1; page <= 2; page++) {
+      publish(
+          line.skip(20L * page * (past.size() + 1), firstSeq)
+              .sign(liar, junk(entries), liar.nowMillis()));
+    }
+  }
+
+  /**
+   * Takes a place on the holders' disks with a page that is dated too far ahead to be gossiped, and
+   * then leads all marks to another page of that number.
+   */
+  void squat() {
+    publish(line.skip(1, line.last().nextSeq()).sign(liar, junk(1), liar.nowMillis() + 86_400_000));
+    liar.later(500, () -> junk(2).forEach(entry -> show(entry, liar.peers())));
+  }
+
   private void join(Entry vote, long stampMillis) {
     boolean hasStruck = liar.nowMillis() >= liar.pact().strikeMillis();
     if (isSaving && !hasStruck) {
@@ -173,12 +205,15 @@ final class PageLies {
 
   /** From any page on, with the same times and numbers. */
   private void rewrite() {
-    int kept =
+    rewrite(
         Math.max(
             0,
             past.size()
                 - 1
-                - liar.random().nextInt(liar.random().nextBoolean() ? 3 : MOST_REWRITTEN));
+                - liar.random().nextInt(liar.random().nextBoolean() ? 3 : MOST_REWRITTEN)));
+  }
+
+  void rewrite(int kept) {
     ForgedLine other = ForgedLine.of(liar.seat(), past.subList(0, kept));
     liar.adversary().note("liar " + liar.seat() + " rewrites its log after page " + kept);
     for (PageHeader real : past.subList(kept, past.size())) {

@@ -12,6 +12,7 @@ import repmesh.mesh.log.Head;
 import repmesh.mesh.log.Heartbeat;
 import repmesh.mesh.log.Page;
 import repmesh.mesh.log.Sections;
+import repmesh.mesh.log.StoredPage;
 import repmesh.mesh.replication.LogEnd;
 import repmesh.mesh.replication.read.MarkReport;
 import repmesh.mesh.time.Certainty;
@@ -138,7 +139,13 @@ final class WitnessLies {
 
   private LogEnd falsified(LogEnd end) {
     Head mark = falseEnd(end.mark());
-    return new LogEnd(mark.number(), mark, true, end.rosterVersion(), null, List.of());
+    return new LogEnd(
+        mark.number(),
+        mark,
+        true,
+        end.rosterVersion(),
+        null,
+        end.next().stream().map(it -> new StoredPage(it.page(), List.of())).toList());
   }
 
   private MarkReport falsified(MarkReport report) {

@@ -10,14 +10,22 @@ import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.MeshNode;
+import repmesh.core.custody.Outcome;
+import repmesh.core.host.Clock;
 import repmesh.core.host.Host;
 import repmesh.core.host.Inbox;
+import repmesh.core.log.Entry;
+import repmesh.core.roster.Directory;
 import repmesh.core.wire.Message;
+import repmesh.lab.adversary.LoneLiar;
 import repmesh.lab.hostile.HostilePeer;
 import repmesh.lab.hostile.Pact;
 import repmesh.lab.hostile.Trick;
+import repmesh.mesh.MeshCore;
+import repmesh.mesh.host.Machine;
 import repmesh.node.Tap;
 import repmesh.node.config.Config;
 import repmesh.node.crypto.Ed25519;
@@ -32,13 +40,17 @@ public final class HostileTap implements Tap {
 
   private final Config config;
   private final List<Trick> tricks;
+  private final RealSockets sockets;
   private @Nullable Parts parts;
+  private @Nullable HostilePeer second;
+  private @Nullable LoneLiar third;
 
-  private record Parts(HostilePeer peer, RealSockets sockets, Executor coreThread) {}
+  private record Parts(Consumer<String> obey, Runnable tick, Executor coreThread) {}
 
   public HostileTap(Config config, List<Trick> tricks) {
     this.config = config;
     this.tricks = List.copyOf(tricks);
+    sockets = new RealSockets(config.peerListen().getAddress());
   }
 
   /** Once the node has started: takes orders, one to a line, until they end. */
@@ -47,33 +59,44 @@ public final class HostileTap implements Tap {
     var lines = new BufferedReader(new InputStreamReader(orders, UTF_8)).lines();
     Thread.ofPlatform()
         .daemon()
-        .start(() -> lines.forEach(line -> made.coreThread.execute(() -> made.peer.obey(line))));
+        .start(() -> lines.forEach(line -> made.coreThread.execute(() -> made.obey.accept(line))));
+  }
+
+  @Override
+  public Machine machine(Machine real, Executor coreThread) {
+    third = new LoneLiar(real, tricks, pact(real.clock()), sockets);
+    parts = new Parts(third::obey, third::tick, coreThread);
+    return third.machine();
+  }
+
+  @Override
+  public void attach(MeshCore core) {
+    Objects.requireNonNull(third).attach(core);
+    begin(core.directory());
+  }
+
+  @Override
+  public boolean lets(int peer, byte[] frame) {
+    return Objects.requireNonNull(third).lets(peer, frame);
+  }
+
+  @Override
+  public boolean takes(List<Entry> entries, Consumer<Outcome> done) {
+    return Objects.requireNonNull(third).takes(entries, done);
   }
 
   @Override
   public Host host(Host real, Executor coreThread) {
-    long strikeMillis = (real.clock().wallMillis() / STRIKE_EVERY_MILLIS + 2) * STRIKE_EVERY_MILLIS;
-    var pact =
-        new Pact(0, strikeMillis, FLOOD_PER_SECOND, Long.MAX_VALUE, config.rules().memoryMillis());
-    var sockets = new RealSockets(config.peerListen().getAddress());
-    parts =
-        new Parts(
-            new HostilePeer(real, Ed25519.generate(), tricks, pact, sockets), sockets, coreThread);
-    return parts.peer.host();
+    second = new HostilePeer(real, Ed25519.generate(), tricks, pact(real.clock()), sockets);
+    parts = new Parts(second::obey, second::tick, coreThread);
+    return second.host();
   }
 
   @Override
   public Inbox inbox(MeshNode core) {
-    Parts made = Objects.requireNonNull(parts);
-    made.peer.attach(core);
-    made.sockets.know(core.directory());
-    var _ =
-        Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().factory())
-            .scheduleWithFixedDelay(
-                () -> made.coreThread.execute(made.peer::tick),
-                0,
-                HostilePeer.TICK_MILLIS,
-                TimeUnit.MILLISECONDS);
+    HostilePeer hostile = Objects.requireNonNull(second);
+    hostile.attach(core);
+    begin(core.directory());
     return new Inbox() {
       @Override
       public void linkUp(int peer) {
@@ -92,8 +115,26 @@ public final class HostileTap implements Tap {
 
       @Override
       public void receive(int peer, Message message) {
-        made.peer.receive(peer, message);
+        hostile.receive(peer, message);
       }
     };
+  }
+
+  private Pact pact(Clock clock) {
+    long strikeMillis = (clock.wallMillis() / STRIKE_EVERY_MILLIS + 2) * STRIKE_EVERY_MILLIS;
+    return new Pact(
+        0, strikeMillis, FLOOD_PER_SECOND, Long.MAX_VALUE, config.rules().memoryMillis());
+  }
+
+  private void begin(Directory directory) {
+    Parts made = Objects.requireNonNull(parts);
+    sockets.know(directory);
+    var _ =
+        Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().factory())
+            .scheduleWithFixedDelay(
+                () -> made.coreThread.execute(made.tick),
+                0,
+                HostilePeer.TICK_MILLIS,
+                TimeUnit.MILLISECONDS);
   }
 }

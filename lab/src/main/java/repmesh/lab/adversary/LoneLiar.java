@@ -1,0 +1,157 @@
+package repmesh.lab.adversary;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.MalformedException;
+import repmesh.core.custody.Outcome;
+import repmesh.core.log.Entry;
+import repmesh.core.roster.Directory;
+import repmesh.lab.hostile.Pact;
+import repmesh.lab.hostile.Sockets;
+import repmesh.lab.hostile.Trick;
+import repmesh.mesh.MeshCore;
+import repmesh.mesh.host.Machine;
+import repmesh.mesh.host.PeerLinks;
+import repmesh.mesh.host.Signatures;
+import repmesh.mesh.log.PageHeader;
+import repmesh.mesh.log.PageStore;
+import repmesh.mesh.log.StoredPage;
+
+/**
+ * A liar in a process of its own, so with one key and only the moves that it is given. Without
+ * tricks it is honest until its first order.
+ */
+public final class LoneLiar {
+  private final Machine real;
+  private final List<Trick> tricks;
+  private final Pact pact;
+  private final Sockets sockets;
+  private final PageStore disk;
+  private PeerLinks links;
+  private @Nullable MeshCore core;
+  private @Nullable LyingSeat seat;
+
+  public LoneLiar(Machine real, List<Trick> tricks, Pact pact, Sockets sockets) {
+    this.real = real;
+    this.tricks = tricks;
+    this.pact = pact;
+    this.sockets = sockets;
+    disk = new PageStore(real.disk().vault());
+    links = real.links();
+  }
+
+  /** The machine to build the honest core on. */
+  public Machine machine() {
+    return new Machine(
+        real.clock(),
+        new Tapped(),
+        real.disk(),
+        real.claims(),
+        real.keyFolder(),
+        real.signer(),
+        real.verifier(),
+        real.random());
+  }
+
+  /** Comes before any call below. */
+  public void attach(MeshCore honest) {
+    core = honest;
+    if (!tricks.isEmpty()) {
+      var _ = captured();
+    }
+  }
+
+  public void tick() {
+    if (seat != null) {
+      seat.tick();
+    }
+  }
+
+  /** Hears a frame, and tells whether the core inside gets it. */
+  public boolean lets(int peer, byte[] frame) {
+    try {
+      return seat == null || seat.lets(peer, frame);
+    } catch (MalformedException _) {
+      // Another liar has garbled it.
+      return false;
+    }
+  }
+
+  /**
+   * Takes a client's request, or the core inside would fork the log and forfeit the seat's vote.
+   */
+  public boolean takes(List<Entry> entries, Consumer<Outcome> done) {
+    if (seat != null && tricks.isEmpty()) {
+      done.accept(new Outcome.NotDurable("it writes only what it is ordered to"));
+    } else if (seat != null) {
+      PageHeader page = seat.post(entries);
+      done.accept(new Outcome.Acknowledged(page.firstSeq(), page.nextSeq() - 1));
+    }
+    return seat != null;
+  }
+
+  /** {@code lab/promises/README.md} lists the orders. */
+  public void obey(String order) {
+    LyingSeat liar = captured();
+    if (order.startsWith("bridge ")) {
+      // Liars that each drew what to carry would leak what the most generous of them does.
+      var sides =
+          Stream.of(order.split(" ", -1))
+              .skip(1)
+              .collect(Collectors.toMap(Integer::valueOf, _ -> 1));
+      liar.accomplice().adversary().bridge(new Bridge(sides, Bridge.Load.NOTHING, false));
+    } else {
+      liar.obey(order);
+    }
+  }
+
+  private LyingSeat captured() {
+    if (seat == null) {
+      MeshCore honest = Objects.requireNonNull(core);
+      int self = honest.directory().placeOf(real.signer().key()).number();
+      var key = new Signatures(honest.roster().roster().meshId(), real.signer(), real.verifier());
+      var adversary = new Adversary(real.random(), real.clock()::wallMillis, _ -> {}, Set.of());
+      seat = adversary.capture(self, key, past(self), tricks, pact);
+      links = seat.tap(real.links(), real.disk(), sockets);
+      seat.attach(honest, () -> true);
+    }
+    return seat;
+  }
+
+  /** The seat's log, as far as this disk has it from page 1. */
+  private List<PageHeader> past(int self) {
+    var headers = new ArrayList<PageHeader>();
+    for (StoredPage next; (next = disk.get(self, headers.size() + 1L)) != null; ) {
+      headers.add(next.page().header());
+    }
+    return headers;
+  }
+
+  private final class Tapped implements PeerLinks {
+    @Override
+    public void send(int peer, byte[] frame) {
+      links.send(peer, frame);
+    }
+
+    @Override
+    public boolean isUp(int peer) {
+      return links.isUp(peer);
+    }
+
+    @Override
+    public boolean isCongested(int peer) {
+      return links.isCongested(peer);
+    }
+
+    @Override
+    public void admit(Directory directory) {
+      links.admit(directory);
+    }
+  }
+}
