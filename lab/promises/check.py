@@ -4,6 +4,7 @@
   check.py                          the whole suite, on as many lanes as the cores allow
   check.py directed                 the scenarios of directed.py, which the suite leaves out
   check.py operations --core 3      those of operations.py, which are for the third core
+  check.py theft                    those of theft.py, which are aimed at the third core's logs
   check.py list                     the scenarios
   check.py top-up slow --scaled     some scenarios; with --scaled, on the code paths of a large mesh
   check.py judge OUT/top-up-*       judges kept records again; --prefix P shows all that is known of P
@@ -33,6 +34,7 @@ import directed
 import judge
 import operations
 import plant
+import theft
 from scenarios import SCENARIOS, Play
 from third_judge import judge_of
 
@@ -151,7 +153,7 @@ def main():
     if verb == "judge":
         results = [report(folder) for folder in rest]
     else:
-        if stage := {"directed": directed.Directed, "operations": operations.Operations}.get(verb):
+        if stage := {"directed": directed.Directed, "operations": operations.Operations, "theft": theft.Theft}.get(verb):
             options.words = [name for name, (script, _) in reversed(SCENARIOS.items()) if getattr(script, "stage", Play) is stage
                              and not getattr(script, "is_long", False)]
         if unknown := set(options.words) - set(SCENARIOS):

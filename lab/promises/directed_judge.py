@@ -52,6 +52,17 @@ class DirectedJudge(Judge):
                 if line["code"] == 200:
                     self.fail("says_unready", line["t0"], f"{self.where(line['node'], line['t0'])} says that it is ready")
 
+    def judge_read(self, read, promised, seen):
+        """A strict read may not end before any acknowledged entry, however new that is, and wherever the reader is."""
+        super().judge_read(read, promised, seen)
+        beyond, name = read["first"] + len(read["entries"]), f"log {read['author']} at node {read['node']}"
+        if read.get("strict") and read["code"] == 200 and beyond in promised and promised[beyond][1] < read["t0"] and len(read["entries"]) != read["count"]:
+            self.fail("read_is_complete", read["t0"], f"{name} is said to end before entry {beyond}")
+        if read.get("owed"):
+            self.found.tested["nothing_lost"] += 1
+            if read["code"] != 200:
+                self.fail("nothing_lost", read["t0"], f"{name} gives {read['code']} from entry {beyond}, with every fault over")
+
     def judge_rest(self):
         super().judge_rest()
         self.judge_writing()

@@ -1,0 +1,199 @@
+"""Scenarios aimed at the third core's logs: stolen keys, lost folders and machines that are put back whole."""
+import contextlib
+import shutil
+from asyncio import gather, sleep
+
+from directed import Directed, directed
+from scenarios import lasting
+from wire import verdict
+
+FINAL = 15
+SMALL_JVM = "-Xms32m -Xmn16m -Xmx256m -XX:-UseTransparentHugePages -XX:TieredStopAtLevel=1 -XX:CICompilerCount=1"
+
+
+class Theft(Directed):
+    """Nothing is posted but by the scenario, so that it knows which seats hold which pages."""
+
+    async def run(self, play):
+        self.last = {}
+        try:
+            await self.begin()
+            await gather(*(self.write(node, 5) for node in self.nodes))
+            await play(self)
+            await self.audit()
+        except Exception as failure:
+            self.record.write("broken", why=repr(failure))
+        finally:
+            await self.end()
+
+    async def start_all(self, nodes):
+        await super().start_all(nodes)
+        await self.until_all(nodes, bool, self.plan.start_patience)
+
+    async def audit(self):
+        await self.must_write(self.honest())
+        await sleep(FINAL)
+        for author in self.nodes:
+            await self.read(author, self.honest() if author.gone else self.random.sample(self.honest(), 3), owed=True)
+
+    async def write(self, author, pages):
+        for _ in range(pages):
+            request = author.api.draft([verdict(self.record.unique(), hundredths=1)])
+            for _ in range(12):
+                if await author.api.attempt(request) == 200:
+                    break
+            self.require("first" in request, f"node {author.i} did not acknowledge")
+            self.last[author] = request["first"] + 1
+
+    async def read(self, author, nodes, owed=False, local=False):
+        """Asks for all that was acknowledged. A short 200 is wrong, and so is a 503 if the entries are `owed`."""
+        reads = await gather(*(node.api.read_log(author.fields, 1, self.last[author], local) for node in nodes))
+        for read in reads:
+            self.record.write("read", **read, strict=not local, owed=owed)
+        self.say(f"log {author.i} has {self.last[author]} entries; read:", sorted({(read["code"], len(read["entries"])) for read in reads}))
+
+    def others(self, nodes):
+        return [node for node in self.nodes if node not in nodes]
+
+    async def snapshot(self, node):
+        async with self.paused([node]):
+            await sleep(0.1)
+            for part in "data", "last-seal":
+                shutil.copytree(node.folder / part, node.folder / "snapshot" / part)
+
+    async def put_back(self, node):
+        async with self.down([node], reboot=True):
+            for part in "data", "last-seal":
+                shutil.rmtree(node.folder / part)
+                (node.folder / "snapshot" / part).rename(node.folder / part)
+
+    @contextlib.asynccontextmanager
+    async def hidden_pages(self, author, island):
+        """Only the island has the author's last pages. The rest were down, or their sockets would deliver them later."""
+        async with self.cut(island):
+            async with self.down(self.others(island)):
+                await sleep(1)
+                await self.write(author, 3)
+            await lasting(self.down([author]), 0)
+            await sleep(10)
+            yield
+
+
+def theft(**defaults):
+    return directed(Theft, **{"core": 3, "nodes": 7, "sites": 3, "liars": 0, "look_every": 2.0, "jvm": SMALL_JVM, **defaults})
+
+
+@theft(captives=1)
+async def squatted_page(m):
+    """A thief fills a page's place on every disk, and then gossips another page of that number."""
+    await m.capture(m.captives)
+    m.command_all(m.captives, "squat")
+    await sleep(5)
+    await m.kill(m.captives[0])
+
+
+@theft(captives=1)
+async def unstored_head(m):
+    """A thief gossips pages and asks nobody to store them. All nodes are killed just after they have saved their marks."""
+    thief = m.captives[0]
+    await sleep(FINAL)
+    await m.capture([thief])
+    marks = next((m.nodes[0].folder / "last-seal").glob("*.marks"))
+    saved, begun = None, m.now()
+    while saved in (None, marks.read_bytes()):
+        m.command_all([thief], "vote attack 192.0.2.0/24 " + " ".join(str(node.i) for node in m.honest()))
+        saved = saved or (marks.read_bytes() if m.now() > begun + 1 else None)
+        await sleep(0.1)
+    await sleep(0.2)
+    await gather(m.kill(thief), lasting(m.down(m.honest()), 0))
+
+
+@theft(captives=1)
+async def stolen_after_a_cut(m):
+    """A bare majority stores pages. The thief gives the rest others. The log may stay split there (docs/limits.md), but no read may give a forgery."""
+    thief, island = m.captives[0], m.nodes[:len(m.nodes) // 2 + 1]
+    rest, final = m.others(island), m.last[thief]
+    await sleep(FINAL)
+    async with m.cut(m.others(rest + [thief]), bridge=[thief]):
+        async with m.hidden_pages(thief, island):
+            await m.capture([thief])
+            m.command_all([thief], "second-heads")
+        await sleep(8)
+        m.command_all([thief], "branch 3 " + " ".join(str(node.i) for node in rest))
+        await sleep(3)
+        await m.read(thief, m.honest())
+    await sleep(FINAL + 10)
+    await m.read(thief, m.honest())
+    m.last[thief] = final
+
+
+@theft(captives=1)
+async def stolen_past(m):
+    """A thief hands out another past, also to the 40% of the seats that have just been wiped."""
+    thief = m.captives[0]
+    await m.write(thief, 30)
+    await sleep(FINAL)
+    await m.capture([thief])
+    wiped = m.some(0.4)
+    async with m.cut(wiped + m.liars, bridge=[thief]):
+        await lasting(m.down(wiped, "wipe"), 0)
+        await sleep(12)
+        m.command_all([thief], "rewrite 0")
+        await sleep(3)
+        await gather(m.read(thief, m.honest()), m.read(thief, m.honest(), local=True))
+    await sleep(FINAL + 10)
+    await m.read(thief, m.honest(), local=True)
+
+
+@theft(captives=1)
+async def page_beyond_a_gap(m):
+    """A thief has pages stored far beyond its log's end, and is retired. A read that asks for more than there is must still be answered."""
+    thief = m.captives[0]
+    await m.capture([thief])
+    m.command_all([thief], "renumber 1 5")
+    await sleep(2)
+    await m.retire([thief])
+    await m.kill(thief)
+    m.last[thief] += 1000
+
+
+@theft(liars=1, tricks="lie-about-tails")
+async def put_back(m):
+    """An author is put back whole, and at first reaches only a liar. It then restarts."""
+    author = m.nodes[0]
+    await m.snapshot(author)
+    await m.write(author, 3)
+    async with m.cut([author], bridge=m.liars):
+        await m.put_back(author)
+        await sleep(10)
+    await m.must_write([author], 30)
+    await lasting(m.down([author]), 0)
+
+
+@theft()
+async def lost_marks(m):
+    """A bare majority stores pages. All of it but the author and one holder loses both its folders, and joins the seats that missed them."""
+    island = m.nodes[:len(m.nodes) // 2 + 1]
+    author, lost = island[0], island[2:]
+    async with contextlib.AsyncExitStack() as later:
+        async with m.hidden_pages(author, island):
+            await later.enter_async_context(m.cut(island[:2]))
+            await m.capture(lost)  # they will never write again
+            async with m.down(lost, "wipe"):
+                for node in lost:
+                    shutil.rmtree(node.folder / "last-seal")
+        await sleep(FINAL + 10)
+        await m.read(author, m.others(island))
+
+
+@theft(nodes=40, sites=8, stagger=0.5, start_patience=240, weigh_every=20.0)
+async def island_of_witnesses(m):
+    """Above 32 seats, a third of them acknowledge pages while they are cut off. The others are asked where the log ends."""
+    author = m.nodes[0]
+    witnesses = await m.holders(author)
+    island = [author] + witnesses[:12]
+    async with m.cut(island):
+        await m.write(author, 2)
+        await sleep(FINAL)
+        await m.read(author, m.others(island)[:6])
+    await sleep(FINAL)
