@@ -25,6 +25,9 @@ import repmesh.core.sync.SyncStatus;
 import repmesh.mesh.certification.Certification;
 import repmesh.mesh.credibility.Credibility;
 import repmesh.mesh.decision.Decisions;
+import repmesh.mesh.explain.Explanation;
+import repmesh.mesh.explain.Inquiries;
+import repmesh.mesh.explain.Question;
 import repmesh.mesh.gossip.Gossip;
 import repmesh.mesh.host.Diagnostics;
 import repmesh.mesh.host.Machine;
@@ -82,6 +85,7 @@ public final class MeshCore {
   private final StoredLogs storedLogs;
   private final Pool pool;
   private final Certification certification;
+  private final Inquiries inquiries;
   private long tickDueMillis;
   private long announcedVersion;
 
@@ -162,6 +166,17 @@ public final class MeshCore {
 
     pool = new Pool(machine, rules, peers, signatures, membership, clock, gossip, listener);
     certification = pool.certification();
+    inquiries =
+        new Inquiries(
+            machine,
+            rules,
+            peers,
+            signatures,
+            membership,
+            clock,
+            storedLogs,
+            certification,
+            pool.decisions());
 
     announcedVersion = membership.newest().roster().version();
     links.admit(membership.directory());
@@ -238,6 +253,11 @@ public final class MeshCore {
   public long silenceMillis(int reporter) {
     Heartbeat newest = gossip.newest(reporter);
     return newest == null ? Long.MAX_VALUE : Math.max(0, clock.nowMillis() - newest.stampMillis());
+  }
+
+  /** Answers once, within a second. Throws {@code RefusedException} if too many are open. */
+  public void explain(Question question, Consumer<Explanation> done) {
+    inquiries.ask(question, condition() != Condition.FRESH, done);
   }
 
   /** This node's signature on a proof that it has made, given the proof's hash. */
@@ -342,6 +362,7 @@ public final class MeshCore {
     finality.tick();
     replication.tick();
     storedLogs.tick();
+    inquiries.tick();
     if (clock.isKnown()
         && silenceMillis(peers.self()) > Timing.HEARTBEAT_MILLIS - Timing.TICK_MILLIS / 2) {
       gossip.publish(

@@ -24,8 +24,7 @@ import repmesh.core.decision.State;
 import repmesh.core.gossip.Registry;
 import repmesh.core.host.BesideKey;
 import repmesh.core.host.Host;
-import repmesh.core.inquiry.Explanation;
-import repmesh.core.inquiry.Inquiries.Question;
+import repmesh.core.inquiry.Inquiries;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Prefix;
 import repmesh.core.roster.Directory;
@@ -39,11 +38,14 @@ import repmesh.core.roster.Verifier;
 import repmesh.core.sync.Condition;
 import repmesh.core.trust.Conduct;
 import repmesh.core.trust.Standing;
+import repmesh.mesh.explain.Explanation;
+import repmesh.mesh.explain.Question;
 import repmesh.node.config.Config;
 import repmesh.node.config.ConfigException;
 import repmesh.node.config.ShadowFile;
 import repmesh.node.config.SideFile;
 import repmesh.node.net.MessageLinks;
+import repmesh.node.proof.ProofFormat;
 import repmesh.node.seam.Core;
 import repmesh.node.store.DataFolder;
 import repmesh.node.store.StoreFormat;
@@ -217,7 +219,14 @@ public final class SecondCore implements Core {
 
   @Override
   public void explain(Question question, Consumer<Explanation> done) {
-    core.explain(question, done);
+    core.explain(
+        new Inquiries.Question(question.asked(), question.exact(), question.withPages()),
+        why -> done.accept(SecondCoreExplanations.of(why)));
+  }
+
+  @Override
+  public ProofFormat proofFormat() {
+    return ProofFormat.SEALED;
   }
 
   @Override

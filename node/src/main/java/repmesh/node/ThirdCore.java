@@ -20,8 +20,6 @@ import repmesh.core.decision.Block;
 import repmesh.core.decision.BlockList;
 import repmesh.core.decision.Decision;
 import repmesh.core.decision.State;
-import repmesh.core.inquiry.Explanation;
-import repmesh.core.inquiry.Inquiries.Question;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Prefix;
 import repmesh.core.roster.Directory;
@@ -35,14 +33,16 @@ import repmesh.core.sync.Condition;
 import repmesh.core.trust.Conduct;
 import repmesh.core.trust.Standing;
 import repmesh.mesh.MeshCore;
+import repmesh.mesh.explain.Explanation;
+import repmesh.mesh.explain.Question;
 import repmesh.mesh.host.KeyFolder;
 import repmesh.mesh.host.Machine;
 import repmesh.mesh.host.Timing;
 import repmesh.mesh.membership.SavedMembership;
 import repmesh.node.config.Config;
 import repmesh.node.config.ShadowFile;
-import repmesh.node.http.Problem;
 import repmesh.node.net.Network;
+import repmesh.node.proof.ProofFormat;
 import repmesh.node.seam.Core;
 import repmesh.node.store.DataFolder;
 import repmesh.node.store.StoreFormat;
@@ -223,9 +223,12 @@ public final class ThirdCore implements Core, Network.Receiver {
 
   @Override
   public void explain(Question question, Consumer<Explanation> done) {
-    throw new Problem(
-        501,
-        "This node runs the third core (core = 3), which cannot explain its decisions yet. See /v1/prefixes for the support.");
+    core.explain(question, done);
+  }
+
+  @Override
+  public ProofFormat proofFormat() {
+    return ProofFormat.SIGNED;
   }
 
   @Override

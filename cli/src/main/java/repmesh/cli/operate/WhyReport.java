@@ -79,6 +79,9 @@ final class WhyReport {
           "%s, %s, unless it is accused again"
               .formatted(Show.time(until), Show.fromNow(until, now)));
     }
+    if (why.has("certified")) {
+      table.row("certified", why.required("certified").asBoolean() ? "yes" : "not yet");
+    }
     for (JsonNode other : why.required("others")) {
       table.row(
           "also", other.required("prefix").asString() + ": " + other.required("state").asString());

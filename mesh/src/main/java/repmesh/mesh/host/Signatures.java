@@ -18,14 +18,15 @@ public record Signatures(Hash mesh, Signer signer, Verifier verifier) {
   }
 
   public byte[] sign(Use use, Consumer<ByteWriter> subject) {
-    return signer.sign(message(use, subject));
+    return signer.sign(message(mesh, use, subject));
   }
 
   public boolean verify(Key key, Use use, Consumer<ByteWriter> subject, byte[] signature) {
-    return verifier.verify(key, message(use, subject), signature);
+    return verifier.verify(key, message(mesh, use, subject), signature);
   }
 
-  private byte[] message(Use use, Consumer<ByteWriter> subject) {
+  /** The bytes that are signed. */
+  public static byte[] message(Hash mesh, Use use, Consumer<ByteWriter> subject) {
     var out = new ByteWriter();
     out.text("repmesh/2/" + use.name());
     mesh.write(out);

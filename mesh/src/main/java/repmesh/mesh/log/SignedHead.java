@@ -6,6 +6,7 @@ import repmesh.core.bytes.Hash;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Signer;
+import repmesh.core.roster.Verifier;
 import repmesh.mesh.host.Signatures;
 
 /**
@@ -23,9 +24,14 @@ public record SignedHead(
 
   /** False too if the directory does not know the reporter. */
   public boolean isGenuine(Directory directory, Signatures signatures) {
+    return isGenuine(directory, signatures.mesh(), signatures.verifier());
+  }
+
+  /** The same, for a reader that has no key of its own. */
+  public boolean isGenuine(Directory directory, Hash mesh, Verifier verifier) {
     Reporter author = directory.find(reporter);
-    return author != null
-        && signatures.verify(author.key(), Signatures.Use.HEARTBEAT, this::writeSubject, signature);
+    byte[] message = Signatures.message(mesh, Signatures.Use.HEARTBEAT, this::writeSubject);
+    return author != null && verifier.verify(author.key(), message, signature);
   }
 
   public static SignedHead read(ByteReader in) {

@@ -37,6 +37,8 @@ public enum MessageType {
   MARK(55, Urgency.PROMPT),
 
   // Explanations: 70 to 79.
+  ASK_SCAN(70, Urgency.PROMPT),
+  SCANNED(71, Urgency.BULK),
 
   // Certification: 80 to 89.
   CLAIM(80, Urgency.URGENT),

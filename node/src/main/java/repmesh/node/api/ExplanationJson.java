@@ -4,16 +4,14 @@ import java.time.Instant;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.bytes.ByteWriter;
 import repmesh.core.decision.Block;
-import repmesh.core.inquiry.Exhibit;
-import repmesh.core.inquiry.Explanation;
-import repmesh.core.inquiry.Statement;
-import repmesh.core.inquiry.Subject;
 import repmesh.core.log.Entry;
-import repmesh.core.log.Page;
+import repmesh.mesh.explain.Exhibit;
+import repmesh.mesh.explain.Explanation;
+import repmesh.mesh.explain.Statement;
+import repmesh.mesh.explain.Subject;
 import repmesh.node.http.Json;
-import repmesh.node.proof.ProofFile;
+import repmesh.node.proof.ProofFormat;
 import tools.jackson.core.JsonGenerator;
 
 /** Writes an explanation, as the API gives it and as a proof holds it. */
@@ -36,6 +34,12 @@ record ExplanationJson(Explanation why) {
     writeTime("at", why.atMillis(), out);
     writeTime("since", block == null ? null : block.sinceMillis(), out);
     writeTime("until", block == null ? null : block.untilMillis(), out);
+    if (subject.certified() != null) {
+      out.writeBooleanProperty("certified", subject.certified());
+    }
+    if (subject.lift() != null) {
+      writeLift(subject.lift(), out);
+    }
     out.writeArrayPropertyStart("others");
     subject
         .others()
@@ -50,9 +54,9 @@ record ExplanationJson(Explanation why) {
     writeEvidence(out);
   }
 
-  void writeProofHead(JsonGenerator out) {
+  void writeProofHead(ProofFormat format, JsonGenerator out) {
     out.writeObjectPropertyStart("proof");
-    out.writeNumberProperty("format", ProofFile.FORMAT);
+    out.writeNumberProperty("format", format.number());
     out.writeStringProperty("mesh", why.roster().meshId().toString());
     out.writeNumberProperty("roster_version", why.roster().version());
     out.writeStringProperty("made_by", why.by().key().toString());
@@ -76,10 +80,19 @@ record ExplanationJson(Explanation why) {
   }
 
   static void writePage(Exhibit exhibit, JsonGenerator out) {
-    Page page = exhibit.page();
+    byte[] page = exhibit.page();
     if (page != null) {
-      out.writeBinaryProperty("page", ByteWriter.encode(page::write));
+      out.writeBinaryProperty("page", page);
     }
+  }
+
+  private static void writeLift(Subject.WaitingLift lift, JsonGenerator out) {
+    out.writeObjectPropertyStart("waiting_lift");
+    writeTime("cleared_at", lift.lacks().quorumMillis(), out);
+    out.writeNumberProperty("newer_accusers", lift.lacks().newerAccusers());
+    out.writeNumberProperty("out_of_reach", lift.lacks().outOfReach());
+    out.writeNumberProperty("clear_needed", lift.clearNeeded());
+    out.writeEndObject();
   }
 
   private static void writeSearch(Explanation.Progress progress, JsonGenerator out) {

@@ -6,19 +6,39 @@ import java.util.Locale;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.decision.Decision;
-import repmesh.core.inquiry.Explanation;
-import repmesh.core.inquiry.Subject;
 import repmesh.core.trust.Conduct;
 import repmesh.core.trust.Standing;
+import repmesh.mesh.explain.Explanation;
+import repmesh.mesh.explain.Subject;
 
 /** Puts a decision or a credibility into words, the same for the console and the command line. */
 final class Reasons {
   private Reasons() {}
 
   static String of(Explanation why) {
-    return why.subject().partial()
-        ? state(why) + " This node's evidence is partial, so there may be more."
-        : state(why);
+    Subject subject = why.subject();
+    var sentences = new StringJoiner(" ").add(state(why));
+    if (subject.certified() != null) {
+      sentences.add(
+          subject.certified() ? "The block is certified." : "The block awaits its certificate.");
+    }
+    if (subject.lift() != null) {
+      sentences.add(waiting(subject.lift(), why.rules().threshold()));
+    }
+    if (subject.partial()) {
+      sentences.add("This node's evidence is partial, so there may be more.");
+    }
+    return sentences.toString();
+  }
+
+  private static String waiting(Subject.WaitingLift lift, double threshold) {
+    return ("A quorum has cleared it, but the lift waits: seats out of reach (%s) and newer accusers"
+            + " (%s) could outdo it. It needs those to be under %s together, or clears of %s.")
+        .formatted(
+            percent(lift.lacks().outOfReach()),
+            percent(lift.lacks().newerAccusers()),
+            percent(threshold),
+            percent(lift.clearNeeded()));
   }
 
   private static String state(Explanation why) {
@@ -31,8 +51,10 @@ final class Reasons {
               : "Allowed by this node's allowlist, although the mesh blocks %s: %s"
                   .formatted(subject.prefix(), quorum(why));
       case LOCAL ->
-          "Blocked at this node alone, on the word of its own sensor. The mesh does not block it: "
-              + noQuorum(why);
+          subject.block() != null
+              ? "Blocked at this node already: " + quorum(why)
+              : "Blocked at this node alone, on the word of its own sensor. The mesh does not block it: "
+                  + noQuorum(why);
       case WATCH -> "Watched, not blocked: " + noQuorum(why);
       case NONE -> "Not blocked: " + noQuorum(why);
     };

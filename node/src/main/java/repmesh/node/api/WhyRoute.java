@@ -3,11 +3,10 @@ package repmesh.node.api;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import repmesh.core.inquiry.Exhibit;
-import repmesh.core.inquiry.Explanation;
-import repmesh.core.inquiry.Inquiries.Question;
-import repmesh.core.log.Page;
 import repmesh.core.log.Prefix;
+import repmesh.mesh.explain.Exhibit;
+import repmesh.mesh.explain.Explanation;
+import repmesh.mesh.explain.Question;
 import repmesh.node.http.Answer;
 import repmesh.node.http.Budget;
 import repmesh.node.http.Fields;
@@ -16,15 +15,19 @@ import repmesh.node.http.Problem;
 import repmesh.node.http.Request;
 import repmesh.node.http.Route;
 import repmesh.node.http.Source;
+import repmesh.node.proof.ProofFormat;
+import repmesh.node.seam.Core;
 
 /** Why a prefix or an address is in its state. With the signed pages, the answer is a proof. */
 final class WhyRoute {
   private final CoreCalls core;
   private final Budget answers;
+  private final CompletableFuture<ProofFormat> proofFormat;
 
   WhyRoute(CoreCalls core, Budget answers) {
     this.core = core;
     this.answers = answers;
+    this.proofFormat = core.ask(Core::proofFormat);
   }
 
   Route route() {
@@ -45,7 +48,10 @@ final class WhyRoute {
               }
               node.explain(question, done);
             })
-        .thenApply(why -> question.withPages() && why.progress().done() ? proof(why) : plain(why));
+        .thenCombine(
+            proofFormat,
+            (why, format) ->
+                question.withPages() && why.progress().done() ? proof(why, format) : plain(why));
   }
 
   private Answer plain(Explanation why) {
@@ -53,7 +59,7 @@ final class WhyRoute {
     return Listing.answer(answers, json::writeHead, "verdicts", why.exhibits(), json::writeVerdict);
   }
 
-  private Answer proof(Explanation why) {
+  private Answer proof(Explanation why, ProofFormat format) {
     var json = new ExplanationJson(why);
     Source document =
         Listing.streamed(
@@ -61,7 +67,7 @@ final class WhyRoute {
             why.exhibits().stream().mapToLong(WhyRoute::bytes).sum(),
             out -> {
               json.writeHead(out);
-              json.writeProofHead(out);
+              json.writeProofHead(format, out);
             },
             List.of(
                 new Listing.Part<>(
@@ -78,7 +84,6 @@ final class WhyRoute {
   }
 
   private static long bytes(Exhibit exhibit) {
-    Page page = exhibit.page();
-    return (long) Listing.ITEM_BYTES + (page == null ? 0 : page.weight());
+    return (long) Listing.ITEM_BYTES + exhibit.pageBytes();
   }
 }

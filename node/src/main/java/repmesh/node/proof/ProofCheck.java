@@ -10,15 +10,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.MalformedException;
 import repmesh.core.decision.State;
-import repmesh.core.inquiry.Exhibit;
-import repmesh.core.inquiry.Statement;
 import repmesh.core.log.Category;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
-import repmesh.core.log.Page;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Directory;
@@ -28,6 +24,8 @@ import repmesh.core.roster.RefusedException;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.Verifier;
+import repmesh.mesh.explain.Exhibit;
+import repmesh.mesh.explain.Statement;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
@@ -71,7 +69,12 @@ public final class ProofCheck {
   /** Throws {@link RefusedException} if the proof was altered or holds anything false. */
   public Shown check(ProofFile proof) {
     try {
-      return tally(proof.content(), maker(proof));
+      ProofFormat format =
+          ProofFormat.numbered(proof.content().required("proof").required("format").intValue())
+              .orElseThrow(() ->
+                  new RefusedException(
+                      "its format is unknown: it was altered, or needs a newer repmesh"));
+      return tally(proof.content(), format, maker(proof));
     } catch (JacksonException | MalformedException | DateTimeException | ArithmeticException _) {
       throw new RefusedException("a field is missing or malformed, so it was altered");
     }
@@ -79,10 +82,7 @@ public final class ProofCheck {
 
   private Reporter maker(ProofFile proof) {
     JsonNode head = proof.content().required("proof");
-    unless(
-        head.required("format").intValue() == ProofFile.FORMAT,
-        "its format is not %d: it was altered, or needs a newer repmesh"
-            .formatted(ProofFile.FORMAT));
+
     unless(
         head.required("mesh").asString().equals(roster.meshId().toString()),
         "it is not of the mesh '%s': it was altered, or needs its own mesh's roster"
@@ -95,7 +95,7 @@ public final class ProofCheck {
     return maker;
   }
 
-  private Shown tally(JsonNode proof, Reporter maker) {
+  private Shown tally(JsonNode proof, ProofFormat format, Reporter maker) {
     Prefix prefix = Prefix.parse(proof.required("prefix").asString());
     State state = oneOf(State.values(), proof.required("state"));
     var accusations = new ArrayList<Exhibit>();
@@ -112,7 +112,7 @@ public final class ProofCheck {
       if (verdict.hasNonNull("category")) {
         oneOf(Category.values(), verdict.required("category"));
       }
-      Statement said = verdict.has("page") ? sealed(verdict, reporter, prefix) : null;
+      Statement said = verdict.has("page") ? sealed(verdict, format, reporter, prefix) : null;
       // A retired key may have been stolen, and a thief can give a page any stamp.
       if (said == null || !reporter.isSeated()) {
         uncounted++;
@@ -125,7 +125,8 @@ public final class ProofCheck {
     unless(
         prefix.contains(asked),
         "it says that %s holds %s, which is false".formatted(prefix, asked));
-    List<Exhibit> together = Exhibit.aliveTogether(accusations, lifeMillis);
+    List<Exhibit> together =
+        Exhibit.aliveTogether(accusations, lifeMillis + format.roundingMillis());
     double support = Exhibit.support(together, true, roster.seatCount());
     double threshold =
         Math.max(Rules.DEFAULT.threshold(), proof.required("threshold").doubleValue());
@@ -148,13 +149,15 @@ public final class ProofCheck {
   }
 
   /** The statement of the verdict's page that the verdict's other fields describe. */
-  private Statement sealed(JsonNode verdict, Reporter reporter, Prefix prefix) {
-    Page page = ByteReader.decode(verdict.required("page").binaryValue(), Page::read);
-    unless(
-        page.header().reporter() == reporter.number()
-            && page.sealed().isGenuine(directory, verifier),
-        "the page given for %s is forged: its seal does not match".formatted(reporter.name()));
-    return Statement.in(page, prefix).stream()
+  private Statement sealed(JsonNode verdict, ProofFormat format, Reporter reporter, Prefix prefix) {
+    return format
+        .open(
+            verdict.required("page").binaryValue(), reporter.number(), prefix, directory, verifier)
+        .orElseThrow(() ->
+            new RefusedException(
+                "the page given for %s is forged: its seal does not match"
+                    .formatted(reporter.name())))
+        .stream()
         .filter(said -> describes(verdict, said))
         .findFirst()
         .orElseThrow(() ->

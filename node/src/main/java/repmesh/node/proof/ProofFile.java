@@ -23,7 +23,6 @@ import tools.jackson.databind.json.JsonMapper;
  * @param hash of the signed bytes
  */
 public record ProofFile(JsonNode content, Hash hash, byte[] signature) {
-  public static final int FORMAT = 1;
 
   private static final int ENDING_CHARS = ending(new byte[Signer.SIGNATURE_BYTES]).length;
   private static final Pattern SIGNATURE = Pattern.compile(",\"signature\":\"([0-9a-f]+)\"}\n");

@@ -15,8 +15,6 @@ import repmesh.core.decision.Block;
 import repmesh.core.decision.BlockList;
 import repmesh.core.decision.Decision;
 import repmesh.core.decision.State;
-import repmesh.core.inquiry.Explanation;
-import repmesh.core.inquiry.Inquiries.Question;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Prefix;
 import repmesh.core.roster.Directory;
@@ -29,6 +27,9 @@ import repmesh.core.sync.Condition;
 import repmesh.core.trust.Conduct;
 import repmesh.core.trust.Standing;
 import repmesh.mesh.MeshCore;
+import repmesh.mesh.explain.Explanation;
+import repmesh.mesh.explain.Question;
+import repmesh.node.proof.ProofFormat;
 
 /** The rules of one node, as the rest of it sees them. Only the core's thread may call. */
 public interface Core {
@@ -91,6 +92,9 @@ public interface Core {
   void allow(List<Prefix> allowlist);
 
   void explain(Question question, Consumer<Explanation> done);
+
+  /** That of the pages in its explanations. */
+  ProofFormat proofFormat();
 
   /** This node's signature on a proof that it has made, given the proof's hash. */
   byte[] attest(Hash proof);

@@ -102,6 +102,11 @@ final class SmallMesh implements AutoCloseable {
     RosterFile.write(folder.resolve("roster"), sign(roster));
   }
 
+  static SmallMesh onCore(int core, Path folder, int seats) throws IOException {
+    return new SmallMesh(
+        folder, seats, 0, new Enforcing(Rules.DEFAULT.holdMillis(), List.of()), core);
+  }
+
   /** An enforcer that needs no privilege and no file. */
   static Enforcing bouncers() {
     var target = new Enforcing.ToBouncers(List.of("a-bouncer's-key"), List.of());

@@ -37,7 +37,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** Six nodes, of which 1 and 2 have blocked a prefix. Node 0 proves it, and then tries to lie. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @SuppressWarnings("NullAway.Init")
-final class WhyTest {
+class WhyTest {
   private static final int SEATS = 6;
   private static final String PREFIX = "198.51.100.0/24";
 
@@ -45,9 +45,13 @@ final class WhyTest {
   private Signer maker;
   private String proof;
 
+  int core() {
+    return 2;
+  }
+
   @BeforeAll
   void block(@TempDir Path folder) throws IOException {
-    mesh = new SmallMesh(folder, SEATS);
+    mesh = SmallMesh.onCore(core(), folder, SEATS);
     for (int seat = 0; seat < SEATS; seat++) {
       mesh.start(seat);
     }
@@ -108,7 +112,13 @@ final class WhyTest {
     assertRefused(signedAgain(why -> verdict(why).put("site", "elsewhere")), "name or site");
     assertRefused(signedAgain(why -> why.withArray("verdicts").add(verdict(why))), "twice");
     assertRefused(signedAgain(why -> verdict(why).put("page", "AAAA")), "malformed");
-    assertRefused(signedAgain(why -> verdict(why).put("page", sealedByMaker(why))), "forged");
+    assertRefused(
+        signedAgain(why ->
+            verdict(why)
+                .put(
+                    "page",
+                    signedBy(maker, mesh.roster(), verdict(why).get("page").binaryValue()))),
+        "forged");
     assertRefused(
         signedAgain(
             why -> verdict(why).put("id", mesh.id(3)).put("name", "node-3").put("site", "site-3")),
@@ -123,6 +133,14 @@ final class WhyTest {
         "never does");
     assertRefused(
         signedAgain(why -> verdict(why).put("category", "\nBlocked").remove("page")), "never does");
+  }
+
+  @Test
+  void aProofPassesForNoOtherFormat() {
+    assertRefused(
+        signedAgain(why -> why.withObject("proof").put("format", core() == 2 ? 2 : 1)),
+        "malformed");
+    assertRefused(signedAgain(why -> why.withObject("proof").put("format", 3)), "newer repmesh");
   }
 
   @Test
@@ -144,7 +162,7 @@ final class WhyTest {
     assertThat(check(proof, mesh.roster(), 1 - Statement.ROUNDING_MILLIS).quorum()).isFalse();
   }
 
-  private RawClient.Reply why(String target) {
+  RawClient.Reply why(String target) {
     RawClient.Reply reply;
     do {
       reply = mesh.client(0).get("/v1/why/" + target);
@@ -156,9 +174,9 @@ final class WhyTest {
     return (ObjectNode) why.requiredAt("/verdicts/0");
   }
 
-  private byte[] sealedByMaker(ObjectNode why) {
-    Page page = ByteReader.decode(verdict(why).get("page").binaryValue(), Page::read);
-    byte[] seal = SealedHeader.sign(page.header(), mesh.roster().meshId(), maker).seal();
+  byte[] signedBy(Signer forger, Roster roster, byte[] genuine) {
+    Page page = ByteReader.decode(genuine, Page::read);
+    byte[] seal = SealedHeader.sign(page.header(), roster.meshId(), forger).seal();
     return ByteWriter.encode(page.withSignature(seal)::write);
   }
 

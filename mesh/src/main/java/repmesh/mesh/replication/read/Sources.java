@@ -16,6 +16,7 @@ import repmesh.core.roster.Directory;
 import repmesh.core.roster.Reporter;
 import repmesh.mesh.gossip.Gossip;
 import repmesh.mesh.host.Timing;
+import repmesh.mesh.log.Head;
 import repmesh.mesh.log.Heartbeat;
 import repmesh.mesh.membership.Membership;
 import repmesh.mesh.membership.TurnOrder;
@@ -66,6 +67,12 @@ final class Sources {
   /** Seats that only this node knows. Liars can choose to be a log's witnesses, but not these. */
   IntList sample() {
     return TurnOrder.first(SAMPLE_SEATS, membership.inForce(), sampleSeed);
+  }
+
+  /** Where the log ends by its author's newest heartbeat. */
+  Head namedHead(int log) {
+    Heartbeat newest = gossip.newest(log);
+    return newest == null ? Head.NONE : newest.head();
   }
 
   /** Whether the node has been silent for so long that all that it sent has spread. */

@@ -6,6 +6,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import repmesh.core.custody.Reading;
 import repmesh.core.custody.RepairStatus;
 import repmesh.core.host.Every;
@@ -32,6 +34,8 @@ public final class StoredLogs {
   private final int self;
   private final Machine machine;
   private final Membership membership;
+  private final PageStore pages;
+  private final Finality finality;
   private final Replication replication;
   private final BooleanSupplier isFresh;
   private final Sources sources;
@@ -68,6 +72,8 @@ public final class StoredLogs {
     this.self = peers.self();
     this.machine = machine;
     this.membership = membership;
+    this.pages = pages;
+    this.finality = finality;
     this.replication = replication;
     this.isFresh = isFresh;
     sources = new Sources(self, membership, gossip, clock, machine.random());
@@ -130,6 +136,22 @@ public final class StoredLogs {
       }
     }
     review();
+  }
+
+  /** Who may hold the log's pages, the likeliest first. The stream does its work as it is read. */
+  public Stream<Integer> likelyHolders(int log) {
+    return Stream.<Supplier<List<Integer>>>of(
+            () -> List.of(sources.nearestWitness(log)),
+            () -> pages.shelf().highest(log) > 0 ? List.of(self) : List.of(),
+            () -> sources.holders(log),
+            () -> sources.others(log))
+        .flatMap(group -> group.get().stream())
+        .filter(holder -> holder == self || !sources.isSilent(holder));
+  }
+
+  /** The highest page number that this node knows the log to have, whatever its disk holds. */
+  public long lastKnownPage(int log) {
+    return Math.max(finality.mark(log).number(), sources.namedHead(log).number());
   }
 
   public void tick() {

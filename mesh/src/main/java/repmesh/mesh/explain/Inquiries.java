@@ -1,0 +1,128 @@
+package repmesh.mesh.explain;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import repmesh.core.host.Clock;
+import repmesh.core.quorum.Rules;
+import repmesh.core.roster.RefusedException;
+import repmesh.mesh.certification.Certification;
+import repmesh.mesh.decision.Decisions;
+import repmesh.mesh.host.Machine;
+import repmesh.mesh.host.Peers;
+import repmesh.mesh.host.Signatures;
+import repmesh.mesh.host.Timing;
+import repmesh.mesh.log.PageStore;
+import repmesh.mesh.membership.Membership;
+import repmesh.mesh.replication.read.StoredLogs;
+import repmesh.mesh.time.MeshClock;
+import repmesh.mesh.wire.MessageType;
+
+/**
+ * The questions that this node is working on, and the scanning that it does for others. A question
+ * is answered within a second with what has been found so far. Asking it again goes on from there.
+ */
+public final class Inquiries {
+  static final int MAX_OPEN = 4;
+  private static final long ANSWER_MILLIS = 1_000 - Timing.TICK_MILLIS;
+
+  /** An inquiry that nobody has asked after for so long is dropped. */
+  private static final long PATIENCE_MILLIS = 5_000;
+
+  private static final class Open {
+    final Question question;
+    final Inquiry inquiry;
+    final List<Consumer<Explanation>> askers = new ArrayList<>();
+
+    /** When those who wait are answered or, if none does, when the inquiry is dropped. */
+    long dueMillis;
+
+    boolean stale;
+
+    Open(Question question, Inquiry inquiry) {
+      this.question = question;
+      this.inquiry = inquiry;
+    }
+  }
+
+  private final int self;
+  private final Clock clock;
+  private final LogScanner scanner;
+  private final Function<Question, Inquiry> begin;
+  private final List<Open> open = new ArrayList<>();
+
+  public Inquiries(
+      Machine machine,
+      Rules rules,
+      Peers peers,
+      Signatures signatures,
+      Membership membership,
+      MeshClock meshClock,
+      StoredLogs logs,
+      Certification certification,
+      Decisions decisions) {
+    self = peers.self();
+    clock = machine.clock();
+    scanner = new LogScanner(peers, new PageStore(machine.disk().vault()), logs::lastKnownPage);
+    var context =
+        new SearchRounds.Context(
+            peers,
+            clock,
+            machine.random(),
+            logs::likelyHolders,
+            page -> page.signed().isGenuine(membership.directory(), signatures));
+    begin =
+        question ->
+            new Inquiry(
+                question,
+                Subject.of(question, decisions, certification),
+                rules,
+                certification,
+                membership,
+                meshClock.nowMillis(),
+                context);
+    peers.on(MessageType.SCANNED, Scanned::read, this::onScanned);
+  }
+
+  /** Answers once, from a later tick. Throws {@link RefusedException} if too many are open. */
+  public void ask(Question question, boolean stale, Consumer<Explanation> done) {
+    Open asked = open.stream().filter(it -> it.question.equals(question)).findAny().orElse(null);
+    if (asked == null) {
+      RefusedException.unless(
+          open.size() < MAX_OPEN,
+          "this node is explaining %d other prefixes; ask again soon".formatted(MAX_OPEN));
+      asked = new Open(question, begin.apply(question));
+      open.add(asked);
+    }
+    asked.stale |= stale;
+    if (asked.askers.isEmpty()) {
+      asked.dueMillis = clock.uptimeMillis() + ANSWER_MILLIS;
+    }
+    asked.askers.add(done);
+  }
+
+  public void tick() {
+    scanner.tick();
+    List.copyOf(open).forEach(this::answerOrDrop);
+  }
+
+  private void onScanned(int holder, Scanned slice) {
+    open.forEach(asked -> asked.inquiry.answered(holder, slice));
+  }
+
+  private void answerOrDrop(Open asked) {
+    boolean isDone = asked.inquiry.tick();
+    boolean isDue = clock.uptimeMillis() >= asked.dueMillis;
+    List<Consumer<Explanation>> askers = List.copyOf(asked.askers);
+    if (askers.isEmpty() ? isDue : isDone) {
+      open.remove(asked);
+    }
+    if (!askers.isEmpty() && (isDone || isDue)) {
+      asked.askers.clear();
+      asked.dueMillis = clock.uptimeMillis() + PATIENCE_MILLIS;
+      Explanation explanation = asked.inquiry.explanation(self, asked.stale);
+      askers.forEach(asker -> asker.accept(explanation));
+    }
+  }
+}

@@ -1,0 +1,175 @@
+package repmesh.mesh.explain;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.decision.Block;
+import repmesh.core.quorum.Rules;
+import repmesh.core.roster.Directory;
+import repmesh.core.roster.Reporter;
+import repmesh.mesh.certification.Certification;
+import repmesh.mesh.evidence.Stance;
+import repmesh.mesh.evidence.Weights;
+import repmesh.mesh.host.Timing;
+import repmesh.mesh.log.Page;
+import repmesh.mesh.membership.Membership;
+
+/**
+ * One question's search for signed verdicts. The evidence in memory says whose log to look in, and
+ * at which moment. Where it may lack a block's accusers, the logs are scanned around the quorum's
+ * time.
+ */
+final class Inquiry {
+  /** The quorum needs no accuser from before its time, so a larger mesh looks less far for them. */
+  private static final int SEATS_FOR_A_WHOLE_LIFE = 300;
+
+  private final Question question;
+  private final Subject subject;
+  private final Rules rules;
+  private final Directory directory;
+  private final Weights weights;
+  private final long atMillis;
+  private final BestExhibits accusations;
+  private final BestExhibits clears;
+  private final List<LogSearch> lookups = new ArrayList<>();
+  private final List<LogSearch> scans = new ArrayList<>();
+  private final SearchRounds rounds;
+
+  Inquiry(
+      Question question,
+      Subject subject,
+      Rules rules,
+      Certification certification,
+      Membership membership,
+      long atMillis,
+      SearchRounds.Context context) {
+    this.question = question;
+    this.subject = subject;
+    this.rules = rules;
+    this.directory = membership.directory();
+    this.weights = certification.weights();
+    this.atMillis = atMillis;
+    Criteria accusing = accusing();
+    accusations = new BestExhibits(accusing);
+    clears = new BestExhibits(live(false));
+    certification
+        .evidence()
+        .forEachVerdict(
+            subject.prefix(),
+            (reporter, stance, confidence, stampMillis) ->
+                offer(
+                    reporter,
+                    new Statement(stance == Stance.ATTACK, null, confidence, stampMillis),
+                    null));
+    Stream.concat(accusations.all().stream(), clears.all().stream())
+        .forEach(known ->
+            lookups.add(
+                new LogSearch(
+                    known.reporter().number(),
+                    Criteria.like(subject.prefix(), known.said()),
+                    known.said().confidence())));
+    if (subject.block() != null) {
+      boolean isRemembered =
+          !subject.partial()
+              && certification.evidence().horizonMillis() <= accusing.sinceMillis()
+              && showsQuorum();
+      for (Reporter key : directory.roster().rows()) {
+        // A start does not refill the verdicts of keys that are retired or have forked.
+        if (!isRemembered || key.retired() || membership.hasForked(key.number())) {
+          scans.add(new LogSearch(key.number(), accusing, 0));
+        }
+      }
+    }
+    rounds = new SearchRounds(context, (page, said) -> offer(page.reporter(), said, page));
+    rounds.begin(unsatisfied(false));
+  }
+
+  void answered(int holder, Scanned slice) {
+    rounds.answered(holder, slice);
+  }
+
+  /** Starts the next round if one is due, and tells whether all is over. */
+  boolean tick() {
+    rounds.tick();
+    if (rounds.running() == 0) {
+      // Nothing shows which holder hid a page, so without a quorum all are doubted.
+      rounds.begin(unsatisfied(!showsQuorum()));
+    }
+    return rounds.running() == 0;
+  }
+
+  /** Only right after a tick. */
+  Explanation explanation(int self, boolean stale) {
+    boolean isDone = rounds.running() == 0;
+    long unreachable =
+        unsatisfied(false).stream()
+            .mapToInt(LogSearch::log)
+            .distinct()
+            .filter(log -> !directory.get(log).retired())
+            .count();
+    return new Explanation(
+        subject,
+        directory.get(self),
+        stale,
+        atMillis,
+        rules,
+        weights.roster(),
+        Stream.of(accusations, clears).flatMap(some -> aliveTogether(some).stream()).toList(),
+        new Explanation.Progress(
+            isDone,
+            rounds.begun(),
+            rounds.begun() - rounds.running(),
+            isDone ? (int) unreachable : 0));
+  }
+
+  /** The live accusations, unless the block has outlived its quorum. */
+  private Criteria accusing() {
+    Block block = subject.block();
+    if (block == null || rules.isQuorum(subject.decision().support())) {
+      return live(true);
+    }
+    long lifeMillis = rules.lifeMillis();
+    long quorumMillis = block.untilMillis() - rules.holdMillis() - lifeMillis;
+    long earlierMillis =
+        Math.min(lifeMillis, lifeMillis * SEATS_FOR_A_WHOLE_LIFE / weights.roster().seatCount());
+    return new Criteria(
+        subject.prefix(),
+        true,
+        quorumMillis - earlierMillis,
+        quorumMillis,
+        quorumMillis + lifeMillis - 1);
+  }
+
+  private Criteria live(boolean attack) {
+    long sinceMillis = atMillis - rules.lifeMillis() + 1;
+    return new Criteria(
+        subject.prefix(), attack, sinceMillis, sinceMillis, atMillis + Timing.SPREAD_MILLIS);
+  }
+
+  private void offer(int reporter, Statement said, @Nullable Page page) {
+    if (!Reporter.isGuest(reporter) && !directory.get(reporter).waiting()) {
+      byte[] kept = page != null && question.withPages() ? ByteWriter.encode(page::write) : null;
+      double credibility = (double) weights.of(reporter) / Weights.FULL;
+      (said.attack() ? accusations : clears)
+          .offer(new Exhibit(directory.get(reporter), credibility, said, page != null, kept));
+    }
+  }
+
+  private List<LogSearch> unsatisfied(boolean doubtsScans) {
+    return Stream.concat(
+            lookups.stream().filter(search -> !search.isSatisfied()),
+            scans.stream().filter(search -> doubtsScans || !search.isSatisfied()))
+        .toList();
+  }
+
+  private boolean showsQuorum() {
+    return rules.isQuorum(
+        Exhibit.support(aliveTogether(accusations), true, weights.roster().seatCount()));
+  }
+
+  private List<Exhibit> aliveTogether(BestExhibits exhibits) {
+    return Exhibit.aliveTogether(exhibits.all(), rules.lifeMillis());
+  }
+}

@@ -1,0 +1,41 @@
+package repmesh.mesh.explain;
+
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.mesh.log.Page;
+import repmesh.mesh.log.PageHeader;
+import repmesh.mesh.wire.Message;
+import repmesh.mesh.wire.MessageType;
+
+/**
+ * What one slice held.
+ *
+ * @param page that of its greatest statement
+ * @param nextPage where to go on, or 0 at the end
+ * @param isComplete whether the holder had every page of the slice
+ */
+record Scanned(long id, @Nullable Page page, long nextPage, boolean isComplete) implements Message {
+  static Scanned read(ByteReader in) {
+    var scanned =
+        new Scanned(in.fixed64(), in.flag() ? Page.read(in) : null, in.number(), in.flag());
+    ByteReader.require(scanned.nextPage < PageHeader.LIMIT, "a page's number is below 2^48");
+    return scanned;
+  }
+
+  @Override
+  public MessageType type() {
+    return MessageType.SCANNED;
+  }
+
+  @Override
+  public void write(ByteWriter out) {
+    out.fixed64(id);
+    out.flag(page != null);
+    if (page != null) {
+      page.write(out);
+    }
+    out.number(nextPage);
+    out.flag(isComplete);
+  }
+}

@@ -1,0 +1,37 @@
+package repmesh.mesh.explain;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.MalformedException;
+import repmesh.core.log.Category;
+import repmesh.core.log.Entry;
+import repmesh.core.log.Kind;
+import repmesh.core.log.Prefix;
+import repmesh.mesh.log.Page;
+
+/**
+ * What one reporter said of a prefix. A benign confirmation is a clear, as in a tally.
+ *
+ * @param category null for a confirmation, and until the page is found
+ * @param confidence in hundredths
+ */
+public record Statement(
+    boolean attack, @Nullable Category category, int confidence, long stampMillis) {
+  /** All that a page says of the prefix. A page of nonsense says nothing, as in a tally. */
+  public static List<Statement> in(Page page, Prefix prefix) {
+    try {
+      return page.entries().stream()
+          .filter(entry -> entry.prefix().equals(prefix))
+          .filter(entry -> entry.kind() != Kind.CONFIRM_ATTACK && entry.confidence() > 0)
+          .map(entry -> of(entry, page.stampMillis()))
+          .toList();
+    } catch (MalformedException _) {
+      return List.of();
+    }
+  }
+
+  private static Statement of(Entry entry, long stampMillis) {
+    Category category = entry.kind().isVerdict() ? entry.category() : null;
+    return new Statement(entry.kind() == Kind.ATTACK, category, entry.confidence(), stampMillis);
+  }
+}
