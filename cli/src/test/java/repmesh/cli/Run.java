@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -23,6 +24,11 @@ record Run(int status, String out, String err) {
   }
 
   static Process start(List<String> jvmFlags, Object... arguments) {
+    return start(Map.of(), jvmFlags, arguments);
+  }
+
+  static Process start(
+      Map<String, String> environment, List<String> jvmFlags, Object... arguments) {
     var command = new ArrayList<String>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add(QUICK_START);
@@ -32,8 +38,10 @@ record Run(int status, String out, String err) {
     for (Object argument : arguments) {
       command.add(argument.toString());
     }
+    var builder = new ProcessBuilder(command);
+    builder.environment().putAll(environment);
     try {
-      return new ProcessBuilder(command).start();
+      return builder.start();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
