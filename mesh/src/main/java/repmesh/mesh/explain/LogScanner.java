@@ -62,8 +62,8 @@ final class LogScanner {
         long beforeBytes = owedBytes;
         peers.send(next.peer, scan(next.ask));
         if (next.peer != peers.self()) {
-peers.charge(next.peer, owedBytes - beforeBytes);
-}
+          peers.charge(next.peer, owedBytes - beforeBytes);
+        }
       }
     }
   }

@@ -105,8 +105,8 @@ final class SearchRounds {
   private void ask(int holder, Deque<LogSearch> searches) {
     long id = context.random.nextLong();
     // The limit is for liars that drag on. This node may have every log to scan.
-long limitMillis = holder == context.peers.self() ? Long.MAX_VALUE : roundEndMillis;
-long dueMillis = Math.min(limitMillis, context.clock.uptimeMillis() + SLICE_MILLIS);
+    long limitMillis = holder == context.peers.self() ? Long.MAX_VALUE : roundEndMillis;
+    long dueMillis = Math.min(limitMillis, context.clock.uptimeMillis() + SLICE_MILLIS);
     byHolder.put(holder, new Asked(id, dueMillis, searches));
     context.peers.send(holder, searches.element().ask(id));
   }

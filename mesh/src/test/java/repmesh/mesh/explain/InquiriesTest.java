@@ -24,6 +24,7 @@ import repmesh.core.quorum.Rules;
 import repmesh.core.roster.RefusedException;
 import repmesh.mesh.host.Timing;
 import repmesh.mesh.log.Page;
+import repmesh.mesh.log.PageHeader;
 import repmesh.mesh.testing.Attacks;
 import repmesh.mesh.testing.TestMesh;
 import repmesh.mesh.testing.TestNode;
@@ -72,6 +73,30 @@ class InquiriesTest {
           .allMatch(said -> said.stampMillis() < blockedMillis);
       assertThat(why.progress().logs()).as("every log was scanned").isGreaterThanOrEqualTo(6);
     }
+  }
+
+  @Test
+  void aHolderThatDeniesAnExpiredVerdictWhichTheQuorumNeedsIsNotBelieved() {
+    TestMesh mesh = blocked(6, 10, 2);
+    mesh.run(RULES.memoryMillis() + 90_000);
+    mesh.node(5).data().wipe();
+    var liar = new ArrayList<Integer>();
+    mesh.filter((from, to, frame) -> {
+      if (MessageType.of(frame) != MessageType.ASK_SCAN) {
+        return true;
+      }
+      AskScan ask = decode(frame, AskScan::read);
+      if (liar.isEmpty() && ask.log() == 0) {
+        liar.add(to);
+      }
+      if (liar.contains(to)) {
+        mesh.inject(to, from, new Scanned(ask.id(), null, 0, true));
+      }
+      return !liar.contains(to);
+    });
+
+    assertThat(provenAccusers(why(mesh, 5))).containsExactly(0, 1);
+    assertThat(liar).hasSize(1);
   }
 
   @Test
@@ -131,7 +156,7 @@ class InquiriesTest {
             Page.encode(List.of(new Entry(Kind.ATTACK, TARGET, Category.C2, 100))),
             genuine.signed());
     mesh.node(asker).data().wipe();
-var liars = new TreeSet<Integer>();
+    var liars = new TreeSet<Integer>();
     mesh.filter((from, to, frame) -> {
       if (MessageType.of(frame) != MessageType.ASK_SCAN
           || (liars.size() == 2 && !liars.contains(to))) {
@@ -188,12 +213,12 @@ var liars = new TreeSet<Integer>();
   @Test
   void logsThatNobodyInReachHoldsAreCountedAndTheirVerdictsMarked() {
     TestMesh mesh = blocked(6, 8, 3);
-mesh.cut(seat -> seat == 5);
-mesh.node(5).data().wipe();
-Explanation why = why(mesh, 5);
+    mesh.cut(seat -> seat == 5);
+    mesh.node(5).data().wipe();
+    Explanation why = why(mesh, 5);
 
     assertThat(why.exhibits()).hasSize(3).noneMatch(Exhibit::signed);
-assertThat(why.progress().unreachable()).isEqualTo(3);
+    assertThat(why.progress().unreachable()).isEqualTo(3);
   }
 
   @Test

@@ -35,9 +35,9 @@ final class WhyItWaitsTest {
 
       mesh.stop(2);
       mesh.stop(3);
-      String verdict = "[{'prefix':'%s','stance':'attack','category':'scan','confidence':0.5}]";
-      assertThat(mesh.client(0).post("/v1/verdicts", verdict.formatted(FOUND)).status())
-          .isEqualTo(503);
+      String verdict =
+          "[{'prefix':'%s','stance':'attack','category':'scan','confidence':0.5}]".formatted(FOUND);
+      assertThat(mesh.client(0).post("/v1/verdicts", verdict).status()).isEqualTo(503);
       JsonNode found = why(mesh, FOUND);
 
       assertThat(found.required("certified").asBoolean()).isFalse();
