@@ -87,5 +87,5 @@ The seats that witness a log under the newest roster do fetch all of it. Nothing
 | D13 | `aWitnessThatSawTheForgeryFirstNeverGivesItAndEndsWithTheFinalLine` |
 | G1, P2 | `NewMembersTest.newSeatsThatAThiefReachesFirstLearnThePastBeforeTheyCount` |
 | L5, P5 | `aHeadThatAllHeardAndOnlyALiarWasGivenLeavesThePastReadable`, `aPageWithTheRightParentThatLinksIntoAForgedPastMovesNoMark`. A read that runs into a thief's gap stays a 503 |
-| O1-doubt | Each number is a log of its own: `aGuestsLogStaysItsOwnWhenItsKeyIsGivenASeatAndWritesThere`. The API's id is still the bare key |
+| O1-doubt | Each number is a log of its own: `aGuestsLogStaysItsOwnWhenItsKeyIsGivenASeatAndWritesThere`. The API names each by [`KEY-NUMBER`](explaining.md#a-logs-id): `LogIdTest` |
 | Reads ask every seat | `FinalHeadTest.aHeadIsSoonFinalAndIsThenReadFromOneHolder` |

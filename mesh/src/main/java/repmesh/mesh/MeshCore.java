@@ -249,6 +249,11 @@ public final class MeshCore {
     return gossip.last(reporter);
   }
 
+  /** Whether the log is known to have a page, even if this node no longer follows it. */
+  public boolean hasBegun(int reporter) {
+    return storedLogs.lastKnownPage(reporter) > 0;
+  }
+
   /** The age of the reporter's last heartbeat here, or {@link Long#MAX_VALUE} if there is none. */
   public long silenceMillis(int reporter) {
     Heartbeat newest = gossip.newest(reporter);

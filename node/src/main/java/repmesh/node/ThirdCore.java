@@ -25,6 +25,7 @@ import repmesh.core.log.Prefix;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Invitation;
 import repmesh.core.roster.Key;
+import repmesh.core.roster.RefusedException;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.SignedRoster;
@@ -44,6 +45,7 @@ import repmesh.node.config.ShadowFile;
 import repmesh.node.net.Network;
 import repmesh.node.proof.ProofFormat;
 import repmesh.node.seam.Core;
+import repmesh.node.seam.LogId;
 import repmesh.node.store.DataFolder;
 import repmesh.node.store.StoreFormat;
 
@@ -154,9 +156,15 @@ public final class ThirdCore implements Core, Network.Receiver {
 
   @Override
   public void firstLog(int reporter, boolean local, Consumer<OptionalInt> done) {
-    // Two logs of one key are of equal standing, so each is then read by its number.
-    boolean hasAnother = directory().hasAnotherLog(reporter, other -> lastPage(other) > 0);
-    done.accept(hasAnother ? OptionalInt.empty() : OptionalInt.of(reporter));
+    List<Reporter> begun =
+        directory().withKey(directory().get(reporter).key()).stream()
+            .filter(log -> core.hasBegun(log.number()))
+            .toList();
+    // Two logs of one key are of equal standing, and either could be the one that is meant.
+    RefusedException.unless(
+        begun.size() <= 1,
+        "that key has several logs; name one of " + begun.stream().map(LogId::of).toList());
+    done.accept(OptionalInt.of(begun.isEmpty() ? reporter : begun.getFirst().number()));
   }
 
   @Override

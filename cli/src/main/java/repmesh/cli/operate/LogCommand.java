@@ -101,7 +101,7 @@ public final class LogCommand implements Callable<Integer> {
 
   /** Retired keys and their guests are not listed, so the end of such a log is not known. */
   private boolean isUnlisted(String id) throws IOException, InterruptedException {
-    return id.matches("[0-9a-fA-F]{64}")
+    return id.matches("[0-9a-fA-F]{64}(-[0-9]+)?")
         && node.getJson("/v1/reporters")
             .required("reporters")
             .valueStream()

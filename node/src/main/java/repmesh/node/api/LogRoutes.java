@@ -24,6 +24,7 @@ import repmesh.node.http.Listing;
 import repmesh.node.http.Problem;
 import repmesh.node.http.Request;
 import repmesh.node.http.Route;
+import repmesh.node.seam.LogId;
 
 /** Writing this node's log, and reading anyone's. */
 final class LogRoutes {
@@ -34,13 +35,13 @@ final class LogRoutes {
 
   private final Gate entriesBeingRead = new Gate(8L * MAX_LIMIT);
   private final CoreCalls core;
-  private final CompletableFuture<String> ownId;
+  private final CompletableFuture<LogId> ownId;
   private final Budget answers;
   private final LongConsumer acknowledgedInNanos;
 
   LogRoutes(CoreCalls core, Budget answers, LongConsumer acknowledgedInNanos) {
     this.core = core;
-    this.ownId = core.ask(node -> node.status().self().key().toString());
+    this.ownId = core.ask(node -> LogId.of(node.status().self()));
     this.answers = answers;
     this.acknowledgedInNanos = acknowledgedInNanos;
   }
@@ -60,12 +61,13 @@ final class LogRoutes {
         .thenCombine(ownId, (outcome, id) -> answer(outcome, id, startNanos));
   }
 
-  private Answer answer(Outcome outcome, String id, long startNanos) {
+  private Answer answer(Outcome outcome, LogId id, long startNanos) {
     return switch (outcome) {
       case Outcome.Acknowledged(long firstSeq, long lastSeq) -> {
         acknowledgedInNanos.accept(System.nanoTime() - startNanos);
         yield Answer.object(out -> {
-          out.writeStringProperty("reporter", id);
+          out.writeStringProperty("reporter", id.key().toString());
+          out.writeStringProperty("log", id.toString());
           out.writeNumberProperty("first_seq", firstSeq);
           out.writeNumberProperty("last_seq", lastSeq);
         });
@@ -117,10 +119,15 @@ final class LogRoutes {
         .thenApply(this::list);
   }
 
-  /** The logs that an id, or a reporter's number, may name. */
+  /** The logs that a log's id, a key or a reporter's number may name. */
   private static Function<Directory, List<Reporter>> named(String subject) {
     if (subject.matches("[0-9]{1,6}")) {
       return directory -> Stream.ofNullable(directory.find(Integer.parseInt(subject))).toList();
+    }
+    LogId id = Fields.parse("id", subject, LogId::parse).orElse(null);
+    if (id != null) {
+      return directory ->
+          directory.withKey(id.key()).stream().filter(log -> log.number() == id.number()).toList();
     }
     Key key = Fields.parse("id", subject, Key::parse);
     return directory -> directory.withKey(key);

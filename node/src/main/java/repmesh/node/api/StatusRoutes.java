@@ -24,6 +24,7 @@ import repmesh.node.http.Route;
 import repmesh.node.monitor.BlockOutlook;
 import repmesh.node.monitor.Roll;
 import repmesh.node.seam.Core;
+import repmesh.node.seam.LogId;
 import tools.jackson.core.JsonGenerator;
 
 /** How the node is, and what it thinks of each reporter. These answer in every condition. */
@@ -246,6 +247,7 @@ final class StatusRoutes {
 
   private static void writeIdentity(Reporter reporter, JsonGenerator out) {
     out.writeStringProperty("id", reporter.key().toString());
+    out.writeStringProperty("log", LogId.of(reporter).toString());
     out.writeStringProperty("name", reporter.name());
     out.writeStringProperty("site", reporter.site());
     out.writeBooleanProperty("guest", reporter.isGuest());
