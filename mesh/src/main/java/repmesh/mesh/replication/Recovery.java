@@ -212,6 +212,10 @@ final class Recovery {
     }
     Directory directory = membership.directory();
     RosterAge since = file.tail().roster();
+    // Else one silent liar and one replaced key would stop this node's writes for good.
+    boolean newKeysCount =
+        membership.inForce().seats().stream().filter(seat -> !agrees(seat.number())).count()
+            <= membership.inForce().liarsAtMost();
     return RecoveryQuorum.shortfall(
         directory,
         membership.inForce(),
@@ -221,7 +225,7 @@ final class Recovery {
         seat ->
             agreeing.contains(seat)
                 && !forgetful.contains(seat)
-                && !since.precedesKeyOf(directory.get(seat)));
+                && (newKeysCount || !since.precedesKeyOf(directory.get(seat))));
   }
 
   private boolean agrees(int seat) {

@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import repmesh.core.roster.Invitation;
 import repmesh.core.roster.Reporter;
+import repmesh.core.roster.SignedRoster;
 import repmesh.core.sync.Condition;
 import repmesh.mesh.log.PageStore;
 import repmesh.mesh.log.StoredPage;
@@ -253,5 +254,24 @@ class StartTest {
       awaitWritable(mesh, seat);
       write(mesh, seat, 2);
     }
+  }
+
+  @Test
+  void aKeyThatWasReplacedDuringARebootAndOneSilentSeatDoNotStopTheWrites() {
+    TestMesh mesh = TestMesh.ready(7, 1);
+    Writes.write(mesh, 0, 1);
+    mesh.node(0).cutPower();
+    mesh.node(5).kill();
+    SignedRoster next =
+        TestMesh.sign(mesh.founders().roster().rotate("sensor-5", FakeSigner.numbered(7).key()));
+    mesh.node(1).core().enrol(next, _ -> {});
+    mesh.add(7, next, null).start();
+    mesh.awaitAll(30_000, node -> node.core().rosterInForce().version() == 2);
+    mesh.node(6).kill();
+
+    mesh.node(0).start();
+
+    Writes.awaitWritable(mesh, 0);
+    Writes.write(mesh, 0, 2);
   }
 }
