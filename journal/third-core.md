@@ -15,7 +15,7 @@ The records, the protocol's page and an outline of each part came first (`18c45b
 **`./repmesh demo` first passed on it, with 16 real processes, at `47aedd02`.** Rosters and the time were still outlines there, and evidence was in plain lists.
 
 One lesson of that order: the plain evidence store was meant to last minutes and lasted an hour, in which `bench burst --nodes 16` collapsed, with every node stale and its thread in tallies.
-That run also showed sweeps answering slowness with more work: one node had pulled 14,337 items in vain, against 399 that it needed.
+That run also showed slowness being answered with more work: one node had received 14,337 items that it did not need, against 2,218 that it did.
 
 ## The decisions
 

@@ -187,7 +187,12 @@ class CaptureIT {
         """
                 .formatted(packets, plugin, target, rate)
             + (exporter.size() > 1 ? "nfprobe_version: " + exporter.getLast() + "\n" : "");
-    run(tool, "-f", Files.writeString(folder.resolve("pmacctd.conf"), config));
+    Path file = Files.writeString(folder.resolve("pmacctd.conf"), config);
+    Run daemon = Run.finish(command(tool, "-f", file).start());
+    // At the capture's end it stops its plugin, and exits 1 if it then sees that one end first.
+    if (!daemon.err().contains("Shutting down on user request")) {
+      daemon.succeeds();
+    }
   }
 
   /**
