@@ -27,3 +27,7 @@ That run also showed slowness being answered with more work: one node had receiv
 | Logs | [the tail and receipts](tail-and-receipts.md), [final heads](final-heads.md) |
 | Rosters and time | [proofs of rosters](roster-proofs.md), [a time that never goes back](time-that-never-goes-back.md) |
 | Checks by those who wrote none of it | [real processes](third-core-check.md), [stolen keys](third-core-stolen-keys.md), [the simulator](third-core-simulator.md) |
+
+## What is open
+
+Not yet listed.
