@@ -72,12 +72,7 @@ class BouncerIT {
     try (var outside = new Outside(ATTACKER, CUSTOMER);
         var edge =
             new Edge("enforce.crowdsec.mode=enforce", "enforce.crowdsec.address_keys=" + KEY)) {
-      String config =
-          Daemon.documented("yaml")
-              .replace("http://127.0.0.1:7400", edge.url().toString())
-              .replace("KEY", KEY)
-              .replace("mode: iptables", "mode: nftables");
-      try (var _ = new Daemon("crowdsec-firewall-bouncer -c config", config + QUIET)) {
+      try (var _ = inNftablesMode(edge)) {
         edge.block("198.51.100.0/24", "100.64.0.0/24", "2001:db8::/48");
         outside.awaitDropped(ATTACKER);
         outside.awaitDropped(CUSTOMER);
@@ -89,5 +84,27 @@ class BouncerIT {
         edge.awaitWorking();
       }
     }
+  }
+
+  @Test
+  void withAnOrdinaryKeyThatModeBlocksOnlyTheFirstAddress() throws IOException {
+    String first = "198.51.100.128";
+    String second = "198.51.100.129";
+    try (var outside = new Outside(first, second);
+        var edge = new Edge("enforce.crowdsec.mode=enforce", "enforce.crowdsec.keys=" + KEY);
+        var _ = inNftablesMode(edge)) {
+      edge.block(first + "/25");
+      outside.awaitDropped(first);
+      outside.assertNeverDropped(second);
+    }
+  }
+
+  private static Daemon inNftablesMode(Edge edge) throws IOException {
+    String config =
+        Daemon.documented("yaml")
+            .replace("http://127.0.0.1:7400", edge.url().toString())
+            .replace("KEY", KEY)
+            .replace("mode: iptables", "mode: nftables");
+    return new Daemon("crowdsec-firewall-bouncer -c config", config + QUIET);
   }
 }

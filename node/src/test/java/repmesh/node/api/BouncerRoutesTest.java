@@ -27,11 +27,13 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** The bans have been in three answers, so only the next one repeats them by itself. */
 final class BouncerRoutesTest {
-  private static final int BANS = 300;
+  private static final int BANS = 1_000;
   private static final Bouncers.Client CLIENT = new Bouncers.Client(0, "192.0.2.1", "nginx", true);
 
   private final Bouncers bouncers =
-      new Bouncers(new Enforcing.ToBouncers(List.of("key"), List.of("address-key")), 3_600_000);
+      new Bouncers(
+          new Enforcing.ToBouncers(List.of("key", "second-key"), List.of("address-key")),
+          3_600_000);
   private final Budget answers = new Budget(1);
 
   BouncerRoutesTest() {
@@ -79,8 +81,9 @@ final class BouncerRoutesTest {
   @ParameterizedTest
   @CsvSource({
     "'',key,nginx/2,192.0.2.1,0",
-    "'',key,nginx,192.0.2.2,300",
-    "'',key,caddy,192.0.2.1,300",
+    "'',key,nginx,192.0.2.2,1000",
+    "'',key,caddy,192.0.2.1,1000",
+    "'',second-key,nginx,192.0.2.1,1000",
     "'',key,Crowdsec-Bouncer-Traefik-Plugin/1.8,192.0.2.1,65536",
     "'',address-key,nginx,192.0.2.1,65536",
     "scopes=Ip,key,nginx,192.0.2.1,65536",
@@ -108,8 +111,8 @@ final class BouncerRoutesTest {
     "scope=Country&value=FR,0",
     "range=0.0.0.0/22,0",
     "range=0.0.0.0/22&contains=false,4",
-    "type=ban,300",
-    "limit=100&offset=250,50"
+    "type=ban,1000",
+    "limit=100&offset=950,50"
   })
   void aQuestionIsAnsweredAsCrowdSecWould(String query, int bans) {
     bouncers.loaded();

@@ -99,6 +99,20 @@ final class EnforcingApiTest {
   }
 
   @Test
+  void butNotWithoutAKey() {
+    for (String request :
+        List.of(
+            asBouncer("HEAD", "/v1/decisions?ip=192.0.2.7", ""),
+            asBouncer("HEAD", "/v1/decisions/stream", ""),
+            asBouncer("POST", "/v1/usage-metrics", "{}"))) {
+      assertThat(client.send(request.replace(KEY, "wrong")).status()).as(request).isEqualTo(403);
+      assertThat(client.send(request.replace("X-Api-Key", "X-Other")).status())
+          .as(request)
+          .isEqualTo(403);
+    }
+  }
+
+  @Test
   void aBouncersKeyOpensNothingElseAndNothingElseOpensItsRoutes() {
     for (String route : List.of("/v1/decisions/stream", "/v1/decisions?ip=192.0.2.7")) {
       assertThat(client.get(route).status()).as(route).isEqualTo(403);

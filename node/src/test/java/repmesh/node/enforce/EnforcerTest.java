@@ -410,6 +410,7 @@ final class EnforcerTest {
     Enforcer enforcer = startList(List.of());
     enforcer.changed(A, NONE, LOCAL);
     soon(() -> assertThat(folder.resolve("ledger")).exists());
+    Thread.sleep(300); // Three of the list's turns to write.
     enforcer.stop();
 
     assertThat(folder.resolve("list")).doesNotExist();

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -106,7 +108,8 @@ final class BouncersTest {
         deleted.addAll(poll.deleted());
       }
     }
-    assertThat(added).map(Ban::prefix).contains(A).doesNotContain(B);
+    assertThat(added.stream().map(Ban::prefix).collect(Collectors.toSet()))
+        .isEqualTo(Stream.concat(Stream.of(A), burst.stream()).collect(Collectors.toSet()));
     assertThat(deleted).map(Ban::prefix).containsOnly(B);
   }
 
