@@ -47,6 +47,13 @@ final class NetworkOptions {
   private @Nullable Path partners;
 
   @Option(
+      names = "--no-other-proxies",
+      description =
+          "Any CDN or proxy in front of your servers is in --home or --partners. Whoever else sends"
+              + " an attack over HTTP is then accused, whatever its X-Forwarded-For says.")
+  private boolean knowsProxies;
+
+  @Option(
       names = "--v4-length",
       paramLabel = "BITS",
       description = "Of an accused IPv4 prefix. Default: 24.")
@@ -73,7 +80,8 @@ final class NetworkOptions {
             partners == null ? List.of() : NetworkList.read("list of partners", partners)),
         new Allowlist(honeypots.stream().map(text -> network(text, "--honeypot")).toList()),
         v4Length,
-        v6Length);
+        v6Length,
+        knowsProxies);
   }
 
   private Prefix network(String given, String where) {

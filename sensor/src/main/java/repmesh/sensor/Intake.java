@@ -31,6 +31,7 @@ final class Intake {
 
   private final Detectors detectors;
   private final Consumer<String> notes;
+  private final Caveats caveats;
   private final Supplier<LogReader> newReader;
 
   /** One for all files: a writer whose file is rotated need not write its header again. */
@@ -49,7 +50,8 @@ final class Intake {
     this.detectors = detectors;
     this.notes = notes;
     newReader = () -> format.reader(networks.home()::covers);
-    reader = format.reader(networks.home()::covers, sampling, new Caveats(notes));
+    caveats = new Caveats(notes);
+    reader = format.reader(networks.home()::covers, networks.knowsProxies(), sampling, caveats);
   }
 
   /** Takes the columns from where an earlier run stopped. */
@@ -111,6 +113,10 @@ final class Intake {
       number++;
     }
     lastNumber = number - 1;
+    if (oldRecords > 0) {
+      caveats.accept(
+          "records over 10 minutes old are passed over; if they are new, check their clock and time zone");
+    }
     return detectors.conclude();
   }
 

@@ -37,6 +37,16 @@ record DryRun(List<String> verdicts, List<String> notes) {
 
   static DryRun of(Format format, int sampling, byte[] log)
       throws IOException, InterruptedException {
+    return run(format, sampling, false, log);
+  }
+
+  static DryRun withNoOtherProxies(Format format, String log)
+      throws IOException, InterruptedException {
+    return run(format, Sampling.UNSTATED, true, log.getBytes(UTF_8));
+  }
+
+  private static DryRun run(Format format, int sampling, boolean knowsProxies, byte[] log)
+      throws IOException, InterruptedException {
     var none = new Allowlist(List.of());
     var home =
         new Allowlist(
@@ -45,7 +55,7 @@ record DryRun(List<String> verdicts, List<String> notes) {
     var printed = new StringWriter();
     var notes = new ArrayList<String>();
     new Sensor(
-            new Networks(home, none, none, 24, 48),
+            new Networks(home, none, none, 24, 48, knowsProxies),
             new Printout(new PrintWriter(printed)),
             notes::add)
         .dryRun(new RecordSource.Log(format, Feed.of(new ByteArrayInputStream(log)), sampling));

@@ -157,6 +157,7 @@ class SensorTest {
     append(probes("198.51.100.77", 0, 25).replaceAll("(?m)^\\d+", "1700000000000"));
     assertThat(run().oldRecords()).isEqualTo(25);
     assertThat(node.posts()).isEmpty();
+    assertThat(notes).anyMatch(note -> note.contains("time zone"));
 
     var printed = new StringWriter();
     new Sensor(Networks.usual(), new Printout(new PrintWriter(printed)), notes::add)

@@ -13,9 +13,15 @@ import repmesh.core.log.Prefix;
  * @param partners never accused, and confirmed benign when the mesh suspects them
  * @param honeypots addresses that nobody honest connects to
  * @param v4Length the length of the prefix that a verdict names, as is {@code v6Length}
+ * @param knowsProxies every CDN or proxy in front of home is at home or a partner
  */
 public record Networks(
-    Allowlist home, Allowlist partners, Allowlist honeypots, int v4Length, int v6Length) {
+    Allowlist home,
+    Allowlist partners,
+    Allowlist honeypots,
+    int v4Length,
+    int v6Length,
+    boolean knowsProxies) {
   public static final int USUAL_V4_LENGTH = 24;
   public static final int USUAL_V6_LENGTH = 48;
 
@@ -44,6 +50,12 @@ public record Networks(
   private static final Prefix TEREDO = Prefix.parseAnyLength("2001::/32");
   private static final Prefix SIX_TO_FOUR = Prefix.parseAnyLength("2002::/16");
   private static final int SIX_TO_FOUR_SITE_LENGTH = 48;
+
+  /** Any stranger may be a proxy. */
+  public Networks(
+      Allowlist home, Allowlist partners, Allowlist honeypots, int v4Length, int v6Length) {
+    this(home, partners, honeypots, v4Length, v6Length, false);
+  }
 
   /** Knows only the private networks. */
   public static Networks usual() {

@@ -23,11 +23,13 @@ final class DataRecord {
   private final Set<Element> present = EnumSet.noneOf(Element.class);
   private @Nullable Prefix source;
   private @Nullable Prefix destination;
+  private @Nullable PacketHeader packet;
 
   void clear() {
     present.clear();
     source = null;
     destination = null;
+    packet = null;
   }
 
   /** A template can have fields for both families, or both protocols, with zero in those unused. */
@@ -38,6 +40,11 @@ final class DataRecord {
       case SOURCE_V6 -> source = unlessZero(Octets.v6(in), source);
       case DESTINATION_V4 -> destination = unlessZero(Octets.v4(in), destination);
       case DESTINATION_V6 -> destination = unlessZero(Octets.v6(in), destination);
+      case FRAME, IP_PACKET -> {
+        present.add(element);
+        PacketHeader header = PacketHeader.parse(Octets.take(in, length), element == Element.FRAME);
+        packet = header == null ? packet : header;
+      }
       default -> {
         long value = Octets.unsigned(in, length);
         if (present.add(element) || values[element.ordinal()] == 0) {
@@ -63,8 +70,23 @@ final class DataRecord {
         has(Element.POPULATION) ? get(Element.POPULATION) : taken + get(Element.PACKETS_SKIPPED);
     // Some routers give the rate as the interval, with nothing to compare it to.
     boolean isRatio = has(Element.POPULATION) || has(Element.PACKETS_SKIPPED);
-    long rate = Math.max(get(Element.RATE), isRatio && taken > 0 ? among / taken : taken);
+    long rate = Math.max(plainRate(), isRatio && taken > 0 ? among / taken : taken);
     return (int) Math.min(rate, Sampling.MAX_RATE);
+  }
+
+  /** RouterOS 6 puts the rate in each flow, with its bytes reversed. */
+  private long plainRate() {
+    long rate = get(Element.RATE);
+    return hasAddresses() && (rate & 0xffff) == 0 ? Integer.reverseBytes((int) rate) : rate;
+  }
+
+  /** Whether it is one sampled packet, as in sFlow, and no flow. */
+  boolean isPacketSample() {
+    return (has(Element.FRAME) || has(Element.IP_PACKET)) && !(hasAddresses() && hasService());
+  }
+
+  @Nullable PacketHeader packet() {
+    return packet;
   }
 
   boolean hasAddresses() {
@@ -127,9 +149,14 @@ final class DataRecord {
 
   private long durationMillis() {
     long startMillis = unixMillis(Element.START_MILLIS, Element.START_NTP, Element.START_SECONDS);
-    int byUptime = (int) (get(Element.END_UPTIME) - get(Element.START_UPTIME));
+    long byUptime =
+        has(Element.START_UPTIME) && has(Element.END_UPTIME)
+            ? (int) (get(Element.END_UPTIME) - get(Element.START_UPTIME))
+            : RouterRecord.UNKNOWN_DURATION;
     long between = startMillis > 0 && endMillis() > 0 ? endMillis() - startMillis : byUptime;
-    return Math.min(Math.max(get(Element.DURATION_MILLIS), between), Integer.MAX_VALUE);
+    long stated =
+        has(Element.DURATION_MILLIS) ? get(Element.DURATION_MILLIS) : RouterRecord.UNKNOWN_DURATION;
+    return Math.min(Math.max(stated, between), Integer.MAX_VALUE);
   }
 
   private long endMillis() {

@@ -33,6 +33,9 @@ enum Element {
   START_NTP,
   END_NTP,
   DURATION_MILLIS,
+  /** The first bytes of a sampled packet. */
+  FRAME,
+  IP_PACKET,
   INTERFACE,
   SAMPLER,
   RATE,
@@ -49,6 +52,7 @@ enum Element {
         switch (element) {
           case SOURCE_V6, DESTINATION_V6 -> length == V6_BYTES;
           case SOURCE_V4, DESTINATION_V4 -> length == Integer.BYTES;
+          case FRAME, IP_PACKET -> true;
           default -> length > 0 && length <= Long.BYTES;
         };
     return fits ? element : IGNORED;
@@ -94,6 +98,8 @@ enum Element {
       case 34, 50 -> RATE;
       case 305, 309 -> PACKETS_TAKEN;
       case 306 -> PACKETS_SKIPPED;
+      case 313 -> IP_PACKET;
+      case 315 -> FRAME;
       case 310 -> POPULATION;
       default -> IGNORED;
     };

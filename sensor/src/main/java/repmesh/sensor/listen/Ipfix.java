@@ -52,6 +52,11 @@ final class Ipfix {
       for (; template != null && template.readNext(set, record); records++) {
         if (template.isOptions()) {
           rates.learn(domain, record);
+        } else if (record.isPacketSample()) {
+          PacketHeader packet = record.packet();
+          if (packet != null) {
+            flows.add(packet.sampledAt(datagram.atMillis(), rates.of(domain, record)));
+          }
         } else if (record.hasAddresses() && record.hasService()) {
           long endMillis = datagram.endMillis(record.ageMillis(exportMillis, uptimeMillis));
           RouterRecord flow = record.toFlow(endMillis, rates.of(domain, record));

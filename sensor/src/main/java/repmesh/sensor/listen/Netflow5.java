@@ -58,7 +58,7 @@ final class Netflow5 {
     skip(in, 9); // The type of service, autonomous systems and masks.
     // Uptime wraps around, and differences of ints do not mind.
     int ageMillis = uptimeMillis - lastMillis;
-    int durationMillis = Math.max(0, lastMillis - firstMillis);
+    int durationMillis = lastMillis - firstMillis;
     return new RouterRecord(
         datagram.endMillis(ageMillis),
         durationMillis,

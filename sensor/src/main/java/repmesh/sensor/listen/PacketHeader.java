@@ -34,7 +34,13 @@ record PacketHeader(
   private static final int FRAGMENT = 44;
   private static final int DESTINATION_OPTIONS = 60;
 
-  /** Null if it is not IP, is a later fragment, or was cut before its ports and flags. */
+  /** The sequence numbers and the header's length. */
+  private static final int BYTES_BEFORE_FLAGS = 9;
+
+  /** Even if every packet is sent, each comes alone, and a SYN says nothing of what followed. */
+  private static final int LEAST_RATE = 2;
+
+  /** Null if it is not IP, is a later fragment, or was cut before its ports. */
   static @Nullable PacketHeader parse(ByteBuffer in, boolean isEthernet) {
     try {
       if (isEthernet && !skipToIp(in)) {
@@ -53,7 +59,17 @@ record PacketHeader(
 
   RouterRecord sampledAt(long atMillis, int rate) {
     return new RouterRecord(
-        atMillis, 0, protocol, source, sourcePort, destination, port, flags, 1, bytes, rate);
+        atMillis,
+        0,
+        protocol,
+        source,
+        sourcePort,
+        destination,
+        port,
+        flags,
+        1,
+        bytes,
+        rate == 1 ? LEAST_RATE : rate);
   }
 
   private static boolean skipToIp(ByteBuffer in) {
@@ -116,8 +132,8 @@ record PacketHeader(
     int sourcePort = hasPorts ? u16(in) : 0;
     int port = hasPorts || isIcmp ? u16(in) : 0;
     int flags = 0;
-    if (protocol == RouterRecord.TCP) {
-      skip(in, 9); // The sequence numbers and the header's length.
+    if (protocol == RouterRecord.TCP && in.remaining() > BYTES_BEFORE_FLAGS) {
+      skip(in, BYTES_BEFORE_FLAGS);
       flags = u8(in);
     }
     return new PacketHeader(protocol, source, destination, sourcePort, port, flags, bytes);

@@ -24,8 +24,8 @@ final class Sflow {
   private static final int FROM_V4 = 11;
   private static final int FROM_V6 = 12;
 
-  /** Even if every packet is sent, each comes alone, and a SYN says nothing of what followed. */
-  private static final int LEAST_RATE = 2;
+  /** Ethernet's header, two VLAN tags and the checksum. */
+  private static final int MAX_FRAMING_BYTES = 26;
 
   private Sflow() {}
 
@@ -62,7 +62,7 @@ final class Sflow {
 
   private static @Nullable RouterRecord sample(ByteBuffer in, boolean isExpanded, long atMillis) {
     skip(in, isExpanded ? 12 : 8); // Its sequence number and its source.
-    int rate = Math.clamp(u32(in), LEAST_RATE, Sampling.MAX_RATE);
+    int rate = Math.clamp(u32(in), 1, Sampling.MAX_RATE);
     skip(in, isExpanded ? 24 : 16); // The pool, the drops and the interfaces.
     for (long left = u32(in); left > 0; left--) {
       int kind = in.getInt();
@@ -82,10 +82,27 @@ final class Sflow {
 
   private static @Nullable PacketHeader raw(ByteBuffer in) {
     int layer = in.getInt();
-    skip(in, 8); // The frame's length, and what was stripped from it.
+    long frameBytes = u32(in);
+    skip(in, 4); // What was stripped from it.
     ByteBuffer header = take(in, u32(in));
-    return layer == FROM_ETHERNET || layer == FROM_V4 || layer == FROM_V6
-        ? PacketHeader.parse(header, layer == FROM_ETHERNET)
+    return switch (layer) {
+      case FROM_ETHERNET -> ofFrame(header, frameBytes);
+      case FROM_V4, FROM_V6 -> PacketHeader.parse(header, false);
+      default -> null;
+    };
+  }
+
+  /** Some agents call a bare IP packet a frame. Its own length then bears that out. */
+  private static @Nullable PacketHeader ofFrame(ByteBuffer header, long frameBytes) {
+    PacketHeader framed = PacketHeader.parse(header, true);
+    if (framed != null) {
+      return framed;
+    }
+    PacketHeader bare = PacketHeader.parse(header.rewind(), false);
+    return bare != null
+            && bare.bytes() <= frameBytes
+            && frameBytes <= bare.bytes() + MAX_FRAMING_BYTES
+        ? bare
         : null;
   }
 

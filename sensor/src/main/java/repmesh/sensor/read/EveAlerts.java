@@ -35,6 +35,7 @@ final class EveAlerts {
       Set.of("ftp", "ftp-data", "imap", "pop3", "irc", "mqtt");
 
   private final Predicate<Prefix> isHome;
+  private final Proxies proxies;
 
   /** An alert's two ends. A record may lack its destination. */
   private record Ends(
@@ -48,7 +49,8 @@ final class EveAlerts {
     }
   }
 
-  EveAlerts(Predicate<Prefix> isHome) {
+  EveAlerts(Predicate<Prefix> isHome, Proxies proxies) {
+    this.proxies = proxies;
     this.isHome = isHome;
   }
 
@@ -60,7 +62,9 @@ final class EveAlerts {
     boolean isAnswer = EveReader.isAnswer(row);
     Ends ends = Ends.of(row, isAnswer);
     // Either end of a lookup may be a resolver, which asks and answers for others.
-    if (speaks(row, "dns") || ends.serverPort() == DNS_PORT || ends.clientPort() == DNS_PORT) {
+    if (speaks(row, "dns")
+        || ends.serverPort() == DNS_PORT
+        || (ends.clientPort() == DNS_PORT && !hasSureRoles(row))) {
       return;
     }
     Prefix declared = row.find("alert.source.ip") == null ? null : row.address("alert.source.ip");
@@ -76,7 +80,8 @@ final class EveAlerts {
       accuses =
           (!isAnswer || answersAnAttack(rule, declared != null || isAtHome(ends.server())))
               && !mayActForAnother(row, rule, ends)
-              && !(proofPercent == FORGEABLE_PERCENT && rule.mayMatchAReflection() && !isAnswer);
+              && !(proofPercent == FORGEABLE_PERCENT && rule.mayMatchAReflection() && !isAnswer)
+              && !proxies.mayHaveForwarded(row);
     }
     Prefix attacker = pointsAtServer ? ends.server() : ends.client();
     if (accuses && attacker != null) {
@@ -121,16 +126,18 @@ final class EveAlerts {
         && !rule.mayMatchAnyVisitorsAnswer();
   }
 
-  /**
-   * A proxy names its client in a header. That client is not accused either, since anyone can write
-   * the header. Suricata calls the sender of an unasked answer a client, which its ports belie.
-   */
+  /** Suricata calls the sender of an unasked answer a client, which its ports belie. */
   private static boolean mayActForAnother(Row row, Rule rule, Ends ends) {
-    return row.find("xff") != null
-        || row.find("http.xff") != null
-        || (isMail(row, ends) && !rule.isAboutTheMailServer())
-        || Packets.isAnswer(ends.clientPort(), ends.serverPort())
+    return (isMail(row, ends) && !rule.isAboutTheMailServer())
+        || (Packets.isAnswer(ends.clientPort(), ends.serverPort()) && !hasSureRoles(row))
         || rule.mayMatchADeceivedClient();
+  }
+
+  /** A client may choose any port, so in a parsed conversation its port excuses nothing. */
+  private static boolean hasSureRoles(Row row) {
+    return EveReader.isTcp(row)
+        && !row.textOr("app_proto", "failed").equals("failed")
+        && !speaks(row, "ftp-data");
   }
 
   private static int gravity(Row row, Rule rule) {

@@ -20,14 +20,14 @@ final class EveReader implements LogReader {
   private final EveFlows flows;
   private final Times times = new Times(ZoneOffset.UTC);
 
-  EveReader(Predicate<Prefix> isHome, EveFlows flows) {
+  EveReader(Predicate<Prefix> isHome, Proxies proxies, EveFlows flows) {
     this.flows = flows;
-    alerts = new EveAlerts(isHome);
+    alerts = new EveAlerts(isHome, proxies);
   }
 
   @Override
   public boolean read(String line, Consumer<Sighting> out) {
-    Row row = FIELDS.row(line);
+    Row row = FIELDS.row(Syslog.withoutHeader(line));
     switch (row.text("event_type")) {
       case "alert" -> alerts.read(row, times.millis(row, "timestamp"), out);
       case "flow" -> flows.read(row, times.millis(row, "timestamp"), out);

@@ -18,14 +18,16 @@ public enum Format {
 
   /** A reader for one file. An alert's attacker depends on which addresses are at home. */
   public LogReader reader(Predicate<Prefix> isHome) {
-    return reader(isHome, Sampling.UNSTATED, _ -> {});
+    return reader(isHome, false, Sampling.UNSTATED, _ -> {});
   }
 
   /** {@code caveats} hears what limits the use of this log, perhaps many times. */
-  public LogReader reader(Predicate<Prefix> isHome, int sampling, Consumer<String> caveats) {
+  public LogReader reader(
+      Predicate<Prefix> isHome, boolean knowsProxies, int sampling, Consumer<String> caveats) {
+    var proxies = new Proxies(knowsProxies, caveats);
     return switch (this) {
-      case EVE -> new EveReader(isHome, new EveFlows(sampling, caveats));
-      case ZEEK -> new ZeekReader(new ZeekConnections(sampling, caveats));
+      case EVE -> new EveReader(isHome, proxies, new EveFlows(sampling, caveats));
+      case ZEEK -> new ZeekReader(new ZeekConnections(sampling, caveats), proxies);
       case NFDUMP -> new NfdumpReader(ZoneId.systemDefault(), new RouterFlows(sampling, caveats));
       case FLOWS -> new FlowsReader(sampling, caveats);
     };

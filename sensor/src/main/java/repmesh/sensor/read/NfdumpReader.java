@@ -16,6 +16,9 @@ final class NfdumpReader implements LogReader {
   private static final Pattern TYPE_AND_CODE = Pattern.compile("(\\d{1,3})\\.(\\d{1,3})");
   private static final int OTHER_PROTOCOL = 255;
 
+  /** For a time that it cannot work out, nfdump has zero or the router's uptime, in any zone. */
+  private static final long NO_DATE_BEFORE_MILLIS = Duration.ofDays(51).toMillis();
+
   private final NfdumpLayouts layouts = new NfdumpLayouts();
   private final Times times;
   private final RouterFlows flows;
@@ -42,6 +45,10 @@ final class NfdumpReader implements LogReader {
 
   private void record(Row row, Consumer<Sighting> out) {
     long startMillis = times.millis(row, "ts");
+    if (startMillis < NO_DATE_BEFORE_MILLIS) {
+      throw new BadLine(
+          "it is dated 1970, so nfdump could not read its router's times; use sense --listen");
+    }
     long endMillis =
         row.find("te") != null && row.find("td") == null
             ? times.millis(row, "te")

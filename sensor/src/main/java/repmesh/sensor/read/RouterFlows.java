@@ -22,6 +22,8 @@ public final class RouterFlows {
   private static final int LEAST_RETRY_MILLIS = 400;
 
   private static final int FLAGLESS_BEFORE_CAVEAT = 20;
+  private static final int LEAST_STREAM_PACKETS = 20;
+  private static final long LONGEST_ACTIVE_TIMEOUT_MILLIS = 30 * 60_000;
 
   private final Sampling sampling;
   private final Consumer<String> caveats;
@@ -46,7 +48,7 @@ public final class RouterFlows {
       out.accept(
           new HalfSession(
               record.endMillis(),
-              record.durationMillis(),
+              Math.max(0, record.durationMillis()),
               record.source(),
               record.sourcePort(),
               record.destination(),
@@ -65,12 +67,23 @@ public final class RouterFlows {
               fate,
               record.packets(),
               record.bytes(),
-              record.durationMillis());
+              durationMillis(record, fate));
       out.accept(
           record.statesRate()
               ? Sampling.scaled(flow, record.sampling(), record.sampling())
               : sampling.estimate(flow));
     }
+  }
+
+  /** Only its rate tells a flood from a long call, so one of unknown length is taken to be slow. */
+  private long durationMillis(RouterRecord record, Fate fate) {
+    if (record.durationMillis() >= 0
+        || fate != Fate.ONE_WAY
+        || record.packets() < LEAST_STREAM_PACKETS) {
+      return Math.max(0, record.durationMillis());
+    }
+    caveats.accept("some records lack a start or an end, so UDP floods in them may be missed");
+    return LONGEST_ACTIVE_TIMEOUT_MILLIS;
   }
 
   /** Other protocols are tunnels and routing, whose speed says nothing. */
@@ -142,7 +155,8 @@ public final class RouterFlows {
     return record.statesRate()
         ? record.packets()
         : record.packets()
-            / sampling.appliedRate(record.packets(), record.bytes(), record.durationMillis());
+            / sampling.appliedRate(
+                record.packets(), record.bytes(), Math.max(0, record.durationMillis()));
   }
 
   private static boolean has(int flags, int all) {

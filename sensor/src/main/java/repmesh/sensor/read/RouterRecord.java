@@ -5,6 +5,7 @@ import repmesh.core.log.Prefix;
 /**
  * One direction of a flow, as a router exports it.
  *
+ * @param durationMillis negative if the router does not say, or ends the flow before its start
  * @param port for ICMP, the type times 256 plus the code
  * @param flags all that TCP's packets had, or 0 if the router does not say
  * @param sampling the rate that the router states, by which the counts are yet to be multiplied, or
@@ -26,6 +27,7 @@ public record RouterRecord(
   public static final int TCP = 6;
   public static final int UDP = 17;
   public static final int ICMP6 = 58;
+  public static final long UNKNOWN_DURATION = -1;
 
   boolean statesRate() {
     return sampling != Sampling.UNSTATED;

@@ -42,6 +42,8 @@ final class Rule {
   private static final Predicate<String> INFORMING_FAMILY =
       words(
           "^suricata |^policy |^pua |^app detect |^file identify ",
+          // A fingerprint of TLS names a library, which a CDN or a crawler may use too.
+          "ja[34]s?\\b",
           FAMILY + "(info|icmp info|policy|hunting|chat|games|p2p|tor|ja3|adware|inappropriate) ",
           FAMILY + "(dyn dns|file sharing|remote access|ta abused|user agents|deleted|retired) ");
   private static final Predicate<String> INFORMING_CLASS =

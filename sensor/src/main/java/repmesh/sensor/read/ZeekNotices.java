@@ -34,9 +34,12 @@ final class ZeekNotices {
           "FTP::Bruteforcing",
           "Heartbleed::SSL_Heartbeat_Attack_Success");
 
+  /** Not HTTPS: Zeek sees only TLS there, which a CDN does not pass on. */
+  private static final Set<Integer> HTTP_PORTS = Set.of(80, 8000, 8080, 8880);
+
   private ZeekNotices() {}
 
-  static void read(Row row, long atMillis, Consumer<Sighting> out) {
+  static void read(Row row, long atMillis, Proxies proxies, Consumer<Sighting> out) {
     String note = row.text("note");
     String field = row.find("src") != null ? "src" : "id.orig_h";
     var rule = new Rule("", note);
@@ -51,7 +54,16 @@ final class ZeekNotices {
           case SCAN, DDOS -> 70;
           case OTHER -> Alert.VAGUE;
         };
+    if (confidence > Alert.VAGUE && isAboutHttp(row, note, rule) && proxies.mayBeUnlisted()) {
+      confidence = Alert.VAGUE;
+    }
     out.accept(new Alert(atMillis, row.address(field), victim, rule.category(), confidence));
+  }
+
+  /** A notice does not show whether the request was forwarded. */
+  private static boolean isAboutHttp(Row row, String note, Rule rule) {
+    return note.contains("HTTP")
+        || (rule.category() != Category.SCAN && HTTP_PORTS.contains(row.port("id.resp_p")));
   }
 
   /** Malware's calls begin at its victim, and a notice does not show whether they went to a CDN. */

@@ -20,11 +20,13 @@ final class ZeekReader implements LogReader {
   private static final String MASKED_TIME = "XXXXXXXXXX.XXXXXX";
 
   private final ZeekConnections connections;
+  private final Proxies proxies;
   private final Times times = new Times(ZoneOffset.UTC);
   private @Nullable Columns columns;
   private @Nullable String header;
 
-  ZeekReader(ZeekConnections connections) {
+  ZeekReader(ZeekConnections connections, Proxies proxies) {
+    this.proxies = proxies;
     this.connections = connections;
   }
 
@@ -47,7 +49,7 @@ final class ZeekReader implements LogReader {
     Row row = row(line);
     long atMillis = row.text("ts").equals(MASKED_TIME) ? 0 : times.millis(row, "ts");
     if (row.find("note") != null) {
-      ZeekNotices.read(row, atMillis, out);
+      ZeekNotices.read(row, atMillis, proxies, out);
     } else if (row.find("conn_state") != null) {
       connections.read(row, atMillis, out);
     } else {
@@ -62,8 +64,9 @@ final class ZeekReader implements LogReader {
   }
 
   private Row row(String line) {
-    if (line.startsWith("{")) {
-      return IN_JSON.row(line);
+    String message = columns == null ? Syslog.withoutHeader(line) : line;
+    if (message.startsWith("{")) {
+      return IN_JSON.row(message);
     }
     if (columns == null) {
       throw new BadLine("it is not JSON, and no #fields line came before it");

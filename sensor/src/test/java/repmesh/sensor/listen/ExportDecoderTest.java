@@ -111,6 +111,25 @@ class ExportDecoderTest {
   }
 
   @Test
+  void aCallOfUnknownLengthIsNotTakenForAnInstant() {
+    String call = Exports.ENDS + "9c40 4000 11 00 00003a99 00000000002dc789";
+    var flows = new ArrayList<Flow>();
+    flows.addAll(decode(ipfix(1, set(2, TEMPLATE) + set(256, call))));
+    flows.addAll(
+        decode(ipfix(1, set(2, "0100 0009 0096 0004" + FIELDS) + set(256, "00000050" + call))));
+    flows.addAll(
+        decode(
+            netflow9(
+                1,
+                set(0, "0100 000a 0016 0004 0015 0004" + FIELDS)
+                    + set(256, "00001000 00000010" + call))));
+    assertThat(flows)
+        .extracting(Flow::durationMillis)
+        .containsExactly(1_800_000L, 1_800_000L, 1_800_000L);
+    assertThat(caveats).isNotEmpty().allMatch(caveat -> caveat.contains("lack a start or an end"));
+  }
+
+  @Test
   void gapsAreCountedButNotReorderingOrARestart() {
     for (int sequence : new int[] {100, 101, 103, 102, 104, 110, 0, 1}) {
       decode(netflow5(sequence, 0));

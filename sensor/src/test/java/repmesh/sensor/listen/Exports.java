@@ -72,6 +72,17 @@ final class Exports {
             1,
             set(2, "0100 000b 8001 0004 00000009 0060 ffff 0022 0002" + FIELDS)
                 + set(256, "ffffffff ff0002 6162 03e8" + FLOW)),
+        ipfix(
+            1,
+            set(2, "0100 0002 0022 0002 013b ffff")
+                + set(256, "03e8 3a" + "00".repeat(12) + "0800" + IP_PACKET + "00000000")),
+        ipfix(1, set(2, "0100 0002 0022 0002 0139 0028") + set(256, "03e8" + IP_PACKET)),
+        // RouterOS 6 reverses the bytes of the rate.
+        netflow9(1, set(0, "0100 0009 0022 0004" + FIELDS) + set(256, "e8030000" + FLOW)),
+        // Cut after the ports.
+        sflow("0800 4500 002c 00000000 4006 0000" + ENDS + PORTS),
+        // Said to be Ethernet.
+        sflowOf("00000001" + sized("00000001 00000030 00000004" + sized(IP_PACKET))),
         sflow("0800" + IP_PACKET),
         sflow("88a8 0001 8100 0002 0800" + IP_PACKET),
         sflow("8847 00010040 00020140" + IP_PACKET),

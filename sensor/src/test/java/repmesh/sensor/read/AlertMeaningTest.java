@@ -78,6 +78,7 @@ class AlertMeaningTest {
           server asked    | TCP 8080 http | c2     | ET MALWARE Example checkin | ,'http':{'hostname':'192.0.2.9'}
           server answers  | TCP 443 tls   | c2     | ET MALWARE Example certificate | ,'tls':{'sni':'bad.example'}
           server asked    | TCP 443 tls   | c2     | ET MALWARE Example CnC domain in TLS SNI | ""
+          client asks     | TCP 443 tls   | trojan | Example list: malicious JA3 fingerprint | ""
           # Mail relays
           client asks     | TCP 25 smtp   | admin  | ET EXPLOIT Example document overflow | ""
           client asks     | TCP 25 smtp   | trojan | ET MALWARE Example attachment | ""

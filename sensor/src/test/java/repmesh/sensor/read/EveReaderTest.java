@@ -8,11 +8,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import repmesh.core.log.Category;
+import repmesh.core.log.Prefix;
 import repmesh.sensor.read.Flow.Fate;
 
 class EveReaderTest {
   private static final String INBOUND =
       "'src_ip':'198.51.100.7','src_port':40000,'dest_ip':'203.0.113.5','dest_port':80";
+  private static final String OUTBOUND =
+      "'src_ip':'203.0.113.5','src_port':40000,'dest_ip':'198.51.100.7','dest_port':80";
+  private static final String ANSWER =
+      "'src_ip':'203.0.113.5','src_port':80,'dest_ip':'198.51.100.7','dest_port':40000";
+  private static final String TROJAN = "A Network Trojan was detected";
   private static final String EXPLOIT = "Web Application Attack";
   private static final String TALKED =
       ",'proto':'TCP','app_proto':'http','flow':{'pkts_toserver':5,'pkts_toclient':4,"
@@ -70,6 +76,44 @@ class EveReaderTest {
   }
 
   @Test
+  void anAlertOnTheVictimsAnswerAccusesTheClient() {
+    assertThat(attackers(ANSWER + TALKED, EXPLOIT, "A successful upload"))
+        .containsExactly(Read.OUTSIDER);
+    assertThat(
+            attackers(
+                OUTBOUND + TALKED + ",'direction':'to_client'", EXPLOIT, "A successful upload"))
+        .containsExactly(Read.OUTSIDER);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"53,80", "443,8080"})
+  void aServicesPortExcusesOnlyWhatMayBeAnAnswer(String sourcePort, String port) {
+    String ends =
+        INBOUND.replace(":80", ":" + port).replace("40000", sourcePort)
+            + ",'direction':'to_server'";
+    assertThat(attackers(ends + TALKED, EXPLOIT, "Some rule")).containsExactly(Read.OUTSIDER);
+    assertThat(attackers(ends + ",'proto':'UDP'", EXPLOIT, "Some rule")).isEmpty();
+  }
+
+  @Test
+  void aCallToAControllerAccusesTheController() {
+    assertThat(attackers(OUTBOUND + TALKED, TROJAN, "A checkin")).containsExactly(Read.OUTSIDER);
+  }
+
+  @Test
+  void anAttackFromHomeDoesNotAccuseItsVictim() {
+    assertThat(attackers(OUTBOUND + TALKED, EXPLOIT, "Some rule")).containsExactly(Read.SERVER);
+  }
+
+  @Test
+  void aLookupOfABadNameDoesNotAccuseTheResolver() {
+    for (String protocol : List.of(",'proto':'UDP'", ",'proto':'TCP'")) {
+      assertThat(attackers(OUTBOUND.replace(":80", ":53") + protocol, TROJAN, "A checkin"))
+          .isEmpty();
+    }
+  }
+
+  @Test
   void anAlertThatOneForgedPacketCouldRaiseIsLessSure() {
     assertThat(
             Stream.of(
@@ -100,6 +144,10 @@ class EveReaderTest {
                 INBOUND + TALKED, "Generic Protocol Command Decode", "SURICATA STREAM bad window"))
         .isEmpty();
     assertThat(event("stats", "'stats':{'uptime':[1,{'a':2}]}").flows()).isEmpty();
+  }
+
+  private static List<Prefix> attackers(String fields, String ruleClass, String name) {
+    return alerts(fields, ruleClass, name).stream().map(Alert::attacker).toList();
   }
 
   private static List<Alert> alerts(String fields, String ruleClass, String name) {
