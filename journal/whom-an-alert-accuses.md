@@ -53,5 +53,5 @@ Lost with them are five that look hostile: three hosts of exploit kits or payloa
 
 ## What it costs
 
-A controller with a name is never accused. An attacker who adds `X-Forwarded-For` escapes alerts on HTTP; accusing the address in it would let anyone frame anyone.
+A controller with a name is never accused. An attacker who adds `X-Forwarded-For` escapes alerts on HTTP; accusing the address in it would let anyone frame anyone. [That was narrowed later](ends-tried-again.md).
 A rule that is simply too broad, such as one on malformed SIP or a library's user agent, still accuses the client.

@@ -1,0 +1,1 @@
+# The two ends, tried again
