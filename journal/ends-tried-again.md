@@ -13,7 +13,7 @@ Each report is a GitHub issue or pull request.
 | pavel-odintsov/fastnetmon 985, akvorado/akvorado 417: RouterOS reverses the rate's bytes | a phone call at 1:100 | `ddos` 0.6 | nothing |
 | fastnetmon 620: negative durations | a call of 15,001 packets | `ddos` 0.6 | nothing, and a note |
 | phaag/nfdump 170: a template with a start and no end | the same | `ddos` 0.6 | nothing, and a note |
-| nfdump 36, 260: every record is dated 1970 | 24 SSH logins | `bruteforce` 0.75 in a dry run; by reading, silence with `--follow` | bad lines that name the cause |
+| nfdump 36, 260: every record is dated 1970 | 24 SSH logins | `bruteforce` 0.75 in a dry run; by reading, silence with `--follow` | nothing, and a note |
 | fail2ban/fail2ban 3974, 3620: Cloudflare is banned | Zeek's notice of SQL injection, from an edge | `exploit` 0.75 | 0.15, and a note |
 | fastnetmon 990: sFlow's header ends after the ports | a scan of 60 samples, with no summary record | 0 records, no loss counted | `scan` |
 | sflow/sflowtool 32: a bare IP packet is called Ethernet | the same scan | 0 records, no loss counted | `scan` |
@@ -67,3 +67,4 @@ Zeek's notices on HTTP go by the same word of the operator. An alert on TLS is o
 ## Wrong guesses
 
 Running totals were expected to add up to a flood, and a call dated 1970 to be one. Neither did.
+A record dated 1970 was first made a bad line. `CaptureIT` then failed: a healthy softflowd and nfcapd give 2 such among 114.

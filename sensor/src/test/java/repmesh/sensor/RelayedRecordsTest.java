@@ -81,7 +81,7 @@ class RelayedRecordsTest {
             Format.NFDUMP,
             "0.000,0.000,6,198.51.100.7,40000,203.0.113.5,22,...AP.SF,20,3500\n".repeat(24));
     assertThat(run.verdicts()).isEmpty();
-    assertThat(run.notes()).hasSize(24).allMatch(note -> note.contains("1970"));
+    assertThat(run.notes()).singleElement().asString().contains("1970");
   }
 
   private static String alert(String forwardedFor) {

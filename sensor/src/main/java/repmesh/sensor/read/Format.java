@@ -28,7 +28,8 @@ public enum Format {
     return switch (this) {
       case EVE -> new EveReader(isHome, proxies, new EveFlows(sampling, caveats));
       case ZEEK -> new ZeekReader(new ZeekConnections(sampling, caveats), proxies);
-      case NFDUMP -> new NfdumpReader(ZoneId.systemDefault(), new RouterFlows(sampling, caveats));
+      case NFDUMP ->
+          new NfdumpReader(ZoneId.systemDefault(), new RouterFlows(sampling, caveats), caveats);
       case FLOWS -> new FlowsReader(sampling, caveats);
     };
   }

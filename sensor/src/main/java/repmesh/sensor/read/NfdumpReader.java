@@ -22,8 +22,10 @@ final class NfdumpReader implements LogReader {
   private final NfdumpLayouts layouts = new NfdumpLayouts();
   private final Times times;
   private final RouterFlows flows;
+  private final Consumer<String> caveats;
 
-  NfdumpReader(ZoneId localZone, RouterFlows flows) {
+  NfdumpReader(ZoneId localZone, RouterFlows flows, Consumer<String> caveats) {
+    this.caveats = caveats;
     times = new Times(localZone);
     this.flows = flows;
   }
@@ -45,10 +47,6 @@ final class NfdumpReader implements LogReader {
 
   private void record(Row row, Consumer<Sighting> out) {
     long startMillis = times.millis(row, "ts");
-    if (startMillis < NO_DATE_BEFORE_MILLIS) {
-      throw new BadLine(
-          "it is dated 1970, so nfdump could not read its router's times; use sense --listen");
-    }
     long endMillis =
         row.find("te") != null && row.find("td") == null
             ? times.millis(row, "te")
@@ -59,6 +57,11 @@ final class NfdumpReader implements LogReader {
     long bytes = count(row, "ibyt");
     if (bytes > 0 && bytes < packets) {
       throw new BadLine("it has more packets than bytes; are its columns in another order?");
+    }
+    if (startMillis < NO_DATE_BEFORE_MILLIS) {
+      caveats.accept(
+          "records that nfdump dates 1970 are passed over; if most are, use sense --listen");
+      return;
     }
     flows.read(
         new RouterRecord(

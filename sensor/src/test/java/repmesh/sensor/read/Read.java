@@ -17,7 +17,7 @@ record Read(List<Sighting> sightings, List<String> faults) {
   static Read of(Format format, String text) {
     LogReader reader =
         format == Format.NFDUMP
-            ? new NfdumpReader(ZoneOffset.UTC, new RouterFlows(Sampling.UNSTATED, _ -> {}))
+            ? new NfdumpReader(ZoneOffset.UTC, new RouterFlows(Sampling.UNSTATED, _ -> {}), _ -> {})
             : format.reader(HOME::contains);
     var read = new Read(new ArrayList<>(), new ArrayList<>());
     for (String line : text.lines().toList()) {
