@@ -37,7 +37,8 @@ A lift holds its node's watermark back for its first 4 s. Otherwise a node that 
 ## Renewals wait for a budget, not for a timer
 
 The model renews a block when its quorum has moved on by a minute, so a block's last minute can be lost, and needs further rules for the last quorum, for falls and for rosters.
-Here every newer quorum joins a queue, and each claim takes 64, or enough to empty the queue twice a minute. A small mesh therefore renews within a second or two.
+Here every newer quorum joins a queue, and each claim takes 64, or all that have waited 30 s. A small mesh therefore renews within a second or two.
+My first rule took a sixtieth of the queue in each claim, which I thought would empty it in 30 s. That share shrinks with the queue, so over 10,000 renewals took more than a minute.
 
 What is left: before the weights change, only the first 64 to 1,024 renewals in the queue are tallied again, by the size of the mesh, because each costs two tallies.
 In a mesh with more renewals waiting than that, one whose accuser sinks can lose up to a minute of its hold. And a renewal in the last second before an outage of all is lost if the mesh returns to a roster that retires its accuser.

@@ -30,7 +30,7 @@ import repmesh.mesh.time.MeshClock;
  * </pre>
  */
 public final class FoundAttacks {
-  /** The queue of renewals is emptied within this time. */
+  /** A renewal is claimed after half this time at the latest, and so is certified within it. */
   private static final long RENEWAL_MILLIS = CertifiedDebts.MINUTE_MILLIS;
 
   private static final int LEAST_RENEWALS_PER_CLAIM = 64;
@@ -146,9 +146,10 @@ public final class FoundAttacks {
 
   /** All that is due, and then the renewals whose turn it is. */
   Stream<Finding> toClaim() {
-    long share =
-        Math.max(
-            LEAST_RENEWALS_PER_CLAIM, 2L * renewals.size() * Turns.TURN_MILLIS / RENEWAL_MILLIS);
+    long longAgoMillis = clock.nowMillis() - RENEWAL_MILLIS / 2;
+    long old =
+        renewals.values().stream().takeWhile(found -> found.foundMillis <= longAgoMillis).count();
+    long share = Math.clamp(old, LEAST_RENEWALS_PER_CLAIM, Claim.MAX_FINDINGS / 2);
     renewals.keySet().stream().limit(share).toList().forEach(this::refresh);
     return Stream.concat(due.entrySet().stream(), renewals.entrySet().stream().limit(share))
         .map(
@@ -198,8 +199,13 @@ public final class FoundAttacks {
             && times.blocks(rules, nowMillis + 2 * RENEWAL_MILLIS)
             && !tallies.isTooLate(quorumMillis - RENEWAL_MILLIS)
             && tallies.quorumMillis(prefix, Stance.CLEAR) <= times.attackMillis();
-    (canWait ? due : renewals).remove(prefix);
-    (canWait ? renewals : due).put(prefix, found);
+    if (canWait) {
+      due.remove(prefix);
+      renewals.put(prefix, renewals.getOrDefault(prefix, found).withQuorum(quorumMillis));
+    } else {
+      renewals.remove(prefix);
+      due.put(prefix, found);
+    }
     changed.accept(prefix);
   }
 

@@ -3,12 +3,14 @@ package repmesh.mesh.certification;
 import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.mesh.certification.Story.TARGET;
 
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
+import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.mesh.decision.Decisions;
 import repmesh.mesh.testing.TestNode;
@@ -108,6 +110,42 @@ class BlocksTest {
           .hasSize(3_000)
           .allMatch(block -> decisions.isCertified(block.prefix()));
     }
+  }
+
+  @Test
+  void twentyThousandRenewalsAreAllCertifiedWithinAMinute() {
+    var story = new Story(3, 8);
+    long renewedMillis = 0;
+    for (int round = 0; round < 2; round++) {
+      renewedMillis = story.mesh.nowMillis();
+      for (int from = 0; from < 20_000; from += 5_000) {
+        story
+            .mesh
+            .node(0)
+            .post(
+                null,
+                IntStream.range(from, from + 5_000)
+                    .mapToObj(i -> Story.verdict(Kind.ATTACK, Story.prefix(i)))
+                    .toArray(Entry[]::new));
+      }
+      story.mesh.run(60_000);
+    }
+
+    var renewed = new TreeSet<Prefix>();
+    long sinceMillis = renewedMillis;
+    story
+        .mesh
+        .node(1)
+        .data()
+        .replay(record ->
+            Claim.decode(record)
+                .findings()
+                .forEach(finding -> {
+                  if (finding instanceof Finding.Quorum quorum && quorum.millis() >= sinceMillis) {
+                    renewed.add(quorum.prefix());
+                  }
+                }));
+    assertThat(renewed.size()).isEqualTo(20_000);
   }
 
   /** T5 and V2. */
