@@ -41,7 +41,7 @@ Here every newer quorum joins a queue, and each claim takes 64, or all that have
 My first rule took a sixtieth of the queue in each claim, which I thought would empty it in 30 s. That share shrinks with the queue, so over 10,000 renewals took more than a minute.
 
 What is left: before the weights change, only the first 64 to 1,024 renewals in the queue are tallied again, by the size of the mesh, because each costs two tallies.
-In a mesh with more renewals waiting than that, one whose accuser sinks can lose up to a minute of its hold. And a renewal in the last second before an outage of all is lost if the mesh returns to a roster that retires its accuser.
+In a mesh with more renewals waiting than that, the rest are lost if they needed an accuser that sinks or is retired just then, and those blocks end when their certified quorums do (N6-many, in `RosterChangesTest`). And a renewal in the last second before an outage of all is lost if the mesh returns to a roster that retires its accuser.
 
 ## A false finding is read slowly
 

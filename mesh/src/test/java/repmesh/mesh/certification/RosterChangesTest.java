@@ -6,11 +6,14 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.core.decision.Block;
+import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
 import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Roster;
 import repmesh.mesh.testing.TestMesh;
 import repmesh.mesh.testing.TestNode;
+import repmesh.testing.KnownBug;
 
 class RosterChangesTest {
   /** CA4-rest, W6-wiped, and a certified block whose signers and accusers all leave. */
@@ -64,6 +67,29 @@ class RosterChangesTest {
     story.publish(story.mesh.founders().roster().retire("sensor-6"));
 
     story.always(219_000, Story::blocks);
+  }
+
+  @Test
+  @KnownBug("N6-many")
+  void thousandsOfRenewalsAreKeptIfAnAccuserIsRetiredTheMomentAfter() {
+    var story = new Story(7, 3);
+    Entry[] verdicts =
+        IntStream.range(0, 3_000)
+            .mapToObj(i -> Story.verdict(Kind.ATTACK, Story.prefix(i)))
+            .toArray(Entry[]::new);
+    IntStream.of(0, 1).forEach(seat -> story.mesh.node(seat).post(null, verdicts));
+    story.mesh.run(30_000);
+    long untilMillis = QuorumTimes.endOf(story.mesh.nowMillis(), Rules.DEFAULT);
+    IntStream.of(5, 6).forEach(seat -> story.mesh.node(seat).post(null, verdicts));
+    story.mesh.run(200);
+    story.mesh.node(6).kill();
+
+    story.publish(story.mesh.founders().roster().retire("sensor-6"));
+
+    story.mesh.run(70_000);
+    List<Block> blocks = story.mesh.node(0).core().decisions().blocksAllowedOrNot();
+    assertThat(blocks.stream().filter(block -> block.untilMillis() > untilMillis - 1_000).count())
+        .isEqualTo(3_000);
   }
 
   /** I4. */
