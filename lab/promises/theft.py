@@ -8,6 +8,7 @@ from scenarios import lasting
 from wire import verdict
 
 FINAL = 15
+FORTY = dict(nodes=40, sites=8, stagger=0.5, start_patience=240, weigh_every=20.0)
 SMALL_JVM = "-Xms32m -Xmn16m -Xmx256m -XX:-UseTransparentHugePages -XX:TieredStopAtLevel=1 -XX:CICompilerCount=1"
 
 
@@ -15,7 +16,7 @@ class Theft(Directed):
     """Nothing is posted but by the scenario, so that it knows which seats hold which pages."""
 
     async def run(self, play):
-        self.last = {}
+        self.last, self.told = {}, []
         try:
             await self.begin()
             await gather(*(self.write(node, 5) for node in self.nodes))
@@ -186,7 +187,7 @@ async def lost_marks(m):
         await m.read(author, m.others(island))
 
 
-@theft(nodes=40, sites=8, stagger=0.5, start_patience=240, weigh_every=20.0)
+@theft(**FORTY)
 async def island_of_witnesses(m):
     """Above 32 seats, a third of them acknowledge pages while they are cut off. The others are asked where the log ends."""
     author = m.nodes[0]
@@ -196,4 +197,22 @@ async def island_of_witnesses(m):
         await m.write(author, 2)
         await sleep(FINAL)
         await m.read(author, m.others(island)[:6])
+    await sleep(FINAL)
+
+
+@theft(**FORTY)
+async def island_of_stand_ins(m):
+    """A third of the seats, none of them a witness, store pages behind a cut. Their author is put back whole among the others."""
+    author = m.nodes[0]
+    stand_ins = m.others([author] + await m.holders(author))[::2][:12]
+    await m.snapshot(author)
+    async with m.cut(stand_ins, bridge=[author]), contextlib.AsyncExitStack() as later:
+        async with m.cut([author], bridge=stand_ins):
+            await sleep(FINAL)  # until its links have ended, or their sockets would deliver the pages later
+            await m.write(author, 2)
+            await m.kill(author)
+            await later.enter_async_context(m.cut(stand_ins))
+        await m.put_back(author)
+        for _ in range(8):
+            await gather(author.api.post([verdict(m.record.unique(), hundredths=1)], keyed=False), sleep(5))
     await sleep(FINAL)

@@ -51,7 +51,8 @@ final class RecoveryQuorum {
             && likelyHolders.intStream().limit(LIKELY_HOLDERS).filter(answered).count()
                 >= MOST_LIKELY_HOLDERS;
     if (!holdersSuffice) {
-      if (others(roster, author) - silent.size() < answersNeeded(roster.seatCount())) {
+      if (others(roster, author) - silent.size() < answersNeeded(roster.seatCount())
+          || couldStore(silent, author, roster, directory.cells())) {
         return describe("the seats", silent);
       }
       List<Reporter> earlier = missingOfEarlierRosters(roster, author, since, answered);
@@ -74,6 +75,19 @@ final class RecoveryQuorum {
         .map(witnesses -> describe("its log's witnesses", witnesses))
         .findFirst()
         .orElse(null);
+  }
+
+  /** Where cells have several seats, stand-ins can store a page without being a majority. */
+  private static boolean couldStore(
+      List<Reporter> silent, Reporter author, Roster roster, Cells cells) {
+    int covered =
+        Stream.concat(silent.stream(), Stream.of(author).filter(Reporter::isSeated))
+            .mapToInt(cells::cellOf)
+            .distinct()
+            .map(cell -> cells.members(cell).size())
+            .sum();
+    return silent.size() >= roster.liarsAtMost() + Placement.COPIES - 1
+        && covered >= Quorums.majority(roster);
   }
 
   /** A retired key cannot answer, so the rest make up for it, as far as liars cannot stop that. */

@@ -147,6 +147,30 @@ class StartTest {
   }
 
   @Test
+  void aSnapshotWaitsForTheStandInsThatMayHaveStoredAPage() {
+    TestMesh mesh = TestMesh.ready(40, 1);
+    write(mesh, 0, 1);
+    Writes.Snapshot snapshot = Writes.Snapshot.of(mesh.node(0));
+    var cells = mesh.node(0).core().directory().cells();
+    List<Integer> standIns =
+        IntStream.range(0, cells.count())
+            .mapToObj(cell -> cells.firstInLine(cell, 0, seat -> seat != cells.witness(cell, 0)))
+            .filter(seat -> seat > 0)
+            .limit(12)
+            .toList();
+    mesh.cut(seat -> seat == 0 || standIns.contains(seat));
+    write(mesh, 0, 2);
+    snapshot.putBack();
+    mesh.cut(standIns::contains);
+    mesh.node(0).start();
+    mesh.run(20_000);
+    assertThat(refusal(mesh, 0)).contains("waits for");
+
+    mesh.heal();
+    write(mesh, 0, 3);
+  }
+
+  @Test
   void aWipedHolderStillKnowsThatTheLogOfASnapshotGoesOn() {
     TestMesh mesh = putBackBehindACut(holder -> holder.node().data().wipe());
 

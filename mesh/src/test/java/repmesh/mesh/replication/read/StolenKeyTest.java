@@ -31,6 +31,7 @@ import repmesh.mesh.testing.MemoryFolder;
 import repmesh.mesh.testing.TestMesh;
 import repmesh.mesh.testing.TestNode;
 import repmesh.mesh.wire.MessageType;
+import repmesh.testing.KnownBug;
 
 /** Seat 0 is captured. It and its helpers are as many as there may be liars. */
 class StolenKeyTest {
@@ -156,11 +157,11 @@ class StolenKeyTest {
   void aHeardPageThatAPowerCutTakesFromEveryDiskLeavesThePastReadable() {
     TestMesh mesh = withFinalPast(7);
     var thief = new Thief(mesh, 0, 5);
-    mesh.node(0).kill();
     var checkpoints = new ArrayList<byte[]>();
-    mesh.filter(
-        (_, _, frame) -> MessageType.of(frame) != MessageType.CHECKPOINT || checkpoints.add(frame));
-    for (int page = 0; page < 100 && checkpoints.isEmpty(); page++) {
+    mesh.filter((from, _, frame) ->
+        from != 0 && (MessageType.of(frame) != MessageType.CHECKPOINT || checkpoints.add(frame)));
+    for (int page = 0; page < 100 && (page < 10 || checkpoints.isEmpty()); page++) {
+      checkpoints.clear();
       thief.gossip(thief.forge(), _ -> true);
       mesh.run(200);
     }
@@ -169,7 +170,10 @@ class StolenKeyTest {
     assertThat(checkpoints).isNotEmpty();
     mesh.running().forEach(TestNode::cutPower);
     mesh.nodes().stream().skip(1).forEach(TestNode::start);
-    mesh.run(FINAL_MILLIS);
+    mesh.run(3 * FINAL_MILLIS);
+
+    assertThat(mesh.node(1).core().finalHead(0).number())
+        .isLessThanOrEqualTo(synced(mesh.node(1), 0).size());
 
     assertThat(readAt(mesh, _ -> true, 0, 5, false)).containsOnly(entries(1, 5));
   }
@@ -199,17 +203,7 @@ class StolenKeyTest {
     IntPredicate captured = node -> node <= helpers(seats);
     IntPredicate missed = node -> node > seats / 2;
     mesh.run(FINAL_MILLIS);
-    var putBack = new ArrayList<Runnable>();
-    for (TestNode node : mesh.nodes().subList(0, helpers(seats) + 1)) {
-      MemoryFolder.Content data = node.data().backup();
-      MemoryFolder.Content besideKey = node.besideKey().backup();
-      putBack.add(() -> {
-        node.cutPower();
-        node.data().restore(data);
-        node.besideKey().restore(besideKey);
-        node.start();
-      });
-    }
+    List<Runnable> putBack = snapshots(mesh.nodes().subList(0, helpers(seats) + 1));
     mesh.cut(missed);
     write(mesh, 0, 6, 6);
 
@@ -231,6 +225,56 @@ class StolenKeyTest {
         .hasOnlyElementsOfType(Reading.Unavailable.class);
     assertThat(mesh.nodes().subList(helpers(seats) + 1, seats / 2 + 1))
         .allMatch(node -> synced(node, 0).equals(verdicts(1, 6)));
+  }
+
+  @Test
+  @KnownBug("T7-minority")
+  void liarsThatDenyTheirReceiptsEndNoLogEarly() {
+    TestMesh mesh = withAPageOnFewHonestDisks();
+    assertThat(readAt(mesh, _ -> true, 0, 100, false)).doesNotContain(entries(1, 5));
+  }
+
+  @Test
+  @KnownBug("T7-minority")
+  void aThiefDisplacesNoPageThatAMinorityHasStored() {
+    TestMesh mesh = withAPageOnFewHonestDisks();
+    var thief = new Thief(mesh, 0, 5);
+    List<Integer> honest = witnesses(mesh, 0).subList(helpers(40), 12);
+    mesh.cut(honest::contains);
+    thief.send(thief.forge(), node -> !honest.contains(node));
+    mesh.run(FINAL_MILLIS);
+    assertThat(readAt(mesh, _ -> true, 0, 6, false)).doesNotContain(thief.reading());
+  }
+
+  /** Twelve witnesses of 40 seats store page 6. The liars forget it, and the rest are cut off. */
+  private static TestMesh withAPageOnFewHonestDisks() {
+    TestMesh mesh = withFinalPast(40);
+    mesh.run(FINAL_MILLIS);
+    List<Integer> holders = witnesses(mesh, 0).subList(0, 12);
+    List<Integer> liars = holders.subList(0, helpers(40));
+    List<Runnable> putBack = snapshots(liars.stream().map(mesh::node).toList());
+    IntPredicate island = node -> node == 0 || holders.contains(node);
+    mesh.cut(island);
+    write(mesh, 0, 6, 6);
+    mesh.cut(island.and(node -> !liars.contains(node)));
+    putBack.forEach(Runnable::run);
+    mesh.run(FINAL_MILLIS);
+    return mesh;
+  }
+
+  private static List<Runnable> snapshots(List<TestNode> nodes) {
+    var putBack = new ArrayList<Runnable>();
+    for (TestNode node : nodes) {
+      MemoryFolder.Content data = node.data().backup();
+      MemoryFolder.Content besideKey = node.besideKey().backup();
+      putBack.add(() -> {
+        node.cutPower();
+        node.data().restore(data);
+        node.besideKey().restore(besideKey);
+        node.start();
+      });
+    }
+    return putBack;
   }
 
   private static int helpers(int seats) {

@@ -1,0 +1,65 @@
+# Stolen keys and lost folders, on the third core
+
+**The problem.** The logs had been tested only by those who wrote them, and only in memory. This is an attempt, by a tester who wrote none
+of it, to lose or alter an acknowledged entry, get a forgery or a false end, brand an honest node, or stop its writes.
+Each fault below was guessed from the code, and then played.
+
+## Liars as real processes
+
+A real node wraps the simulator's liar (`LoneLiar`), so each lie is written once. Each process has one key, so liars pool no endorsements,
+and it plays only the moves that its tricks map to. The moves that only the simulator draws, such as `SPLIT`, have not run on processes.
+
+| order | on the third core |
+|---|---|
+| `stop-writing`, `renumber`, `hide-papers`, `bridge`, `desist`, `post`, `vote`, `flood-out` | as before |
+| `fork` | as before, but no page is empty, so the log gains an entry that no client posted |
+| `rewrite` | from page 1, as far as its disk has the log. A seat that has archived page 1 signs nothing |
+| `notice`, `attest` | a false claim in every turn, its own endorsement, and a certificate that repeats it |
+| `second-heads` | Cannot arise: there is no poll of heads, and a head is its author's signature. It offers pages and never serves them |
+
+## What broke
+
+| id | what a client saw | why | fix, and its test |
+|---|---|---|---|
+| T1 | With one stolen key and no other fault, all of its log was a 503 at every node, final entries too | A page dated tomorrow took place n + 2 on every disk. Gossip ignores such a page, so it proved no fork. Another n + 2 was then only gossiped, and turned final on no disk. A kill of all in the second before heard pages are stored did the same | A witness endorses only what it has synced, finality needs witnesses, and no mark steps onto a place that the disk has filled otherwise. `aPageWhosePlaceOnTheDisksIsTakenLeavesThePastReadable` |
+| T2 | An author that was put back never wrote again, and then did not start | One liar returned its page without the requests, and that went into the tail | It follows only whole pages. `aPageThatComesBackWithoutItsRequestsStopsNoPostAndNoStart` |
+| T3 | A short 200 before acknowledged entries, with no liar | Holders that had lost `last-seal` said that they had given no receipt | They say that they may have given any. `aHolderThatHasLostBothFoldersNeverSaysThatALogEnds` |
+| T4 | The same at 40 seats, from a cut alone | 13 seats can acknowledge, and the other 27 made the count for an end | Without the author's word, the silent seats must be unable to store a page. `theRestNeverSayThatALogEndsWhileAThirdOfTheSeatsWriteOn` |
+| T5 | Each read that reached a stolen log's end was a 503, also after retiring the key | Receipts for a page beyond a gap | Handed to the work on repair. The scenario is `page-beyond-a-gap` |
+| T6 | At 40 seats, with no liar, entry 2 was acknowledged twice, for different requests | T4's count, in a start after a snapshot, with the page at 12 stand-ins | T4's rule. `aSnapshotWaitsForTheStandInsThatMayHaveStoredAPage` |
+
+Each named test failed before its fix. For T1, stopping the mark would alone do only while most seats are witnesses (by reading).
+The rule of T4 and T6 costs time: at 40 seats, 9 seats down across most cells now hold up a start after a reboot, where it took 13.
+
+## What is open
+
+**T7-minority.** Above 32 seats an acknowledgement needs f + 3 seats in most cells, but ends, starts and final heads are counted as if it needed a majority.
+T4 and T6 close that only where the holders are honest. At 40 seats, let 6 liars and 6 honest witnesses store a page, and cut off the honest ones.
+Reads then end before the page (`liarsThatDenyTheirReceiptsEndNoLogEarly`), and with the author's key they give a forgery in its place
+(`aThiefDisplacesNoPageThatAMinorityHasStored`). Both are in memory only. No rule for readers helps, since liars with two honest seats can store a page.
+The cure is in the acknowledgement: wait for a majority of a large private sample, as [the second core's stand-ins](recovery-quorum.md#stand-ins) did, or for marks in heartbeats. Neither was tried.
+
+By reading, and not played:
+
+- A seat that has lost `last-seal` still endorses heads. So does a new key before it has learnt the past, and that also answers for a log's end. Each then counts as one of the f.
+- After T1's kill, marks stay on a page that nobody has. Entries between the last final head and that page may have no proof.
+- In a large mesh, the end of a log whose author is gone now takes a question to every seat.
+
+## The runs
+
+All are `lab/promises/check.py` scenarios, on 7 cores of a machine whose load was over 100. Each ran once. "Before" is 956cccab with the liars added.
+
+| scenario, seats | commit | result |
+|---|---|---|
+| `forkers`, 11 | before | No false block or lift. Five reports, all about the captives' own later entries: the forks' three, and a retry that the liar logged again, which it now refuses |
+| `squatted-page`, 7 | before | **T1** |
+| `unstored-head`, 7 | before | Passed with the kill 0.2 s after the marks were saved. With 0.3 s, **T1** |
+| `put-back`, `lost-marks`, 7; `island-of-witnesses`, 40 | before | Void. I ran 79 nodes at once, and starts took 50 s |
+| `put-back`, 7 | before | Passed while the author also reached honest seats. With only the liar in reach, **T2** |
+| `lost-marks`, 7 | before | **T3** |
+| `island-of-witnesses`, 40 | before | **T4** |
+| `page-beyond-a-gap`, 7 | before | **T5** |
+| `stolen-past`, 7 | before | Passed |
+| `stolen-after-a-cut`, 7 | before | No forgery and no false end. The split entries were 503s, which is [P4-disputed](../docs/limits.md#reads), so the scenario now demands only those before |
+| `squatted-page`, `unstored-head`, 7 | efdc2ea3 | Void: an error in the script |
+| `squatted-page`, `unstored-head`, `put-back`, `lost-marks`, 7 | efdc2ea3 | Passed |
