@@ -23,6 +23,7 @@ import repmesh.core.roster.SignedRoster;
 import repmesh.core.sync.Condition;
 import repmesh.core.sync.SyncStatus;
 import repmesh.mesh.certification.Certification;
+import repmesh.mesh.certification.Claim;
 import repmesh.mesh.credibility.Credibility;
 import repmesh.mesh.decision.Decisions;
 import repmesh.mesh.explain.Explanation;
@@ -44,6 +45,7 @@ import repmesh.mesh.log.Sections;
 import repmesh.mesh.membership.Membership;
 import repmesh.mesh.membership.SavedMembership;
 import repmesh.mesh.replication.Replication;
+import repmesh.mesh.replication.finality.Checkpoint;
 import repmesh.mesh.replication.finality.Finality;
 import repmesh.mesh.replication.read.StoredLogs;
 import repmesh.mesh.time.MeshClock;
@@ -359,6 +361,25 @@ public final class MeshCore {
     certification.save();
   }
 
+  /** What a heartbeat of this node would say now. */
+  public Sections sections() {
+    return Sections.NONE
+        .with(Sections.Tag.MEMBERSHIP, membership.section())
+        .with(Sections.Tag.GOSSIP, gossip.section())
+        .with(Sections.Tag.CERTIFICATION, certification.section())
+        .with(Sections.Tag.FINALITY, finality.section());
+  }
+
+  /** What that seat would claim in the turn, if it knew what this node knows. Nothing is sent. */
+  public @Nullable Claim claimOf(int seat, long turnMillis) {
+    return certification.claimOf(seat, turnMillis);
+  }
+
+  /** The heads that this node would list if it had the turn, or none if no checkpoint is due. */
+  public List<Checkpoint.Row> dueCheckpointRows() {
+    return finality.dueRows();
+  }
+
   private void tick() {
     clock.tick();
     membership.tick(clock.nowMillis(), clock.isKnown());
@@ -374,14 +395,6 @@ public final class MeshCore {
           Heartbeat.sign(
               signatures, peers.self(), clock.nowMillis(), replication.head(), sections()));
     }
-  }
-
-  private Sections sections() {
-    return Sections.NONE
-        .with(Sections.Tag.MEMBERSHIP, membership.section())
-        .with(Sections.Tag.GOSSIP, gossip.section())
-        .with(Sections.Tag.CERTIFICATION, certification.section())
-        .with(Sections.Tag.FINALITY, finality.section());
   }
 
   private long horizonMillis() {

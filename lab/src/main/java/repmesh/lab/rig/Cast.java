@@ -20,6 +20,7 @@ import repmesh.core.roster.Cells;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Verifier;
 import repmesh.lab.traffic.Sensor;
+import repmesh.mesh.host.Signatures;
 import repmesh.node.crypto.Ed25519;
 
 /** Who the seats are, and how long things take between them. Any thread may ask. */
@@ -113,6 +114,25 @@ final class Cast {
     return witnesses[cellOf(seat)][log] == seat;
   }
 
+  /** The live seat that passes a log on to the real node's cell. It may be the node. */
+  int relayerOf(int log) {
+    int first = witnesses[cellOf(node)][log];
+    return isAlive(first) ? first : cells.firstInLine(cellOf(node), log, this::isAlive);
+  }
+
+  long relayDelayMillis(int seat) {
+    return isHonest(seat) ? 0 : collusion.relayDelayMillis();
+  }
+
+  Signatures signatures(int seat) {
+    return new Signatures(meshId(), key(seat), verifier);
+  }
+
+  /** Between two sites that are neither near nor far. */
+  static long usualOneWayMillis() {
+    return (NEAREST_ROUND_TRIP_MILLIS + FARTHEST_ROUND_TRIP_MILLIS) / 4;
+  }
+
   boolean nodeWitnesses(int log) {
     return witnesses(node, log);
   }
@@ -169,13 +189,12 @@ final class Cast {
     long bundle = Math.max(1, Followers.bundleMillis(cells.members(cell).size()));
     return oneWayMillis(log, seat)
         + (witnesses[cell][log] == seat ? 0 : scatter(seat, log, bundle))
-        + (isHonest(seat) ? 0 : collusion.relayDelayMillis());
+        + relayDelayMillis(seat);
   }
 
   /** The same for a seat that is neither near nor far. */
   long usualHearingMillis() {
-    return (NEAREST_ROUND_TRIP_MILLIS + FARTHEST_ROUND_TRIP_MILLIS) / 4
-        + Followers.bundleMillis(seats() / cells.count()) / 2;
+    return usualOneWayMillis() + Followers.bundleMillis(seats() / cells.count()) / 2;
   }
 
   private static long scatter(int one, int other, long bound) {

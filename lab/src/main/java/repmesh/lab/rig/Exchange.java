@@ -6,24 +6,31 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.roster.Key;
 import repmesh.core.wire.Message;
-import repmesh.core.wire.Wire;
+import repmesh.mesh.wire.MessageType;
 import repmesh.node.config.Address;
-import repmesh.node.net.MessageLinks;
+import repmesh.node.net.Framing;
 import repmesh.node.net.Tls;
 
 /**
@@ -31,7 +38,7 @@ import repmesh.node.net.Tls;
  * ends dial at once, the real node closes one of the two.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Whatever fails closes its channel.
-final class Exchange {
+final class Exchange implements AutoCloseable {
   private static final long REDIAL_MILLIS = 400;
   private static final int MOST_WAITING = 16;
 
@@ -55,34 +62,68 @@ final class Exchange {
     }
   }
 
+  private final EventLoopGroup group =
+      new MultiThreadIoEventLoopGroup(
+          1, new DefaultThreadFactory("rig-wire"), NioIoHandler.newFactory());
+  private final ExecutorService handshakes =
+      Executors.newFixedThreadPool(2, new DefaultThreadFactory("rig-tls", true));
+  private final EventLoop loop = group.next();
   private final Cast cast;
-  private final EventLoop loop;
+  private final Framing framing;
   private final Strand wire;
-  private final Executor handshakes;
   private final List<Station> stations;
   private final Line.Listener listener;
 
-  Exchange(Cast cast, EventLoop loop, Strand wire, Executor handshakes, Line.Listener listener) {
+  Exchange(Cast cast, Framing framing, Pulse pulse, Line.Listener listener) {
     this.cast = cast;
-    this.loop = loop;
-    this.wire = wire;
-    this.handshakes = handshakes;
+    this.framing = framing;
+    this.wire = new Strand(loop, pulse.wireLate, pulse);
     this.listener = listener;
     Key nodeKey = cast.key(cast.node).key();
     stations =
         IntStream.range(0, cast.seats())
             .mapToObj(seat ->
                 new Station(
-                    new Tls(
-                        cast.key(seat),
-                        MessageLinks.FRAMING.protocol(),
-                        cast.meshId(),
-                        nodeKey::equals),
+                    new Tls(cast.key(seat), framing.protocol(), cast.meshId(), nodeKey::equals),
                     Address.parse(cast.directory.get(seat).address()).resolve()))
             .toList();
   }
 
-  void listen(int seat) {
+  /** The thread on which all lines are used. */
+  Strand wire() {
+    return wire;
+  }
+
+  void start() {
+    wire.after(0, () -> cast.simulated().forEach(this::listen));
+  }
+
+  /** The seats die after one delay, and start again after the other. */
+  void crash(List<Integer> seats, long killMillis, long restartMillis, IntConsumer restarted) {
+    for (int seat : seats) {
+      wire.after(
+          killMillis,
+          () -> {
+            cast.setAlive(seat, false);
+            hangUp(seat);
+          });
+      wire.after(
+          restartMillis,
+          () -> {
+            cast.setAlive(seat, true);
+            listen(seat);
+            restarted.accept(seat);
+          });
+    }
+  }
+
+  @Override
+  public void close() {
+    group.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+    handshakes.shutdownNow();
+  }
+
+  private void listen(int seat) {
     Station station = stations.get(seat);
     var bound =
         new ServerBootstrap()
@@ -100,7 +141,7 @@ final class Exchange {
   }
 
   /** As when its process is killed. */
-  void hangUp(int seat) {
+  private void hangUp(int seat) {
     Station station = stations.get(seat);
     if (station.server != null) {
       station.server.close();
@@ -110,6 +151,10 @@ final class Exchange {
 
   void send(int seat, Message message) {
     call(seat, line -> line.send(message));
+  }
+
+  void send(int seat, byte[] frame) {
+    call(seat, line -> line.send(frame));
   }
 
   /** Uses the seat's line, dialling first if there is none. Does nothing if that fails. */
@@ -151,7 +196,8 @@ final class Exchange {
   private void open(int seat, Channel channel, boolean dialled) {
     Station station = stations.get(seat);
     var events = new Events(station);
-    var line = new Line(seat, channel, dialled, cast.oneWayMillis(seat, cast.node), wire, events);
+    var line =
+        new Line(seat, framing, channel, dialled, cast.oneWayMillis(seat, cast.node), wire, events);
     station.lines.add(line);
     channel.config().setWriteBufferWaterMark(CONGESTED);
     channel.closeFuture().addListener(_ -> events.down(line));
@@ -163,7 +209,7 @@ final class Exchange {
             // A real node writes all that one turn has for a peer at once.
             new FlushConsolidationHandler(MOST_WAITING, true),
             new LengthFieldBasedFrameDecoder(
-                Wire.MAX_FRAME_BYTES + Integer.BYTES, 0, Integer.BYTES, 0, Integer.BYTES),
+                MessageType.MAX_FRAME_BYTES + Integer.BYTES, 0, Integer.BYTES, 0, Integer.BYTES),
             line);
   }
 
@@ -190,9 +236,9 @@ final class Exchange {
     }
 
     @Override
-    public void receive(Line line, Message message) {
+    public void receive(Line line, byte[] frame) {
       if (line.isUp()) {
-        listener.receive(line, message);
+        listener.receive(line, frame);
       }
     }
   }

@@ -12,6 +12,7 @@ import repmesh.core.host.Links;
 import repmesh.core.roster.Directory;
 import repmesh.core.wire.Message;
 import repmesh.core.wire.Wire;
+import repmesh.node.net.Framing;
 
 /** A simulated seat's end of one connection to the real node. Messages are delayed both ways. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the connection.
@@ -28,11 +29,12 @@ final class Line extends SimpleChannelInboundHandler<ByteBuf> implements Links {
   interface Listener {
     void up(Line line);
 
-    void receive(Line line, Message message);
+    void receive(Line line, byte[] frame);
   }
 
   final int seat;
 
+  private final Framing framing;
   private final Channel channel;
   private final boolean dialled;
   private final long delayMillis;
@@ -45,12 +47,14 @@ final class Line extends SimpleChannelInboundHandler<ByteBuf> implements Links {
 
   Line(
       int seat,
+      Framing framing,
       Channel channel,
       boolean dialled,
       long delayMillis,
       Strand wire,
       Listener listener) {
     this.seat = seat;
+    this.framing = framing;
     this.channel = channel;
     this.dialled = dialled;
     this.delayMillis = delayMillis;
@@ -59,10 +63,12 @@ final class Line extends SimpleChannelInboundHandler<ByteBuf> implements Links {
   }
 
   void send(Message message) {
-    byte[] frame = Wire.encode(message);
-    asks |= Wire.hasAnUrgentAnswer(message);
-    String kind = message.getClass().getSimpleName();
-    delay(() -> write(kind, frame));
+    send(Wire.encode(message));
+  }
+
+  void send(byte[] frame) {
+    asks |= framing.hasAnUrgentAnswer(frame);
+    delay(() -> write(framing.kindOf(frame), frame));
   }
 
   boolean isUp() {
@@ -137,10 +143,9 @@ final class Line extends SimpleChannelInboundHandler<ByteBuf> implements Links {
   }
 
   private void receive(byte[] frame) {
-    Message message = Wire.decode(frame);
-    isAsked |= Wire.hasAnUrgentAnswer(message);
-    wire.pulse().fromNode.add(message.getClass().getSimpleName(), frame.length);
-    listener.receive(this, message);
+    isAsked |= framing.hasAnUrgentAnswer(frame);
+    wire.pulse().fromNode.add(framing.kindOf(frame), frame.length);
+    listener.receive(this, frame);
   }
 
   private void write(String kind, byte[] frame) {

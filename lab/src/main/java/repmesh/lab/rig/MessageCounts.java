@@ -11,7 +11,7 @@ public final class MessageCounts {
 
   private final SortedMap<String, Total> byKind = new TreeMap<>();
 
-  /** {@code kind} is written as a class is named. */
+  /** {@code kind} is written as a class or a constant is named. */
   synchronized void add(String kind, int frameBytes) {
     Total before = byKind.getOrDefault(kind, new Total(0, 0));
     byKind.put(kind, new Total(before.frames() + 1, before.bytes() + Integer.BYTES + frameBytes));
@@ -21,7 +21,7 @@ public final class MessageCounts {
   synchronized SortedMap<String, Total> take() {
     var taken = new TreeMap<String, Total>();
     byKind.forEach((kind, total) ->
-        taken.put(kind.replaceAll("(?<=.)(?=[A-Z])", "_").toLowerCase(Locale.ROOT), total));
+        taken.put(kind.replaceAll("(?<=[a-z])(?=[A-Z])", "_").toLowerCase(Locale.ROOT), total));
     byKind.clear();
     return taken;
   }

@@ -1,15 +1,7 @@
 package repmesh.lab.rig;
 
-import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import repmesh.core.decision.Quorums;
 import repmesh.core.log.Bulletin;
 import repmesh.core.log.Page;
@@ -17,16 +9,13 @@ import repmesh.core.log.Relayed;
 import repmesh.core.wire.Message;
 import repmesh.core.wire.Message.Position;
 import repmesh.core.wire.Message.Pull;
+import repmesh.core.wire.Wire;
+import repmesh.node.net.MessageLinks;
 
 /** The simulated seats as the real node meets them. All that they say is said on one thread. */
 final class Peers implements Line.Listener, AutoCloseable {
   private static final int MOST_PULLED_BYTES = 64 << 10;
 
-  private final EventLoopGroup group =
-      new MultiThreadIoEventLoopGroup(
-          1, new DefaultThreadFactory("rig-wire"), NioIoHandler.newFactory());
-  private final ExecutorService handshakes =
-      Executors.newFixedThreadPool(2, new DefaultThreadFactory("rig-tls", true));
   private final Cast cast;
   private final View view;
   private final Strand wire;
@@ -51,9 +40,8 @@ final class Peers implements Line.Listener, AutoCloseable {
     this.cellmate = cellmate;
     this.cast = cast;
     this.view = view;
-    EventLoop loop = group.next();
-    wire = new Strand(loop, pulse.wireLate, pulse);
-    exchange = new Exchange(cast, loop, wire, handshakes, this);
+    exchange = new Exchange(cast, MessageLinks.FRAMING, pulse, this);
+    wire = exchange.wire();
     library = new Library(cast);
     streams = new CellStreams(cast, wire, exchange);
     relays = new Relays(cast, wire, view.disk(), streams);
@@ -64,7 +52,7 @@ final class Peers implements Line.Listener, AutoCloseable {
   }
 
   void start() {
-    wire.after(0, () -> cast.simulated().forEach(exchange::listen));
+    exchange.start();
     wire.after(0, callers::start);
     streams.start();
   }
@@ -77,23 +65,8 @@ final class Peers implements Line.Listener, AutoCloseable {
     return custody;
   }
 
-  /** The seats die after one delay, and start again after the other. */
   void crash(List<Integer> seats, long killMillis, long restartMillis) {
-    for (int seat : seats) {
-      wire.after(
-          killMillis,
-          () -> {
-            cast.setAlive(seat, false);
-            exchange.hangUp(seat);
-          });
-      wire.after(
-          restartMillis,
-          () -> {
-            cast.setAlive(seat, true);
-            exchange.listen(seat);
-            custody.restarted(seat);
-          });
-    }
+    exchange.crash(seats, killMillis, restartMillis, custody::restarted);
   }
 
   @Override
@@ -102,8 +75,8 @@ final class Peers implements Line.Listener, AutoCloseable {
   }
 
   @Override
-  public void receive(Line line, Message message) {
-    switch (message) {
+  public void receive(Line line, byte[] frame) {
+    switch (Wire.decode(frame)) {
       case Message.AskTail ask -> holders.askTail(line, ask.claim());
       case Message.Hold hold -> holders.hold(line, hold.draft());
       case Message.DraftCopy copy -> holders.hold(line, copy.draft());
@@ -157,8 +130,7 @@ final class Peers implements Line.Listener, AutoCloseable {
 
   @Override
   public void close() {
-    group.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
-    handshakes.shutdownNow();
+    exchange.close();
   }
 
   private void sealed(Page page) {

@@ -9,17 +9,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
-import repmesh.core.log.Notice;
-import repmesh.core.log.Prefix;
-import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Directory;
-import repmesh.core.wire.Message;
+import repmesh.core.roster.SignedRoster;
 import repmesh.lab.cluster.Folder;
-import repmesh.lab.pace.SimulatedCell;
 import repmesh.lab.traffic.Event;
 import repmesh.lab.traffic.Fault;
 import repmesh.lab.traffic.Trace;
+import repmesh.node.config.Config;
 import repmesh.node.config.KeyFile;
 import repmesh.node.config.RosterFile;
 
@@ -54,10 +50,8 @@ public final class Rig implements AutoCloseable {
   private final Trace trace;
   private final Pulse pulse = new Pulse();
   private final Cast cast;
-  private final View view;
-  private final Peers peers;
-  private final List<Shift> shifts = new ArrayList<>();
-  private final List<SimulatedCell> cells;
+  private final SimulatedSeats seats;
+  private final List<TracePlayer> players = new ArrayList<>();
   private final BitSet[] refused;
 
   /**
@@ -75,46 +69,50 @@ public final class Rig implements AutoCloseable {
       Consumer<Event> tap)
       throws IOException {
     this.trace = trace;
+    SignedRoster roster = RosterFile.read(folder.roster());
     cast =
         new Cast(
-            new Directory(RosterFile.read(folder.roster()).roster()),
+            new Directory(roster.roster()),
             trace.sensors(),
             trace.sensors().stream().map(seat -> KeyFile.read(folder.key(seat.name()))).toList(),
             node,
             collusion);
-    view = new View(cast, folder.dir().resolve("view"), pulse);
-    peers = new Peers(cast, view, new NodesCell(), pulse);
-    cells =
-        IntStream.range(0, cast.directory.cells().count())
-            .mapToObj(cell -> new SimulatedCell(cast.directory, cell, Rules.DEFAULT))
-            .toList();
+    seats =
+        Config.load(folder.config(trace.sensors().get(node).name())).core() == 2
+            ? new SecondCoreSeats(cast, trace.faults(), folder.dir().resolve("view"), pulse)
+            : new ThirdCoreSeats(cast, roster, pulse);
     refused = new BitSet[cast.seats()];
     refused[node] = new BitSet();
     int count =
         Math.clamp(Math.round(verdictsPerSecond / VERDICTS_PER_SECOND_PER_SHIFT), 1, MOST_SHIFTS);
     for (int i = 0; i < count; i++) {
       int shift = i;
-      shifts.add(newShift(cell -> cell % count == shift, tap));
+      IntPredicate isPlayed = seat -> seat != node && cast.cellOf(seat) % count == shift;
+      List<Integer> played = cast.simulated().filter(isPlayed).boxed().toList();
+      TracePlayer.Authors authors = seats.authors(played);
+      played.forEach(seat -> refused[seat] = authors.refused(seat));
+      players.add(
+          new TracePlayer(
+              cast.clock, new Feed(trace.events(isPlayed), tap, pulse), authors, pulse));
     }
-    peers.start();
-    view.start(new Prompter());
-    shifts.forEach(Shift::start);
+    seats.start();
+    players.forEach(TracePlayer::start);
   }
 
   /** Whether enough of the trace has been generated to begin. */
   public boolean isPrimed() {
-    return shifts.stream().allMatch(Shift::isPrimed);
+    return players.stream().allMatch(TracePlayer::isPrimed);
   }
 
   /** Plays the trace from the given reading of {@link System#nanoTime}, and its kills. */
   public void playFrom(long startNanos) {
-    view.open();
+    seats.open();
     long delayMillis = TimeUnit.NANOSECONDS.toMillis(startNanos - System.nanoTime());
     // Rounded up twice, since a verdict that came early could make a block look false.
     long fromMillis = cast.clock.uptimeMillis() + delayMillis + 2;
-    shifts.forEach(shift -> shift.play(fromMillis, fromMillis + trace.lengthMillis()));
+    players.forEach(player -> player.play(fromMillis, fromMillis + trace.lengthMillis()));
     for (Fault fault : trace.faults()) {
-      peers.crash(fault.targets(), delayMillis + fault.atMillis(), delayMillis + fault.endMillis());
+      seats.crash(fault.targets(), delayMillis + fault.atMillis(), delayMillis + fault.endMillis());
     }
   }
 
@@ -125,7 +123,7 @@ public final class Rig implements AutoCloseable {
 
   /** The weight by which the simulated seats now count each seat, in thousandths. */
   public CompletableFuture<int[]> weights() {
-    return view.weights();
+    return seats.weights();
   }
 
   /** Failures of the rig, and of the node as its peers saw it. */
@@ -140,69 +138,7 @@ public final class Rig implements AutoCloseable {
 
   @Override
   public void close() {
-    view.close();
-    shifts.forEach(Shift::close);
-    peers.close();
-  }
-
-  private Shift shiftOf(int seat) {
-    return shifts.get(cast.cellOf(seat) % shifts.size());
-  }
-
-  private Shift newShift(IntPredicate hasCell, Consumer<Event> tap) {
-    IntPredicate seats = seat -> seat != cast.node && hasCell.test(cast.cellOf(seat));
-    List<Scribe> scribes =
-        cast.simulated()
-            .filter(seats)
-            .mapToObj(
-                s -> new Scribe(s, cast, view, cells.get(cast.cellOf(s)), peers.streams(), pulse))
-            .toList();
-    scribes.forEach(scribe -> refused[scribe.seat] = scribe.refused());
-    for (Scribe scribe : scribes) {
-      if (trace.faults().stream().anyMatch(fault -> fault.targets().contains(scribe.seat))) {
-        scribe.leaveTo(
-            new Carriers(scribe.seat, cast, (seat, excerpt) -> shiftOf(seat).carry(seat, excerpt)));
-      }
-    }
-    var feed = new Feed(trace.events(seats), tap, pulse);
-    List<SimulatedCell> own =
-        IntStream.range(0, cells.size()).filter(hasCell).mapToObj(cells::get).toList();
-    return new Shift(cast, scribes, own, feed, peers.custody(), pulse);
-  }
-
-  private final class NodesCell implements Peers.Cellmate {
-    private long heardMillis;
-
-    /** Every cellmate gets the same message, and they share one tally. */
-    @Override
-    public void accused(Message.Accused message) {
-      if (message.sentMillis() > heardMillis) {
-        heardMillis = message.sentMillis();
-        shiftOf(cast.node).heardFromNode(cells.get(cast.cellOf(cast.node)), message.fingerprints());
-      }
-    }
-
-    @Override
-    public void askAccused(int seat) {
-      shiftOf(seat).allAccused(seat, all -> peers.streams().answer(seat, all));
-    }
-  }
-
-  private final class Prompter implements View.Listener {
-    @Override
-    public void wanted(Prefix prefix) {
-      shifts.forEach(shift -> shift.wanted(prefix));
-    }
-
-    @Override
-    public void contested(Prefix prefix) {
-      shifts.forEach(shift -> shift.contested(prefix));
-    }
-
-    /** All honest seats have the same view, so what one has to say, they all have. */
-    @Override
-    public void noticed(List<Notice> notices) {
-      shifts.forEach(shift -> shift.noticed(notices));
-    }
+    players.forEach(TracePlayer::close);
+    seats.close();
   }
 }

@@ -4,6 +4,7 @@ import static repmesh.mesh.host.Timing.NEVER;
 
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Prefix;
@@ -172,6 +173,10 @@ public final class Certification {
         return bytes;
       }
     }
+  }
+
+  public @Nullable Claim claimOf(int seat, long turnMillis) {
+    return turns.claimOf(seat, turnMillis);
   }
 
   public void save() {

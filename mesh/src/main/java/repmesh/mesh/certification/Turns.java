@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import repmesh.mesh.gossip.Gossip;
 import repmesh.mesh.host.Peers;
 import repmesh.mesh.host.Signatures;
@@ -21,7 +22,7 @@ import repmesh.mesh.wire.MessageType;
 public final class Turns {
   public static final long TURN_MILLIS = 500;
 
-  private static final int MOST_SLOTS = 64;
+  public static final int MOST_SLOTS = 64;
 
   /** How many seats besides the first are to claim in a turn with more slots. */
   private static final int VOLUNTEERS = 2;
@@ -72,25 +73,33 @@ public final class Turns {
     }
     lastTurnMillis = turnMillis;
     filled.removeIf(slot -> !isOpen(slot.turnMillis));
-    if (!freshness.isWhole() || !isOwnTurn(turnMillis)) {
-      return;
-    }
-    List<Finding> found = findings.toClaim(turnMillis);
-    if (!found.isEmpty()) {
-      List<ClaimRef> parents =
-          history.tips().stream()
-              .filter(tip -> tip.id().turnMillis() < turnMillis)
-              .limit(Claim.MAX_PARENTS)
-              .toList();
-      Claim claim = Claim.of(peers.self(), turnMillis, history.dueFloorMillis(), parents, found);
+    Claim claim = claimOf(peers.self(), turnMillis);
+    if (claim != null) {
       take(peers.self(), ClaimMessage.SignedClaim.sign(claim, signatures));
     }
   }
 
+  /** What that seat would claim in the turn, if it knew what this node knows. */
+  @Nullable Claim claimOf(int seat, long turnMillis) {
+    if (!freshness.isWhole() || !isTurnOf(seat, turnMillis)) {
+      return null;
+    }
+    List<Finding> found = findings.toClaim(turnMillis);
+    if (found.isEmpty()) {
+      return null;
+    }
+    List<ClaimRef> parents =
+        history.tips().stream()
+            .filter(tip -> tip.id().turnMillis() < turnMillis)
+            .limit(Claim.MAX_PARENTS)
+            .toList();
+    return Claim.of(seat, turnMillis, history.dueFloorMillis(), parents, found);
+  }
+
   /** The lot is private, so liars cannot know whom to silence. */
-  private boolean isOwnTurn(long turnMillis) {
+  private boolean isTurnOf(int seat, long turnMillis) {
     IntList slots = slots(turnMillis);
-    int rank = slots.indexOf(peers.self());
+    int rank = slots.indexOf(seat);
     return turnMillis % paceMillis() == 0
         && (rank == 0 || (rank > 0 && random.nextInt(slots.size()) < VOLUNTEERS));
   }

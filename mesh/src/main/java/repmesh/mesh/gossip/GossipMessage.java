@@ -33,7 +33,7 @@ public sealed interface GossipMessage extends Message {
    * @param wantsReturn whether the sender chose this partner, and asks to be swept in return
    */
   record Sweep(long nonce, long cursor, boolean wantsReturn) implements GossipMessage {
-    static Sweep read(ByteReader in) {
+    public static Sweep read(ByteReader in) {
       return new Sweep(in.fixed64(), in.number(), in.flag());
     }
 
@@ -49,7 +49,7 @@ public sealed interface GossipMessage extends Message {
   record Offer(long nonce, long cursor, List<ItemRef> refs) implements GossipMessage {
     static final int MAX_REFS = 1 << 18;
 
-    static Offer read(ByteReader in) {
+    public static Offer read(ByteReader in) {
       return new Offer(in.fixed64(), in.number(), ItemRef.readAll(in, MAX_REFS));
     }
 

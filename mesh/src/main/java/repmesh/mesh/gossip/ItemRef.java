@@ -16,7 +16,7 @@ import repmesh.mesh.log.SignedHead;
  * @param fingerprint of the page's hash, under a salt that the asker drew after it was signed
  * @param runPages how many pages, ending with this one, the sender has heard without a gap
  */
-record ItemRef(
+public record ItemRef(
     Sort sort, int reporter, long stampMillis, long number, int fingerprint, long runPages) {
   /** What is on offer. */
   enum Sort {

@@ -16,7 +16,6 @@ import repmesh.mesh.wire.MessageType;
 
 /** A witness's half of the relay: passes on to its cell what came straight from an author. */
 final class Relayer {
-  private static final int BUNDLES_PER_PAGE_GAP = 6;
   private static final int BUNDLE_BYTES = 256 << 10;
 
   private final Peers peers;
@@ -65,10 +64,7 @@ final class Relayer {
   long poll(long uptimeMillis) {
     if (!bundle.isEmpty() && uptimeMillis >= dueMillis) {
       flush();
-      dueMillis =
-          uptimeMillis
-              + Timing.pageMillis(membership.directory().roster().seatCount())
-                  / BUNDLES_PER_PAGE_GAP;
+      dueMillis = uptimeMillis + Timing.bundleMillis(membership.directory().roster().seatCount());
     }
     return bundle.isEmpty() ? Long.MAX_VALUE : dueMillis;
   }

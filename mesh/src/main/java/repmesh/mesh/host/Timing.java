@@ -17,7 +17,14 @@ public final class Timing {
   /** Periodic work is due at multiples of this, so that an idle node wakes seldom. */
   public static final long TICK_MILLIS = 125;
 
+  private static final int BUNDLES_PER_PAGE_GAP = 6;
+
   private Timing() {}
+
+  /** The least gap between the bundles that a witness relays to its cell. */
+  public static long bundleMillis(int seats) {
+    return pageMillis(seats) / BUNDLES_PER_PAGE_GAP;
+  }
 
   /**
    * The least gap between a reporter's pages. Every node checks each, so it grows with the mesh.

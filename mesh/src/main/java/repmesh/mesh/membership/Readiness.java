@@ -14,9 +14,9 @@ import repmesh.mesh.host.Signatures;
  * A seat's word that it was ready for a term that had not begun. It has a signature of its own,
  * since whole heartbeats are too large to keep W of.
  */
-record Readiness(int seat, long stampMillis, byte[] signature) {
+public record Readiness(int seat, long stampMillis, byte[] signature) {
   /** What is signed of the term: the rows, since two rosters can be given one version. */
-  static Hash subject(Roster signed, int seatsMade) {
+  public static Hash subject(Roster signed, int seatsMade) {
     return Hash.of(
         ByteWriter.encode(out -> {
           SignedRoster.unsigned(signed).write(out);
@@ -24,7 +24,7 @@ record Readiness(int seat, long stampMillis, byte[] signature) {
         }));
   }
 
-  static Readiness sign(Signatures signatures, Hash subject, int seat, long stampMillis) {
+  public static Readiness sign(Signatures signatures, Hash subject, int seat, long stampMillis) {
     return new Readiness(
         seat,
         stampMillis,

@@ -15,7 +15,7 @@ import repmesh.mesh.host.Timing;
  * Shows that W seats of a term were ready for it at one time. Whoever has it can show it, so liars
  * who tell only one node that they are ready cannot keep the nodes apart.
  */
-record TermProof(SignedRoster signed, int seatsMade, List<Readiness> ready) {
+public record TermProof(SignedRoster signed, int seatsMade, List<Readiness> ready) {
   /** All the stamps are this close together. */
   static final long WINDOW_MILLIS = Timing.PROMISE_MILLIS;
 
@@ -57,7 +57,7 @@ record TermProof(SignedRoster signed, int seatsMade, List<Readiness> ready) {
         in.list(Reporter.FIRST_GUEST, Readiness::read));
   }
 
-  void write(ByteWriter out) {
+  public void write(ByteWriter out) {
     signed.write(out);
     out.number(seatsMade);
     out.list(ready, Readiness::write);

@@ -6,8 +6,8 @@ import repmesh.mesh.wire.Message;
 import repmesh.mesh.wire.MessageType;
 
 /** Asks a seat for the time. The answer repeats the asker's uptime, so the asker keeps nothing. */
-record Probe(long askedMillis) implements Message {
-  static Probe read(ByteReader in) {
+public record Probe(long askedMillis) implements Message {
+  public static Probe read(ByteReader in) {
     return new Probe(in.number());
   }
 

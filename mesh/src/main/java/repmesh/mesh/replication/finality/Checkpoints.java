@@ -164,10 +164,17 @@ public final class Checkpoints {
     });
     if (now > lastTurn) {
       lastTurn = now;
-      if (makerOf(now, membership.inForce()) == peers.self() && isDue() && canSucceed()) {
-        peers.send(peers.self(), Checkpoint.sign(signatures, now, rows()));
+      List<Checkpoint.Row> rows =
+          makerOf(now, membership.inForce()) == peers.self() ? dueRows() : List.of();
+      if (!rows.isEmpty()) {
+        peers.send(peers.self(), Checkpoint.sign(signatures, now, rows));
       }
     }
+  }
+
+  /** What a checkpoint would list now, or nothing if none is due. */
+  List<Checkpoint.Row> dueRows() {
+    return isDue() && canSucceed() ? rows() : List.of();
   }
 
   private List<HeadEndorsement> readSection(ByteReader in) {

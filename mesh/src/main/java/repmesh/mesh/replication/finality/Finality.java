@@ -134,6 +134,10 @@ public final class Finality {
     checkpoints.heard(heartbeat);
   }
 
+  public List<Checkpoint.Row> dueRows() {
+    return checkpoints.dueRows();
+  }
+
   public byte[] section() {
     return checkpoints.section();
   }

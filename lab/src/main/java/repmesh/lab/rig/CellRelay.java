@@ -1,0 +1,83 @@
+package repmesh.lab.rig;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntConsumer;
+import repmesh.mesh.gossip.GossipMessage;
+import repmesh.mesh.gossip.Item;
+import repmesh.mesh.host.Timing;
+
+/**
+ * Brings the real node what others sign, through the witnesses of its cell. Any thread may call.
+ */
+final class CellRelay {
+  private final Cast cast;
+  private final Exchange exchange;
+  private final Strand wire;
+  private final Int2ObjectMap<Bundle> bundles = new Int2ObjectOpenHashMap<>();
+
+  /** As at a real witness, the first item after a lull goes at once. */
+  private final class Bundle {
+    private final int witness;
+    private final List<Item> items = new ArrayList<>();
+    private boolean isWaiting;
+
+    Bundle(int witness) {
+      this.witness = witness;
+    }
+
+    void add(Item item) {
+      items.add(item);
+      if (!isWaiting) {
+        flush();
+      }
+    }
+
+    private void flush() {
+      isWaiting = !items.isEmpty();
+      if (isWaiting) {
+        List<Item> sent = items.subList(0, Math.min(items.size(), GossipMessage.MAX_ITEMS));
+        exchange.send(witness, new GossipMessage.Relay(sent).toFrame());
+        sent.clear();
+        wire.after(Timing.bundleMillis(cast.seats()), this::flush);
+      }
+    }
+  }
+
+  CellRelay(Cast cast, Exchange exchange) {
+    this.cast = cast;
+    this.exchange = exchange;
+    this.wire = exchange.wire();
+  }
+
+  /** For an item of a log that the node does not witness. */
+  void bundle(int author, Item item) {
+    viaWitness(
+        author, witness -> bundles.computeIfAbsent(witness, _ -> new Bundle(witness)).add(item));
+  }
+
+  /** For a claim or a checkpoint, which waits for no bundle. */
+  void forward(int maker, byte[] frame) {
+    if (cast.relayerOf(maker) == cast.node) {
+      send(maker, frame);
+    } else {
+      viaWitness(maker, witness -> exchange.send(witness, frame));
+    }
+  }
+
+  /** Straight from its author, who syncs first. */
+  void send(int author, byte[] frame) {
+    wire.after(Cast.SYNC_MILLIS, () -> exchange.send(author, frame));
+  }
+
+  private void viaWitness(int author, IntConsumer passOn) {
+    int witness = cast.relayerOf(author);
+    long delayMillis =
+        Cast.SYNC_MILLIS + cast.oneWayMillis(author, witness) + cast.relayDelayMillis(witness);
+    if (delayMillis < Collusion.WITHHOLD_MILLIS) {
+      wire.after(delayMillis, () -> passOn.accept(witness));
+    }
+  }
+}

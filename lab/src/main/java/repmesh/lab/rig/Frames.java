@@ -1,0 +1,27 @@
+package repmesh.lab.rig;
+
+import java.util.function.Function;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.host.Clock;
+import repmesh.mesh.time.Certainty;
+import repmesh.mesh.time.Echo;
+import repmesh.mesh.time.Probe;
+
+/** The third core's frames, for seats that have no core of their own. */
+final class Frames {
+  private Frames() {}
+
+  static <M> M read(byte[] frame, Function<ByteReader, M> read) {
+    var in = new ByteReader(frame);
+    in.skip(1);
+    return read.apply(in);
+  }
+
+  /** What a seat that keeps the mesh's time answers to a probe. */
+  static byte[] echo(byte[] probe, Clock clock) {
+    long nowMillis = clock.wallMillis();
+    return new Echo(
+            read(probe, Probe::read).askedMillis(), nowMillis, nowMillis, Certainty.KEPT, true)
+        .toFrame();
+  }
+}

@@ -1,0 +1,283 @@
+package repmesh.lab.rig;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.Hash;
+import repmesh.core.decision.State;
+import repmesh.core.host.SideRecord;
+import repmesh.core.log.Prefix;
+import repmesh.core.quorum.Rules;
+import repmesh.core.roster.Directory;
+import repmesh.core.roster.Key;
+import repmesh.core.roster.SignedRoster;
+import repmesh.core.roster.Verifier;
+import repmesh.core.sync.Condition;
+import repmesh.mesh.MeshCore;
+import repmesh.mesh.certification.Claim;
+import repmesh.mesh.certification.ClaimMessage;
+import repmesh.mesh.certification.Turns;
+import repmesh.mesh.gossip.GossipMessage;
+import repmesh.mesh.host.KeyFolder;
+import repmesh.mesh.host.Machine;
+import repmesh.mesh.host.PeerLinks;
+import repmesh.mesh.host.Timing;
+import repmesh.mesh.log.Sections;
+import repmesh.mesh.log.StoredPage;
+import repmesh.mesh.membership.Quorums;
+import repmesh.mesh.membership.Readiness;
+import repmesh.mesh.membership.TermProof;
+import repmesh.mesh.membership.TurnOrder;
+import repmesh.mesh.replication.finality.Checkpoint;
+import repmesh.mesh.replication.finality.Checkpoints;
+import repmesh.mesh.wire.Message;
+import repmesh.mesh.wire.MessageType;
+
+/**
+ * What every simulated seat knows: one real core, on a thread of its own, which hears each message
+ * as late as a usual node would. The seats sign its votes, make its claims, and give its answers.
+ * It runs under the key of one of them, but has no tail, and so writes no page itself.
+ */
+final class SharedCore implements AutoCloseable {
+  private static final long POLL_MILLIS = 10;
+
+  /** Takes a claim or a checkpoint that a seat has just signed. */
+  interface Publisher {
+    void publish(int maker, byte[] frame);
+  }
+
+  private final Cast cast;
+  private final int self;
+  private final Publisher publisher;
+  private final ScheduledExecutorService thread =
+      Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("rig-core").factory());
+  private final Strand strand;
+  private final SharedDisk disk;
+  private final MeshCore core;
+  private volatile Sections sections;
+
+  /** Set while the core handles a question of the real node's. */
+  private @Nullable Consumer<byte[]> asker;
+
+  private long lastTurnMillis;
+
+  SharedCore(
+      Cast cast, SignedRoster roster, IntPredicate isHeldByNode, Publisher publisher, Pulse pulse) {
+    this.cast = cast;
+    this.publisher = publisher;
+    self = cast.simulated().filter(cast::isHonest).findFirst().orElseThrow();
+    strand = new Strand(thread, pulse.viewLate, pulse);
+    disk =
+        new SharedDisk(
+            cast.seats(),
+            isHeldByNode.or(log -> log == self || cast.witnesses(self, log)),
+            done -> strand.after(Cast.SYNC_MILLIS, done));
+    SideRecord none = disk.sideRecord(null);
+    var keyFolder =
+        new KeyFolder(none, none, none, none, disk.sideRecord(proofOf(roster, cast)), none, none);
+    Key nodeKey = cast.key(cast.node).key();
+    Verifier ofNodeOnly =
+        (key, message, signature) ->
+            !key.equals(nodeKey) || cast.verifier.verify(key, message, signature);
+    var machine =
+        new Machine(
+            cast.clock,
+            new OtherSeats(),
+            disk,
+            disk,
+            keyFolder,
+            cast.key(self),
+            ofNodeOnly,
+            new SplittableRandom());
+    core = new MeshCore(machine, Rules.DEFAULT, roster, null, new Unheeded());
+    sections = core.sections();
+  }
+
+  void start() {
+    strand.after(0, this::poll);
+  }
+
+  /** What each seat's heartbeat says now. Any thread may ask. */
+  Sections sections() {
+    return sections;
+  }
+
+  /** Any thread may call this and the methods below. */
+  void store(StoredPage stored) {
+    byte[] bytes = ByteWriter.encode(stored::write);
+    strand.after(0, () -> disk.put(stored.page().reporter(), stored.page().number(), bytes));
+  }
+
+  /** A frame that its signer has just sent to its witnesses. */
+  void hear(int signer, byte[] frame) {
+    long waitMillis =
+        MessageType.of(frame) == MessageType.RELAY ? Timing.bundleMillis(cast.seats()) / 2 : 0;
+    int witness = anySeatBut(signer);
+    strand.after(Cast.usualOneWayMillis() + waitMillis, () -> core.receive(witness, frame));
+  }
+
+  /** Answers for a seat. Each has a budget of its own for the real node, as real ones have. */
+  void ask(int seat, byte[] question, Consumer<byte[]> answers) {
+    boolean isAboutAsker = MessageType.of(question) == MessageType.ASK_END;
+    strand.after(
+        0,
+        () -> {
+          asker = answers;
+          core.receive(seat == self || isAboutAsker ? cast.node : seat, question);
+          asker = null;
+        });
+  }
+
+  CompletableFuture<int[]> weights() {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          int[] weights = new int[cast.seats()];
+          core.credibility()
+              .standings()
+              .forEach(it -> weights[it.reporter().number()] = (int) (1_000 * it.credibility()));
+          return weights;
+        },
+        thread);
+  }
+
+  @Override
+  public void close() {
+    thread.shutdownNow();
+    thread.close();
+  }
+
+  /** The simulated mesh was founded before the real node starts. */
+  private static byte[] proofOf(SignedRoster roster, Cast cast) {
+    Hash subject = Readiness.subject(roster.roster(), cast.seats());
+    long nowMillis = cast.clock.wallMillis();
+    List<Readiness> ready =
+        cast.simulated()
+            .limit(Quorums.wide(roster.roster()))
+            .mapToObj(seat -> Readiness.sign(cast.signatures(seat), subject, seat, nowMillis))
+            .toList();
+    return ByteWriter.encode(new TermProof(roster, cast.seats(), ready)::write);
+  }
+
+  /** The core would relay what came from its signer. */
+  private int anySeatBut(int signer) {
+    int seat = 0;
+    while (seat == signer || seat == self) {
+      seat++;
+    }
+    return seat;
+  }
+
+  private void poll() {
+    long dueMillis = core.poll();
+    sections = core.sections();
+    // A node takes its turn at its first tick in it.
+    long tickMillis = cast.clock.wallMillis() - cast.clock.uptimeMillis() % Timing.TICK_MILLIS;
+    long turnMillis = tickMillis - tickMillis % Turns.TURN_MILLIS;
+    if (turnMillis > lastTurnMillis) {
+      claim(turnMillis);
+      if (turnMillis / Checkpoints.TURN_MILLIS > lastTurnMillis / Checkpoints.TURN_MILLIS) {
+        checkpoint(turnMillis / Checkpoints.TURN_MILLIS);
+      }
+      lastTurnMillis = turnMillis;
+    }
+    strand.after(Math.clamp(dueMillis - cast.clock.uptimeMillis(), 0, POLL_MILLIS), this::poll);
+  }
+
+  private void claim(long turnMillis) {
+    for (int seat : TurnOrder.first(Turns.MOST_SLOTS, cast.directory.roster(), turnMillis)) {
+      Claim claim = takesTurnHere(seat) ? core.claimOf(seat, turnMillis) : null;
+      if (claim != null) {
+        publish(seat, ClaimMessage.SignedClaim.sign(claim, cast.signatures(seat)));
+      }
+    }
+  }
+
+  private void checkpoint(long turn) {
+    int seat = Checkpoints.makerOf(turn, cast.directory.roster());
+    List<Checkpoint.Row> rows = takesTurnHere(seat) ? core.dueCheckpointRows() : List.of();
+    if (!rows.isEmpty()) {
+      publish(seat, Checkpoint.sign(cast.signatures(seat), turn, rows));
+    }
+  }
+
+  /** Colluders waste their turns, and the core takes its own. */
+  private boolean takesTurnHere(int seat) {
+    return seat != self && seat != cast.node && cast.isHonest(seat) && cast.isAlive(seat);
+  }
+
+  private void publish(int maker, Message message) {
+    byte[] frame = message.toFrame();
+    publisher.publish(maker, frame);
+    hear(maker, frame);
+  }
+
+  /** The core's own peers. They keep the time, and never have anything that it lacks. */
+  private final class OtherSeats implements PeerLinks {
+    private byte[] published = {};
+
+    @Override
+    public void send(int peer, byte[] frame) {
+      if (asker != null) {
+        asker.accept(frame);
+        return;
+      }
+      switch (MessageType.of(frame)) {
+        case PROBE -> reply(peer, Frames.echo(frame, cast.clock));
+        case SWEEP ->
+            reply(
+                peer,
+                new GossipMessage.Offer(
+                        Frames.read(frame, GossipMessage.Sweep::read).nonce(), 1, List.of())
+                    .toFrame());
+        case CLAIM, CHECKPOINT -> {
+          if (!Arrays.equals(frame, published)) {
+            published = frame;
+            publisher.publish(self, frame);
+          }
+        }
+        case null, default -> {}
+      }
+    }
+
+    @Override
+    public boolean isUp(int peer) {
+      return true;
+    }
+
+    @Override
+    public boolean isCongested(int peer) {
+      return false;
+    }
+
+    @Override
+    public void admit(Directory directory) {}
+
+    private void reply(int peer, byte[] frame) {
+      strand.after(0, () -> core.receive(peer, frame));
+    }
+  }
+
+  private static final class Unheeded implements MeshCore.Listener {
+    @Override
+    public void changed(Prefix prefix, State from, State to) {}
+
+    @Override
+    public void conditionChanged(Condition condition) {}
+
+    @Override
+    public void caughtUp() {}
+
+    @Override
+    public void enrolled(SignedRoster roster) {}
+
+    @Override
+    public void warn(String message) {}
+  }
+}

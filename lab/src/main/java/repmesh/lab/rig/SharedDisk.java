@@ -1,0 +1,116 @@
+package repmesh.lab.rig;
+
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.host.Disk;
+import repmesh.core.host.Shelf;
+import repmesh.core.host.SideRecord;
+import repmesh.core.quorum.Rules;
+import repmesh.mesh.credibility.CertifiedDebts;
+import repmesh.mesh.host.SegmentLog;
+import repmesh.mesh.host.Timing;
+
+/** The disks of all simulated seats as one, in memory. */
+final class SharedDisk implements Disk, Shelf, SegmentLog {
+  private final Consumer<Runnable> afterSync;
+  private final IntPredicate isKeptWhole;
+  private final long pagesKept;
+  private final List<NavigableMap<Long, byte[]>> logs;
+
+  /** Of a log that is not kept whole, pages stay for as long as they are evidence. */
+  SharedDisk(int seats, IntPredicate isKeptWhole, Consumer<Runnable> afterSync) {
+    this.afterSync = afterSync;
+    this.isKeptWhole = isKeptWhole;
+    pagesKept =
+        (Rules.DEFAULT.memoryMillis() + 2 * CertifiedDebts.MINUTE_MILLIS)
+            / Timing.pageMillis(seats);
+    logs = Stream.<NavigableMap<Long, byte[]>>generate(TreeMap::new).limit(seats).toList();
+  }
+
+  /** No seat's core starts twice, so a value that is saved is never read again. */
+  SideRecord sideRecord(byte @Nullable [] atStart) {
+    return new SideRecord() {
+      @Override
+      public byte @Nullable [] load() {
+        return atStart;
+      }
+
+      @Override
+      public void save(byte[] value, Runnable whenDurable) {
+        afterSync.accept(whenDurable);
+      }
+
+      @Override
+      public @Nullable String failure() {
+        return null;
+      }
+    };
+  }
+
+  @Override
+  public Shelf vault() {
+    return this;
+  }
+
+  @Override
+  public void save(String name, byte[] value) {}
+
+  @Override
+  public byte @Nullable [] load(String name) {
+    return null;
+  }
+
+  @Override
+  public void syncWithin(long millis, Runnable done) {
+    afterSync.accept(done);
+  }
+
+  @Override
+  public @Nullable String failure() {
+    return null;
+  }
+
+  @Override
+  public void put(int reporter, long number, byte[] page) {
+    logs.get(reporter).put(number, page);
+    if (!isKeptWhole.test(reporter)) {
+      logs.get(reporter).remove(number - pagesKept);
+    }
+  }
+
+  @Override
+  public byte @Nullable [] get(int reporter, long number) {
+    return logs.get(reporter).get(number);
+  }
+
+  @Override
+  public long highest(int reporter) {
+    return logs.get(reporter).isEmpty() ? 0 : logs.get(reporter).lastKey();
+  }
+
+  @Override
+  public long ceiling(int reporter, long from) {
+    return Objects.requireNonNullElse(logs.get(reporter).ceilingKey(from), 0L);
+  }
+
+  /** Pages are put in order, so there are no gaps. */
+  @Override
+  public long firstMissing(int reporter, long from) {
+    return get(reporter, from) == null ? from : highest(reporter) + 1;
+  }
+
+  @Override
+  public void append(long segment, byte[] record) {}
+
+  @Override
+  public void replay(Consumer<byte[]> visitor) {}
+
+  @Override
+  public void dropBefore(long segment) {}
+}

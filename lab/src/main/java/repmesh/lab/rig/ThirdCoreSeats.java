@@ -1,0 +1,228 @@
+package repmesh.lab.rig;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import repmesh.core.log.Entry;
+import repmesh.core.roster.SignedRoster;
+import repmesh.mesh.gossip.GossipMessage;
+import repmesh.mesh.gossip.Item;
+import repmesh.mesh.log.Head;
+import repmesh.mesh.log.Page;
+import repmesh.mesh.log.Sections;
+import repmesh.mesh.log.StoredPage;
+import repmesh.mesh.replication.Receipt;
+import repmesh.mesh.replication.Store;
+import repmesh.mesh.time.Probe;
+import repmesh.mesh.wire.MessageType;
+import repmesh.node.net.MeshFraming;
+
+/** The simulated seats as a real node of the third core meets them. */
+final class ThirdCoreSeats implements SimulatedSeats, Line.Listener {
+  // A node draws so many of each, and so on average is drawn by as many.
+  private static final int KEEPERS = 18;
+  private static final int TIME_SAMPLE = 64;
+
+  private static final long PROBE_MILLIS = 16_000;
+
+  private final Cast cast;
+  private final Pulse pulse;
+  private final Exchange exchange;
+  private final CellRelay relay;
+  private final SweepingSeats sweeping;
+  private final SharedCore core;
+  private final SplittableRandom random = new SplittableRandom();
+  private final Set<Integer> keptByNode;
+
+  /** The node's cellmates all get the same bundles, so only this one reads them. */
+  private final int timingCellmate;
+
+  private final Map<Long, Head> nodesPages = new HashMap<>();
+
+  ThirdCoreSeats(Cast cast, SignedRoster roster, Pulse pulse) {
+    this.cast = cast;
+    this.pulse = pulse;
+    keptByNode = draw(KEEPERS);
+    timingCellmate = cast.simulated().filter(this::isCellmate).findFirst().orElse(cast.node);
+    exchange = new Exchange(cast, new MeshFraming(), pulse, this);
+    relay = new CellRelay(cast, exchange);
+    sweeping = new SweepingSeats(cast, exchange);
+    core = new SharedCore(cast, roster, this::isHeldByNode, relay::forward, pulse);
+  }
+
+  @Override
+  public TracePlayer.Authors authors(List<Integer> seats) {
+    return new Authors(seats);
+  }
+
+  @Override
+  public void start() {
+    exchange.start();
+    core.start();
+    sweeping.start();
+    for (int seat : draw(TIME_SAMPLE)) {
+      exchange.wire().every(random.nextLong(PROBE_MILLIS), PROBE_MILLIS, () -> probe(seat));
+    }
+  }
+
+  @Override
+  public void crash(List<Integer> seats, long killMillis, long restartMillis) {
+    exchange.crash(seats, killMillis, restartMillis, this::probe);
+  }
+
+  @Override
+  public CompletableFuture<int[]> weights() {
+    return core.weights();
+  }
+
+  @Override
+  public void close() {
+    core.close();
+    exchange.close();
+  }
+
+  @Override
+  public void up(Line line) {}
+
+  @Override
+  public void receive(Line line, byte[] frame) {
+    switch (MessageType.of(frame)) {
+      case PROBE -> line.send(Frames.echo(frame, cast.clock));
+      case STORE -> hold(line, Frames.read(frame, Store::read));
+      case RELAY -> relayed(line.seat, frame);
+      case CLAIM, CHECKPOINT -> hearIfOwn(line.seat, frame);
+      case OFFER -> sweeping.offered(line.seat, Frames.read(frame, GossipMessage.Offer::read));
+      case SWEEP -> {
+        sweeping.swept(line.seat, Frames.read(frame, GossipMessage.Sweep::read));
+        answer(line, frame);
+      }
+      case ECHO, RECEIPT, MEMBERSHIP_DIGEST -> {
+        // These cost the node its work, and change nothing here.
+      }
+      case null, default -> answer(line, frame);
+    }
+  }
+
+  private void answer(Line line, byte[] question) {
+    core.ask(line.seat, question, answer -> exchange.wire().after(0, () -> line.send(answer)));
+  }
+
+  /** What the node sends outside its cell is its own. */
+  private void hearIfOwn(int seat, byte[] frame) {
+    if (!isCellmate(seat)) {
+      core.hear(cast.node, frame);
+    }
+  }
+
+  private void relayed(int seat, byte[] frame) {
+    hearIfOwn(seat, frame);
+    if (seat == timingCellmate) {
+      for (Item item : Frames.read(frame, GossipMessage.Relay::read).items()) {
+        pulse.relayWait.recordValue(
+            Math.max(0, cast.clock.wallMillis() - item.signed().stampMillis()));
+      }
+    }
+  }
+
+  private void hold(Line holder, Store store) {
+    Page page = store.stored().page();
+    Head known = nodesPages.putIfAbsent(page.number(), page.head());
+    if (known == null) {
+      if (!page.signed().isGenuine(cast.directory, cast.signatures(holder.seat))) {
+        pulse.problem("the node did not sign its page " + page.number());
+      }
+      core.store(store.stored());
+    } else if (!known.equals(page.head())) {
+      pulse.problem("the node forked its log at page " + page.number());
+    }
+    if (store.sections() != null) {
+      core.hear(
+          cast.node, new GossipMessage.Relay(List.of(Item.of(page, store.sections()))).toFrame());
+    }
+    exchange.wire().after(Cast.SYNC_MILLIS, () -> holder.send(new Receipt(page.head()).toFrame()));
+  }
+
+  private void publish(SeatAuthor.Signed signed) {
+    int author = signed.heartbeat().reporter();
+    StoredPage stored = signed.stored();
+    byte[] frame = new GossipMessage.Relay(List.of(signed.item())).toFrame();
+    pulse.headerBytes.add(frame.length - (stored == null ? 0L : stored.page().content().length));
+    if (stored != null) {
+      core.store(stored);
+    }
+    core.hear(author, frame);
+    if (cast.relayerOf(author) == cast.node) {
+      relay.send(
+          author,
+          stored == null ? frame : new Store(stored, signed.heartbeat().sections()).toFrame());
+      return;
+    }
+    relay.bundle(author, signed.item());
+    if (stored != null && keptByNode.contains(author)) {
+      relay.send(author, new Store(stored, null).toFrame());
+    }
+  }
+
+  private void probe(int seat) {
+    exchange.send(seat, new Probe(cast.clock.uptimeMillis()).toFrame());
+  }
+
+  private boolean isHeldByNode(int log) {
+    return log == cast.node || cast.nodeWitnesses(log) || keptByNode.contains(log);
+  }
+
+  private boolean isCellmate(int seat) {
+    return cast.cellOf(seat) == cast.cellOf(cast.node);
+  }
+
+  private Set<Integer> draw(int count) {
+    var seats = new ArrayList<>(cast.simulated().boxed().toList());
+    Collections.shuffle(seats, random);
+    return Set.copyOf(seats.subList(0, Math.min(count, seats.size())));
+  }
+
+  private final class Authors implements TracePlayer.Authors {
+    private final Int2ObjectMap<SeatAuthor> bySeat = new Int2ObjectLinkedOpenHashMap<>();
+
+    Authors(List<Integer> seats) {
+      for (int seat : seats) {
+        bySeat.put(seat, new SeatAuthor(seat, cast, isHeldByNode(seat), pulse));
+      }
+    }
+
+    @Override
+    public void start() {
+      bySeat.values().forEach(SeatAuthor::start);
+    }
+
+    @Override
+    public void offer(int seat, Entry entry) {
+      bySeat.get(seat).offer(entry);
+    }
+
+    @Override
+    public void poll(long uptimeMillis, boolean floods) {
+      long nowMillis = cast.clock.wallMillis();
+      Sections sections = core.sections();
+      for (SeatAuthor author : bySeat.values()) {
+        SeatAuthor.Signed signed = author.poll(uptimeMillis, nowMillis, sections, floods);
+        if (signed != null) {
+          publish(signed);
+        }
+      }
+    }
+
+    @Override
+    public BitSet refused(int seat) {
+      return bySeat.get(seat).refused();
+    }
+  }
+}
