@@ -1,6 +1,8 @@
 package repmesh.lab.rig;
 
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -61,12 +63,14 @@ final class SharedCore implements AutoCloseable {
   private final Strand strand;
   private final SharedDisk disk;
   private final MeshCore core;
+  private final Deque<Runnable> replies = new ArrayDeque<>();
   private volatile Sections sections;
 
   /** Set while the core handles a question of the real node's. */
   private @Nullable Consumer<byte[]> asker;
 
   private long lastTurnMillis;
+  private long polledMillis;
 
   SharedCore(
       Cast cast, SignedRoster roster, IntPredicate isHeldByNode, Publisher publisher, Pulse pulse) {
@@ -101,7 +105,7 @@ final class SharedCore implements AutoCloseable {
   }
 
   void start() {
-    strand.after(0, this::poll);
+    strand.after(0, this::keepPolling);
   }
 
   /** What each seat's heartbeat says now. Any thread may ask. */
@@ -120,7 +124,7 @@ final class SharedCore implements AutoCloseable {
     long waitMillis =
         MessageType.of(frame) == MessageType.RELAY ? Timing.bundleMillis(cast.seats()) / 2 : 0;
     int witness = anySeatBut(signer);
-    strand.after(Cast.usualOneWayMillis() + waitMillis, () -> core.receive(witness, frame));
+    strand.after(Cast.usualOneWayMillis() + waitMillis, () -> receive(witness, frame));
   }
 
   /** Answers for a seat. Each has a budget of its own for the real node, as real ones have. */
@@ -174,8 +178,23 @@ final class SharedCore implements AutoCloseable {
     return seat;
   }
 
-  private void poll() {
+  private void keepPolling() {
+    strand.after(Math.clamp(poll() - cast.clock.uptimeMillis(), 0, POLL_MILLIS), this::keepPolling);
+  }
+
+  /** As in a real node, a backlog of frames does not hold up the ticks. */
+  private void receive(int peer, byte[] frame) {
+    core.receive(peer, frame);
+    if (cast.clock.uptimeMillis() - polledMillis > POLL_MILLIS) {
+      poll();
+    }
+  }
+
+  private long poll() {
     long dueMillis = core.poll();
+    while (!replies.isEmpty()) {
+      replies.remove().run();
+    }
     sections = core.sections();
     // A node takes its turn at its first tick in it.
     long tickMillis = cast.clock.wallMillis() - cast.clock.uptimeMillis() % Timing.TICK_MILLIS;
@@ -187,7 +206,8 @@ final class SharedCore implements AutoCloseable {
       }
       lastTurnMillis = turnMillis;
     }
-    strand.after(Math.clamp(dueMillis - cast.clock.uptimeMillis(), 0, POLL_MILLIS), this::poll);
+    polledMillis = cast.clock.uptimeMillis();
+    return dueMillis;
   }
 
   private void claim(long turnMillis) {
@@ -260,7 +280,7 @@ final class SharedCore implements AutoCloseable {
     public void admit(Directory directory) {}
 
     private void reply(int peer, byte[] frame) {
-      strand.after(0, () -> core.receive(peer, frame));
+      replies.add(() -> core.receive(peer, frame));
     }
   }
 
