@@ -4,27 +4,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.cli.Run.repmesh;
 
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** That the rig works around a real node. */
 class RigIT {
-  @Test
-  void theRigsNodeOutlivesAWipeAndWithholdingColludersAndMissesNoBlock() {
+  @ParameterizedTest
+  @ValueSource(strings = {"2", "3"})
+  void theRigsNodeOutlivesAWipeAndWithholdingColludersAndMissesNoBlock(String core) {
     JsonNode report =
-        json(
-            repmesh(
-                "bench",
-                "rig",
-                "--nodes=50",
-                "--rate=20",
-                "--warmup=5",
-                "--seconds=20",
-                "--withhold",
-                "--flood=50",
-                "--wipe-at=19",
-                "--json"));
+        rig(
+            core,
+            "--nodes=50",
+            "--rate=20",
+            "--warmup=5",
+            "--seconds=20",
+            "--withhold",
+            "--flood=50",
+            "--wipe-at=19");
 
     assertThat(report.path("timed_blocks").asLong()).isGreaterThanOrEqualTo(1_000);
     assertThat(report.at("/support/uniform/within_2_points").asDouble()).isEqualTo(1);
@@ -34,22 +36,20 @@ class RigIT {
     }
   }
 
-  @Test
-  void theRigThrottlesAndRestartsItsNodeAndCountsItsMessages() {
+  @ParameterizedTest
+  @CsvSource({"2, hold", "3, store"})
+  void theRigThrottlesAndRestartsItsNodeAndCountsItsMessages(String core, String toHolders) {
     JsonNode report =
-        json(
-            repmesh(
-                "bench",
-                "rig",
-                "--nodes=50",
-                "--rate=20",
-                "--warmup=5",
-                "--seconds=10",
-                "--throttle-at=1",
-                "--throttle-for=4",
-                "--throttle-to=0.1",
-                "--restart-at=9",
-                "--json"));
+        rig(
+            core,
+            "--nodes=50",
+            "--rate=20",
+            "--warmup=5",
+            "--seconds=10",
+            "--throttle-at=1",
+            "--throttle-for=4",
+            "--throttle-to=0.1",
+            "--restart-at=9");
 
     assertThat(report.at("/throttle/cores").asDouble()).isBetween(0.01, 0.12);
     for (String figure :
@@ -58,12 +58,15 @@ class RigIT {
             "/throttle/recovered_s",
             "/restarted_to_fresh_s",
             "/messages/in/relay/mbit",
-            "/messages/out/hold/per_s")) {
+            "/messages/out/" + toHolders + "/per_s")) {
       assertThat(report.at(figure).asDouble()).as(figure).isPositive().isFinite();
     }
   }
 
-  private static JsonNode json(Run run) {
+  private static JsonNode rig(String core, String... options) {
+    Object[] arguments =
+        Stream.concat(Stream.of("bench", "rig", "--json"), Stream.of(options)).toArray();
+    Run run = Run.finish(Run.start(Map.of("REPMESH_CORE", core), List.of(), arguments));
     return JsonMapper.shared().readTree(run.succeeds().out().lines().toList().getLast());
   }
 }
