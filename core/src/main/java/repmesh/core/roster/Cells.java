@@ -22,6 +22,9 @@ public final class Cells {
   /** A new key takes its seat's place, or it would move the witnesses of every log. */
   private final int[] seatOfRow;
 
+  /** By row and cell, each plus one, or 0 until it is asked for. Threads that race agree. */
+  private final int[] witnesses;
+
   public Cells(Roster roster, Profile profile) {
     int seats = roster.seatCount();
     double size = (double) seats / profile.witnessesFor(seats);
@@ -40,6 +43,7 @@ public final class Cells {
       }
     }
     split(tinySites, size);
+    witnesses = new int[seatOfRow.length * cells.size()];
     cellOfRow = new int[roster.rows().size()];
     for (int cell = 0; cell < cells.size(); cell++) {
       for (int row : cells.get(cell)) {
@@ -71,6 +75,7 @@ public final class Cells {
       placed += parts.members(part).size();
     }
     cells.replaceAll(IntLists::unmodifiable);
+    witnesses = new int[seatOfRow.length * cells.size()];
     cellOfRow = Arrays.stream(parts.cellOfRow).map(part -> joined[part]).toArray();
   }
 
@@ -97,7 +102,16 @@ public final class Cells {
 
   /** The member of a cell that witnesses a log when all is well. */
   public int witness(int cell, int log) {
-    return firstInLine(cell, log, _ -> true);
+    if (log >= seatOfRow.length) {
+      return firstInLine(cell, log, _ -> true);
+    }
+    int place = log * count() + cell;
+    int witness = witnesses[place] - 1;
+    if (witness < 0) {
+      witness = firstInLine(cell, log, _ -> true);
+      witnesses[place] = witness + 1;
+    }
+    return witness;
   }
 
   /**
