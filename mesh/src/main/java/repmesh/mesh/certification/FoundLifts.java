@@ -146,6 +146,10 @@ public final class FoundLifts {
       drop(prefix, toBeatMillis);
       return;
     }
+    // Only its certificate is missing. Going through every log again would delay that.
+    if (lift.provenMillis >= newestMillis && lift.quorumMillis == newestMillis) {
+      return;
+    }
     Against against = against(prefix, lift);
     boolean mayBeOutdone = against.accusers + against.outOfReach >= tallies.weights().findBar();
     long provenMillis =
