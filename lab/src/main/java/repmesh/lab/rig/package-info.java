@@ -3,9 +3,10 @@
  * real sending policy, and speaks to the node for any of them over real sockets. It judges nothing.
  *
  * <pre>
- * Shift threads   Scribes turn a trace into signed pages
- * the wire thread owns the Library, every Line, and all that is said on them
- * the View thread counts each page as a node would, and tells the Scribes what is in demand
+ *                      with the third core                 with the second
+ * TracePlayer threads  SeatAuthors sign pages and votes    Scribes sign pages
+ * the wire thread      owns every Line, and CellRelay      owns every Line, and the Library
+ * one more thread      SharedCore hears all, and answers   View counts each page
  * </pre>
  *
  * <p>{@code docs/rig.md} says what is modelled and what is not.
