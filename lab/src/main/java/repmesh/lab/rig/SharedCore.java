@@ -45,7 +45,7 @@ import repmesh.mesh.wire.MessageType;
 /**
  * What every simulated seat knows: one real core, on a thread of its own, which hears each message
  * as late as a usual node would. The seats sign its votes, make its claims, and give its answers.
- * It runs under the key of one of them, but has no tail, and so writes no page itself.
+ * It runs under the key of one of them, but writes no page itself.
  */
 final class SharedCore implements AutoCloseable {
   private static final long POLL_MILLIS = 10;
@@ -84,8 +84,10 @@ final class SharedCore implements AutoCloseable {
             isHeldByNode.or(log -> log == self || cast.witnesses(self, log)),
             done -> strand.after(Cast.SYNC_MILLIS, done));
     SideRecord none = disk.sideRecord(null);
-    var keyFolder =
-        new KeyFolder(none, none, none, none, disk.sideRecord(proofOf(roster, cast)), none, none);
+    // A seat that has lost its tail says so, and its answers then count for nothing.
+    SideRecord tail = disk.sideRecord(new byte[0]);
+    SideRecord proof = disk.sideRecord(proofOf(roster, cast));
+    var keyFolder = new KeyFolder(tail, none, none, none, proof, none, none);
     Key nodeKey = cast.key(cast.node).key();
     Verifier ofNodeOnly =
         (key, message, signature) ->
