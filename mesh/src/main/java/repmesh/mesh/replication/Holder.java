@@ -111,6 +111,10 @@ final class Holder {
       return;
     }
     if (pages.getWhole(log, page.number()) == null && !pages.isArchived(log, page.number())) {
+      if (hidesTheEnd(page)) {
+        diagnostics.count("pages_refused_beyond_gaps");
+        return;
+      }
       if (!spend(page)) {
         diagnostics.count("pages_over_allowance");
         return;
@@ -120,7 +124,23 @@ final class Holder {
       peers.refund(log, page.content().length);
     }
     finality.heard(page);
+    kept.add(log, page.number(), finality.mark(log).number());
     unsynced.computeIfAbsent(log, _ -> new ArrayList<>()).add(page.head());
+  }
+
+  /** The lowest page beyond the mark that has a receipt, unless it is off the final line. */
+  long nextReceipt(int log) {
+    long next = kept.ceiling(log, finality.mark(log).number() + 1);
+    StoredPage held = next == finality.finalHead(log).number() + 1 ? pages.get(log, next) : null;
+    return held != null && finality.isRival(held.page()) ? kept.ceiling(log, next + 1) : next;
+  }
+
+  /** Beyond a gap the list must stay exact, and the disk have no page but that of the receipt. */
+  private boolean hidesTheEnd(Page page) {
+    long mark = finality.mark(page.reporter()).number();
+    return page.number() > mark + 1
+        && (kept.ceiling(page.reporter(), page.number()) == page.number()
+            || !kept.hasRoomFor(page.reporter(), page.number(), mark));
   }
 
   /** Begins one sync for all that waits, and returns the uptime at which to call again. */
@@ -132,7 +152,7 @@ final class Holder {
       return syncDueMillis;
     }
     syncDueMillis = clock.uptimeMillis() + Timing.pageMillis(membership.inForce().seatCount()) / 4;
-    unsynced.forEach((log, heads) -> heads.forEach(head -> kept.add(log, head.number())));
+
     syncing.add(unsynced);
     unsynced = new TreeMap<>();
     disk.sync(() -> {

@@ -15,6 +15,7 @@ import repmesh.core.bytes.ByteWriter;
 import repmesh.core.host.SideRecord;
 import repmesh.core.roster.Reporter;
 import repmesh.mesh.log.Head;
+import repmesh.mesh.log.PageHeader;
 
 /**
  * The pages for which this node has given receipts. No roster says whose keeper or stand-in it has
@@ -26,6 +27,9 @@ public final class KeptPages {
 
   /** Past this, the shortest gap of a log is filled too. */
   private static final int MAX_STRETCHES = 4;
+
+  /** Gaps beyond the mark show where a log ends, so they are never filled, only limited. */
+  private static final int MAX_BEYOND_MARK = 32;
 
   /** The pages of a log from {@code first} to {@code last}. */
   public record Stretch(int log, long first, long last) {}
@@ -46,7 +50,7 @@ public final class KeptPages {
       byLog.put(
           log,
           new ArrayList<>(
-              in.list(MAX_STRETCHES, it -> new Stretch(log, it.number(), it.number()))));
+              in.list(in.remaining(), it -> new Stretch(log, it.number(), it.number()))));
     }
   }
 
@@ -60,23 +64,41 @@ public final class KeptPages {
     return stretches == null ? 0 : stretches.getLast().last;
   }
 
-  void add(int log, long page) {
-    List<Stretch> stretches = byLog.computeIfAbsent(log, _ -> new ArrayList<>());
-    if (stretches.stream().anyMatch(it -> it.first <= page && page <= it.last)) {
+  /** The lowest page from that one on that may have a receipt, or {@link PageHeader#LIMIT}. */
+  long ceiling(int log, long from) {
+    return byLog.getOrDefault(log, List.of()).stream()
+        .filter(it -> it.last >= from)
+        .mapToLong(it -> Math.max(from, it.first))
+        .findFirst()
+        .orElse(PageHeader.LIMIT);
+  }
+
+  boolean hasRoomFor(int log, long page, long mark) {
+    return ceiling(log, page - 1) <= page + 1
+        || byLog.getOrDefault(log, List.of()).stream().filter(it -> it.first > mark + 1).count()
+            < MAX_BEYOND_MARK;
+  }
+
+  void add(int log, long page, long mark) {
+    if (ceiling(log, page) == page) {
       return;
     }
+    List<Stretch> stretches = byLog.computeIfAbsent(log, _ -> new ArrayList<>());
     stretches.add(new Stretch(log, page, page));
     stretches.sort(Comparator.comparingLong(Stretch::first));
     ToLongFunction<Integer> gapBefore = i -> stretches.get(i).first - stretches.get(i - 1).last;
-    while (stretches.size() > 1) {
-      int nearest =
+    while (true) {
+      List<Integer> gaps =
           IntStream.range(1, stretches.size())
               .boxed()
-              .min(Comparator.comparingLong(gapBefore))
-              .orElseThrow();
-      if (gapBefore.applyAsLong(nearest) >= LEAST_GAP && stretches.size() <= MAX_STRETCHES) {
+              .filter(i -> stretches.get(i).first <= mark + 1 || gapBefore.applyAsLong(i) == 1)
+              .sorted(Comparator.comparingLong(gapBefore))
+              .toList();
+      if (gaps.isEmpty()
+          || (gapBefore.applyAsLong(gaps.getFirst()) >= LEAST_GAP && gaps.size() < MAX_STRETCHES)) {
         return;
       }
+      int nearest = gaps.getFirst();
       long last = stretches.remove(nearest).last;
       stretches.set(nearest - 1, new Stretch(log, stretches.get(nearest - 1).first, last));
     }

@@ -152,6 +152,11 @@ public final class Replication {
     return file.found() == TailFile.Found.OWN ? kept.lastPage(log) : PageHeader.LIMIT - 1;
   }
 
+  /** The lowest page beyond its mark that may have been acknowledged on its receipt, or 0. */
+  public long nextReceipt(int log) {
+    return file.found() == TailFile.Found.OWN && log != self ? holder.nextReceipt(log) : 0;
+  }
+
   /** Whether this node keeps that whole log though it is no witness of it. */
   public boolean volunteersFor(Reporter author) {
     return placement.volunteersFor(author);

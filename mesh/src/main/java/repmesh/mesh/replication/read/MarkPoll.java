@@ -46,6 +46,12 @@ final class MarkPoll {
   /** For each node, a page of this node's line beyond which it had nothing as the poll began. */
   private final Int2LongMap endsBy = new Int2LongOpenHashMap();
 
+  /**
+   * For each of those, its first receipt beyond a gap. Pages are acknowledged in order, so that
+   * denies no end before the gap.
+   */
+  private final Int2LongMap nextReceipts = new Int2LongOpenHashMap();
+
   private long retryMillis;
 
   MarkPoll(
@@ -109,6 +115,8 @@ final class MarkPoll {
 
   /** No page beyond this one of this node's line, and none off it, had been acknowledged. */
   long end() {
+    long next = finality.mark(log).number() + 1;
+    endsBy.keySet().removeIf((int peer) -> nextReceipts.get(peer) <= next);
     // The holders of a page can be too few to be missed by a count of seats. Its author knows.
     long byAuthor = endsBy.get(log);
     if (sources.isSilent(log) || ageMillis() >= Timing.SPREAD_MILLIS) {
@@ -141,8 +149,10 @@ final class MarkPoll {
     if (number <= settled || report.mark().equals(finality.onLine(log, number))) {
       marked.put(peer, Math.max(marked.get(peer), number));
       long last = Math.max(number, settled);
-      if (report.lastReceipt() <= last) {
-        endsBy.put(peer, Math.min(endsBy.get(peer), last));
+      long nextReceipt = report.lastReceipt() <= last ? Long.MAX_VALUE : report.nextReceipt();
+      if (last < endsBy.get(peer) && nextReceipt > finality.mark(log).number() + 1) {
+        endsBy.put(peer, last);
+        nextReceipts.put(peer, nextReceipt);
       }
     }
   }

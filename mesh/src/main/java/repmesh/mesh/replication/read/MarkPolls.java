@@ -4,7 +4,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.IntToLongFunction;
 import java.util.random.RandomGenerator;
 import repmesh.core.host.Clock;
 import repmesh.mesh.host.Machine;
@@ -12,6 +11,7 @@ import repmesh.mesh.host.Peers;
 import repmesh.mesh.host.Timing;
 import repmesh.mesh.log.Head;
 import repmesh.mesh.membership.Membership;
+import repmesh.mesh.replication.Replication;
 import repmesh.mesh.replication.finality.Finality;
 import repmesh.mesh.wire.MessageType;
 
@@ -33,7 +33,7 @@ final class MarkPolls {
   private final Sources sources;
   private final Finality finality;
   private final Membership membership;
-  private final IntToLongFunction lastReceipt;
+  private final Replication replication;
   private final RandomGenerator random;
   private final Map<Long, Running> polls = new TreeMap<>();
 
@@ -48,13 +48,13 @@ final class MarkPolls {
       Sources sources,
       Finality finality,
       Membership membership,
-      IntToLongFunction lastReceipt) {
+      Replication replication) {
     this.peers = peers;
     this.clock = machine.clock();
     this.sources = sources;
     this.finality = finality;
     this.membership = membership;
-    this.lastReceipt = lastReceipt;
+    this.replication = replication;
     this.random = machine.random();
     peers.on(MessageType.ASK_MARK, AskMark::read, this::onAsk);
     peers.on(MessageType.MARK, MarkReport::read, this::onReport);
@@ -93,7 +93,14 @@ final class MarkPolls {
       boolean hasSought = ask.sought().equals(finality.onLine(log, ask.sought().number()));
       peers.send(
           peer,
-          new MarkReport(ask.id(), finality.mark(log), lastReceipt.applyAsLong(log), hasSought));
+          new MarkReport(
+              ask.id(),
+              finality.mark(log),
+              Math.max(
+                  log == peers.self() ? replication.head().number() : 0,
+                  replication.lastReceipt(log)),
+              replication.nextReceipt(log),
+              hasSought));
     }
   }
 

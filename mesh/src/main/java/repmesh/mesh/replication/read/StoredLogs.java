@@ -78,16 +78,7 @@ public final class StoredLogs {
     this.isFresh = isFresh;
     sources = new Sources(self, membership, gossip, clock, machine.random());
     searches = new PageSearches(peers, machine.clock(), pages, sources, machine.random());
-    polls =
-        new MarkPolls(
-            machine,
-            peers,
-            sources,
-            finality,
-            membership,
-            log ->
-                Math.max(
-                    log == self ? replication.head().number() : 0, replication.lastReceipt(log)));
+    polls = new MarkPolls(machine, peers, sources, finality, membership, replication);
     reads = new LogReads(self, machine, pages, finality, replication, searches, polls);
     catchUp = new MarkCatchUp(machine.clock(), signatures, membership, finality, searches, polls);
     missedEnds = new MissedEnds(polls);

@@ -27,6 +27,7 @@ import repmesh.core.custody.Outcome;
 import repmesh.core.custody.Reading;
 import repmesh.mesh.testing.TestMesh;
 import repmesh.mesh.testing.TestNode;
+import repmesh.mesh.wire.MessageType;
 
 class ReadTest {
   @ParameterizedTest
@@ -81,6 +82,28 @@ class ReadTest {
                 Reading.Entries.class,
                 it ->
                     assertThat(it.entries()).hasSizeGreaterThanOrEqualTo(acknowledged.intValue())));
+  }
+
+  @Test
+  void aHolderWhoseReceiptIsBeyondItsOwnGapNeverSaysThatALogEndsBeforeIt() {
+    TestMesh mesh = TestMesh.ready(5, 9);
+    write(mesh, 0, 1, 3);
+    mesh.run(FINAL_MILLIS);
+    // Node 2 misses page 4 for good, and is the only one in reach to have stored page 5.
+    mesh.cut(node -> node == 2);
+    write(mesh, 0, 4, 4);
+    mesh.run(1_000);
+    var heard = List.of(MessageType.STORE, MessageType.ASK_MARK);
+    var said = List.of(MessageType.RECEIPT, MessageType.MARK);
+    mesh.filter((from, to, frame) ->
+        (to != 2 || heard.contains(MessageType.of(frame)))
+            && (from != 2 || said.contains(MessageType.of(frame))));
+    mesh.cut(node -> node < 3);
+    write(mesh, 0, 5, 5);
+    mesh.cut(node -> node < 2);
+
+    assertThat(readAt(mesh, node -> node > 2, 0, 100, false))
+        .hasOnlyElementsOfType(Reading.Unavailable.class);
   }
 
   @Test

@@ -153,6 +153,35 @@ class StolenKeyTest {
     assertThat(readAt(mesh, _ -> true, 0, 5, false)).containsOnly(entries(1, 5));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {7, 40})
+  void pagesBeyondAGapDoNotHideWhereALogEnds(int seats) {
+    TestMesh mesh = withFinalPast(seats);
+    var thief = new Thief(mesh, 0, 5);
+    for (int gaps = 0; gaps < 6; gaps++) {
+      thief.forge();
+      thief.send(thief.forge(), _ -> true);
+    }
+    mesh.run(1_000);
+    mesh.node(0).kill();
+
+    assertThat(readAt(mesh, _ -> true, 0, 100, false)).containsOnly(entries(1, 5));
+  }
+
+  @Test
+  void norDoesOneWhoseGapIsThenFilledFromAnotherLine() {
+    TestMesh mesh = withFinalPast(7);
+    var squatter = new Thief(mesh, 0, 5);
+    squatter.forge();
+    squatter.send(squatter.forge(squatter.nextLink(), mesh.nowMillis() + 86_400_000), _ -> true);
+    var thief = new Thief(mesh, 0, 5);
+    thief.gossip(thief.forge(), _ -> true);
+    mesh.node(0).kill();
+    mesh.run(FINAL_MILLIS);
+
+    assertThat(readAt(mesh, _ -> true, 0, 100, false)).containsOnly(thief.reading());
+  }
+
   @Test
   void aHeardPageThatAPowerCutTakesFromEveryDiskLeavesThePastReadable() {
     TestMesh mesh = withFinalPast(7);
