@@ -67,11 +67,63 @@ first answer, and the poll repeats until a majority has marked that page.
 
 Four faults were planted, and each failed its test: plain W, no check of the link, no storing of heard pages, and endorsing before the sync.
 
-## Not built
+## When a holder stops waiting (V2)
 
-Nobody counts a log's copies, so `short_of_copies` names only pages that this node cannot get. A retired keeper's stretch is not handed
-on, and a silent log gets no volunteers. A wiped disk does not learn that others have archived a volume, and names that log too.
-The seats that witness a log under the newest roster do fetch all of it. Nothing here has run above 100 seats.
+The outside check `two-disks` wiped two of a page's three holders and cut off the third. 45 s later a wiped one said `repaired`, with 102 of
+its own 1,247 entries. It had given up because most witnesses lacked the pages, and it had not even fetched the 113 entries before them.
+
+| give up when | against it |
+|---|---|
+| most witnesses lack the pages | V2 |
+| every seat lacks them | A liar that makes up pages and falls silent holds `repaired` off for good |
+| all but f do | At 7 seats the one silent seat may be the last holder |
+| **every seat does, or the silent and the author are at most f** | The last copy may be on a silent author's disk. The log is then named in `short_of_copies` |
+
+Pages are made up only by a liar, which uses up one of the f. A node knows that it is none, so for its own log it waits for all.
+A liar's pages do hold `repaired` off while other seats are down too, until those return or are retired. The warning comes after 20 s either way.
+
+## Pages before a gap
+
+Every way down from a later head may lead through the gap. Three options were weighed, and the last was built.
+
+- Copy signed pages without a proof. That mends no read, and a thief chooses what is copied.
+- Trust the disk up to the page number that was proved. A thief's page can land in a gap below it, and a crash loses the doubt.
+- **Keep the last final head up to which the disk had no gap.** A hash needs no trust in the disk. Holders' heads differ, so each vouches for
+  its whole way down to the page that is asked for, and the search takes the highest head on which over f agree.
+
+Still unproved until the gap closes: the seconds between that head and the gap, and from about 80 seats, where the holders are not over f, everything
+before the gap at a node that does not hold it. The head is saved once a minute, and is of no help if pages below it are later lost everywhere.
+
+## A page beyond a gap (T5)
+
+Any receipt beyond a holder's mark denied that the log ends, so one page from a stolen key made the end a 503 for good.
+Giving no receipt beyond a gap would be simplest, but an author with only lagging holders in reach could then never write: no others bear out their catching up.
+Pages are acknowledged in order, so only a receipt for the *next* page matters. A holder now reports its first receipt beyond its mark,
+and its list no longer fills the gaps there. A page that is off the final line does not count, so beyond a gap each number gets one receipt.
+A thief can still [split a log](../docs/limits.md#reads).
+
+## Three honest copies
+
+Every holder repairs its own disk, so copies are lost for good only with a key. Up to 70 seats the witnesses alone are three honest ones, and a new key takes
+over its seat's logs. Above, [the second core](bug-c6-keepers-lose-copies.md) counted copies, had authors name heirs, and had volunteers for silent logs.
+Only volunteers are kept, since they need no message, no state and no author. With a share r of the keys retired and k keepers,
+40 × min(1, 3r + 1 − k/18) are expected, and 40 for a retired author. All 40 at the first retirement would nearly double every disk of a large mesh at once.
+
+The odds of under two honest copies beside a live author's, with liars as all witnesses and only honest keys retired, at the worst r (arithmetic):
+
+| seats | 84 | 160 | 500 | 1,000 | 3,000 |
+|---|---|---|---|---|---|
+| odds for a log | 4e-25 | 3e-17 | 3e-13 | 2e-12 | 6e-12 |
+
+Nobody counts copies: `short_of_copies` names only what the node itself cannot get. A keeper that loses both folders and keeps its key is not replaced.
+
+## Archives
+
+An answer without pages says how far its holder has archived. If nobody gives the first page, that word is taken from over f seats, or from over half as many as
+the log has witnesses. The latter can all lie, so it is kept only in memory and asked again every 10 minutes.
+The archive's reader demanded each page's requests, which a witness lacks for a page that it only heard. `ArchiveCommandIT` now runs on this core, with such pages.
+
+Nothing on this page has run above 100 seats.
 
 ## The old bugs
 
@@ -81,11 +133,11 @@ The seats that witness a log under the newest roster do fetch all of it. Nothing
 | C3-silenced | `withEveryHonestHolderSilencedAReadFailsAndGivesNoForgery` |
 | C1 | Entries are found by the links from an anchor, so a page off the line cannot hide them. `ProofTest` |
 | C1-moment, P4, P4-disputed | `aThiefAndTheSeatsThatMissedAPageSplitALogButNeverDisplaceThePage`, and [the limits](../docs/limits.md#reads) |
-| C2, P1, P3 | A forgery has no proof, whatever is archived, and nobody's word on archives is asked. `RepairTest.archivedPagesAreNotFetchedAgain` |
+| C2, P1, P3 | A forgery has no proof, whatever is archived, and no read takes anyone's word on archives. `RepairTest.archivedPagesAreNotFetchedAgain` |
 | C4, V14 | `ReadTest.aNodeThatIsCutOffGivesWhatIsFinalButNeverSaysThatALogEnds` |
-| C6 | `RepairTest.aStandInRefillsItsStretchThoughTheAuthorIsGone`. Handing on and volunteers are not built |
+| C6 | `RepairTest.aStandInRefillsItsStretchThoughTheAuthorIsGone`. `whereAllWitnessesMayLieALogOutlivesItsAuthorAndKeepers` |
 | D13 | `aWitnessThatSawTheForgeryFirstNeverGivesItAndEndsWithTheFinalLine` |
 | G1, P2 | `NewMembersTest.newSeatsThatAThiefReachesFirstLearnThePastBeforeTheyCount` |
-| L5, P5 | `aHeadThatAllHeardAndOnlyALiarWasGivenLeavesThePastReadable`, `aPageWithTheRightParentThatLinksIntoAForgedPastMovesNoMark`. A read that runs into a thief's gap stays a 503 |
+| L5, P5 | `aHeadThatAllHeardAndOnlyALiarWasGivenLeavesThePastReadable`, `aPageWithTheRightParentThatLinksIntoAForgedPastMovesNoMark`. `pagesBeyondAGapDoNotHideWhereALogEnds` |
 | O1-doubt | Each number is a log of its own: `aGuestsLogStaysItsOwnWhenItsKeyIsGivenASeatAndWritesThere`. The API names each by [`KEY-NUMBER`](explaining.md#a-logs-id): `LogIdTest` |
 | Reads ask every seat | `FinalHeadTest.aHeadIsSoonFinalAndIsThenReadFromOneHolder` |

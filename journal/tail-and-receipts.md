@@ -78,7 +78,7 @@ With every fsync at 2 s, about half the tries got a 503, and their retries a 200
 | O1 | A tail of another log bars the key from writing. No test yet |
 | Y4 | `RetryTest.aRetryIsNeverToldThatNothingWasLogged...` |
 | E9, C6 | A receipt waits for the list: `StartTest.aWipedHolderStillKnows...`, `KeptPagesTest` |
-| E9-author | **Not ported.** An author names no heir for a retired keeper |
+| E9-author | An author names no heir for a retired keeper. [Seats volunteer](final-heads.md#three-honest-copies) |
 | pages far apart, flooders | `HoldersTest.pagesFarApartBeginFewVolumes`, `oldStampsBuyAFlooderNoRoom` |
 | N2 | By design: up to four pages wait in the tail with their stamps, and count only for what is left of their life |
 | L6 | Open, until volumes are spread with an erasure code |

@@ -16,23 +16,25 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
-import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.Hash;
-import repmesh.core.log.Body;
 import repmesh.core.log.Category;
 import repmesh.core.log.Entry;
-import repmesh.core.log.EntryTree;
-import repmesh.core.log.Header;
 import repmesh.core.log.Kind;
-import repmesh.core.log.News;
-import repmesh.core.log.Page;
 import repmesh.core.log.Prefix;
-import repmesh.core.log.SealedHeader;
+import repmesh.core.log.RequestKey;
 import repmesh.core.roster.Charter;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.SignedRoster;
-import repmesh.core.shelf.Vault;
 import repmesh.lab.cluster.Layout;
+import repmesh.mesh.host.Signatures;
+import repmesh.mesh.log.Allowance;
+import repmesh.mesh.log.Ancestry;
+import repmesh.mesh.log.Page;
+import repmesh.mesh.log.PageHeader;
+import repmesh.mesh.log.PageStore;
+import repmesh.mesh.log.Sections;
+import repmesh.mesh.log.SignedHead;
+import repmesh.mesh.log.StoredPage;
 import repmesh.node.config.RosterFile;
 import repmesh.node.crypto.Ed25519;
 import repmesh.node.store.FileDisk;
@@ -40,7 +42,7 @@ import repmesh.node.store.StoreFormat;
 
 /** A real log takes an hour to fill a volume, so the node is given two, of a row that it lacks. */
 class ArchiveCommandIT {
-  @RegisterExtension static final Mesh MESH = new Mesh(Layout.uneven(3, 3));
+  @RegisterExtension static final Mesh MESH = new Mesh(Layout.uneven(3, 3).with("core", "3"));
 
   private static final int AUTHOR = 3;
   private static final int LOST_PAGE = 11;
@@ -116,33 +118,39 @@ class ArchiveCommandIT {
 
   /**
    * Page n holds entry n. The first volume has a gap, so it stays on the node. The third has over
-   * an hour.
+   * an hour. Every other page was only heard, and so lacks its requests.
    */
   private void plantLog(Path data, Hash mesh) throws IOException {
-    try (var disk = FileDisk.open(data, StoreFormat.V8, Runnable::run)) {
-      byte[] news = ByteWriter.encode(News.NONE::write);
-      Hash previous = Hash.NONE;
+    try (var disk = FileDisk.open(data, StoreFormat.V9, Runnable::run)) {
+      var signatures = new Signatures(mesh, keys.get(AUTHOR), Ed25519.verifier());
+      PageHeader last = PageHeader.origin(AUTHOR);
+      Ancestry ancestry = Ancestry.NONE;
       for (int n = 1; n <= 9600; n++) {
         var entry = new Entry(Kind.ATTACK, Prefix.v4((10 << 24) + n, 32), Category.SCAN, 80);
-        byte[] body = ByteWriter.encode(new Body(List.of(entry), List.of())::write);
+        byte[] content = Page.encode(List.of(entry));
+        var requests = List.of(new StoredPage.Request(new RequestKey(1, n), 0, 1));
         long stamp = n * 10_000L;
-        var header =
-            new Header(
+        last =
+            new PageHeader(
                 AUTHOR,
                 n,
-                stamp - 10_000,
+                last.stampMillis(),
                 stamp,
-                stamp,
-                stamp,
+                new Allowance.Usage(stamp, stamp, stamp, stamp),
                 n,
                 1,
-                previous,
-                EntryTree.hashOf(body),
-                Hash.of(news));
-        byte[] seal = SealedHeader.sign(header, mesh, keys.get(AUTHOR)).seal();
-        previous = header.hash();
+                last.head().hash(),
+                ancestry.next(),
+                Hash.of(content),
+                StoredPage.hashOf(requests),
+                new byte[0]);
+        ancestry = ancestry.after(last.head());
+        var signed = SignedHead.sign(signatures, AUTHOR, stamp, last.head(), Sections.NONE.hash());
         if (n != LOST_PAGE) {
-          new Vault(disk).put(new Page(header, news, body, seal));
+          new PageStore(disk.vault())
+              .put(
+                  new StoredPage(
+                      new Page(last, content, signed), n % 2 == 0 ? requests : List.of()));
         }
       }
     }

@@ -16,7 +16,7 @@ record V9Page(Page page) implements PageView {
   private static final Signer NOBODY = Ed25519.generate();
 
   static PageView read(byte[] bytes) {
-    return new V9Page(StoredPage.read(new ByteReader(bytes)).page());
+    return new V9Page(StoredPage.readHeld(new ByteReader(bytes)).page());
   }
 
   @Override
