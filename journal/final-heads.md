@@ -91,6 +91,7 @@ Every way down from a later head may lead through the gap. Three options were we
 - **Keep the last final head up to which the disk had no gap.** A hash needs no trust in the disk. Holders' heads differ, so each vouches for
   its whole way down to the page that is asked for, and the search takes the highest head on which over f agree.
 
+A witness now endorses only what its disk has, so such a gap takes the loss of most holders. My first test missed that, and passed without the vouching.
 Still unproved until the gap closes: the seconds between that head and the gap, and from about 80 seats, where the holders are not over f, everything
 before the gap at a node that does not hold it. The head is saved once a minute, and is of no help if pages below it are later lost everywhere.
 

@@ -92,7 +92,7 @@ class ReadTest {
     // Node 2 misses page 4 for good, and is the only one in reach to have stored page 5.
     mesh.cut(node -> node == 2);
     write(mesh, 0, 4, 4);
-    mesh.run(1_000);
+    mesh.run(FINAL_MILLIS);
     var heard = List.of(MessageType.STORE, MessageType.ASK_MARK);
     var said = List.of(MessageType.RECEIPT, MessageType.MARK);
     mesh.filter((from, to, frame) ->

@@ -148,6 +148,22 @@ class RepairTest {
   }
 
   @Test
+  void pagesBeforeAGapUnderTheFinalHeadAreReadAndFetched() {
+    TestMesh mesh = TestMesh.ready(7, 13);
+    write(mesh, 0, 1, 20);
+    mesh.run(FINAL_MILLIS);
+    mesh.cut(node -> node > 4);
+    write(mesh, 0, 21, 40);
+    mesh.run(FINAL_MILLIS);
+    mesh.cut(node -> node == 1);
+    List.of(0, 2, 3, 4).forEach(node -> wipe(mesh.node(node)));
+    assertThat(mesh.node(2).core().finalHead(0).number()).isEqualTo(40);
+
+    assertThat(readAt(mesh, node -> node != 1, 0, 20, false)).containsOnly(entries(1, 20));
+    mesh.awaitAll(30_000, node -> synced(node, 0).containsAll(verdicts(1, 20)));
+  }
+
+  @Test
   void pagesThatALiarMayHaveMadeUpAreNotWaitedForThoughItStaysSilent() {
     TestMesh mesh = TestMesh.ready(7, 10);
     write(mesh, 0, 1, 9);
