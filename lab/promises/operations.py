@@ -97,6 +97,46 @@ async def all_seats_replaced(m):
     await m.lose_disk(m.sound()[0], "wipe")
 
 
+@directed(Operations, nodes=5, sites=3, liars=0, life=40)
+async def roster_waits(m):
+    """Four seats are to count at once, but are started a minute later. Until then the founders' roster must stay in force, and the nodes say so."""
+    await sleep(20)
+    late = [await m.newcomer(f"sensor-{len(m.nodes)}", "site-new") for _ in range(4)]
+    roster, _, _ = await m.publish([["add", "--name", n.name, "--site", n.site, "--key", n.fields["id"], "--counts-after", 0,
+                                     "--address", f"{n.fields['address']}:{PEER_PORT}"] for n in late])
+    await sleep(20)
+    await lasting(m.down(m.seats, reboot=True), 0)
+    await sleep(65)
+    status = await m.repmesh("status", *m.at(m.seats[0]))
+    t0 = m.now()
+    await m.join(late, roster)
+    await asyncio.wait([node.ready for node in late], timeout=60)
+    m.seats += late
+    m.record.write("roster", t0=t0, t1=m.now() + 1, seats=[node.i for node in m.seats])
+    await sleep(30)
+    m.require("waits" in status, f"the status does not say that the roster waits: {status}")
+
+
+@directed(Operations, nodes=7, sites=3, liars=0, life=40)
+async def bare_majority(m):
+    """Four of seven go on for several lives, through restarts and a wipe. The others return and die again, and are then retired."""
+    dead = m.sound()[:3]
+    async with m.down(dead):
+        await sleep(60)
+        await lasting(m.down(m.some(0)), 0)
+        await sleep(30)
+        await lasting(m.down(m.some(0), "wipe"), 0)
+        await sleep(30)
+        await lasting(m.down(m.sound()), 0)
+        await sleep(75)
+    await m.until_repaired(m.honest())
+    await sleep(15)
+    async with m.down(dead):
+        await sleep(50)
+        await m.retire(dead)
+        await sleep(40)
+
+
 @directed(Operations, nodes=6, sites=3, liars=0)
 async def guests(m):
     """Guests write and follow the blocks while their sponsor is dead or wiped, and after their own cut, reboot and wipe."""
@@ -136,3 +176,13 @@ async def boots_with_wrong_clocks(m):
             await m.must_write(nodes)
             await sleep(20)
     await sleep(25)
+
+
+@directed(Operations, nodes=7, sites=3, rate=150.0, post_every=0.2, story_every=5, copies_every=4, look_every=1.0)
+async def full_evidence(m):
+    """After a whole life of verdicts, when there is most to fetch again: a restart, a wipe, and a reboot of all. Takes a quarter of an hour."""
+    await sleep(m.plan.life + 30)
+    await m.roll(m.some(0))
+    await m.lose_disk(m.sound()[0], "wipe")
+    await lasting(m.down(m.nodes, reboot=True), 0)
+    await sleep(70)

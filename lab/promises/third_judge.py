@@ -19,34 +19,29 @@ class Tally(collections.namedtuple("Tally", "share sites")):
 class ThirdReference(Reference):
     def certain(self, stance):
         """Items 32 and 33: of the clear quorums that the second core owes, those that need no liar or that nobody can have outdone."""
-        steps = super().certain(stance)
-        if stance == "attack" or not steps:
-            return steps
         clears = [vote for vote in self.votes if vote.stance == "clear" and vote.truthful and vote.reachable < INF]
-        owed = []
-        for t in sorted({tenth_up(vote.reachable) for vote in clears} | {due - DUE for due, _ in steps} | self.run.returns):
-            bare = max((at for due, at in steps if due - DUE <= t + 1e-6), default=-INF)
-            if t < bare + self.run.life - DUE - SKEW:
-                best = min(self.lifting(bare, clears, t, roster["seats"]) for roster in self.run.rosters_in(t - 1, t + DUE + 2))
-                if best > (owed[-1][1] if owed else -INF):
-                    owed.append((t + DUE, best))
-        return owed
+        if stance == "attack" or not clears:
+            return super().certain(stance)
+        run, steps = self.run, []
+        for t in sorted({tenth_up(vote.reachable) for vote in clears} | {roster["t1"] + 1.1 for roster in run.rosters[1:]} | run.returns):
+            live = [(v.sent, v.acked + SKEW, v.node, v.hundredths * run.least_weight[v.node]) for v in clears if v.reachable <= t < v.sent + run.life - DUE - SKEW]
+            best = min(self.lifting(live, t, roster["seats"]) for roster in run.rosters_in(t - 1, t + DUE + 2))
+            if best > (steps[-1][1] if steps else -INF):
+                steps.append((t + DUE, best))
+        return steps
 
-    def lifting(self, bare, clears, t, seats):
-        """The time of the newest clear quorum that must lift in the 10 s from `t`. At 21% alone that would be `bare`."""
-        run, most_liars = self.run, (len(seats) - 1) // 5
-        away = run.out_of_reach(t, t + DUE) & seats
+    def lifting(self, live, t, seats):
+        """The time of the newest quorum of those clears that must lift in the 10 s from `t`."""
+        clears, most_liars = [vote for vote in live if vote[2] in seats], (len(seats) - 1) // 5
+        bare, away = quorum_time(clears, 21 * len(seats), self.run.life), self.run.out_of_reach(t, t + DUE) & seats
         against = dict.fromkeys(away, 100)
         for vote in self.votes:
             if vote.stance == "attack" and vote.node in seats and vote.acked + SKEW >= bare and vote.sent < t + DUE:
                 against[vote.node] = max(vote.hundredths, against.get(vote.node, 0))
         if sum(against.values()) < 21 * len(seats):
             return bare
-        if 2 * len(seats - away) <= len(seats) + most_liars:
-            return -INF
-        live = [(v.sent, v.acked + SKEW, v.node, v.hundredths * run.least_weight[v.node]) for v in clears
-                if v.node in seats and v.reachable <= t < v.sent + run.life - DUE - SKEW]
-        return quorum_time(live, 21 * len(seats) + 100 * most_liars, run.life)
+        is_wide = 2 * len(seats - away) > len(seats) + most_liars
+        return quorum_time(clears, 21 * len(seats) + 100 * most_liars, self.run.life) if is_wide else -INF
 
 
 class ThirdJudge(DirectedJudge):
