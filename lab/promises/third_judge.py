@@ -10,6 +10,14 @@ OUT_OF_REACH = ("start", "kill", "wipe", "old", "pause", "cut", "bridge")
 ROUNDING = 0.0002  # of a share, as the API prints it
 
 
+def most_liars(seats):
+    return (len(seats) - 1) // 5
+
+
+def wide_majority(seats):
+    return (len(seats) + most_liars(seats)) // 2 + 1
+
+
 class Tally(collections.namedtuple("Tally", "share sites")):
     @property
     def is_watch(self):
@@ -22,17 +30,19 @@ class ThirdReference(Reference):
         clears = [vote for vote in self.votes if vote.stance == "clear" and vote.truthful and vote.reachable < INF]
         if stance == "attack" or not clears:
             return super().certain(stance)
-        run, steps = self.run, []
-        for t in sorted({tenth_up(vote.reachable) for vote in clears} | {roster["t1"] + 1.1 for roster in run.rosters[1:]} | run.returns):
+        run, owed, steps = self.run, [], []
+        for t in sorted({tenth_up(vote.reachable) for vote in clears} | {roster["t1"] + 1.1 for roster in run.rosters[1:]}):
             live = [(v.sent, v.acked + SKEW, v.node, v.hundredths * run.least_weight[v.node]) for v in clears if v.reachable <= t < v.sent + run.life - DUE - SKEW]
-            best = min(self.lifting(live, t, roster["seats"]) for roster in run.rosters_in(t - 1, t + DUE + 2))
+            for when in {t} | {back for back in run.returns if back > t}:  # a lift that waits stays owed, however long that takes
+                owed.append((when, min(self.lifting(live, when, roster["seats"]) for roster in run.rosters_in(t - 1, when + DUE + 2))))
+        for t, best in sorted(owed):
             if best > (steps[-1][1] if steps else -INF):
                 steps.append((t + DUE, best))
         return steps
 
     def lifting(self, live, t, seats):
         """The time of the newest quorum of those clears that must lift in the 10 s from `t`."""
-        clears, most_liars = [vote for vote in live if vote[2] in seats], (len(seats) - 1) // 5
+        clears = [vote for vote in live if vote[2] in seats]
         bare, away = quorum_time(clears, 21 * len(seats), self.run.life), self.run.out_of_reach(t, t + DUE) & seats
         against = dict.fromkeys(away, 100)
         for vote in self.votes:
@@ -40,27 +50,42 @@ class ThirdReference(Reference):
                 against[vote.node] = max(vote.hundredths, against.get(vote.node, 0))
         if sum(against.values()) < 21 * len(seats):
             return bare
-        is_wide = 2 * len(seats - away) > len(seats) + most_liars
-        return quorum_time(clears, 21 * len(seats) + 100 * most_liars, self.run.life) if is_wide else -INF
+        is_wide = len(seats - away) >= wide_majority(seats)
+        return quorum_time(clears, 21 * len(seats) + 100 * most_liars(seats), self.run.life) if is_wide else -INF
 
 
 class ThirdJudge(DirectedJudge):
     reference = ThirdReference
 
+    def let_rosters_wait(self):
+        """Items 49 and 50: a roster that is due need not be in force before a wide majority of its seats is fresh."""
+        for before, roster in zip(self.rosters, self.rosters[1:]):
+            first_fresh = {view["node"]: view["t1"] for view in reversed(self.of["view"]) if view["state"] == "fresh" and view["t1"] > roster["t1"]}
+            ready = sorted(first_fresh.get(i, 0 if i in self.hostile else INF) for i in roster["seats"])
+            before["over"] = roster["t1"] = max(roster["t1"], ready[wide_majority(roster["seats"]) - 1])
+
     def read_faults(self):
-        """A seat is out of reach from a fault that stops it or cuts it off until it is fresh again, or should be. A slow seat is in reach."""
+        """A seat is out of reach while it is paused or cut off, and from a kill until it is fresh again, or should be. A slow seat is in reach."""
+        self.let_rosters_wait()
         super().read_faults()
+        for fault in self.of["fault"]:  # items 5 and 36: nothing is in reach through liars who drop pages
+            if fault["kind"] == "bridge" and "drop-pages" in self.plan["tricks"] and "resumed" in fault:
+                for node in min(fault["nodes"], fault["others"], key=len):
+                    self.cut_off[node].append((fault["stopped"], fault["resumed"]))
         self.away, self.out_of_reach = {}, functools.cache(self.out_of_reach)
         for i in self.nodes:
             fresh = [view["t0"] for view in self.of["view"] if view["node"] == i and view["state"] == "fresh"]
             spans = [(line["t"] - 2, INF) for line in self.of["exit"] + self.of["retired"] if line["node"] == i]
             spans.append((0, min((line["t"] for line in self.of["started"] if line["node"] == i), default=INF)))
             for fault in self.faults[i]:
-                if fault["kind"] in ("pause", "cut", "bridge"):  # it may have stayed fresh throughout, and its links may have ended
-                    spans.append((fault["t0"], fault["t1"] + DUE))
+                if fault["kind"] in ("pause", "cut", "bridge"):
+                    spans.append((fault["t0"], fault["t1"]))
                 elif fault["kind"] in OUT_OF_REACH:
                     spans.append((fault["t0"], min([fault["t1"] + 60] + [t for t in fresh if t > fault["t1"]][:1])))
             self.away[i] = merged(spans)
+        # Seats that were too few stay so until the roster that makes them enough must be in force.
+        waits = [(roster["t0"], roster["t1"]) for roster in self.rosters[1:] if touches(self.too_few_for_fresh, roster["t0"], roster["t0"])]
+        self.too_few_for_fresh = merged(self.too_few_for_fresh + waits)
         self.returns = {end + 0.001 for spans in self.away.values() for _, end in spans if end < INF}
 
     def out_of_reach(self, t0, t1):
