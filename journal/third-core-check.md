@@ -8,12 +8,12 @@ So the runs say much about wrong answers, and little about times.
 
 ## What it found
 
-No run lost or altered an acknowledged entry, made a false block or lift, or gave an answer marked fresh that lacked what was in reach.
+No run lost or altered an acknowledged entry, made a false block or lift, or, of the violations that I read, gave a fresh answer that lacked what was in reach.
 
 | | what | state |
 |---|---|---|
 | V1 | A stop could log "a turn of the core failed": the records beside the key were closed before the core stopped | fixed in `954e4528`; not seen since, in one more run with stops (`restarts`) |
-| V2 | `two-disks`: a wiped node said `repaired` with 102 of its own 1,247 entries readable on its disk. The only holder of three pages was out of reach. Entries 103 to 215, from before the cut, were missing too | open at the end of this check |
+| V2 | `two-disks`: a wiped node said `repaired` with 102 of its own 1,247 entries readable on its disk. The only holder of three pages was out of reach. Entries 103 to 215, from before the cut, were missing too | a fix came after the last run, and is unchecked here |
 | V3 | On full cores, the first load on cold JVMs, or a refill, costs up to 20 s of 503s and staleness. Resent pages each cost another signature check | open. I suspected the design, but in one control each on 2 cores the second core refused 142 posts of 422, and the third none |
 | V4 | After a wipe, a node that is fresh and writes answers the retry of an old key with 503, until that page is repaired (item 27) | open |
 
@@ -28,7 +28,7 @@ The seed is 31 unless given. "Kept" is by the judge as it is now; the next secti
 | `89ae2a5d` | the three outages CA4-rest (8), D9-late (11) and V18 (11), by scripts of their own | kept |
 | | `cuts`, `disks`, `expiry` (11); `clocks`, `clocks-and-a-start` (7); `guests` (6) | kept |
 | | `restarts`, `mixed --reboots 0.5` (11); `rollout` (7, seed 32, 50 verdicts/s) | V1, once each |
-| | `rollout` (7, at 150 verdicts/s on 2 cores) | V3: 263 violations, all 503s or stale answers. I ended it after 6 minutes |
+| | `rollout` (7, at 150 verdicts/s on 2 cores) | V3: 263 violations. The 21 that I read were 503s or stale answers. I ended it after 6 minutes |
 | | `roster` (11, growing to 15 processes on 4 cores) | V3: 49 posts refused, 2 late returns, 3 late decisions marked stale |
 | `954e4528` | `two-outages` (11); `roster-with-nodes-away` (9); `rotation` (8); `bad-disks`, `boots-with-wrong-clocks`, `slow-start`, `long-outages` (7); `guest-seat` (6); `all-seats-replaced` (5) | kept |
 | | `two-disks` (5) | V2 |
@@ -58,3 +58,4 @@ it forgot a lift that had waited for a life, and allowed 20 s after a cut. Both 
 
 `top-up`, `old-roster-file` (it must also remove the roster's proof beside the key), `rewritten-log`, both `archiving` scenarios, `lost-disk-among-liars`, `large`, and `why`.
 Nothing had over 16 nodes, where most of the suite has 20, and each scenario had one seed. No commit after `d5bb044a` was run.
+`plant` showed 28 of 29 rules to fail, with none missed, at `e7e9d36c`. On the later judge it ran out of time twice, with none missed until then.
