@@ -2,6 +2,7 @@ package repmesh.mesh.certification;
 
 import static repmesh.mesh.certification.Story.TARGET;
 
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
