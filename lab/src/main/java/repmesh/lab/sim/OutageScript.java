@@ -80,7 +80,10 @@ final class OutageScript {
     run.demandSettled();
     for (Machine judge : honest) {
       double after = Script.credibility(judge, debtor);
-      if (after > before + MOST_REPAID) {
+      // A forker takes one of the f places under full weight, and the debtor may lose its own so.
+      boolean mayBeSpared =
+          !cast.liars().isEmpty() && judge.core().status().forked().size() >= cast.liars().size();
+      if (after > before + MOST_REPAID && !mayBeSpared) {
         throw A_FRESH_NODE_HOLDS_WHAT_IT_MISSED.broken(
             "%s gives %s a credibility of %.3f, which was %.3f before the outage"
                 .formatted(judge, debtor, after, before));

@@ -1,0 +1,59 @@
+package repmesh.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalInt;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import repmesh.lab.sim.world.CoreVersion;
+import repmesh.lab.sim.world.Trace;
+
+/** The everyday slice of the third core's seeds. docs/testing.md has the command for more. */
+class ThirdCoreSweepTest {
+  @ParameterizedTest
+  @CsvSource({"3, 1..2", "3, 11..14", "6, 1..2", "6, 5..6", "12, 8"})
+  void noSeedBreaksAnInvariant(int nodes, String seeds) {
+    List<Result> results =
+        simulation(Scenario.RANDOM, nodes, Trace.NONE).runAll(Seeds.parse(seeds), _ -> {});
+
+    assertThat(Summary.of(results).failures()).map(Result::describe).isEmpty();
+    assertThat(results).allMatch(result -> result.faults() >= 10 && result.acknowledged() > 0);
+  }
+
+  @ParameterizedTest
+  @EnumSource(from = "FIFTH_DEAD")
+  void theMeshComesThrough(Scenario scenario) {
+    assertThat(simulation(scenario, 6, Trace.NONE).run(1).failure()).isNull();
+  }
+
+  @Test
+  void aSeedReplaysExactly() {
+    var first = new ArrayList<Integer>();
+    var second = new ArrayList<Integer>();
+
+    Result result = traced(first).run(2);
+
+    assertThat(traced(second).run(2)).isEqualTo(result);
+    assertThat(first).isNotEmpty();
+    assertThat(second.equals(first)).as("the two traces are the same").isTrue();
+    assertThat(simulation(Scenario.RANDOM, 6, Trace.NONE).run(2)).isEqualTo(result);
+  }
+
+  private static Simulation traced(List<Integer> lines) {
+    return simulation(Scenario.RANDOM, 6, new Trace(line -> lines.add(line.hashCode()), true));
+  }
+
+  private static Simulation simulation(Scenario scenario, int nodes, Trace trace) {
+    return new Simulation(
+        CoreVersion.THIRD,
+        scenario,
+        OptionalInt.of(nodes),
+        ProfileChoice.STANDARD,
+        trace,
+        Watchdog.USUAL);
+  }
+}
