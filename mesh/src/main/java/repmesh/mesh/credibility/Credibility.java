@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntMaps;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Entry;
@@ -122,6 +123,7 @@ public final class Credibility {
   /** Every seat and guest that is not retired. A seat's credibility is its weight in force. */
   public List<Standing> standings() {
     Weights inForce = weights.get();
+    IntUnaryOperator bySeat = DebtWeights.bySeat(certified, inForce.roster(), hasForked);
     double total =
         Math.max(
             1,
@@ -131,7 +133,7 @@ public final class Credibility {
         .map(reporter ->
             new Standing(
                 reporter,
-                (double) credibility(reporter, inForce) / Weights.FULL,
+                (double) credibility(reporter, inForce, bySeat) / Weights.FULL,
                 inForce.of(reporter.number()) / total))
         .toList();
   }
@@ -163,12 +165,12 @@ public final class Credibility {
   }
 
   /** For one on probation, what its record would be worth. */
-  private int credibility(Reporter reporter, Weights inForce) {
+  private int credibility(Reporter reporter, Weights inForce, IntUnaryOperator bySeat) {
     if (inForce.of(reporter.number()) > 0 || hasForked.test(reporter.number())) {
       return inForce.of(reporter.number());
     }
     if (!reporter.isGuest()) {
-      return Debt.credibility(Account.ofVerdicts(reporter.seat(), certified.levels()) * Debt.ERROR);
+      return bySeat.applyAsInt(reporter.seat());
     }
     Ledger.GuestDebt debt =
         estimator == null ? Ledger.GuestDebt.NEW : estimator.guestDebt(reporter.seat());

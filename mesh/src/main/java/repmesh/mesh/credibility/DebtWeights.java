@@ -23,16 +23,22 @@ public final class DebtWeights {
       Rules rules,
       IntPredicate hasForked,
       IntPredicate isRetired) {
+    IntUnaryOperator bySeat = bySeat(debts, inForce, hasForked);
+    int[] byKey = new int[inForce.rows().size()];
+    for (Reporter key : inForce.seats()) {
+      if (!hasForked.test(key.number()) && !isRetired.test(key.number())) {
+        byKey[key.number()] = bySeat.applyAsInt(key.seat());
+      }
+    }
+    return new Weights(inForce, rules.threshold(), byKey);
+  }
+
+  /** What each seat's record is worth, to whichever key holds it. */
+  static IntUnaryOperator bySeat(CertifiedDebts debts, Roster inForce, IntPredicate hasForked) {
     Int2IntMap levels = debts.levels();
     IntUnaryOperator debtOfSeat =
         seat -> Math.min(Debt.MOST, Account.ofVerdicts(seat, levels) * Debt.ERROR);
     int shared = new SharedDebt(inForce, hasForked).in(debtOfSeat);
-    int[] byKey = new int[inForce.rows().size()];
-    for (Reporter key : inForce.seats()) {
-      if (!hasForked.test(key.number()) && !isRetired.test(key.number())) {
-        byKey[key.number()] = Debt.credibility(debtOfSeat.applyAsInt(key.seat()) - shared);
-      }
-    }
-    return new Weights(inForce, rules.threshold(), byKey);
+    return seat -> Debt.credibility(debtOfSeat.applyAsInt(seat) - shared);
   }
 }

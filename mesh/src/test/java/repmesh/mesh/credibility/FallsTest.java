@@ -10,6 +10,9 @@ import repmesh.core.log.Category;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
+import repmesh.core.roster.Roster;
+import repmesh.core.trust.Standing;
+import repmesh.mesh.testing.FakeSigner;
 import repmesh.mesh.testing.TestMesh;
 import repmesh.mesh.testing.TestNode;
 
@@ -50,6 +53,23 @@ class FallsTest {
     mesh.run(4 * Minutes.MILLIS);
     assertThat(mesh.nodes())
         .allSatisfy(node -> assertThat(weightOfLiar(node)).isBetween(0.004, 0.007));
+  }
+
+  @Test
+  void aNewKeyThatWaitsForItsRosterShowsNoDebtThatItsSeatWasExcused() {
+    IntStream.range(7, 11).forEach(seat -> mesh.node(seat).post(null, entries(Kind.ATTACK)));
+    mesh.run(3_000);
+    confirm(6);
+    mesh.run(10_000);
+    Roster next = mesh.founders().roster().rotate("sensor-10", FakeSigner.numbered(11).key());
+    double before = mesh.node(0).core().credibility().standings().getLast().credibility();
+
+    mesh.node(0).core().enrol(TestMesh.sign(next), _ -> {});
+
+    assertThat(mesh.node(0).core().credibility().standings())
+        .filteredOn(standing -> standing.reporter().number() == 11)
+        .map(Standing::credibility)
+        .containsExactly(before);
   }
 
   private void smear() {
