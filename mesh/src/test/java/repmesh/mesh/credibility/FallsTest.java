@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import repmesh.core.bytes.Hash;
 import repmesh.core.custody.Outcome;
 import repmesh.core.log.Category;
 import repmesh.core.log.Entry;
@@ -12,6 +13,10 @@ import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
 import repmesh.core.roster.Roster;
 import repmesh.core.trust.Standing;
+import repmesh.mesh.gossip.GossipMessage;
+import repmesh.mesh.gossip.Item;
+import repmesh.mesh.log.Head;
+import repmesh.mesh.log.SignedHead;
 import repmesh.mesh.testing.FakeSigner;
 import repmesh.mesh.testing.TestMesh;
 import repmesh.mesh.testing.TestNode;
@@ -57,19 +62,28 @@ class FallsTest {
 
   @Test
   void aNewKeyThatWaitsForItsRosterShowsNoDebtThatItsSeatWasExcused() {
-    IntStream.range(7, 11).forEach(seat -> mesh.node(seat).post(null, entries(Kind.ATTACK)));
-    mesh.run(3_000);
-    confirm(6);
-    mesh.run(10_000);
-    Roster next = mesh.founders().roster().rotate("sensor-10", FakeSigner.numbered(11).key());
-    double before = mesh.node(0).core().credibility().standings().getLast().credibility();
+    smear();
+    confirm(5);
+    mesh.awaitAll(2_000, FallsTest::hasSunkTheLiar);
+    for (int forker : List.of(1, 2)) {
+      var rival =
+          SignedHead.sign(
+              mesh.node(forker).signatures(),
+              forker,
+              mesh.nowMillis(),
+              new Head(1, Hash.NONE),
+              Hash.NONE);
+      mesh.inject(forker, 3, new GossipMessage.Relay(List.of(Item.of(rival))));
+    }
+    mesh.await(2_000, () -> weightOfLiar(mesh.node(3)) == 1);
+    Roster next = mesh.founders().roster().rotate("sensor-0", FakeSigner.numbered(11).key());
 
-    mesh.node(0).core().enrol(TestMesh.sign(next), _ -> {});
+    mesh.node(3).core().enrol(TestMesh.sign(next), _ -> {});
 
-    assertThat(mesh.node(0).core().credibility().standings())
+    assertThat(mesh.node(3).core().credibility().standings())
         .filteredOn(standing -> standing.reporter().number() == 11)
         .map(Standing::credibility)
-        .containsExactly(before);
+        .containsExactly(1.0);
   }
 
   private void smear() {

@@ -314,6 +314,7 @@ class MeshClockTest {
         node ->
             node.core().rosterInForce().seatCount() == 9 && node.core().unreadyReason() == null);
 
+    mesh.node(2).kill();
     mesh.node(0).start();
     mesh.awaitAll(20_000, Attacks::isFresh);
 
