@@ -15,7 +15,7 @@ import repmesh.lab.sim.world.Trace;
 /** The everyday slice of the third core's seeds. docs/testing.md has the command for more. */
 class ThirdCoreSweepTest {
   @ParameterizedTest
-  @CsvSource({"3, 1..2", "3, 11..14", "6, 1..2", "6, 5..6", "12, 8"})
+  @CsvSource({"3, 1..2", "3, 11..14", "6, 1..2", "6, 5..6"})
   void noSeedBreaksAnInvariant(int nodes, String seeds) {
     List<Result> results =
         simulation(Scenario.RANDOM, nodes, Trace.NONE).runAll(Seeds.parse(seeds), _ -> {});

@@ -273,7 +273,7 @@ final class Reach {
     return world.runsThirdCore()
         && machine.isRunning()
         && seat.isRunning()
-        && world.adversary().passesOnHeartbeats(seat.number(), machine.number())
+        && world.adversary().passesOnEverything(seat.number(), machine.number())
         && world.listedSeats().stream()
             .anyMatch(liar -> !liar.isHonest() && reaches(machine, liar) && reaches(liar, seat));
   }

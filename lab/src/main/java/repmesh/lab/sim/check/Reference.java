@@ -135,7 +135,7 @@ final class Reference implements Clients.Listener {
     votesOn(prefix).stream()
         .filter(vote -> vote.attack && latestLoggedMillis(vote) + SKEW_MILLIS >= clearedMillis)
         .forEach(vote -> accusers.merge(vote.reporter, vote.confidence, Math::max));
-    return rosters.since(world.nowMillis()).stream()
+    return rosters.since(world.nowMillis() - BlockCheck.PROMISED_MILLIS).stream()
         .allMatch(seats ->
             seats.seats().stream()
                     .mapToDouble(seat ->
