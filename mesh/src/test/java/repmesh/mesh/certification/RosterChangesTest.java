@@ -1,5 +1,6 @@
 package repmesh.mesh.certification;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.mesh.certification.Story.TARGET;
 
 import java.util.List;
