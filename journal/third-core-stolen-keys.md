@@ -47,7 +47,7 @@ By reading, and not played:
 
 ## The runs
 
-All are `lab/promises/check.py` scenarios, on 7 cores of a machine whose load was over 100. Each ran once. "Before" is 956cccab with the liars added.
+All but one are `lab/promises/check.py` scenarios, on 7 cores of a machine whose load was mostly over 100. Each ran once. "Before" is 956cccab with the liars added.
 
 | scenario, seats | commit | result |
 |---|---|---|
@@ -63,3 +63,13 @@ All are `lab/promises/check.py` scenarios, on 7 cores of a machine whose load wa
 | `stolen-after-a-cut`, 7 | before | No forgery and no false end. The split entries were 503s, which is [P4-disputed](../docs/limits.md#reads), so the scenario now demands only those before |
 | `squatted-page`, `unstored-head`, 7 | efdc2ea3 | Void: an error in the script |
 | `squatted-page`, `unstored-head`, `put-back`, `lost-marks`, 7 | efdc2ea3 | Passed |
+| `stolen-past`, `stolen-after-a-cut`, 16, with 2 liars that store nothing and lie about ends | efdc2ea3 | Passed |
+| `./repmesh check`, 7, 1 liar, 20 verdicts/s for 90 s, seed 5 | efdc2ea3 | Passed |
+| `island-of-stand-ins`, `island-of-witnesses`, 40 | 92c3e26a before its last rebase | Void: the islands did not acknowledge. The first had too few seats, likely since a slow start had made more of them holders, so the script now waits. The first posts got 503s |
+| `island-of-stand-ins`, 40 | the same | T6 is gone: the author refused all 8 posts, and nothing was lost. **The run fails `returns`** 11 times: the stand-ins were stale behind two partial cuts, which the judge does not add up to a whole one |
+| `island-of-witnesses`, 40 | the same | T4 is gone: the reads were 503s, and whole after the cut. **The run fails `ready_is_safe`:** 5 nodes that were ready gave 503 to their first post. Not traced |
+
+Not run: T6 on processes before its fix; T5 after its fix; liars or a stolen key on 40 processes; power cuts on processes; the orders `hide-papers`, `bridge`, `desist`, `post` and `flood-out`;
+most tricks; and the second core's hostile processes after this change. No honest node was called forked in any run, but nothing was aimed at that beyond the snapshots.
+`aHeardPageThatAPowerCutTakesFromEveryDiskLeavesThePastReadable` passed even without the witnesses' rule. It has since been given a direct check of the final head, which was not tried without the rule.
+So only `unstored-head` shows that half of T1.

@@ -53,6 +53,12 @@ class Theft(Directed):
             self.record.write("read", **read, strict=not local, owed=owed)
         self.say(f"log {author.i} has {self.last[author]} entries; read:", sorted({(read["code"], len(read["entries"])) for read in reads}))
 
+    async def holders(self, author):
+        """A slow start calls in stand-ins and keepers, which some calm pages dismiss."""
+        for _ in range(8):
+            await gather(self.write(author, 1), sleep(2))
+        return await super().holders(author)
+
     def others(self, nodes):
         return [node for node in self.nodes if node not in nodes]
 
