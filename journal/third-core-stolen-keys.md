@@ -68,8 +68,9 @@ All but one are `lab/promises/check.py` scenarios, on 7 cores of a machine whose
 | `island-of-stand-ins`, `island-of-witnesses`, 40 | 92c3e26a before its last rebase | Void: the islands did not acknowledge. The first had too few seats, likely since a slow start had made more of them holders, so the script now waits. The first posts got 503s |
 | `island-of-stand-ins`, 40 | the same | T6 is gone: the author refused all 8 posts, and nothing was lost. **The run fails `returns`** 11 times: the stand-ins were stale behind two partial cuts, which the judge does not add up to a whole one |
 | `island-of-witnesses`, 40 | the same | T4 is gone: the reads were 503s, and whole after the cut. **The run fails `ready_is_safe`:** 5 nodes that were ready gave 503 to their first post. Not traced |
+| `page-beyond-a-gap`, `squatted-page`, 7 | 2534fc01 | Passed, so T5 is gone |
 
-Not run: T6 on processes before its fix; T5 after its fix; liars or a stolen key on 40 processes; power cuts on processes; the orders `hide-papers`, `bridge`, `desist`, `post` and `flood-out`;
+Not run: T6 on processes before its fix; liars or a stolen key on 40 processes; power cuts on processes; the orders `hide-papers`, `bridge`, `desist`, `post` and `flood-out`;
 most tricks; and the second core's hostile processes after this change. No honest node was called forked in any run, but nothing was aimed at that beyond the snapshots.
 `aHeardPageThatAPowerCutTakesFromEveryDiskLeavesThePastReadable` passed even without the witnesses' rule. It has since been given a direct check of the final head, which was not tried without the rule.
 So only `unstored-head` shows that half of T1.
