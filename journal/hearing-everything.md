@@ -60,7 +60,7 @@ the node sent 2,500 `ASK_MARK` a second and was still not writing after 40 s.
 One more such run was stopped. The false and missing blocks that the reports name are all of prefixes that the trace lifts. They were not traced.
 
 In the second and third rows the node's thread hardly waited for a CPU, and was busy nine tenths of the time. Both nodes were still stale
-well after the load had ended. At 3,000 the node took 74,000 items in 76 s, of over 300,000. That run was stopped in its audit, for lack of time.
+well after the load had ended. At 3,000 the node took 74,000 items in 76 s, of over 300,000. That run was stopped before it was judged, for lack of time, and its cores are from the profile.
 The shared core was saturated there too, a third of it by `FoundLifts.against`, so the rig cannot time 3,000 seats until the core is cheaper.
 
 All runs end long before the store is full, with the compilers still at work, and had a profiler attached for 12 to 15 s.
