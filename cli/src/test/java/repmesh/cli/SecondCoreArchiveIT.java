@@ -36,6 +36,7 @@ import repmesh.lab.cluster.Layout;
 import repmesh.node.config.RosterFile;
 import repmesh.node.crypto.Ed25519;
 import repmesh.node.store.FileDisk;
+import repmesh.node.store.StoreFormat;
 
 /** A real log takes an hour to fill a volume, so the node is given two, of a row that it lacks. */
 class SecondCoreArchiveIT {
@@ -118,7 +119,7 @@ class SecondCoreArchiveIT {
    * an hour.
    */
   private void plantLog(Path data, Hash mesh) throws IOException {
-    try (var disk = FileDisk.open(data, Runnable::run)) {
+    try (var disk = FileDisk.open(data, StoreFormat.V8, Runnable::run)) {
       byte[] news = ByteWriter.encode(News.NONE::write);
       Hash previous = Hash.NONE;
       for (int n = 1; n <= 9600; n++) {
