@@ -5,13 +5,15 @@ went wrong. Figures say whether they are from real processes, the rig, a simulat
 
 | subject | entries |
 |---|---|
+| The third core | [why, how it lands, and what is open](third-core.md), [two cores in one node](two-cores-in-one-node.md), [sweeps](sweeps.md), [hearing everything](hearing-everything.md), [the evidence store](evidence-store.md), [certified debts](certified-debts.md), [the certified history](certified-history.md), [`local` until certified](local-until-certified.md), [the tail and receipts](tail-and-receipts.md), [final heads](final-heads.md), [proofs of rosters](roster-proofs.md), [the time](time-that-never-goes-back.md), [explaining](explaining.md) |
+| Checking it | [real processes](third-core-check.md), [stolen keys](third-core-stolen-keys.md), [the simulator](third-core-simulator.md), [the suite, side by side](test-suite-side-by-side.md) |
 | Measuring | [what the benchmark measures](benchmark.md), [the baseline](baseline.md), [the rig](rig.md), [the launcher](launcher.md), [the rivals](rivals.md) |
 | Logs | [drafts, seals and recovery](custody.md), [whom a starting node waits for](recovery-quorum.md), [what proves three copies](three-copies.md), [the model](custody-model.md), [refused confirmations](refused-confirmations.md), [the disk](disk.md), [repair](repair.md), [lying witnesses](lying-witnesses.md), [signatures](signatures.md) |
 | Spreading news | [following logs](gossip.md), [the evidence lane](evidence-lane.md), [links](links.md), [fresh, stale and the time](freshness.md), [seats that cannot write](silent-seats.md) |
 | Deciding | [the decision lane](decision-lane.md), [the edge of the threshold](edge-of-the-threshold.md), [local decisions](local-decisions.md), [one roster, one sum](roster-in-force.md), [blocks from the disk](restored-blocks.md), [credibility](credibility.md), [shared mistakes](shared-mistakes.md), [attested weights](attested-weights.md) |
 | Speed | [the second core beside the first](second-core.md), [a node with a twentieth of a core](starved-node.md), [what to tell, and when](telling.md), [the untold verdicts of the dead](untold-verdicts.md), [knowing that all has been told](rounds-of-telling.md), [which verdicts hurry](patience.md), [cold verdicts](cold-verdicts.md), [cold evidence](cold-evidence.md), [packed evidence](packed-evidence.md), [after eleven minutes](steady-state.md), [cheaper pages](cheaper-pages.md), [catching up](catching-up.md), [overload](overload.md), [a mesh that is late as a whole](late-mesh.md), [a site that fails](site-failure.md), [one machine](one-machine.md), [pauses](pauses.md), [where the CPU goes](node-cpu.md), [starting a node](node-start.md), [starting a mesh](cold-start.md), [the API's thread](api-thread.md) |
-| Sensing | [the sensor](sensor.md), [the second look](second-look.md), [forged packets](forged-packets.md) |
-| Enforcing | [leases, restarts and caps](enforcing.md), [nftables](nftables.md), [BIRD](bird.md) |
+| Sensing | [the sensor](sensor.md), [the second look](second-look.md), [forged packets](forged-packets.md), [whom an alert accuses](whom-an-alert-accuses.md), [sampled flows](sensor-sampled-flows.md), [flows from routers](sensor-listen.md), [others' bug reports](ends-tried-again.md) |
+| Enforcing | [leases, restarts and caps](enforcing.md), [nftables](nftables.md), [BIRD](bird.md), [what a device cannot express](what-a-device-cannot-express.md) |
 | Installing | [the package, tokens and TLS](package.md) |
 | Operating | [answering why](why.md), [the console](console.md) |
 | Faults | [the bugs that the checks found](bugs-found.md), [those that they missed](bugs-found-from-outside.md), [episodes in the simulator](simulated-episodes.md), [one profile](one-profile.md), [the checker](checker.md), [fuzzing](fuzzing.md), [the cost of a byte](cost-of-a-byte.md) |

@@ -1,4 +1,4 @@
-# Packed evidence
+# The third core's evidence store
 
 ## The problem
 
