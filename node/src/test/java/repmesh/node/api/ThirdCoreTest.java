@@ -47,7 +47,7 @@ class ThirdCoreTest {
       mesh.startAll();
       CheckedClient client = mesh.client(2);
       assertThat(client.read("/v1/blocks").at("/blocks/0/certified").asBoolean()).isTrue();
-      assertThat(client.get("/v1/why/198.51.100.0/24").status()).isEqualTo(501);
+      assertThat(client.get("/v1/why/198.51.100.0/24").status()).isEqualTo(200);
       Served.await("the node is ready", () -> client.get("/readyz").status() == 200);
       assertThat(client.read("/v1/status").has("roster_waits")).isFalse();
 
