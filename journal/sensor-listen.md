@@ -32,3 +32,7 @@ With one in 4, over half of the samples are still in the tables. Not tried: coun
 
 Logs got no faster and no slower that we could measure. On the overloaded machine, `bench sense` read `flows` at 194,000 a second against 179,000
 for `33831a28`, and `nfdump` at 130,000 against 137,000. On a quieter one, [the older code](sensor.md#speed-and-memory) had read `flows` at 448,000.
+
+## On a quieter machine
+
+One run of each at `c4fd7719`, with the load falling from about 50 to 8: 98% of 500,000 flows a second were taken with 1 in 40 an attack, and 74%, or 368,000 a second, with 1 in 4. So the miss under attack is the sensor's own, and not the machine's.

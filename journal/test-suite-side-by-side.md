@@ -30,11 +30,13 @@ On 32 cores that is a floor of 7.5 minutes. Ten minutes needs nearly every core 
 | All parts run at once | a sum | the longest part. Not timed by itself |
 | Simulations run at the lowest priority | | No gain in time. All 86 tests on real processes passed in both of two runs, at load averages up to 87 |
 
-## The one whole run
+## Whole runs
 
 It had 24 shared cores for 14 minutes and 12 after that, and took 19 minutes: `model` 47 s, `unit` 537, `processes` 648,
 `core` 695, `lint` 737 and `lab.sim` 1,110. Those tests all passed. The linters found two faults in the new code, and `mesh` met the race below.
-**The suite has not been timed on 32 free cores.** Its CPU time suggests 9 to 10 minutes there, and about two hours on two cores.
+Its CPU time suggested 9 to 10 minutes on 32 free cores, and suggests about two hours on two.
+
+**On 32 cores, at `bb896015`, it took over 14 minutes.** Every part but `lab.sim` had ended after 10. The last to run was one method of `LocalBlocksAfterRestartTest`, with over 430 s of CPU on one thread. That test goes with the second core.
 
 ## What failed
 
