@@ -18,7 +18,7 @@ Falls of up to a twentieth of a point in all are overlooked, so a renewal under 
 ## N6-unseen: no node could count it in time
 
 **How it showed.** Simulated, from reading the fix above. All nodes crash within 150 s of a renewal, and have a new roster before they tally again.
-Or, above 300 seats, its accusers are [quiet](../docs/telling.md#quiet-once-blocked) and are retired before they have told it. One or two liars then topped up an older clear, and every node lifted.
+Or, above 300 seats, its accusers are [quiet](second-core/telling.md#quiet-once-blocked) and are retired before they have told it. One or two liars then topped up an older clear, and every node lifted.
 
 **Fix, in part.** The renewal of a block that has any clear is counted, published and saved within a second or two, for up to 20 blocks a second. A later crash of all then loses nothing.
 

@@ -6,7 +6,7 @@ slow mesh that was shown the last clear first.
 
 **Cause.** Any page stamped 1.5 s after the clears counted as its author's answer. The author need not have read them.
 
-**Fix.** A page is an answer only if it names the prefix ([the rule](../docs/telling.md#answering-clears)). A seat answers for itself, and then for the
+**Fix.** A page is an answer only if it names the prefix ([the rule](second-core/telling.md#answering-clears)). A seat answers for itself, and then for the
 logs that it holds, so the dead, the slow and liars who never answer hold nothing up. The wait of 3 s stays, for pages that are on their way. The new
 condition has no time in it. At first any 40% of the holders were enough. But those who answer first are those who hold no slow log, so
 at 3,000 seats they would have spoken for accusers that none of them holds. It now also takes most of each log's own witnesses. Saying how far a seat has read most logs would not do: the clear that matters is in one liar's log.

@@ -22,6 +22,6 @@ Two stricter conditions were built into `Acknowledgements`, and run against `Isl
 | a majority has answered probes that were sent after the page was sealed | The island answers 503, so this case is gone. Both tests then fail in their set-up, which needs the 200. With nine liars echoing across the cut, it acknowledged again, after 2.9 s. |
 
 The second makes every post above 32 seats wait for a round of probes, which is 1 to 3 s unless each page sends its own. Nor does it close the class, since an echo does not show that its sender has the verdict.
-By reading, a [cold verdict](../docs/telling.md) that was acknowledged before any cut is only with its witnesses and its cell. If just those are then cut off, the others are `fresh` without it as here.
+By reading, a [cold verdict](second-core/telling.md) that was acknowledged before any cut is only with its witnesses and its cell. If just those are then cut off, the others are `fresh` without it as here.
 
 **Left to try.** The second condition with probes for each page, for this case alone. For the class, a node would have to say `stale` while all honest holders of some log may be absent, which an ordinary outage can bring about.

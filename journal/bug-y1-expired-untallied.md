@@ -7,7 +7,7 @@ When the others were back, all turned `fresh` without the block, or without the 
 
 **Cause.** Acknowledging takes less than deciding does, and nothing counted a verdict that was over 11 minutes old. [T6](bug-t6-hold-ends-early.md) and [Y2](bug-y2-too-few-holders.md) had the same cause.
 
-**Fix.** A node knows up to when it has missed no quorum (`CountedUntil`), and is not fresh with a gap after that. If its peers cannot close the gap, it [recounts](../docs/decisions.md#recounts) the sealed pages.
+**Fix.** A node knows up to when it has missed no quorum (`CountedUntil`), and is not fresh with a gap after that. If its peers cannot close the gap, it [recounts](second-core/decisions.md#recounts) the sealed pages.
 
 | what could steer a recount | why it does not |
 |---|---|

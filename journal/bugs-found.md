@@ -32,7 +32,7 @@ Seen by reading, while writing the tricks or following a failure. No seed had sh
 | Votes shown to one node just before they grew too old to pass on could make a block there alone (`last-moment`). | A node finds only such quorums by itself as the others have time to check. |
 | A guest counted itself toward the majority that keeps it fresh. | It does not. |
 
-Still open: see the failing seeds in [docs/testing.md](../docs/testing.md#results). Saving blocks at
+Still open: see the failing seeds in [docs/testing.md](second-core/testing.md#results). Saving blocks at
 once made one of them likelier, since a block can now outlive a liar's page that nobody had synced.
 
 
@@ -66,10 +66,10 @@ once made one of them likelier, since a block can now outlive a liar's page that
 | Liars who were all of a log's witnesses got a page acknowledged on two disks. | seed 8548 on `57ed41f`, which passes there with the fix | Private keepers ([custody](custody.md)) |
 | A node took a peer's old clock reading for a majority after that peer had gone down. | seed 117 | Readings are dropped with the link |
 | A node that restarted while cut off began to replay its disk only after the heal, and took up to 15.5 s to be fresh. | the checker, on a starved machine | It replays at once if its disk vouches for its clock |
-| Six of 10,000 seeds on `ba7d1fc`. | [testing](../docs/testing.md#results) | [Below](#the-last-of-the-10000-seeds) |
+| Six of 10,000 seeds on `ba7d1fc`. | [testing](second-core/testing.md#results) | [Below](#the-last-of-the-10000-seeds) |
 | A new node never finished syncing. A liar stamped its pages 2 s ahead, and the simulated disk dropped each one 11 minutes after it came, just before it ceased to matter. So every peer's copy of that log began with a gap, and none served it. Real nodes already kept news a minute longer, but nothing said that they must. | seed 3373 on `a2081f5` | The core says how long a disk must keep news: 5 s longer. The simulated disk keeps exactly that, and a real one as long as before (`WorldTest`) |
 | An author died as it sealed a page, and its key was rotated. The seal got out with the news but reached no witness, so every node had heard of entries that existed only as drafts, and any read to the end of that log failed for good. They were never acknowledged, and nothing that was had been lost. | seed 2166 on `a2081f5`, which passes there with the fix | Repair joins a witness's draft to the seal in the news (`RepairTest`). A draft that only brief stand-ins hold is still not found. |
-| **Open:** a node that is short of CPU can lag by tens of seconds and still say fresh, and then shows late blocks and ones that were lifted. | [300 nodes on too few cores](../docs/real-machines.md), and long runs of the rig | |
+| **Open:** a node that is short of CPU can lag by tens of seconds and still say fresh, and then shows late blocks and ones that were lifted. | [300 nodes on too few cores](second-core/real-machines.md), and long runs of the rig | |
 
 ## The last of the 10,000 seeds
 
@@ -226,7 +226,7 @@ Left as it is, and from reading only:
 
 ## By the audit
 
-[Its runs under faults](../docs/promises.md#a-the-audits) found no wrong answer. These came from reading the
+[Its runs under faults](second-core/promises.md#a-the-audits) found no wrong answer. These came from reading the
 code as an attacker, and from trying the commands on real processes.
 
 | bug | fix | test |
@@ -247,7 +247,7 @@ ahead, and its start fell within the scan. It now runs with `-a`, and demands th
 ## By the checker
 
 Real processes: `./repmesh check --nodes 50 --liars 7 --seconds 3600 --seed 1` on 287aa48, stopped after
-35 minutes. It found no wrong answer, in this run or in those of [promises.md](../docs/promises.md).
+35 minutes. It found no wrong answer, in this run or in those of [promises.md](second-core/promises.md).
 
 | bug | found by | fix |
 |---|---|---|
@@ -284,7 +284,7 @@ A fourth reader found both changes stricter than what they replaced, and `ApiTes
 
 ## By the second audit
 
-[Its runs](../docs/promises.md#what-the-audits-left-open) found one fault, and reading found two.
+[Its runs](second-core/promises.md#what-the-audits-left-open) found one fault, and reading found two.
 
 | bug | fix | test |
 |---|---|---|
@@ -362,7 +362,7 @@ command passed, with acknowledgements back within 0.74 s.
 | bug | fix | test |
 |---|---|---|
 | An archive folder whose name the machine cannot encode got a 500, and a stack trace in the log. | It gets a 400. | `ApiTest` |
-| A node with almost no CPU [says `fresh` for too long](../docs/promises.md#what-the-audits-left-open). By reading: it judges its arrears by the median log, only as that moves, and starts over after 3 s without a move. | In part: its own pauses no longer count toward those 3 s. It still goes by the median log. Going by the slowest fifth would let a returning site make every node stale, so we did not try it. | `ArrearsTest` |
+| A node with almost no CPU [says `fresh` for too long](second-core/promises.md#what-the-audits-left-open). By reading: it judges its arrears by the median log, only as that moves, and starts over after 3 s without a move. | In part: its own pauses no longer count toward those 3 s. It still goes by the median log. Going by the slowest fifth would let a returning site make every node stale, so we did not try it. | `ArrearsTest` |
 
 | change to a test since `edd62c9` | verdict |
 |---|---|
@@ -377,7 +377,7 @@ command passed, with acknowledgements back within 0.74 s.
 
 | bug | fix | test |
 |---|---|---|
-| The launcher replaced `cluster.json` without a sync, so after a loss of power it was empty and no node could be started. Roster, invitation and proof files were written the same way. | They are synced before they replace the old file. | None in the suite. [The same faults](../docs/real-machines.md) then passed |
+| The launcher replaced `cluster.json` without a sync, so after a loss of power it was empty and no node could be started. Roster, invitation and proof files were written the same way. | They are synced before they replace the old file. | None in the suite. [The same faults](second-core/real-machines.md) then passed |
 
 ## From outside
 

@@ -12,7 +12,7 @@ sees only roughly, and must last an hour at 7,500 verdicts a second.
 | Judge from a file, in two passes | Judge as it runs | A fault is recorded only once it is in force, after the first looks that it spoils. And a rule can be tightened and an old run judged again, as happened once. |
 
 Only the chosen ways were built. Results, and the planted bugs that it misses, are in
-[promises.md](../docs/promises.md); its own mistakes are in [bugs-found.md](bugs-found.md).
+[promises.md](second-core/promises.md); its own mistakes are in [bugs-found.md](bugs-found.md).
 
 **A wrong guess.** That a wipe under load would expose a node that skips tail recovery. With that bug
 planted, two runs kept every promise.

@@ -5,7 +5,7 @@
 Some 60% of a node's CPU at 3,000 seats followed from hearing 274,000 items a second, and most of those were about prefixes
 that never come near the threshold. [The first rule](telling.md) held back only what a block at 41% did not need.
 Its lottery for cold verdicts lost, by a second round of pages and by what a dead reporter took with it.
-[The rules](../docs/telling.md) say what is built now.
+[The rules](second-core/telling.md) say what is built now.
 
 ## The two steps
 

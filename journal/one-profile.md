@@ -14,7 +14,7 @@ of what a mesh of 3,000 runs. All figures here are simulated.
 
 We took the last, and a few seeds of the first. The numbers are in one record, `Profile`. With tens of seats the bound on a sample's liars comes
 out as all *f* of them. So nothing rests on luck, liars may be aimed, and no check had to change. The price is that a mesh may grow only
-while its sample stays over 2*f*. [testing.md](../docs/testing.md#small-meshes-that-work-as-large-ones-do) says what is drawn.
+while its sample stays over 2*f*. [testing.md](second-core/testing.md#small-meshes-that-work-as-large-ones-do) says what is drawn.
 
 ## A wrong guess: that cells scale like the rest
 

@@ -92,7 +92,7 @@ model leaves out. One run each of `bench burst --nodes 100 --warmup 80 --seconds
 | `594732c`, which also collected garbage more often | 140, 304 | 313 | 270 | 0.22 |
 | the same with a budget of 400 pages a second, not 600 | 199, 277 | 283 | 245 | 0.19 |
 
-So there the rule gains nothing that these runs can show. Nor did it on [300 real nodes](../docs/real-machines.md),
+So there the rule gains nothing that these runs can show. Nor did it on [300 real nodes](second-core/real-machines.md),
 whose machines were slower than the time before. We kept it for the larger meshes and for thin traffic.
 
 **A larger budget** buys time: with 6,000 pages a second at 3,000 seats, the rig's median was 392 ms against 483, and its

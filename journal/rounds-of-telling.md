@@ -17,7 +17,7 @@ A tester found it with real processes. The first answer was a wait of 3.3 s from
 | Count only pages that are not marked as behind | On paper. That mark is about a reporter's own verdicts, and says nothing of the logs that it holds |
 | Mark a page whenever its reporter owes an excerpt | On paper. A liar's log can owe without end, and every node holds some liar's |
 | One round | On paper. The last seconds of dead logs can be what makes a prefix warm, and only then are its older verdicts due |
-| **Two rounds, shown in each page** | Chosen. [The rule](../docs/telling.md#after-a-restart) |
+| **Two rounds, shown in each page** | Chosen. [The rule](second-core/telling.md#after-a-restart) |
 
 Two are enough: after the first, under 12 points of any prefix are untold, so one that has 21% is warm, and the second tells all of it.
 The count shares a byte with the mark. In a mesh that runs every page says 0, so a node that restarts alone waits for nobody.

@@ -3,7 +3,7 @@
 ## The problem
 
 On 300 real nodes the p99 was 397 ms, and with a site killed at the peak 2,827 ms. At 1,000 it was 2,877 ms, and
-13 blocks were missing ([the runs](../docs/real-machines.md#300-and-1000-nodes), on `0c2cc21`).
+13 blocks were missing ([the runs](second-core/real-machines.md#300-and-1000-nodes), on `0c2cc21`).
 
 ## Whose blocks were late
 

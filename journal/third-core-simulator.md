@@ -7,7 +7,7 @@ The third core's parts had tests, but nothing had run whole cores under drawn fa
 ## What was built
 
 The world, faults, clients and judges now go through the node's seam, so one copy serves both cores. The liars are new (`lab/adversary`), since the old ones speak the second core's messages.
-Twelve scenarios come from the model of decisions. [testing.md](../docs/testing.md#the-third-core) lists them, and where the judges differ.
+Twelve scenarios come from the model of decisions. [testing.md](../docs/testing.md#invariants) lists them, and where the judges differ.
 
 ## Sweeps
 

@@ -34,7 +34,7 @@ That is a weaker promise, adopted after a run had failed, and it has had a secon
 
 ## The judges, read a second time
 
-This covers the judges, and the changed or removed lines of tests, from `1a1eca8a` to `6a9a4a05`. It is by reading alone. "The table" is [section H of the list](../docs/promise-list.md#h-the-third-core) as it was at the first of those.
+This covers the judges, and the changed or removed lines of tests, from `1a1eca8a` to `6a9a4a05`. It is by reading alone. "The table" is [section H of the list](../docs/promise-list.md) as it was at the first of those.
 
 | change | finding |
 |---|---|

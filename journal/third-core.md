@@ -6,7 +6,9 @@ Mending the second core took its known issues from 32 to 56, and its size to 46,
 decisions that spread by hearsay, verdicts that were held back, logs whose ends were found by vote, private credibility, and a time that could go back.
 [The protocol](../docs/protocol.md) replaces each of these. The second core's last change is `33831a28`.
 
-## How it lands
+## How it landed
+
+The second core [has since been deleted](one-core.md). This section is from before.
 
 It is the module `mesh`, [beside the second core](two-cores-in-one-node.md), and is off unless a node's config says `core = 3`. The lab's commands write that if the environment has `REPMESH_CORE=3`.
 Replacing the second core in place would have left users, for many commits, with a core that had passed no judge and could not open their data.
@@ -49,7 +51,7 @@ And most collapses at size had one shape: a node that is late asks for more. Eac
 
 ## What is open
 
-The README has [a row for each known bug](../README.md#in-the-third-core). In the order in which I would go on:
+The README has [a row for each known bug](../README.md#known-issues). In the order in which I would go on:
 
 | gap | what is known | left to try |
 |---|---|---|

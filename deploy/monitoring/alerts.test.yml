@@ -79,7 +79,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, job: repmesh, instance: a}
             exp_annotations:
-              summary: "a has taken its blocks from its peers for 10 minutes, and cannot count for itself. Check its CPU and its links."
+              summary: "a has had only certified blocks for 10 minutes, and cannot count for itself. Check its CPU and its links."
 
   - name: a fresh node that cannot write
     interval: 1m
@@ -325,7 +325,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, job: repmesh}
             exp_annotations:
-              summary: "A reporter has sealed two logs: its key is stolen, or runs twice. Run: repmesh reporters"
+              summary: "A reporter has signed two logs: its key is stolen, or runs twice. Run: repmesh reporters"
 
   - name: a node that misses a roster, whatever a liar claims
     interval: 1m

@@ -36,7 +36,7 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has taken its blocks from its peers for 10 minutes, and cannot count for itself. Check its CPU and its links."
+          summary: "{{ $labels.instance }} has had only certified blocks for 10 minutes, and cannot count for itself. Check its CPU and its links."
 
       - alert: RepmeshCannotWrite
         expr: repmesh_writable == 0 and ignoring (state) repmesh_state{state="fresh"} == 1
@@ -194,7 +194,7 @@ groups:
         expr: quantile by (job) (0.5, repmesh_forked_reporters - repmesh_forked_reporters offset 1h) > 0
         labels: {severity: critical}
         annotations:
-          summary: "A reporter has sealed two logs: its key is stolen, or runs twice. Run: repmesh reporters"
+          summary: "A reporter has signed two logs: its key is stolen, or runs twice. Run: repmesh reporters"
 
       - alert: RepmeshRosterBehind
         expr: repmesh_roster_version < on (job) group_left quantile by (job) (0.5, repmesh_roster_version)

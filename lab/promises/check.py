@@ -3,10 +3,10 @@
 
   check.py                          the whole suite, on as many lanes as the cores allow
   check.py directed                 the scenarios of directed.py, which the suite leaves out
-  check.py operations --core 3      those of operations.py, which are for the third core
-  check.py theft                    those of theft.py, which are aimed at the third core's logs
+  check.py operations               those of operations.py: rollouts, rosters and outages
+  check.py theft                    those of theft.py, which are aimed at the logs
   check.py list                     the scenarios
-  check.py top-up slow --scaled     some scenarios; with --scaled, on the code paths of a large mesh
+  check.py top-up slow              some scenarios
   check.py judge OUT/top-up-*       judges kept records again; --prefix P shows all that is known of P
   check.py plant OUT/cuts-*         plants violations in a sound record, and demands that the judge finds each
 
@@ -36,29 +36,25 @@ import operations
 import plant
 import theft
 from scenarios import SCENARIOS, Play
-from third_judge import judge_of
+from amended_judge import AmendedJudge
 
 HERE = Path(__file__).resolve().parent
 DEFAULTS = dict(nodes=20, sites=5, liars=-1, tricks="", seed=1, seconds=130, life=600, hold=3600, rate=20.0, post_every=0.5, confirm_every=3.0,
                 look_every=0.4, hurry=6, weigh_every=5.0, story_every=1.5, copies_every=1.0, stagger=0.05, start_patience=90, start_grace=60,
-                drivers=1, warm_up=3, linger=14, relayed=False, jvm="", sample=0, cells=0, load=0, captives=0, preloaded=False,
-                core=int(os.environ.get("REPMESH_CORE") or 2), reboots=0.0, power_cuts=0)
-SCALED = dict(scaled=True)
-SUITE = [("stalls", SCALED), ("top-up", SCALED), ("top-up-restarts", SCALED), ("expiry", SCALED), ("starved", SCALED), ("slow", SCALED), ("cuts", SCALED), ("hostile", SCALED),
-         ("mixed", SCALED), ("restarts", SCALED), ("roster", SCALED), ("lost-accusers", SCALED), ("disks", SCALED), ("partial-cuts", SCALED), ("cut-in-a-lift", SCALED),
-         ("top-up", dict(scaled=True, nodes=11, load=1)), ("mixed", dict(scaled=True, nodes=25, load=1, seed=2)),
+                drivers=1, warm_up=3, linger=14, relayed=False, jvm="", captives=0, preloaded=False,
+                reboots=0.0, power_cuts=0)
+SUITE = [("stalls", {}), ("top-up", {}), ("top-up-restarts", {}), ("expiry", {}), ("starved", {}), ("slow", {}), ("cuts", {}), ("hostile", {}),
+         ("mixed", {}), ("restarts", {}), ("roster", {}), ("lost-accusers", {}), ("disks", {}), ("partial-cuts", {}), ("cut-in-a-lift", {}),
+         ("top-up", dict(nodes=11)), ("mixed", dict(nodes=25, seed=2)),
          ("cuts", dict(nodes=11)), ("mixed", dict(nodes=11, rate=150.0)), ("hostile", dict(nodes=16)), ("restarts", dict(nodes=11)),
          ("disks", dict(nodes=20, seed=2)), ("roster", dict(nodes=16)), ("expiry", dict(nodes=11)), ("stalls", dict(nodes=11)), ("slow-start", {}),
          ("bridged", dict(nodes=16)), ("cut-in-a-lift", dict(nodes=11)), ("calm", dict(nodes=11))]
 
 
 def plan_of(name, preset, options):
-    plan = {**DEFAULTS, "scaled": False, **SCENARIOS[name][1], **preset, **{k: v for k, v in vars(options).items() if k in DEFAULTS and v is not None}}
-    seats, most_liars = plan["nodes"], (plan["nodes"] - 1) // 5
-    plan.update(scenario=name, liars=most_liars if plan["liars"] < 0 else plan["liars"], scaled=(plan["scaled"] or options.scaled) and plan["core"] == 2)
-    if plan["scaled"]:  # within what lab.sim.Plan draws; by default at the pace of 3,000 seats
-        plan.update(sample=plan["sample"] or min(3 * most_liars + 3, seats - 2), cells=plan["cells"] or max(2, seats // 9), load=plan["load"] or 3000 // seats)
-        plan["jvm"] += "".join(f" -Dscaled.{key}={plan[key]}" for key in ("sample", "cells", "load"))
+    plan = {**DEFAULTS, **SCENARIOS[name][1], **preset, **{k: v for k, v in vars(options).items() if k in DEFAULTS and v is not None}}
+    most_liars = (plan["nodes"] - 1) // 5
+    plan.update(scenario=name, liars=most_liars if plan["liars"] < 0 else plan["liars"])
     return plan
 
 
@@ -66,13 +62,6 @@ def build(checkout):
     """Any of the lab's commands builds the jars and the class cache, which must happen outside the network namespace."""
     subprocess.run([checkout / "repmesh", "bench", "--help"], stdout=subprocess.DEVNULL, check=True)
     return str(checkout)
-
-
-def scaled_copy(folder):
-    if not (folder / "repmesh").exists():
-        shutil.copytree(".", folder, symlinks=True, dirs_exist_ok=True, ignore=shutil.ignore_patterns("target", ".git", "*.jsonl", "*.log"))
-        subprocess.run(["patch", "-s", "-p1", "-d", folder, "-i", HERE / "scaled.patch"], check=True)
-    return build(folder)
 
 
 def play_inside(plan):
@@ -95,7 +84,7 @@ def run_all(plans, options, scratch):
         lanes.put(",".join(map(str, cores[k * len(cores) // count:(k + 1) * len(cores) // count])))
 
     def run(plan):
-        name = f"{plan['scenario']}-{'scaled' if plan['scaled'] else 'standard'}-{plan['nodes']}-seed{plan['seed']}"
+        name = f"{plan['scenario']}-{plan['nodes']}-seed{plan['seed']}"
         out, lane = Path(options.out, name).resolve(), lanes.get()
         shutil.rmtree(out, ignore_errors=True)
         out.mkdir(parents=True)
@@ -119,7 +108,7 @@ def run_all(plans, options, scratch):
 
 def report(folder):
     try:
-        findings = judge_of(judge.load(folder)).run()
+        findings = AmendedJudge(judge.load(folder)).run()
     except Exception:  # the other runs must still be reported
         findings = judge.Findings()
         findings.broken.append(traceback.format_exc())
@@ -132,8 +121,6 @@ def report(folder):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("words", nargs="*", metavar="SCENARIO")
-    parser.add_argument("--scaled", action="store_true", help="run a temporary copy of the checkout with scaled.patch")
-    parser.add_argument("--scaled-copy", type=Path, help="keep that copy here, and use it again. Delete it when the checkout changes")
     parser.add_argument("--out", help="where records go; by default a new temporary folder, which is kept")
     parser.add_argument("--lanes", type=int, help="scenarios at a time; by default one for every 5 cores")
     parser.add_argument("--prefix", help="with judge")
@@ -149,7 +136,7 @@ def main():
     if verb == "plant":
         return plant.prove([judge.load(folder) for folder in rest])
     if verb == "judge" and options.prefix:
-        return judge_of(judge.load(rest[0])).explain(options.prefix)
+        return AmendedJudge(judge.load(rest[0])).explain(options.prefix)
     if verb == "judge":
         results = [report(folder) for folder in rest]
     else:
@@ -163,9 +150,8 @@ def main():
         signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
         begun = time.monotonic()
         with tempfile.TemporaryDirectory(prefix="repmesh-audit-data-") as scratch:
-            builds = {scaled: scaled_copy((options.scaled_copy or Path(scratch, "scaled")).resolve()) if scaled else build(Path.cwd())
-                      for scaled in {plan["scaled"] for plan in plans}}
-            results = run_all([{**plan, "checkout": builds[plan["scaled"]]} for plan in plans], options, scratch)
+            checkout = build(Path.cwd())
+            results = run_all([{**plan, "checkout": checkout} for plan in plans], options, scratch)
         print(f"{len(results)} runs in {(time.monotonic() - begun) / 60:.1f} minutes. The records are in {options.out}")
     if len(results) > 1:
         print(f"\n== all {len(results)} runs\n{judge.Findings.total(results).table()}")

@@ -25,8 +25,8 @@ RULES = {
     "no_stale_confirmation": "confirmations after 30 s of a cut", "returns": "returns of a node from a fault",
     "events_match": "copies kept from events", "no_crash": "starts of a process",
     "says_unready": "probes of a node whose disk has long failed",
-    "exact_support": "tallies that were fresh and not partial (third core)", "exact_watch": "such tallies that must or must not be a watch (third core)",
-    "ready_is_safe": "first 200s from /readyz, and posts and answers during a rollout (third core)"}
+    "exact_support": "tallies that were fresh and not partial", "exact_watch": "such tallies that must or must not be a watch",
+    "ready_is_safe": "first 200s from /readyz, and posts and answers during a rollout"}
 STALE_AFTER = 30
 MILD_DELAY = 0.6  # each way. With more, or short of CPU, a node is held only to what it says when fresh
 
@@ -535,7 +535,6 @@ class Judge:
         self.note_times("share of this run's cores in use", [line["busy"] for line in self.of["machine"]])
         self.found.notes.append(f"the checker's own worst lateness: {max((line['by'] for line in self.of['late']), default=0.05):.2f} s; faults: "
                                 + ", ".join(f"{count} {kind}" for kind, count in collections.Counter(f["kind"] for f in self.of["fault"]).items()))
-        self.found.notes += [f"support shown for one cold accusation, and for a block accused by 50%: {line['support']}" for line in self.of["held_back"]]
         if self.rightly_stale:
             self.found.notes.append(f"held to their blocks alone: {self.rightly_stale} stale answers of connected nodes with too few seats in touch to be fresh")
         if self.stale_lifts:

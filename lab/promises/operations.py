@@ -1,4 +1,4 @@
-"""What an operator does to a mesh on the third core, or has to live through: rollouts, rosters with nodes away, and long outages."""
+"""What an operator does to a mesh, or has to live through: rollouts, rosters with nodes away, and long outages."""
 import asyncio
 import shutil
 import signal

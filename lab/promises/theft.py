@@ -1,4 +1,4 @@
-"""Scenarios aimed at the third core's logs: stolen keys, lost folders and machines that are put back whole."""
+"""Scenarios aimed at the logs: stolen keys, lost folders and machines that are put back whole."""
 import asyncio
 import contextlib
 import shutil
@@ -114,7 +114,7 @@ class Theft(Directed):
 
 
 def theft(**defaults):
-    return directed(Theft, **{"core": 3, "nodes": 7, "sites": 3, "liars": 0, "look_every": 2.0, "jvm": SMALL_JVM, **defaults})
+    return directed(Theft, **{"nodes": 7, "sites": 3, "liars": 0, "look_every": 2.0, "jvm": SMALL_JVM, **defaults})
 
 
 @theft(captives=1)

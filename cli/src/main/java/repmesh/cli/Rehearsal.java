@@ -18,7 +18,7 @@ public final class Rehearsal {
   private Rehearsal() {}
 
   public static void main(String[] jvmFlags) {
-    Layout layout = Layout.uneven(3, 1).with("core", "3").withJvmFlags(List.of(jvmFlags));
+    Layout layout = Layout.uneven(3, 1).withJvmFlags(List.of(jvmFlags));
     try (var cluster = Cluster.temporary(layout)) {
       cluster.apis().parallelStream().forEach(Rehearsal::use);
       // A JVM writes its record only at a clean stop.

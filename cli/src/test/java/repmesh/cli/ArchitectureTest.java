@@ -154,24 +154,6 @@ class ArchitectureTest {
     noGlobalState("repmesh.mesh..").check(PROJECT);
   }
 
-  @Test
-  void theThirdCoreUsesOnlyThePortsAndValuesOfTheSecond() {
-    String kept =
-        """
-        (?x) bytes\\..* | table\\..* | roster\\..* | Status | quorum.Rules
-        | host.(Clock|Disk|Shelf|SideRecord|Every) | log.(Prefix|Entry|Kind|Category|RequestKey)
-        | decision.(Allowlist|Block|BlockList|Decision|State) | sync.(Condition|SyncStatus)
-        | custody.(Outcome|Reading|RepairStatus)(\\$.*)? | trust.(Conduct|Standing)(\\$.*)?
-        """;
-    noClasses()
-        .that()
-        .resideInAPackage("repmesh.mesh..")
-        .should()
-        .dependOnClassesThat()
-        .haveNameMatching("repmesh\\.core\\.(?!(" + kept + ")$).*")
-        .check(PROJECT);
-  }
-
   @ParameterizedTest
   @ValueSource(
       classes = {

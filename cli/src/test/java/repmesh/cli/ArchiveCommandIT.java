@@ -39,11 +39,10 @@ import repmesh.mesh.log.StoredPage;
 import repmesh.node.config.RosterFile;
 import repmesh.node.crypto.Ed25519;
 import repmesh.node.store.FileDisk;
-import repmesh.node.store.StoreFormat;
 
 /** A real log takes an hour to fill a volume, so the node is given two, of a row that it lacks. */
 class ArchiveCommandIT {
-  @RegisterExtension static final Mesh MESH = new Mesh(Layout.uneven(3, 3).with("core", "3"));
+  @RegisterExtension static final Mesh MESH = new Mesh(Layout.uneven(3, 3));
 
   private static final int AUTHOR = 3;
   private static final int LOST_PAGE = 11;
@@ -152,7 +151,7 @@ class ArchiveCommandIT {
    * an hour. Every other page was only heard, and so lacks its requests.
    */
   private void plantLog(Path data, Hash mesh) throws IOException {
-    try (var disk = FileDisk.open(data, StoreFormat.V9, Runnable::run)) {
+    try (var disk = FileDisk.open(data, Runnable::run)) {
       var signatures = new Signatures(mesh, keys.get(AUTHOR), Ed25519.verifier());
       PageHeader last = PageHeader.origin(AUTHOR);
       Ancestry ancestry = Ancestry.NONE;

@@ -92,12 +92,12 @@ class DailyCommandsIT {
 
   @Test
   void aLongListIsReportedOnceAndReadBackAndItsBlocksAreListed() throws IOException {
-    List<String> attackers = addresses(1, 1_200);
+    List<String> attackers = addresses(1, 1_800);
     Path list = Files.write(folder.resolve("list"), attackers);
     String report = "report --file %s --category spam --idempotency-key once";
     JsonNode receipt = json(1, report, list);
     assertThat(json(1, report, list)).isEqualTo(receipt);
-    assertThat(at(2, report, list).succeeds().err()).contains("1200/1200");
+    assertThat(at(2, report, list).succeeds().err()).contains("1800/1800");
     at(4, report, list).succeeds();
     soonBlockedAt(MESH.nodes(), attackers);
 
@@ -116,7 +116,7 @@ class DailyCommandsIT {
         .containsPattern("attack +spam +0.80 +" + attackers.getLast());
     assertThat(json(0, "blocks --within 10.1.0.0/16").findValuesAsString("prefix"))
         .containsExactlyInAnyOrderElementsOf(attackers);
-    assertThat(at(0, "blocks --within 10.0.0.0/15").out()).contains("newest 50 of 1,200 blocks");
+    assertThat(at(0, "blocks --within 10.0.0.0/15").out()).contains("newest 50 of 1,800 blocks");
     assertThat(at(0, "blocks --within 10.1.0.5").out()).contains("10.1.0.5/32", "1 block.");
   }
 

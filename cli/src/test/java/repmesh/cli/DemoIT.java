@@ -13,9 +13,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -25,24 +22,6 @@ class DemoIT {
   @Test
   void theDemoPassesItsChecksAndLeavesNothing() {
     assertThat(Run.finish(startDemo()).succeeds().out()).contains("checks passed");
-    assertNothingIsLeft();
-  }
-
-  @Test
-  void theDemoPassesItsChecksOnTheThirdCore() throws IOException {
-    Process demo =
-        Run.start(Map.of("REPMESH_CORE", "3"), List.of("-Djava.io.tmpdir=" + temp), "demo");
-    try {
-      Path config =
-          within(Duration.ofMinutes(1))
-              .until(() -> configOfANode(demo), Optional::isPresent)
-              .orElseThrow();
-
-      assertThat(Files.readString(config)).containsPattern("(?m)^core *= *3$");
-      assertThat(Run.finish(demo).succeeds().out()).contains("checks passed");
-    } finally {
-      demo.destroy();
-    }
     assertNothingIsLeft();
   }
 
@@ -92,15 +71,6 @@ class DemoIT {
     Process demo = startDemo();
     within(Duration.ofMinutes(1)).until(() -> demo.children().count() > 4);
     return demo;
-  }
-
-  private static Optional<Path> configOfANode(Process demo) {
-    return demo.children()
-        .map(DemoIT::commandLine)
-        .flatMap(Pattern.compile("\0")::splitAsStream)
-        .filter(word -> word.endsWith(".toml"))
-        .map(Path::of)
-        .findAny();
   }
 
   private void assertNothingIsLeft() {

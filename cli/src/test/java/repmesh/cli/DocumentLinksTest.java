@@ -25,11 +25,16 @@ class DocumentLinksTest {
       Parser.builder().extensions(List.of(TablesExtension.create())).build();
 
   @Test
-  void everyRelativeLinkInTheManualLeadsToAFileAndAHeading() throws IOException {
+  void everyRelativeLinkInTheManualAndTheJournalLeadsToAFileAndAHeading() throws IOException {
     List<Path> pages;
     try (var top = Files.list(Path.of(".."));
-        var docs = Files.walk(Path.of("../docs"))) {
-      pages = Stream.concat(top, docs).filter(DocumentLinksTest::isMarkdown).toList();
+        var docs = Files.walk(Path.of("../docs"));
+        var journal = Files.walk(Path.of("../journal"))) {
+      pages =
+          Stream.of(top, docs, journal)
+              .flatMap(files -> files)
+              .filter(DocumentLinksTest::isMarkdown)
+              .toList();
     }
     var broken = new ArrayList<String>();
     for (Path page : pages) {
@@ -58,7 +63,7 @@ class DocumentLinksTest {
         .containsExactly("#gone", "gone.md", "gone.png", "b.md#twice-2");
   }
 
-  private static List<String> brokenLinks(Path page) throws IOException {
+  static List<String> brokenLinks(Path page) throws IOException {
     var broken = new ArrayList<String>();
     for (String link : Outline.of(page).links) {
       URI uri = URI.create(link);

@@ -25,7 +25,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** The commands for a fleet's health, history and feeds, against three real nodes. */
 class FleetCommandsIT {
-  @RegisterExtension static final Mesh MESH = new Mesh(Layout.uneven(3, 3).with("core", "3"));
+  @RegisterExtension static final Mesh MESH = new Mesh(Layout.uneven(3, 3));
 
   @TempDir Path folder;
 

@@ -8,6 +8,7 @@ import static repmesh.cli.Mesh.soonBlockedAt;
 import static repmesh.cli.Run.repmesh;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -24,26 +25,30 @@ class FreeAPartnerIT {
               .with("allowlist", "192.0.2.0/24"));
 
   private static final String BLOCKED = "198.51.100.0/24";
+
+  /** The command waits only for a wide majority. The guide gives the rest this long. */
+  private static final Duration SPREAD = Duration.ofSeconds(2);
+
   private static final String PARTNER = "198.51.100.0/25";
   private static final String REST = "198.51.100.128/25";
 
   @Test
   void oneCommandFreesAPartnerEverywhereAndItSticks() {
     Path dir = MESH.cluster().dir();
-    Path fleet = dir.resolve("cluster.json");
+
     List<Api> down = List.of(MESH.node(4));
     accuse();
     soonBlockedAt(MESH.nodes(), List.of(BLOCKED));
     soonAt(MESH.nodes(), node -> assertThat(listOf(node)).hasContent(BLOCKED));
 
     MESH.faults().kill(names(down));
-    Run partly = repmesh("allow", "add", PARTNER, "--note", "ticket 7", "--fleet", fleet);
-    partly.failsWith(1, "sensor-4: no answer");
-    assertThat(partly.out()).contains("At 4 of 5 nodes:");
-    nowAt(MESH.nodesBut(down), node -> assertThat(node.blocks()).containsExactly(REST));
+    repmesh("policy", "allow", PARTNER, "--note", "ticket 7", "--cluster", dir).succeeds();
+    Mesh.within(SPREAD)
+        .untilAsserted(() ->
+            nowAt(MESH.nodesBut(down), node -> assertThat(node.blocks()).containsExactly(REST)));
 
     MESH.restart(down);
-    repmesh("allow", "add", PARTNER, "--note", "ticket 7", "--fleet", fleet).succeeds();
+
     soonAt(MESH.nodes(), node -> assertThat(listOf(node)).hasContent(REST));
 
     MESH.faults().kill(names(down));
@@ -51,16 +56,18 @@ class FreeAPartnerIT {
     accuse();
     nowAt(MESH.nodes(), node -> assertThat(node.state(PARTNER)).isEqualTo("allowed"));
     nowAt(MESH.nodes(), node -> assertThat(listOf(node)).hasContent(REST));
-    assertThat(repmesh("allow", "list", "--fleet", fleet).succeeds().out())
-        .contains("At 5 of 5 nodes:", PARTNER, "ticket 7");
+    assertThat(repmesh("policy", "list", "--cluster", dir).succeeds().out())
+        .contains(PARTNER, "ticket 7");
 
     for (String name : List.of("sensor-2", "sensor-3")) {
       repmesh("confirm", BLOCKED, "--outcome", "benign", "--cluster", dir, "--node", name)
           .succeeds();
     }
     soonAt(MESH.nodes(), node -> assertThat(node.blocks()).isEmpty());
-    repmesh("allow", "remove", PARTNER, "--fleet", fleet).succeeds();
-    nowAt(MESH.nodes(), node -> assertThat(node.state(PARTNER)).isEqualTo("none"));
+    repmesh("policy", "remove", PARTNER, "--cluster", dir).succeeds();
+    Mesh.within(SPREAD)
+        .untilAsserted(
+            () -> nowAt(MESH.nodes(), node -> assertThat(node.state(PARTNER)).isEqualTo("none")));
     nowAt(MESH.nodes(), node -> assertThat(node.blocks()).isEmpty());
   }
 
@@ -70,7 +77,6 @@ class FreeAPartnerIT {
     repmesh("allow", "add", "198.51.100.7/24", "--cluster", dir).failsWith(2, "host bits");
     repmesh("allow", "remove", "10.0.0.0/8", "--cluster", dir).failsWith(1, "not on the allowlist");
     repmesh("allow", "remove", "192.0.2.0/24", "--cluster", dir).failsWith(1, "config", "restart");
-    repmesh("allow", "list", "--fleet", dir.resolve("roster.json")).failsWith(1, "a fleet is");
   }
 
   /** Too weak for a local decision, which would hide a lift. */

@@ -44,30 +44,33 @@ class HashTablesTest {
       Map.of(
           "its keys are salted numbers",
           """
-          core.custody.RequestKeys core.decision.AnswerTable core.trust.Docket
-          core.trust.Finds core.untold.LogScan
+          mesh.replication.PostQueue mesh.replication.RequestIndex
           """,
           "its keys are this process's own: names in the code, objects, positions and nonces",
           """
-          core.custody.Acknowledgements core.custody.Fetcher core.custody.Recovery core.host.Self
-          core.sync.Probes node.Node node.api.EventStreams node.api.Exposition node.api.MetricsRoute
+          mesh.certification.Ballots mesh.host.Diagnostics mesh.replication.Acknowledgements
+          node.Node node.api.EventStreams node.api.Exposition node.api.MetricsRoute
           node.api.StaticRoutes node.enforce.device.Nftables node.http.Json node.http.Problem
-          node.http.Server node.logbook.Logbook node.net.Lobby node.net.PausedLinks
+          node.http.Server node.logbook.Logbook node.net.Lobby
           node.net.Switchboard sensor.read.JsonFields
           """,
           "its keys are from the roster, or are numbers of reporters that the directory knows",
           """
-          core.custody.Inventories core.gossip.Registry core.custody.Round
-          core.inquiry.Exhibits core.inquiry.Explanation core.inquiry.Sweep core.quorum.Seats
-          core.roster.Directory node.api.StatusRoutes node.monitor.Chronicle node.monitor.Survey
+          core.roster.Directory mesh.certification.ClaimFetcher
+          mesh.certification.Turns mesh.explain.EntrySearch mesh.explain.Exhibit
+          mesh.gossip.PageSearch
+          mesh.gossip.Partners mesh.gossip.Refill mesh.replication.read.Repair
+          node.api.StatusRoutes node.monitor.Chronicle node.monitor.Survey
           node.monitor.BlockOutlook node.proof.ProofCheck
-          core.custody.RecoveryQuorum core.quorum.InformedQuorum
           """,
           "its keys are the operator's: settings, a log's columns, and requests with a token",
           """
-          core.OwnVerdicts core.custody.Batch core.inquiry.Inquiries core.inquiry.Subject
           node.StartCheck node.config.Enforcing node.config.Fields node.config.Tokens sensor.read.Columns
           node.enforce.device.Bouncers
+          """,
+          "its keys are boxed numbers, which the JDK keeps in a tree if they collide",
+          """
+          mesh.gossip.Sweeps mesh.membership.Membership
           """,
           "its keys are lengths of prefixes",
           "sensor.detect.Vouching");
@@ -77,7 +80,7 @@ class HashTablesTest {
     JavaClasses shipped =
         new ClassFileImporter()
             .withImportOption(new ImportOption.DoNotIncludeTests())
-            .importPackages("repmesh.core", "repmesh.node", "repmesh.sensor");
+            .importPackages("repmesh.core", "repmesh.mesh", "repmesh.node", "repmesh.sensor");
     List<String> listed =
         REASONS.values().stream()
             .flatMap(Pattern.compile("\\s+")::splitAsStream)

@@ -16,7 +16,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import repmesh.core.roster.Cells;
-import repmesh.core.roster.Profile;
 import repmesh.core.roster.Roster;
 import repmesh.lab.cluster.Api;
 import repmesh.lab.cluster.Cut;
@@ -25,9 +24,8 @@ import repmesh.lab.cluster.Layout;
 import repmesh.node.config.RosterFile;
 
 /**
- * Promise 1, in the smallest kind of mesh in which a minority can acknowledge. An island does, and
- * its author loses its disk and starts on the other side, twice. Half of the entry's holders deny
- * it, which they play by losing their disks too.
+ * Promise 1, where not every seat is a witness. An island stores a page, and its author loses its
+ * disk and starts on the other side, twice. Half of the page's holders lose their disks too.
  */
 class HiddenPageIT {
   @RegisterExtension static final Mesh MESH = new Mesh(Layout.uneven(34, 4));
@@ -49,7 +47,9 @@ class HiddenPageIT {
     Writer.postUntilAcknowledged(author, BEFORE, "before");
 
     Cut aroundIsland = MESH.faults().cut(names(island));
-    assertThat(Writer.postUntilAcknowledged(author, HIDDEN, "hidden").firstSeq()).isEqualTo(2);
+    assertThat(author.post("/v1/verdicts", Api.verdicts(HIDDEN, "attack", 0.1), "hidden").status())
+        .as("a minority acknowledges nothing")
+        .isEqualTo(503);
     // By then the links have ended, so no dead process's socket still delivers the page.
     within(PATIENCE).until(() -> island.stream().allMatch(it -> it.condition().equals("stale")));
     nowAt(mainland, node -> assertThat(prefixes(node.log(author.id(), true))).isSubsetOf(BEFORE));
@@ -58,10 +58,10 @@ class HiddenPageIT {
     MESH.faults().heal(aroundIsland);
     MESH.cluster().start(names(wiped));
 
-    takesNothingOnceCaughtUp(author, mainland, addresses(4, 1));
+    writesOnAfterTheHiddenPage(author, mainland, addresses(4, 1));
     MESH.faults().kill(List.of(author.name()));
     MESH.cluster().start(List.of(author.name()));
-    takesNothingOnceCaughtUp(author, mainland, addresses(5, 1));
+    writesOnAfterTheHiddenPage(author, mainland, addresses(5, 1));
 
     MESH.faults().heal(aroundHolders);
     within(PATIENCE).until(() -> isWritable(author));
@@ -81,21 +81,15 @@ class HiddenPageIT {
         node -> assertThat(node.get("/v1/status").body().required("forked")).isEmpty());
   }
 
-  /**
-   * It need not say fresh, since it lacks verdicts of its own. Each refusal takes some seconds, in
-   * which the node could have settled on too early an end.
-   */
-  private static void takesNothingOnceCaughtUp(Api author, List<Api> mainland, List<String> news) {
+  private static void writesOnAfterTheHiddenPage(
+      Api author, List<Api> mainland, List<String> news) {
     for (Api accuser : mainland.subList(0, 10)) {
       String verdicts = Api.verdicts(news, "attack", 1);
       within(PATIENCE)
           .until(() -> accuser.post("/v1/verdicts", verdicts, news.getFirst()).status() == 200);
     }
     within(PATIENCE).ignoreExceptions().until(() -> author.blocks().containsAll(news));
-    for (int tries = 0; tries < 3; tries++) {
-      Api.Reply reply = author.post("/v1/verdicts", Api.verdicts(LATER, "attack", 0.1), null);
-      assertThat(reply.status()).as("%s", reply).isEqualTo(503);
-    }
+    assertThat(Writer.postUntilAcknowledged(author, LATER, "later").firstSeq()).isEqualTo(3);
   }
 
   private static boolean isWritable(Api node) {
@@ -105,7 +99,7 @@ class HiddenPageIT {
   /** Of the first seat's log, and not counting its own cell. */
   private static List<Api> witnessesOfTheLargestCells(int count) {
     Roster roster = RosterFile.read(MESH.cluster().folder().roster()).roster();
-    var cells = new Cells(roster, Profile.STANDARD);
+    var cells = new Cells(roster);
     return IntStream.range(0, cells.count())
         .filter(cell -> !cells.members(cell).contains(0))
         .boxed()

@@ -8,6 +8,7 @@ import static repmesh.cli.Mesh.soonBlockedAt;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import repmesh.lab.cluster.Api;
@@ -33,9 +34,18 @@ class HostilePeersIT {
                 Trick.FAKE_TIME,
                 Trick.FLOOD_CONNECTIONS));
 
+    // It forks only to show some nodes a vote on what it has heard others say.
+    var round = new AtomicInteger();
     Mesh.within(Duration.ofMinutes(1))
-        .untilAsserted(
-            () -> nowAt(honest, node -> assertThat(credibility(node, liar.id())).isZero()));
+        .untilAsserted(() -> {
+          honest
+              .getFirst()
+              .post(
+                  "/v1/verdicts",
+                  Api.verdicts(addresses(2 + round.getAndIncrement() % 250, 20), "clear", 0.3),
+                  null);
+          nowAt(honest, node -> assertThat(credibility(node, liar.id())).isZero());
+        });
     List<String> attackers = addresses(1, 20);
     honest.subList(0, 2).forEach(node -> node.attack(attackers, 0.9));
 

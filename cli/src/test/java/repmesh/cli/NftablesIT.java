@@ -52,7 +52,7 @@ class NftablesIT {
     try (var outside = new Outside(ATTACKER, ATTACKER_V6, PARTNER);
         var edge =
             new Edge(
-                Layout.uneven(6, 3).with("core", "3"),
+                Layout.uneven(6, 3),
                 "enforce.nftables.mode=enforce",
                 "enforce.nftables.limit_datagrams=2",
                 "enforce.list.mode=enforce")) {
@@ -82,7 +82,7 @@ class NftablesIT {
     try (var outside = new Outside(ATTACKER, NEIGHBOUR, PARTNER);
         var edge =
             new Edge(
-                Layout.uneven(6, 3).with("core", "3"),
+                Layout.uneven(6, 3),
                 "enforce.nftables.mode=enforce",
                 "enforce.nftables.states=block")) {
       edge.block("203.0.113.0/24");

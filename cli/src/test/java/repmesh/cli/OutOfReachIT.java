@@ -45,7 +45,9 @@ class OutOfReachIT {
     assertThat(starter.post("/v1/verdicts", Api.verdicts(SEEN_ALONE, "attack", 1), null).status())
         .isEqualTo(503);
     assertThat(starter.state(SEEN_ALONE.getFirst())).isEqualTo("local");
-    assertThat(starter.blocks()).isEmpty();
+    assertThat(starter.blocks())
+        .as("what its one peer has a certificate for")
+        .containsExactlyElementsOf(BLOCKED);
     repmesh("log", "--all", "--config", MESH.cluster().folder().config(starter.name()))
         .failsWith(1, "cannot be fetched");
     assertThat(veteran.blocks()).containsAll(BLOCKED);

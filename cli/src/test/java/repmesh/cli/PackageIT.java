@@ -70,6 +70,13 @@ class PackageIT {
         .succeeds();
     assertThat(repmesh("log --config a.toml").succeeds().out()).contains("203.0.113.0/24");
 
+    assertThat(folder.resolve("run"))
+        .as("the sandbox forgets /dev/shm, so the boot marker is where the unit keeps it")
+        .isDirectoryRecursivelyContaining("regex:.*/[0-9a-f]{64}");
+    assertThat(root.resolve("usr/lib/systemd/system/repmesh.service"))
+        .content()
+        .contains("\nRuntimeDirectory=", "\nRuntimeDirectoryPreserve=yes");
+
     Process node = nodes.getFirst();
     assertThat(Path.of(node.info().command().orElseThrow())).startsWith(root);
     assertThat(Files.readAllLines(Path.of("/proc/" + node.pid() + "/maps")))
@@ -78,6 +85,16 @@ class PackageIT {
         .allMatch(mapping -> mapping.contains(root.toString()) || mapping.contains(" /usr/lib"));
     node.destroy();
     assertThat(node.onExit().join().exitValue()).isZero();
+  }
+
+  @Test
+  void thePackagedManualLinksOnlyToWhatIsShipped() throws IOException {
+    try (var files = Files.walk(root.resolve("usr/share/doc/repmesh"))) {
+      List<Path> pages = files.filter(file -> file.toString().endsWith(".md")).toList();
+      assertThat(pages)
+          .isNotEmpty()
+          .allSatisfy(page -> assertThat(DocumentLinksTest.brokenLinks(page)).isEmpty());
+    }
   }
 
   @ParameterizedTest
@@ -148,6 +165,7 @@ class PackageIT {
     var command = new ProcessBuilder(words).directory(folder.toFile());
     command.environment().keySet().retainAll(List.of("PATH"));
     command.environment().put("REPMESH_JAVA_OPTS", Run.QUICK_START);
+    command.environment().put("RUNTIME_DIRECTORY", folder.resolve("run").toString());
     return command;
   }
 

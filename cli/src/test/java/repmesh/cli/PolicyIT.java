@@ -25,8 +25,7 @@ import repmesh.lab.cluster.Layout;
 /** The steps of docs/policy.md, through the real commands. */
 class PolicyIT {
   @RegisterExtension
-  static final Mesh MESH =
-      new Mesh(Layout.uneven(6, 3).with("core", "3").with("enforce.list.mode", "enforce"));
+  static final Mesh MESH = new Mesh(Layout.uneven(6, 3).with("enforce.list.mode", "enforce"));
 
   @TempDir Path folder;
 

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import repmesh.lab.cluster.Api;
 import repmesh.lab.cluster.Layout;
 
-/** The runbook's way out, after a crash of the whole mesh from which a bare majority returns. */
+/** The runbook's way out, after a reboot of the whole mesh from which a bare majority returns. */
 class RecoverIT {
   @RegisterExtension static final Mesh MESH = new Mesh(Layout.uneven(5, 2));
 
@@ -21,7 +21,7 @@ class RecoverIT {
   void aBareMajorityWritesAndBlocksAgainOnTheOperatorsWordWithNoOfflineKey() {
     List<Api> back = MESH.nodes().subList(0, 3);
     back.forEach(node -> Writer.postUntilAcknowledged(node, addresses(1, 1), "before"));
-    MESH.faults().kill(names(MESH.nodes()));
+    MESH.faults().reboot(names(MESH.nodes()));
     MESH.cluster().start(names(back));
 
     for (Api node : back) {

@@ -4,22 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.cli.Run.repmesh;
 
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** That the rig works around a real node. */
 class RigIT {
-  @ParameterizedTest
-  @ValueSource(strings = {"2", "3"})
-  void theRigsNodeOutlivesAWipeAndWithholdingColludersAndMissesNoBlock(String core) {
+  @Test
+  void theRigsNodeOutlivesAWipeAndWithholdingColludersAndMissesNoBlock() {
     JsonNode report =
         rig(
-            core,
             "--nodes=50",
             "--rate=20",
             "--warmup=5",
@@ -36,12 +31,10 @@ class RigIT {
     }
   }
 
-  @ParameterizedTest
-  @CsvSource({"2, hold", "3, store"})
-  void theRigThrottlesAndRestartsItsNodeAndCountsItsMessages(String core, String toHolders) {
+  @Test
+  void theRigThrottlesAndRestartsItsNodeAndCountsItsMessages() {
     JsonNode report =
         rig(
-            core,
             "--nodes=50",
             "--rate=20",
             "--warmup=5",
@@ -58,15 +51,15 @@ class RigIT {
             "/throttle/recovered_s",
             "/restarted_to_fresh_s",
             "/messages/in/relay/mbit",
-            "/messages/out/" + toHolders + "/per_s")) {
+            "/messages/out/store/per_s")) {
       assertThat(report.at(figure).asDouble()).as(figure).isPositive().isFinite();
     }
   }
 
-  private static JsonNode rig(String core, String... options) {
+  private static JsonNode rig(String... options) {
     Object[] arguments =
         Stream.concat(Stream.of("bench", "rig", "--json"), Stream.of(options)).toArray();
-    Run run = Run.finish(Run.start(Map.of("REPMESH_CORE", core), List.of(), arguments));
+    Run run = Run.finish(Run.start(List.of(), arguments));
     return JsonMapper.shared().readTree(run.succeeds().out().lines().toList().getLast());
   }
 }

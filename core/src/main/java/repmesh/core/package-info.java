@@ -1,5 +1,2 @@
-/**
- * The rules of the mesh, with no thread, socket, file, clock or global state. {@link
- * repmesh.core.MeshNode} joins the packages below into one node.
- */
+/** What a node says of itself. The packages below hold the values and ports that the rules use. */
 package repmesh.core;

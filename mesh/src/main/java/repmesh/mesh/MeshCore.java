@@ -398,7 +398,7 @@ public final class MeshCore {
     return new Status(
         directory().get(peers.self()),
         condition(),
-        new SyncStatus(isPartial(), pool.lagMillis(), 0),
+        new SyncStatus(isPartial(), pool.lagMillis()),
         replication.obstacle() == null,
         clock.nowMillis(),
         replication.logAheadMillis(),

@@ -1,5 +1,5 @@
 /**
- * The third core, as docs/protocol.md states it. It touches no thread, socket, file, clock or
- * unseeded randomness. This package only joins the others up.
+ * The rules, as docs/protocol.md states them. They touch no thread, socket, file, clock or unseeded
+ * randomness. This package only joins the others up.
  */
 package repmesh.mesh;

@@ -1,7 +1,6 @@
 package repmesh.node;
 
 import java.util.List;
-import repmesh.core.MeshNode;
 import repmesh.core.decision.State;
 import repmesh.core.log.Prefix;
 import repmesh.core.roster.SignedRoster;
@@ -18,7 +17,7 @@ import repmesh.node.logbook.Logbook;
  */
 record Announcer(
     Events events, Enforcement enforcement, RosterCopy rosterCopy, DecisionHistory history)
-    implements MeshCore.Listener, MeshNode.Listener {
+    implements MeshCore.Listener {
   private static final Logbook LOG = Logbook.of(Announcer.class);
 
   @Override

@@ -62,10 +62,8 @@ public final class Node implements AutoCloseable {
           new LookaheadVerifier(Ed25519.verifier(), ThreadWorker.spareThreads("verify", 3));
       var own = Credentials.read(config, verifier);
       Config effective = config.under(own.roster().roster());
-      var kind = CoreKind.of(config);
-      // Before a store is made, which the key's own core would then refuse.
-      kind.tailCheck().accept(config.keyFile(), own.key().key());
-      FileDisk disk = FileDisk.open(config.dataDir(), kind.format(), this::atNextBeat);
+      CoreStart.checkTail(config.keyFile(), own.key().key());
+      FileDisk disk = FileDisk.open(config.dataDir(), this::atNextBeat);
       stops.push(disk::close);
       stops.push(() -> undo(sideRecords));
       var rosterCopy = new RosterCopy(config, own.roster());
@@ -73,12 +71,8 @@ public final class Node implements AutoCloseable {
       // Again, since the core must have stopped before its disk closes.
       stops.push(thread::close);
       network =
-          new Network(
-              thread,
-              kind.framing(),
-              own.key(),
-              new Directory(own.roster().roster()),
-              config.peerListen());
+          new Network(thread, own.key(), new Directory(own.roster().roster()), config.peerListen());
+
       stops.push(() -> runOnCore(network::close));
       var history =
           new DecisionHistory(
@@ -98,14 +92,12 @@ public final class Node implements AutoCloseable {
               this::open,
               verifier,
               announcer);
-      Core core = onCore(() -> newCore(kind, parts, tap));
+      Core core = onCore(() -> newCore(parts, tap));
       var whereabouts = Whereabouts.of(config.peerListen());
       runOnCore(() -> checkPlace(whereabouts, core));
       rosterCopy.keep(onCore(core::roster));
       onCore(core::warnings).forEach(warning -> LOG.warn("{}", warning));
-      if (core instanceof ThirdCore) {
-        history.start(core);
-      }
+      history.start(core);
       stops.push(history::close);
       enforcement.start(core);
       var sensors =
@@ -188,9 +180,9 @@ public final class Node implements AutoCloseable {
     }
   }
 
-  private static Core newCore(CoreKind kind, CoreParts parts, Tap tap) {
+  private static Core newCore(CoreParts parts, Tap tap) {
     try {
-      return kind.maker().apply(parts, tap);
+      return CoreStart.build(parts, tap);
     } catch (RefusedException e) {
       throw Credentials.explain(e);
     }

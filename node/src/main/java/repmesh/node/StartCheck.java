@@ -33,10 +33,9 @@ public final class StartCheck {
     var lastSeal = SideFile.ofLastSeal(config.keyFile(), own.key().key());
     lastSeal.requireWritable();
     SideFile.ofKeptPages(config.keyFile(), own.key().key()).requireWritable();
-    var kind = CoreKind.of(config);
-    kind.tailCheck().accept(config.keyFile(), own.key().key());
+    CoreStart.checkTail(config.keyFile(), own.key().key());
     try {
-      Directory directory = kind.members().atStart(config, own, verifier);
+      Directory directory = CoreStart.directoryAtStart(config, own, verifier);
       Reporter self = directory.placeOf(own.key().key());
       Whereabouts.of(config.peerListen()).checkKey(self, directory.roster().listed());
     } catch (RefusedException e) {

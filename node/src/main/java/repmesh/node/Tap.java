@@ -3,10 +3,7 @@ package repmesh.node;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import repmesh.core.MeshNode;
 import repmesh.core.custody.Outcome;
-import repmesh.core.host.Host;
-import repmesh.core.host.Inbox;
 import repmesh.core.log.Entry;
 import repmesh.mesh.MeshCore;
 import repmesh.mesh.host.Machine;
@@ -15,31 +12,21 @@ import repmesh.mesh.host.Machine;
 public interface Tap {
   Tap NONE = new Tap() {};
 
-  /** What the third core gets in place of the real machine. */
+  /** What the core gets in place of the real machine. */
   default Machine machine(Machine real, Executor coreThread) {
     return real;
   }
 
-  /** The third core has been built on that machine. */
+  /** The core has been built on that machine. */
   default void attach(MeshCore core) {}
 
-  /** Whether the third core gets a frame. */
+  /** Whether the core gets a frame. */
   default boolean lets(int peer, byte[] frame) {
     return true;
   }
 
-  /** Whether the tap answers a client's post in place of the third core. */
+  /** Whether the tap answers a client's post in place of the core. */
   default boolean takes(List<Entry> entries, Consumer<Outcome> done) {
     return false;
-  }
-
-  /** What the second core gets in place of the real machine. Called first. */
-  default Host host(Host real, Executor coreThread) {
-    return real;
-  }
-
-  /** What hears from peers in place of the second core. */
-  default Inbox inbox(MeshNode core) {
-    return core;
   }
 }

@@ -97,14 +97,6 @@ public final class RunningNode {
     return api == null ? byDefault() : at(api, token);
   }
 
-  /** One node of a fleet, which may have a token of its own. */
-  Endpoint inFleet(String url, @Nullable String ownToken) {
-    if (Stream.of(config, api, cluster, name).anyMatch(Objects::nonNull)) {
-      throw misuse("--fleet names the nodes, so leave out --config, --api, --cluster and --node.");
-    }
-    return at(url, ownToken == null ? token : ownToken);
-  }
-
   public Optional<Cluster> localCluster() {
     return Optional.ofNullable(cluster).map(Cluster::open);
   }

@@ -66,11 +66,6 @@ public final class ArenaCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Arena arena = arena();
-    if (studies != null && !studies.stream().allMatch(Study::canRun)) {
-      throw new ParameterException(
-          spec.commandLine(),
-          "the studies divergence and cost are of the second core: unset REPMESH_CORE");
-    }
     PrintWriter out = spec.commandLine().getOut();
     if (plots != null) {
       System.setProperty("java.awt.headless", "true");

@@ -3,7 +3,6 @@ package repmesh.cli.lab;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.concurrent.Callable;
 import me.tongfei.progressbar.ProgressBar;
@@ -13,14 +12,12 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
-import repmesh.lab.sim.ProfileChoice;
 import repmesh.lab.sim.Result;
 import repmesh.lab.sim.Scenario;
 import repmesh.lab.sim.Seeds;
 import repmesh.lab.sim.Simulation;
 import repmesh.lab.sim.Summary;
 import repmesh.lab.sim.Watchdog;
-import repmesh.lab.sim.world.CoreVersion;
 import repmesh.lab.sim.world.Trace;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
@@ -59,14 +56,6 @@ public final class SimulateCommand implements Callable<Integer> {
   Scenario scenario;
 
   @Option(
-      names = "--profile",
-      paramLabel = "NAME",
-      description =
-          "One of ${COMPLETION-CANDIDATES}. A scaled mesh of 9 to 30 seats has the samples and"
-              + " cells of a large one. Mixed scales every third seed (default: ${DEFAULT-VALUE}).")
-  ProfileChoice profiles = ProfileChoice.USUAL;
-
-  @Option(
       names = "--trace",
       paramLabel = "events|messages",
       arity = "0..1",
@@ -90,13 +79,10 @@ public final class SimulateCommand implements Callable<Integer> {
   public Integer call() {
     PrintWriter out = spec.commandLine().getOut();
     Seeds seeds = seeds();
-    CoreVersion core = core();
     var simulation =
         new Simulation(
-            core,
             scenario,
             nodes == null ? OptionalInt.empty() : OptionalInt.of(nodes),
-            profiles,
             detail == null ? Trace.NONE : new Trace(out::println, detail == Detail.MESSAGES),
             new Watchdog(Duration.ofSeconds(cpuSeconds)));
     List<Result> results;
@@ -121,12 +107,8 @@ public final class SimulateCommand implements Callable<Integer> {
     out.println(summary.describe());
     if (!summary.failures().isEmpty() && detail == null) {
       out.printf(
-          "To replay one: %srepmesh simulate --scenario %s --profile %s%s --seeds %d --trace%n",
-          core == CoreVersion.THIRD ? "REPMESH_CORE=3 " : "",
-          scenario,
-          profiles,
-          nodes == null ? "" : " --nodes " + nodes,
-          summary.failures().getFirst().seed());
+          "To replay one: repmesh simulate --scenario %s%s --seeds %d --trace%n",
+          scenario, nodes == null ? "" : " --nodes " + nodes, summary.failures().getFirst().seed());
     }
     if (json) {
       out.println(
@@ -155,25 +137,5 @@ public final class SimulateCommand implements Callable<Integer> {
       throw new ParameterException(spec.commandLine(), "--trace needs one seed, as in --seeds 7");
     }
     return seeds;
-  }
-
-  private CoreVersion core() {
-    CoreVersion core =
-        switch (Objects.requireNonNullElse(System.getenv("REPMESH_CORE"), "")) {
-          case "", "2" -> CoreVersion.SECOND;
-          case "3" -> CoreVersion.THIRD;
-          default ->
-              throw new ParameterException(spec.commandLine(), "REPMESH_CORE must be 2 or 3");
-        };
-    if (core == CoreVersion.SECOND && scenario.needsThirdCore()) {
-      throw new ParameterException(
-          spec.commandLine(), "--scenario " + scenario + " needs REPMESH_CORE=3");
-    }
-    if (core == CoreVersion.THIRD && profiles != ProfileChoice.STANDARD) {
-      throw new ParameterException(
-          spec.commandLine(),
-          "the third core is the same at every size, so it has no --profile " + profiles);
-    }
-    return core;
   }
 }

@@ -8,7 +8,8 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import repmesh.cli.client.Fleet;
+import repmesh.cli.client.RunningNode;
+import repmesh.cli.print.Result;
 import repmesh.cli.print.Table;
 import repmesh.core.bytes.MalformedException;
 import repmesh.core.log.Prefix;
@@ -18,11 +19,10 @@ import tools.jackson.databind.json.JsonMapper;
 /** {@code repmesh allow}: the networks that a node never blocks. */
 @Command(
     name = "allow",
-    description = "Keep networks from ever being blocked, on one node or on all.",
+    description = "Keep networks from being blocked at one node. For all nodes, see `policy`.",
     footerHeading = "%nExamples:%n",
     footer = {
       "  repmesh allow add 198.51.100.64/26 --note 'partner, ticket 4711'",
-      "  repmesh allow add 198.51.100.64/26 --fleet fleet.json",
       "  repmesh allow list",
       "  repmesh allow remove 198.51.100.64/26"
     })
@@ -41,33 +41,36 @@ public final class AllowCommand {
   }
 
   @Command(description = "Allow a network or an address, at once and for good.")
-  int add(
+  void add(
       @Parameters(paramLabel = "NETWORK", converter = Network.class, description = "Of any width.")
           Prefix network,
       @Option(names = "--note", defaultValue = "", paramLabel = "TEXT", description = "Why.")
           String note,
-      @Mixin Fleet fleet)
+      @Mixin RunningNode node,
+      @Mixin Result result)
       throws IOException, InterruptedException {
     String body =
         JsonMapper.shared().writeValueAsString(Map.of("prefix", network.toString(), "note", note));
-    return fleet.ask(
-        node -> JsonMapper.shared().readTree(node.post(PATH, body)), AllowCommand::outcome);
+    JsonNode answer = node.client().parse(node.post(PATH, body));
+    result.print(outcome(answer), answer);
   }
 
   @Command(description = "Take a network off the list. A block that is still held returns.")
-  int remove(
+  void remove(
       @Parameters(paramLabel = "NETWORK", converter = Network.class, description = "As listed.")
           Prefix network,
-      @Mixin Fleet fleet)
+      @Mixin RunningNode node,
+      @Mixin Result result)
       throws IOException, InterruptedException {
-    return fleet.ask(
-        node -> JsonMapper.shared().readTree(node.delete(PATH + "/" + network)),
-        answer -> network + " is off the list" + stillAllowed(answer) + ".");
+    JsonNode answer = node.client().parse(node.client().delete(PATH + "/" + network));
+    result.print(network + " is off the list" + stillAllowed(answer) + ".", answer);
   }
 
   @Command(description = "Show the allowlist.")
-  int list(@Mixin Fleet fleet) throws IOException, InterruptedException {
-    return fleet.ask(node -> node.getJson(PATH), AllowCommand::table);
+  void list(@Mixin RunningNode node, @Mixin Result result)
+      throws IOException, InterruptedException {
+    JsonNode answer = node.getJson(PATH);
+    result.print(table(answer), answer);
   }
 
   private static String outcome(JsonNode answer) {

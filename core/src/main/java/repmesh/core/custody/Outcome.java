@@ -2,7 +2,7 @@ package repmesh.core.custody;
 
 /** How a request to log entries ended. */
 public sealed interface Outcome {
-  /** The entries are sealed, and on disk at enough nodes. */
+  /** The entries are signed, and on disk at enough nodes. */
   record Acknowledged(long firstSeq, long lastSeq) implements Outcome {}
 
   /** Over the allowance. Nothing was logged. */

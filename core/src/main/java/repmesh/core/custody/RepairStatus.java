@@ -7,7 +7,7 @@ import java.util.List;
  *
  * @param repaired whether its disk holds every page of them that the mesh can still give it
  * @param logsLeft how many of them it has yet to check or to fetch
- * @param shortOfCopies those with pages that are on fewer than three disks within reach, or that
- *     too few vouch for and that it has stopped waiting for
+ * @param shortOfCopies those of which it has lacked pages for a while, and its own if too few of
+ *     its holders are in reach
  */
 public record RepairStatus(boolean repaired, int logsLeft, List<Integer> shortOfCopies) {}

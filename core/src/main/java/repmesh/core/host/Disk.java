@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 public interface Disk {
   long SOON_MILLIS = 25;
 
-  /** Whole sealed pages, kept until an operator archives them. Covered by {@link #sync}. */
+  /** Whole pages, kept until an operator archives them. Covered by {@link #sync}. */
   Shelf vault();
 
   /** Replaces a named value, atomically. Covered by {@link #sync}. Some change with every page. */

@@ -3,9 +3,7 @@ package repmesh.core.roster;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.ints.IntLists;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
@@ -16,6 +14,9 @@ import java.util.function.IntPredicate;
  * works out the same from the same roster.
  */
 public final class Cells {
+  private static final int FEWEST_WITNESSES = 16;
+  private static final int MOST_WITNESSES = 40;
+
   private final List<IntList> cells = new ArrayList<>();
   private final int[] cellOfRow;
 
@@ -25,9 +26,9 @@ public final class Cells {
   /** By row and cell, each plus one, or 0 until it is asked for. Threads that race agree. */
   private final int[] witnesses;
 
-  public Cells(Roster roster, Profile profile) {
+  public Cells(Roster roster) {
     int seats = roster.seatCount();
-    double size = (double) seats / profile.witnessesFor(seats);
+    double size = (double) seats / witnessesFor(seats);
     var sites = new TreeMap<String, IntList>();
     seatOfRow = roster.rows().stream().mapToInt(Reporter::seat).toArray();
     roster.seats().stream()
@@ -61,30 +62,10 @@ public final class Cells {
     }
   }
 
-  private Cells(Cells parts, int count) {
-    seatOfRow = parts.seatOfRow;
-    int[] joined = new int[parts.count()];
-    int seats = parts.cells.stream().mapToInt(IntList::size).sum();
-    int placed = 0;
-    for (int part = 0; part < parts.count(); part++) {
-      if (placed * count >= cells.size() * seats) {
-        cells.add(new IntArrayList());
-      }
-      cells.getLast().addAll(parts.members(part));
-      joined[part] = cells.size() - 1;
-      placed += parts.members(part).size();
-    }
-    cells.replaceAll(IntLists::unmodifiable);
-    witnesses = new int[seatOfRow.length * cells.size()];
-    cellOfRow = Arrays.stream(parts.cellOfRow).map(part -> joined[part]).toArray();
-  }
-
-  /**
-   * Joins neighbours until there are at most so many. The first in line of a joined cell is also
-   * the first of its own part, so it is still a witness.
-   */
-  Cells joinedInto(int count) {
-    return count >= count() ? this : new Cells(this, count);
+  /** How many witnesses to aim for. Uneven sites can make it a few more or fewer. */
+  private static int witnessesFor(int seats) {
+    long balanced = (long) Math.ceil(0.75 * Math.sqrt(seats));
+    return Math.min(seats, Math.clamp(balanced, FEWEST_WITNESSES, MOST_WITNESSES));
   }
 
   public int count() {
@@ -132,21 +113,6 @@ public final class Cells {
       }
     }
     return first;
-  }
-
-  /**
-   * Whether the cells whose witness of the author's log is {@code among} some seats have more than
-   * half the seats. A seat stands for its own cell, since it holds its pages too.
-   */
-  public boolean areMostWitnesses(Reporter author, IntPredicate among) {
-    int balance = 0;
-    for (int cell = 0; cell < count(); cell++) {
-      boolean counts =
-          (author.isSeated() && cell == cellOf(author))
-              || among.test(witness(cell, author.number()));
-      balance += (counts ? 1 : -1) * members(cell).size();
-    }
-    return balance > 0;
   }
 
   private void split(IntList seats, double size) {

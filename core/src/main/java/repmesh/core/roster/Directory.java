@@ -14,15 +14,12 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Everyone a node knows of: a roster, and the guests of its seats. Immutable. */
 public final class Directory {
   private final Roster roster;
-  private final Profile profile;
-  private final Cells witnessGroups;
   private final Cells cells;
 
   /** In the order in which they came. */
@@ -39,19 +36,12 @@ public final class Directory {
   private final Map<Key, List<Reporter>> sharingAKey = new TreeMap<>();
 
   public Directory(Roster roster) {
-    this(roster, Profile.STANDARD);
+    this(roster, new Cells(roster), Map.of());
   }
 
-  public Directory(Roster roster, Profile profile) {
-    this(roster, profile, new Cells(roster, profile), Map.of());
-  }
-
-  private Directory(
-      Roster roster, Profile profile, Cells witnessGroups, Map<Integer, Invitation> invitations) {
+  private Directory(Roster roster, Cells cells, Map<Integer, Invitation> invitations) {
     this.roster = roster;
-    this.profile = profile;
-    this.witnessGroups = witnessGroups;
-    this.cells = witnessGroups.joinedInto(profile.mostCells());
+    this.cells = cells;
     this.invitations = invitations;
     this.rows = roster.rows().toArray(Reporter[]::new);
     roster.rows().forEach(this::list);
@@ -73,7 +63,7 @@ public final class Directory {
   }
 
   public Directory with(Roster next) {
-    return new Directory(next, profile, new Cells(next, profile), invitations);
+    return new Directory(next, new Cells(next), invitations);
   }
 
   /**
@@ -83,7 +73,7 @@ public final class Directory {
   public Directory with(List<Invitation> more) {
     var next = new LinkedHashMap<>(invitations);
     more.forEach(invitation -> next.putIfAbsent(invitation.number(), invitation));
-    return new Directory(roster, profile, witnessGroups, next);
+    return new Directory(roster, cells, next);
   }
 
   /** Signs an invitation for the sponsor's next free place, or repeats the one the key has. */
@@ -113,19 +103,7 @@ public final class Directory {
     return roster;
   }
 
-  public Profile profile() {
-    return profile;
-  }
-
-  /**
-   * Each has one witness of each log. They are the cells, unless a scaled-down profile has joined
-   * several into each cell.
-   */
-  public Cells witnessGroups() {
-    return witnessGroups;
-  }
-
-  /** Those who relay news to each other. */
+  /** Those who relay pages to each other. Each cell has one witness of each log. */
   public Cells cells() {
     return cells;
   }
@@ -157,12 +135,6 @@ public final class Directory {
     return first == null
         ? List.of()
         : Collections.unmodifiableList(sharingAKey.getOrDefault(key, List.of(first)));
-  }
-
-  /** Whether the reporter's key has begun a log under another number. */
-  public boolean hasAnotherLog(int number, IntPredicate hasBegun) {
-    return withKey(get(number).key()).stream()
-        .anyMatch(other -> other.number() != number && hasBegun.test(other.number()));
   }
 
   /** Throws {@link RefusedException} if a row that is new in the roster has a guest's key. */

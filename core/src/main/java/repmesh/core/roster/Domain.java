@@ -8,13 +8,10 @@ import repmesh.core.bytes.Hash;
 public enum Domain {
   ROSTER,
   INVITATION,
-  CLAIM,
-  DRAFT,
+  /** Of a page in the format before the present one. */
   SEAL,
   PROOF,
-  WENT_BACK,
-
-  /** Never sent: the signature is the secret from which a node draws its sample. */
+  /** Never sent: the signature is the secret from which a node makes its private draws. */
   SAMPLE,
   HANDOVER;
 

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.ToLongFunction;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.Hash;
@@ -235,36 +234,10 @@ public final class Roster {
     return (seats - 1) / 5;
   }
 
-  /** The same by credibility: the seats that may have lost theirs, and under 20% of the rest. */
-  public static int liarsOfAnyWeightAmong(int seats) {
-    int fallen = liarsAmong(seats);
-    return fallen + liarsAmong(seats - fallen);
-  }
-
-  /** The highest figure that more than half the seats have reached. */
-  public long reachedByMost(ToLongFunction<Reporter> figure) {
-    long[] figures = seats.stream().mapToLong(figure).sorted().toArray();
-    return figures[(figures.length - 1) / 2];
-  }
-
   /** Whether the same keys count in both. */
   @SuppressWarnings("ReferenceEquality")
   public boolean hasTheSeatsOf(Roster other) {
     return this == other || numbersOfSeats().equals(other.numbersOfSeats());
-  }
-
-  /** When the first seat began to count that does not in the earlier roster, if there is one. */
-  public long firstJoinedAfter(Roster earlier) {
-    return joinedAfter(earlier).stream()
-        .mapToLong(Reporter::countsFromMillis)
-        .reduce(Long.MAX_VALUE, Math::min);
-  }
-
-  /** The seats that count here, and under no key in the earlier roster. */
-  private List<Reporter> joinedAfter(Roster earlier) {
-    var known = new BitSet();
-    earlier.seats.forEach(seat -> known.set(seat.seat()));
-    return seats.stream().filter(seat -> !known.get(seat.seat())).toList();
   }
 
   private List<Integer> numbersOfSeats() {

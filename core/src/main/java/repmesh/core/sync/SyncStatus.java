@@ -5,6 +5,5 @@ package repmesh.core.sync;
  *
  * @param partial whether it lacks evidence, so that its tallies may be too low
  * @param lagMillis how long ago it last held all that there was to decide, or else started
- * @param laneMembers how many seats its decision lane asks
  */
-public record SyncStatus(boolean partial, long lagMillis, int laneMembers) {}
+public record SyncStatus(boolean partial, long lagMillis) {}

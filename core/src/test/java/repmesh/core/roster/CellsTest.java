@@ -16,7 +16,7 @@ class CellsTest {
   void everySeatIsInOneCellAndCellsAreOfLikeSize(
       @ForAll @Size(min = 4, max = 60) List<@IntRange(min = 1, max = 150) Integer> sites) {
     Roster roster = Seats.roster(sites.stream().mapToInt(size -> size).toArray()).retire("s0");
-    var cells = new Cells(roster, Profile.STANDARD);
+    var cells = new Cells(roster);
 
     var placed = new ArrayList<Integer>();
     for (int cell = 0; cell < cells.count(); cell++) {
@@ -35,8 +35,8 @@ class CellsTest {
   void aNewKeyMovesNoWitnessButItself() {
     Roster before = Seats.roster(20, 15, 9);
     Roster after = before.rotate("s3", Seats.signer(99).key());
-    var old = new Cells(before, Profile.STANDARD);
-    var cells = new Cells(after, Profile.STANDARD);
+    var old = new Cells(before);
+    var cells = new Cells(after);
 
     for (int log = 4; log < before.seatCount(); log++) {
       for (int cell = 0; cell < old.count(); cell++) {
@@ -48,50 +48,20 @@ class CellsTest {
 
   @Example
   void inASmallMeshEveryoneIsACell() {
-    assertThat(new Cells(Seats.roster(3), Profile.STANDARD).count()).isEqualTo(3);
-    assertThat(new Cells(Seats.roster(10, 5, 1), Profile.STANDARD).count()).isEqualTo(16);
-  }
-
-  @Example
-  void aScaledDownProfileGivesASmallMeshCellsOfManyMembersInEveryRoster() {
-    var directory = new Directory(Seats.roster(12), Profile.scaledDown(7, 3, 1));
-    assertThat(directory.cells().members(0).size()).isEqualTo(4);
-    assertThat(directory.witnessGroups().count()).isEqualTo(12);
-    assertThat(directory.with(Seats.roster(18)).cells().members(0).size()).isBetween(6, 7);
-  }
-
-  @Property(tries = 50)
-  void aJoinedCellHasItsSeatsOnceAndRelaysEachLogThroughAWitness(
-      @ForAll @Size(min = 3, max = 8) List<@IntRange(min = 1, max = 9) Integer> sites,
-      @ForAll @IntRange(min = 1, max = 5) int count) {
-    Roster roster = Seats.roster(sites.stream().mapToInt(size -> size).toArray());
-    var directory = new Directory(roster, Profile.scaledDown(7, count, 1));
-    Cells cells = directory.cells();
-    Cells groups = directory.witnessGroups();
-
-    assertThat(cells.count()).isBetween(1, count);
-    assertThat(IntStream.range(0, cells.count()).map(cell -> cells.members(cell).size()).sum())
-        .isEqualTo(roster.seatCount());
-    for (Reporter seat : roster.seats()) {
-      assertThat(cells.members(cells.cellOf(seat)).contains(seat.number())).isTrue();
-      for (int cell = 0; cell < cells.count(); cell++) {
-        int relay = cells.witness(cell, seat.number());
-        assertThat(groups.witness(groups.cellOf(directory.get(relay)), seat.number()))
-            .isEqualTo(relay);
-      }
-    }
+    assertThat(new Cells(Seats.roster(3)).count()).isEqualTo(3);
+    assertThat(new Cells(Seats.roster(10, 5, 1)).count()).isEqualTo(16);
   }
 
   @Example
   void aLargeMeshHasAboutFortyCells() {
     int[] uneven = IntStream.rangeClosed(1, 40).map(rank -> 700 / rank).toArray();
 
-    assertThat(new Cells(Seats.roster(uneven), Profile.STANDARD).count()).isBetween(35, 45);
+    assertThat(new Cells(Seats.roster(uneven)).count()).isBetween(35, 45);
   }
 
   @Example
   void membersShareTheLogsEvenlyAndNoneWitnessesItsOwn() {
-    var cells = new Cells(Seats.roster(160), Profile.STANDARD);
+    var cells = new Cells(Seats.roster(160));
     int[] logs = new int[160];
     for (int log = 0; log < 10_000; log++) {
       int witness = cells.witness(0, log);
@@ -106,7 +76,7 @@ class CellsTest {
 
   @Example
   void standInsComeInTurnWithTheAuthorLast() {
-    var cells = new Cells(Seats.roster(160), Profile.STANDARD);
+    var cells = new Cells(Seats.roster(160));
     var line = new ArrayList<Integer>();
     for (int i = 0; i <= cells.members(0).size(); i++) {
       line.add(cells.firstInLine(0, 3, member -> !line.contains(member)));

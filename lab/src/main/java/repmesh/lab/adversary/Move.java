@@ -6,7 +6,7 @@ import java.util.Set;
 import java.util.random.RandomGenerator;
 import repmesh.lab.hostile.Trick;
 
-/** What the third core's liars can do. They play many at once. */
+/** What liars can do. They play many at once. */
 public enum Move {
   /** Sends nothing. */
   SILENT(8),
@@ -86,7 +86,7 @@ public enum Move {
     return moves;
   }
 
-  /** What a trick against the second core comes to against the third. */
+  /** The moves that play a trick. */
   static List<Move> of(Trick trick) {
     return switch (trick) {
       case SMEAR -> List.of(SMEAR);

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
-import repmesh.lab.arena.play.Viewer;
 
 /** A question that the arena answers. */
 public enum Study {
@@ -31,18 +30,9 @@ public enum Study {
   /** And when only a desk confirms, hours late? */
   DESK,
   /** How far can false confirmations move an honest sensor? */
-  LEVER,
-  /** How far do nodes' weights differ, after delays, cuts and restarts? */
-  DIVERGENCE,
-  /** What does it cost to keep credibility current? This one is timed. */
-  COST;
+  LEVER;
 
   public static final List<Study> USUAL = List.of(ATTACKS, PROMISE, CAUGHT);
-
-  /** Two studies save and adopt credibility, which the third core never does. */
-  public boolean canRun() {
-    return !Viewer.IS_THIRD_CORE || (this != DIVERGENCE && this != COST);
-  }
 
   public Table run(Arena arena) {
     return switch (this) {
@@ -58,8 +48,6 @@ public enum Study {
       case CAUGHT -> Learning.caught(arena);
       case SPARSE -> Learning.sparse(arena);
       case DESK -> SlowDesk.run(arena);
-      case DIVERGENCE -> Divergence.run(arena);
-      case COST -> Cost.run(arena);
     };
   }
 

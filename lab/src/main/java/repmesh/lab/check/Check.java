@@ -27,7 +27,6 @@ import repmesh.lab.cluster.Faults;
 import repmesh.lab.cluster.Layout;
 import repmesh.lab.cluster.Member;
 import repmesh.lab.hostile.Trick;
-import repmesh.node.config.Config;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -148,7 +147,7 @@ public record Check(Path folder, Duration length, int rate, long seed, Consumer<
         known.patience().toMillis(),
         known.mayLose(),
         timesOutages,
-        Config.load(cluster.folder().config(members.getFirst().name())).core() == 3);
+        true);
   }
 
   private void keepOutput(Cluster cluster) throws IOException {

@@ -96,11 +96,6 @@ final class Founding {
 
   private static Settings settings(Layout layout) {
     var settings = new Settings();
-    // Runs every tool of the lab on another core: see the key in Config.
-    String core = System.getenv("REPMESH_CORE");
-    if (core != null && !core.isEmpty()) {
-      settings.override(List.of("core=" + core));
-    }
     layout
         .settings()
         .forEach((key, value) -> {

@@ -109,15 +109,10 @@ public final class Demo {
         "%s will lie. They hold %s of the seats, and no node knows."
             .formatted(names(liars), percent(LIARS_SHARE)));
     Duration toBlock = anAttack();
-    // Only the third core certifies, and only it limits.
-    if (honest.getFirst().prefix(ATTACKER).has("certified")) {
-      aScanAtAFewSites();
-    }
+    aScanAtAFewSites();
     aSmear();
     aWhitewash();
-    if (honest.getFirst().prefix(ATTACKER).has("certified")) {
-      DeskScene.play(narrator, cluster.folder(), liars.getFirst(), honest);
-    }
+    DeskScene.play(narrator, cluster.folder(), liars.getFirst(), honest);
     double liarsCredibility = theLiarsAreCaught();
     twoNodesDie();
     return new Figures(toBlock.toMillis(), liarsCredibility, narrator.claims());

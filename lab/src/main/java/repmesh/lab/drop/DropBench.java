@@ -15,7 +15,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import repmesh.core.MeshNode;
 import repmesh.core.log.Prefix;
 import repmesh.lab.cluster.Api;
 import repmesh.lab.cluster.BlockFeed;
@@ -24,6 +23,7 @@ import repmesh.lab.cluster.ClusterException;
 import repmesh.lab.cluster.Layout;
 import repmesh.lab.cluster.Namespace;
 import repmesh.lab.cluster.Wait;
+import repmesh.mesh.MeshCore;
 
 /**
  * Three nodes, of which any one is a quorum: one accuses, one enforces, and one does neither, to
@@ -80,7 +80,7 @@ public final class DropBench {
   private void load() throws IOException {
     long startNanos = System.nanoTime();
     while (used.get() < plan.loaded) {
-      accuse(draw(Math.min(MeshNode.MAX_REQUEST, plan.loaded - used.get())));
+      accuse(draw(Math.min(MeshCore.MAX_REQUEST, plan.loaded - used.get())));
     }
     Api enforcer = cluster.api(ENFORCER);
     if (!Wait.until(LOADING, () -> enforced(enforcer) >= plan.loaded)) {

@@ -11,7 +11,6 @@ import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
-import repmesh.lab.sim.world.CoreVersion;
 import repmesh.lab.sim.world.Machine;
 import repmesh.lab.sim.world.Physics;
 import repmesh.lab.sim.world.Trace;
@@ -79,8 +78,7 @@ public final class Spread {
 
   private static World start(int sites, int seatCount, SplittableRandom random) {
     List<Integer> seats = IntStream.range(0, seatCount).mapToObj(seat -> seat % sites).toList();
-    var world =
-        new World(CoreVersion.THIRD, seats, Rules.DEFAULT, Physics.TYPICAL, random, Trace.NONE);
+    var world = new World(seats, Rules.DEFAULT, Physics.TYPICAL, random, Trace.NONE);
     world.members().forEach(Machine::start);
     if (!world
         .timeline()

@@ -72,45 +72,4 @@ public enum Trick {
   public String toString() {
     return name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
-
-  Tactic tactic(Means means) {
-    return switch (this) {
-      case SMEAR -> Voting.smear(means);
-      case WHITEWASH -> Voting.whitewash(means);
-      case PILE_ON -> Voting.pileOn(means);
-      case ECHO -> Voting.echo(means);
-      case DROP_PAGES -> Withholding.dropPages(means);
-      case DELAY_PAGES -> Withholding.delay(means, Withholding::carriesNews);
-      case SPOIL_SEALS -> Withholding.spoilSeals(means);
-      case DAWDLE -> Withholding.delay(means, _ -> true);
-      case ECLIPSE -> Withholding.eclipse(means);
-      case FORK -> Ghostwriting.fork(means);
-      case FORK_UNSEALED -> Ghostwriting.forkUnsealed(means);
-      case REWRITE_PAST -> new Rewriting(means);
-      case SHOW_TO_ONE -> Ghostwriting.showToOne(means);
-      case LAST_MOMENT -> Ghostwriting.lastMoment(means);
-      case SKIP_PAGES -> Ghostwriting.skipPages(means);
-      case FALSE_NOTICES -> Ghostwriting.falseNotices(means);
-      case FALSE_QUORUMS -> Ghostwriting.falseQuorums(means);
-      case TWIN_GUESTS -> Ghostwriting.twinGuests(means);
-      case FORGE -> new Forging(means);
-      case FORGE_EXCERPTS -> Quoting.forge(means);
-      case LEAVE_UNTOLD -> Quoting.leaveUntold(means);
-      case REPLAY -> new Replaying(means);
-      case STORE_NOTHING -> FalseWitness.storeNothing(means);
-      case LIE_ABOUT_TAILS -> FalseWitness.lieAboutTails(means);
-      case LIE_IN_SNAPSHOTS -> new FalseSnapshots(means);
-      case HIDE_DECISIONS -> FalseSnapshots.hideDecisions(means);
-      case MISDATE -> Ghostwriting.misdate(means);
-      case FAKE_TIME -> Faking.clock(means);
-      case FAKE_HEARTBEATS -> Faking.heartbeats(means);
-      case HIDE_FROM_CELL -> FalseCellmate.hide(means);
-      case CROWD_CELL -> FalseCellmate.crowd(means);
-      case READ_SLOWLY -> Flooding.readSlowly(means);
-      case FLOOD_PAGES -> Ghostwriting.flood(means);
-      case FLOOD_PREFIXES -> Flooding.prefixes(means);
-      case FLOOD_REQUESTS -> Flooding.requests(means);
-      case FLOOD_CONNECTIONS -> Flooding.connections(means);
-    };
-  }
 }

@@ -3,19 +3,12 @@ package repmesh.lab.rig;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.security.SecureRandom;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import repmesh.core.bytes.Hash;
-import repmesh.core.gossip.Followers;
-import repmesh.core.host.BesideKey;
-import repmesh.core.host.Disk;
-import repmesh.core.host.Host;
-import repmesh.core.host.Links;
-import repmesh.core.host.Self;
 import repmesh.core.roster.Cells;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Verifier;
@@ -105,11 +98,6 @@ final class Cast {
     return isHonest(seat) ? 0 : collusion.floodPerSecond();
   }
 
-  /** Colluders that are out to cost the mesh something tell their cold verdicts too. */
-  boolean tellsEverything(int seat) {
-    return !isHonest(seat) && (collusion.keepsWarm() || collusion.floodPerSecond() > 0);
-  }
-
   boolean witnesses(int seat, int log) {
     return witnesses[cellOf(seat)][log] == seat;
   }
@@ -137,14 +125,6 @@ final class Cast {
     return witnesses(node, log);
   }
 
-  /** What the core's classes need, to act for a seat. */
-  Self self(int seat, Links links, Disk disk, RandomGenerator dice) {
-    var host = new Host(clock, links, disk, BesideKey.inMemory(), key(seat), verifier, dice);
-    var self = new Self(host, seat, directory, _ -> {});
-    self.setTimeAtStart(self.wallTimeAtStart());
-    return self;
-  }
-
   RandomGenerator random() {
     return random;
   }
@@ -159,42 +139,6 @@ final class Cast {
     long roundTrip =
         NEAREST_ROUND_TRIP_MILLIS + scatter(Math.min(here, there), Math.max(here, there), spread);
     return Math.ceilDiv(roundTrip, 2);
-  }
-
-  /** From a draft to its seal: until cells with most of the seats have answered. */
-  long custodyMillis(int author) {
-    List<Integer> nearestFirst =
-        IntStream.range(0, cells.count())
-            .mapToObj(cell -> witnesses[cell][author])
-            .sorted(Comparator.comparingLong(witness -> oneWayMillis(author, witness)))
-            .toList();
-    int covered = 0;
-    int last = author;
-    for (int i = 0; covered * 2 <= seats(); i++) {
-      last = nearestFirst.get(i);
-      covered += cells.members(cellOf(last)).size();
-    }
-    return 2 * oneWayMillis(author, last) + SYNC_MILLIS;
-  }
-
-  /**
-   * From a seal until a seat will pass the page on: it comes by the witness in that seat's cell,
-   * whose bundle it waits for. The wait is the same for every page of a log, to keep their order.
-   */
-  long hearingMillis(int seat, int log) {
-    if (seat == log) {
-      return 0;
-    }
-    int cell = cellOf(seat);
-    long bundle = Math.max(1, Followers.bundleMillis(cells.members(cell).size()));
-    return oneWayMillis(log, seat)
-        + (witnesses[cell][log] == seat ? 0 : scatter(seat, log, bundle))
-        + relayDelayMillis(seat);
-  }
-
-  /** The same for a seat that is neither near nor far. */
-  long usualHearingMillis() {
-    return usualOneWayMillis() + Followers.bundleMillis(seats() / cells.count()) / 2;
   }
 
   private static long scatter(int one, int other, long bound) {

@@ -27,10 +27,8 @@ import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.roster.Key;
-import repmesh.core.wire.Message;
 import repmesh.mesh.wire.MessageType;
 import repmesh.node.config.Address;
-import repmesh.node.net.Framing;
 import repmesh.node.net.Tls;
 
 /**
@@ -69,14 +67,12 @@ final class Exchange implements AutoCloseable {
       Executors.newFixedThreadPool(2, new DefaultThreadFactory("rig-tls", true));
   private final EventLoop loop = group.next();
   private final Cast cast;
-  private final Framing framing;
   private final Strand wire;
   private final List<Station> stations;
   private final Line.Listener listener;
 
-  Exchange(Cast cast, Framing framing, Pulse pulse, Line.Listener listener) {
+  Exchange(Cast cast, Pulse pulse, Line.Listener listener) {
     this.cast = cast;
-    this.framing = framing;
     this.wire = new Strand(loop, pulse.wireLate, pulse);
     this.listener = listener;
     Key nodeKey = cast.key(cast.node).key();
@@ -84,7 +80,7 @@ final class Exchange implements AutoCloseable {
         IntStream.range(0, cast.seats())
             .mapToObj(seat ->
                 new Station(
-                    new Tls(cast.key(seat), framing.protocol(), cast.meshId(), nodeKey::equals),
+                    new Tls(cast.key(seat), MessageType.PROTOCOL, cast.meshId(), nodeKey::equals),
                     Address.parse(cast.directory.get(seat).address()).resolve()))
             .toList();
   }
@@ -149,10 +145,6 @@ final class Exchange implements AutoCloseable {
     List.copyOf(station.lines).forEach(Line::close);
   }
 
-  void send(int seat, Message message) {
-    call(seat, line -> line.send(message));
-  }
-
   void send(int seat, byte[] frame) {
     call(seat, line -> line.send(frame));
   }
@@ -196,8 +188,7 @@ final class Exchange implements AutoCloseable {
   private void open(int seat, Channel channel, boolean dialled) {
     Station station = stations.get(seat);
     var events = new Events(station);
-    var line =
-        new Line(seat, framing, channel, dialled, cast.oneWayMillis(seat, cast.node), wire, events);
+    var line = new Line(seat, channel, dialled, cast.oneWayMillis(seat, cast.node), wire, events);
     station.lines.add(line);
     channel.config().setWriteBufferWaterMark(CONGESTED);
     channel.closeFuture().addListener(_ -> events.down(line));

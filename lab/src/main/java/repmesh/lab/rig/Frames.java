@@ -7,7 +7,7 @@ import repmesh.mesh.time.Certainty;
 import repmesh.mesh.time.Echo;
 import repmesh.mesh.time.Probe;
 
-/** The third core's frames, for seats that have no core of their own. */
+/** Frames for seats that have no core of their own. */
 final class Frames {
   private Frames() {}
 

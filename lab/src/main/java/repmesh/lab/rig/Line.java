@@ -8,22 +8,15 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.handler.timeout.IdleState;
 import io.netty.handler.timeout.IdleStateEvent;
-import repmesh.core.host.Links;
-import repmesh.core.roster.Directory;
-import repmesh.core.wire.Message;
-import repmesh.core.wire.Wire;
-import repmesh.node.net.Framing;
+import repmesh.mesh.wire.MessageType;
 
 /** A simulated seat's end of one connection to the real node. Messages are delayed both ways. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the connection.
-final class Line extends SimpleChannelInboundHandler<ByteBuf> implements Links {
+final class Line extends SimpleChannelInboundHandler<ByteBuf> {
   private static final String KEEP_ALIVE = "KeepAlive";
 
   /** A real peer drops what it cannot queue, and so bounds its memory. */
   private static final long MOST_UNSENT_BYTES = 4 << 20;
-
-  /** A real peer is four times as patient with a node that asks it, and that it does not ask. */
-  private static final int SILENCES_OF_A_READER = 4;
 
   /** Hears what happens on lines. */
   interface Listener {
@@ -34,27 +27,21 @@ final class Line extends SimpleChannelInboundHandler<ByteBuf> implements Links {
 
   final int seat;
 
-  private final Framing framing;
   private final Channel channel;
   private final boolean dialled;
   private final long delayMillis;
   private final Strand wire;
   private final Listener listener;
   private boolean up;
-  private boolean asks;
-  private boolean isAsked;
-  private int silences;
 
   Line(
       int seat,
-      Framing framing,
       Channel channel,
       boolean dialled,
       long delayMillis,
       Strand wire,
       Listener listener) {
     this.seat = seat;
-    this.framing = framing;
     this.channel = channel;
     this.dialled = dialled;
     this.delayMillis = delayMillis;
@@ -62,13 +49,8 @@ final class Line extends SimpleChannelInboundHandler<ByteBuf> implements Links {
     this.listener = listener;
   }
 
-  void send(Message message) {
-    send(Wire.encode(message));
-  }
-
   void send(byte[] frame) {
-    asks |= framing.hasAnUrgentAnswer(frame);
-    delay(() -> write(framing.kindOf(frame), frame));
+    delay(() -> write(String.valueOf(MessageType.of(frame)), frame));
   }
 
   boolean isUp() {
@@ -79,24 +61,6 @@ final class Line extends SimpleChannelInboundHandler<ByteBuf> implements Links {
     channel.pipeline().firstContext().close();
   }
 
-  @Override
-  public void send(int peer, Message message) {
-    send(message);
-  }
-
-  @Override
-  public boolean isUp(int peer) {
-    return isUp();
-  }
-
-  @Override
-  public boolean isCongested(int peer) {
-    return !channel.isWritable();
-  }
-
-  @Override
-  public void admit(Directory directory) {}
-
   /** The end that accepts speaks first, and a link is up from then. */
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
@@ -105,10 +69,7 @@ final class Line extends SimpleChannelInboundHandler<ByteBuf> implements Links {
       comeUp();
     } else if (event instanceof IdleStateEvent idle && up) {
       if (idle.state() == IdleState.READER_IDLE) {
-        silences = idle.isFirst() ? 1 : silences + 1;
-        if (silences >= (isAsked && !asks ? SILENCES_OF_A_READER : 1)) {
-          close();
-        }
+        close();
       } else {
         write(KEEP_ALIVE, new byte[0]);
       }
@@ -143,8 +104,7 @@ final class Line extends SimpleChannelInboundHandler<ByteBuf> implements Links {
   }
 
   private void receive(byte[] frame) {
-    isAsked |= framing.hasAnUrgentAnswer(frame);
-    wire.pulse().fromNode.add(framing.kindOf(frame), frame.length);
+    wire.pulse().fromNode.add(String.valueOf(MessageType.of(frame)), frame.length);
     listener.receive(this, frame);
   }
 

@@ -15,7 +15,6 @@ import repmesh.lab.cluster.Folder;
 import repmesh.lab.traffic.Event;
 import repmesh.lab.traffic.Fault;
 import repmesh.lab.traffic.Trace;
-import repmesh.node.config.Config;
 import repmesh.node.config.KeyFile;
 import repmesh.node.config.RosterFile;
 
@@ -50,12 +49,12 @@ public final class Rig implements AutoCloseable {
   private final Trace trace;
   private final Pulse pulse = new Pulse();
   private final Cast cast;
-  private final SimulatedSeats seats;
+  private final ThirdCoreSeats seats;
   private final List<TracePlayer> players = new ArrayList<>();
   private final BitSet[] refused;
 
   /**
-   * Starts listening and sealing heartbeats.
+   * Starts listening and signing heartbeats.
    *
    * @param node the seat that is left to a real node
    * @param tap sees every event of the others, on several threads and ahead of its time
@@ -77,10 +76,7 @@ public final class Rig implements AutoCloseable {
             trace.sensors().stream().map(seat -> KeyFile.read(folder.key(seat.name()))).toList(),
             node,
             collusion);
-    seats =
-        Config.load(folder.config(trace.sensors().get(node).name())).core() == 2
-            ? new SecondCoreSeats(cast, trace.faults(), folder.dir().resolve("view"), pulse)
-            : new ThirdCoreSeats(cast, roster, pulse);
+    seats = new ThirdCoreSeats(cast, roster, pulse);
     refused = new BitSet[cast.seats()];
     refused[node] = new BitSet();
     int count =
@@ -106,7 +102,7 @@ public final class Rig implements AutoCloseable {
 
   /** Plays the trace from the given reading of {@link System#nanoTime}, and its kills. */
   public void playFrom(long startNanos) {
-    seats.open();
+
     long delayMillis = TimeUnit.NANOSECONDS.toMillis(startNanos - System.nanoTime());
     // Rounded up twice, since a verdict that came early could make a block look false.
     long fromMillis = cast.clock.uptimeMillis() + delayMillis + 2;

@@ -25,10 +25,9 @@ import repmesh.mesh.replication.Receipt;
 import repmesh.mesh.replication.Store;
 import repmesh.mesh.time.Probe;
 import repmesh.mesh.wire.MessageType;
-import repmesh.node.net.MeshFraming;
 
-/** The simulated seats as a real node of the third core meets them. */
-final class ThirdCoreSeats implements SimulatedSeats, Line.Listener {
+/** The simulated seats as a real node meets them. */
+final class ThirdCoreSeats implements AutoCloseable, Line.Listener {
   // A node draws so many of each, and so on average is drawn by as many.
   private static final int KEEPERS = 18;
 
@@ -62,19 +61,19 @@ final class ThirdCoreSeats implements SimulatedSeats, Line.Listener {
     keptByNode = draw(KEEPERS);
     markedByNode = draw(Math.min(SAMPLE, cast.directory.roster().seatCount()) * 9 / 16);
     timingCellmate = cast.simulated().filter(this::isCellmate).findFirst().orElse(cast.node);
-    exchange = new Exchange(cast, new MeshFraming(), pulse, this);
+    exchange = new Exchange(cast, pulse, this);
     relay = new CellRelay(cast, exchange);
     sweeping = new SweepingSeats(cast, exchange);
     core = new SharedCore(cast, roster, this::isHeldByNode, relay::forward, pulse);
   }
 
-  @Override
-  public TracePlayer.Authors authors(List<Integer> seats) {
+  /** Call k of n is for the seats of the cells whose numbers leave k when divided by n. */
+  TracePlayer.Authors authors(List<Integer> seats) {
     return new Authors(seats);
   }
 
-  @Override
-  public void start() {
+  /** Starts listening, once every seat has its author. */
+  void start() {
     exchange.start();
     core.start();
     sweeping.start();
@@ -83,13 +82,12 @@ final class ThirdCoreSeats implements SimulatedSeats, Line.Listener {
     }
   }
 
-  @Override
-  public void crash(List<Integer> seats, long killMillis, long restartMillis) {
+  void crash(List<Integer> seats, long killMillis, long restartMillis) {
     exchange.crash(seats, killMillis, restartMillis, this::probe);
   }
 
-  @Override
-  public CompletableFuture<int[]> weights() {
+  /** Each seat's weight, in thousandths. */
+  CompletableFuture<int[]> weights() {
     return core.weights();
   }
 

@@ -3,10 +3,9 @@
  * real sending policy, and speaks to the node for any of them over real sockets. It judges nothing.
  *
  * <pre>
- *                      with the third core                 with the second
- * TracePlayer threads  SeatAuthors sign pages and votes    Scribes sign pages
- * the wire thread      owns every Line, and CellRelay      owns every Line, and the Library
- * one more thread      SharedCore hears all, and answers   View counts each page
+ * TracePlayer threads  SeatAuthors sign pages and votes
+ * the wire thread      owns every Line, and CellRelay
+ * one more thread      SharedCore hears all, and answers
  * </pre>
  *
  * <p>{@code docs/rig.md} says what is modelled and what is not.

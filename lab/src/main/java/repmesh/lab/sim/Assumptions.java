@@ -4,7 +4,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
-import repmesh.core.roster.Profile;
 import repmesh.core.roster.Roster;
 import repmesh.lab.sim.world.Machine;
 import repmesh.lab.sim.world.World;
@@ -61,18 +60,6 @@ final class Assumptions {
   /** A retirement or a capture may use up room that a lost disk or a wrong clock now needs. */
   boolean hasRoomToGiveUp() {
     return lostDisks.isEmpty() && wrongClocks.size() <= 1;
-  }
-
-  /**
-   * A scaled sample can hold every liar, so it must stay over twice their number. The standard one
-   * is large enough for a mesh of any size.
-   */
-  int roomForSeats() {
-    Profile profile = world.rules().profile();
-    int mostLiars = (profile.sampleSize() - 1) / 2;
-    return profile.equals(Profile.STANDARD)
-        ? Integer.MAX_VALUE
-        : 5 * (mostLiars + 1) - world.listedSeats().size();
   }
 
   boolean mayRetire(Machine seat) {

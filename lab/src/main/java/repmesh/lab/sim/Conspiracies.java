@@ -1,7 +1,6 @@
 package repmesh.lab.sim;
 
 import static java.util.stream.Collectors.joining;
-import static repmesh.core.evidence.Stance.NEVER;
 import static repmesh.lab.sim.check.Invariant.ONLY_A_QUORUM_BLOCKS;
 
 import java.util.ArrayList;
@@ -10,15 +9,11 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
-import repmesh.core.decision.Quorums;
 import repmesh.core.decision.State;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
-import repmesh.core.log.Notice;
 import repmesh.core.log.Prefix;
 import repmesh.core.trust.Standing;
-import repmesh.core.wire.Message;
-import repmesh.core.wire.Message.Changes;
 import repmesh.lab.sim.world.Machine;
 import repmesh.lab.sim.world.Network.Way;
 import repmesh.lab.sim.world.World;
@@ -37,7 +32,6 @@ final class Conspiracies {
   private final Run run;
   private final World world;
   private final RandomGenerator random;
-  private final Assumptions assumptions;
   private final Operator operator;
   private final Liars recruiter;
   private final Conspiracy conspiracy;
@@ -45,11 +39,9 @@ final class Conspiracies {
   private final List<Machine> liars;
 
   /** Comes before the first start. */
-  Conspiracies(
-      Run run, Conspiracy conspiracy, Assumptions assumptions, Operator operator, Liars recruiter) {
+  Conspiracies(Run run, Conspiracy conspiracy, Operator operator, Liars recruiter) {
     this.run = run;
     this.conspiracy = conspiracy;
-    this.assumptions = assumptions;
     this.operator = operator;
     this.recruiter = recruiter;
     world = run.world();
@@ -169,26 +161,9 @@ final class Conspiracies {
     }
     Prefix prefix = run.stories().newPrefix();
     world.note(accomplice + " vouches for " + prefix + " with the liars");
-    long now = World.EPOCH_MILLIS + world.nowMillis();
-    if (world.runsThirdCore()) {
-      accomplice.lendItsKey();
-      orderAll("attest attack " + prefix);
-    } else if (random.nextBoolean()) {
-      orderAll("notice attack " + prefix);
-      var notices = new Message.Notices(List.of(new Notice(prefix, true, now)));
-      world.honestMembers().stream()
-          .filter(it -> !it.equals(accomplice))
-          .forEach(it -> accomplice.send(it, notices));
-    } else {
-      orderAll("attest attack " + prefix);
-      byte[] rows = Quorums.encode(List.of(new Quorums(prefix, now, NEVER, now)), now);
-      accomplice.tamper((_, message) ->
-          message instanceof Changes answer
-              ? new Changes(answer.request(), answer.next(), rows, 0, 0)
-              : message);
-    }
+    accomplice.lendItsKey();
+    orderAll("attest attack " + prefix);
     pass(3_000);
-    accomplice.tamper((_, message) -> message);
     orderAll("desist");
   }
 
@@ -215,9 +190,6 @@ final class Conspiracies {
    */
   private void misleadByAnOldRoster() {
     int joining = 5 * (liars.size() + 1) + 1 - world.seats().size();
-    if (joining > assumptions.roomForSeats()) {
-      return;
-    }
     Machine founder = others().getFirst();
     Runnable heal = world.network().cut(List.of(victim), Way.BOTH);
     pass(random.nextInt(2_000));

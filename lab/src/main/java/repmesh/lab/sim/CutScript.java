@@ -11,7 +11,7 @@ import repmesh.lab.adversary.Bridge;
 import repmesh.lab.sim.world.Machine;
 import repmesh.lab.sim.world.World;
 
-/** The scenarios in which liars use a cut, or dead seats, against the third core's certificates. */
+/** The scenarios in which liars use a cut, or dead seats, against the certificates. */
 final class CutScript {
   private static final int SLOWEST_MILLIS = 450;
 

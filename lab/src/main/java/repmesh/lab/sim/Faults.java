@@ -40,7 +40,7 @@ final class Faults {
     world = run.world();
     random = run.random().split();
     int seats = world.seats().size();
-    planned = Episode.draw(random, seats, world.rules().profile().holdsBack(seats));
+    planned = Episode.draw(random, seats, seats > 300);
     var liars =
         new Liars(
             world,
@@ -53,7 +53,7 @@ final class Faults {
     assumptions = new Assumptions(world);
     episodes = new Episodes(run, random, disruptions, assumptions);
     rosterChanges = new RosterChanges(run, random, disruptions, assumptions, operator, liars);
-    conspiracies = new Conspiracies(run, conspiracy, assumptions, operator, liars);
+    conspiracies = new Conspiracies(run, conspiracy, operator, liars);
     deck.add(Fault.KILL);
     for (Fault fault : Fault.values()) {
       for (int copies = random.nextInt(-2, 4); copies > 0; copies--) {
@@ -226,7 +226,7 @@ final class Faults {
               && isCalm()
               && target.core().status().self().isSeated()
               && hasRoomForAGuest();
-      case NEW_SEAT -> assumptions.roomForSeats() > 0 && (hasty || isCalm());
+      case NEW_SEAT -> hasty || isCalm();
       case NEW_KEY -> isHonestSeat && assumptions.hasRoomToGiveUp() && (hasty || isCalm());
       case RETIRED_SEAT -> isFair(Fault.NEW_KEY, target) && assumptions.mayRetire(target);
       case CAPTURED_SEAT -> isCalm() && rosterChanges.mayCapture(target);

@@ -10,7 +10,7 @@ import java.util.function.BooleanSupplier;
 import repmesh.lab.sim.world.Machine;
 import repmesh.lab.sim.world.World;
 
-/** The scenarios in which many honest seats of the third core fail, at once or in turn. */
+/** The scenarios in which many honest seats fail, at once or in turn. */
 final class OutageScript {
   private static final int READY_MILLIS = 60_000;
   private static final double MOST_REPAID = 0.1;

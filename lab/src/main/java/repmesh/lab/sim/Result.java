@@ -8,7 +8,6 @@ import repmesh.lab.sim.check.Invariant;
 public record Result(
     long seed,
     int nodes,
-    String profile,
     int faults,
     long acknowledged,
     long simulatedMillis,
@@ -21,7 +20,7 @@ public record Result(
 
   public String describe() {
     String verdict = failure == null ? "passed" : failure.invariant + ": " + failure.how;
-    return "seed %d (%d nodes, %s) at %.3f s: %s"
-        .formatted(seed, nodes, profile, simulatedMillis / 1000.0, verdict);
+    return "seed %d (%d nodes) at %.3f s: %s"
+        .formatted(seed, nodes, simulatedMillis / 1000.0, verdict);
   }
 }

@@ -45,7 +45,6 @@ final class RosterChanges {
     int seats = world.listedSeats().size();
     int limit = isLongRun ? 12 : random.nextInt(5) == 0 ? GROWN_SEATS : 18;
     int left = Math.max(2, Math.min(limit, seats * random.nextInt(2, 7)) - seats);
-    left = Math.min(left, assumptions.roomForSeats());
     for (int steps = random.nextInt(1, 4); steps > 0 && left > 0; steps--) {
       int count = steps == 1 ? left : random.nextInt(left) + 1;
       left -= count;

@@ -11,7 +11,6 @@ import repmesh.lab.sim.check.Referee;
 import repmesh.lab.sim.client.Clients;
 import repmesh.lab.sim.client.Request;
 import repmesh.lab.sim.client.Stories;
-import repmesh.lab.sim.world.CoreVersion;
 import repmesh.lab.sim.world.Machine;
 import repmesh.lab.sim.world.Trace;
 import repmesh.lab.sim.world.World;
@@ -35,11 +34,7 @@ record Run(
   private static final int QUIET_MILLIS = 12_000;
 
   static Run of(Plan plan, SplittableRandom random, Trace trace) {
-    return of(CoreVersion.SECOND, plan, random, trace);
-  }
-
-  static Run of(CoreVersion core, Plan plan, SplittableRandom random, Trace trace) {
-    var world = new World(core, plan.sites(), plan.rules(), plan.physics(), random.split(), trace);
+    var world = new World(plan.sites(), plan.rules(), plan.physics(), random.split(), trace);
     world.note(plan.toString());
     var clients = new Clients(world, random.split());
     var stories = new Stories(world, clients, random.split());

@@ -9,7 +9,7 @@ import repmesh.lab.sim.world.Machine;
 public enum Scenario {
   /** Ten or more faults drawn from the seed, with hostile peers. */
   RANDOM,
-  /** A few of those faults in quick succession, at over 300 seats and the standard profile. */
+  /** A few of those faults in quick succession, at over 300 seats . */
   LARGE,
   /**
    * The same as random, over a quarter of an hour whatever the size of the mesh. The others are
@@ -29,7 +29,7 @@ public enum Scenario {
   BLACKOUT_IN_A_LIFT,
   QUORUMS_AS_SEATS_JOIN,
   LIARS_RETIRED,
-  /** This and the rest are for the third core alone. */
+
   HIDDEN_RENEWAL,
   SPLIT_VOTE,
   LIFT_PAST_THE_DEAD,
@@ -53,10 +53,6 @@ public enum Scenario {
   QUEUED_RENEWAL,
   STOLEN_KEY,
   OUTGROWN_ROSTER;
-
-  public boolean needsThirdCore() {
-    return compareTo(HIDDEN_RENEWAL) >= 0;
-  }
 
   /** 0 for a short life, 1 for a short hold too, 4 for a hold of minutes, or else the default. */
   int drawRules(RandomGenerator random) {

@@ -10,29 +10,14 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import repmesh.lab.sim.check.Invariant;
 import repmesh.lab.sim.check.Violation;
-import repmesh.lab.sim.world.CoreVersion;
 import repmesh.lab.sim.world.Timeline;
 import repmesh.lab.sim.world.Trace;
 
 /** Runs seeds, each with {@code nodes} founding seats, or with a number drawn from the seed. */
-public record Simulation(
-    CoreVersion core,
-    Scenario scenario,
-    OptionalInt nodes,
-    ProfileChoice profiles,
-    Trace trace,
-    Watchdog watchdog) {
-  public Simulation(Scenario scenario, OptionalInt nodes, Trace trace) {
-    this(scenario, nodes, ProfileChoice.USUAL, trace, Watchdog.USUAL);
-  }
+public record Simulation(Scenario scenario, OptionalInt nodes, Trace trace, Watchdog watchdog) {
 
-  public Simulation(
-      Scenario scenario,
-      OptionalInt nodes,
-      ProfileChoice profiles,
-      Trace trace,
-      Watchdog watchdog) {
-    this(CoreVersion.SECOND, scenario, nodes, profiles, trace, watchdog);
+  public Simulation(Scenario scenario, OptionalInt nodes, Trace trace) {
+    this(scenario, nodes, trace, Watchdog.USUAL);
   }
 
   /** Runs on every core. Threads take seeds one by one, since some take far longer than others. */
@@ -49,14 +34,11 @@ public record Simulation(
 
   public Result run(long seed) {
     var random = new SplittableRandom(seed);
-    boolean isOrdinary = scenario == Scenario.RANDOM && nodes.isEmpty();
-    Scenario played = isOrdinary && profiles.enlarges(seed) ? Scenario.LARGE : scenario;
-    boolean scaled = played != Scenario.LARGE && profiles.scales(seed);
-    Plan plan = Plan.draw(random.split(), nodes, played, scaled);
-    Run run = Run.of(core, plan, random, trace);
+    Plan plan = Plan.draw(random.split(), nodes, scenario);
+    Run run = Run.of(plan, random, trace);
     Result.Failure failure = null;
     try {
-      watchdog.watch(() -> play(played, run));
+      watchdog.watch(() -> play(scenario, run));
     } catch (Violation e) {
       failure = new Result.Failure(e.invariant(), String.valueOf(e.getMessage()));
     } catch (RuntimeException e) {
@@ -67,7 +49,6 @@ public record Simulation(
     return new Result(
         seed,
         plan.sites().size(),
-        plan.rules().profile().toString(),
         run.faults().size(),
         run.clients().requests().stream().filter(it -> it.acknowledgement() != null).count(),
         timeline.nowMillis(),

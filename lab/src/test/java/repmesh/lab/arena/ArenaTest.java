@@ -56,10 +56,4 @@ class ArenaTest {
     Bout bout = Bout.of(30, 5, Weather.USUAL, Attack.BAIT.tactics(), 7);
     assertThat(bout.play()).usingRecursiveComparison().isEqualTo(bout.play());
   }
-
-  @Test
-  void nodesEndUpWithTheSameWeightsAfterDelaysCutsRestartsAndWipes() {
-    assertThat(Study.DIVERGENCE.run(arena).records())
-        .allSatisfy(row -> assertThat((Double) row.get("at_the_end")).isLessThan(1));
-  }
 }

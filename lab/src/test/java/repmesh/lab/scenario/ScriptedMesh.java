@@ -18,7 +18,6 @@ import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.core.sync.Condition;
 import repmesh.core.trust.Standing;
-import repmesh.lab.sim.world.CoreVersion;
 import repmesh.lab.sim.world.Machine;
 import repmesh.lab.sim.world.Network.Way;
 import repmesh.lab.sim.world.Physics;
@@ -53,7 +52,6 @@ public record ScriptedMesh(World world) {
   public static ScriptedMesh of(int seats, int sites, Rules rules, Physics physics, long seed) {
     return new ScriptedMesh(
         new World(
-            CoreVersion.THIRD,
             IntStream.range(0, seats).map(seat -> seat % sites).boxed().toList(),
             rules,
             physics,
@@ -63,7 +61,7 @@ public record ScriptedMesh(World world) {
 
   public static Physics physics(
       int wideAreaMillis, int jitterMillis, int syncMillis, int skewMillis) {
-    return new Physics(wideAreaMillis, jitterMillis, syncMillis, skewMillis, true);
+    return new Physics(wideAreaMillis, jitterMillis, syncMillis, skewMillis);
   }
 
   public static ScriptedMesh started(int seats) {

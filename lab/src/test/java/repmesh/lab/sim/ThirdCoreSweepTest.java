@@ -10,10 +10,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import repmesh.lab.sim.world.CoreVersion;
 import repmesh.lab.sim.world.Trace;
 
-/** The everyday slice of the third core's seeds. docs/testing.md has the command for more. */
+/** The everyday slice of the seeds. docs/testing.md has the command for more. */
 class ThirdCoreSweepTest {
   @ParameterizedTest
   @CsvSource({"3, 1..2", "3, 11..14", "6, 1..2", "6, 5..6"})
@@ -69,10 +68,8 @@ class ThirdCoreSweepTest {
 
   private static Simulation simulation(Scenario scenario, @Nullable Integer nodes, Trace trace) {
     return new Simulation(
-        CoreVersion.THIRD,
         scenario,
         nodes == null ? OptionalInt.empty() : OptionalInt.of(nodes),
-        ProfileChoice.STANDARD,
         trace,
         Watchdog.USUAL);
   }

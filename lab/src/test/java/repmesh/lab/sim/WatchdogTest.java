@@ -21,9 +21,7 @@ class WatchdogTest {
             false);
     var watchdog = new Watchdog(Duration.ofMillis(500));
 
-    Result result =
-        new Simulation(Scenario.RANDOM, OptionalInt.of(3), ProfileChoice.STANDARD, stuck, watchdog)
-            .run(7);
+    Result result = new Simulation(Scenario.RANDOM, OptionalInt.of(3), stuck, watchdog).run(7);
 
     assertThat(result.describe())
         .startsWith("seed 7 ")

@@ -16,6 +16,9 @@ public record Allowance(
   /** Time for a new roster to reach every author, before readers hold them to its smaller share. */
   private static final long ROSTER_GRACE_MILLIS = 3_600_000;
 
+  /** How far in the past a new seat's time may be when it is published, to leave enough of that. */
+  public static final long MOST_BACKDATED_MILLIS = ROSTER_GRACE_MILLIS / 6;
+
   private static final long RATE_BURST_MILLIS = 15_000;
   private static final long QUOTA_BURST_MILLIS = 150_000;
   private static final double MESH_RATE_PER_SECOND = 4_200_000;

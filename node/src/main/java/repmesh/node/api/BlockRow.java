@@ -16,7 +16,7 @@ record BlockRow(Prefix prefix, long sinceMillis, long untilMillis, Optional<Bool
 
   static List<BlockRow> pooled(List<Block> blocks, Core node) {
     return blocks.stream()
-        .map(block -> new BlockRow(block, node.isCertified(block.prefix())))
+        .map(block -> new BlockRow(block, Optional.of(node.isCertified(block.prefix()))))
         .toList();
   }
 

@@ -58,7 +58,9 @@ final class DecisionRoutes {
       return new Tallied(
           decision,
           node.isPartial(),
-          decision.state() == State.BLOCK ? node.isCertified(prefix) : Optional.empty());
+          decision.state() == State.BLOCK
+              ? Optional.of(node.isCertified(prefix))
+              : Optional.empty());
     }
   }
 

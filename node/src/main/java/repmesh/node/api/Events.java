@@ -7,7 +7,6 @@ import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.decision.DecisionEngine;
 import repmesh.core.decision.State;
 import repmesh.core.log.Prefix;
 import repmesh.core.sync.Condition;
@@ -16,7 +15,7 @@ import repmesh.core.sync.Condition;
  * The node's recent changes of state. The core's thread adds to them and never waits for a client;
  * the API's thread reads them, at each client's own position.
  */
-public final class Events implements DecisionEngine.Listener {
+public final class Events {
   /** Room for a burst of 400,000 prefixes that each pass through watch, local and block. */
   private static final int CAPACITY = 1_310_720;
 
@@ -51,7 +50,6 @@ public final class Events implements DecisionEngine.Listener {
     ring = new ChangeRing(capacity);
   }
 
-  @Override
   public synchronized void changed(Prefix prefix, State from, State to) {
     var change = new Change(prefix, from, to, isStale(), clock.getAsLong());
     ring.add(change);

@@ -73,9 +73,9 @@ record ExplanationJson(
     writeEvidence(out);
   }
 
-  void writeProofHead(ProofFormat format, JsonGenerator out) {
+  void writeProofHead(JsonGenerator out) {
     out.writeObjectPropertyStart("proof");
-    out.writeNumberProperty("format", format.number());
+    out.writeNumberProperty("format", ProofFormat.SIGNED.number());
     out.writeStringProperty("mesh", why.roster().meshId().toString());
     out.writeNumberProperty("roster_version", why.roster().version());
     out.writeStringProperty("made_by", why.by().key().toString());

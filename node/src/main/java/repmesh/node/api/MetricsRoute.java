@@ -76,7 +76,6 @@ final class MetricsRoute {
     }
     out.put("lag_seconds", status.sync().lagMillis() / 1e3);
     out.put("evidence_partial", status.sync().partial());
-    out.put("lane_members", status.sync().laneMembers());
     out.put("writable", status.writable());
     out.put("repaired", status.repair().repaired());
     out.put("logs_to_repair", status.repair().logsLeft());

@@ -94,7 +94,7 @@ final class Reasons {
   /** Null for a seat in full credit. */
   static @Nullable String of(Standing standing, Conduct conduct, boolean forked) {
     if (forked) {
-      return "It sealed two different logs, so it weighs nothing until its seat has a new key.";
+      return "It signed two different logs, so it weighs nothing until its seat has a new key.";
     }
     var reasons = new StringJoiner(" ");
     if (standing.reporter().isGuest()) {

@@ -5,8 +5,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.Status;
 import repmesh.core.custody.RepairStatus;
@@ -32,14 +30,12 @@ import tools.jackson.core.JsonGenerator;
 final class StatusRoutes {
   private static final long NOTABLE_CLOCK_ERROR_MILLIS = 2_000;
   private static final int MOST_NAMED = 5;
-  private static final long REUSE_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final CoreCalls core;
   private final double threshold;
   private final EnforcerRoutes enforcers;
   private final SensorRoutes sensors;
   private final Budget answers;
-  private @Nullable Rendered whileStarved;
 
   private record Glance(
       Status status,
@@ -65,8 +61,6 @@ final class StatusRoutes {
 
   private record Row(Standing standing, Conduct conduct, boolean forked, long lastSeq) {}
 
-  private record Rendered(CompletableFuture<Answer> answer, long atNanos) {}
-
   StatusRoutes(
       CoreCalls core,
       double threshold,
@@ -85,7 +79,7 @@ final class StatusRoutes {
         Route.get(
             "/v1/status",
             _ -> core.ask(Glance::new).thenApply(at -> Answer.object(out -> write(at, out)))),
-        Route.get("/v1/reporters", _ -> core.ask(Core::isStarved).thenCompose(this::reporters)));
+        Route.get("/v1/reporters", _ -> core.ask(StatusRoutes::standings).thenApply(this::list)));
   }
 
   private void write(Glance at, JsonGenerator out) {
@@ -131,7 +125,7 @@ final class StatusRoutes {
     if (status.condition() == Condition.FRESH && status.sync().partial()) {
       // Seats seem silent to a node that is behind with their logs, so it has no outlook.
       out.writeString(
-          "This node's evidence is partial: it takes its blocks from its peers, and its support may be too low. If that lasts, give it more CPU.");
+          "This node's evidence is partial: it has only the certified blocks, and its support may be too low. If that lasts, give it more CPU.");
     } else if (status.condition() != Condition.SYNCING) {
       BlockOutlook.warning(at.listed, threshold).ifPresent(out::writeString);
     }
@@ -192,39 +186,13 @@ final class StatusRoutes {
     }
     if (status.logAheadMillis() > NOTABLE_CLOCK_ERROR_MILLIS) {
       warnings.add(
-          "This node's last page is stamped %d s ahead of the mesh's time. It takes no verdicts until then, or until it has set its log back, which a key can do once. After that its seat needs a new key."
+          "This node's last page is stamped %d s ahead of the mesh's time. It takes no verdicts until then, unless its seat gets a new key."
               .formatted(status.logAheadMillis() / 1_000));
     }
     if (status.forked().contains(status.self().number())) {
       warnings.add("This node's log has forked, so it weighs nothing. Give its seat a new key.");
     }
     return warnings;
-  }
-
-  /** A row for each seat, every few seconds, would take a sixth of a starved node's CPU. */
-  private CompletableFuture<Answer> reporters(boolean isStarved) {
-    if (!isStarved) {
-      whileStarved = null;
-      return core.ask(StatusRoutes::standings).thenApply(this::list);
-    }
-    if (whileStarved == null || System.nanoTime() - whileStarved.atNanos() > REUSE_NANOS) {
-      whileStarved =
-          new Rendered(
-              core.ask(StatusRoutes::standings).thenApply(StatusRoutes::whole), System.nanoTime());
-    }
-    return whileStarved.answer().copy();
-  }
-
-  private static Answer whole(List<Row> rows) {
-    return Answer.object(out -> {
-      out.writeArrayPropertyStart("reporters");
-      for (Row row : rows) {
-        out.writeStartObject();
-        writeRow(row, out);
-        out.writeEndObject();
-      }
-      out.writeEndArray();
-    });
   }
 
   private static List<Row> standings(Core node) {

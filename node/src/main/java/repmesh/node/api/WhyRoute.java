@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import repmesh.core.log.Prefix;
-import repmesh.core.roster.RefusedException;
 import repmesh.mesh.explain.Exhibit;
 import repmesh.mesh.explain.Explanation;
 import repmesh.mesh.explain.PastState;
@@ -23,8 +22,6 @@ import repmesh.node.http.Problem;
 import repmesh.node.http.Request;
 import repmesh.node.http.Route;
 import repmesh.node.http.Source;
-import repmesh.node.proof.ProofFormat;
-import repmesh.node.seam.Core;
 
 /** Why a prefix or an address is in its state. With the signed pages, the answer is a proof. */
 final class WhyRoute {
@@ -34,13 +31,11 @@ final class WhyRoute {
   private final DecisionHistory history;
   private final Gate oneLookup = new Gate(1);
   private final Budget answers;
-  private final CompletableFuture<ProofFormat> proofFormat;
 
   WhyRoute(CoreCalls core, DecisionHistory history, Budget answers) {
     this.history = history;
     this.core = core;
     this.answers = answers;
-    this.proofFormat = core.ask(Core::proofFormat);
   }
 
   Route route() {
@@ -66,8 +61,6 @@ final class WhyRoute {
     }
     return core.ask(
             node -> {
-              RefusedException.unless(
-                  node.proofFormat() == ProofFormat.SIGNED, "only the third core keeps a history");
               long aheadMillis = atMillis - node.meshMillis();
               if (aheadMillis > Timing.SPREAD_MILLIS) {
                 throw Problem.badField(
@@ -94,12 +87,8 @@ final class WhyRoute {
   private CompletableFuture<Answer> answer(Question question) {
     return ask(question)
         .thenCompose(json -> orOfItsNetwork(question, json))
-        .thenCombine(
-            proofFormat,
-            (json, format) ->
-                question.withPages() && json.why().progress().done()
-                    ? proof(json, format)
-                    : plain(json));
+        .thenApply(json ->
+            question.withPages() && json.why().progress().done() ? proof(json) : plain(json));
   }
 
   private Answer plain(ExplanationJson json) {
@@ -107,7 +96,7 @@ final class WhyRoute {
     return Listing.answer(answers, json::writeHead, "verdicts", why.exhibits(), json::writeVerdict);
   }
 
-  private Answer proof(ExplanationJson json, ProofFormat format) {
+  private Answer proof(ExplanationJson json) {
     Explanation why = json.why();
     Source document =
         Listing.streamed(
@@ -115,7 +104,7 @@ final class WhyRoute {
             why.exhibits().stream().mapToLong(WhyRoute::bytes).sum(),
             out -> {
               json.writeHead(out);
-              json.writeProofHead(format, out);
+              json.writeProofHead(out);
             },
             List.of(
                 new Listing.Part<>(

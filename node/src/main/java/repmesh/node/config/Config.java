@@ -18,7 +18,6 @@ import repmesh.core.roster.Roster;
  * @param peerListen where it listens to peers; it dials from the same host
  * @param apiListen where the API speaks plain HTTP
  * @param apiTls null unless the API also speaks TLS
- * @param core 2 or 3
  */
 public record Config(
     Path keyFile,
@@ -33,15 +32,13 @@ public record Config(
     Rules rules,
     List<Prefix> allowlist,
     Path allowlistFile,
-    Enforcing enforcing,
-    int core) {
+    Enforcing enforcing) {
   private static final List<String> OWN_KEYS =
       List.of(
           "key_file",
           "roster_file",
           "invitation_file",
           "data_dir",
-          "core",
           "threshold",
           "verdict_life_seconds",
           "block_hold_seconds",
@@ -73,9 +70,6 @@ public record Config(
 
   /** The config with the mesh's rules. Throws if the roster should state some, and does not. */
   public Config under(Roster roster) {
-    if (core == 2) {
-      return this;
-    }
     RosterRules.checkStated(rules, roster);
     Rules shared = RosterRules.of(roster);
     return new Config(
@@ -91,8 +85,7 @@ public record Config(
         shared,
         allowlist,
         allowlistFile,
-        enforcing.withHold(shared.holdMillis()),
-        core);
+        enforcing.withHold(shared.holdMillis()));
   }
 
   static Config read(Fields in, Path folder) {
@@ -109,15 +102,7 @@ public record Config(
         rules(in),
         in.has("allowlist") ? in.texts("allowlist", Prefix::parseAnyLength) : List.of(),
         pathOrInData(in, "allowlist_file", folder, "allowlist.txt"),
-        Enforcing.read(in, folder, rules(in).holdMillis()),
-        core(in));
-  }
-
-  private static int core(Fields in) {
-    // With 3 every node hears every verdict, blocks have certificates, and a restart always writes
-    // again. Off, since that core is unfinished, and can neither join a mesh of the second nor open
-    // its data. Turn it on for all nodes of a new mesh, to try it: journal/third-core.md.
-    return in.has("core") ? (int) in.whole("core", 2, 3) : 2;
+        Enforcing.read(in, folder, rules(in).holdMillis()));
   }
 
   static Path pathOrInData(Fields in, String key, Path folder, String name) {

@@ -5,7 +5,7 @@ import java.util.List;
 /**
  * How some seats stand together: those of a site, or all of them.
  *
- * @param heard how many have sealed a page lately that is here
+ * @param heard how many have signed a heartbeat lately that is here
  * @param discredited how many have a credibility under 0.25
  * @param credibility their mean
  * @param lowest the least credible one's

@@ -29,7 +29,7 @@ public record Roll(String mesh, List<Seat> seats, long newsItems) {
 
   /** The seats that count and those that wait. On the core's thread. */
   public static List<Seat> listed(Core node) {
-    return node.recentStandings().stream()
+    return node.standings().stream()
         .filter(standing -> !standing.reporter().isGuest())
         .map(standing -> {
           int number = standing.reporter().number();

@@ -15,7 +15,6 @@ import repmesh.mesh.wire.MessageType;
 final class Intake {
   private static final byte[] NOTHING = {};
 
-  private final Framing framing;
   private final Traffic traffic;
   private final ArrayDeque<byte[]> urgent = new ArrayDeque<>(2);
   private final ArrayDeque<byte[]> prompt = new ArrayDeque<>(2);
@@ -31,8 +30,7 @@ final class Intake {
   private byte[] content = NOTHING;
   private int filled;
 
-  Intake(Framing framing, Traffic traffic) {
-    this.framing = framing;
+  Intake(Traffic traffic) {
     this.traffic = traffic;
   }
 
@@ -48,7 +46,7 @@ final class Intake {
         fill(in);
       }
       if (headerBytes == Outbox.HEADER_BYTES && filled == length) {
-        framesOf(framing.priorityOf(content)).add(content);
+        framesOf(Priority.of(content)).add(content);
         count(Outbox.OVERHEAD_BYTES);
         startFrame();
         ended++;

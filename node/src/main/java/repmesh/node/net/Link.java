@@ -11,7 +11,6 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.ReferenceCountUtil;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
@@ -35,14 +34,7 @@ final class Link {
 
   private static final int TICKS_A_SECOND = 1000 / TICK_MILLIS;
   private static final int KEEP_ALIVE_TICKS = TICKS_A_SECOND;
-  private static final long OVERDUE_NANOS = TimeUnit.MILLISECONDS.toNanos(1_250);
   private static final int SILENCE_TICKS = 4 * TICKS_A_SECOND;
-
-  /**
-   * For a peer that has this node in its sample, and is not in this node's. If it is starved of
-   * CPU, its decisions hang on the link, and it could not afford another.
-   */
-  private static final int READERS_SILENCE_TICKS = 16 * TICKS_A_SECOND;
 
   /** How long a first dial waits for the peer's part of the handshake. */
   static final int HANDSHAKE_TICKS = 8 * TICKS_A_SECOND;
@@ -101,12 +93,6 @@ final class Link {
   Stage stage = Stage.OPENING;
   int handshakeTicks = HANDSHAKE_TICKS;
 
-  /** Whether the core has put a question on it whose answer is urgent. */
-  boolean bringsUrgentAnswers;
-
-  /** Whether the peer has. */
-  boolean takesUrgentAnswers;
-
   private final SocketChannel channel;
   private final Owner owner;
   private final Traffic traffic;
@@ -114,13 +100,11 @@ final class Link {
   private final Meter meter = new Meter();
   private boolean writing;
   private boolean answered;
-  private boolean isPaused;
   private boolean isInDebt;
 
   /** What has come and is charged with no frame: padding, and records that end none. */
   private long overheadBytes;
 
-  private long wroteNanos = System.nanoTime();
   private int ageTicks;
   private int waitedTicks;
 
@@ -132,23 +116,18 @@ final class Link {
   private int unusedTicks;
   private int holdingTicks;
 
-  Link(
-      SocketChannel channel,
-      long serial,
-      boolean dialled,
-      Owner owner,
-      Framing framing,
-      Traffic traffic) {
+  Link(SocketChannel channel, long serial, boolean dialled, Owner owner, Traffic traffic) {
+
     this.channel = channel;
     this.serial = serial;
     this.dialled = dialled;
     this.owner = owner;
     this.traffic = traffic;
-    this.intake = new Intake(framing, traffic);
+    this.intake = new Intake(traffic);
     channel
         .config()
         .setTcpNoDelay(true)
-        .setRecvByteBufAllocator(new ReadSizes(this::mayReadMuch))
+        .setRecvByteBufAllocator(new ReadSizes(() -> !traffic.hasReadEnoughForATurn()))
         .setMessageSizeEstimator(() -> out -> out instanceof ByteBuf bytes ? bytes.capacity() : 0)
         .setWriteBufferWaterMark(UNSENT);
     channel.pipeline().addLast(meter, new Frames());
@@ -200,13 +179,6 @@ final class Link {
     return frame;
   }
 
-  /** While paused, the socket is left unread. */
-  void setPaused(boolean isPaused) {
-    this.isPaused = isPaused;
-    channel.config().setAutoRead(false);
-    readOnIfThereIsRoom();
-  }
-
   boolean isInDebt() {
     return isInDebt;
   }
@@ -215,7 +187,8 @@ final class Link {
   void setInDebt(boolean isInDebt) {
     if (this.isInDebt != isInDebt) {
       this.isInDebt = isInDebt;
-      setPaused(isPaused);
+      channel.config().setAutoRead(false);
+      readOnIfThereIsRoom();
     }
   }
 
@@ -230,7 +203,6 @@ final class Link {
     }
     writing = true;
     quietTicks = 0;
-    wroteNanos = System.nanoTime();
     channel
         .writeAndFlush(outbox.take(channel.alloc(), WRITE_BYTES))
         .addListener(written -> {
@@ -249,7 +221,7 @@ final class Link {
     quietTicks++;
     unusedTicks++;
     // A peer whose frames wait for their turn is not silent, though its socket is left unread.
-    silentTicks = intake.hasFrame() || isPaused || isInDebt ? 0 : silentTicks + 1;
+    silentTicks = intake.hasFrame() || isInDebt ? 0 : silentTicks + 1;
     holdingTicks = intake.bytes() > 0 ? holdingTicks + 1 : 0;
     if (ageTicks % STALE_TICKS == 0 && intake.hasFrame()) {
       intake.dropStale();
@@ -258,19 +230,13 @@ final class Link {
   }
 
   boolean isExpired() {
-    int mostSilentTicks =
-        takesUrgentAnswers && !bringsUrgentAnswers ? READERS_SILENCE_TICKS : SILENCE_TICKS;
     return stage == Stage.UP
-        ? silentTicks > mostSilentTicks || unusedTicks > UNUSED_TICKS
+        ? silentTicks > SILENCE_TICKS || unusedTicks > UNUSED_TICKS
         : waitedTicks > handshakeTicks;
   }
 
-  /**
-   * Late ticks may be seconds apart, so a link that the node cannot spare goes by the clock too.
-   */
-  boolean needsKeepAlive(long nowNanos) {
-    boolean isOverdue = bringsUrgentAnswers && nowNanos - wroteNanos > OVERDUE_NANOS;
-    return stage == Stage.UP && (quietTicks >= KEEP_ALIVE_TICKS || isOverdue);
+  boolean needsKeepAlive() {
+    return stage == Stage.UP && quietTicks >= KEEP_ALIVE_TICKS;
   }
 
   /** How much received memory it has tied up, and for how long. */
@@ -288,15 +254,11 @@ final class Link {
     }
   }
 
-  private boolean mayReadMuch() {
-    return bringsUrgentAnswers || !traffic.hasReadEnoughForATurn();
-  }
-
   private void readOnIfThereIsRoom() {
     holdingTicks = intake.hasFrame() ? holdingTicks : 0;
     // An urgent answer must not stay in the socket for a keep-alive that waits its turn.
     if (!intake.hasFrame() || intake.bytes() <= ReadSizes.SMALL_BYTES) {
-      channel.config().setAutoRead(!isPaused && !isInDebt);
+      channel.config().setAutoRead(!isInDebt);
     }
   }
 
@@ -348,7 +310,7 @@ final class Link {
       } finally {
         ReferenceCountUtil.release(bytes);
       }
-      int mostBytes = mayReadMuch() ? READ_AHEAD_BYTES : ReadSizes.SMALL_BYTES;
+      int mostBytes = traffic.hasReadEnoughForATurn() ? ReadSizes.SMALL_BYTES : READ_AHEAD_BYTES;
       if (intake.hasFrame() && intake.bytes() > mostBytes) {
         channel.config().setAutoRead(false);
       }

@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -50,11 +49,6 @@ public final class Network implements PeerLinks, AutoCloseable {
   /** A turn that ends this long after it was due is late. */
   private static final long LATE_MILLIS = 400;
 
-  /** One in so many late turns does what can wait, or a starved mesh would never come up. */
-  private static final int LATE_TURNS_PER_FULL_ONE = 8;
-
-  private static final long ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
-
   /** A small mesh has few messages to gather into a turn, so it would only lose time. */
   private static final long BEAT_NANOS_PER_SEAT = 120_000;
 
@@ -67,10 +61,8 @@ public final class Network implements PeerLinks, AutoCloseable {
   private static final ThreadMXBean CPU = ManagementFactory.getThreadMXBean();
 
   private final CoreThread thread;
-  private final Framing framing;
   private final Traffic traffic = new Traffic();
   private final Switchboard switchboard;
-  private final PausedLinks paused = new PausedLinks();
   private final FairQueue urgentReaders = new FairQueue();
   private final FairQueue promptReaders = new FairQueue();
   private final FairQueue otherReaders = new FairQueue();
@@ -79,16 +71,11 @@ public final class Network implements PeerLinks, AutoCloseable {
   private long turnedNanos = System.nanoTime();
   private long turnDueMillis = Long.MAX_VALUE;
   private long drainedMillis;
-  private int lateTurnsInARow;
   private @Nullable Receiver inbox;
   private @Nullable Future<?> ticks;
 
   /** Takes what comes from peers, on the core's thread. If a method throws, that link is closed. */
   public interface Receiver {
-    /** Whether a late turn is to read urgent frames at the cost of all others. */
-    default boolean favoursTheLane() {
-      return false;
-    }
 
     void linkUp(int peer);
 
@@ -101,17 +88,10 @@ public final class Network implements PeerLinks, AutoCloseable {
   }
 
   /** Takes the port, and answers nobody before {@link #start}. Not for the core's thread. */
-  public Network(
-      CoreThread thread,
-      Framing framing,
-      Ed25519 key,
-      Directory directory,
-      InetSocketAddress listen)
+  public Network(CoreThread thread, Ed25519 key, Directory directory, InetSocketAddress listen)
       throws IOException {
     this.thread = thread;
-    this.framing = framing;
-    this.switchboard =
-        new Switchboard(thread, framing, key, directory, listen, new LinkEvents(), traffic);
+    this.switchboard = new Switchboard(thread, key, directory, listen, new LinkEvents(), traffic);
     this.address = switchboard.bind();
   }
 
@@ -141,31 +121,15 @@ public final class Network implements PeerLinks, AutoCloseable {
       traffic.messagesDropped++;
       return;
     }
-    traffic.messagesOutByKind.computeIfAbsent(framing.kindOf(frame), _ -> new long[1])[0]++;
+    traffic
+        .messagesOutByKind
+        .computeIfAbsent(String.valueOf(MessageType.of(frame)), _ -> new long[1])[0]++;
     peer.outbox.add(frame);
     if (peer.link != null) {
       peer.link.used();
-      if (framing.hasAnUrgentAnswer(frame)) {
-        paused.asked(peer.link);
-      }
       flushSoon(peer);
     } else {
-      switchboard.want(peer, framing.dialsFirst(frame));
-    }
-  }
-
-  /** Counts a dropped message if not, so that the caller need not encode it. */
-  boolean takesFrameFor(int number) {
-    Peer peer = switchboard.peer(number);
-    boolean takes = peer != null && hasRoom(peer);
-    traffic.messagesDropped += takes ? 0 : 1;
-    return takes;
-  }
-
-  void dismiss(int number, String reason) {
-    Peer peer = switchboard.peer(number);
-    if (peer != null && peer.link != null) {
-      switchboard.dismiss(peer.link, reason);
+      switchboard.want(peer, Priority.of(frame) != Priority.CAN_WAIT);
     }
   }
 
@@ -254,34 +218,17 @@ public final class Network implements PeerLinks, AutoCloseable {
     if (promptReaders.isEmpty()) {
       drainedMillis = thread.uptimeMillis();
     }
-    if (!putsOffWhatCanWait()) {
-      deliver(Priority.CAN_WAIT, otherReaders, 0, SLICE_NANOS);
-    }
+    deliver(Priority.CAN_WAIT, otherReaders, 0, SLICE_NANOS);
     long dueMillis = poll.getAsLong();
     flush();
 
     turnedNanos = System.nanoTime();
     boolean isLate = thread.uptimeMillis() - turnDueMillis > LATE_MILLIS;
     turnDueMillis = Math.max(dueMillis, thread.uptimeMillis());
-    boolean favoursTheLane = isLate && inbox != null && inbox.favoursTheLane();
-    lateTurnsInARow = favoursTheLane ? lateTurnsInARow + 1 : 0;
-    // Peers give up on a starved node and dial again. It cannot afford their handshakes.
-    switchboard.setAccepting(!putsOffWhatCanWait());
-    if (isLate) {
-      sendKeepAlives();
-    }
-    if (favoursTheLane) {
-      // Answers that miss the next reading of the sockets would wait for a whole turn more.
-      LockSupport.parkNanos(ROUND_TRIP_NANOS);
-    }
-    if (paused.turned(favoursTheLane) || !otherReaders.isEmpty()) {
+    if (!otherReaders.isEmpty()) {
       thread.wake();
     }
     return Math.min(dueMillis, switchboard.dial(isLate));
-  }
-
-  private boolean putsOffWhatCanWait() {
-    return lateTurnsInARow % LATE_TURNS_PER_FULL_ONE != 0;
   }
 
   private void deliver(Priority priority, FairQueue readers, int leastFrames, long sliceNanos) {
@@ -327,7 +274,6 @@ public final class Network implements PeerLinks, AutoCloseable {
       peer.debtBytes += DROPPED_FRAME_BYTES + frame.length;
       return;
     }
-    link.takesUrgentAnswers |= framing.hasAnUrgentAnswer(frame);
     tell(peer, _ -> core.receive(peer.number, frame));
   }
 
@@ -397,13 +343,9 @@ public final class Network implements PeerLinks, AutoCloseable {
   }
 
   private void sendKeepAlives() {
-    long nowNanos = System.nanoTime();
     for (Link link : List.copyOf(switchboard.links())) {
       Peer peer = link.peer;
-      if (peer != null
-          && link == peer.link
-          && link.needsKeepAlive(nowNanos)
-          && peer.outbox.isEmpty()) {
+      if (peer != null && link == peer.link && link.needsKeepAlive() && peer.outbox.isEmpty()) {
         peer.outbox.add(Link.KEEP_ALIVE);
         link.write(peer.outbox);
       }
@@ -430,11 +372,8 @@ public final class Network implements PeerLinks, AutoCloseable {
 
     @Override
     public void readable(Peer peer) {
-      if (peer.link != null) {
-        paused.read(peer.link);
-        if (!peer.link.isInDebt()) {
-          collectDebt(peer, peer.link);
-        }
+      if (peer.link != null && !peer.link.isInDebt()) {
+        collectDebt(peer, peer.link);
       }
       if (peer.link != null && peer.link.hasFrame(Priority.URGENT)) {
         urgentReaders.add(peer.number);

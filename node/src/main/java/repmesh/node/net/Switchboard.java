@@ -19,6 +19,7 @@ import repmesh.core.bytes.MalformedException;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Key;
 import repmesh.core.roster.Reporter;
+import repmesh.mesh.wire.MessageType;
 import repmesh.node.crypto.Ed25519;
 import repmesh.node.logbook.Logbook;
 import repmesh.node.net.Link.Stage;
@@ -50,7 +51,6 @@ final class Switchboard implements Link.Owner, AutoCloseable {
   private final CoreThread thread;
   private final Key self;
   private final Listener listener;
-  private final Framing framing;
   private final Traffic traffic;
   private final Tls tls;
   private final Sockets sockets;
@@ -66,14 +66,12 @@ final class Switchboard implements Link.Owner, AutoCloseable {
 
   Switchboard(
       CoreThread thread,
-      Framing framing,
       Ed25519 key,
       Directory directory,
       InetSocketAddress listen,
       Listener listener,
       Traffic traffic) {
     this.thread = thread;
-    this.framing = framing;
     this.self = key.key();
     this.directory = directory;
     this.listener = listener;
@@ -81,7 +79,7 @@ final class Switchboard implements Link.Owner, AutoCloseable {
     this.tls =
         new Tls(
             key,
-            framing.protocol(),
+            MessageType.PROTOCOL,
             directory.roster().meshId(),
             other -> admitted(find(other)) != null);
     this.sockets = new Sockets(thread.loop(), tls, listen);
@@ -263,7 +261,7 @@ final class Switchboard implements Link.Owner, AutoCloseable {
   }
 
   private Link newLink(SocketChannel channel, boolean dialled) {
-    var link = new Link(channel, ++lastSerial, dialled, this, framing, traffic);
+    var link = new Link(channel, ++lastSerial, dialled, this, traffic);
     links.add(link);
     return link;
   }

@@ -16,9 +16,9 @@ import repmesh.mesh.log.Page;
 
 /** How the pages in a proof are laid out and signed. */
 public enum ProofFormat {
-  /** The second core's. */
+  /** Of earlier versions. */
   SEALED(1, LegacyNews.ROUNDING_MILLIS),
-  /** The third core's. */
+
   SIGNED(2, 0);
 
   private final int number;

@@ -1,11 +1,12 @@
 package repmesh.node.seam;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.Status;
 import repmesh.core.bytes.Hash;
@@ -17,6 +18,7 @@ import repmesh.core.decision.Decision;
 import repmesh.core.decision.State;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Prefix;
+import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Invitation;
 import repmesh.core.roster.Key;
@@ -31,197 +33,308 @@ import repmesh.mesh.MeshCore;
 import repmesh.mesh.explain.EntryQuery;
 import repmesh.mesh.explain.Explanation;
 import repmesh.mesh.explain.Question;
+import repmesh.mesh.host.Timing;
 import repmesh.mesh.log.Sections;
 import repmesh.mesh.outcome.LateOutcomes;
 import repmesh.mesh.policy.Policy;
 import repmesh.mesh.policy.PolicyView;
 import repmesh.mesh.policy.SignedChange;
 import repmesh.mesh.status.HostHealth;
-import repmesh.node.proof.ProofFormat;
 
 /** The rules of one node, as the rest of it sees them. Only the core's thread may call. */
-public interface Core {
+public final class Core {
   /** The most entries in one request. */
-  int MAX_REQUEST = MeshCore.MAX_REQUEST;
+  public static final int MAX_REQUEST = MeshCore.MAX_REQUEST;
+
+  private final MeshCore core;
+  private final RunningRules rules;
+  private final Runnable serving;
+  private final Consumer<List<Prefix>> allowed;
+  private final BiPredicate<List<Entry>, Consumer<Outcome>> intercepts;
+
+  /** Over a core that its caller feeds and polls, as the simulator does. */
+  public Core(MeshCore core) {
+    this(
+        core,
+        new RunningRules(Rules.DEFAULT, core.roster().roster()),
+        () -> {},
+        _ -> {},
+        (_, _) -> false);
+  }
+
+  /** {@code intercepts} tells whether it has answered a post in place of the core. */
+  public Core(
+      MeshCore core,
+      RunningRules rules,
+      Runnable serving,
+      Consumer<List<Prefix>> allowed,
+      BiPredicate<List<Entry>, Consumer<Outcome>> intercepts) {
+    this.core = core;
+    this.rules = rules;
+    this.serving = serving;
+    this.allowed = allowed;
+    this.intercepts = intercepts;
+  }
 
   /** From now on it hears its peers, and does what is due. */
-  void start();
+  public void start() {
+    serving.run();
+  }
 
   /** Saves what is not saved yet, as before a clean stop. */
-  void checkpoint();
+  public void checkpoint() {
+    core.checkpoint();
+  }
 
   /** Logs the entries, whole or not at all. Answers once, within 5 s. */
-  void post(List<Entry> entries, @Nullable String idempotencyKey, Consumer<Outcome> done);
+  public void post(List<Entry> entries, @Nullable String idempotencyKey, Consumer<Outcome> done) {
+    if (!intercepts.test(entries, done)) {
+      core.post(entries, idempotencyKey, done);
+    }
+  }
 
   /** Reads up to {@code limit} entries of a known reporter's log. Answers once. */
-  void read(int reporter, long fromSeq, int limit, boolean local, Consumer<Reading> done);
+  public void read(int reporter, long fromSeq, int limit, boolean local, Consumer<Reading> done) {
+    core.read(reporter, fromSeq, limit, local, done);
+  }
 
   /** Under which of its several numbers the reporter's key has its log, if that can be told. */
-  void firstLog(int reporter, boolean local, Consumer<OptionalInt> done);
+  public void firstLog(int reporter, boolean local, Consumer<OptionalInt> done) {
+    List<Reporter> begun =
+        directory().withKey(directory().get(reporter).key()).stream()
+            .filter(log -> core.hasBegun(log.number()))
+            .toList();
+    // Two logs of one key are of equal standing, and either could be the one that is meant.
+    RefusedException.unless(
+        begun.size() <= 1,
+        "that key has several logs; name one of " + begun.stream().map(LogId::of).toList());
+    done.accept(OptionalInt.of(begun.isEmpty() ? reporter : begun.getFirst().number()));
+  }
 
   /** The number of the last entry of a log that this node has heard of, or 0. */
-  long lastSeq(int reporter);
+  public long lastSeq(int reporter) {
+    return core.lastPage(reporter).nextSeq() - 1;
+  }
 
   /** The number of the last page of a log that this node has followed, or 0. */
-  long lastPage(int reporter);
+  public long lastPage(int reporter) {
+    return core.lastPage(reporter).number();
+  }
 
   /** Why the node takes no verdicts, in sentences for an operator. */
-  List<String> writeObstacles();
+  public List<String> writeObstacles() {
+    return Stream.ofNullable(core.writeObstacle())
+        .map("This node takes no verdicts: %s."::formatted)
+        .toList();
+  }
 
   /** Takes the operator's word that the disk is current, and tells whether the node was waiting. */
-  boolean attestDisk();
+  public boolean attestDisk() {
+    return core.attestDisk();
+  }
 
   /** No decision is to be shown to anyone while syncing. */
-  Decision decide(Prefix prefix);
+  public Decision decide(Prefix prefix) {
+    return core.decisions().decide(prefix);
+  }
 
   /** The pooled blocks among so many decisions, less what is allowed, for a walk in short steps. */
-  BlockList blocksAfter(@Nullable Prefix after, int decisions);
+  public BlockList blocksAfter(@Nullable Prefix after, int decisions) {
+    return core.decisions().blocksAfter(after, decisions);
+  }
 
-  default List<Block> blocks() {
+  public List<Block> blocks() {
     return blocksAfter(null, Integer.MAX_VALUE).blocks();
   }
 
   /** The same, with what this node's allowlist overrides. */
-  List<Block> blocksAllowedOrNot();
+  public List<Block> blocksAllowedOrNot() {
+    return core.decisions().blocksAllowedOrNot();
+  }
 
   /** What only this node blocks. */
-  List<Block> localBlocks();
+  public List<Block> localBlocks() {
+    return core.decisions().localBlocks();
+  }
 
-  /** What this node rate-limits. */
-  List<Block> limits();
+  public List<Block> limits() {
+    return core.decisions().limits();
+  }
 
-  /** What its early tier blocks. */
-  List<Block> earlyBlocks();
+  public List<Block> earlyBlocks() {
+    return core.decisions().earlyBlocks();
+  }
 
-  /** Takes prefixes of which its sensor has seen too little for a verdict. They are not logged. */
-  void suspect(List<Prefix> prefixes);
+  public void suspect(List<Prefix> prefixes) {
+    prefixes.forEach(core.decisions()::suspect);
+  }
 
-  /** Whether a pooled block has a certificate yet. Empty if this core makes none. */
-  Optional<Boolean> isCertified(Prefix blocked);
+  /** Whether a pooled block has a certificate yet. */
+  public boolean isCertified(Prefix blocked) {
+    return core.decisions().isCertified(blocked);
+  }
 
   /** For ranking prefixes: it changes no state. */
-  double support(Prefix prefix);
+  public double support(Prefix prefix) {
+    return core.decisions().support(prefix);
+  }
 
   /** Visits every prefix that is in one of these states, other than NONE. */
-  void forEachDecided(Set<State> wanted, BiConsumer<Prefix, State> visitor);
+  public void forEachDecided(Set<State> wanted, BiConsumer<Prefix, State> visitor) {
+    core.decisions().forEachIn(wanted, visitor);
+  }
 
   /** Replaces this node's allowlist. */
-  void allow(List<Prefix> allowlist);
+  public void allow(List<Prefix> allowlist) {
+    allowed.accept(allowlist);
+    core.decisions().allow(allowlist);
+  }
 
   /** What the fleet's policy has in force. */
-  PolicyView policy();
+  public PolicyView policy() {
+    return core.policy().view();
+  }
 
-  /** The outcomes that judge stored verdicts. */
-  LateOutcomes.Reports outcomes();
+  public LateOutcomes.Reports outcomes() {
+    return core.outcomes();
+  }
 
-  /** Whether the prefix has a recent verdict that the confirmation would judge. */
-  boolean hasVerdictFor(Entry confirmation);
+  public boolean hasVerdictFor(Entry confirmation) {
+    return core.hasVerdictFor(confirmation);
+  }
 
-  /** What it denies, less what is allowed. */
-  List<Block> deniedBlocks();
+  /** What the policy denies, less what is allowed. */
+  public List<Block> deniedBlocks() {
+    return core.decisions().deniedBlocks();
+  }
 
   /** All its changes that this node holds, with removals and what has ended. */
-  List<SignedChange> policyChanges();
+  public List<SignedChange> policyChanges() {
+    return core.policy().changes();
+  }
 
   /**
    * Takes all the changes, or throws {@code RefusedException}. Answers once, in about 5 s at most.
    */
-  void changePolicy(List<SignedChange> changes, Consumer<Policy.Copies> done);
+  public void changePolicy(List<SignedChange> changes, Consumer<Policy.Copies> done) {
+    core.policy().submit(changes, done);
+  }
 
   /** What is amiss with the policy's keys or the mesh's rules, in sentences for an operator. */
-  List<String> warnings();
-
-  void explain(Question question, Consumer<Explanation> done);
-
-  /** Finds entries of a log by their prefix and time. Answers once. */
-  default void search(EntryQuery query, Consumer<EntryQuery.Matches> done) {
-    throw new RefusedException("only the third core searches logs");
+  public List<String> warnings() {
+    return Stream.concat(policy().warnings().stream(), rules.warnings(roster().roster()).stream())
+        .toList();
   }
 
-  default long meshMillis() {
-    return status().meshMillis();
+  public void explain(Question question, Consumer<Explanation> done) {
+    core.explain(question, done);
   }
 
-  /** Cheaper than a whole decision. */
-  default State stateOf(Prefix prefix) {
-    return decide(prefix).state();
+  public void search(EntryQuery query, Consumer<EntryQuery.Matches> done) {
+    core.search(query, done);
   }
 
-  /** The block of exactly this prefix that rests on a quorum, whatever is allowed. */
-  default @Nullable Block pooledBlock(Prefix prefix) {
-    return null;
+  public long meshMillis() {
+    return core.meshMillis();
   }
 
-  /** The hold that this node has added for a repeat offender. */
-  default @Nullable Block repeatHold(Prefix prefix) {
-    return null;
+  public State stateOf(Prefix prefix) {
+    return core.decisions().stateOf(prefix);
   }
 
-  /** That of the pages in its explanations. */
-  ProofFormat proofFormat();
+  public @Nullable Block pooledBlock(Prefix prefix) {
+    return core.decisions().pooledBlock(prefix);
+  }
+
+  public @Nullable Block repeatHold(Prefix prefix) {
+    return core.decisions().repeatHold(prefix);
+  }
 
   /** This node's signature on a proof that it has made, given the proof's hash. */
-  byte[] attest(Hash proof);
-
-  List<Standing> standings();
-
-  /** May be half a second old, and cheaper. */
-  default List<Standing> recentStandings() {
-    return standings();
+  public byte[] attest(Hash proof) {
+    return core.attest(proof);
   }
 
-  Conduct conduct(Reporter reporter);
+  public List<Standing> standings() {
+    return core.credibility().standings();
+  }
+
+  public Conduct conduct(Reporter reporter) {
+    return core.credibility().conduct(reporter);
+  }
 
   /** How many errors each seat has lately been excused, since more seats made them than can lie. */
-  double sharedErrors();
-
-  Condition condition();
-
-  Status status();
-
-  /** What a rolling restart must wait for besides freshness, or null if nothing. */
-  @Nullable String unreadyReason();
-
-  /** A node can be fresh on the others' word, and still lack evidence. */
-  boolean hasWholeEvidence();
-
-  /** Whether its tallies may be too low. */
-  default boolean isPartial() {
-    return !hasWholeEvidence();
+  public double sharedErrors() {
+    return core.credibility().sharedErrors();
   }
 
-  /** Whether the node has so little CPU that it does little but follow its peers' decisions. */
-  default boolean isStarved() {
-    return false;
+  public Condition condition() {
+    return core.condition();
+  }
+
+  public Status status() {
+    return core.status();
+  }
+
+  /** What a rolling restart must wait for besides freshness, or null if nothing. */
+  public @Nullable String unreadyReason() {
+    String drift = rules.drift(roster().roster());
+    return drift != null ? drift : core.unreadyReason();
+  }
+
+  /** A node can be fresh on the others' word, and still lack evidence. */
+  public boolean hasWholeEvidence() {
+    return core.hasWholeEvidence();
+  }
+
+  /** Whether its tallies may be too low. */
+  public boolean isPartial() {
+    return core.isPartial();
   }
 
   /** How long ago the reporter last signed what this node has, or {@link Long#MAX_VALUE}. */
-  long silenceMillis(int reporter);
-
-  /** Whether the seat counts toward the majority that keeps this node fresh. */
-  boolean isPresent(int seat);
-
-  /** What this node's heartbeats say of it from now on. */
-  default void report(HostHealth health) {}
-
-  /** Those of the reporter's last heartbeat here. */
-  default Sections sectionsOf(int reporter) {
-    return Sections.NONE;
+  public long silenceMillis(int reporter) {
+    return core.silenceMillis(reporter);
   }
 
-  Directory directory();
+  /** Whether the seat counts toward the majority that keeps this node fresh. */
+  public boolean isPresent(int seat) {
+    return core.silenceMillis(seat) <= Timing.PROMISE_MILLIS;
+  }
+
+  public void report(HostHealth health) {
+    core.report(health);
+  }
+
+  public Sections sectionsOf(int reporter) {
+    return core.sectionsOf(reporter);
+  }
+
+  public Directory directory() {
+    return core.directory();
+  }
 
   /** The newest that this node holds. */
-  SignedRoster roster();
+  public SignedRoster roster() {
+    return core.roster();
+  }
 
-  Roster rosterInForce();
+  public Roster rosterInForce() {
+    return core.rosterInForce();
+  }
 
   /** Why the newest roster is not in force yet, in words for an operator, or null if it is. */
-  @Nullable String rosterWaitsFor();
+  public @Nullable String rosterWaitsFor() {
+    return core.rosterWaitsFor();
+  }
 
   /** Takes a newer roster, or throws {@code RefusedException}. Answers once it is on the disk. */
-  void enrol(SignedRoster next, Consumer<SignedRoster> done);
+  public void enrol(SignedRoster next, Consumer<SignedRoster> done) {
+    core.enrol(next, done);
+  }
 
   /** Sponsors a guest, or throws {@code RefusedException}. Answers once that is on the disk. */
-  void invite(Key guest, String name, Consumer<Invitation> done);
+  public void invite(Key guest, String name, Consumer<Invitation> done) {
+    core.invite(guest, name, done);
+  }
 }

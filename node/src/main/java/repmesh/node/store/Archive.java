@@ -28,7 +28,7 @@ public final class Archive {
 
   Archive(Path folder, int volumePages) throws IOException {
 
-    for (Store store : Store.allIn(folder, StoreFormat.V9, new Drive())) {
+    for (Store store : Store.allIn(folder, new Drive())) {
       sources.add(new Volumes(store, volumePages));
     }
     if (sources.isEmpty()) {
@@ -65,13 +65,13 @@ public final class Archive {
   /** The same, decoded. */
   @Nullable Page page(int reporter, long number) {
     byte[] bytes = get(reporter, number);
-    return bytes == null ? null : StoreFormat.V9.read(bytes);
+    return bytes == null ? null : StoreFormat.read(bytes);
   }
 
   /** Whoever has the key can sign one page twice. */
   private static boolean isSamePage(byte[] one, byte[] other) {
     return Arrays.equals(one, other)
-        || StoreFormat.V9.read(one).head().equals(StoreFormat.V9.read(other).head());
+        || StoreFormat.read(one).head().equals(StoreFormat.read(other).head());
   }
 
   /**

@@ -27,15 +27,13 @@ public final class DataFolder {
   }
 
   /** The value last saved under a name. Throws if the folder is of another format. */
-  public static byte @Nullable [] readValue(Path dataDir, StoreFormat format, String name)
-      throws IOException {
-    return readValues(dataDir, format).get(name);
+  public static byte @Nullable [] readValue(Path dataDir, String name) throws IOException {
+    return readValues(dataDir).get(name);
   }
 
   /** The same for every name. */
-  public static Map<String, byte[]> readValues(Path dataDir, StoreFormat format)
-      throws IOException {
-    List<Store> stores = Store.allIn(dataDir, format, new Drive());
+  public static Map<String, byte[]> readValues(Path dataDir) throws IOException {
+    List<Store> stores = Store.allIn(dataDir, new Drive());
     var values = new TreeMap<String, byte[]>();
     if (stores.isEmpty()) {
       return values;

@@ -47,7 +47,6 @@ public final class FileDisk implements Disk, AutoCloseable {
   private final Volumes volumes;
   private final Vault vault;
   private final Upkeep upkeep;
-  private final StoreFormat format;
 
   private final FileSegmentLog segments;
   private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
@@ -59,31 +58,24 @@ public final class FileDisk implements Disk, AutoCloseable {
       Executors.newScheduledThreadPool(3, Thread.ofPlatform().name("disk-", 0).daemon().factory());
 
   /** Locks the folder, making it if need be, and reads what earlier runs left there. */
-  public static FileDisk open(Path dataDir, StoreFormat format, Executor coreThread)
-      throws IOException {
-    FileDisk disk = openWithoutChores(dataDir, format, coreThread, Sizes.REAL, new Drive());
+  public static FileDisk open(Path dataDir, Executor coreThread) throws IOException {
+    FileDisk disk = openWithoutChores(dataDir, coreThread, Sizes.REAL, new Drive());
     disk.startChores();
     return disk;
   }
 
-  static FileDisk openWithoutChores(
-      Path dataDir, StoreFormat format, Executor coreThread, Sizes sizes, Drive drive)
+  static FileDisk openWithoutChores(Path dataDir, Executor coreThread, Sizes sizes, Drive drive)
       throws IOException {
     var reads = new WatchedReads(Sizes.READ_OVERDUE_MILLIS, coreThread);
-    return openWithoutChores(dataDir, format, coreThread, sizes, drive, reads);
+    return openWithoutChores(dataDir, coreThread, sizes, drive, reads);
   }
 
   static FileDisk openWithoutChores(
-      Path dataDir,
-      StoreFormat format,
-      Executor coreThread,
-      Sizes sizes,
-      Drive drive,
-      WatchedReads reads)
+      Path dataDir, Executor coreThread, Sizes sizes, Drive drive, WatchedReads reads)
       throws IOException {
     FileChannel lock = FolderLock.take(dataDir);
     try {
-      Store store = Store.in(dataDir, format, drive);
+      Store store = Store.in(dataDir, drive);
       var disk = new FileDisk(dataDir, lock, store, sizes, coreThread, reads);
       disk.threads.execute(() -> disk.journal.commitUntilStopped(disk::callBackIfDue));
       return disk;
@@ -113,7 +105,6 @@ public final class FileDisk implements Disk, AutoCloseable {
     vault = new Vault(journal, volumes);
     upkeep = new Upkeep(store, files, vault, volumes);
 
-    format = store.format();
     segments = new FileSegmentLog(store);
   }
 
@@ -175,8 +166,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   /** The same, and also the oldest of the rest while the vault is larger than {@code maxBytes}. */
   public Archive.Moved archive(Path folder, Duration age, long maxBytes) throws IOException {
-    return archive(
-        folder, age, maxBytes, (from, reporter) -> KeyVolumes.first(format, from, reporter));
+    return archive(folder, age, maxBytes, (from, reporter) -> KeyVolumes.first(from, reporter));
   }
 
   Archive.Moved archive(

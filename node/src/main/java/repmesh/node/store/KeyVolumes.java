@@ -13,7 +13,7 @@ final class KeyVolumes {
   private KeyVolumes() {}
 
   /** The number of the first of them, or 0 if all the log's volumes do not fill the window. */
-  static long first(StoreFormat format, Volumes volumes, int reporter) {
+  static long first(Volumes volumes, int reporter) {
     var present = new ArrayList<Volume>();
     for (Volume next = volumes.after(new Volume(reporter, 0));
         next != null && next.reporter() == reporter;
@@ -23,7 +23,7 @@ final class KeyVolumes {
     long millis = 0;
     for (Volume volume : present.reversed()) {
       for (long page = volumes.lastPageOf(volume); page >= volumes.firstPageOf(volume); page--) {
-        millis += millisOf(format, volumes, reporter, page);
+        millis += millisOf(volumes, reporter, page);
         if (millis >= KeyRetention.MILLIS) {
           return volume.number();
         }
@@ -32,10 +32,10 @@ final class KeyVolumes {
     return 0;
   }
 
-  private static long millisOf(StoreFormat format, Volumes volumes, int reporter, long number) {
+  private static long millisOf(Volumes volumes, int reporter, long number) {
     byte[] page = volumes.get(reporter, number);
     try {
-      return page == null ? 0 : KeyRetention.millisOf(format.read(page).header());
+      return page == null ? 0 : KeyRetention.millisOf(StoreFormat.read(page).header());
     } catch (MalformedException _) {
       return 0;
     }

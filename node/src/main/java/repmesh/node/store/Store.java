@@ -19,50 +19,48 @@ import java.util.regex.Pattern;
  * The folder that holds the files. Its name gives the format's version and the mark that starts
  * every record, so no damage to the content of one file can make another unreadable.
  */
-record Store(Path root, StoreFormat format, long mark, Drive drive) {
+record Store(Path root, long mark, Drive drive) {
 
   private static final Pattern NAME = Pattern.compile("store-v([0-9]+)-([0-9a-f]{16})");
   private static final Pattern NUMBER = Pattern.compile("0|[1-9][0-9]{0,17}");
 
   /** The store in a data folder, made if there is none. Of several, each is just an old disk. */
-  static Store in(Path parent, StoreFormat format, Drive drive) throws IOException {
-    List<Store> stores = allIn(parent, format, drive);
+  static Store in(Path parent, Drive drive) throws IOException {
+    List<Store> stores = allIn(parent, drive);
     // Never 0, which is what unwritten space holds.
     long mark = stores.isEmpty() ? new SecureRandom().nextLong() | 1 : stores.getLast().mark;
-    if (!stores.isEmpty() && !Files.exists(rootOf(parent, format, mark))) {
+    if (!stores.isEmpty() && !Files.exists(rootOf(parent, mark))) {
       // From here on the earlier version refuses it.
-      Files.move(
-          stores.getLast().root, rootOf(parent, format, mark), StandardCopyOption.ATOMIC_MOVE);
+      Files.move(stores.getLast().root, rootOf(parent, mark), StandardCopyOption.ATOMIC_MOVE);
     }
-    return make(parent, format, mark, drive);
+    return make(parent, mark, drive);
   }
 
-  private static Path rootOf(Path parent, StoreFormat format, long mark) {
-    return parent.resolve("store-v" + format.version + "-" + HexFormat.of().toHexDigits(mark));
+  private static Path rootOf(Path parent, long mark) {
+    return parent.resolve("store-v" + StoreFormat.VERSION + "-" + HexFormat.of().toHexDigits(mark));
   }
 
-  static Store make(Path parent, StoreFormat format, long mark, Drive drive) throws IOException {
-    Path root = rootOf(parent, format, mark);
-    var store = new Store(root, format, mark, drive);
+  static Store make(Path parent, long mark, Drive drive) throws IOException {
+    Path root = rootOf(parent, mark);
+    var store = new Store(root, mark, drive);
     store.makeFolder(root);
     return store;
   }
 
   /** Oldest first. Throws if any is of another format. */
-  static List<Store> allIn(Path parent, StoreFormat format, Drive drive) throws IOException {
+  static List<Store> allIn(Path parent, Drive drive) throws IOException {
     var stores = new ArrayList<Store>();
     for (String name : names(parent)) {
       Matcher parts = NAME.matcher(name);
       if (!parts.matches()) {
         continue;
       }
-      format.requireReads(parts.group(1), parent.resolve(name));
+      StoreFormat.requireReads(parts.group(1), parent.resolve(name));
       long mark = HexFormat.fromHexDigitsToLong(parts.group(2));
       stores.add(
           new Store(
               parent.resolve(name),
-              format,
-              format.upgrades(parts.group(1)) ? Item.otherMark(mark) : mark,
+              StoreFormat.upgrades(parts.group(1)) ? Item.otherMark(mark) : mark,
               drive));
     }
     stores.sort(Comparator.comparingLong(store -> store.root.toFile().lastModified()));

@@ -89,9 +89,8 @@ final class Upkeep {
       ToLongBiFunction<Volumes, Integer> firstKept)
       throws IOException {
     // An archive of two formats could not be read.
-    var _ = Store.allIn(folder, store.format(), store.drive());
-    var archive =
-        new Volumes(Store.make(folder, store.format(), store.mark(), store.drive()), volumePages);
+    var _ = Store.allIn(folder, store.drive());
+    var archive = new Volumes(Store.make(folder, store.mark(), store.drive()), volumePages);
     var moved = Moved.NOTHING;
     var keptFrom = new TreeMap<Integer, Long>();
     List<VolumeFile> oldestFirst = volumeFiles();

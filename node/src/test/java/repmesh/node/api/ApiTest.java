@@ -256,6 +256,7 @@ final class ApiTest {
   @Test
   void everyOperationAnswersAsDocumentedAndNeedsTheTokenUnlessItSaysNot() throws IOException {
     CheckedClient client = mesh.client(0);
+    await("it can write", () -> client.get("/readyz").status() == 200);
     Description description = client.description();
     var open = new TreeSet<String>();
     var unusual = new TreeMap<String, Integer>();

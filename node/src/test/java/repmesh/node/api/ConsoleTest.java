@@ -100,7 +100,7 @@ final class ConsoleTest {
 
   @Test
   void aDenyIsListedAsSuchAndItsNoteStaysText(@TempDir Path folder) throws IOException {
-    try (var third = SmallMesh.onCore(3, folder, 3)) {
+    try (var third = new SmallMesh(folder, 3)) {
       third.startAll();
       third
           .client(0)

@@ -28,6 +28,7 @@ final class DiskStateTest {
       assertThat(client.read("/v1/status").get("warnings").toString()).doesNotContain("repaired");
       assertThat(client.get("/metrics").body()).contains("\nrepmesh_repaired 1.0");
 
+      mesh.say("attack", SmallMesh.prefixes(0, 1), 0);
       mesh.stop(2);
       await(
           "its log is short of copies",

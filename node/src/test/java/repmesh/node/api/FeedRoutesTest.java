@@ -19,7 +19,7 @@ final class FeedRoutesTest {
 
   @Test
   void blocksAndTheirLiftsReachEveryFeed(@TempDir Path folder) throws IOException {
-    try (var mesh = SmallMesh.onCore(3, folder, 3)) {
+    try (var mesh = new SmallMesh(folder, 3)) {
       mesh.startAll();
       CheckedClient client = mesh.client(0);
       mesh.say("attack", PREFIXES, 1);

@@ -30,7 +30,7 @@ import repmesh.node.http.Served;
 import repmesh.node.monitor.FleetRow;
 import repmesh.node.monitor.Release;
 
-/** The fleet's health, from real nodes of the third core to a real browser. */
+/** The fleet's health, from real nodes to a real browser. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @SuppressWarnings("NullAway.Init")
 final class FleetTest {
@@ -43,7 +43,7 @@ final class FleetTest {
   @BeforeAll
   void start(@TempDir Path folder) throws IOException {
     browser = new Browser();
-    mesh = new SmallMesh(folder, 3, 1, SmallMesh.bouncers(), 3);
+    mesh = new SmallMesh(folder, 3, 1, SmallMesh.bouncers());
     mesh.startAll();
   }
 

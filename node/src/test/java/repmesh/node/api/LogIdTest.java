@@ -17,9 +17,7 @@ import repmesh.node.crypto.Ed25519;
 import repmesh.node.http.RawClient.Reply;
 import repmesh.testing.Loopback;
 
-/**
- * O1-doubt, on the third core: a guest's key is given a seat against the rule, and writes there.
- */
+/** A guest's key is given a seat against the rule, and writes there. */
 final class LogIdTest {
   private static final int GUEST = 4;
   private static final int SEAT = 5;
@@ -31,7 +29,7 @@ final class LogIdTest {
   @Test
   void eachLogOfAKeyIsReadByTheIdThatItsAcknowledgementGave(@TempDir Path folder)
       throws IOException {
-    try (SmallMesh mesh = SmallMesh.onCore(3, folder, GUEST)) {
+    try (SmallMesh mesh = new SmallMesh(folder, GUEST)) {
       mesh.startAll();
       KeyFile.write(folder.resolve("key-" + GUEST), key);
       Reply invited =

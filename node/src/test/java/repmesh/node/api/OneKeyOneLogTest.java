@@ -7,34 +7,17 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import repmesh.core.bytes.ByteWriter;
-import repmesh.core.bytes.Hash;
-import repmesh.core.log.Body;
-import repmesh.core.log.Category;
-import repmesh.core.log.Entry;
-import repmesh.core.log.EntryTree;
-import repmesh.core.log.Header;
-import repmesh.core.log.Kind;
-import repmesh.core.log.News;
-import repmesh.core.log.Page;
-import repmesh.core.log.Prefix;
-import repmesh.core.log.SealedHeader;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.SignedRoster;
-import repmesh.core.shelf.Vault;
 import repmesh.node.config.KeyFile;
 import repmesh.node.config.RosterFile;
 import repmesh.node.crypto.Ed25519;
 import repmesh.node.http.RawClient.Reply;
-import repmesh.node.store.FileDisk;
-import repmesh.node.store.StoreFormat;
 import repmesh.testing.Loopback;
 
 /** A guest has one acknowledged entry. No roster hides it, or has its number given out again. */
@@ -86,7 +69,7 @@ final class OneKeyOneLogTest {
 
     assertThat(mesh.client(GUEST).post("/v1/verdicts", SECOND).status()).isEqualTo(503);
     assertThat(isWritable(GUEST)).isFalse();
-    assertThat(mesh.client(GUEST).get("/v1/status").body()).contains("already has a log");
+    assertThat(mesh.client(GUEST).get("/v1/status").body()).contains("has written another log");
     for (int node = 0; node <= GUEST; node++) {
       assertThat(prefixes(node, key.key().toString())).containsExactly(FIRST);
       assertThat(prefixes(node, "" + Reporter.FIRST_GUEST)).containsExactly(FIRST);
@@ -110,47 +93,13 @@ final class OneKeyOneLogTest {
   }
 
   @Test
-  void theIdStillNamesTheGuestsLogOnceAThiefHasBegunTheSeats() throws IOException {
-    for (int node = 0; node < GUEST; node++) {
-      Path noted = folder.resolve("last-seal").resolve(mesh.id(node) + ".guests");
-      await("the guest is noted", () -> noted.toFile().length() > 0);
-    }
-    mesh.stop(GUEST);
-    mesh.stop(1);
-    RosterFile.write(folder.resolve("roster"), withASeatForTheGuest());
-    try (var disk = FileDisk.open(folder.resolve("data-1"), StoreFormat.V8, Runnable::run)) {
-      new Vault(disk).put(firstPageOfTheSeat());
-      var synced = new CompletableFuture<Boolean>();
-      disk.sync(() -> synced.complete(true));
-      synced.orTimeout(60, TimeUnit.SECONDS).join();
-    }
-    mesh.start(1);
-    await("it spreads", () -> mesh.client(0).read("/v1/status").get("roster_version").asInt() == 2);
-    mesh.awaitFresh(1);
-
-    for (int node = 0; node < GUEST; node++) {
-      assertThat(prefixes(node, key.key().toString())).containsExactly(FIRST);
-    }
-  }
-
-  private Page firstPageOfTheSeat() {
-    var entry = new Entry(Kind.ATTACK, Prefix.parse("203.0.113.0/24"), Category.SCAN, 1);
-    byte[] body = ByteWriter.encode(new Body(List.of(entry), List.of())::write);
-    byte[] news = ByteWriter.encode(News.NONE::write);
-    var header =
-        new Header(GUEST, 1, 0, 0, 10, 0, 1, 1, Hash.NONE, EntryTree.hashOf(body), Hash.of(news));
-    return new Page(
-        header, news, body, SealedHeader.sign(header, mesh.roster().meshId(), key).seal());
-  }
-
-  @Test
-  void theLastSealAloneShowsANodeThatItsKeyHasALog() throws IOException {
+  void theTailAloneShowsANodeThatItsKeyHasALog() throws IOException {
     mesh.close();
     RosterFile.write(folder.resolve("roster"), withASeatForTheGuest());
     Files.move(folder.resolve("data-" + GUEST), folder.resolve("lost"));
     mesh.start(GUEST, folder, null);
 
-    assertThat(mesh.client(GUEST).get("/v1/status").body()).contains("already has a log");
+    assertThat(mesh.client(GUEST).get("/v1/status").body()).contains("has written another log");
   }
 
   @Test

@@ -29,7 +29,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Four nodes of the third core. A prefix is blocked and lifted while node 2 is down. */
+/** Four nodes. A prefix is blocked and lifted while node 2 is down. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @SuppressWarnings("NullAway.Init")
 final class PastDecisionsTest {
@@ -43,7 +43,7 @@ final class PastDecisionsTest {
 
   @BeforeAll
   void blockAndLift(@TempDir Path folder) throws IOException {
-    mesh = SmallMesh.onCore(3, folder, 4);
+    mesh = new SmallMesh(folder, 4);
     mesh.startAll();
     maker = KeyFile.read(folder.resolve("key-0"));
     Served.await("a record", () -> why(0, now()).get("state").asString().equals("none"));

@@ -15,7 +15,7 @@ class PolicyRoutesTest {
 
   @Test
   void aDenyWithAHoleReachesEveryAnswerAndTheBouncers(@TempDir Path folder) throws IOException {
-    try (var mesh = new SmallMesh(folder, 3, 0, SmallMesh.bouncers(), 3)) {
+    try (var mesh = new SmallMesh(folder, 3, 0, SmallMesh.bouncers())) {
       mesh.startAll();
       CheckedClient first = mesh.client(0);
       CheckedClient other = mesh.client(2);

@@ -34,7 +34,6 @@ import repmesh.node.config.Settings;
 import repmesh.node.config.ShadowFile;
 import repmesh.node.http.RawClient;
 import repmesh.node.store.FileDisk;
-import repmesh.node.store.StoreFormat;
 import repmesh.testing.Loopback;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -66,7 +65,6 @@ final class RecordedMesh implements AutoCloseable, Tap {
       Path home = folder.resolve("nodes").resolve(name);
       configs.add(
           Settings.parse(Files.readString(home.resolve("node.toml")))
-              .override(List.of("core=3"))
               .set("peers.listen", address)
               .set("api.listen", "127.0.0.1:" + SmallMesh.freeAddress("127.0.0.1").getPort())
               .set("api.tokens", List.of(RawClient.TOKEN))
@@ -115,7 +113,7 @@ final class RecordedMesh implements AutoCloseable, Tap {
   void crashInTheUpgrade(int node, boolean hasStore, boolean hasTail) throws IOException {
     Path keyFile = configs.get(node).keyFile();
     if (hasStore) {
-      FileDisk.open(data(node), StoreFormat.V9, Runnable::run).close();
+      FileDisk.open(data(node), Runnable::run).close();
     }
     if (hasTail) {
       ShadowFile.ofTail(keyFile, id(node)).open().close();

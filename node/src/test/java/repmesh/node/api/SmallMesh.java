@@ -24,12 +24,12 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.decision.State;
 import repmesh.core.host.Clock;
 import repmesh.core.host.Disk;
-import repmesh.core.host.Host;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Charter;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.SignedRoster;
+import repmesh.mesh.host.Machine;
 import repmesh.mesh.policy.PolicyChange;
 import repmesh.mesh.policy.PolicyKeys;
 import repmesh.mesh.policy.SignedChange;
@@ -70,11 +70,6 @@ final class SmallMesh implements AutoCloseable {
 
   /** The dead seats are in up to 40 sites, and their nodes never run. */
   SmallMesh(Path folder, int seats, int deadSeats, Enforcing enforcing) throws IOException {
-    this(folder, seats, deadSeats, enforcing, 2);
-  }
-
-  SmallMesh(Path folder, int seats, int deadSeats, Enforcing enforcing, int core)
-      throws IOException {
     var founders = new ArrayList<Roster.Applicant>();
     for (int i = 0; i < seats; i++) {
       Ed25519 key = Ed25519.generate();
@@ -96,8 +91,7 @@ final class SmallMesh implements AutoCloseable {
               Rules.DEFAULT,
               List.of(),
               folder.resolve("allowlist-" + i),
-              enforcing,
-              core));
+              enforcing));
     }
     for (int i = seats; i < seats + deadSeats; i++) {
       String address = "127.9.%d.%d:1".formatted(i / 200, 1 + i % 200);
@@ -106,11 +100,6 @@ final class SmallMesh implements AutoCloseable {
     }
     roster = Roster.found(new Charter("test", List.of(enrolmentKey.key()), 1), founders);
     RosterFile.write(folder.resolve("roster"), sign(roster));
-  }
-
-  static SmallMesh onCore(int core, Path folder, int seats) throws IOException {
-    return new SmallMesh(
-        folder, seats, 0, new Enforcing(Rules.DEFAULT.holdMillis(), List.of()), core);
   }
 
   /** An enforcer that needs no privilege and no file. */
@@ -182,8 +171,7 @@ final class SmallMesh implements AutoCloseable {
             like.rules(),
             List.of(),
             folder.resolve("allowlist-" + index),
-            like.enforcing(),
-            like.core());
+            like.enforcing());
     running.put(index, Node.start(config, new ClockAndDiskTap(index)));
   }
 
@@ -288,7 +276,7 @@ final class SmallMesh implements AutoCloseable {
     }
 
     @Override
-    public Host host(Host real, Executor coreThread) {
+    public Machine machine(Machine real, Executor coreThread) {
       var clock =
           new Clock() {
             @Override
@@ -310,14 +298,16 @@ final class SmallMesh implements AutoCloseable {
           (Disk)
               Proxy.newProxyInstance(
                   Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, failing);
-      return new Host(
+      return new Machine(
           clock,
           real.links(),
           disk,
-          real.besideKey(),
+          real.claims(),
+          real.keyFolder(),
           real.signer(),
           real.verifier(),
-          real.random());
+          real.random(),
+          real.worker());
     }
   }
 

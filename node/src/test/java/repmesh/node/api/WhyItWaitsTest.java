@@ -10,14 +10,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
-/** Six nodes on the third core, of which two are a quorum, and four a wide majority. */
+/** Six nodes, of which two are a quorum, and four a wide majority. */
 final class WhyItWaitsTest {
   private static final String LIFTED = "198.51.100.0/24";
   private static final String FOUND = "203.0.113.0/24";
 
   @Test
   void aLiftAndThenABlockSayWhatTheyWaitForAsNodesStop(@TempDir Path folder) throws IOException {
-    try (SmallMesh mesh = SmallMesh.onCore(3, folder, 6)) {
+    try (SmallMesh mesh = new SmallMesh(folder, 6)) {
       mesh.startAll();
       mesh.say("attack", List.of(LIFTED), 0, 1);
       await("a block", () -> !mesh.client(0).read("/v1/blocks").get("blocks").isEmpty());

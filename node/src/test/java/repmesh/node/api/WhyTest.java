@@ -17,14 +17,14 @@ import org.junit.jupiter.api.io.TempDir;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.Hash;
-import repmesh.core.inquiry.Statement;
-import repmesh.core.log.Page;
-import repmesh.core.log.SealedHeader;
 import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Domain;
 import repmesh.core.roster.RefusedException;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.Signer;
+import repmesh.mesh.host.Signatures;
+import repmesh.mesh.log.Page;
+import repmesh.mesh.log.SignedHead;
 import repmesh.node.config.KeyFile;
 import repmesh.node.crypto.Ed25519;
 import repmesh.node.http.RawClient;
@@ -45,13 +45,9 @@ class WhyTest {
   private Signer maker;
   private String proof;
 
-  int core() {
-    return 2;
-  }
-
   @BeforeAll
   void block(@TempDir Path folder) throws IOException {
-    mesh = SmallMesh.onCore(core(), folder, SEATS);
+    mesh = new SmallMesh(folder, SEATS);
     for (int seat = 0; seat < SEATS; seat++) {
       mesh.start(seat);
     }
@@ -80,6 +76,15 @@ class WhyTest {
     assertThat(why.get("partial").asBoolean()).isFalse();
     assertThat(why("198.51.100.7?exact=true").json().get("state").asString()).isEqualTo("none");
     assertThat(mesh.client(0).get("/v1/why/198.51.100.7/24").status()).isEqualTo(400);
+  }
+
+  @Test
+  void aBlockIsSaidToBeCertified() {
+    JsonNode why = why("198.51.100.7").json();
+
+    assertThat(why.required("certified").asBoolean()).isTrue();
+    assertThat(why.get("summary").asString()).endsWith("The block is certified.");
+    assertThat(why("192.0.2.1").json().has("certified")).isFalse();
   }
 
   @Test
@@ -137,9 +142,7 @@ class WhyTest {
 
   @Test
   void aProofPassesForNoOtherFormat() {
-    assertRefused(
-        signedAgain(why -> why.withObject("proof").put("format", core() == 2 ? 2 : 1)),
-        "malformed");
+    assertRefused(signedAgain(why -> why.withObject("proof").put("format", 1)), "malformed");
     assertRefused(signedAgain(why -> why.withObject("proof").put("format", 3)), "newer repmesh");
   }
 
@@ -159,10 +162,10 @@ class WhyTest {
     Roster rotated = mesh.roster().rotate("node-1", Ed25519.generate().key());
 
     assertThat(check(proof, rotated, Rules.DEFAULT.lifeMillis()).quorum()).isFalse();
-    assertThat(check(proof, mesh.roster(), 1 - Statement.ROUNDING_MILLIS).quorum()).isFalse();
+    assertThat(check(proof, mesh.roster(), 0).quorum()).isFalse();
   }
 
-  RawClient.Reply why(String target) {
+  private RawClient.Reply why(String target) {
     RawClient.Reply reply;
     do {
       reply = mesh.client(0).get("/v1/why/" + target);
@@ -174,10 +177,17 @@ class WhyTest {
     return (ObjectNode) why.requiredAt("/verdicts/0");
   }
 
-  byte[] signedBy(Signer forger, Roster roster, byte[] genuine) {
+  private static byte[] signedBy(Signer forger, Roster roster, byte[] genuine) {
     Page page = ByteReader.decode(genuine, Page::read);
-    byte[] seal = SealedHeader.sign(page.header(), roster.meshId(), forger).seal();
-    return ByteWriter.encode(page.withSignature(seal)::write);
+    var signatures = new Signatures(roster.meshId(), forger, Ed25519.verifier());
+    SignedHead forged =
+        SignedHead.sign(
+            signatures,
+            page.reporter(),
+            page.stampMillis(),
+            page.head(),
+            page.signed().sectionsHash());
+    return ByteWriter.encode(new Page(page.header(), page.content(), forged)::write);
   }
 
   private String signedAgain(Consumer<ObjectNode> lie) {

@@ -55,7 +55,6 @@ class RosterRulesTest {
     return new Settings()
         .override(
             List.of(
-                "core=3",
                 "key_file=key",
                 "roster_file=roster",
                 "data_dir=data",

@@ -3,6 +3,7 @@ package repmesh.node.fuzz;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.IntStream;
+import repmesh.core.bytes.ByteWriter;
 import repmesh.core.log.Category;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
@@ -14,6 +15,7 @@ import repmesh.core.roster.Key;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.SignedRoster;
 import repmesh.core.roster.Signer;
+import repmesh.mesh.wire.MessageType;
 
 /** Six seats, of which one lies. */
 final class Cast {
@@ -33,6 +35,18 @@ final class Cast {
   static final Invitation INVITATION =
       new Directory(SIGNED.roster())
           .invite(Signatures.OFFLINE.signer(key(LIAR)), key(101), "guest");
+
+  /** The frame that makes the guest known. */
+  static final byte[] INVITING =
+      ByteWriter.encode(out -> {
+        out.u8(MessageType.MEMBERSHIP_UPDATE.tag());
+        out.flag(false);
+        out.flag(false);
+        out.number(1);
+        out.optional(INVITATION, Invitation::write);
+        out.flag(false);
+      });
+
   static final List<Entry> VERDICTS =
       List.of(
           new Entry(Kind.ATTACK, Prefix.parse("198.51.100.0/24"), Category.SCAN, 90),

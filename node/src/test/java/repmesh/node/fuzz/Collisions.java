@@ -41,9 +41,4 @@ final class Collisions {
     long high = NETWORK + index;
     return new Prefix(true, high, -HashCommon.mix(high + 128), 128);
   }
-
-  /** All have one rank in a snapshot. */
-  static Prefix prefixOfOneRank(int index) {
-    return new Prefix(true, NETWORK - HashCommon.murmurHash3((long) index), index, 128);
-  }
 }

@@ -3,6 +3,7 @@ package repmesh.node.fuzz;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -11,13 +12,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import repmesh.core.MeshNode;
 import repmesh.core.log.Category;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
-import repmesh.core.wire.Message;
-import repmesh.core.wire.Wire;
+import repmesh.mesh.MeshCore;
+import repmesh.mesh.gossip.GossipMessage;
+import repmesh.mesh.gossip.PageGap;
+import repmesh.mesh.wire.MessageType;
 
 /** The everyday slice of the search for cost. It counts steps and bytes, and never time. */
 class CostRegressionTest {
@@ -26,13 +28,13 @@ class CostRegressionTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "message=Papers from=guest count=20000 keys=same-hash",
-        "message=Relay from=guest pages=4 items=10000 prefixes=one ages=rising",
-        "message=Relay from=guest frames=4 padding=news",
-        "message=Relay pages=4 items=2000 news=confirmed prefixes=same-hash",
-        "message=Relay pages=16 items=10000 news=called prefixes=same-rank stamps=backdated",
-        "message=Keep then=Pull fresh=then frames=1000 count=3000 items=10000 prefixes=long seed=5",
-        "message=Relay pages=4 items=10000 prefixes=one ages=rising confidences=falling",
+        "message=MEMBERSHIP_UPDATE from=guest count=20000 keys=same-hash",
+        "message=RELAY from=guest pages=4 items=10000 prefixes=one",
+        "message=RELAY from=guest frames=4 padding=entries",
+        "message=RELAY pages=4 items=2000 entries=confirmed prefixes=same-hash",
+        "message=RELAY pages=16 items=10000 prefixes=same-hash stamps=backdated",
+        "message=STORE then=PULL fresh=then frames=1000 count=3000 items=10000 prefixes=long seed=5",
+        "message=RELAY pages=4 items=10000 prefixes=one confidences=falling",
       })
   void whatWasOnceTooDearIsNowPaidFor(String recipe) {
     assertIsPaidFor(recipe);
@@ -41,16 +43,17 @@ class CostRegressionTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "message=Relay pages=16 items=10000 news=excerpts",
-        "message=Relay pages=16 items=10000 news=excerpts count=3000 prefixes=same-hash ages=random",
-        "message=Relay frames=64 fresh=no items=10000 news=excerpts from=guest",
-        "message=Excerpts frames=1000 count=1",
-        "message=Excerpts frames=64 count=64 prefixes=same-hash ages=random",
-        "message=Keep frames=16 items=10000 news=untold prefixes=long",
-        "message=Keep frames=16 items=10000 news=untold prefixes=one confidences=falling",
-        "message=Keep frames=1000 items=1 news=untold",
+        "message=STORE frames=16 items=10000 prefixes=long",
+        "message=STORE frames=16 items=10000 prefixes=one confidences=falling",
+        "message=STORE frames=1000 items=1",
+        "message=STORE frames=4 items=10000 padding=requests",
+        "message=RELAY frames=64 padding=sections",
+        "message=RELAY frames=64 votes=yes ages=random",
+        "message=CLAIM frames=16 count=20000 prefixes=same-hash",
+        "message=CLAIM frames=16 count=20000 prefixes=one ages=rising entries=clears",
+        "message=CERTIFICATE frames=16 count=3000 pages=2000 votes=yes",
       })
-  void excerptsAndTheEntriesThatCallForThemArePaidFor(String recipe) {
+  void pagesVotesAndClaimsArePaidFor(String recipe) {
     assertIsPaidFor(recipe);
   }
 
@@ -67,48 +70,50 @@ class CostRegressionTest {
   }
 
   @Test
-  void aPeerThatAsksForADraftAgainAndAgainGetsNoMoreThanItsRation() {
+  void aPeerThatAsksForAPageAgainAndAgainGetsNoMoreThanItsRation() {
     var mesh = new MemoryMesh(false);
     mesh.run(30);
-    MeshNode author = mesh.nodes.getFirst();
     List<Entry> entries =
         new SplittableRandom(1)
-            .ints(MeshNode.MAX_REQUEST)
+            .ints(MeshCore.MAX_REQUEST)
             .mapToObj(address -> new Entry(Kind.ATTACK, Prefix.v4(address, 32), Category.SCAN, 50))
             .toList();
-    author.post(entries, null, _ -> {});
-    author.poll();
-    long lastSealed = author.status().counts().getOrDefault("pages_sealed", 0L);
+    mesh.nodes.getFirst().post(entries, null, _ -> {});
+    mesh.run(2);
     long before = mesh.bytesToOthers;
 
     for (int i = 0; i < 5_000; i++) {
-      mesh.deliver(Cast.LIAR, 0, Wire.encode(new Message.Lack(lastSealed)));
+      mesh.deliver(
+          Cast.LIAR, 0, new GossipMessage.AskRefill(i, 0, List.of(new PageGap(0, 1, 1))).toFrame());
     }
 
     assertThat(mesh.bytesToOthers - before).isBetween(8L << 20, 32L << 20);
   }
 
-  /** The questions alone would not use up the ration. */
+  /**
+   * Unpaid, the answers would come to a gigabyte. The ration is 16 MiB, and 12 MB a second for a
+   * partner in sweeps.
+   */
   @Test
-  void theLastPageThatIsReadAfterASyncToAnswerARecoveryIsPaidFor() {
+  void theLastPageThatIsReadToAnswerARecoveryIsPaidFor() {
     var mesh = new MemoryMesh(false);
     mesh.run(30);
-    var frames = new HostileFrames(Recipe.parse("items=10000 prefixes=long"));
-    mesh.deliver(Cast.LIAR, 0, frames.next("Keep", mesh.wallMillis(), 0));
-    byte[] ask = frames.next("AskTail", mesh.wallMillis(), 0);
+    var frames = new HostileFrames(Recipe.parse("items=10000 prefixes=long"), Map.of());
+    mesh.deliver(Cast.LIAR, 0, frames.next("STORE", mesh.wallMillis()));
+    byte[] ask = {(byte) MessageType.ASK_END.tag(), 0, 0};
 
     for (int step = 0; step < 25; step++) {
       IntStream.range(0, 200).forEach(_ -> mesh.deliver(Cast.LIAR, 0, ask));
       mesh.run(1);
     }
 
-    assertThat(mesh.nodes.getFirst().status().counts()).containsKey("messages_ignored");
+    assertThat(mesh.bytesToOthers).isBetween(16L << 20, 53L << 20);
   }
 
   /** Or every recipe would pass. */
   @Test
   void theTrialSeesWhatAPageCosts() {
-    Bill bill = TRIAL.apply("message=Relay items=10000");
+    Bill bill = TRIAL.apply("message=RELAY items=10000");
 
     assertThat(bill.steps()).isGreaterThan(5 * 10_000 * 20);
     assertThat(bill.allocatedBytes()).isGreaterThan(5 * 10_000 * 20);

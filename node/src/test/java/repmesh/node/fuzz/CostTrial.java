@@ -6,8 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import repmesh.core.wire.Message;
-import repmesh.core.wire.Wire;
 import repmesh.node.fuzz.Recipe.Trait;
 
 /** Sends one recipe's frames to the first of five honest nodes, and adds up what all five spend. */
@@ -35,7 +33,7 @@ final class CostTrial implements Function<String, Bill> {
   public Bill apply(String text) {
     Recipe recipe = Recipe.parse(text);
     MemoryMesh mesh = warmMesh();
-    var source = new HostileFrames(recipe);
+    var source = new HostileFrames(recipe, mesh.takeOverheard());
     List<String> both =
         Stream.of(recipe.get(Trait.MESSAGE), recipe.get(Trait.THEN))
             .filter(Recipe.MESSAGES::contains)
@@ -53,7 +51,7 @@ final class CostTrial implements Function<String, Bill> {
       for (String kind : kinds) {
         frames.add(
             isNew
-                ? source.next(kind, mesh.wallMillis(), mesh.lastRequest)
+                ? source.next(kind, mesh.wallMillis())
                 : frames.get(frames.size() - kinds.size()));
         paidBytes += FRAME_BYTES + frames.getLast().length;
       }
@@ -73,8 +71,7 @@ final class CostTrial implements Function<String, Bill> {
   private static MemoryMesh warmMesh() {
     Steps.start(Long.MAX_VALUE);
     var mesh = new MemoryMesh(false);
-    mesh.deliver(
-        Cast.LIAR, 0, Wire.encode(new Message.Papers(null, List.of(Cast.INVITATION), List.of())));
+    mesh.deliver(Cast.LIAR, 0, Cast.INVITING);
     mesh.nodes.forEach(node -> node.post(Cast.VERDICTS, null, _ -> {}));
     mesh.run(WARM_STEPS);
     return mesh;
@@ -82,6 +79,7 @@ final class CostTrial implements Function<String, Bill> {
 
   private Bill run(
       MemoryMesh mesh, List<byte[]> frames, int from, long paidBytes, long allowedBytes) {
+    var _ = mesh.takeOverheard();
     long allocatedBefore = threads.getCurrentThreadAllocatedBytes();
     long spreadBefore = mesh.bytesBetweenNodes + mesh.storedBytes();
     long answeredBefore = mesh.bytesToOthers;

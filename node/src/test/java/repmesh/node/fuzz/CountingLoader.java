@@ -67,7 +67,10 @@ final class CountingLoader extends ClassLoader {
 
   @Override
   protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
-    boolean isCounted = name.startsWith("repmesh.core.") || name.startsWith("it.unimi.");
+    boolean isCounted =
+        name.startsWith("repmesh.core.")
+            || name.startsWith("repmesh.mesh.")
+            || name.startsWith("it.unimi.");
     boolean isShared = name.startsWith(Steps.class.getName()) || name.equals(Bill.class.getName());
     if (isShared || !(isCounted || name.startsWith("repmesh."))) {
       return super.loadClass(name, resolve);
@@ -83,7 +86,8 @@ final class CountingLoader extends ClassLoader {
             classFiles.transformClass(
                 classFiles.parse(bytes), ClassTransform.transformingMethodBodies(COUNTING));
       }
-      return defineClass(name, bytes, 0, bytes.length);
+      return defineClass(
+          name, bytes, 0, bytes.length, getParent().loadClass(name).getProtectionDomain());
     } catch (IOException e) {
       throw new ClassNotFoundException(name, e);
     }

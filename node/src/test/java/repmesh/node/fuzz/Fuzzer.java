@@ -18,8 +18,7 @@ public final class Fuzzer {
       new TreeMap<>(
           Map.of(
               "wire", WireTarget::new,
-              "page", PageTarget::new,
-              "snapshot", SnapshotTarget::new,
+              "record", RecordTarget::new,
               "peer", PeerTarget::new,
               "disk", DiskTarget::new,
               "request", RequestTarget::new,

@@ -1,35 +1,54 @@
 package repmesh.node.fuzz;
 
-import static repmesh.core.evidence.Stance.NEVER;
-
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.Hash;
-import repmesh.core.decision.Quorums;
-import repmesh.core.log.Bulletin;
-import repmesh.core.log.Excerpt;
-import repmesh.core.log.ForkProof;
-import repmesh.core.log.Header;
-import repmesh.core.log.Page;
-import repmesh.core.log.Relayed;
-import repmesh.core.log.SealedHeader;
-import repmesh.core.log.Sequel;
 import repmesh.core.roster.Invitation;
 import repmesh.core.roster.Key;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.SignedRoster;
 import repmesh.core.roster.Signer;
-import repmesh.core.wire.Message;
-import repmesh.core.wire.Wire;
+import repmesh.mesh.certification.Claim;
+import repmesh.mesh.certification.ClaimId;
+import repmesh.mesh.certification.ClaimRef;
+import repmesh.mesh.certification.Finding;
+import repmesh.mesh.certification.Turns;
+import repmesh.mesh.certification.Vote;
+import repmesh.mesh.evidence.Stance;
+import repmesh.mesh.gossip.Item;
+import repmesh.mesh.legacy.LegacyHeader;
+import repmesh.mesh.legacy.LegacyPage;
+import repmesh.mesh.log.Ancestry;
+import repmesh.mesh.log.ForkProof;
+import repmesh.mesh.log.Head;
+import repmesh.mesh.log.Heartbeat;
+import repmesh.mesh.log.Page;
+import repmesh.mesh.log.PageHeader;
+import repmesh.mesh.log.Sections;
+import repmesh.mesh.log.SignedHead;
+import repmesh.mesh.log.StoredPage;
+import repmesh.mesh.membership.TurnOrder;
+import repmesh.mesh.policy.PolicyChange;
+import repmesh.mesh.policy.SignedChange;
+import repmesh.mesh.replication.Store;
+import repmesh.mesh.replication.finality.Checkpoint;
+import repmesh.mesh.replication.finality.Checkpoints;
+import repmesh.mesh.wire.Message;
+import repmesh.mesh.wire.MessageType;
 import repmesh.node.fuzz.Recipe.Trait;
 
 /**
@@ -42,18 +61,22 @@ final class HostileFrames {
 
   private static final int MOST_PAGE_BYTES = 2 << 20;
 
+  private static final int MOST_TRIES = 100;
+  private static final int POLICY_SHARDS = 64;
+
   final int attacker;
   final HostileLog log;
 
   private final Recipe recipe;
   private final SplittableRandom random;
-  private long nowMillis;
-  private long request;
+  private final Map<String, Object> overheard;
+  private long nowMillis = Cast.START_MILLIS;
   private long pageBytes;
   private int drawn;
 
-  HostileFrames(Recipe recipe) {
+  HostileFrames(Recipe recipe, Map<String, Object> overheard) {
     this.recipe = recipe;
+    this.overheard = overheard;
     this.random = new SplittableRandom(recipe.number(Trait.SEED));
     this.attacker = recipe.is(Trait.FROM, "guest") ? Cast.INVITATION.number() : Cast.LIAR;
     this.log = new HostileLog(recipe, attacker, random);
@@ -63,15 +86,21 @@ final class HostileFrames {
     return log.items() >= MOST_ITEMS || pageBytes >= MOST_PAGE_BYTES;
   }
 
-  /** {@code request} is that of the victim's last question, so that an answer is taken for one. */
-  byte[] next(String message, long nowMillis, long request) {
+  byte[] next(String message, long nowMillis) {
     this.nowMillis = nowMillis;
-    this.request = request;
-    Class<?> type = Message.class.getPermittedSubclasses()[Recipe.MESSAGES.indexOf(message)];
-    return Wire.encode((Message) value(type, ""));
+    return ((Message)
+            example(Objects.requireNonNull(Decoders.MESSAGES.get(MessageType.valueOf(message)))))
+        .toFrame();
+  }
+
+  Object example(Class<?> type) {
+    return value(type, "");
   }
 
   private Object value(Type type, String name) {
+    if (type instanceof ParameterizedType optional && optional.getRawType() == Optional.class) {
+      return list(optional.getActualTypeArguments()[0], name).stream().findFirst();
+    }
     if (type instanceof ParameterizedType list) {
       return list(list.getActualTypeArguments()[0], name);
     }
@@ -79,42 +108,97 @@ final class HostileFrames {
     return switch (plain.getSimpleName()) {
       case "boolean" -> random.nextBoolean();
       case "int", "Integer" ->
-          name.startsWith("reporter") ? reporter() : (int) Math.min(number(), Integer.MAX_VALUE);
-      case "long", "Long" -> name.equals("request") ? request : number();
-      case "byte[]" -> name.startsWith("s") ? signature() : rows(name);
-      case "IntList" ->
-          IntArrayList.toList(random.ints(recipe.number(Trait.COUNT), 0, Integer.MAX_VALUE));
+          name.matches("reporter|log|seat")
+              ? reporter()
+              : (int) Math.min(number(), Integer.MAX_VALUE);
+      case "long", "Long" -> overheard.getOrDefault(name, number());
+      case "byte[]" -> name.startsWith("s") ? signature() : new byte[recipe.number(Trait.COUNT)];
+      case "BitSet" ->
+          BitSet.valueOf(
+              random
+                  .longs(
+                      Math.ceilDiv(
+                          Math.min(recipe.number(Trait.COUNT), Claim.MAX_FINDINGS), Long.SIZE))
+                  .toArray());
+      case "String" -> "text";
+      case "Key" -> key(drawn++);
       case "Prefix" -> log.nextPrefix();
-      case "Page" -> page();
-      case "Bulletin" -> page().bulletin();
-      case "Relayed" -> relayed();
-      case "SealedHeader" -> page().sealed();
+      case "Entry" -> Cast.VERDICTS.getLast();
+      case "Head" -> log.last().head();
+      case "Ancestry" -> Ancestry.NONE.after(new Head(1, Hash.NONE));
+      case "StoredPage" -> page(Sections.NONE);
+      case "Page" -> page(Sections.NONE).page();
+      case "PageHeader" -> page(Sections.NONE).page().header();
+      case "SignedHead" -> heartbeat().signed();
+      case "Sections" -> sections();
+      case "Heartbeat" -> heartbeat();
+      case "Item" -> item();
+      case "Store" -> store();
+      case "Claim" -> claim();
+      case "ClaimId" -> claimId();
+      case "Checkpoint" -> checkpoint();
+      case "MemberRecord" -> Decoders.construct(plain, invitationAndFork());
+      case "PolicyChange" ->
+          new PolicyChange(
+              PolicyChange.DENY,
+              log.nextPrefix().toString(),
+              Cast.key(Cast.LIAR),
+              false,
+              nowMillis,
+              PolicyChange.FOR_GOOD,
+              0,
+              "note",
+              "");
+      case "SignedChange" ->
+          new SignedChange(
+              (PolicyChange) example(PolicyChange.class),
+              List.of(new SignedRoster.Approval(Cast.key(Cast.LIAR), signature())));
+      case "LegacyHeader" -> legacyPage().header();
+      case "LegacyPage" -> legacyPage();
+      case "Charter" -> Cast.SIGNED.roster().charter();
+      case "Roster" -> roster().roster();
       case "SignedRoster" -> roster();
       case "Invitation" -> new Invitation(guest(), key(drawn), "guest", signature());
-      case "ForkProof" -> fork();
-      case "Excerpt" -> log.excerpt(nowMillis);
+      case "ForkProof" -> fork(guest());
       default -> plain.isEnum() ? anyOf(plain.getEnumConstants()) : record(plain);
     };
   }
 
+  /**
+   * Draws again, and halves the lists, until the record is well-formed. A malformed one is cheap.
+   */
   private Object record(Class<?> type) {
     RecordComponent[] fields = type.getRecordComponents();
-    Object[] values =
-        Stream.of(fields).map(field -> value(field.getGenericType(), field.getName())).toArray();
-    try {
-      return type.getConstructor(
-              Stream.of(fields).map(RecordComponent::getType).toArray(Class[]::new))
-          .newInstance(values);
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("no recipe makes a " + type, e);
+    var values = new Object[fields.length];
+    for (int tries = 0; ; tries++) {
+      Arrays.setAll(
+          values,
+          i ->
+              values[i] instanceof List<?> list && list.size() > 1
+                  ? list.subList(0, Math.ceilDiv(list.size(), 2))
+                  : value(fields[i].getGenericType(), fields[i].getName()));
+      Object made = Decoders.construct(type, values);
+      if (tries == MOST_TRIES
+          || !Decoders.RECORDS.contains(type)
+          || Decoders.read(type, Decoders.write(made)) != null) {
+        return made;
+      }
     }
   }
 
   private List<Object> list(Type member, String name) {
-    boolean ofPages = member == Page.class || member == Bulletin.class || member == Relayed.class;
-    boolean ofPapers = member == ForkProof.class || member == Invitation.class;
+    boolean ofPages =
+        List.of(
+                Page.class,
+                StoredPage.class,
+                PageHeader.class,
+                Item.class,
+                Heartbeat.class,
+                Claim.class)
+            .contains(member);
+    boolean ofPapers = member.getTypeName().endsWith("MemberRecord");
     int count = recipe.number(ofPages ? Trait.PAGES : ofPapers ? Trait.PAPERS : Trait.COUNT);
-    count = member == Excerpt.class ? Math.min(count, Message.Excerpts.MOST) : count;
+    count = name.equals("shards") ? POLICY_SHARDS : count;
     var members = new ArrayList<>();
     while (members.size() < count && !(ofPages && isSpent())) {
       members.add(value(member, name));
@@ -157,38 +241,124 @@ final class HostileFrames {
     return new Key(bytes);
   }
 
-  private Page page() {
-    Page page = log.next(nowMillis);
-    pageBytes += page.weight();
+  private StoredPage page(Sections sections) {
+    StoredPage page = log.next(nowMillis, sections);
+    pageBytes += page.page().content().length;
     return page;
   }
 
-  private Relayed relayed() {
-    Bulletin page = page().bulletin();
-    if (recipe.is(Trait.SEQUELS, "no")) {
-      return page;
-    }
-    Sequel own = Sequel.of(page);
-    return new Sequel(
-        reporter(),
-        own.number(),
-        own.gapMillis(),
-        own.paidAheadMillis(),
-        own.quotaAheadMillis(),
-        own.entryCount(),
-        own.entriesHash(),
-        own.news(),
-        own.seal());
+  /** Without entries, so that its body is the one leaf of its tree. */
+  private LegacyPage legacyPage() {
+    byte[] news = new byte[4];
+    byte[] body = new byte[2];
+    Hash root = Hash.of(new byte[1 + body.length]);
+    var header =
+        new LegacyHeader(
+            attacker,
+            ++drawn,
+            0,
+            nowMillis,
+            nowMillis,
+            nowMillis,
+            1,
+            0,
+            0,
+            0,
+            Hash.NONE,
+            root,
+            Hash.of(news));
+    return new LegacyPage(header, news, body, signature());
   }
 
-  private ForkProof fork() {
+  private Item item() {
+    Store store = store();
+    return Item.of(store.stored().page(), store.sections());
+  }
+
+  private Store store() {
+    Sections sections = sections();
+    return new Store(page(sections), sections);
+  }
+
+  private Heartbeat heartbeat() {
+    Sections sections = sections();
+    return new Heartbeat(
+        new SignedHead(reporter(), nowMillis, log.last().head(), sections.hash(), signature()),
+        sections);
+  }
+
+  private Sections sections() {
+    Sections sections = Sections.NONE;
+    if (recipe.is(Trait.PADDING, "sections")) {
+      sections = new Sections(new byte[Sections.MAX_BYTES]);
+    } else if (recipe.is(Trait.VOTES, "yes")) {
+      List<ClaimRef> refs =
+          Stream.generate(() -> new ClaimRef(claimId(), BitSet.valueOf(new long[] {-1})))
+              .limit(Vote.MAX_REFS)
+              .toList();
+      sections =
+          sections.with(
+              Sections.Tag.CERTIFICATION, Decoders.write(new Vote(nowMillis, refs, refs)));
+    }
+    pageBytes += sections.bytes().length;
+    return sections;
+  }
+
+  private ClaimId claimId() {
+    var madeUp = new ClaimId(log.aged(nowMillis), new Hash(drawn++, 0, 0, 0));
+    return recipe.is(Trait.AGES, "none")
+        ? (ClaimId) overheard.getOrDefault("claim", madeUp)
+        : madeUp;
+  }
+
+  /** In the liar's last turn, or it would not be read. */
+  private Claim claim() {
+    long turnMillis = nowMillis - nowMillis % Turns.TURN_MILLIS;
+    while (TurnOrder.first(1, Cast.SIGNED.roster(), turnMillis).getInt(0) != Cast.LIAR) {
+      turnMillis -= Turns.TURN_MILLIS;
+    }
+    Stance stance = recipe.is(Trait.ENTRIES, "clears") ? Stance.CLEAR : Stance.ATTACK;
+    List<Finding> findings =
+        Stream.<Finding>generate(
+                () -> new Finding.Quorum(stance, log.nextPrefix(), log.aged(nowMillis)))
+            .limit(Math.min(recipe.number(Trait.COUNT), Claim.MAX_FINDINGS))
+            .toList();
+    Claim claim = Claim.of(attacker, turnMillis, 0, List.of(), findings);
+    pageBytes += claim.bytes().length;
+    return claim;
+  }
+
+  private Checkpoint checkpoint() {
+    var signatures =
+        new repmesh.mesh.host.Signatures(
+            Cast.SIGNED.roster().meshId(),
+            new Signatures().signer(Cast.key(Cast.LIAR)),
+            Signatures.OFFLINE);
+    long turn = nowMillis / Checkpoints.TURN_MILLIS;
+    while (Checkpoints.makerOf(turn, Cast.SIGNED.roster()) != Cast.LIAR) {
+      turn--;
+    }
+    return Checkpoint.sign(
+        signatures,
+        turn,
+        IntStream.range(0, recipe.number(Trait.COUNT))
+            .mapToObj(row -> new Checkpoint.Row(row, new Head(1 + row, Hash.NONE)))
+            .toList());
+  }
+
+  private Object[] invitationAndFork() {
     int guest = guest();
-    IntFunction<SealedHeader> branch =
-        stamp ->
-            new SealedHeader(
-                new Header(guest, 1, 0, stamp, stamp, stamp, 1, 0, Hash.NONE, Hash.NONE, Hash.NONE),
-                signature());
-    return new ForkProof(branch.apply(1), branch.apply(2));
+    return new Object[] {
+      new Invitation(guest, key(drawn), "guest", signature()),
+      random.nextBoolean() ? fork(guest) : null
+    };
+  }
+
+  private static ForkProof fork(int guest) {
+    IntFunction<SignedHead> branch =
+        line ->
+            new SignedHead(guest, 1, new Head(1, new Hash(line, 0, 0, 0)), Hash.NONE, signature());
+    return new ForkProof(branch.apply(1), branch.apply(2), null);
   }
 
   /** A later roster of this mesh, which no enrolment key has signed. */
@@ -202,19 +372,6 @@ final class HostileFrames {
       rows.add(new Reporter(row, row, key(row), "n" + row, "s", "a", 0, false));
     }
     return SignedRoster.unsigned(new Roster(Cast.SIGNED.roster().charter(), 2, rows));
-  }
-
-  /** Well-formed decisions, and no more than a node would read. */
-  private byte[] rows(String name) {
-    int count = Math.min(recipe.number(Trait.COUNT), name.equals("lone") ? 32 : 4_096);
-    boolean lifts = recipe.is(Trait.NEWS, "clears");
-    long attackMillis = lifts ? NEVER : nowMillis;
-    return Quorums.encode(
-        Stream.generate(log::nextPrefix)
-            .limit(count)
-            .map(it -> new Quorums(it, attackMillis, lifts ? nowMillis : NEVER, attackMillis))
-            .toList(),
-        nowMillis);
   }
 
   private static byte[] signature() {

@@ -3,31 +3,39 @@ package repmesh.node.fuzz;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
-import repmesh.core.MeshNode;
-import repmesh.core.bytes.MalformedException;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteReader;
 import repmesh.core.decision.State;
-import repmesh.core.host.BesideKey;
 import repmesh.core.host.Clock;
-import repmesh.core.host.Host;
-import repmesh.core.host.Links;
+import repmesh.core.host.SideRecord;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.SignedRoster;
 import repmesh.core.sync.Condition;
-import repmesh.core.wire.Message;
-import repmesh.core.wire.Wire;
+import repmesh.mesh.MeshCore;
+import repmesh.mesh.certification.ClaimMessage;
+import repmesh.mesh.host.KeyFolder;
+import repmesh.mesh.host.Machine;
+import repmesh.mesh.host.PeerLinks;
+import repmesh.mesh.host.SegmentLog;
+import repmesh.mesh.host.Timing;
+import repmesh.mesh.wire.MessageType;
 
 /** The {@link Cast} as real nodes on one thread. It runs the same way every time. */
-final class MemoryMesh implements Clock, MeshNode.Listener {
-  static final long STEP_MILLIS = 100;
+final class MemoryMesh implements Clock, MeshCore.Listener {
+  static final long STEP_MILLIS = Timing.TICK_MILLIS;
 
   /** A frame that the last seat sent. */
   record Said(long step, int to, byte[] frame) {}
 
-  final List<MeshNode> nodes = new ArrayList<>();
+  final List<MeshCore> nodes = new ArrayList<>();
   final List<Said> said = new ArrayList<>();
   final Signatures keys = new Signatures();
 
@@ -36,12 +44,13 @@ final class MemoryMesh implements Clock, MeshNode.Listener {
   /** From the first node to the seat that the caller plays, and to guests. */
   long bytesToOthers;
 
-  /** Of the first node's last question to any of those. */
-  long lastRequest;
+  /** What makes a liar's frame fit: the newest claim, and the ids of the first node's questions. */
+  private final Map<String, Object> overheard = new TreeMap<>();
 
   private final List<MemoryDisk> disks = new ArrayList<>();
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private long steps;
+  private boolean isOverheard = true;
 
   /** Unless it {@code speaks}, the last seat is left for the caller to play. */
   MemoryMesh(boolean lastSeatSpeaks) {
@@ -51,15 +60,16 @@ final class MemoryMesh implements Clock, MeshNode.Listener {
       disks.add(disk);
       var random = new SplittableRandom(seat);
       var host =
-          new Host(
+          new Machine(
               this,
               new Wires(seat),
               disk,
-              BesideKey.inMemory(),
+              new NoSegments(),
+              keyFolder(),
               keys.signer(Cast.key(seat)),
               keys,
               random);
-      nodes.add(new MeshNode(host, Rules.DEFAULT, Cast.SIGNED, null, this));
+      nodes.add(new MeshCore(host, Rules.DEFAULT, Cast.SIGNED, null, this));
     }
     for (int seat = 0; seat < nodes.size(); seat++) {
       for (int peer = 0; peer < Cast.SEATS; peer++) {
@@ -85,14 +95,14 @@ final class MemoryMesh implements Clock, MeshNode.Listener {
   /** Hands a node a frame that may be anything, as a link does. */
   void deliver(int from, int to, byte[] frame) {
     if (nodes.get(to).admit(from, frame.length)) {
-      Message message;
-      try {
-        message = Wire.decode(frame);
-      } catch (MalformedException _) {
-        return;
-      }
-      nodes.get(to).receive(from, message);
+      nodes.get(to).receive(from, frame);
     }
+  }
+
+  /** Ends the overhearing, which would count as the nodes' work. */
+  Map<String, Object> takeOverheard() {
+    isOverheard = false;
+    return overheard;
   }
 
   long storedBytes() {
@@ -105,7 +115,7 @@ final class MemoryMesh implements Clock, MeshNode.Listener {
         for (Runnable task; (task = tasks.poll()) != null; ) {
           task.run();
         }
-        for (MeshNode node : nodes) {
+        for (MeshCore node : nodes) {
           if (node.poll() <= uptimeMillis()) {
             node.poll();
           }
@@ -136,7 +146,59 @@ final class MemoryMesh implements Clock, MeshNode.Listener {
   @Override
   public void warn(String message) {}
 
-  private final class Wires implements Links {
+  @Override
+  public void caughtUp() {}
+
+  private void overhear(byte[] frame) {
+    var in = new ByteReader(frame);
+    in.skip(1);
+    switch (MessageType.of(frame)) {
+      case SWEEP, ASK_REFILL -> overheard.put("nonce", in.fixed64());
+      case ASK_PROOF, ASK_MARK, ASK_SCAN -> overheard.put("id", in.fixed64());
+      case CLAIM -> overheard.put("claim", ClaimMessage.SignedClaim.read(in).claim().id());
+      case null, default -> {}
+    }
+  }
+
+  /** That of a new key, which has only an empty tail. */
+  private KeyFolder keyFolder() {
+    var missing = new Unread(null, tasks::add);
+    return new KeyFolder(
+        new Unread(new byte[0], tasks::add),
+        missing,
+        missing,
+        missing,
+        missing,
+        missing,
+        missing,
+        missing);
+  }
+
+  /** No node starts twice, so nothing that is saved is read again. */
+  private record Unread(byte @Nullable [] load, Executor later) implements SideRecord {
+    @Override
+    public void save(byte[] value, Runnable whenDurable) {
+      later.execute(whenDurable);
+    }
+
+    @Override
+    public @Nullable String failure() {
+      return null;
+    }
+  }
+
+  private static final class NoSegments implements SegmentLog {
+    @Override
+    public void append(long segment, byte[] record) {}
+
+    @Override
+    public void replay(Consumer<byte[]> visitor) {}
+
+    @Override
+    public void dropBefore(long segment) {}
+  }
+
+  private final class Wires implements PeerLinks {
     private final int seat;
 
     Wires(int seat) {
@@ -144,27 +206,18 @@ final class MemoryMesh implements Clock, MeshNode.Listener {
     }
 
     @Override
-    public void send(int peer, Message message) {
-      byte[] frame = Wire.encode(message);
+    public void send(int peer, byte[] frame) {
       if (seat == Cast.LIAR) {
         said.add(new Said(steps, peer, frame));
       }
       if (peer < nodes.size()) {
         bytesBetweenNodes += frame.length;
-        tasks.add(() -> {
-          if (nodes.get(peer).admit(seat, frame.length)) {
-            nodes.get(peer).receive(seat, Wire.decode(frame));
-          }
-        });
+        tasks.add(() -> deliver(seat, peer, frame));
       } else if (seat == 0) {
         bytesToOthers += frame.length;
-        lastRequest =
-            switch (message) {
-              case Message.AskSummary ask -> ask.request();
-              case Message.AskChanges ask -> ask.request();
-              case Message.Fetch fetch -> fetch.request();
-              default -> lastRequest;
-            };
+        if (isOverheard) {
+          overhear(frame);
+        }
       }
     }
 

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import repmesh.core.MeshNode;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.MalformedException;
@@ -13,8 +12,7 @@ import repmesh.core.log.Category;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
-import repmesh.core.wire.Message;
-import repmesh.core.wire.Wire;
+import repmesh.mesh.MeshCore;
 import repmesh.node.fuzz.MemoryMesh.Said;
 
 /**
@@ -35,21 +33,20 @@ final class PeerTarget implements Target {
     var outcomes = new ArrayList<Outcome>();
     for (int step = 0; step < LIAR_STEPS; step++) {
       for (Said said : script) {
-        Message message = said.step() == step ? WireTarget.decode(said.frame()) : null;
-        if (message != null && mesh.nodes.get(said.to()).admit(Cast.LIAR, said.frame().length)) {
-          mesh.nodes.get(said.to()).receive(Cast.LIAR, message);
+        if (said.step() == step) {
+          mesh.deliver(Cast.LIAR, said.to(), said.frame());
         }
       }
       mesh.run(1);
     }
-    MeshNode first = mesh.nodes.getFirst();
+    MeshCore first = mesh.nodes.getFirst();
     first.post(List.of(FAINT), "key", outcomes::add);
     first.read(Cast.LIAR, 1, 10, false, _ -> {});
     mesh.run(8);
     assertThat(outcomes).containsExactly(new Outcome.Acknowledged(1, 1));
-    for (MeshNode node : mesh.nodes) {
+    for (MeshCore node : mesh.nodes) {
       assertThat(node.status().forked()).isSubsetOf(Cast.LIAR);
-      assertThat(node.blocks()).isEmpty();
+      assertThat(node.decisions().blocksAllowedOrNot()).isEmpty();
     }
   }
 
@@ -64,7 +61,6 @@ final class PeerTarget implements Target {
       seeds.add(
           encode(toFirst.stream().filter(said -> said.frame()[0] == frame[0]).limit(4).toList()));
     }
-    seeds.add(encode(List.of(new Said(12, 0, Wire.encode(new Message.Lack(1))))));
     return seeds;
   }
 

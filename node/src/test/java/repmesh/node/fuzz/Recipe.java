@@ -7,14 +7,14 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import repmesh.core.wire.Message;
+import repmesh.mesh.wire.MessageType;
 
 /**
  * The shape of an attack: one choice for each trait. As text, such as {@code count=100 from=guest}.
  */
 record Recipe(Map<Trait, String> choices) {
   static final List<String> MESSAGES =
-      Stream.of(Message.class.getPermittedSubclasses()).map(Class::getSimpleName).toList();
+      Stream.of(MessageType.values()).map(MessageType::name).toList();
 
   /** What the search can change. The first choice is the default. */
   enum Trait {
@@ -31,13 +31,15 @@ record Recipe(Map<Trait, String> choices) {
     /** How many invitations, and how many proofs of forks. */
     PAPERS("0 8 8000"),
     ITEMS("1 100 2000 10000"),
-    NEWS("attacks clears confirmed benign notices called excerpts untold"),
-    PREFIXES("scattered one few consecutive long same-hash same-rank"),
+    ENTRIES("attacks clears confirmed benign"),
+    PREFIXES("scattered one few consecutive long same-hash "),
+    /** Of findings, and of the claims that are named. */
     AGES("none rising falling random"),
     CONFIDENCES("same rising falling random"),
-    PADDING("none news body"),
+    PADDING("none entries requests sections"),
     STAMPS("now backdated"),
-    SEQUELS("no yes"),
+    /** Whether a heartbeat names and endorses as many claims as it can. */
+    VOTES("no yes"),
     REPORTERS("own known rising same-hash"),
     KEYS("random same-hash"),
     /** Seeds the numbers and flags that no other trait decides. */

@@ -4,12 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Invitation;
 import repmesh.core.roster.RefusedException;
 import repmesh.core.roster.SignedRoster;
-import repmesh.core.wire.Message.Papers;
-import repmesh.core.wire.Wire;
 import repmesh.node.config.ConfigException;
 import repmesh.node.config.InvitationFile;
 import repmesh.node.config.RosterFile;
@@ -39,11 +39,8 @@ final class RosterTarget implements Target {
     } catch (ConfigException _) {
       return;
     }
-    var spread = (Papers) Wire.decode(Wire.encode(new Papers(signed, List.of(), List.of())));
-    assertThat(spread.roster())
-        .isNotNull()
-        .extracting(RosterFile::format)
-        .isEqualTo(RosterFile.format(signed));
+    SignedRoster spread = ByteReader.decode(ByteWriter.encode(signed::write), SignedRoster::read);
+    assertThat(RosterFile.format(spread)).isEqualTo(RosterFile.format(signed));
     assertThat(new Directory(signed.roster()).cells().count()).isPositive();
   }
 
@@ -55,10 +52,7 @@ final class RosterTarget implements Target {
     } catch (ConfigException | RefusedException _) {
       return;
     }
-    var spread =
-        (Papers) Wire.decode(Wire.encode(new Papers(null, List.of(invitation), List.of())));
-    assertThat(spread.invitations())
-        .map(InvitationFile::format)
-        .containsExactly(InvitationFile.format(invitation));
+    Invitation spread = ByteReader.decode(ByteWriter.encode(invitation::write), Invitation::read);
+    assertThat(InvitationFile.format(spread)).isEqualTo(InvitationFile.format(invitation));
   }
 }

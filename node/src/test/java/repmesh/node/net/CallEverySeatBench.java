@@ -18,13 +18,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import repmesh.core.log.Claim;
 import repmesh.core.roster.Charter;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Roster;
-import repmesh.core.wire.Message.AskTail;
-import repmesh.core.wire.Message.Probe;
-import repmesh.core.wire.Wire;
+import repmesh.mesh.time.Probe;
+import repmesh.mesh.wire.MessageType;
 import repmesh.node.crypto.Ed25519;
 
 /**
@@ -48,9 +46,9 @@ class CallEverySeatBench {
       long heapBefore = liveHeapBytes();
       long startNanos = System.nanoTime();
       Duration cpuBefore = cpu();
-      var ask = new AskTail(new Claim(1, new byte[64]));
-      node.run(links ->
-          IntStream.range(1, SEATS - 1).forEach(seat -> new MessageLinks(links).send(seat, ask)));
+      var ask = new Blob(MessageType.REFILL, new byte[64]);
+      node.run(
+          links -> IntStream.range(1, SEATS - 1).forEach(seat -> links.send(seat, ask.toFrame())));
       node.send(SEATS - 1, new Probe(1));
 
       eventually(() -> node.isUp(SEATS - 1));
@@ -85,7 +83,8 @@ class CallEverySeatBench {
         tcp.getInputStream().readAllBytes();
         return;
       }
-      var peer = RawPeer.secure(tcp, identity, false, Wire.PROTOCOL + "/" + CHARTER.meshId());
+      var peer =
+          RawPeer.secure(tcp, identity, false, MessageType.PROTOCOL + "/" + CHARTER.meshId());
       while (true) {
         peer.write(RawPeer.frame(Link.KEEP_ALIVE));
         peer.readFrame();

@@ -22,9 +22,8 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import repmesh.core.wire.Message.NodeSummary;
-import repmesh.core.wire.Message.Probe;
-import repmesh.core.wire.Wire;
+import repmesh.mesh.time.Probe;
+import repmesh.mesh.wire.MessageType;
 import repmesh.node.crypto.Ed25519;
 
 /** Seat 0 is the victim, seat 1 its honest peer, and anyone else may be hostile. */
@@ -44,11 +43,11 @@ class HostilePeerTest {
 
   @Test
   void anUnknownKeyAnotherMeshAndAnotherVersionGetNoLink() throws Exception {
-    String ours = Wire.PROTOCOL + "/" + mesh.directory().roster().meshId();
+    String ours = MessageType.PROTOCOL + "/" + mesh.directory().roster().meshId();
     assertRefused(Ed25519.generate(), ours);
     assertRefused(mesh.key(0), ours);
-    assertRefused(mesh.key(2), Wire.PROTOCOL + "/" + mesh.roster("other").meshId());
-    assertRefused(mesh.key(2), ours.replace(Wire.PROTOCOL, "repmesh/0"));
+    assertRefused(mesh.key(2), MessageType.PROTOCOL + "/" + mesh.roster("other").meshId());
+    assertRefused(mesh.key(2), ours.replace(MessageType.PROTOCOL, "repmesh/0"));
     assertRefused(mesh.key(2));
 
     assertThat(victim.linkEvents).isEmpty();
@@ -67,12 +66,11 @@ class HostilePeerTest {
   }
 
   @Test
-  void anOversizedOrMalformedFrameClosesTheLink() throws Exception {
+  void anOversizedFrameClosesTheLink() throws Exception {
     List<byte[]> offences =
         List.of(
-            ByteBuffer.allocate(4).putInt(Wire.MAX_FRAME_BYTES + 1).array(),
-            ByteBuffer.allocate(4).putInt(-1).array(),
-            RawPeer.frame(new byte[] {(byte) 0xff}));
+            ByteBuffer.allocate(4).putInt(MessageType.MAX_FRAME_BYTES + 1).array(),
+            ByteBuffer.allocate(4).putInt(-1).array());
     for (byte[] offence : offences) {
       RawPeer peer = mesh.linkAs(2, victim);
       peer.write(offence);
@@ -127,7 +125,7 @@ class HostilePeerTest {
     var refusals = new AtomicLong();
     victim.admits = _ -> refusals.incrementAndGet() < 0;
     RawPeer peer = mesh.linkAs(2, victim);
-    byte[] frame = RawPeer.frame(Wire.encode(new NodeSummary(1, new byte[200])));
+    byte[] frame = RawPeer.frame(new Blob(new byte[200]).toFrame());
     for (byte one : frame) {
       peer.write(new byte[] {one});
     }
@@ -192,15 +190,13 @@ class HostilePeerTest {
     for (int seat = 2; seat < 16; seat++) {
       mesh.linkAs(seat, victim);
     }
-    var bulk = new NodeSummary(1, new byte[256 << 10]);
+    var bulk = new Blob(new byte[256 << 10]);
 
-    victim.run(
-        links -> IntStream.range(0, 100).forEach(_ -> new MessageLinks(links).send(2, bulk)));
+    victim.run(links -> IntStream.range(0, 100).forEach(_ -> links.send(2, bulk.toFrame())));
     assertThat(victim.count("link_held_out_bytes"))
         .isLessThan(Network.MAX_QUEUED_BYTES + (300 << 10));
     for (int round = 0; round < 60; round++) {
-      victim.run(links ->
-          IntStream.range(2, 16).forEach(seat -> new MessageLinks(links).send(seat, bulk)));
+      victim.run(links -> IntStream.range(2, 16).forEach(seat -> links.send(seat, bulk.toFrame())));
       assertThat(victim.count("link_held_out_bytes")).isLessThan(2 * Network.MAX_HELD_BYTES);
     }
 
@@ -214,7 +210,7 @@ class HostilePeerTest {
     RawPeer peer = mesh.linkAs(2, victim);
     boolean congested =
         victim.ask(links -> {
-          new MessageLinks(links).send(2, new NodeSummary(1, new byte[Network.CONGESTED_BYTES]));
+          links.send(2, new Blob(new byte[Network.CONGESTED_BYTES]).toFrame());
           return links.isCongested(2);
         });
 
@@ -226,7 +222,7 @@ class HostilePeerTest {
 
   @Test
   void framesThatNeverEndHoldBoundedMemory() throws Exception {
-    byte[] unfinished = ByteBuffer.allocate(6 << 20).putInt(Wire.MAX_FRAME_BYTES).array();
+    byte[] unfinished = ByteBuffer.allocate(6 << 20).putInt(MessageType.MAX_FRAME_BYTES).array();
     for (int seat = 2; seat < 10; seat++) {
       mesh.linkAs(seat, victim).write(unfinished);
       assertThat(victim.count("link_held_in_bytes")).isLessThanOrEqualTo(Network.MAX_HELD_BYTES);
@@ -252,7 +248,7 @@ class HostilePeerTest {
           }
         };
     var flood = new ByteArrayOutputStream();
-    IntStream.range(0, 10_000).forEach(_ -> flood.writeBytes(RawPeer.frame(Wire.encode(HELLO))));
+    IntStream.range(0, 10_000).forEach(_ -> flood.writeBytes(RawPeer.frame(HELLO.toFrame())));
     mesh.linkAs(2, victim).write(flood.toByteArray());
     eventually(() -> flooded.get() > 0);
 

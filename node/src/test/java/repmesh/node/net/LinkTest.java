@@ -9,8 +9,7 @@ import java.util.function.Consumer;
 import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import repmesh.mesh.wire.MessageType;
 
 /** The timeouts that are too long to wait for, counted in ticks. */
 class LinkTest implements Link.Owner {
@@ -58,19 +57,33 @@ class LinkTest implements Link.Owner {
     assertThat(millisUntilExpired(Link.Stage.UP, Link::used)).isEqualTo(60_000);
   }
 
-  @ParameterizedTest
-  @CsvSource({"false, false, 4250", "true, false, 4250", "true, true, 4250", "false, true, 16250"})
-  void onlyAPeerThatAsksAndIsNotAskedMayBeSilentForLong(boolean isAsked, boolean asks, int millis) {
-    var link = new Link(Transport.newSocket(), 1, true, this, MessageLinks.FRAMING, new Traffic());
+  @Test
+  void aPeerMayBeSilentForFourSeconds() {
+    var link = new Link(Transport.newSocket(), 1, true, this, new Traffic());
     link.stage = Link.Stage.UP;
-    link.bringsUrgentAnswers = isAsked;
-    link.takesUrgentAnswers = asks;
+
     int ticks = 0;
     for (; !link.isExpired(); ticks++) {
       link.tick();
     }
 
-    assertThat(ticks * Link.TICK_MILLIS).isEqualTo(millis);
+    assertThat(ticks * Link.TICK_MILLIS).isEqualTo(4_250);
+  }
+
+  @Test
+  void aKeepAliveThatWaitsItsTurnDoesNotKeepALinkFromBeingRead() {
+    byte[] large = RawPeer.frame(new Blob(MessageType.CLAIMS, new byte[100_000]).toFrame());
+    millisUntilExpired(
+        Link.Stage.UP,
+        link -> {
+          link.channel()
+              .pipeline()
+              .fireChannelRead(Unpooled.wrappedBuffer(RawPeer.frame(Link.KEEP_ALIVE), large));
+          assertThat(link.channel().config().isAutoRead()).isFalse();
+          link.takeFrame(Priority.URGENT);
+          assertThat(link.channel().config().isAutoRead()).isTrue();
+          link.close();
+        });
   }
 
   /** Gives the link a keep-alive before every tick, for a minute at most. */
@@ -78,9 +91,7 @@ class LinkTest implements Link.Owner {
     try (var thread = new CoreThread(_ -> {})) {
       return CompletableFuture.supplyAsync(
               () -> {
-                var link =
-                    new Link(
-                        Transport.newSocket(), 1, true, this, MessageLinks.FRAMING, new Traffic());
+                var link = new Link(Transport.newSocket(), 1, true, this, new Traffic());
                 var _ = thread.loop().register(link.channel());
                 link.stage = stage;
                 int millis = 0;

@@ -24,10 +24,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import repmesh.core.roster.Invitation;
-import repmesh.core.wire.Message;
-import repmesh.core.wire.Message.NodeSummary;
-import repmesh.core.wire.Message.Probe;
-import repmesh.core.wire.Wire;
+import repmesh.mesh.time.Probe;
+import repmesh.mesh.wire.Message;
+import repmesh.mesh.wire.MessageType;
 import repmesh.node.crypto.Ed25519;
 
 /** Links between peers that mean well. */
@@ -47,7 +46,7 @@ class NetworkTest {
     Station b = mesh.start(1);
     List<Message> probes = LongStream.range(0, 1000).<Message>mapToObj(Probe::new).toList();
 
-    a.run(links -> probes.forEach(probe -> new MessageLinks(links).send(1, probe)));
+    a.run(links -> probes.forEach(probe -> links.send(1, probe.toFrame())));
     eventually(() -> b.from(0).equals(probes));
     b.send(0, HELLO);
     eventually(() -> a.from(1).equals(List.of(HELLO)));
@@ -62,14 +61,14 @@ class NetworkTest {
   void theLargestFrameArrivesWhole() throws Exception {
     Station a = mesh.start(0);
     Station b = mesh.start(1);
-    byte[] content = new byte[Wire.MAX_FRAME_BYTES - 13];
+    byte[] content = new byte[MessageType.MAX_FRAME_BYTES - 1];
     new Random(1).nextBytes(content);
-    assertThat(Wire.encode(new NodeSummary(1, content))).hasSize(Wire.MAX_FRAME_BYTES);
+    assertThat(new Blob(content).toFrame()).hasSize(MessageType.MAX_FRAME_BYTES);
 
-    a.send(1, new NodeSummary(1, content));
+    a.send(1, new Blob(content));
 
     eventually(() -> !b.heard.isEmpty());
-    assertThat(((NodeSummary) b.from(0).getFirst()).content()).isEqualTo(content);
+    assertThat(((Blob) b.from(0).getFirst()).content()).isEqualTo(content);
   }
 
   @Test
@@ -83,8 +82,8 @@ class NetworkTest {
       Thread.ofPlatform()
           .start(() -> {
             assertDoesNotThrow(() -> together.await());
-            station.run(links ->
-                IntStream.range(0, 8).forEach(n -> new MessageLinks(links).send(n, HELLO)));
+            station.run(
+                links -> IntStream.range(0, 8).forEach(n -> links.send(n, HELLO.toFrame())));
           });
     }
 
@@ -193,8 +192,7 @@ class NetworkTest {
         };
 
     a.run(links ->
-        IntStream.range(0, 20)
-            .forEach(n -> new MessageLinks(links).send(1, new Message.Seal(n, new byte[64]))));
+        IntStream.range(0, 20).forEach(n -> links.send(1, new Blob(new byte[64]).toFrame())));
 
     eventually(() -> turns.size() == 20);
     assertThat(turns.stream().distinct().count()).isLessThan(15);
@@ -260,15 +258,14 @@ class NetworkTest {
   void aPortInUseIsNamed() throws Exception {
     InetSocketAddress taken = mesh.start(0).address();
     try (var thread = new CoreThread(_ -> {})) {
-      assertThatThrownBy(
-              () -> new Network(thread, MessageLinks.FRAMING, mesh.key(1), mesh.directory(), taken))
+      assertThatThrownBy(() -> new Network(thread, mesh.key(1), mesh.directory(), taken))
           .hasMessageContaining("127.0.0.1:" + taken.getPort())
           .hasMessageContaining("peers.listen");
     }
   }
 
   private RawPeer answer(Socket tcp, int seat) throws Exception {
-    String protocol = Wire.PROTOCOL + "/" + mesh.directory().roster().meshId();
+    String protocol = MessageType.PROTOCOL + "/" + mesh.directory().roster().meshId();
     return mesh.keep(RawPeer.secure(tcp, new Identity(mesh.key(seat)), false, protocol));
   }
 }

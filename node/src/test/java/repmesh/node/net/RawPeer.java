@@ -13,15 +13,16 @@ import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
 import repmesh.core.roster.Roster;
-import repmesh.core.wire.Message;
-import repmesh.core.wire.Wire;
+import repmesh.mesh.wire.Message;
+import repmesh.mesh.wire.MessageType;
 import repmesh.node.crypto.Ed25519;
 
 /** The far end of a link on a blocking socket, which does only what the test does with it. */
 record RawPeer(Socket tcp, SSLSocket tls) implements AutoCloseable {
   static RawPeer dial(Ed25519 key, Roster roster, InetSocketAddress to)
       throws IOException, GeneralSecurityException {
-    return secure(connect(to), new Identity(key), true, Wire.PROTOCOL + "/" + roster.meshId());
+    return secure(
+        connect(to), new Identity(key), true, MessageType.PROTOCOL + "/" + roster.meshId());
   }
 
   /** Its small buffer lets a test fill it soon. */
@@ -56,7 +57,7 @@ record RawPeer(Socket tcp, SSLSocket tls) implements AutoCloseable {
   }
 
   void send(Message message) throws IOException {
-    write(frame(Wire.encode(message)));
+    write(frame(message.toFrame()));
   }
 
   byte[] readFrame() throws IOException {
@@ -66,7 +67,7 @@ record RawPeer(Socket tcp, SSLSocket tls) implements AutoCloseable {
 
   Message readMessage() throws IOException {
     byte[] frame = readFrame();
-    return frame.length == 0 ? readMessage() : Wire.decode(frame);
+    return frame.length == 0 ? readMessage() : Blob.decode(frame);
   }
 
   /** Reads until the other end closes, and returns how many frames came first. */

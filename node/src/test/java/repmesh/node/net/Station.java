@@ -16,13 +16,12 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
-import repmesh.core.host.Inbox;
 import repmesh.core.roster.Directory;
-import repmesh.core.wire.Message;
+import repmesh.mesh.wire.Message;
 import repmesh.node.crypto.Ed25519;
 
 /** A real network on its own thread, with a record of what it tells its core. */
-final class Station implements Inbox, AutoCloseable {
+final class Station implements Network.Receiver, AutoCloseable {
   /** Generous, because no test here is about speed. */
   static final Duration PATIENCE = Duration.ofSeconds(30);
 
@@ -40,8 +39,8 @@ final class Station implements Inbox, AutoCloseable {
   private final Network network;
 
   Station(Ed25519 key, Directory directory, InetSocketAddress listen) throws IOException {
-    network = new Network(thread, MessageLinks.FRAMING, key, directory, listen);
-    run(links -> new MessageLinks(links).start(this, this::poll));
+    network = new Network(thread, key, directory, listen);
+    run(links -> links.start(this, this::poll));
   }
 
   static void eventually(Callable<Boolean> condition) {
@@ -66,7 +65,7 @@ final class Station implements Inbox, AutoCloseable {
   }
 
   void send(int peer, Message message) {
-    run(links -> new MessageLinks(links).send(peer, message));
+    run(links -> links.send(peer, message.toFrame()));
   }
 
   boolean isUp(int peer) {
@@ -97,8 +96,8 @@ final class Station implements Inbox, AutoCloseable {
   }
 
   @Override
-  public void receive(int peer, Message message) {
-    onMessage.accept(peer, message);
+  public void receive(int peer, byte[] frame) {
+    onMessage.accept(peer, Blob.decode(frame));
   }
 
   @Override

@@ -22,15 +22,7 @@ class SwitchboardTest implements Switchboard.Listener {
   SwitchboardTest() throws IOException {
     mesh.silence(IntStream.of(1));
     var listen = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    board =
-        new Switchboard(
-            thread,
-            MessageLinks.FRAMING,
-            mesh.key(0),
-            mesh.directory(),
-            listen,
-            this,
-            new Traffic());
+    board = new Switchboard(thread, mesh.key(0), mesh.directory(), listen, this, new Traffic());
   }
 
   @AfterEach

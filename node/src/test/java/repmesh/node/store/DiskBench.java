@@ -64,7 +64,7 @@ class DiskBench {
 
     Load(Path data, Sizes sizes, int checkpointKib) throws IOException {
       checkpoint = new byte[checkpointKib << 10];
-      disk = FileDisk.openWithoutChores(data, StoreFormat.V9, core, sizes, new Drive());
+      disk = FileDisk.openWithoutChores(data, core, sizes, new Drive());
     }
 
     void start() {

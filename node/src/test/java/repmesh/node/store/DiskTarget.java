@@ -32,7 +32,7 @@ public final class DiskTarget implements Target {
   public void take(byte[] input) throws IOException {
     Path folder = Files.createTempDirectory("repmesh-fuzz");
     try {
-      Store store = Store.make(folder, StoreFormat.V9, MARK, new UnsyncedDrive());
+      Store store = Store.make(folder, MARK, new UnsyncedDrive());
       for (String name : List.of("journal/1.journal", "vault/1/1.part")) {
         Path file = store.root().resolve(name);
         store.makeFolder(file.resolve("..").normalize());

@@ -22,11 +22,11 @@ class EarlierFormatTest {
       small.settle();
       small.disk.vault().put(1, 2, new byte[] {2});
     }
-    Path root = Store.allIn(folder, StoreFormat.V9, new Drive()).getFirst().root();
+    Path root = Store.allIn(folder, new Drive()).getFirst().root();
     String earlierName = root.getFileName().toString().replace("-v9-", "-v" + version + "-");
     Path earlier = Files.move(root, folder.resolve(earlierName));
 
-    assertThat(DataFolder.readValue(folder, StoreFormat.V9, "legacy-a")).containsExactly(2);
+    assertThat(DataFolder.readValue(folder, "legacy-a")).containsExactly(2);
     assertThat(new Archive(folder, SmallDisk.SIZES.volumePages()).get(1, 1)).containsExactly(0, 1);
     assertThat(earlier).exists();
 

@@ -26,7 +26,7 @@ class FileDiskTest {
 
   @Test
   void theBytesOnDiskAreAsSpecified() throws IOException {
-    Store.make(folder, StoreFormat.V9, 0x0123456789abcdefL, drive);
+    Store.make(folder, 0x0123456789abcdefL, drive);
     try (var small = new SmallDisk(folder, drive)) {
       small.disk.vault().put(7, 9, new byte[] {1, 2, 3});
       small.disk.save("ab", new byte[] {4});
@@ -55,17 +55,17 @@ class FileDiskTest {
 
   @Test
   void aFolderInUseIsRefusedAndFreeOnceClosed() throws IOException {
-    try (var _ = FileDisk.open(folder, StoreFormat.V9, Runnable::run)) {
-      assertThatThrownBy(() -> FileDisk.open(folder, StoreFormat.V9, Runnable::run))
+    try (var _ = FileDisk.open(folder, Runnable::run)) {
+      assertThatThrownBy(() -> FileDisk.open(folder, Runnable::run))
           .hasMessageContaining(folder + " is locked by another process");
     }
-    FileDisk.open(folder, StoreFormat.V9, Runnable::run).close();
+    FileDisk.open(folder, Runnable::run).close();
   }
 
   @Test
   void anotherVersionOfTheFormatIsRefused() throws IOException {
     Files.createDirectory(folder.resolve("store-v3-0123456789abcdef"));
-    assertThatThrownBy(() -> FileDisk.open(folder, StoreFormat.V9, Runnable::run))
+    assertThatThrownBy(() -> FileDisk.open(folder, Runnable::run))
         .hasMessageContaining("is in disk format 3");
   }
 
@@ -157,7 +157,7 @@ class FileDiskTest {
 
   @Test
   void aPageCannotPoseAsARecordWhenItsOwnHeaderIsDamaged() throws IOException {
-    Store.make(folder, StoreFormat.V9, 0x0123456789abcdefL, drive);
+    Store.make(folder, 0x0123456789abcdefL, drive);
     try (var small = new SmallDisk(folder, drive)) {
       // The forger knows the format and the offset: all but the mark.
       byte[] forged = new Item(Label.page(2, 1), page(1)).encode(0x0123456789abcdedL, 32);

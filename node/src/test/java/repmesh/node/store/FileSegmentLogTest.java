@@ -57,6 +57,6 @@ class FileSegmentLogTest {
   }
 
   private Store store() throws IOException {
-    return Store.in(folder, StoreFormat.V9, new Drive());
+    return Store.in(folder, new Drive());
   }
 }

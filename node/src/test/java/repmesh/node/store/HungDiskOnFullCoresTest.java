@@ -40,7 +40,7 @@ class HungDiskOnFullCoresTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void whatIsInMemoryIsReadWithNoHandover(boolean isInAVolume) throws IOException {
-    assumeTrue(new PageCache(Store.in(folder, StoreFormat.V9, new Drive())).isUsable());
+    assumeTrue(new PageCache(Store.in(folder, new Drive())).isUsable());
     try (FileDisk disk = openOnFullCores(isInAVolume)) {
       int before = handovers.get();
 
@@ -75,8 +75,7 @@ class HungDiskOnFullCoresTest {
   }
 
   private FileDisk openOnFullCores(boolean isInAVolume) throws IOException {
-    try (FileDisk disk =
-        FileDisk.openWithoutChores(folder, StoreFormat.V9, Runnable::run, SIZES, new Drive())) {
+    try (FileDisk disk = FileDisk.openWithoutChores(folder, Runnable::run, SIZES, new Drive())) {
       for (int i = 0; i < PAGES.size(); i++) {
         disk.vault().put(1, i + 1, PAGES.get(i));
       }
@@ -92,8 +91,7 @@ class HungDiskOnFullCoresTest {
           }
         };
     var reads = new WatchedReads(500, Runnable::run, this::handOver, () -> 30L * handovers.get());
-    FileDisk disk =
-        FileDisk.openWithoutChores(folder, StoreFormat.V9, Runnable::run, SIZES, drive, reads);
+    FileDisk disk = FileDisk.openWithoutChores(folder, Runnable::run, SIZES, drive, reads);
     if (isInAVolume) {
       disk.doChores(0);
     }
@@ -114,7 +112,7 @@ class HungDiskOnFullCoresTest {
   }
 
   private void dropFromMemory() throws IOException, InterruptedException {
-    try (var files = Files.walk(Store.in(folder, StoreFormat.V9, new Drive()).root())) {
+    try (var files = Files.walk(Store.in(folder, new Drive()).root())) {
       for (Path file : files.filter(Files::isRegularFile).toList()) {
         var drop = new ProcessBuilder("dd", "if=" + file, "iflag=nocache", "count=0");
         assertThat(drop.start().waitFor()).isZero();

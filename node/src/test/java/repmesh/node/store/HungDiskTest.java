@@ -94,13 +94,12 @@ class HungDiskTest {
       assertThat(disk.failure()).contains("restart the node");
     }
 
-    assertThat(DataFolder.readValue(folder, StoreFormat.V9, "a")).containsExactly(8);
+    assertThat(DataFolder.readValue(folder, "a")).containsExactly(8);
   }
 
   @Test
   void aRenameThatHangsIsAFailureUntilItEndsAndCostsNoPage() throws Exception {
-    try (FileDisk disk =
-        FileDisk.openWithoutChores(folder, StoreFormat.V9, Runnable::run, PATIENT, new Drive())) {
+    try (FileDisk disk = FileDisk.openWithoutChores(folder, Runnable::run, PATIENT, new Drive())) {
       for (int page = 1; page <= PATIENT.volumePages(); page++) {
         disk.vault().put(1, page, new byte[] {7});
       }
@@ -115,8 +114,7 @@ class HungDiskTest {
             super.rename(from, to);
           }
         };
-    try (FileDisk disk =
-        FileDisk.openWithoutChores(folder, StoreFormat.V9, Runnable::run, PATIENT, hanging)) {
+    try (FileDisk disk = FileDisk.openWithoutChores(folder, Runnable::run, PATIENT, hanging)) {
       var chores =
           new FutureTask<>(() -> {
             disk.doChores(0);
@@ -138,14 +136,12 @@ class HungDiskTest {
   }
 
   private void leaveAPageAndAValue(boolean isInAVolume) throws IOException {
-    try (FileDisk disk =
-        FileDisk.openWithoutChores(folder, StoreFormat.V9, Runnable::run, PATIENT, new Drive())) {
+    try (FileDisk disk = FileDisk.openWithoutChores(folder, Runnable::run, PATIENT, new Drive())) {
       disk.vault().put(1, 1, new byte[] {7});
       disk.save("a", new byte[] {8});
     }
     if (isInAVolume) {
-      try (var disk =
-          FileDisk.openWithoutChores(folder, StoreFormat.V9, Runnable::run, PATIENT, new Drive())) {
+      try (var disk = FileDisk.openWithoutChores(folder, Runnable::run, PATIENT, new Drive())) {
         disk.doChores(0);
       }
     }
@@ -163,8 +159,7 @@ class HungDiskTest {
             return super.read(file, bytes, offset);
           }
         };
-    FileDisk disk =
-        FileDisk.openWithoutChores(folder, StoreFormat.V9, Runnable::run, PATIENT, hanging);
+    FileDisk disk = FileDisk.openWithoutChores(folder, Runnable::run, PATIENT, hanging);
     isOpen.set(true);
     return disk;
   }
@@ -177,6 +172,6 @@ class HungDiskTest {
             answer.join();
           }
         };
-    return FileDisk.openWithoutChores(folder, StoreFormat.V9, Runnable::run, SIZES, hanging);
+    return FileDisk.openWithoutChores(folder, Runnable::run, SIZES, hanging);
   }
 }

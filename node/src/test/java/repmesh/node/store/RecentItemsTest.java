@@ -22,9 +22,7 @@ class RecentItemsTest {
   @BeforeEach
   void open() throws IOException {
     var reads = new WatchedReads(3_000, Runnable::run, this::handOver, () -> 0);
-    disk =
-        FileDisk.openWithoutChores(
-            folder, StoreFormat.V9, Runnable::run, Sizes.REAL, new Drive(), reads);
+    disk = FileDisk.openWithoutChores(folder, Runnable::run, Sizes.REAL, new Drive(), reads);
   }
 
   @AfterEach

@@ -133,6 +133,6 @@ final class SmallDisk implements AutoCloseable {
   }
 
   private FileDisk open() throws IOException {
-    return FileDisk.openWithoutChores(folder, StoreFormat.V9, coreTasks::add, SIZES, drive);
+    return FileDisk.openWithoutChores(folder, coreTasks::add, SIZES, drive);
   }
 }

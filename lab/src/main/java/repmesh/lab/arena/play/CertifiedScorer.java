@@ -8,7 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import repmesh.core.log.Category;
+import java.util.function.BiConsumer;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
@@ -23,11 +23,11 @@ import repmesh.mesh.evidence.Stance;
 import repmesh.mesh.evidence.Weights;
 
 /**
- * The third core's evidence and credibility. There is no mesh to certify anything, so the node's
+ * One honest node's evidence and credibility. There is no mesh to certify anything, so the node's
  * estimates are taken as certified a second later, and its quorums at once: the newer wins, a tie
  * blocks, and no block runs out.
  */
-final class CertifiedScorer implements Scorer, EvidenceStore.Listener {
+final class CertifiedScorer implements EvidenceStore.Listener {
   private static final long CERTIFYING_MILLIS = 1_000;
   private static final Rules RULES = Rules.DEFAULT;
 
@@ -47,7 +47,7 @@ final class CertifiedScorer implements Scorer, EvidenceStore.Listener {
     }
   }
 
-  private final Blocks blocks;
+  private final BiConsumer<Prefix, Boolean> blocks;
   private final CertifiedDebts debts = new CertifiedDebts();
   private final EvidenceStore evidence;
   private final Credibility credibility;
@@ -57,7 +57,7 @@ final class CertifiedScorer implements Scorer, EvidenceStore.Listener {
   private Weights weights;
   private long progressMinute;
 
-  CertifiedScorer(Cast cast, Blocks blocks) {
+  CertifiedScorer(Cast cast, BiConsumer<Prefix, Boolean> blocks) {
     this.blocks = blocks;
     directory = cast.directory(0);
     weights = dueWeights();
@@ -66,23 +66,17 @@ final class CertifiedScorer implements Scorer, EvidenceStore.Listener {
         new Credibility(evidence, debts, () -> directory, () -> weights, _ -> false, new Salt(0));
   }
 
-  @Override
-  public void admit(Directory next) {
+  void admit(Directory next) {
     directory = next;
   }
 
-  @Override
-  public void hear(Told page, long nowMillis) {
-    List<Entry> entries =
-        page.news().items().stream()
-            .map(item -> new Entry(item.kind(), item.prefix(), Category.OTHER, item.confidence()))
-            .toList();
+  void hear(Told page, long nowMillis) {
+    List<Entry> entries = page.entries();
     evidence.file(page.seat(), page.stampMillis(), entries);
     credibility.heard(page.seat(), page.stampMillis(), entries, nowMillis);
   }
 
-  @Override
-  public void tick(long nowMillis) {
+  void tick(long nowMillis) {
     long version = debts.version();
     while (!claims.isEmpty() && claims.element().turnMillis + CERTIFYING_MILLIS <= nowMillis) {
       certify(claims.remove());
@@ -98,13 +92,11 @@ final class CertifiedScorer implements Scorer, EvidenceStore.Listener {
     claims.add(new Claim(nowMillis, credibility.estimates(), credibility.scoredUntilMillis()));
   }
 
-  @Override
-  public double weight(int seat) {
+  double weight(int seat) {
     return (double) weights.of(seat) / Weights.FULL;
   }
 
-  @Override
-  public List<Standing> standings() {
+  List<Standing> standings() {
     return credibility.standings();
   }
 
@@ -115,7 +107,7 @@ final class CertifiedScorer implements Scorer, EvidenceStore.Listener {
     quorums.put(prefix, after);
     evidence.alertAfter(prefix, stance, quorumMillis);
     if (after.block() != before.block()) {
-      blocks.changed(prefix, after.block());
+      blocks.accept(prefix, after.block());
     }
   }
 

@@ -4,17 +4,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import repmesh.core.log.Category;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
-import repmesh.core.log.News;
 import repmesh.core.log.Prefix;
 
 /** Gathers what reporters say at one moment into a page for each. */
 public final class Pages {
-  private final Map<Integer, List<News.Item>> bySeat = new TreeMap<>();
+  private final Map<Integer, List<Entry>> bySeat = new TreeMap<>();
 
   public void add(int seat, Kind kind, Prefix prefix, int confidence) {
-    items(seat).add(new News.Item(kind, prefix, confidence));
+    items(seat).add(new Entry(kind, prefix, Category.OTHER, confidence));
   }
 
   public void add(int seat, Kind kind, List<Prefix> prefixes) {
@@ -28,12 +28,11 @@ public final class Pages {
 
   public List<Told> seal(long stampMillis, long heardMillis) {
     var pages = new ArrayList<Told>();
-    bySeat.forEach((seat, items) ->
-        pages.add(new Told(seat, stampMillis, heardMillis, new News(items, List.of()))));
+    bySeat.forEach((seat, items) -> pages.add(new Told(seat, stampMillis, heardMillis, items)));
     return pages;
   }
 
-  private List<News.Item> items(int seat) {
+  private List<Entry> items(int seat) {
     return bySeat.computeIfAbsent(seat, _ -> new ArrayList<>());
   }
 }

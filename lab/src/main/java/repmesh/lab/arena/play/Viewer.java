@@ -9,9 +9,8 @@ import java.util.Set;
 import repmesh.core.log.Prefix;
 import repmesh.core.roster.Directory;
 import repmesh.core.trust.Standing;
-import repmesh.core.trust.Trust;
 
-/** An honest node's real evidence and credibility: the third core's if REPMESH_CORE is 3. */
+/** An honest node's real evidence and credibility. */
 public final class Viewer {
   /** On a whole minute. */
   public static final long START_MILLIS = 1_800_000_000_000L;
@@ -19,12 +18,10 @@ public final class Viewer {
   /** As often as a node ticks. */
   public static final long TICK_MILLIS = 50;
 
-  public static final boolean IS_THIRD_CORE = "3".equals(System.getenv("REPMESH_CORE"));
-
   private record Due(Told page, long order) {}
 
   private final Cast cast;
-  private final Scorer scorer;
+  private final CertifiedScorer scorer;
   private final Set<Prefix> everBlocked = new HashSet<>();
   private final Set<Prefix> everLifted = new HashSet<>();
   private final Queue<Due> due =
@@ -39,15 +36,7 @@ public final class Viewer {
   public Viewer(Cast cast, long nowMillis) {
     this.cast = cast;
     this.nowMillis = nowMillis;
-    scorer =
-        IS_THIRD_CORE
-            ? new CertifiedScorer(cast, this::changed)
-            : new PrivateScorer(cast, this::changed, nowMillis);
-  }
-
-  /** Only the second core has credibility of its own, to save and to adopt. */
-  public Trust trust() {
-    return ((PrivateScorer) scorer).trust();
+    scorer = new CertifiedScorer(cast, this::changed);
   }
 
   public double weight(int seat) {

@@ -5,8 +5,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
-import repmesh.core.log.News;
 import repmesh.core.log.Prefix;
 import repmesh.lab.arena.play.Told;
 
@@ -41,7 +41,7 @@ final class Ratings {
       if (page.seat() >= seats()) {
         continue;
       }
-      for (News.Item item : page.news().items()) {
+      for (Entry item : page.entries()) {
         boolean attack = item.kind() == Kind.ATTACK || item.kind() == Kind.CONFIRM_ATTACK;
         IntArrayList agreeing = on(claimants, new Claim(item.prefix(), attack));
         if (item.kind().isVerdict()) {

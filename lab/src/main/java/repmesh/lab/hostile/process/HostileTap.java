@@ -12,23 +12,17 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.MeshNode;
 import repmesh.core.custody.Outcome;
 import repmesh.core.host.Clock;
-import repmesh.core.host.Host;
-import repmesh.core.host.Inbox;
 import repmesh.core.log.Entry;
 import repmesh.core.roster.Directory;
-import repmesh.core.wire.Message;
 import repmesh.lab.adversary.LoneLiar;
-import repmesh.lab.hostile.HostilePeer;
 import repmesh.lab.hostile.Pact;
 import repmesh.lab.hostile.Trick;
 import repmesh.mesh.MeshCore;
 import repmesh.mesh.host.Machine;
 import repmesh.node.Tap;
 import repmesh.node.config.Config;
-import repmesh.node.crypto.Ed25519;
 
 /**
  * Turns a real node hostile. Liars that are started together act together without a word: their
@@ -36,14 +30,14 @@ import repmesh.node.crypto.Ed25519;
  */
 public final class HostileTap implements Tap {
   private static final long STRIKE_EVERY_MILLIS = 10_000;
+  private static final int TICK_MILLIS = 20;
   private static final int FLOOD_PER_SECOND = 2_000;
 
   private final Config config;
   private final List<Trick> tricks;
   private final RealSockets sockets;
   private @Nullable Parts parts;
-  private @Nullable HostilePeer second;
-  private @Nullable LoneLiar third;
+  private @Nullable LoneLiar liar;
 
   private record Parts(Consumer<String> obey, Runnable tick, Executor coreThread) {}
 
@@ -64,60 +58,25 @@ public final class HostileTap implements Tap {
 
   @Override
   public Machine machine(Machine real, Executor coreThread) {
-    third = new LoneLiar(real, tricks, pact(real.clock()), sockets);
-    parts = new Parts(third::obey, third::tick, coreThread);
-    return third.machine();
+    liar = new LoneLiar(real, tricks, pact(real.clock()), sockets);
+    parts = new Parts(liar::obey, liar::tick, coreThread);
+    return liar.machine();
   }
 
   @Override
   public void attach(MeshCore core) {
-    Objects.requireNonNull(third).attach(core);
+    Objects.requireNonNull(liar).attach(core);
     begin(core.directory());
   }
 
   @Override
   public boolean lets(int peer, byte[] frame) {
-    return Objects.requireNonNull(third).lets(peer, frame);
+    return Objects.requireNonNull(liar).lets(peer, frame);
   }
 
   @Override
   public boolean takes(List<Entry> entries, Consumer<Outcome> done) {
-    return Objects.requireNonNull(third).takes(entries, done);
-  }
-
-  @Override
-  public Host host(Host real, Executor coreThread) {
-    second = new HostilePeer(real, Ed25519.generate(), tricks, pact(real.clock()), sockets);
-    parts = new Parts(second::obey, second::tick, coreThread);
-    return second.host();
-  }
-
-  @Override
-  public Inbox inbox(MeshNode core) {
-    HostilePeer hostile = Objects.requireNonNull(second);
-    hostile.attach(core);
-    begin(core.directory());
-    return new Inbox() {
-      @Override
-      public void linkUp(int peer) {
-        core.linkUp(peer);
-      }
-
-      @Override
-      public void linkDown(int peer) {
-        core.linkDown(peer);
-      }
-
-      @Override
-      public boolean admit(int peer, int frameBytes) {
-        return core.admit(peer, frameBytes);
-      }
-
-      @Override
-      public void receive(int peer, Message message) {
-        hostile.receive(peer, message);
-      }
-    };
+    return Objects.requireNonNull(liar).takes(entries, done);
   }
 
   private Pact pact(Clock clock) {
@@ -132,9 +91,6 @@ public final class HostileTap implements Tap {
     var _ =
         Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().factory())
             .scheduleWithFixedDelay(
-                () -> made.coreThread.execute(made.tick),
-                0,
-                HostilePeer.TICK_MILLIS,
-                TimeUnit.MILLISECONDS);
+                () -> made.coreThread.execute(made.tick), 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
   }
 }

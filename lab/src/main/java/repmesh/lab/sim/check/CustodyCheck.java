@@ -100,7 +100,7 @@ final class CustodyCheck implements Watcher, Clients.Listener {
     Machine author = world.machine(reporter);
     Sealed sealed = number <= log(author).size() ? page(author, number) : null;
     if (sealed != null && sealed.bytes == null) {
-      OpenedPage page = OpenedPage.of(world.core(), bytes);
+      OpenedPage page = OpenedPage.of(bytes);
       if (page.place().equals(sealed.header)) {
         sealed.bytes = bytes;
         sealed.entries = page.entries().get();
@@ -123,8 +123,7 @@ final class CustodyCheck implements Watcher, Clients.Listener {
       Sealed page = page(author, number);
       if (Arrays.equals(page.bytes, bytes)) {
         page.holders.put(holder, world.nowMillis());
-      } else if (holder.isHonest()
-          && !OpenedPage.of(world.core(), bytes).place().equals(page.header)) {
+      } else if (holder.isHonest() && !OpenedPage.of(bytes).place().equals(page.header)) {
         throw ACKNOWLEDGED_IS_NEVER_LOST_OR_ALTERED.broken(
             "%s stored another page %d than %s had sealed before its capture"
                 .formatted(holder, number, author));
@@ -252,12 +251,11 @@ final class CustodyCheck implements Watcher, Clients.Listener {
                 .orElse(0);
   }
 
-  /** The third core signs a page before any other seat has it. */
+  /** A node signs a page before any other seat has it. */
   private boolean wasStored(Sealed page) {
     return page.acknowledgedMillis != Long.MAX_VALUE
         || (page.holders.size() >= COPIES
-            && (!world.runsThirdCore()
-                || 2 * page.holders.size() > world.everSeated().size()
+            && (2 * page.holders.size() > world.everSeated().size()
                 || honestSeatsKeeping(page) > (world.seats().size() - 1) / 5));
   }
 
@@ -268,12 +266,11 @@ final class CustodyCheck implements Watcher, Clients.Listener {
   boolean mayHaveNoKnownEnd(Machine author) {
     int liars = (int) world.seats().stream().filter(seat -> !seat.isHonest()).count();
     int seats = world.seats().size();
-    return world.runsThirdCore()
-        && log(author).stream()
-            .filter(page -> leftWithItsKey(author, page))
-            .mapToLong(this::honestSeatsKeeping)
-            .anyMatch(keeping ->
-                keeping <= (seats - 1) / 5 && 2 * (keeping + liars + (seats - 1) / 5) > seats);
+    return log(author).stream()
+        .filter(page -> leftWithItsKey(author, page))
+        .mapToLong(this::honestSeatsKeeping)
+        .anyMatch(keeping ->
+            keeping <= (seats - 1) / 5 && 2 * (keeping + liars + (seats - 1) / 5) > seats);
   }
 
   private long honestSeatsKeeping(Sealed page) {

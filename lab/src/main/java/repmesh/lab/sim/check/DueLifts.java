@@ -7,8 +7,8 @@ import repmesh.lab.sim.world.Machine;
 import repmesh.lab.sim.world.World;
 
 /**
- * Which lifts the mesh owes. The third core owes one once W honest seats have been in reach of each
- * other for 10 s, with clears that need no liar, or that the other seats cannot have outdone.
+ * Which lifts the mesh owes. It owes one once W honest seats have been in reach of each other for
+ * 10 s, with clears that need no liar, or that the other seats cannot have outdone.
  */
 final class DueLifts {
   private final World world;
@@ -28,18 +28,17 @@ final class DueLifts {
       owed.remove(prefix);
       return false;
     }
-    if (world.runsThirdCore()
-        && !owed.contains(prefix)
+    if (!owed.contains(prefix)
         && world.seats().stream().anyMatch(this::isWidelyLinked)
         && reference.mustLiftSafely(prefix, acknowledgedMillis, this::isWidelyLinked)) {
       owed.add(prefix);
     }
-    return !world.runsThirdCore() || owed.contains(prefix);
+    return owed.contains(prefix);
   }
 
   /** Whether a connected node is held to them, even if it says stale. */
   boolean bind(Machine machine) {
-    return !world.runsThirdCore() || isWidelyConnected(machine);
+    return isWidelyConnected(machine);
   }
 
   private boolean isWidelyConnected(Machine machine) {

@@ -16,7 +16,6 @@ import repmesh.lab.sim.world.Machine;
 import repmesh.lab.sim.world.OpenedPage;
 import repmesh.lab.sim.world.PagePlace;
 import repmesh.lab.sim.world.Watcher;
-import repmesh.lab.sim.world.World;
 
 /** Promise 4. */
 final class FreshnessCheck implements Watcher, Clients.Listener {
@@ -29,13 +28,11 @@ final class FreshnessCheck implements Watcher, Clients.Listener {
   /** A clock that jumps ahead looks like a suspension, until the sample has been asked the time. */
   private static final int DOUBT_MILLIS = 3_000;
 
-  private final World world;
   private final Reach reach;
   private final Set<PagePlace> sealedWhileNotFresh = new HashSet<>();
   private final Map<Machine, Long> lastSealed = new HashMap<>();
 
-  FreshnessCheck(World world, Reach reach) {
-    this.world = world;
+  FreshnessCheck(Reach reach) {
     this.reach = reach;
   }
 
@@ -55,7 +52,8 @@ final class FreshnessCheck implements Watcher, Clients.Listener {
         && machine.sinceClockJumpedMillis() >= DOUBT_MILLIS
         && machine.core().condition() != Condition.FRESH
         // With a bare majority it must do all that a fresh node does, except say fresh.
-        && (reach.widelyConnectedMillis(machine) >= FRESH_MILLIS || isBehind(machine))) {
+        && (reach.widelyConnectedMillis(machine) >= FRESH_MILLIS
+            || machine.core().condition() == Condition.SYNCING)) {
       throw A_CONNECTED_NODE_IS_FRESH.broken(
           "%s is %s after %d ms connected"
               .formatted(machine, machine.core().condition(), reach.connectedMillis(machine)));
@@ -96,12 +94,5 @@ final class FreshnessCheck implements Watcher, Clients.Listener {
 
   private boolean isLongCutOff(Machine machine) {
     return reach.cutOffMillis(machine) > STALE_MILLIS;
-  }
-
-  /** The third core has no state between stale and fresh. Its blocks are checked all the same. */
-  private boolean isBehind(Machine machine) {
-    return world.runsThirdCore()
-        ? machine.core().condition() == Condition.SYNCING
-        : !machine.keepsUp();
   }
 }

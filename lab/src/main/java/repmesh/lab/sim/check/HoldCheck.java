@@ -72,9 +72,7 @@ final class HoldCheck implements Watcher {
 
   /** The node begins to enforce a block that its own sensor does not account for. */
   void checkReason(Machine machine, Prefix prefix) {
-    if (world.runsThirdCore()
-        && misled.containsKey(machine)
-        && isOnTheWordOfLiars(machine, prefix)) {
+    if (misled.containsKey(machine) && isOnTheWordOfLiars(machine, prefix)) {
       misled(machine, prefix);
     }
     if (!machine.isHonest() || isMisled(machine, prefix)) {
@@ -142,7 +140,7 @@ final class HoldCheck implements Watcher {
       if (isUpToDate(machine)) {
         upToDateMillis.put(machine, world.nowMillis());
       }
-      if (world.runsThirdCore() && machine.keepsUp() && misled.containsKey(machine)) {
+      if (machine.keepsUp() && misled.containsKey(machine)) {
         misled.get(machine).removeIf(prefix -> !isOnTheWordOfLiars(machine, prefix));
       }
       if (machine.disk().failure() != null) {
@@ -186,7 +184,7 @@ final class HoldCheck implements Watcher {
 
   private boolean hasQuorum(Machine machine, Prefix prefix) {
     boolean mayBlock = reference.mayBlock(prefix, rostersSince(prefix));
-    if (mayBlock || !world.runsThirdCore()) {
+    if (mayBlock) {
       return mayBlock;
     }
     // A weight may have risen since the last look.
@@ -224,11 +222,10 @@ final class HoldCheck implements Watcher {
         || (reference.spansARosterChange(prefix) && !(isUpToDate(machine) && areMost(attesting)));
   }
 
-  /** In the third core, verdicts that stayed on an island for a whole life never count. */
+  /** Verdicts that stayed on an island for a whole life never count. */
   private boolean stayedOutOfReach(Machine machine, Prefix prefix) {
     long shownMillis = of(showing, prefix).getOrDefault(machine, 0L);
-    return world.runsThirdCore()
-        && upToDateMillis.getOrDefault(machine, 0L) < shownMillis
+    return upToDateMillis.getOrDefault(machine, 0L) < shownMillis
         && reference.needsUnreachedVerdicts(
             prefix, machine, shownMillis - BlockCheck.PROMISED_MILLIS)
         && of(showing, prefix).keySet().stream().noneMatch(this::isUpToDate);
@@ -249,8 +246,7 @@ final class HoldCheck implements Watcher {
   }
 
   boolean isUpToDate(Machine machine) {
-    return (world.runsThirdCore() || machine.keepsUp())
-        && reach.connectedMillis(machine) >= BlockCheck.PROMISED_MILLIS;
+    return reach.connectedMillis(machine) >= BlockCheck.PROMISED_MILLIS;
   }
 
   /** What was due then, it has known since, so a cut gives it no reason to drop that. */

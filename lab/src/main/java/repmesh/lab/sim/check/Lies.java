@@ -1,10 +1,8 @@
 package repmesh.lab.sim.check;
 
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import repmesh.core.log.Entry;
-import repmesh.core.log.Header;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
 import repmesh.lab.hostile.Claim;
@@ -18,8 +16,6 @@ final class Lies implements Watcher {
 
   private final Map<Topic, Map<Integer, Integer>> confidences = new HashMap<>();
   private final Map<Prefix, Long> earliestAccusedMillis = new HashMap<>();
-  private final Map<Machine, Header> lastSealed = new HashMap<>();
-  private final BitSet forkers = new BitSet();
 
   @Override
   public void claimed(Machine liar, Claim claim) {
@@ -34,27 +30,14 @@ final class Lies implements Watcher {
     }
   }
 
-  @Override
-  public void sealed(Machine author, Header header) {
-    Header last = lastSealed.put(author, header);
-    // A page far beyond the end can prove a fork too. A recovery may sign its last seal again.
-    if (last != null && header.number() != last.number() + 1 && !header.equals(last)) {
-      forkers.set(author.number());
-    }
-  }
-
-  /** A forker may have told any other node anything, so nodes allow it a certain verdict. */
   double confidence(int liar, Prefix prefix, boolean attack) {
-    return forkers.get(liar)
-        ? 1
-        : confidences.getOrDefault(new Topic(prefix, attack), Map.of()).getOrDefault(liar, 0)
-            / (double) Entry.CERTAIN;
+    return confidences.getOrDefault(new Topic(prefix, attack), Map.of()).getOrDefault(liar, 0)
+        / (double) Entry.CERTAIN;
   }
 
   /** No less than all liars together can add. */
   double mostSupport(Prefix prefix, boolean attack) {
-    return forkers.cardinality()
-        + confidences.getOrDefault(new Topic(prefix, attack), Map.of()).size();
+    return confidences.getOrDefault(new Topic(prefix, attack), Map.of()).size();
   }
 
   /** The earliest time that a liar has given to an accusation, or to a quorum of them. */

@@ -40,9 +40,7 @@ final class LocalBlockCheck implements Watcher, Clients.Listener {
   public void blockedLocally(Machine machine, Prefix prefix) {
     // A request can wait for some seconds before its page is stamped.
     long oldestMillis = world.nowMillis() - world.rules().lifeMillis() - BlockCheck.PROMISED_MILLIS;
-    if (world.runsThirdCore()
-        && lastMillis.getOrDefault(new Accusation(machine, prefix), Long.MIN_VALUE)
-            < oldestMillis) {
+    if (lastMillis.getOrDefault(new Accusation(machine, prefix), Long.MIN_VALUE) < oldestMillis) {
       holds.checkReason(machine, prefix);
     }
   }

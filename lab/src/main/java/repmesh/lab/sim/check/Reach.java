@@ -341,10 +341,9 @@ final class Reach implements Watcher {
     return from.isRunning() && to.isRunning() && world.network().joins(from, to);
   }
 
-  /** A node of the third core may be fresh on relayed heartbeats, and must then be current. */
+  /** A node may be fresh on relayed heartbeats, and must then be current. */
   private boolean hearsThroughALiar(Machine machine, Machine seat) {
-    return world.runsThirdCore()
-        && machine.isRunning()
+    return machine.isRunning()
         && seat.isRunning()
         && world.adversary().passesOnHeartbeats(seat.number(), machine.number())
         && world.listedSeats().stream()

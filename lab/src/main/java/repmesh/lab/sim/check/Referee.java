@@ -59,7 +59,7 @@ public final class Referee {
     var lifts = new DueLifts(world, reference, reach);
     holds = new HoldCheck(world, reference, lifts, rosters, reach);
     blocks = new BlockCheck(world, reference, lifts, reach, holds);
-    freshness = new FreshnessCheck(world, reach);
+    freshness = new FreshnessCheck(reach);
     var localBlocks = new LocalBlockCheck(world, holds);
     List.of(lies, custody, reach, rosterCheck, holds, blocks, localBlocks, freshness)
         .forEach(world::watch);
@@ -264,7 +264,7 @@ public final class Referee {
   private void checkKeepsItsWeight(Machine judge, List<Standing> standings) {
     List<Standing> seats = standings.stream().filter(each -> !each.probation()).toList();
     long under = seats.stream().filter(each -> each.credibility() < 1).count();
-    int counted = world.runsThirdCore() ? rosters.at(judge).count() : seats.size();
+    int counted = rosters.at(judge).count();
     // A fork costs a key its weight even if retirements have left too many that forked.
     long forked = seats.stream().filter(each -> each.credibility() == 0).count();
     if (under > Math.max(forked, Math.max(1, (counted - 1) / 5))) {

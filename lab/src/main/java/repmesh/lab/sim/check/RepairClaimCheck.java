@@ -85,10 +85,10 @@ final class RepairClaimCheck {
 
   private static boolean keepsLogOf(Machine holder, Machine author) {
     Directory directory = holder.core().directory();
-    int cell = directory.witnessGroups().cellOf(directory.get(holder.number()));
+    int cell = directory.cells().cellOf(directory.get(holder.number()));
     return directory.find(author.number()) != null
         && (author.equals(holder)
-            || directory.witnessGroups().witness(cell, author.number()) == holder.number());
+            || directory.cells().witness(cell, author.number()) == holder.number());
   }
 
   /**

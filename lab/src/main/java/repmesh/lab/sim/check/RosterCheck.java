@@ -56,7 +56,7 @@ final class RosterCheck implements Watcher {
 
   /** The other judges go by the roster that a running node says is in force. */
   void check(Machine machine) {
-    if (!world.runsThirdCore() || machine.core().condition() == Condition.SYNCING) {
+    if (machine.core().condition() == Condition.SYNCING) {
       return;
     }
     Roster inForce = machine.core().rosterInForce();

@@ -86,13 +86,10 @@ final class RosterHistory {
   }
 
   /**
-   * By the true time. In the third core a roster, or a seat's date, also waits until W are ready.
-   * {@link RosterCheck} holds the node to both ends of that wait.
+   * A roster, or a seat's date, waits until W are ready. {@link RosterCheck} holds the node to both
+   * ends of that wait.
    */
   SeatsInForce at(Machine machine) {
-    if (!world.runsThirdCore()) {
-      return SeatsInForce.of(rosterOf(machine), world.nowMillis());
-    }
     var seats = new BitSet();
     var retired = new BitSet();
     List<Reporter> rows = rosterOf(machine).rows();
@@ -139,9 +136,7 @@ final class RosterHistory {
   }
 
   private void noteInForce(Machine machine) {
-    if (world.runsThirdCore()) {
-      note(at(machine));
-    }
+    note(at(machine));
   }
 
   private void note(SeatsInForce seats) {

@@ -174,8 +174,7 @@ final class VerdictReach implements Clients.Listener {
   /** For an author on an island of the newest roster, so it has yet to learn of that one. */
   private boolean isWithMostOfItsOwnSeats(Machine author) {
     List<Machine> own = rosters.at(author).seats().stream().mapToObj(world::machine).toList();
-    return !isOnAnIsland(author, own)
-        || own.size() > author.core().directory().witnessGroups().count();
+    return !isOnAnIsland(author, own) || own.size() > author.core().directory().cells().count();
   }
 
   private boolean isBridgedToAWideSide(Machine author, List<Machine> seats) {

@@ -35,7 +35,7 @@ final class WriteCheck implements Clients.Listener {
           && outcome instanceof Outcome.NotDurable
           && !world.isRetired(machine)
           && reach.steadyMillis(machine) >= STEADY_MILLIS + world.nowMillis() - triedMillis) {
-        if (!world.runsThirdCore() || !request.confirms() || machine.saysFresh()) {
+        if (!request.confirms() || machine.saysFresh()) {
           throw A_STEADY_MAJORITY_ACKNOWLEDGES.broken(request + " was answered " + outcome);
         }
         demandSigned(request);

@@ -103,8 +103,8 @@ public final class Stories {
     if (stopped || world.nowMillis() < restsUntilMillis) {
       return;
     }
-    boolean samples = world.rules().profile().sampleSize() < world.seats().size();
-    switch (random.nextInt(samples ? 14 : 12)) {
+    boolean isLarge = world.seats().size() > 128;
+    switch (random.nextInt(isLarge ? 14 : 12)) {
       case 0, 1 -> wideAttack();
       case 2 -> edgeAsAWeightFalls();
       case 3, 4 -> tell(Kind.ATTACK, newPrefix(), random.nextDouble(0.17, 0.24), 0);

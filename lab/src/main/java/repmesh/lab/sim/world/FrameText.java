@@ -18,7 +18,7 @@ import repmesh.mesh.replication.read.MarkReport;
 import repmesh.mesh.time.Echo;
 import repmesh.mesh.wire.MessageType;
 
-/** Tells a frame of the third core in a line. Times are those of the trace. */
+/** Tells a frame in a line. Times are those of the trace. */
 final class FrameText {
   private FrameText() {}
 

@@ -1,25 +1,14 @@
 package repmesh.lab.sim.world;
 
 import repmesh.core.bytes.Hash;
-import repmesh.core.log.Header;
 import repmesh.mesh.log.Page;
 import repmesh.mesh.log.PageHeader;
 
-/** Where a page of either core is in its log. The hash covers all of the page. */
+/** Where a page is in its log. The hash covers all of the page. */
 public record PagePlace(
     int reporter, long number, long firstSeq, int entryCount, Hash previous, Hash hash) {
   public long nextSeq() {
     return firstSeq + entryCount;
-  }
-
-  static PagePlace of(Header header) {
-    return new PagePlace(
-        header.reporter(),
-        header.number(),
-        header.firstSeq(),
-        header.entryCount(),
-        header.previous(),
-        header.hash());
   }
 
   static PagePlace of(Page page) {

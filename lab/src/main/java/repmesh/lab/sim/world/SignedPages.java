@@ -17,8 +17,8 @@ import repmesh.mesh.log.PageHeader;
 import repmesh.mesh.wire.MessageType;
 
 /**
- * Finds the pages that a third core signs. It signs before it syncs, so a signature that dies in
- * its memory is nothing. One counts from when it is on a link or on the data disk.
+ * Finds the pages that a core signs. It signs before it syncs, so a signature that dies in its
+ * memory is nothing. One counts from when it is on a link or on the data disk.
  */
 final class SignedPages implements Signer {
   private static final String HEARTBEAT = "repmesh/2/" + Signatures.Use.HEARTBEAT;

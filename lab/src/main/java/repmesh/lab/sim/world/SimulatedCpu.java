@@ -2,8 +2,6 @@ package repmesh.lab.sim.world;
 
 import java.util.ArrayDeque;
 import java.util.Queue;
-import repmesh.core.wire.Message;
-import repmesh.core.wire.Wire;
 import repmesh.mesh.wire.MessageType;
 
 /**
@@ -39,15 +37,6 @@ final class SimulatedCpu {
 
   void charge() {
     freeAtMicros = Math.max(freeAtMicros, 1_000 * world.nowMillis()) + messageMicros;
-  }
-
-  void take(Message message, Runnable work) {
-    if (messageMicros == 0 && !isTurnDue) {
-      work.run();
-      return;
-    }
-    byte[] frame = Wire.encode(message);
-    enqueue(Wire.isUrgent(frame) ? urgent : Wire.canWait(frame) ? canWait : prompt, work);
   }
 
   void take(byte[] frame, Runnable work) {

@@ -185,7 +185,7 @@ public final class SimulatedDisk implements Disk, SegmentLog {
       write(new Write(layer -> layer.vault.set(reporter, number, shared), () -> {}));
       return;
     }
-    byte[] signed = world.runsThirdCore() ? signedPart(page) : shared;
+    byte[] signed = signedPart(page);
     write(
         new Write(
             layer -> layer.vault.set(reporter, number, shared),

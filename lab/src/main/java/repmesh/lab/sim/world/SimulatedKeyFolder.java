@@ -6,9 +6,7 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import repmesh.mesh.host.KeyFolder;
 
-/**
- * What the third core keeps beside its key, and its boot marker. A new key has only an empty tail.
- */
+/** What a node keeps beside its key, and its boot marker. A new key has only an empty tail. */
 public final class SimulatedKeyFolder {
   private final List<SimulatedSideRecord> records = new ArrayList<>();
   private final SimulatedSideRecord bootMarker;

@@ -7,12 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.bytes.MalformedException;
-import repmesh.core.host.Links;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Reporter;
-import repmesh.core.wire.Message;
-import repmesh.core.wire.Wire;
 import repmesh.mesh.gossip.GossipMessage;
 import repmesh.mesh.host.PeerLinks;
 import repmesh.mesh.wire.MessageType;
@@ -21,14 +17,14 @@ import repmesh.mesh.wire.MessageType;
  * One process's links, which behave as TCP does. A cut stalls what is in flight. If it heals in
  * time all arrives; if not, the end that hears nothing closes, and what was in flight is lost.
  */
-final class SimulatedLinks implements Links, PeerLinks {
+final class SimulatedLinks implements PeerLinks {
   private static final int REDIAL_MILLIS = 1_500;
   private static final int HANDSHAKE_TRIPS = 4;
   private static final int CONGESTED_FRAMES = 256;
   private static final int MAX_FRAMES = 4_096;
 
   /** A message on its way, or with none, word that the other end has closed. */
-  private record Frame(long dueMillis, @Nullable Packet packet) {}
+  private record Frame(long dueMillis, byte @Nullable [] packet) {}
 
   /** This process's end of a link. */
   private final class End {
@@ -43,7 +39,7 @@ final class SimulatedLinks implements Links, PeerLinks {
       this.far = far;
     }
 
-    void carry(@Nullable Packet packet) {
+    void carry(byte @Nullable [] packet) {
       long delay = world.network().delayMillis(far.machine, machine);
       lastDueMillis = Math.max(lastDueMillis, world.nowMillis() + delay);
       inbound.add(new Frame(lastDueMillis, packet));
@@ -57,7 +53,7 @@ final class SimulatedLinks implements Links, PeerLinks {
           && machine.isRunning()
           && world.nowMillis() >= deafUntilMillis
           && world.network().carries(far.machine, machine)) {
-        Packet packet = inbound.remove().packet;
+        byte[] packet = inbound.remove().packet;
         heardMillis = world.nowMillis();
         if (packet == null) {
           close(this);
@@ -73,7 +69,7 @@ final class SimulatedLinks implements Links, PeerLinks {
   private final Int2ObjectMap<End> ends = new Int2ObjectLinkedOpenHashMap<>();
 
   /** What waits for each dial that is under way. */
-  private final Int2ObjectMap<List<Packet>> dialling = new Int2ObjectLinkedOpenHashMap<>();
+  private final Int2ObjectMap<List<byte[]>> dialling = new Int2ObjectLinkedOpenHashMap<>();
 
   private @Nullable Directory directory;
   private long deafUntilMillis;
@@ -84,30 +80,22 @@ final class SimulatedLinks implements Links, PeerLinks {
   }
 
   @Override
-  public void send(int peer, Message message) {
-    if (!machine.isHonest() && message instanceof Message.Relay && world.isRetired(machine)) {
-      sendThroughAnAccomplice(peer, message);
-    }
-    send(peer, new Packet.Decoded(message, 0));
-  }
-
-  @Override
   public void send(int peer, byte[] frame) {
     if (frame.length > MessageType.MAX_FRAME_BYTES) {
       throw new IllegalArgumentException("a frame of " + frame.length + " bytes is too large");
     }
     machine.signedPages().sent(frame);
-    send(peer, new Packet.Encoded(frame));
+    carry(peer, frame);
   }
 
-  private void send(int peer, Packet packet) {
+  private void carry(int peer, byte[] packet) {
     End end = ends.get(peer);
     if (end != null) {
       if (end.other.inbound.size() < MAX_FRAMES) {
-        carryTo(end.other, packet);
+        end.other.carry(packet);
       }
     } else if (admits(peer) && !Reporter.isGuest(peer)) {
-      List<Packet> waiting = dialling.get(peer);
+      List<byte[]> waiting = dialling.get(peer);
       if (waiting == null) {
         waiting = new ArrayList<>();
         dialling.put(peer, waiting);
@@ -168,11 +156,7 @@ final class SimulatedLinks implements Links, PeerLinks {
     End end = ends.get(peer);
     if (end != null) {
       close(end);
-      if (world.runsThirdCore()) {
-        send(peer, GossipMessage.Relay.EMPTY.toFrame());
-      } else {
-        send(peer, new Message.Probe(0));
-      }
+      send(peer, GossipMessage.Relay.EMPTY.toFrame());
     }
   }
 
@@ -191,14 +175,6 @@ final class SimulatedLinks implements Links, PeerLinks {
       }
     }
     ends.clear();
-  }
-
-  /** Nobody admits a retired key, but the liars who are left can still show what it signs. */
-  private void sendThroughAnAccomplice(int peer, Message message) {
-    world.listedSeats().stream()
-        .filter(seat -> !seat.isHonest() && seat.isRunning())
-        .findFirst()
-        .ifPresent(accomplice -> accomplice.links().send(peer, message));
   }
 
   private void dial(Machine peer) {
@@ -237,9 +213,9 @@ final class SimulatedLinks implements Links, PeerLinks {
   private void open(End end) {
     int peer = end.far.machine.number();
     ends.put(peer, end);
-    List<Packet> waiting = dialling.get(peer);
+    List<byte[]> waiting = dialling.get(peer);
     if (waiting != null) {
-      waiting.forEach(packet -> send(peer, packet));
+      waiting.forEach(packet -> carry(peer, packet));
       waiting.clear();
     }
     machine.run(program -> program.linkUp(peer));
@@ -258,29 +234,5 @@ final class SimulatedLinks implements Links, PeerLinks {
   private boolean admits(int peer) {
     Reporter reporter = directory == null ? null : directory.find(peer);
     return reporter != null && !reporter.retired() && peer != machine.number();
-  }
-
-  /**
-   * A liar may send what no decoder takes, and that closes the link. A message that does not travel
-   * as bytes has no size to be charged for.
-   */
-  private void carryTo(End end, Packet packet) {
-    if (!(packet instanceof Packet.Decoded(Message message, _))
-        || (machine.isHonest() && !world.physics().encodes())) {
-      end.carry(packet);
-      return;
-    }
-    byte[] frame = Wire.encode(message);
-    if (frame.length > Wire.MAX_FRAME_BYTES) {
-      throw new IllegalArgumentException("a frame of " + frame.length + " bytes is too large");
-    }
-    try {
-      end.carry(new Packet.Decoded(Wire.decode(frame), frame.length));
-    } catch (MalformedException e) {
-      if (machine.isHonest()) {
-        throw e;
-      }
-      end.carry(null);
-    }
   }
 }

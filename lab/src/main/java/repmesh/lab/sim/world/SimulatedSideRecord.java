@@ -16,7 +16,6 @@ public final class SimulatedSideRecord implements SideRecord {
   private final Deque<Write> unsynced = new ArrayDeque<>();
   private byte @Nullable [] durable = new byte[0];
   private boolean isFull;
-  private @Nullable SimulatedSideRecord neighbour;
 
   SimulatedSideRecord(World world, Machine machine, RandomGenerator random) {
     this.world = world;
@@ -42,12 +41,6 @@ public final class SimulatedSideRecord implements SideRecord {
     return isFull && !unsynced.isEmpty() ? "no space is left beside the key" : null;
   }
 
-  /** Another record, which is lost and put back whenever this one is. */
-  SimulatedSideRecord addNeighbour() {
-    neighbour = new SimulatedSideRecord(world, machine, random);
-    return neighbour;
-  }
-
   /** No write succeeds from now on. */
   public void fill() {
     isFull = true;
@@ -56,19 +49,12 @@ public final class SimulatedSideRecord implements SideRecord {
   /** As when the key alone is put on a new machine. */
   public void lose() {
     durable = null;
-    if (neighbour != null) {
-      neighbour.lose();
-    }
   }
 
   /** Copies the value, and returns what puts that copy back while the node is down. */
   public Runnable backUp() {
     byte[] copy = durable;
-    Runnable next = neighbour == null ? () -> {} : neighbour.backUp();
-    return () -> {
-      durable = copy;
-      next.run();
-    };
+    return () -> durable = copy;
   }
 
   /** The process is gone, and what it was writing is there or not. */

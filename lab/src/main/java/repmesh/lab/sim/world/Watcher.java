@@ -1,14 +1,11 @@
 package repmesh.lab.sim.world;
 
-import repmesh.core.log.Header;
 import repmesh.core.log.Prefix;
 import repmesh.core.sync.Condition;
 import repmesh.lab.hostile.Claim;
 
 /** Sees what happens in a world, as it happens. It must not call a node back. */
 public interface Watcher {
-  /** The machine's key signed a seal, whether or not anyone will ever see it. */
-  default void sealed(Machine author, Header header) {}
 
   /** An encoded page became durable in the machine's vault. */
   default void stored(Machine holder, int reporter, long number, byte[] page) {}
@@ -21,7 +18,7 @@ public interface Watcher {
 
   default void conditionChanged(Machine machine, Condition condition) {}
 
-  /** The key signed a page of either core, and whether its node said fresh as it signed. */
+  /** The key signed a page , and whether its node said fresh as it signed. */
   default void signed(Machine author, PagePlace page, boolean wasFresh) {}
 
   /** The node has started with that version of the roster, or has just taken it. */

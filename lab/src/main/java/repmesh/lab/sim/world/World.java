@@ -14,13 +14,10 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.bytes.ByteReader;
-import repmesh.core.log.Header;
 import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Cells;
 import repmesh.core.roster.Charter;
 import repmesh.core.roster.Directory;
-import repmesh.core.roster.Domain;
 import repmesh.core.roster.Invitation;
 import repmesh.core.roster.Key;
 import repmesh.core.roster.Reporter;
@@ -28,7 +25,6 @@ import repmesh.core.roster.Roster;
 import repmesh.core.roster.Roster.Applicant;
 import repmesh.core.roster.SignedRoster;
 import repmesh.core.roster.Signer;
-import repmesh.core.wire.Message;
 import repmesh.lab.adversary.Adversary;
 
 /** A mesh of simulated machines, and the operators who hold its enrolment key. */
@@ -46,7 +42,6 @@ public final class World {
   private final Map<ByteBuffer, byte[]> pages = new HashMap<>();
   private final BitSet captured = new BitSet();
   private final Map<Long, Roster> earlierRosters = new HashMap<>();
-  private final CoreVersion core;
   private final Rules rules;
   private @Nullable Adversary adversary;
   private final Physics physics;
@@ -55,23 +50,11 @@ public final class World {
   private final Keys keys;
   private final Network network;
   private final Signer enrolment;
-  private final byte[] sealPreamble;
   private SignedRoster roster;
 
   /** Makes one founding seat for each of {@code sites}. None is started. */
   public World(
       List<Integer> sites, Rules rules, Physics physics, SplittableRandom random, Trace trace) {
-    this(CoreVersion.SECOND, sites, rules, physics, random, trace);
-  }
-
-  public World(
-      CoreVersion core,
-      List<Integer> sites,
-      Rules rules,
-      Physics physics,
-      SplittableRandom random,
-      Trace trace) {
-    this.core = core;
     this.rules = rules;
     this.physics = physics;
     this.random = random;
@@ -80,7 +63,6 @@ public final class World {
     network = new Network(sites.stream().reduce(0, Math::max) + 1, physics, random.split());
     enrolment = keys.create((_, _) -> {});
     var charter = new Charter("simulated", List.of(enrolment.key()), 1);
-    sealPreamble = Domain.SEAL.message(charter.meshId(), _ -> {});
     List<Signer> signers = sites.stream().map(_ -> keys.create(this::signed)).toList();
     List<Applicant> founders =
         IntStream.range(0, sites.size())
@@ -92,15 +74,7 @@ public final class World {
     }
   }
 
-  public CoreVersion core() {
-    return core;
-  }
-
-  public boolean runsThirdCore() {
-    return core == CoreVersion.THIRD;
-  }
-
-  /** The third core's liars, who act as one. */
+  /** The liars, who act as one. */
   public Adversary adversary() {
     if (adversary == null) {
       adversary = new Adversary(random.split(), this::wallMillis, this::note);
@@ -178,9 +152,8 @@ public final class World {
     return captured.get(seat);
   }
 
-  /** As they are for custody, whatever the profile joins. */
   public Cells cells() {
-    return new Directory(roster.roster().at(wallMillis()), rules.profile()).witnessGroups();
+    return new Directory(roster.roster().at(wallMillis())).cells();
   }
 
   /** One for each cell, by the newest roster. */
@@ -193,7 +166,7 @@ public final class World {
 
   /** With the seat itself. */
   public List<Machine> cellmatesOf(Machine seat) {
-    var directory = new Directory(roster.roster().at(wallMillis()), rules.profile());
+    var directory = new Directory(roster.roster().at(wallMillis()));
     Cells cells = directory.cells();
     return cells
         .members(cells.cellOf(directory.get(seat.number())))
@@ -323,14 +296,6 @@ public final class World {
     return pages.computeIfAbsent(ByteBuffer.wrap(page), _ -> page);
   }
 
-  void delivered(Machine from, Machine to, Message message) {
-    timeline.record(
-        31L * (31L * from.number() + to.number()) + message.getClass().getName().hashCode());
-    if (trace.withMessages()) {
-      print(from.number() + " > " + to.number() + " " + Trace.describe(message));
-    }
-  }
-
   void delivered(Machine from, Machine to, byte[] frame) {
     timeline.record(31L * (31L * from.number() + to.number()) + Arrays.hashCode(frame));
     if (trace.withMessages()) {
@@ -346,18 +311,6 @@ public final class World {
 
   private void signed(Key key, byte[] message) {
     timeline.record(Arrays.hashCode(message));
-    int start = sealPreamble.length;
-    if (message.length > start && Arrays.equals(message, 0, start, sealPreamble, 0, start)) {
-      Header header =
-          Header.read(new ByteReader(Arrays.copyOfRange(message, start, message.length)));
-      Machine author = machines.get(header.reporter());
-      if (author != null && author.key().equals(key)) {
-        author.countSeal();
-        tell(watcher -> watcher.sealed(author, header));
-        PagePlace place = PagePlace.of(header);
-        tell(watcher -> watcher.signed(author, place, author.saysFresh()));
-      }
-    }
   }
 
   private void sign(Roster next) {

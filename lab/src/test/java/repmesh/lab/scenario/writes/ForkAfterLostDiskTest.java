@@ -172,7 +172,7 @@ class ForkAfterLostDiskTest {
   /** How many of the island would still be witnesses, were that seat retired. */
   private static long witnessesLeft(ScriptedMesh mesh, List<Machine> island, Machine retired) {
     Roster next = mesh.world().roster().roster().retire("sensor-" + retired.number());
-    var cells = new Cells(next, mesh.world().rules().profile());
+    var cells = new Cells(next);
     return IntStream.range(0, cells.count())
         .filter(cell -> island.contains(mesh.seat(cells.witness(cell, 0))))
         .count();

@@ -1,0 +1,106 @@
+package repmesh.node;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.Map;
+import java.util.Optional;
+import repmesh.core.roster.Directory;
+import repmesh.core.roster.Key;
+import repmesh.core.roster.Verifier;
+import repmesh.mesh.MeshCore;
+import repmesh.mesh.host.KeyFolder;
+import repmesh.mesh.host.Machine;
+import repmesh.mesh.membership.SavedMembership;
+import repmesh.node.config.Config;
+import repmesh.node.config.ShadowFile;
+import repmesh.node.net.Network;
+import repmesh.node.seam.Core;
+import repmesh.node.seam.RunningRules;
+import repmesh.node.store.DataFolder;
+
+/** Builds the core on a real machine, and checks beforehand what that would find. */
+final class CoreStart {
+  private CoreStart() {}
+
+  static Core build(CoreParts parts, Tap tap) {
+    Network network = parts.network();
+    Credentials own = parts.own();
+    Path keyFile = parts.config().keyFile();
+    Key id = own.key().key();
+    var keyFolder =
+        new KeyFolder(
+            parts.opener().apply(ShadowFile.ofTail(keyFile, id)),
+            parts.opener().apply(ShadowFile.of(keyFile, id, "marks")),
+            parts.opener().apply(ShadowFile.of(keyFile, id, "kept-pages")),
+            parts.opener().apply(ShadowFile.of(keyFile, id, "request-keys")),
+            parts.opener().apply(ShadowFile.of(keyFile, id, "roster")),
+            parts.opener().apply(ShadowFile.of(keyFile, id, "time")),
+            parts.opener().apply(ShadowFile.of(keyFile, id, "policy")),
+            new BootMarker(BootMarker.folder(), id, parts.thread()));
+    var machine =
+        new Machine(
+            parts.clock(),
+            network,
+            parts.disk(),
+            parts.disk().segments(),
+            keyFolder,
+            own.key(),
+            parts.verifier(),
+            new SecureRandom(),
+            new ThreadWorker());
+    var rules = new RunningRules(parts.config().rules(), own.roster().roster());
+    var core =
+        new MeshCore(
+            tap.machine(machine, parts.thread()),
+            rules.rules(),
+            own.roster(),
+            own.invitation(),
+            parts.announcer());
+    Optional.ofNullable(parts.config().enforcing().early()).ifPresent(core.decisions()::blockEarly);
+    core.decisions().holdRepeatsFor(parts.config().enforcing().repeatHoldMillis());
+    tap.attach(core);
+    return new Core(
+        core,
+        rules,
+        () -> network.start(new TappedReceiver(core, tap), core::poll),
+        parts.announcer().history()::allowed,
+        tap::takes);
+  }
+
+  /** Throws if the tail cannot be read. Changes nothing. */
+  static void checkTail(Path keyFile, Key id) {
+    var _ = ShadowFile.ofTail(keyFile, id).read();
+  }
+
+  /** The members with which a start would begin. Changes nothing. */
+  static Directory directoryAtStart(Config config, Credentials own, Verifier verifier)
+      throws IOException {
+    Map<String, byte[]> values = DataFolder.readValues(config.dataDir());
+    return new SavedMembership(values::get, verifier, own.roster(), own.invitation()).directory();
+  }
+
+  private record TappedReceiver(MeshCore core, Tap tap) implements Network.Receiver {
+    @Override
+    public void linkUp(int peer) {
+      core.linkUp(peer);
+    }
+
+    @Override
+    public void linkDown(int peer) {
+      core.linkDown(peer);
+    }
+
+    @Override
+    public boolean admit(int peer, int frameBytes) {
+      return core.admit(peer, frameBytes);
+    }
+
+    @Override
+    public void receive(int peer, byte[] frame) {
+      if (tap.lets(peer, frame)) {
+        core.receive(peer, frame);
+      }
+    }
+  }
+}
