@@ -25,7 +25,7 @@ after a plain restart with one silent liar and one lost disk. No rule both write
 After a loss it names that draft. It counts in full if the author has found that draft, a higher one or that sealed page: its answer would then have changed nothing.
 Its notes count only once a start's quorum has borne out its last seal, since a backup of that folder has both. Notes that were lost, or begun after the loss, leave the rule as it was.
 
-**Tests.** `LostDiskAndSilenceTest.fiveSeatsWrite...` and `soDoFour`; `LastSealTest.itNeedsNeitherIfThatHolderHasItsNotes` and the two after it. The tests of snapshots are unchanged, and the [model](../docs/model.md) has the rule.
+**Tests.** `LostDiskAndSilenceTest.fiveSeatsWrite...` and `soDoFour`; `LastSealTest.itNeedsNeitherIfThatHolderHasItsNotes` and the two after it. The tests of snapshots are unchanged, and the [model](../docs/testing.md#the-model) has the rule.
 `LastSealTest.ifThatHolderWasWiped...` asked for the very wait, so its holder now loses its notes too.
 
 **Cost.** Up to 7 seats, each receipt for a draft waits for a second `fdatasync`, of one sector, or for three syncs above some 22 authors. A node that cannot write `last-seal/ID.held` gives no receipts, or above 7 seats none for a log that is new to it. Two more fields in `Tail` (`repmesh/17`).

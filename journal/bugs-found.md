@@ -263,7 +263,7 @@ Real processes: `./repmesh check --nodes 50 --liars 7 --seconds 3600 --seed 1` o
   one of 6 processes stopped for good, the audit of `check load` took 33 s, one timeout in all.
 - It missed two planted bugs. A missing sync needs a loss of power, and a node that skips recovery
   still learns its sealed pages by gossip, so it forks only if its last seal has reached nobody in
-  reach. Random faults did not make that happen; [two drills](../docs/check.md#two-drills) aim at it.
+  reach. Random faults did not make that happen; [two drills](details/lab.md#two-drills) aim at it.
 - Two more were caught only by luck, and a second run missed them. The liar's false snapshot was in
   another order than a reader takes, so most of it was dropped unread; every other lie is now one row.
   And random faults wiped too few of five nodes to show a lack of repair; that run now wipes one of three.

@@ -78,7 +78,7 @@ did not: it knows neither sparse page numbers nor twins, and does not look at wh
 
 ## The search for cost
 
-[docs/model.md](../docs/model.md#cost) says how it works. It counts calls and branches, by rewriting the core's
+[docs/model.md](details/lab.md#cost) says how it works. It counts calls and branches, by rewriting the core's
 classes as they load, because CPU time on a busy machine is too noisy to climb on or to assert.
 
 All simulated: five real nodes in one thread. Each figure is the share of the limit, so over 1 is a finding.

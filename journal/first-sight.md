@@ -3,7 +3,7 @@
 **The problem.** A flood at three sites was stopped nowhere, not even at its victims. `local` needs 0.8, and the sensor keeps whatever can be forged at 0.75 or under.
 In `bench spread`, blocks alone let through 92% of an attack that visits 10 sites of 40.
 
-All figures are shares that got through from an attack's fourth site on, at 40 sites and seed 1 unless stated. [The guide](../docs/first-sight.md#measured) has the method.
+All figures are shares that got through from an attack's fourth site on, at 40 sites and seed 1 unless stated. [The guide](details/enforcers.md#first-sight-measured) has the method.
 The aim was a tenth of what passes with no mesh. **It is met by volume, and for scans and SYN floods. It is missed for the mean attack,** through guessing and UDP floods.
 
 | each change, added to the last | all flows | the mean attack | attacks on 10 sites |

@@ -40,7 +40,7 @@ We had guessed that `node.net` would be the problem. It is the store.
 
 ## The rig
 
-The second core's rig plays each answer by hand. For the third, the simulated seats [share one real core](../docs/rig.md#what-the-node-meets),
+The second core's rig plays each answer by hand. For the third, the simulated seats [share one real core](details/lab.md#what-the-node-meets),
 so votes, claims, offers and proofs follow the code as it changes. The price is that this one thread must keep up with the whole mesh.
 
 One mistake: that core first ran without a tail. So every seat said that it had forgotten its receipts, and at 3,000 seats

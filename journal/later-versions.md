@@ -18,7 +18,7 @@
 | new findings applied, summed over the nodes | 1,825 |
 | refused posts, stale answers, lost entries, forgeries | 0 |
 
-We expected to have to mend something, and did not. Reading the decoders gave [rules for a later version](../docs/versions.md) in place of fixes:
+We expected to have to mend something, and did not. Reading the decoders gave [rules for a later version](../docs/formats.md#what-a-version-may-add) in place of fixes:
 
 - An entry of an unknown kind or category voids its page at an older node. Reading it as `other` would make two versions show different logs, so it goes after the entries.
 - A length before each element of each list would let those grow too, at a byte for every entry. A field after the list does the same for nothing.

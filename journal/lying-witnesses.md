@@ -29,7 +29,7 @@ The share of starts that wait for their witnesses, with seats down at random (40
 
 A node that runs is not affected, and a page costs what it did. The larger margin never asks for more than three quarters of the witnesses,
 so up to about 25 seats silent liars cannot use it. I expected it to stop three liars at 100 seats, and the simulator forked that log again: the seven
-largest cells can seal with the author's, which leaves four silent, a quarter. It stops two. [The threat model](../docs/threats.md#a-lost-disk) says why
+largest cells can seal with the author's, which leaves four silent, a quarter. It stops two. [The threat model](details/node.md#a-lost-disk) says why
 no rule of this kind closes the rest.
 
 ## Most seats, where that is cheap

@@ -1,6 +1,6 @@
 # Measuring one node at 3,000, and what that found
 
-Results are in [docs/rig.md](../docs/rig.md). All figures here are from the rig.
+Results are in [docs/rig.md](../docs/benchmark.md#the-rig). All figures here are from the rig.
 
 ## The problem
 

@@ -22,7 +22,7 @@ The first check's V2 is gone: `two-disks` passes.
 
 ## The judge, read a second time
 
-It may differ from the second core's only by [section H of the list](../docs/promise-list.md#h-changes). The two unread corrections follow it:
+It may differ from the second core's only by [section H of the list](promise-changes.md#changes). The two unread corrections follow it:
 verdicts beyond liars who drop pages are due from the end of the cut, and a roster may wait. But three things got past it. Each now has a rule, and a planted violation that is caught.
 
 | what passed | now |

@@ -41,4 +41,4 @@ and within 1.0 s with 40% cut away.
   directed test then stuck on the last page, which the next draft needs. An empty one is rebuilt from its news.
 - **A new seat gave a log other witnesses** (26 seats) while its last pages were on an island of the old ones. The wiped author heard from the new ones, and forked.
   It now also waits for its witnesses in the rosters that were in force since shortly before the last page that it finds. Asking of every earlier roster would make a wiped
-  founder depend on all of them. The roster does not say when a key was retired, so [that case stays open](../docs/threats.md#a-lost-disk).
+  founder depend on all of them. The roster does not say when a key was retired, so [that case stays open](details/node.md#a-lost-disk).

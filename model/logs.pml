@@ -1,6 +1,6 @@
 /*
  * One author's log: the tail, witnesses and keepers, marks and final heads, a thief, and
- * machines that are put back. docs/model.md says what it shows, and logs.checks what is run.
+ * machines that are put back. docs/testing.md says what it shows, and logs.checks what is run.
  *
  * Pages are numbered in the order in which they are signed, and 0 is the empty log. Sets of
  * pages are bit masks. There are no channels: a page that was ever sent can reach any seat at

@@ -1,6 +1,6 @@
 # The promises, and how each was checked
 
-The checks in `code` are those of [`./repmesh check`](../../docs/check.md), on real processes. The last column
+The checks in `code` are those of [`./repmesh check`](../../docs/testing.md#checking-real-processes), on real processes. The last column
 is what else covers the promise; the [simulator](testing.md) and the [model](model.md) have
 their own pages. The runs are [below](#runs): **H** is the long one, **O** the outage drill, **R** the
 restart drill, and **T** the short runs with liars, all at 150 verdicts/s at each node. **A** is the

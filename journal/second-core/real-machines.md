@@ -1,6 +1,6 @@
 # On real machines
 
-[benchmark.md](../../docs/benchmark.md#over-many-hosts) and [cluster.md](../../docs/cluster.md) say how to lay a mesh out
+[benchmark.md](../../docs/benchmark.md#over-many-hosts) and [cluster.md](../../docs/testing.md#a-local-cluster) say how to lay a mesh out
 over hosts. These runs used 8-core virtual machines with 32 GiB. Their processors differ by up to a
 factor of 1.6, and their network runs through tunnels that use the same cores.
 

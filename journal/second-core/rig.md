@@ -111,7 +111,7 @@ Besides `--nodes` (32 or more), `--seconds`, `--warmup`, `--seed`, `--rate`, `--
 | `--restart-at S` | the same, but it keeps its disk |
 | `--throttle-at S` | from then, for `--throttle-for` seconds (60), the node gets `--throttle-to` of a core (0.05). Signals stop it for the rest of each 100 ms, as a cgroup's quota would. This is no outage: every block and lift is still owed within 10 s |
 | `--pin CORE` | all the node's threads share that core (until a wipe) |
-| `--console` | the node has [a console](../../docs/monitoring.md#what-it-costs) open |
+| `--console` | the node has [a console](../console.md) open |
 | `--jvm-flag FLAG` | for the node, such as `-XX:StartFlightRecording=filename=/tmp/node.jfr` |
 
 ## What the node meets

@@ -62,7 +62,7 @@ The attacker picks any seats under 20%, has their keys, and runs any code on the
 | forge or alter a verdict | Pages are signed and chained | |
 | tell nodes different things | Two pages at one position, or two in a row that do not chain, are a proof, which spreads and takes the key's weight. Every whole page is compared with the news and with the pages stored beside it | [Some seconds](decisions.md#limits) of disagreement. Nodes can hold different old pages of a liar, if none of them can chain its page to the news. A read that is not local compares the holders' copies, and so proves the fork. So does a local one, of pages that its disk has on another's word |
 | withhold or delay news, as a witness | Nodes compare heads with private partners, and pull | A little time |
-| claim pages that it does not have, or make up history | Pages are fetched at full speed only if more claim them than can be liars, or most of the log's witnesses | It can keep a starting node from saying `repaired` for an hour, and count as a copy. Above 80 seats, a lying author with most of its witnesses can have the others fetch, once and at [repair's speed](../../docs/disk.md#repair), all that it was allowed to write since the mesh began. In an old mesh that is more than a disk holds |
+| claim pages that it does not have, or make up history | Pages are fetched at full speed only if more claim them than can be liars, or most of the log's witnesses | It can keep a starting node from saying `repaired` for an hour, and count as a copy. Above 80 seats, a lying author with most of its witnesses can have the others fetch, once and at [repair's speed](../details/node.md#repair), all that it was allowed to write since the mesh began. In an old mesh that is more than a disk holds |
 | say that it stored a page, and drop it | An acknowledgement needs [more receipts than can be liars'](../three-copies.md), in all or within a private sample. Copies are spot-checked and repaired | Above about 120 seats, odds of 2 in ten billion for each roster, or capturing a log's keepers after seeing who they are |
 | mislead a node that is catching up, or is behind | It takes a block or a lift only from [more of its sample than can be liars](decisions.md#the-decision-lane), and credibility only as their median | In a large mesh, the odds in the next row |
 | be more of a private sample than it allows for | Odds of 4 in ten billion for each draw of the sample for decisions, heads and credibility, over all the sizes that it may take, and 2 for the keepers. Both follow from the node's key and the seats, so a restart is no new draw, and does not shake off liars who have found themselves in it | For both together, under 1 in 1,000 a year for 3,000 nodes, at up to 450 rosters (arithmetic). More rosters than that break the bound, and nothing stops them. That assumes captures which are not aimed at a sample: a member knows that it is one. The sample for the time and for being in touch is drawn anew, up to once a second, while most of it is silent, so a long outage adds to its odds |

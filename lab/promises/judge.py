@@ -123,7 +123,7 @@ class Judge:
             nodes, grace = fault["nodes"], 20
             if fault is self.of["fault"][0]:  # the first start, which lasts until all are fresh
                 grace = 0
-            elif fault["kind"] in ("start", "kill", "wipe", "old"):  # docs/check.md: a start has no promised time, and gets 60 s
+            elif fault["kind"] in ("start", "kill", "wipe", "old"):  # docs/promise-list.md: a start has no promised time, and gets 60 s
                 grace = max(60, self.plan["start_grace"])
             elif fault["kind"] == "partial" or fault["kind"] == "delay" and fault["high"] <= MILD_DELAY:
                 continue

@@ -32,7 +32,7 @@ class CutOffIT {
 
   @BeforeEach
   void theFirewallCanBeUsed() {
-    assumeTrue(Faults.canCut(), "a cut needs nftables and root; see docs/cluster.md");
+    assumeTrue(Faults.canCut(), "a cut needs nftables and root; see docs/testing.md");
   }
 
   @Test

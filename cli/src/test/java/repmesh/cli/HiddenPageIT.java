@@ -37,7 +37,7 @@ class HiddenPageIT {
 
   @Test
   void aWipedAuthorGivesNoNumberOutAgainHoweverOftenItRestarts() {
-    assumeTrue(Faults.canCut(), "a cut needs nftables and root; see docs/cluster.md");
+    assumeTrue(Faults.canCut(), "a cut needs nftables and root; see docs/testing.md");
     Api author = MESH.node(0);
     List<Api> holders = witnessesOfTheLargestCells(8);
     List<Api> island = Stream.concat(Stream.of(author), holders.stream()).toList();

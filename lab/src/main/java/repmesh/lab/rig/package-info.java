@@ -8,6 +8,6 @@
  * one more thread      SharedCore hears all, and answers
  * </pre>
  *
- * <p>{@code docs/rig.md} says what is modelled and what is not.
+ * <p>{@code docs/benchmark.md} says what is modelled and what is not.
  */
 package repmesh.lab.rig;

@@ -31,7 +31,7 @@ import repmesh.mesh.log.Page;
 
 /**
  * Nodes of other versions send these bytes, so each must keep its meaning and its encoding. Add a
- * sample with each new message, and change none: docs/versions.md says what a version may add.
+ * sample with each new message, and change none: docs/formats.md says what a version may add.
  */
 class PinnedBytesTest {
   /** Three lines of {@code pinned-bytes.txt}. The class has {@code read} and {@code write}. */
