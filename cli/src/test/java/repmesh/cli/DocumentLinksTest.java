@@ -1,5 +1,6 @@
 package repmesh.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -8,6 +9,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.commonmark.ext.gfm.tables.TablesExtension;
 import org.commonmark.ext.heading.anchor.IdGenerator;
@@ -21,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class DocumentLinksTest {
+  private static final Pattern PAGE_NAME = Pattern.compile("(docs|journal)/[\\w/-]+\\.md");
   private static final Parser MARKDOWN =
       Parser.builder().extensions(List.of(TablesExtension.create())).build();
 
@@ -29,9 +34,10 @@ class DocumentLinksTest {
     List<Path> pages;
     try (var top = Files.list(Path.of(".."));
         var docs = Files.walk(Path.of("../docs"));
-        var journal = Files.walk(Path.of("../journal"))) {
+        var journal = Files.walk(Path.of("../journal"));
+        var checker = Files.list(Path.of("../lab/promises"))) {
       pages =
-          Stream.of(top, docs, journal)
+          Stream.of(top, docs, journal, checker)
               .flatMap(files -> files)
               .filter(DocumentLinksTest::isMarkdown)
               .toList();
@@ -43,6 +49,18 @@ class DocumentLinksTest {
 
     assertThat(pages).contains(Path.of("../README.md"), Path.of("../docs/testing.md"));
     assertThat(broken).withFailMessage("Broken links:%n%s", String.join("\n", broken)).isEmpty();
+  }
+
+  @Test
+  void everyPageThatCodeAConfigOrAScriptNamesExists() throws IOException {
+    var named = new TreeMap<String, Path>();
+    for (Path file : sources()) {
+      Matcher page = PAGE_NAME.matcher(Files.readString(file, ISO_8859_1));
+      page.results().forEach(match -> named.put(match.group(), file));
+    }
+
+    assertThat(named).containsKeys("docs/operating.md", "docs/protocol.md");
+    named.forEach((page, file) -> assertThat(Path.of("..", page)).as("in %s", file).exists());
   }
 
   @Test
@@ -72,6 +90,25 @@ class DocumentLinksTest {
       }
     }
     return broken;
+  }
+
+  private static List<Path> sources() throws IOException {
+    var folders = new ArrayList<Path>();
+    Stream.of("deploy", "scripts", "model", "lab/promises")
+        .forEach(name -> folders.add(Path.of("..", name)));
+    try (var modules = Files.list(Path.of(".."))) {
+      modules.map(module -> module.resolve("src")).filter(Files::isDirectory).forEach(folders::add);
+    }
+    var sources = new ArrayList<Path>();
+    for (Path folder : folders) {
+      try (var files = Files.walk(folder)) {
+        files
+            .filter(Files::isRegularFile)
+            .filter(file -> !file.toString().endsWith(".pyc"))
+            .forEach(sources::add);
+      }
+    }
+    return sources;
   }
 
   private static boolean exists(Path page, URI link) throws IOException {
