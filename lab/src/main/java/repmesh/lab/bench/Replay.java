@@ -52,7 +52,6 @@ public final class Replay {
             config.rules().threshold(),
             config.rules().lifeMillis(),
             config.rules().holdMillis(),
-            true,
             judged::contains);
     Recording recording;
     try (var driver = new Driver(trace, terms, cluster, trace.sensors(), progress)) {

@@ -146,8 +146,7 @@ public record Check(Path folder, Duration length, int rate, long seed, Consumer<
         known.terms().hold().toMillis(),
         known.patience().toMillis(),
         known.mayLose(),
-        timesOutages,
-        true);
+        timesOutages);
   }
 
   private void keepOutput(Cluster cluster) throws IOException {

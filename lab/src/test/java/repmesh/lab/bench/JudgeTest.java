@@ -286,9 +286,7 @@ class JudgeTest {
   void aBareQuorumOfClearsMayWaitOnlyWhileAQuorumIsOut() {
     clearWhileOut(3, 3, 4, 5);
     run.showEverywhere(false, 60_000);
-    assertBroken("late_lifts");
-
-    run.liftsMayWait = true;
+    
     assertKept();
 
     run.outages.set(0, new Outage(0, 25_000, 49_999));
@@ -296,8 +294,15 @@ class JudgeTest {
   }
 
   @Test
+  void aBareQuorumOfClearsMayNotWaitForFewerSeatsThanAQuorum() {
+    clearWhileOut(2, 3, 4, 5);
+    run.showEverywhere(false, 60_000);
+    assertBroken("late_lifts");
+  }
+
+  @Test
   void clearsThatNeedNoLiarMayWaitOnlyWithoutAWideMajority() {
-    run.liftsMayWait = true;
+    
     clearWhileOut(4, 4, 5, 6, 7);
     run.showEverywhere(false, 60_000);
     assertKept();

@@ -42,7 +42,6 @@ public final class Staged implements Trace {
   final List<Outage> outages = new ArrayList<>();
   final List<BlocksWhenFresh> blocksWhenFresh = new ArrayList<>();
   final List<Setback> setbacks = new ArrayList<>();
-  boolean liftsMayWait;
   Label label = new Label("staged", Label.Truth.ATTACKER);
   private final List<Opinion> opinions = new ArrayList<>();
   private final List<Opinion> atPeers = new ArrayList<>();
@@ -97,7 +96,7 @@ public final class Staged implements Trace {
   JsonNode judge(boolean benchmark) {
     var terms =
         new Terms(
-            benchmark, 0, lengthMillis(), 0.21, 600_000, 3_600_000, liftsMayWait, this::isJudged);
+            benchmark, 0, lengthMillis(), 0.21, 600_000, 3_600_000, this::isJudged);
     var recording =
         new Recording(
             List.of(),

@@ -172,12 +172,10 @@ final class Hearing {
 
   /** The lift from when it may wait no longer. */
   private Phase owedLift(Phase lift) {
-    return court.terms().liftsMayWait()
-        ? new Phase(
+    return new Phase(
             court.outages().liftOwedFrom(lift.fromMillis(), ruling.amplyClearedMillis()),
             lift.block(),
-            lift.postponed())
-        : lift;
+            lift.postponed());
   }
 
   private void checkLift(Phase phase, long untilMillis) {

@@ -9,7 +9,6 @@ import repmesh.lab.traffic.Workload;
  *
  * @param benchmark whether the trace is a generated one, alone on a mesh of its own. Only then is
  *     it known that the mesh should take every honest verdict at once, and block nothing else.
- * @param liftsMayWait whether clears that could need a liar lift only while few seats are out
  * @param judged the prefixes that count
  */
 public record Terms(
@@ -19,7 +18,6 @@ public record Terms(
     double threshold,
     long lifeMillis,
     long holdMillis,
-    boolean liftsMayWait,
     Predicate<Prefix> judged) {
   /** Promise 2. */
   public static final long DEADLINE_MILLIS = 10_000;
@@ -33,7 +31,6 @@ public record Terms(
         0.21,
         600_000,
         3_600_000,
-        workload.scenario().hasOutages(),
         _ -> true);
   }
 

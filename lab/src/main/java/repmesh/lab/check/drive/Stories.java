@@ -93,12 +93,10 @@ final class Stories {
     share(ROUNDS_TO_CONFIRM, prefix, Says.CLEAR, shortOfAQuorumWithLiars());
   }
 
-  /** Where a lift may wait, a second attack gets clears that need no liar. */
+  /** The first lift may wait, so a second attack gets clears that need no liar. */
   private void attackThatIsCleared() {
     share(ROUNDS_TO_CLEAR, attack(), Says.CLEAR, percentOfSeats(0.15));
-    if (mesh.setup().liftsMayWait()) {
-      share(ROUNDS_TO_CLEAR, attack(), Says.CLEAR, percentOfSeats(0.23));
-    }
+    share(ROUNDS_TO_CLEAR, attack(), Says.CLEAR, percentOfSeats(0.23));
   }
 
   private void bareQuorum() {

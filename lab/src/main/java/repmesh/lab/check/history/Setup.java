@@ -9,7 +9,6 @@ import java.util.stream.IntStream;
  * @param patienceMillis how long a block may take to reach a node that says it is fresh
  * @param mayLose how many nodes may be gone for good at the end
  * @param timesOutages whether a slow return of acknowledgements is a violation, or only a figure
- * @param liftsMayWait whether clears that could need a liar lift only while few seats are out
  */
 public record Setup(
     Mode mode,
@@ -20,8 +19,7 @@ public record Setup(
     long holdMillis,
     long patienceMillis,
     int mayLose,
-    boolean timesOutages,
-    boolean liftsMayWait)
+    boolean timesOutages)
     implements Event {
 
   public enum Mode {

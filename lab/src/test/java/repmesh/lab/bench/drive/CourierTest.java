@@ -67,7 +67,7 @@ class CourierTest {
   }
 
   private Courier courierTo(Reporter reporter) {
-    var terms = new Terms(true, 0, HOUR_MILLIS, 0.21, HOUR_MILLIS, HOUR_MILLIS, false, _ -> true);
+    var terms = new Terms(true, 0, HOUR_MILLIS, 0.21, HOUR_MILLIS, HOUR_MILLIS, _ -> true);
     return new Courier(reporter, clock, terms, problems);
   }
 

@@ -64,7 +64,7 @@ class PosterTest {
   private final EventLoopGroup loops =
       new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
   private final Problems problems = new Problems();
-  private final Terms terms = new Terms(true, 0, 1_000, 0.21, 600_000, 3_600_000, false, _ -> true);
+  private final Terms terms = new Terms(true, 0, 1_000, 0.21, 600_000, 3_600_000, _ -> true);
   private final Load load = new Load(List.of(SENSOR), loops, new RunClock(), terms, problems);
   private final ServerSocket server = new ServerSocket(0, 5, InetAddress.getLoopbackAddress());
 

@@ -61,7 +61,7 @@ final class Tale {
             .mapToObj(
                 i -> new Setup.Node("n" + i, "s" + i % 3, i == LIAR ? Role.LIAR : Role.HONEST))
             .toList();
-    setup = new Setup(mode, nodes, 10, 0.2, 600_000, 3_600_000, patienceMillis, 0, true, true);
+    setup = new Setup(mode, nodes, 10, 0.2, 600_000, 3_600_000, patienceMillis, 0, true);
     everyone().forEach(node -> says(node, 0, END, FRESH));
     harm(Harm.CUT, 10, 70, List.of(CUT_OFF));
     says(CUT_OFF, 40, 72, STALE);
