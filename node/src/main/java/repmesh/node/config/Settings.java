@@ -100,6 +100,15 @@ public final class Settings {
   }
 
   private Settings put(String key, JsonNode value) {
+    if (key.equals("core")) {
+      // To start would convert the data for good, which a config that asks for 2 has not agreed to.
+      if (!value.isInt() || value.intValue() != 3) {
+        throw new ConfigException(
+            "core can only be 3 now; remove that line to upgrade as docs/upgrading.md says, or go"
+                + " back to the earlier version");
+      }
+      return this;
+    }
     if (!Config.KEYS.contains(key)) {
       throw new ConfigException(
           "unknown key %s; the keys are %s".formatted(key, String.join(", ", Config.KEYS)));

@@ -84,6 +84,13 @@ class ConfigTest {
   }
 
   @Test
+  void aConfigThatAskedForThisCoreMeansTheSameWithout() {
+    assertThat(example().override(List.of("core=3")).check(folder))
+        .usingRecursiveComparison()
+        .isEqualTo(example().check(folder));
+  }
+
+  @Test
   void theExampleDoesNotStartUntilItIsGivenAToken() {
     assertThatThrownBy(() -> Config.load(EXAMPLE)).hasMessageContaining("api.tokens needs a token");
   }
@@ -118,6 +125,7 @@ class ConfigTest {
           """
           treshold=0.3                | unknown key treshold
           api.port=1                  | unknown key api.port
+          core=2                      | core can only be 3 now
           threshold                   | KEY=VALUE
           enforce.list.cap=5          | enforce.list.mode must be
           enforce.bird.mode=on        | enforce.bird.mode must be
