@@ -41,19 +41,6 @@ public final class ByteReader {
     return value;
   }
 
-  /**
-   * As {@link #decode}, but only from the very bytes that {@code write} gives for the value. So no
-   * value has two encodings, whatever freedom its reader leaves.
-   */
-  public static <T> T decodeCanonical(
-      byte[] bytes, Function<ByteReader, T> read, BiConsumer<T, ByteWriter> write) {
-    T value = decode(bytes, read);
-    var again = new ByteWriter(bytes.length);
-    write.accept(value, again);
-    require(again.holds(bytes), "not the one valid encoding");
-    return value;
-  }
-
   public static void require(boolean condition, String problem) {
     if (!condition) {
       throw new MalformedException(problem);

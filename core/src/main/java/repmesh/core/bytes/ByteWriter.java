@@ -89,10 +89,6 @@ public final class ByteWriter {
     return out.toBytes();
   }
 
-  boolean holds(byte[] bytes) {
-    return Arrays.equals(buffer, 0, size, bytes, 0, bytes.length);
-  }
-
   private void room(int more) {
     if (size + more > buffer.length) {
       buffer = Arrays.copyOf(buffer, Math.max(size + more, buffer.length * 2));

@@ -25,13 +25,6 @@ public record Entry(Kind kind, Prefix prefix, Category category, int confidence)
     return new Entry(in.oneOf(Kind.ALL), Prefix.read(in), in.oneOf(Category.ALL), in.u8());
   }
 
-  /** Goes past an entry without checking it. */
-  static void skip(ByteReader in) {
-    in.u8();
-    int shape = in.u8();
-    in.skip(Math.ceilDiv(shape > 32 ? shape - 33 : shape, Byte.SIZE) + 2);
-  }
-
   public void write(ByteWriter out) {
     out.u8(kind.ordinal());
     prefix.write(out);

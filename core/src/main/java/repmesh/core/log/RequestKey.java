@@ -15,10 +15,6 @@ public record RequestKey(long high, long low) {
     return new RequestKey(hash.a(), hash.b());
   }
 
-  static RequestKey read(ByteReader in) {
-    return new RequestKey(in.fixed64(), in.fixed64());
-  }
-
   void write(ByteWriter out) {
     out.fixed64(high);
     out.fixed64(low);

@@ -50,18 +50,6 @@ public final class SideFile implements SideStorage {
     return new SideFile(keyFile, keyFile.getFileName() + "." + name, false).file;
   }
 
-  public static SideFile ofRequestKeys(Path keyFile, Key id) {
-    return new SideFile(keyFile, id + ".keys", false);
-  }
-
-  public static SideFile ofFirstLogs(Path keyFile, Key id) {
-    return new SideFile(keyFile, id + ".guests", false);
-  }
-
-  public static SideFile ofReceipts(Path keyFile, Key id) {
-    return new SideFile(keyFile, id + ".held", true);
-  }
-
   @Override
   public byte @Nullable [] read() {
     if (Files.notExists(file)) {

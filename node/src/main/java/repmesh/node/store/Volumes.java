@@ -247,11 +247,6 @@ final class Volumes {
     Files.deleteIfExists(path);
   }
 
-  synchronized RecordFile open(Volume volume) throws IOException {
-    Path path = pathOf(volume);
-    return reads.run(_ -> store.open(path, READ));
-  }
-
   synchronized Path pathOf(Volume volume) {
     return logOf(volume.reporter).pathOf(volume.number);
   }
