@@ -46,6 +46,9 @@ final class NetworkOptions {
           "Networks, one to a line, that are never accused, and are confirmed benign when others do.")
   private @Nullable Path partners;
 
+  // Accuses attackers who add that header themselves. Off, since an unlisted CDN would be accused
+  // of its clients' attacks. Turn it on once all proxies are listed. Not measured:
+  // journal/ends-tried-again.md.
   @Option(
       names = "--no-other-proxies",
       description =

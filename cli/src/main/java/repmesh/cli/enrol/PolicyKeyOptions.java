@@ -40,6 +40,8 @@ final class PolicyKeyOptions {
       description = "How many keys are several. At first, 2.")
   private @Nullable Integer needed;
 
+  // Frees the room that removals take. Off, since live entries end too unless they are renewed. Use
+  // it when the policy is nearly full. Not measured: journal/signed-policy.md.
   @Option(
       names = "--forget",
       description =
@@ -47,6 +49,9 @@ final class PolicyKeyOptions {
               + " can be one of several does that too, and so does raising --needed.")
   private boolean forget;
 
+  // Lets an abuse desk sink a liar hours later: 60 outcomes did so in 14 s. Off, since several
+  // stolen policy keys can then lower honest seats' weights too. Turn it on once those keys are
+  // kept apart, and a desk looks into verdicts: journal/late-outcomes.md.
   @Option(
       names = "--outcomes",
       negatable = true,

@@ -312,6 +312,9 @@ public final class RosterCommand {
               names = "--again",
               description = "The mesh has it already, and this node has missed it.")
           boolean again,
+      // Takes a stolen policy key out without waiting for a renewal. Off, since allowed networks
+      // can then be blocked. Use it when the voided entries are unwanted. Not measured:
+      // journal/signed-policy.md.
       @Option(
               names = "--drop-policy",
               description = "Even if its change of policy keys voids entries of the policy.")

@@ -26,6 +26,8 @@ final class ListenBenchCommand implements Callable<Integer> {
   @Option(names = "--seconds", paramLabel = "S", description = "Default: 30.")
   private int seconds = 30;
 
+  // Shows the cost on a quiet day, which was 0.87 core. Off, since a sensor must be sized for
+  // attacks. Use it to tell decoding's cost from detection's: journal/sensor-listen.md.
   @Option(names = "--calm", description = "One flow in 40 is of an attack, and not one in 4.")
   private boolean isCalm;
 

@@ -254,6 +254,8 @@ public final class PolicyCommand {
               paramLabel = "NAME",
               description = "The same at each import of this list.")
           String name,
+      // Ends a whole list at once. Off, since a failed download leaves an empty file too. Use it to
+      // give a list up. Not measured; no journal entry.
       @Option(
               names = "--allow-empty",
               description = "Take an empty file, which ends all of the list.")

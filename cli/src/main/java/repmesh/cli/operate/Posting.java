@@ -57,6 +57,8 @@ final class Posting {
       description = "A second run with the same key and prefixes logs nothing twice.")
   private String key = UUID.randomUUID().toString();
 
+  // Takes a list as it is. Off, since public blocklists also name private ranges, which may be your
+  // own. Use it for a list that you made. Not measured; no journal entry.
   @Option(
       names = "--keep-private",
       description = "Accuse the private addresses in a file that has public ones too.")

@@ -28,6 +28,8 @@ import tools.jackson.databind.node.ObjectNode;
       "  repmesh status --json | jq -e '.state == \"fresh\"'"
     })
 public final class StatusCommand implements Callable<Integer> {
+  // This and --all show more than one node. Off, since a mesh can have 3,000. Use them before and
+  // during a rollout: journal/fleet-status.md.
   @Option(names = "--fleet", description = "Show every node, by its own word in its heartbeats.")
   private boolean fleet;
 

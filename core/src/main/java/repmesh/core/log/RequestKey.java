@@ -14,9 +14,4 @@ public record RequestKey(long high, long low) {
     Hash hash = Hash.of(idempotencyKey.getBytes(StandardCharsets.UTF_8));
     return new RequestKey(hash.a(), hash.b());
   }
-
-  void write(ByteWriter out) {
-    out.fixed64(high);
-    out.fixed64(low);
-  }
 }
