@@ -25,17 +25,17 @@ import repmesh.cli.client.RunningNode;
 import repmesh.cli.print.Result;
 import repmesh.sensor.Figures;
 import repmesh.sensor.RecordSource;
-import repmesh.sensor.Sensor;
+import repmesh.sensor.SensorPipeline;
 import repmesh.sensor.SourceLog;
 import repmesh.sensor.detect.Networks;
 import repmesh.sensor.follow.Bookmark;
-import repmesh.sensor.follow.Feed;
+import repmesh.sensor.follow.LineSource;
 import repmesh.sensor.listen.Receiver;
 import repmesh.sensor.read.Format;
 import repmesh.sensor.read.Sampling;
+import repmesh.sensor.report.DurableOutbox;
 import repmesh.sensor.report.Liveness;
 import repmesh.sensor.report.NodeApi;
-import repmesh.sensor.report.Outbox;
 import repmesh.sensor.report.Outlet;
 import repmesh.sensor.report.Printout;
 
@@ -155,7 +155,7 @@ final class SenseCommand implements Callable<Integer> {
     if (name != null && !name.matches("[!-~]{1,200}")) {
       throw misuse("--name is 1 to 200 ASCII characters, with no space.");
     }
-    if (follow && Feed.isCompressed(file)) {
+    if (follow && LineSource.isCompressed(file)) {
       throw misuse("A compressed file cannot be followed.");
     }
     if (sampling != null && (sampling < 1 || sampling > Sampling.MAX_RATE)) {
@@ -178,13 +178,13 @@ final class SenseCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     RunningNode.Endpoint endpoint = node.endpoint();
     var api = new NodeApi(endpoint.url(), endpoint.token(), node.client().http());
-    try (var outbox = new Outbox(api, stateFile(api), this::note)) {
+    try (var outbox = new DurableOutbox(api, stateFile(api), this::note)) {
       if (isLive()) {
         outbox.keepUp();
       }
       RecordSource source = source(receiver, outbox);
       greet();
-      Sensor sensor = sensor(known, outbox);
+      SensorPipeline sensor = sensor(known, outbox);
       if (isLive() || name != null) {
         sensor.announce(new Liveness(api, name == null ? sourceName() : name));
       }
@@ -196,8 +196,8 @@ final class SenseCommand implements Callable<Integer> {
     }
   }
 
-  private Sensor sensor(Networks known, Outlet outlet) {
-    var sensor = new Sensor(known, outlet, this::note);
+  private SensorPipeline sensor(Networks known, Outlet outlet) {
+    var sensor = new SensorPipeline(known, outlet, this::note);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(sensor)));
     return sensor;
   }
@@ -220,7 +220,7 @@ final class SenseCommand implements Callable<Integer> {
     }
   }
 
-  private void stop(Sensor sensor) {
+  private void stop(SensorPipeline sensor) {
     sensor.stop();
     tidied.completeOnTimeout(null, TIDYING.toMillis(), TimeUnit.MILLISECONDS).join();
   }
@@ -232,12 +232,12 @@ final class SenseCommand implements Callable<Integer> {
         : new RecordSource.Log(format, feed(format, outlet), rate);
   }
 
-  private Feed feed(Format format, Outlet outlet) throws IOException {
+  private LineSource feed(Format format, Outlet outlet) throws IOException {
     Bookmark from = outlet.bookmark();
     String header = from == null ? null : from.header();
     return file.equals(STDIN)
-        ? Feed.of(System.in)
-        : Feed.open(
+        ? LineSource.of(System.in)
+        : LineSource.open(
             file,
             oldDir,
             lines -> format.middleMillis(header, lines),

@@ -65,8 +65,8 @@ class HashTablesTest {
           """,
           "its keys are the operator's: settings, a log's columns, and requests with a token",
           """
-          node.StartCheck node.config.Enforcing node.config.Fields node.config.Tokens sensor.read.Columns
-          node.enforce.device.Bouncers
+          node.StartCheck node.config.Enforcing node.config.ConfigFields node.config.Tokens
+          node.enforce.device.Bouncers sensor.read.TableHeader
           """,
           "its keys are boxed numbers, which the JDK keeps in a tree if they collide",
           """

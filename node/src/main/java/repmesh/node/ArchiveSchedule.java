@@ -5,12 +5,14 @@ import java.nio.file.Files;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import repmesh.node.config.Retention;
+import repmesh.node.config.RetentionSettings;
 import repmesh.node.logbook.Logbook;
 import repmesh.node.store.Archive;
 import repmesh.node.store.FileDisk;
 
-/** Archives what the node's {@link Retention} does not keep: at the start, and from then on. */
+/**
+ * Archives what the node's {@link RetentionSettings} does not keep: at the start, and from then on.
+ */
 final class ArchiveSchedule {
   private static final Logbook LOG = Logbook.of(ArchiveSchedule.class);
   private static final long PERIOD_MINUTES = 10;
@@ -19,7 +21,7 @@ final class ArchiveSchedule {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("archive").daemon().factory());
 
-  ArchiveSchedule(Retention retention, FileDisk disk) {
+  ArchiveSchedule(RetentionSettings retention, FileDisk disk) {
     var _ =
         thread.scheduleWithFixedDelay(
             () -> archive(retention, disk), 0, PERIOD_MINUTES, TimeUnit.MINUTES);
@@ -30,7 +32,7 @@ final class ArchiveSchedule {
     thread.shutdown();
   }
 
-  private static void archive(Retention retention, FileDisk disk) {
+  private static void archive(RetentionSettings retention, FileDisk disk) {
     // Made here, it might be hidden under a disk that is mounted later.
     if (!Files.isDirectory(retention.archiveDir())) {
       LOG.warn(

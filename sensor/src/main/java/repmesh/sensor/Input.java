@@ -30,7 +30,7 @@ sealed interface Input extends AutoCloseable {
       Consumer<String> notes) {
     return switch (source) {
       case RecordSource.Log log -> {
-        var intake = new Intake(log.format(), log.sampling(), networks, detectors, notes);
+        var intake = new RecordIntake(log.format(), log.sampling(), networks, detectors, notes);
         intake.resume(from);
         yield new FromLog(new ReadAhead(log.feed()), intake);
       }
@@ -52,7 +52,7 @@ sealed interface Input extends AutoCloseable {
   @Override
   void close();
 
-  record FromLog(ReadAhead feed, Intake intake) implements Input {
+  record FromLog(ReadAhead feed, RecordIntake intake) implements Input {
     @Override
     public @Nullable Found poll(Duration patience, long sinceMillis)
         throws IOException, InterruptedException {

@@ -6,7 +6,7 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import repmesh.sensor.follow.Feed;
+import repmesh.sensor.follow.LineSource;
 import repmesh.sensor.follow.Lines;
 
 /** Reads a feed on a thread of its own, so that the sensor need not wait on a silent pipe. */
@@ -21,7 +21,7 @@ final class ReadAhead implements AutoCloseable {
   private final Thread thread;
   private boolean isAtEnd;
 
-  ReadAhead(Feed feed) {
+  ReadAhead(LineSource feed) {
     thread = Thread.ofPlatform().name("sensor-feed").daemon().start(() -> read(feed));
   }
 
@@ -49,7 +49,7 @@ final class ReadAhead implements AutoCloseable {
     thread.interrupt();
   }
 
-  private void read(Feed feed) {
+  private void read(LineSource feed) {
     try {
       try (feed) {
         for (Lines lines = feed.next(); lines != null; lines = feed.next()) {

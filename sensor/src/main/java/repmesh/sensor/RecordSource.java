@@ -1,6 +1,6 @@
 package repmesh.sensor;
 
-import repmesh.sensor.follow.Feed;
+import repmesh.sensor.follow.LineSource;
 import repmesh.sensor.listen.Receiver;
 import repmesh.sensor.read.Format;
 import repmesh.sensor.read.Sampling;
@@ -8,8 +8,8 @@ import repmesh.sensor.read.Sampling;
 /** Where a sensor's records come from. {@code sampling} is a rate, or {@link Sampling#UNSTATED}. */
 public sealed interface RecordSource {
   /** The sensor closes the feed. */
-  record Log(Format format, Feed feed, int sampling) implements RecordSource {
-    public Log(Format format, Feed feed) {
+  record Log(Format format, LineSource feed, int sampling) implements RecordSource {
+    public Log(Format format, LineSource feed) {
       this(format, feed, Sampling.UNSTATED);
     }
   }

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 import repmesh.core.decision.Allowlist;
 import repmesh.core.log.Prefix;
 import repmesh.sensor.detect.Networks;
-import repmesh.sensor.follow.Feed;
+import repmesh.sensor.follow.LineSource;
 import repmesh.sensor.read.Format;
 import repmesh.sensor.read.Sampling;
 import repmesh.sensor.report.Printout;
@@ -54,11 +54,12 @@ record DryRun(List<String> verdicts, List<String> notes) {
                 .toList());
     var printed = new StringWriter();
     var notes = new ArrayList<String>();
-    new Sensor(
+    new SensorPipeline(
             new Networks(home, none, none, 24, 48, knowsProxies),
             new Printout(new PrintWriter(printed)),
             notes::add)
-        .dryRun(new RecordSource.Log(format, Feed.of(new ByteArrayInputStream(log)), sampling));
+        .dryRun(
+            new RecordSource.Log(format, LineSource.of(new ByteArrayInputStream(log)), sampling));
     return new DryRun(
         printed
             .toString()

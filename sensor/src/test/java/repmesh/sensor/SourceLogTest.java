@@ -20,7 +20,7 @@ import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
 import repmesh.sensor.detect.Cause;
 import repmesh.sensor.detect.Networks;
-import repmesh.sensor.follow.Feed;
+import repmesh.sensor.follow.LineSource;
 import repmesh.sensor.read.Alert;
 import repmesh.sensor.read.Format;
 import repmesh.sensor.report.Printout;
@@ -99,9 +99,10 @@ class SourceLogTest {
   private void sense(Format format, String text) throws IOException, InterruptedException {
     Path log = Files.writeString(folder.resolve("log"), text);
     var sensor =
-        new Sensor(Networks.usual(), new Printout(new PrintWriter(new StringWriter())), notes::add);
+        new SensorPipeline(
+            Networks.usual(), new Printout(new PrintWriter(new StringWriter())), notes::add);
     sensor.keepSources(new SourceLog(folder.resolve("state"), "log", notes::add));
-    sensor.dryRun(new RecordSource.Log(format, Feed.open(log, false, null)));
+    sensor.dryRun(new RecordSource.Log(format, LineSource.open(log, false, null)));
   }
 
   private List<JsonNode> find(Prefix network, Instant since) throws IOException {

@@ -15,11 +15,11 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 import repmesh.lab.check.Check;
-import repmesh.lab.check.Trial;
-import repmesh.lab.check.drive.Plan;
-import repmesh.lab.check.history.History;
-import repmesh.lab.check.judge.Findings;
-import repmesh.lab.check.judge.Judge;
+import repmesh.lab.check.CheckSpec;
+import repmesh.lab.check.drive.FaultProfile;
+import repmesh.lab.check.history.CheckHistory;
+import repmesh.lab.check.judge.CheckFindings;
+import repmesh.lab.check.judge.HistoryJudge;
 import repmesh.lab.cluster.Cluster;
 import repmesh.lab.cluster.Folder;
 import repmesh.lab.hostile.Trick;
@@ -50,7 +50,7 @@ public final class CheckCommand implements Callable<Integer> {
   private @Nullable List<Trick> tricks;
 
   @Option(names = "--faults", paramLabel = "PLAN", description = "${COMPLETION-CANDIDATES}.")
-  private Plan plan = Plan.MIXED;
+  private FaultProfile plan = FaultProfile.MIXED;
 
   @Option(names = "--gap", paramLabel = "S", description = "The mean time between mixed faults.")
   private int gapSeconds = 10;
@@ -59,7 +59,7 @@ public final class CheckCommand implements Callable<Integer> {
   @Command
   static final class Run {
     interface Course {
-      Findings of(Check check) throws IOException;
+      CheckFindings of(Check check) throws IOException;
     }
 
     @Spec(Spec.Target.MIXEE)
@@ -88,8 +88,8 @@ public final class CheckCommand implements Callable<Integer> {
 
     @Mixin private ReportOptions report;
 
-    Trial.Terms terms() {
-      return new Trial.Terms(Duration.ofSeconds(lifeSeconds), Duration.ofSeconds(holdSeconds));
+    CheckSpec.Terms terms() {
+      return new CheckSpec.Terms(Duration.ofSeconds(lifeSeconds), Duration.ofSeconds(holdSeconds));
     }
 
     int take(Course course) throws IOException {
@@ -99,7 +99,7 @@ public final class CheckCommand implements Callable<Integer> {
       }
       Path folder = out != null ? out : Files.createTempDirectory("repmesh-check-");
       var check = new Check(folder, Duration.ofSeconds(seconds), rate, seed, System.err::println);
-      Findings findings = course.of(check);
+      CheckFindings findings = course.of(check);
       if (out == null && findings.isOk()) {
         Folder.deleteTree(folder);
       } else {
@@ -135,7 +135,7 @@ public final class CheckCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Trial trial = trial();
+    CheckSpec trial = trial();
     return run.take(check -> check.run(trial));
   }
 
@@ -157,13 +157,13 @@ public final class CheckCommand implements Callable<Integer> {
   int judge(
       @Parameters(paramLabel = "FILE", description = "A history.jsonl.") Path file,
       @Mixin ReportOptions report) {
-    return report.show(Judge.judge(History.in(file)));
+    return report.show(HistoryJudge.judge(CheckHistory.in(file)));
   }
 
-  private Trial trial() {
-    int usualLiars = plan == Plan.OUTAGES ? 0 : nodes / 7;
+  private CheckSpec trial() {
+    int usualLiars = plan == FaultProfile.OUTAGES ? 0 : nodes / 7;
     try {
-      return new Trial(
+      return new CheckSpec(
           nodes,
           liars != null ? liars : usualLiars,
           tricks != null ? tricks : List.of(),

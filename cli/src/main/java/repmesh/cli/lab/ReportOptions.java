@@ -3,7 +3,7 @@ package repmesh.cli.lab;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import repmesh.lab.bench.judge.Report;
-import repmesh.lab.check.judge.Findings;
+import repmesh.lab.check.judge.CheckFindings;
 
 /** How the report of a run is shown. */
 @Command
@@ -18,7 +18,7 @@ final class ReportOptions {
     return show(report.text(), report.json(), report.isOk());
   }
 
-  int show(Findings findings) {
+  int show(CheckFindings findings) {
     return show(findings.text(), findings.json(), findings.isOk());
   }
 

@@ -1,8 +1,6 @@
 package repmesh.core.log;
 
 import java.nio.charset.StandardCharsets;
-import repmesh.core.bytes.ByteReader;
-import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.Hash;
 
 /**

@@ -15,7 +15,8 @@ class CellsTest {
   @Property(tries = 50)
   void everySeatIsInOneCellAndCellsAreOfLikeSize(
       @ForAll @Size(min = 4, max = 60) List<@IntRange(min = 1, max = 150) Integer> sites) {
-    Roster roster = Seats.roster(sites.stream().mapToInt(size -> size).toArray()).retire("s0");
+    Roster roster =
+        TestRosters.roster(sites.stream().mapToInt(size -> size).toArray()).retire("s0");
     var cells = new Cells(roster);
 
     var placed = new ArrayList<Integer>();
@@ -33,8 +34,8 @@ class CellsTest {
   /** An author that has lost its disk waits for its witnesses, so they must be who they were. */
   @Example
   void aNewKeyMovesNoWitnessButItself() {
-    Roster before = Seats.roster(20, 15, 9);
-    Roster after = before.rotate("s3", Seats.signer(99).key());
+    Roster before = TestRosters.roster(20, 15, 9);
+    Roster after = before.rotate("s3", TestRosters.signer(99).key());
     var old = new Cells(before);
     var cells = new Cells(after);
 
@@ -48,20 +49,20 @@ class CellsTest {
 
   @Example
   void inASmallMeshEveryoneIsACell() {
-    assertThat(new Cells(Seats.roster(3)).count()).isEqualTo(3);
-    assertThat(new Cells(Seats.roster(10, 5, 1)).count()).isEqualTo(16);
+    assertThat(new Cells(TestRosters.roster(3)).count()).isEqualTo(3);
+    assertThat(new Cells(TestRosters.roster(10, 5, 1)).count()).isEqualTo(16);
   }
 
   @Example
   void aLargeMeshHasAboutFortyCells() {
     int[] uneven = IntStream.rangeClosed(1, 40).map(rank -> 700 / rank).toArray();
 
-    assertThat(new Cells(Seats.roster(uneven)).count()).isBetween(35, 45);
+    assertThat(new Cells(TestRosters.roster(uneven)).count()).isBetween(35, 45);
   }
 
   @Example
   void membersShareTheLogsEvenlyAndNoneWitnessesItsOwn() {
-    var cells = new Cells(Seats.roster(160));
+    var cells = new Cells(TestRosters.roster(160));
     int[] logs = new int[160];
     for (int log = 0; log < 10_000; log++) {
       int witness = cells.witness(0, log);
@@ -76,7 +77,7 @@ class CellsTest {
 
   @Example
   void standInsComeInTurnWithTheAuthorLast() {
-    var cells = new Cells(Seats.roster(160));
+    var cells = new Cells(TestRosters.roster(160));
     var line = new ArrayList<Integer>();
     for (int i = 0; i <= cells.members(0).size(); i++) {
       line.add(cells.firstInLine(0, 3, member -> !line.contains(member)));

@@ -2,9 +2,9 @@ package repmesh.core.roster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.core.roster.RosterTest.assertRefused;
-import static repmesh.core.roster.Seats.VERIFIER;
-import static repmesh.core.roster.Seats.key;
-import static repmesh.core.roster.Seats.signer;
+import static repmesh.core.roster.TestRosters.VERIFIER;
+import static repmesh.core.roster.TestRosters.key;
+import static repmesh.core.roster.TestRosters.signer;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class DirectoryTest {
   private static final int GUEST = 100;
 
-  private final Roster roster = Seats.roster(2, 2);
+  private final Roster roster = TestRosters.roster(2, 2);
   private final Invitation invitation = new Directory(roster).invite(signer(3), key(GUEST), "g");
   private final Directory directory = new Directory(roster).with(List.of(invitation));
 
@@ -105,7 +105,7 @@ class DirectoryTest {
 
   @Test
   void aGuestThatIsGivenASeatIsKnownByThatSeat() {
-    Directory next = directory.with(roster.add(Seats.applicant(GUEST, "far"), 1));
+    Directory next = directory.with(roster.add(TestRosters.applicant(GUEST, "far"), 1));
 
     assertThat(next.find(key(GUEST))).isEqualTo(next.get(4));
     assertThat(next.get(invitation.number()).retired()).isTrue();

@@ -2,9 +2,9 @@ package repmesh.core.roster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static repmesh.core.roster.Seats.CHARTER;
-import static repmesh.core.roster.Seats.applicant;
-import static repmesh.core.roster.Seats.key;
+import static repmesh.core.roster.TestRosters.CHARTER;
+import static repmesh.core.roster.TestRosters.applicant;
+import static repmesh.core.roster.TestRosters.key;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -12,7 +12,7 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 
 class RosterTest {
-  private final Roster roster = Seats.roster(4);
+  private final Roster roster = TestRosters.roster(4);
 
   @Test
   void aNewSeatIsNoFounderEvenUnderItsNextKey() {
@@ -50,7 +50,7 @@ class RosterTest {
   @Test
   void liarsAreAlwaysUnderAFifthOfTheSeats() {
     for (int seats = 3; seats < 40; seats++) {
-      int liars = Seats.roster(seats).liarsAtMost();
+      int liars = TestRosters.roster(seats).liarsAtMost();
       assertThat(seats).isGreaterThan(5 * liars).isLessThanOrEqualTo(5 * (liars + 1));
     }
   }

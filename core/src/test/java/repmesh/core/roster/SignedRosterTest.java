@@ -3,8 +3,8 @@ package repmesh.core.roster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static repmesh.core.roster.RosterTest.assertRefused;
-import static repmesh.core.roster.Seats.VERIFIER;
-import static repmesh.core.roster.Seats.signer;
+import static repmesh.core.roster.TestRosters.VERIFIER;
+import static repmesh.core.roster.TestRosters.signer;
 
 import java.util.Collections;
 import java.util.List;
@@ -15,7 +15,7 @@ import repmesh.core.bytes.MalformedException;
 import repmesh.core.roster.SignedRoster.Approval;
 
 class SignedRosterTest {
-  private final Roster roster = Seats.roster(4);
+  private final Roster roster = TestRosters.roster(4);
   private final SignedRoster once = SignedRoster.unsigned(roster).signedBy(signer(-1));
   private final SignedRoster signed = once.signedBy(signer(-3));
 
@@ -32,7 +32,7 @@ class SignedRosterTest {
 
   @Test
   void aKeyOutsideTheCharterCountsForNothing() {
-    var stranger = new Approval(Seats.key(0), new byte[Signer.SIGNATURE_BYTES]);
+    var stranger = new Approval(TestRosters.key(0), new byte[Signer.SIGNATURE_BYTES]);
 
     assertRefused(() -> once.signedBy(signer(0)), "unknown key");
     assertRefused(() -> new SignedRoster(roster, List.of(stranger)).check(VERIFIER), "unknown key");

@@ -23,7 +23,7 @@ import repmesh.lab.bench.recording.Recording.Setback;
 import repmesh.lab.bench.recording.Recording.View;
 import repmesh.lab.bench.recording.Timeline;
 import repmesh.lab.bench.recording.Timeline.Showing;
-import repmesh.lab.traffic.Addresses;
+import repmesh.lab.traffic.ScatteredPrefixes;
 
 /**
  * A recording in a few bytes for each block, with nothing lost. Hundreds of hosts each see every
@@ -66,10 +66,10 @@ record PackedRecording(Recording rest, List<String> strangers, Map<String, byte[
 
   static PackedRecording of(Recording whole, long seed) throws IOException {
     var columns = new Columns(Map.of());
-    List<Row> rows = rowsOf(whole, new Addresses(seed));
+    List<Row> rows = rowsOf(whole, new ScatteredPrefixes(seed));
     columns.out("sizes").add(rows.size());
     for (Row row : rows) {
-      int kind = row.number() < Addresses.PLANNED ? 0 : 1;
+      int kind = row.number() < ScatteredPrefixes.PLANNED ? 0 : 1;
       columns.out("kinds").addNear(0, kind);
       columns.out("numbers" + kind).add(row.number());
     }
@@ -97,7 +97,7 @@ record PackedRecording(Recording rest, List<String> strangers, Map<String, byte[
 
   Recording unpack(long seed) {
     var in = new Columns(columns);
-    var addresses = new Addresses(seed);
+    var addresses = new ScatteredPrefixes(seed);
     var rows = new LinkedHashMap<String, Integer>();
     Iterator<String> named = strangers.iterator();
     for (long left = in.in("sizes").next(); left > 0; left--) {
@@ -127,7 +127,7 @@ record PackedRecording(Recording rest, List<String> strangers, Map<String, byte[
   }
 
   /** In the order in which they were blocked, so that neighbours have like times and numbers. */
-  private static List<Row> rowsOf(Recording whole, Addresses addresses) {
+  private static List<Row> rowsOf(Recording whole, ScatteredPrefixes addresses) {
     var firstSteps = new HashMap<String, Long>();
     for (View view : whole.views()) {
       Stream.concat(Stream.of(view.changes()), view.apart().stream())
@@ -146,7 +146,7 @@ record PackedRecording(Recording rest, List<String> strangers, Map<String, byte[
     return rows;
   }
 
-  private static int numberOf(String name, Addresses addresses) {
+  private static int numberOf(String name, ScatteredPrefixes addresses) {
     Prefix prefix = Prefix.parse(name);
     return prefix.toString().equals(name) ? addresses.numberOf(prefix).orElse(STRANGER) : STRANGER;
   }

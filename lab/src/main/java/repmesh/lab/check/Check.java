@@ -11,15 +11,15 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import repmesh.lab.check.drive.Driver;
-import repmesh.lab.check.drive.Plan;
-import repmesh.lab.check.history.History;
+import repmesh.lab.check.drive.CheckDriver;
+import repmesh.lab.check.drive.FaultProfile;
+import repmesh.lab.check.history.CheckHistory;
 import repmesh.lab.check.history.Recorder;
 import repmesh.lab.check.history.Setup;
 import repmesh.lab.check.history.Setup.Mode;
 import repmesh.lab.check.history.Setup.Role;
-import repmesh.lab.check.judge.Findings;
-import repmesh.lab.check.judge.Judge;
+import repmesh.lab.check.judge.CheckFindings;
+import repmesh.lab.check.judge.HistoryJudge;
 import repmesh.lab.cluster.Api;
 import repmesh.lab.cluster.Cluster;
 import repmesh.lab.cluster.ClusterException;
@@ -44,15 +44,16 @@ public record Check(Path folder, Duration length, int rate, long seed, Consumer<
    *
    * @param patience how long fresh nodes may lag, since a cut goes unmarked for 30 s
    */
-  public record Outside(Trial.Terms terms, Duration patience, int mayLose) {}
+  public record Outside(CheckSpec.Terms terms, Duration patience, int mayLose) {}
 
   public Path history() {
     return folder.resolve("history.jsonl");
   }
 
   /** Starts a mesh, harms it under load, and removes it. */
-  public Findings run(Trial trial) throws IOException {
-    if (List.of(Plan.MIXED, Plan.OUTAGES, Plan.TAILS).contains(trial.plan()) && !Faults.canCut()) {
+  public CheckFindings run(CheckSpec trial) throws IOException {
+    if (List.of(FaultProfile.MIXED, FaultProfile.OUTAGES, FaultProfile.TAILS).contains(trial.plan())
+        && !Faults.canCut()) {
       throw new ClusterException(
           "these faults need nftables and the right to use it; or try --faults restarts");
     }
@@ -66,7 +67,8 @@ public record Check(Path folder, Duration length, int rate, long seed, Consumer<
       try {
         List<Role> roles = cast(cluster, trial);
         var known = new Outside(trial.terms(), PROMISED, 0);
-        Setup setup = setup(Mode.OWNED, cluster, roles, known, trial.plan() == Plan.OUTAGES);
+        Setup setup =
+            setup(Mode.OWNED, cluster, roles, known, trial.plan() == FaultProfile.OUTAGES);
         return drive(cluster, setup, it -> it.load(length, rate, trial.plan(), trial.faultGap()));
       } finally {
         keepOutput(cluster);
@@ -75,28 +77,29 @@ public record Check(Path folder, Duration length, int rate, long seed, Consumer<
   }
 
   /** Loads a running mesh, to which others may do any harm meanwhile. */
-  public Findings load(Cluster cluster, Outside outside) throws IOException {
+  public CheckFindings load(Cluster cluster, Outside outside) throws IOException {
     Setup setup = setup(Mode.LOADED, cluster, allHonest(cluster), outside, false);
-    return drive(cluster, setup, driver -> driver.load(length, rate, Plan.NONE, length));
+    return drive(cluster, setup, driver -> driver.load(length, rate, FaultProfile.NONE, length));
   }
 
   /** Posts nothing. */
-  public Findings watch(Cluster cluster, Outside outside) throws IOException {
+  public CheckFindings watch(Cluster cluster, Outside outside) throws IOException {
     Setup setup = setup(Mode.WATCHED, cluster, allHonest(cluster), outside, false);
     return drive(cluster, setup, driver -> driver.watch(length));
   }
 
-  private Findings drive(Cluster cluster, Setup setup, Consumer<Driver> course) throws IOException {
+  private CheckFindings drive(Cluster cluster, Setup setup, Consumer<CheckDriver> course)
+      throws IOException {
     Files.createDirectories(folder);
     progress.accept("Recording to " + history());
     try (var recorder = new Recorder(history())) {
-      course.accept(new Driver(cluster, setup, recorder, seed, progress));
+      course.accept(new CheckDriver(cluster, setup, recorder, seed, progress));
     }
-    return Judge.judge(History.in(history()));
+    return HistoryJudge.judge(CheckHistory.in(history()));
   }
 
   /** The first node stays honest, since it is the one that hostile peers pick on. */
-  private List<Role> cast(Cluster cluster, Trial trial) {
+  private List<Role> cast(Cluster cluster, CheckSpec trial) {
     var random = new Random(seed);
     var roles = new ArrayList<>(Collections.nCopies(trial.liars(), Role.LIAR));
     roles.addAll(

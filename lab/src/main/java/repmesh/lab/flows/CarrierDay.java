@@ -23,9 +23,9 @@ import repmesh.core.decision.Allowlist;
 import repmesh.core.log.Prefix;
 import repmesh.sensor.Figures;
 import repmesh.sensor.RecordSource;
-import repmesh.sensor.Sensor;
+import repmesh.sensor.SensorPipeline;
 import repmesh.sensor.detect.Networks;
-import repmesh.sensor.follow.Feed;
+import repmesh.sensor.follow.LineSource;
 import repmesh.sensor.follow.Lines;
 import repmesh.sensor.report.Printout;
 import tools.jackson.databind.json.JsonMapper;
@@ -124,7 +124,7 @@ public final class CarrierDay {
         new Networks(new Allowlist(List.of(Prefix.v4(Behaviour.HOME, 12))), none, none, 24, 48);
     var printed = new StringWriter();
     Figures figures =
-        new Sensor(networks, new Printout(new PrintWriter(printed)), _ -> {})
+        new SensorPipeline(networks, new Printout(new PrintWriter(printed)), _ -> {})
             .dryRun(new RecordSource.Log(vantage.format(), new SiteLog(site, vantage)));
     if (figures.badLines() > 0) {
       throw new IOException("the sensor could not read %d lines".formatted(figures.badLines()));
@@ -146,7 +146,7 @@ public final class CarrierDay {
   }
 
   /** Written as it is read. Every vantage of a site describes the same conversations. */
-  private final class SiteLog implements Feed {
+  private final class SiteLog implements LineSource {
     private final Vantage vantage;
     private final SplittableRandom traffic;
     private final SplittableRandom sampler;

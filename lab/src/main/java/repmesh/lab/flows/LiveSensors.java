@@ -16,19 +16,19 @@ import repmesh.lab.cluster.ClusterException;
 import repmesh.lab.cluster.Member;
 import repmesh.sensor.Figures;
 import repmesh.sensor.RecordSource;
-import repmesh.sensor.Sensor;
+import repmesh.sensor.SensorPipeline;
 import repmesh.sensor.detect.Networks;
-import repmesh.sensor.follow.Feed;
+import repmesh.sensor.follow.LineSource;
 import repmesh.sensor.read.Format;
+import repmesh.sensor.report.DurableOutbox;
 import repmesh.sensor.report.NodeApi;
-import repmesh.sensor.report.Outbox;
 
 /**
  * A real sensor for each of some nodes, following a file of flow summaries. They are threads of
  * this process, which spares a JVM for each.
  */
 public final class LiveSensors implements AutoCloseable {
-  private record Running(Path log, Sensor sensor, Future<Figures> figures) {}
+  private record Running(Path log, SensorPipeline sensor, Future<Figures> figures) {}
 
   private final List<Running> sensors = new ArrayList<>();
 
@@ -84,13 +84,13 @@ public final class LiveSensors implements AutoCloseable {
   private static Running start(NodeApi node, Path log, boolean takeSecondLook) throws IOException {
     Files.writeString(log, FlowText.header(Format.FLOWS));
     Consumer<String> notes = note -> System.err.println(log.getFileName() + ": " + note);
-    var outbox = new Outbox(node, Path.of(log + ".state"), notes);
-    var sensor = new Sensor(Networks.usual(), outbox, notes);
+    var outbox = new DurableOutbox(node, Path.of(log + ".state"), notes);
+    var sensor = new SensorPipeline(Networks.usual(), outbox, notes);
     var run =
         new FutureTask<>(() -> {
           try (outbox) {
             return sensor.run(
-                new RecordSource.Log(Format.FLOWS, Feed.open(log, true, null)),
+                new RecordSource.Log(Format.FLOWS, LineSource.open(log, true, null)),
                 node,
                 takeSecondLook);
           }

@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import repmesh.core.log.Prefix;
 import repmesh.lab.flows.Visit.Act;
-import repmesh.sensor.Sensor;
+import repmesh.sensor.SensorPipeline;
 import repmesh.sensor.read.Flow;
 import repmesh.sensor.read.Format;
 import tools.jackson.databind.json.JsonMapper;
@@ -171,7 +171,8 @@ public final class SenseBench {
   }
 
   private static List<String> sensorFlags() throws IOException {
-    try (InputStream in = requireNonNull(Sensor.class.getResourceAsStream("sensor.flags"))) {
+    try (InputStream in =
+        requireNonNull(SensorPipeline.class.getResourceAsStream("sensor.flags"))) {
       return new String(in.readAllBytes(), UTF_8)
           .lines()
           .filter(line -> line.startsWith("-"))

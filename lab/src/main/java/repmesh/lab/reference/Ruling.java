@@ -12,22 +12,22 @@ import repmesh.lab.traffic.Label;
 public final class Ruling {
   private static final Phase FIRST = new Phase(0, Block.FORBIDDEN, false);
 
-  private record Stance(Tally certain, Tally possible) {
-    Stance(Reference reference) {
-      this(new Tally(reference.certain()), new Tally(reference.possible()));
+  private record Stance(ReferenceTally certain, ReferenceTally possible) {
+    Stance(TraceReference reference) {
+      this(new ReferenceTally(reference.certain()), new ReferenceTally(reference.possible()));
     }
   }
 
-  private final Reference reference;
+  private final TraceReference reference;
   private final Label label;
   private final Stance attacks;
   private @Nullable Stance clears;
-  private @Nullable Tally ampleClears;
+  private @Nullable ReferenceTally ampleClears;
   private long amplyClearedMillis = Long.MAX_VALUE;
   private final List<Phase> phases = new ArrayList<>(List.of(FIRST));
   private long firstSeenMillis = -1;
 
-  Ruling(Reference reference, Label label) {
+  Ruling(TraceReference reference, Label label) {
     this.reference = reference;
     this.label = label;
     attacks = new Stance(reference);
@@ -78,7 +78,7 @@ public final class Ruling {
     add(stanceOf(verdict).certain(), verdict, verdict.atMillis(), nowMillis);
     if (verdict.entry().kind() != Kind.ATTACK && amplyClearedMillis > nowMillis) {
       if (ampleClears == null) {
-        ampleClears = new Tally(reference.certain().withoutLiars());
+        ampleClears = new ReferenceTally(reference.certain().withoutLiars());
       }
       ampleClears.add(
           verdict.sensor(), verdict.entry().confidence(), verdict.atMillis(), nowMillis);
@@ -88,7 +88,7 @@ public final class Ruling {
     }
   }
 
-  private void add(Tally tally, Event verdict, long stampMillis, long nowMillis) {
+  private void add(ReferenceTally tally, Event verdict, long stampMillis, long nowMillis) {
     tally.add(verdict.sensor(), verdict.entry().confidence(), stampMillis, nowMillis);
     Block block = expected(nowMillis);
     if (block != phases.getLast().block()) {

@@ -14,12 +14,12 @@ final class Background {
 
   private final Workload workload;
   private final Population population;
-  private final Agenda agenda;
+  private final PlannedEvents agenda;
 
   /** In a tiny mesh, keeps one verdict from being a block. */
   private final int highestConfidence;
 
-  Background(Workload workload, Population population, Agenda agenda) {
+  Background(Workload workload, Population population, PlannedEvents agenda) {
     this.workload = workload;
     this.population = population;
     this.agenda = agenda;
@@ -32,18 +32,21 @@ final class Background {
         new SplittableRandom(
             HashCommon.murmurHash3(
                 HashCommon.murmurHash3(workload.seed()) + ((long) slice << 16 | seat)));
-    double gapMillis = Agenda.SLICE_MILLIS / (meshVerdicts * population.share(seat));
+    double gapMillis = PlannedEvents.SLICE_MILLIS / (meshVerdicts * population.share(seat));
     for (double offset = gapMillis * random.nextExponential();
-        offset < Agenda.SLICE_MILLIS;
+        offset < PlannedEvents.SLICE_MILLIS;
         offset += gapMillis * random.nextExponential()) {
       boolean noise = random.nextDouble() < NOISE_SHARE;
-      Agenda.Subject subject =
+      PlannedEvents.Subject subject =
           noise
-              ? agenda.subject(Addresses.NOISE + random.nextInt(Addresses.NOISE_COUNT), Label.NOISE)
-              : agenda.subject(Addresses.BACKGROUND + rank(random.nextDouble()), Label.BACKGROUND);
+              ? agenda.subject(
+                  ScatteredPrefixes.NOISE + random.nextInt(ScatteredPrefixes.NOISE_COUNT),
+                  Label.NOISE)
+              : agenda.subject(
+                  ScatteredPrefixes.BACKGROUND + rank(random.nextDouble()), Label.BACKGROUND);
       int confidence = noise ? random.nextInt(20, 46) : random.nextInt(60, 101);
       agenda.add(
-          (long) slice * Agenda.SLICE_MILLIS + (long) offset,
+          (long) slice * PlannedEvents.SLICE_MILLIS + (long) offset,
           seat,
           Kind.ATTACK,
           subject,
@@ -53,12 +56,12 @@ final class Background {
 
   /** From 0, by inverting the integral of x^-zipf from 1/2 to the count plus 1/2. */
   private int rank(double uniform) {
-    double ratio = 2.0 * Addresses.BACKGROUND_COUNT + 1;
+    double ratio = 2.0 * ScatteredPrefixes.BACKGROUND_COUNT + 1;
     double power = 1 - workload.zipf();
     double doubled =
         Math.abs(power) < 1e-6
             ? StrictMath.exp(uniform * StrictMath.log(ratio))
             : StrictMath.pow(1 + uniform * (StrictMath.pow(ratio, power) - 1), 1 / power);
-    return Math.min(Addresses.BACKGROUND_COUNT - 1, (int) ((doubled - 1) / 2));
+    return Math.min(ScatteredPrefixes.BACKGROUND_COUNT - 1, (int) ((doubled - 1) / 2));
   }
 }

@@ -54,17 +54,19 @@ public final class Generator implements Trace {
 
   private final class Playing implements Iterator<Event> {
     private final int[] seats;
-    private final Agenda agenda;
-    private final Script script;
+    private final PlannedEvents agenda;
+    private final StorySchedule script;
     private final Background background;
     private Iterator<Event> current = Collections.emptyIterator();
     private int slice;
 
     Playing(IntPredicate chosen) {
       seats = IntStream.range(0, population.seats()).filter(chosen).toArray();
-      agenda = new Agenda(workload, chosen);
+      agenda = new PlannedEvents(workload, chosen);
       var random = new SplittableRandom(workload.seed()).split();
-      script = new Script(workload, new Stories(population, faults(), agenda, random), random);
+      script =
+          new StorySchedule(
+              workload, new PrefixStories(population, faults(), agenda, random), random);
       background = new Background(workload, population, agenda);
     }
 
@@ -86,16 +88,18 @@ public final class Generator implements Trace {
 
     /** The stories come first, and everyday traffic makes up the rate. */
     private List<Event> nextSlice() {
-      long untilMillis = (slice + 1L) * Agenda.SLICE_MILLIS;
+      long untilMillis = (slice + 1L) * PlannedEvents.SLICE_MILLIS;
       script.planUntil(untilMillis);
       double wanted =
-          workload.rateAt(untilMillis) * population.seats() * Agenda.SLICE_MILLIS / 1000;
+          workload.rateAt(untilMillis) * population.seats() * PlannedEvents.SLICE_MILLIS / 1000;
       double left = Math.max(LEAST_BACKGROUND * wanted, wanted - agenda.verdictsIn(slice));
       for (int seat : seats) {
         background.fill(slice, seat, left);
       }
       return TimeOrder.sort(
-          agenda.take(slice++), untilMillis - Agenda.SLICE_MILLIS, Agenda.SLICE_MILLIS);
+          agenda.take(slice++),
+          untilMillis - PlannedEvents.SLICE_MILLIS,
+          PlannedEvents.SLICE_MILLIS);
     }
   }
 }

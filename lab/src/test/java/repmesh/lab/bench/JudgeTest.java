@@ -286,7 +286,7 @@ class JudgeTest {
   void aBareQuorumOfClearsMayWaitOnlyWhileAQuorumIsOut() {
     clearWhileOut(3, 3, 4, 5);
     run.showEverywhere(false, 60_000);
-    
+
     assertKept();
 
     run.outages.set(0, new Outage(0, 25_000, 49_999));
@@ -302,7 +302,7 @@ class JudgeTest {
 
   @Test
   void clearsThatNeedNoLiarMayWaitOnlyWithoutAWideMajority() {
-    
+
     clearWhileOut(4, 4, 5, 6, 7);
     run.showEverywhere(false, 60_000);
     assertKept();

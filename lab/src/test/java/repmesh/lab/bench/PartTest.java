@@ -26,7 +26,7 @@ import repmesh.lab.bench.recording.Recording.Setback;
 import repmesh.lab.bench.recording.Recording.View;
 import repmesh.lab.bench.recording.Timeline;
 import repmesh.lab.bench.recording.Timeline.Showing;
-import repmesh.lab.traffic.Addresses;
+import repmesh.lab.traffic.ScatteredPrefixes;
 import repmesh.lab.traffic.Scenario;
 import repmesh.lab.traffic.Workload;
 
@@ -35,7 +35,7 @@ class PartTest {
   private static final String STRANGER = "203.0.113.0/24";
 
   private final Workload workload = Workload.standard(Scenario.OUTAGES, 16, 60, 7);
-  private final Addresses addresses = new Addresses(workload.seed());
+  private final ScatteredPrefixes addresses = new ScatteredPrefixes(workload.seed());
   private final List<Integer> sensors = List.of(3, 4, 5);
   private final List<Outage> outages = List.of(new Outage(4, 50_000, 60_000));
   private final Sightings sightings = new Sightings(sensors);
@@ -46,7 +46,7 @@ class PartTest {
   void aPartIsReadAsItWasWrittenAndTakesAFewBytesForEachBlock() throws IOException {
     var random = new SplittableRandom(1);
     for (int i = 0; i < BLOCKS; i++) {
-      int number = i % 3 == 0 ? i : Addresses.PLANNED + i;
+      int number = i % 3 == 0 ? i : ScatteredPrefixes.PLANNED + i;
       for (int sensor : sensors) {
         sightings.saw(sensor, addresses.of(number).toString(), true, 100L * i + random.nextInt(9));
       }

@@ -94,9 +94,7 @@ public final class Staged implements Trace {
   }
 
   JsonNode judge(boolean benchmark) {
-    var terms =
-        new Terms(
-            benchmark, 0, lengthMillis(), 0.21, 600_000, 3_600_000, this::isJudged);
+    var terms = new Terms(benchmark, 0, lengthMillis(), 0.21, 600_000, 3_600_000, this::isJudged);
     var recording =
         new Recording(
             List.of(),

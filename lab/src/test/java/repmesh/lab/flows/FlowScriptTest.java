@@ -20,9 +20,9 @@ import org.junit.jupiter.params.provider.EnumSource;
 import repmesh.lab.flows.Actor.Role;
 import repmesh.sensor.Figures;
 import repmesh.sensor.RecordSource;
-import repmesh.sensor.Sensor;
+import repmesh.sensor.SensorPipeline;
 import repmesh.sensor.detect.Networks;
-import repmesh.sensor.follow.Feed;
+import repmesh.sensor.follow.LineSource;
 import repmesh.sensor.read.Format;
 import repmesh.sensor.report.Printout;
 import tools.jackson.databind.json.JsonMapper;
@@ -74,10 +74,10 @@ class FlowScriptTest {
             .collect(Collectors.joining("", FlowText.header(format), ""));
     var printed = new StringWriter();
     Figures figures =
-        new Sensor(Networks.usual(), new Printout(new PrintWriter(printed)), _ -> {})
+        new SensorPipeline(Networks.usual(), new Printout(new PrintWriter(printed)), _ -> {})
             .dryRun(
                 new RecordSource.Log(
-                    format, Feed.of(new ByteArrayInputStream(log.getBytes(UTF_8)))));
+                    format, LineSource.of(new ByteArrayInputStream(log.getBytes(UTF_8)))));
     assertThat(figures.badLines()).isZero();
     return printed
         .toString()

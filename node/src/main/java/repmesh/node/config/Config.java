@@ -24,7 +24,7 @@ public record Config(
     Path rosterFile,
     @Nullable Path invitationFile,
     Path dataDir,
-    @Nullable Retention retention,
+    @Nullable RetentionSettings retention,
     InetSocketAddress peerListen,
     InetSocketAddress apiListen,
     @Nullable ApiTls apiTls,
@@ -55,7 +55,7 @@ public record Config(
           "api.tokens");
 
   static final List<String> KEYS =
-      Stream.of(OWN_KEYS, Retention.KEYS, Enforcing.KEYS).flatMap(List::stream).toList();
+      Stream.of(OWN_KEYS, RetentionSettings.KEYS, Enforcing.KEYS).flatMap(List::stream).toList();
 
   private static final int PEER_PORT = 7300;
   private static final int API_PORT = 7400;
@@ -88,13 +88,13 @@ public record Config(
         enforcing.withHold(shared.holdMillis()));
   }
 
-  static Config read(Fields in, Path folder) {
+  static Config read(ConfigFields in, Path folder) {
     return new Config(
         path(in, "key_file", folder),
         path(in, "roster_file", folder),
         in.has("invitation_file") ? path(in, "invitation_file", folder) : null,
         path(in, "data_dir", folder),
-        Retention.read(in, folder),
+        RetentionSettings.read(in, folder),
         address(in, "peers.listen", new InetSocketAddress(PEER_PORT)),
         apiListen(in),
         apiTls(in, folder),
@@ -105,21 +105,21 @@ public record Config(
         Enforcing.read(in, folder, rules(in).holdMillis()));
   }
 
-  static Path pathOrInData(Fields in, String key, Path folder, String name) {
+  static Path pathOrInData(ConfigFields in, String key, Path folder, String name) {
     return in.has(key) ? path(in, key, folder) : path(in, "data_dir", folder).resolve(name);
   }
 
-  static Path path(Fields in, String key, Path folder) {
+  static Path path(ConfigFields in, String key, Path folder) {
     String path = in.text(key);
     in.require(!path.isBlank() && path.indexOf('\0') < 0, key, () -> "must be a path");
     return folder.resolve(path);
   }
 
-  static InetSocketAddress address(Fields in, String key, InetSocketAddress otherwise) {
+  static InetSocketAddress address(ConfigFields in, String key, InetSocketAddress otherwise) {
     return in.has(key) ? in.text(key, text -> Address.parse(text).resolve()) : otherwise;
   }
 
-  private static InetSocketAddress apiListen(Fields in) {
+  private static InetSocketAddress apiListen(ConfigFields in) {
     var usual = new InetSocketAddress(InetAddress.getLoopbackAddress(), API_PORT);
     InetSocketAddress listen = address(in, "api.listen", usual);
     // Lets other machines use the API with no certificate. Off, since tokens then travel in the
@@ -135,7 +135,7 @@ public record Config(
     return listen;
   }
 
-  private static @Nullable ApiTls apiTls(Fields in, Path folder) {
+  private static @Nullable ApiTls apiTls(ConfigFields in, Path folder) {
     // HTTPS lets clients on other machines use the API safely. Off, since it needs the operator's
     // certificate and opens a port. Turn it on for a remote console, scraper or sensor. Neither
     // gain nor cost was measured: journal/package.md.
@@ -148,7 +148,7 @@ public record Config(
         path(in, "api.tls_key_file", folder));
   }
 
-  static Rules rules(Fields in) {
+  static Rules rules(ConfigFields in) {
     Rules usual = Rules.DEFAULT;
     double threshold = in.has("threshold") ? in.number("threshold") : usual.threshold();
     in.require(
@@ -162,7 +162,7 @@ public record Config(
         millis(in, "block_hold_seconds", 30 * DAY_SECONDS, usual.holdMillis()));
   }
 
-  private static long millis(Fields in, String key, long maxSeconds, long otherwiseMillis) {
+  private static long millis(ConfigFields in, String key, long maxSeconds, long otherwiseMillis) {
     return in.has(key) ? in.whole(key, 1, maxSeconds) * 1000 : otherwiseMillis;
   }
 }

@@ -14,7 +14,7 @@ final class EarlyTable {
 
   private EarlyTable() {}
 
-  static @Nullable EarlyRule read(Fields in) {
+  static @Nullable EarlyRule read(ConfigFields in) {
     // Blocks an attacker before its first packet here. Off, since a few captured sensors can then
     // block anything at this node. Turn it on where a missed attack costs more than a wrong block
     // of minutes. The gain and the harm are in journal/first-sight.md.

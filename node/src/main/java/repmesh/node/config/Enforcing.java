@@ -84,7 +84,7 @@ public record Enforcing(
             repeatHoldMillis);
   }
 
-  static Enforcing read(Fields in, Path folder, long holdMillis) {
+  static Enforcing read(ConfigFields in, Path folder, long holdMillis) {
     var plans = new ArrayList<Plan>();
     // Each enforcer is off, since it drops traffic, and only the operator knows the device and what
     // must be on the allowlist. Its mode "shadow" shows what would be dropped and drops nothing:
@@ -119,7 +119,8 @@ public record Enforcing(
         .withHold(holdMillis);
   }
 
-  private static void plan(Fields in, String name, Function<String, Target> read, List<Plan> on) {
+  private static void plan(
+      ConfigFields in, String name, Function<String, Target> read, List<Plan> on) {
     String table = "enforce." + name + ".";
     if (KEYS.stream().noneMatch(key -> key.startsWith(table) && in.has(key))) {
       return;
@@ -154,7 +155,7 @@ public record Enforcing(
     }
   }
 
-  private static Target nftables(Fields in, String table) {
+  private static Target nftables(ConfigFields in, String table) {
     String name = in.has(table + "table") ? in.text(table + "table") : "repmesh";
     in.require(
         name.matches("[a-z][a-z0-9_]{0,30}"),
@@ -163,7 +164,7 @@ public record Enforcing(
     return new ToNftables(name);
   }
 
-  private static Target bird(Fields in, String table) {
+  private static Target bird(ConfigFields in, String table) {
     return new ToBird(
         Config.address(
             in,
@@ -172,15 +173,15 @@ public record Enforcing(
         in.has(table + "as") ? in.whole(table + "as", 1, 0xffff_fffeL) : PRIVATE_AS);
   }
 
-  private static Target bouncers(Fields in, String table) {
+  private static Target bouncers(ConfigFields in, String table) {
     return new ToBouncers(bouncerKeys(in, table + "keys"), bouncerKeys(in, table + "address_keys"));
   }
 
-  private static List<String> bouncerKeys(Fields in, String key) {
+  private static List<String> bouncerKeys(ConfigFields in, String key) {
     return in.has(key) ? in.texts(key, Enforcing::bouncerKey) : List.of();
   }
 
-  private static Target list(Fields in, String table, Path folder) {
+  private static Target list(ConfigFields in, String table, Path folder) {
     Path file = Config.pathOrInData(in, table + "file", folder, "blocklist.txt");
     String line = in.has(table + "line") ? in.text(table + "line") : "{}";
     in.require(

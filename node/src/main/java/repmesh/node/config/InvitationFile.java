@@ -20,7 +20,7 @@ public final class InvitationFile {
 
   /** Throws {@link ConfigException}, and nothing else, if the text is no invitation. */
   public static Invitation parse(String json) {
-    return Fields.readJson(
+    return ConfigFields.readJson(
         json,
         in ->
             new Invitation(
@@ -31,7 +31,7 @@ public final class InvitationFile {
   }
 
   public static String format(Invitation invitation) {
-    return Fields.JSON
+    return ConfigFields.JSON
             .createObjectNode()
             .put("number", invitation.number())
             .put("key", invitation.key().toString())

@@ -32,7 +32,7 @@ public record Limiting(int connections, int segments, int datagrams, @Nullable S
   private static final String TYPE = "enforce.crowdsec.limit_as";
   static final List<String> KEYS = List.of(CONNECTIONS, SEGMENTS, DATAGRAMS, TYPE);
 
-  static Limiting read(Fields in) {
+  static Limiting read(ConfigFields in) {
     String type = in.has(TYPE) ? in.text(TYPE) : null;
     in.require(
         type == null || type.equals("captcha") || type.equals("throttle"),
@@ -45,7 +45,7 @@ public record Limiting(int connections, int segments, int datagrams, @Nullable S
         type);
   }
 
-  private static int rate(Fields in, String key, int otherwise) {
+  private static int rate(ConfigFields in, String key, int otherwise) {
     return in.has(key) ? (int) in.whole(key, 1, 10_000_000) : otherwise;
   }
 }

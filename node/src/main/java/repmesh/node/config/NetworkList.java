@@ -76,7 +76,7 @@ public final class NetworkList {
   /** As Spamhaus publishes them: an object with a cidr on each line, and one about the list. */
   private static List<Prefix> fromJsonLines(byte[] content) {
     var networks = new ArrayList<Prefix>();
-    try (var objects = Fields.JSON.readerFor(JsonNode.class).<JsonNode>readValues(content)) {
+    try (var objects = ConfigFields.JSON.readerFor(JsonNode.class).<JsonNode>readValues(content)) {
       for (JsonNode object : objects.readAll()) {
         if (!object.path("type").asString("").equals("metadata")) {
           ByteReader.require(object.path("cidr").isString(), "it has no field cidr");
@@ -85,7 +85,7 @@ public final class NetworkList {
       }
       return networks;
     } catch (JacksonException e) {
-      throw Fields.syntaxError("JSON", e);
+      throw ConfigFields.syntaxError("JSON", e);
     } catch (MalformedException e) {
       throw new ConfigException("object %d: %s".formatted(networks.size() + 1, e.getMessage()));
     }

@@ -29,7 +29,7 @@ public record PolicyFile(Hash mesh, List<SignedChange> changes) {
   /** Throws {@link ConfigException}, and nothing else, if the text is no such file. */
   public static PolicyFile parse(String json) {
     try {
-      return Fields.readJson(
+      return ConfigFields.readJson(
           json,
           in ->
               new PolicyFile(
@@ -83,7 +83,7 @@ public record PolicyFile(Hash mesh, List<SignedChange> changes) {
 
   private static String line(SignedChange signed) {
     var text = new StringWriter();
-    try (JsonGenerator out = Fields.JSON.createGenerator(text)) {
+    try (JsonGenerator out = ConfigFields.JSON.createGenerator(text)) {
       out.writeStartObject();
       writeFields(signed, out);
       out.writeEndObject();
@@ -91,7 +91,7 @@ public record PolicyFile(Hash mesh, List<SignedChange> changes) {
     return "\n    " + text;
   }
 
-  private static SignedChange change(Fields in) {
+  private static SignedChange change(ConfigFields in) {
     return new SignedChange(
         new PolicyChange(
             in.text("kind"),

@@ -36,7 +36,7 @@ public final class RosterFile {
   /** Throws {@link ConfigException}, and nothing else, if the text is no roster. */
   public static SignedRoster parse(String json) {
     try {
-      return Fields.readJson(json, RosterFile::signedRoster);
+      return ConfigFields.readJson(json, RosterFile::signedRoster);
     } catch (RefusedException | MalformedException e) {
       throw new ConfigException(String.valueOf(e.getMessage()));
     }
@@ -67,7 +67,7 @@ public final class RosterFile {
             lines(signed.approvals(), RosterFile::json));
   }
 
-  private static SignedRoster signedRoster(Fields in) {
+  private static SignedRoster signedRoster(ConfigFields in) {
     var charter =
         new Charter(
             in.text("mesh"),
@@ -87,7 +87,7 @@ public final class RosterFile {
     return new SignedRoster(roster, approvals);
   }
 
-  private static Reporter row(Fields in) {
+  private static Reporter row(ConfigFields in) {
     in.text("address", Address::parse);
     return new Reporter(
         (int) in.whole("number", 0, Reporter.FIRST_GUEST - 1),
@@ -101,7 +101,7 @@ public final class RosterFile {
   }
 
   private static JsonNode json(Reporter row) {
-    return Fields.JSON
+    return ConfigFields.JSON
         .createObjectNode()
         .put("number", row.number())
         .put("name", row.name())
@@ -113,19 +113,19 @@ public final class RosterFile {
         .put("retired", row.retired());
   }
 
-  static Approval approval(Fields by) {
+  static Approval approval(ConfigFields by) {
     return new Approval(by.text("key", Key::parse), by.signature("signature"));
   }
 
   static JsonNode json(Approval approval) {
-    return Fields.JSON
+    return ConfigFields.JSON
         .createObjectNode()
         .put("key", approval.key().toString())
         .put("signature", HexFormat.of().formatHex(approval.signature()));
   }
 
   private static JsonNode text(String text) {
-    return Fields.JSON.getNodeFactory().stringNode(text);
+    return ConfigFields.JSON.getNodeFactory().stringNode(text);
   }
 
   private static <T> String lines(List<T> items, Function<T, JsonNode> json) {

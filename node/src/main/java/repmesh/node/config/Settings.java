@@ -26,7 +26,7 @@ public final class Settings {
     try {
       settings.putAll("", TOML.readTree(toml));
     } catch (JacksonException e) {
-      throw Fields.syntaxError("TOML", e);
+      throw ConfigFields.syntaxError("TOML", e);
     }
     return settings;
   }
@@ -55,12 +55,12 @@ public final class Settings {
 
   /** The config that these settings make in a file in {@code folder}. Opens none of its files. */
   public Config check(Path folder) {
-    return Fields.read(values, fields -> Config.read(fields, folder));
+    return ConfigFields.read(values, fields -> Config.read(fields, folder));
   }
 
   /** For settings that hold nothing else. */
   Rules rules() {
-    return Fields.read(values, Config::rules);
+    return ConfigFields.read(values, Config::rules);
   }
 
   /** Checks the settings, then writes them for the owner's eyes only, since they hold tokens. */

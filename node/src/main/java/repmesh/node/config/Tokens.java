@@ -15,7 +15,7 @@ import repmesh.core.bytes.ByteReader;
 public record Tokens(List<String> full, List<String> sensor, List<String> read) {
   private static final String ADVICE = "try: openssl rand -hex 16";
 
-  static Tokens from(Fields in) {
+  static Tokens from(ConfigFields in) {
     var seen = new HashSet<String>();
     List<String> full = in.texts("api.tokens", token -> checked(token, seen));
     in.require(!full.isEmpty(), "api.tokens", () -> "needs a token; " + ADVICE);
@@ -28,7 +28,7 @@ public record Tokens(List<String> full, List<String> sensor, List<String> read) 
     return "(secret)";
   }
 
-  private static List<String> optional(Fields in, String key, Set<String> seen) {
+  private static List<String> optional(ConfigFields in, String key, Set<String> seen) {
     return in.has(key) ? in.texts(key, token -> checked(token, seen)) : List.of();
   }
 

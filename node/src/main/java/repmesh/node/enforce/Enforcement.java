@@ -155,7 +155,7 @@ public final class Enforcement implements AutoCloseable {
   private Enforcer add(Enforcing.Plan plan, Device device, long leaseMillis, Config config) {
     String name = "enforced-" + plan.name();
     var ledger =
-        new Ledger(config.dataDir().resolve(name), SideFile.beside(config.keyFile(), name));
+        new DeviceLedger(config.dataDir().resolve(name), SideFile.beside(config.keyFile(), name));
     var scales = new Weigher.Scales(coreThread, prefix -> core().support(prefix));
     enforcers.add(new Enforcer(plan, device, ledger, leaseMillis, scales));
     return enforcers.getLast();

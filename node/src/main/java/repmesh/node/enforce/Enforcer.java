@@ -33,8 +33,8 @@ final class Enforcer {
   private final boolean limits;
   private final Mailbox mailbox = new Mailbox();
   private final Selection selection;
-  private final Supply supply;
-  private final Ledger ledger;
+  private final DeviceReconciler reconciler;
+  private final DeviceLedger ledger;
   private final @Nullable Weigher weigher;
   private final Thread thread;
   private final long sureAtMillis;
@@ -45,13 +45,17 @@ final class Enforcer {
   private volatile long busySinceMillis = IDLE;
 
   Enforcer(
-      Enforcing.Plan plan, Device device, Ledger ledger, long leaseMillis, Weigher.Scales scales) {
+      Enforcing.Plan plan,
+      Device device,
+      DeviceLedger ledger,
+      long leaseMillis,
+      Weigher.Scales scales) {
     long wallMillis = System.currentTimeMillis();
-    Ledger.Legacy found =
+    DeviceLedger.Legacy found =
         ledger.read(wallMillis, plan.shadow(), device.canSweep() ? 0 : leaseMillis);
     long leftMillis = found.vouchedMillis() + leaseMillis - wallMillis;
     // Both copies may have been put back, so their age is no reason to sweep.
-    Ledger.Legacy legacy = !plan.shadow() && leftMillis <= 0 ? found.asLapsed() : found;
+    DeviceLedger.Legacy legacy = !plan.shadow() && leftMillis <= 0 ? found.asLapsed() : found;
     List<Prefix> leftovers =
         Stream.concat(legacy.held().stream(), legacy.lifted().stream()).toList();
     this.plan = plan;
@@ -61,8 +65,8 @@ final class Enforcer {
     this.lapseAtMillis = Uptime.millis() + leftMillis;
     this.sureAtMillis = plan.shadow() ? lapseAtMillis : Uptime.millis() + leaseMillis;
     this.selection = new Selection(plan.cap(), legacy.held());
-    this.supply =
-        new Supply(
+    this.reconciler =
+        new DeviceReconciler(
             plan.name(),
             plan.shadow() ? device.inShadow(leftovers) : device,
             selection,
@@ -109,7 +113,7 @@ final class Enforcer {
 
   /** The networks of the first allowlist. Call it before {@link #start()}. */
   void startsWith(List<Prefix> allowed) {
-    supply.startsWith(allowed);
+    reconciler.startsWith(allowed);
   }
 
   /** The allowlist with which the node starts. */
@@ -121,7 +125,7 @@ final class Enforcer {
   void allow(Allowlist allowlist, List<Prefix> added) {
     mailbox.send(() -> {
       selection.allow(allowlist);
-      supply.allowed(new Allowlist(List.of()).coversAll(allowlist), added);
+      reconciler.allowed(new Allowlist(List.of()).coversAll(allowlist), added);
     });
   }
 
@@ -131,7 +135,7 @@ final class Enforcer {
     if (problem != null) {
       return "The %s enforcer is broken, and may still drop it: %s".formatted(name(), problem);
     }
-    return supply.isBlind(Uptime.millis())
+    return reconciler.isBlind(Uptime.millis())
         ? "This node's data folder is new. If it replaces one, restart the bouncers: they may hold"
             + " bans within this network that the node can no longer name."
         : null;
@@ -187,7 +191,7 @@ final class Enforcer {
     } catch (InterruptedException _) {
       // The node is stopping.
     } finally {
-      supply.close();
+      reconciler.close();
       ledger.finish();
       health = measure("it has stopped; restart the node");
       busySinceMillis = IDLE;
@@ -213,8 +217,8 @@ final class Enforcer {
       becomeSure();
     }
     long weighAtMillis = weigher == null ? Long.MAX_VALUE : weigher.poll(nowMillis);
-    long supplyAtMillis = supply.poll(sure, nowMillis);
-    health = measure(supply.problem(nowMillis));
+    long supplyAtMillis = reconciler.poll(sure, nowMillis);
+    health = measure(reconciler.problem(nowMillis));
     return Math.min(weighAtMillis, supplyAtMillis);
   }
 
@@ -230,6 +234,6 @@ final class Enforcer {
         selection.pieces().size(),
         selection.leftOut(),
         problem,
-        supply.failures());
+        reconciler.failures());
   }
 }

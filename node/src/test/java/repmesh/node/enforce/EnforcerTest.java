@@ -70,7 +70,7 @@ final class EnforcerTest {
     for (Device one :
         List.of(bans, new BouncerLimits(target, 60_000, Limiting.USUAL, bans).device())) {
       var ledger =
-          new Ledger(folder.resolve("a" + one.limits()), folder.resolve("b" + one.limits()));
+          new DeviceLedger(folder.resolve("a" + one.limits()), folder.resolve("b" + one.limits()));
       var each = new Enforcer(plan, one, ledger, 60_000, new Weigher.Scales(Runnable::run, _ -> 0));
       each.changed(A, NONE, State.LIMIT);
       each.changed(B, NONE, State.DENIED);
@@ -223,7 +223,7 @@ final class EnforcerTest {
         new Enforcer(
             new Enforcing.Plan("list", false, Set.of(BLOCK), Enforcing.NO_CAP, target),
             list,
-            new Ledger(folder.resolve("ledger"), folder.resolve("spare")),
+            new DeviceLedger(folder.resolve("ledger"), folder.resolve("spare")),
             HOUR_MILLIS,
             new Weigher.Scales(Runnable::run, _ -> 0.0));
     started.add(enforcer);
@@ -651,7 +651,7 @@ final class EnforcerTest {
         new Enforcer(
             plan,
             target,
-            new Ledger(folder.resolve("ledger"), folder.resolve("spare")),
+            new DeviceLedger(folder.resolve("ledger"), folder.resolve("spare")),
             leaseMillis,
             scales);
     started.add(enforcer);

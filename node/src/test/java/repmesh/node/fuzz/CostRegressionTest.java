@@ -84,7 +84,9 @@ class CostRegressionTest {
 
     for (int i = 0; i < 5_000; i++) {
       mesh.deliver(
-          Cast.LIAR, 0, new GossipMessage.AskRefill(i, 0, List.of(new PageGap(0, 1, 1))).toFrame());
+          FuzzSeats.LIAR,
+          0,
+          new GossipMessage.AskRefill(i, 0, List.of(new PageGap(0, 1, 1))).toFrame());
     }
 
     assertThat(mesh.bytesToOthers - before).isBetween(8L << 20, 32L << 20);
@@ -99,11 +101,11 @@ class CostRegressionTest {
     var mesh = new MemoryMesh(false);
     mesh.run(30);
     var frames = new HostileFrames(Recipe.parse("items=10000 prefixes=long"), Map.of());
-    mesh.deliver(Cast.LIAR, 0, frames.next("STORE", mesh.wallMillis()));
+    mesh.deliver(FuzzSeats.LIAR, 0, frames.next("STORE", mesh.wallMillis()));
     byte[] ask = {(byte) MessageType.ASK_END.tag(), 0, 0};
 
     for (int step = 0; step < 25; step++) {
-      IntStream.range(0, 200).forEach(_ -> mesh.deliver(Cast.LIAR, 0, ask));
+      IntStream.range(0, 200).forEach(_ -> mesh.deliver(FuzzSeats.LIAR, 0, ask));
       mesh.run(1);
     }
 

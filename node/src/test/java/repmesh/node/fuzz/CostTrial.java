@@ -25,8 +25,8 @@ final class CostTrial implements Function<String, Bill> {
   private final Bill idle;
 
   CostTrial() {
-    var _ = run(warmMesh(), List.of(), Cast.LIAR, 0, 0);
-    idle = run(warmMesh(), List.of(), Cast.LIAR, 0, 0);
+    var _ = run(warmMesh(), List.of(), FuzzSeats.LIAR, 0, 0);
+    idle = run(warmMesh(), List.of(), FuzzSeats.LIAR, 0, 0);
   }
 
   @Override
@@ -71,8 +71,8 @@ final class CostTrial implements Function<String, Bill> {
   private static MemoryMesh warmMesh() {
     Steps.start(Long.MAX_VALUE);
     var mesh = new MemoryMesh(false);
-    mesh.deliver(Cast.LIAR, 0, Cast.INVITING);
-    mesh.nodes.forEach(node -> node.post(Cast.VERDICTS, null, _ -> {}));
+    mesh.deliver(FuzzSeats.LIAR, 0, FuzzSeats.INVITING);
+    mesh.nodes.forEach(node -> node.post(FuzzSeats.VERDICTS, null, _ -> {}));
     mesh.run(WARM_STEPS);
     return mesh;
   }

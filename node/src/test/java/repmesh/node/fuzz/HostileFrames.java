@@ -7,9 +7,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -70,7 +70,7 @@ final class HostileFrames {
   private final Recipe recipe;
   private final SplittableRandom random;
   private final Map<String, Object> overheard;
-  private long nowMillis = Cast.START_MILLIS;
+  private long nowMillis = FuzzSeats.START_MILLIS;
   private long pageBytes;
   private int drawn;
 
@@ -78,7 +78,7 @@ final class HostileFrames {
     this.recipe = recipe;
     this.overheard = overheard;
     this.random = new SplittableRandom(recipe.number(Trait.SEED));
-    this.attacker = recipe.is(Trait.FROM, "guest") ? Cast.INVITATION.number() : Cast.LIAR;
+    this.attacker = recipe.is(Trait.FROM, "guest") ? FuzzSeats.INVITATION.number() : FuzzSeats.LIAR;
     this.log = new HostileLog(recipe, attacker, random);
   }
 
@@ -123,7 +123,7 @@ final class HostileFrames {
       case "String" -> "text";
       case "Key" -> key(drawn++);
       case "Prefix" -> log.nextPrefix();
-      case "Entry" -> Cast.VERDICTS.getLast();
+      case "Entry" -> FuzzSeats.VERDICTS.getLast();
       case "Head" -> log.last().head();
       case "Ancestry" -> Ancestry.NONE.after(new Head(1, Hash.NONE));
       case "StoredPage" -> page(Sections.NONE);
@@ -142,7 +142,7 @@ final class HostileFrames {
           new PolicyChange(
               PolicyChange.DENY,
               log.nextPrefix().toString(),
-              Cast.key(Cast.LIAR),
+              FuzzSeats.key(FuzzSeats.LIAR),
               false,
               nowMillis,
               PolicyChange.FOR_GOOD,
@@ -152,10 +152,10 @@ final class HostileFrames {
       case "SignedChange" ->
           new SignedChange(
               (PolicyChange) example(PolicyChange.class),
-              List.of(new SignedRoster.Approval(Cast.key(Cast.LIAR), signature())));
+              List.of(new SignedRoster.Approval(FuzzSeats.key(FuzzSeats.LIAR), signature())));
       case "LegacyHeader" -> legacyPage().header();
       case "LegacyPage" -> legacyPage();
-      case "Charter" -> Cast.SIGNED.roster().charter();
+      case "Charter" -> FuzzSeats.SIGNED.roster().charter();
       case "Roster" -> roster().roster();
       case "SignedRoster" -> roster();
       case "Invitation" -> new Invitation(guest(), key(drawn), "guest", signature());
@@ -218,7 +218,7 @@ final class HostileFrames {
   private int reporter() {
     drawn++;
     return switch (recipe.get(Trait.REPORTERS)) {
-      case "known" -> drawn % Cast.SEATS;
+      case "known" -> drawn % FuzzSeats.SEATS;
       case "rising" -> drawn % Reporter.LIMIT;
       case "same-hash" -> Collisions.reporter(drawn);
       default -> attacker;
@@ -228,7 +228,8 @@ final class HostileFrames {
   /** One of the lying seat's places, or of a seat that does not exist. */
   private int guest() {
     int place = drawn++ % Reporter.GUESTS_PER_SEAT;
-    int sponsor = recipe.is(Trait.REPORTERS, "rising") ? Cast.SEATS + drawn % 60_000 : Cast.LIAR;
+    int sponsor =
+        recipe.is(Trait.REPORTERS, "rising") ? FuzzSeats.SEATS + drawn % 60_000 : FuzzSeats.LIAR;
     return Reporter.FIRST_GUEST + sponsor * Reporter.GUESTS_PER_SEAT + place;
   }
 
@@ -314,7 +315,7 @@ final class HostileFrames {
   /** In the liar's last turn, or it would not be read. */
   private Claim claim() {
     long turnMillis = nowMillis - nowMillis % Turns.TURN_MILLIS;
-    while (TurnOrder.first(1, Cast.SIGNED.roster(), turnMillis).getInt(0) != Cast.LIAR) {
+    while (TurnOrder.first(1, FuzzSeats.SIGNED.roster(), turnMillis).getInt(0) != FuzzSeats.LIAR) {
       turnMillis -= Turns.TURN_MILLIS;
     }
     Stance stance = recipe.is(Trait.ENTRIES, "clears") ? Stance.CLEAR : Stance.ATTACK;
@@ -331,11 +332,11 @@ final class HostileFrames {
   private Checkpoint checkpoint() {
     var signatures =
         new repmesh.mesh.host.Signatures(
-            Cast.SIGNED.roster().meshId(),
-            new Signatures().signer(Cast.key(Cast.LIAR)),
-            Signatures.OFFLINE);
+            FuzzSeats.SIGNED.roster().meshId(),
+            new FuzzSignatures().signer(FuzzSeats.key(FuzzSeats.LIAR)),
+            FuzzSignatures.OFFLINE);
     long turn = nowMillis / Checkpoints.TURN_MILLIS;
-    while (Checkpoints.makerOf(turn, Cast.SIGNED.roster()) != Cast.LIAR) {
+    while (Checkpoints.makerOf(turn, FuzzSeats.SIGNED.roster()) != FuzzSeats.LIAR) {
       turn--;
     }
     return Checkpoint.sign(
@@ -364,14 +365,14 @@ final class HostileFrames {
   /** A later roster of this mesh, which no enrolment key has signed. */
   private SignedRoster roster() {
     if (recipe.is(Trait.COUNT, "1") || !recipe.is(Trait.REPORTERS, "own")) {
-      return Cast.SIGNED;
+      return FuzzSeats.SIGNED;
     }
-    var rows = new ArrayList<>(Cast.SIGNED.roster().rows());
+    var rows = new ArrayList<>(FuzzSeats.SIGNED.roster().rows());
     while (rows.size() < recipe.number(Trait.COUNT)) {
       int row = rows.size();
       rows.add(new Reporter(row, row, key(row), "n" + row, "s", "a", 0, false));
     }
-    return SignedRoster.unsigned(new Roster(Cast.SIGNED.roster().charter(), 2, rows));
+    return SignedRoster.unsigned(new Roster(FuzzSeats.SIGNED.roster().charter(), 2, rows));
   }
 
   private static byte[] signature() {

@@ -46,7 +46,7 @@ final class HostileLog {
   HostileLog(Recipe recipe, int reporter, SplittableRandom random) {
     this.recipe = recipe;
     this.random = random;
-    this.allowance = Allowance.toWrite(Cast.SIGNED.roster(), reporter);
+    this.allowance = Allowance.toWrite(FuzzSeats.SIGNED.roster(), reporter);
     this.last = PageHeader.origin(reporter);
   }
 

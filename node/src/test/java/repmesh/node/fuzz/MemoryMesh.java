@@ -28,7 +28,7 @@ import repmesh.mesh.host.SegmentLog;
 import repmesh.mesh.host.Timing;
 import repmesh.mesh.wire.MessageType;
 
-/** The {@link Cast} as real nodes on one thread. It runs the same way every time. */
+/** The {@link FuzzSeats} as real nodes on one thread. It runs the same way every time. */
 final class MemoryMesh implements Clock, MeshCore.Listener {
   static final long STEP_MILLIS = Timing.TICK_MILLIS;
 
@@ -37,7 +37,7 @@ final class MemoryMesh implements Clock, MeshCore.Listener {
 
   final List<MeshCore> nodes = new ArrayList<>();
   final List<Said> said = new ArrayList<>();
-  final Signatures keys = new Signatures();
+  final FuzzSignatures keys = new FuzzSignatures();
 
   long bytesBetweenNodes;
 
@@ -55,7 +55,7 @@ final class MemoryMesh implements Clock, MeshCore.Listener {
   /** Unless it {@code speaks}, the last seat is left for the caller to play. */
   MemoryMesh(boolean lastSeatSpeaks) {
 
-    for (int seat = 0; seat < (lastSeatSpeaks ? Cast.SEATS : Cast.LIAR); seat++) {
+    for (int seat = 0; seat < (lastSeatSpeaks ? FuzzSeats.SEATS : FuzzSeats.LIAR); seat++) {
       var disk = new MemoryDisk(tasks::add);
       disks.add(disk);
       var random = new SplittableRandom(seat);
@@ -66,13 +66,13 @@ final class MemoryMesh implements Clock, MeshCore.Listener {
               disk,
               new NoSegments(),
               keyFolder(),
-              keys.signer(Cast.key(seat)),
+              keys.signer(FuzzSeats.key(seat)),
               keys,
               random);
-      nodes.add(new MeshCore(host, Rules.DEFAULT, Cast.SIGNED, null, this));
+      nodes.add(new MeshCore(host, Rules.DEFAULT, FuzzSeats.SIGNED, null, this));
     }
     for (int seat = 0; seat < nodes.size(); seat++) {
-      for (int peer = 0; peer < Cast.SEATS; peer++) {
+      for (int peer = 0; peer < FuzzSeats.SEATS; peer++) {
         if (peer != seat) {
           nodes.get(seat).linkUp(peer);
         }
@@ -84,10 +84,10 @@ final class MemoryMesh implements Clock, MeshCore.Listener {
   static List<Said> honestTraffic() {
     var mesh = new MemoryMesh(true);
     mesh.run(10);
-    mesh.nodes.forEach(node -> node.post(Cast.VERDICTS, "key", _ -> {}));
+    mesh.nodes.forEach(node -> node.post(FuzzSeats.VERDICTS, "key", _ -> {}));
     mesh.run(10);
     mesh.nodes.getLast().read(0, 1, 10, false, _ -> {});
-    mesh.nodes.getFirst().read(Cast.LIAR, 1, 10, false, _ -> {});
+    mesh.nodes.getFirst().read(FuzzSeats.LIAR, 1, 10, false, _ -> {});
     mesh.run(2);
     return mesh.said;
   }
@@ -131,7 +131,7 @@ final class MemoryMesh implements Clock, MeshCore.Listener {
 
   @Override
   public long wallMillis() {
-    return Cast.START_MILLIS + uptimeMillis();
+    return FuzzSeats.START_MILLIS + uptimeMillis();
   }
 
   @Override
@@ -207,7 +207,7 @@ final class MemoryMesh implements Clock, MeshCore.Listener {
 
     @Override
     public void send(int peer, byte[] frame) {
-      if (seat == Cast.LIAR) {
+      if (seat == FuzzSeats.LIAR) {
         said.add(new Said(steps, peer, frame));
       }
       if (peer < nodes.size()) {
@@ -223,7 +223,7 @@ final class MemoryMesh implements Clock, MeshCore.Listener {
 
     @Override
     public boolean isUp(int peer) {
-      return peer < Cast.SEATS;
+      return peer < FuzzSeats.SEATS;
     }
 
     @Override

@@ -34,18 +34,18 @@ final class PeerTarget implements Target {
     for (int step = 0; step < LIAR_STEPS; step++) {
       for (Said said : script) {
         if (said.step() == step) {
-          mesh.deliver(Cast.LIAR, said.to(), said.frame());
+          mesh.deliver(FuzzSeats.LIAR, said.to(), said.frame());
         }
       }
       mesh.run(1);
     }
     MeshCore first = mesh.nodes.getFirst();
     first.post(List.of(FAINT), "key", outcomes::add);
-    first.read(Cast.LIAR, 1, 10, false, _ -> {});
+    first.read(FuzzSeats.LIAR, 1, 10, false, _ -> {});
     mesh.run(8);
     assertThat(outcomes).containsExactly(new Outcome.Acknowledged(1, 1));
     for (MeshCore node : mesh.nodes) {
-      assertThat(node.status().forked()).isSubsetOf(Cast.LIAR);
+      assertThat(node.status().forked()).isSubsetOf(FuzzSeats.LIAR);
       assertThat(node.decisions().blocksAllowedOrNot()).isEmpty();
     }
   }
@@ -78,7 +78,7 @@ final class PeerTarget implements Target {
     var script = new ArrayList<Said>();
     try {
       for (var in = new ByteReader(input); in.remaining() > 0; ) {
-        script.add(new Said(in.u8() % LIAR_STEPS, in.u8() % Cast.LIAR, in.bytes()));
+        script.add(new Said(in.u8() % LIAR_STEPS, in.u8() % FuzzSeats.LIAR, in.bytes()));
       }
     } catch (MalformedException _) {
       // The script ends here.

@@ -28,8 +28,8 @@ final class RosterTarget implements Target {
   @Override
   public List<byte[]> seeds() {
     return List.of(
-        RosterFile.format(Cast.SIGNED).getBytes(UTF_8),
-        InvitationFile.format(Cast.INVITATION).getBytes(UTF_8));
+        RosterFile.format(FuzzSeats.SIGNED).getBytes(UTF_8),
+        InvitationFile.format(FuzzSeats.INVITATION).getBytes(UTF_8));
   }
 
   private static void takeRoster(String text) {
@@ -48,7 +48,7 @@ final class RosterTarget implements Target {
     Invitation invitation;
     try {
       invitation = InvitationFile.parse(text);
-      invitation.check(Cast.SIGNED.roster(), Signatures.OFFLINE);
+      invitation.check(FuzzSeats.SIGNED.roster(), FuzzSignatures.OFFLINE);
     } catch (ConfigException | RefusedException _) {
       return;
     }

@@ -35,7 +35,7 @@ final class WireTarget implements Target {
     var frames = new ArrayList<>(byTag.values());
     for (String kind : Recipe.MESSAGES) {
       frames.add(
-          new HostileFrames(Recipe.parse("papers=8"), Map.of()).next(kind, Cast.START_MILLIS));
+          new HostileFrames(Recipe.parse("papers=8"), Map.of()).next(kind, FuzzSeats.START_MILLIS));
     }
     return frames;
   }

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 final class LogbookTest {
-  private final Lines lines = new Lines();
+  private final CapturedLog lines = new CapturedLog();
   private long nowNanos = -5;
   private final Logbook log = lines.logbook(() -> nowNanos);
 

@@ -7,12 +7,12 @@ import static repmesh.node.monitor.Surveys.seat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import repmesh.node.logbook.Lines;
+import repmesh.node.logbook.CapturedLog;
 
 final class ChronicleTest {
   private static final Roll.Seat WELL = seat("a", "ams", 1, 0);
 
-  private final Lines lines = new Lines();
+  private final CapturedLog lines = new CapturedLog();
   private final Chronicle chronicle = new Chronicle(lines.logbook(() -> 0));
 
   @Test

@@ -32,7 +32,7 @@ final class DatagramFloods {
   private final Recent<FloodKey, Count> counts = new Recent<>(60_000, Count::new);
 
   /** Takes datagrams that are not known to be answered. */
-  @Nullable Finding weigh(Prefix suspect, Flow flow) {
+  @Nullable Detection weigh(Prefix suspect, Flow flow) {
     if (Ports.isTunnel(flow.port())) {
       return null;
     }

@@ -12,8 +12,8 @@ import repmesh.core.log.Category;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Prefix;
 import repmesh.core.table.SaltedMap;
-import repmesh.sensor.detect.Finding.Strength;
-import repmesh.sensor.detect.Finding.Subject;
+import repmesh.sensor.detect.Detection.Strength;
+import repmesh.sensor.detect.Detection.Subject;
 import repmesh.sensor.read.Alert;
 import repmesh.sensor.read.Flow;
 import repmesh.sensor.read.Flow.Fate;
@@ -40,13 +40,13 @@ public final class Detectors {
   private final DatagramFloods datagramFloods = new DatagramFloods();
   private final Guesses completedGuesses = Guesses.completed();
   private final Guesses claimedGuesses = Guesses.claimed();
-  private final Told told = new Told();
+  private final RecentReports told = new RecentReports();
   private final SecondLook secondLook = new SecondLook();
   private final Suspicions suspicions = new Suspicions();
   private final Vouching vouching;
   private final HoneypotSessions honeypotSessions;
   private final boolean knowsHome;
-  private final Map<Subject, Finding> found = new SaltedMap<>(SALT);
+  private final Map<Subject, Detection> found = new SaltedMap<>(SALT);
   private boolean isRereading;
 
   private final LastFlows lastFlows = new LastFlows();
@@ -112,7 +112,7 @@ public final class Detectors {
   /** What was found since the last call and is news, each at its surest. Traces are held back. */
   public List<Entry> conclude() {
     var entries = new ArrayList<Entry>();
-    for (Finding finding : found.values()) {
+    for (Detection finding : found.values()) {
       if (finding.strength() != Strength.ALARM) {
         if (told.isNews(finding)) {
           secondLook.hold(finding);
@@ -157,7 +157,7 @@ public final class Detectors {
   public List<Entry> answerTheMesh(long nowMillis) {
     var entries = new ArrayList<Entry>();
     // Said again even if it was just said for a watch: only a word newer than a block can lift it.
-    for (Finding benign : vouching.releaseForBlocks(nowMillis)) {
+    for (Detection benign : vouching.releaseForBlocks(nowMillis)) {
       told.tell(benign);
       entries.add(benign.entry());
     }
@@ -174,7 +174,9 @@ public final class Detectors {
           alert.victim() == null || isOurs(alert.victim())
               ? alert.confidence()
               : Math.min(alert.confidence(), MOST_FORGEABLE_CONFIDENCE);
-      note(Finding.attack(suspect, alert.category(), confidence, Strength.ALARM, alert.atMillis()));
+      note(
+          Detection.attack(
+              suspect, alert.category(), confidence, Strength.ALARM, alert.atMillis()));
     }
   }
 
@@ -188,9 +190,9 @@ public final class Detectors {
     }
     if (flow.fate() == Fate.COMPLETED && networks.honeypots().covers(flow.destination())) {
       note(
-          Finding.attack(
+          Detection.attack(
               suspect, Category.OTHER, HONEYPOT_CONFIDENCE, Strength.ALARM, flow.atMillis()));
-      note(new Finding(Entry.confirmation(suspect, true), Strength.ALARM, flow.atMillis()));
+      note(new Detection(Entry.confirmation(suspect, true), Strength.ALARM, flow.atMillis()));
     }
     if (flow.fate().isSession() && Guesses.looksLikeOne(flow)) {
       boolean isProven = flow.fate() == Fate.COMPLETED && isOurs(flow.destination());
@@ -215,7 +217,7 @@ public final class Detectors {
     return !knowsHome || networks.home().covers(address) || networks.honeypots().covers(address);
   }
 
-  private void note(@Nullable Finding finding) {
+  private void note(@Nullable Detection finding) {
     if (finding == null) {
       return;
     }
@@ -229,11 +231,11 @@ public final class Detectors {
       }
     }
     if (isAlarm || confidence >= SecondLook.LEAST_CONFIDENCE) {
-      found.merge(finding.subject(), withCause(finding), Finding::orBetter);
+      found.merge(finding.subject(), withCause(finding), Detection::orBetter);
     }
   }
 
-  private Finding withCause(Finding finding) {
+  private Detection withCause(Detection finding) {
     if (causes == null || current == null) {
       return finding;
     }
@@ -241,14 +243,14 @@ public final class Detectors {
         current instanceof Alert && line != null
             ? line.substring(0, Math.min(line.length(), MAX_CAUSE_CHARS))
             : null;
-    return new Finding(
+    return new Detection(
         finding.entry(),
         finding.strength(),
         finding.atMillis(),
         new Cause(current, lineNumber, text));
   }
 
-  private Entry entryOf(Finding finding) {
+  private Entry entryOf(Detection finding) {
     if (causes != null && finding.cause() != null) {
       causes.caused(finding.entry(), finding.cause(), lastFlows.of(finding.entry().prefix()));
     }

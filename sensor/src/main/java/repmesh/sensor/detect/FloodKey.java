@@ -4,7 +4,7 @@ import repmesh.core.log.Category;
 import repmesh.core.log.Prefix;
 import repmesh.core.table.Salt;
 import repmesh.core.table.Salted;
-import repmesh.sensor.detect.Finding.Strength;
+import repmesh.sensor.detect.Detection.Strength;
 
 /** A prefix and the hash of what it sends to, with what all detectors of floods have in common. */
 record FloodKey(Prefix suspect, int target) implements Salted {
@@ -24,12 +24,12 @@ record FloodKey(Prefix suspect, int target) implements Salted {
     return salt.mix(suspect.hash(salt), target);
   }
 
-  Finding suspicion(long atMillis) {
-    return Finding.attack(
+  Detection suspicion(long atMillis) {
+    return Detection.attack(
         suspect, Category.DDOS, Suspicions.LEAST_CONFIDENCE, Strength.SPOOFABLE_TRACE, atMillis);
   }
 
-  Finding alarm(long atMillis) {
-    return Finding.attack(suspect, Category.DDOS, CONFIDENCE, Strength.ALARM, atMillis);
+  Detection alarm(long atMillis) {
+    return Detection.attack(suspect, Category.DDOS, CONFIDENCE, Strength.ALARM, atMillis);
   }
 }

@@ -3,7 +3,7 @@ package repmesh.sensor.detect;
 import java.util.Set;
 import repmesh.core.log.Category;
 import repmesh.core.log.Prefix;
-import repmesh.sensor.detect.Finding.Strength;
+import repmesh.sensor.detect.Detection.Strength;
 import repmesh.sensor.read.Flow;
 
 /** Finds prefixes that open many short sessions with services that ask for a password. */
@@ -72,12 +72,12 @@ final class Guesses {
         : payloadBytes >= LEAST_PLAIN_BYTES || flow.packets() >= DIALOGUE_PACKETS;
   }
 
-  Finding weigh(Prefix suspect, Flow flow) {
+  Detection weigh(Prefix suspect, Flow flow) {
     Tries tries = suspects.use(suspect);
     tries.add(0, flow.atMillis(), mostGuesses);
     int count = tries.countAt(flow.atMillis());
     Strength strength = count >= ALARM_GUESSES ? Strength.ALARM : whenWeak;
-    return Finding.attack(
+    return Detection.attack(
         suspect, Category.BRUTEFORCE, count * CONFIDENCE_PER_GUESS, strength, flow.atMillis());
   }
 }

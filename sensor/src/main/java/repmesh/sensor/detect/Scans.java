@@ -5,7 +5,7 @@ import static repmesh.sensor.detect.SensorSalt.SALT;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Category;
 import repmesh.core.log.Prefix;
-import repmesh.sensor.detect.Finding.Strength;
+import repmesh.sensor.detect.Detection.Strength;
 import repmesh.sensor.read.Flow;
 import repmesh.sensor.read.Flow.Fate;
 import repmesh.sensor.read.Ports;
@@ -48,7 +48,7 @@ final class Scans {
   private final LastSeen clients = new LastSeen();
 
   /** Takes any flow. */
-  @Nullable Finding weigh(Prefix suspect, Flow flow) {
+  @Nullable Detection weigh(Prefix suspect, Flow flow) {
     return switch (flow.fate()) {
       case CLAIMED, COMPLETED, PARTIAL, REPLY, ANSWERED -> {
         gotThrough(suspects.find(suspect), flow, flow.isSampled() ? SYNS_PER_OTHER_SAMPLE : 1);
@@ -87,7 +87,7 @@ final class Scans {
   }
 
   /** Datagrams that may have been answered count only in a pattern that no client has. */
-  private @Nullable Finding ofUnknownFate(Prefix suspect, Flow flow) {
+  private @Nullable Detection ofUnknownFate(Prefix suspect, Flow flow) {
     int port = flow.port();
     if (flow.samples() > TRIES_PER_TARGET || Ports.expectsSilence(port) || port == DNS) {
       return null;
@@ -102,7 +102,7 @@ final class Scans {
     return tried(suspect, flow, hostCounts ? target(flow) : port);
   }
 
-  private @Nullable Finding tried(Prefix suspect, Flow flow, int itsTarget) {
+  private @Nullable Detection tried(Prefix suspect, Flow flow, int itsTarget) {
     // At such a port, all hosts together are one target.
     int target = Ports.isOftenClosed(flow.port()) ? flow.port() : itsTarget;
     ScanEvidence evidence = suspects.use(suspect);
@@ -119,7 +119,7 @@ final class Scans {
       count = evidence.triesAt(flow.atMillis());
     }
     Strength strength = count >= TRIES ? Strength.ALARM : Strength.SPOOFABLE_TRACE;
-    return Finding.attack(
+    return Detection.attack(
         suspect, Category.SCAN, CONFIDENCE * count / TRIES, strength, flow.atMillis());
   }
 }

@@ -10,7 +10,7 @@ import java.util.SequencedSet;
 import repmesh.core.log.Prefix;
 import repmesh.core.table.SaltedMap;
 import repmesh.core.table.SaltedSet;
-import repmesh.sensor.detect.Finding.Strength;
+import repmesh.sensor.detect.Detection.Strength;
 
 /**
  * Holds the traces that are too weak to report, and lets one go when its prefix is watched.
@@ -29,7 +29,7 @@ public final class SecondLook {
   static final int ROOM = 20_000;
 
   private static final class Lane {
-    final SequencedMap<Prefix, Finding> held = new SaltedMap<>(SALT);
+    final SequencedMap<Prefix, Detection> held = new SaltedMap<>(SALT);
     final SequencedSet<Prefix> unasked = new SaltedSet<>(SALT);
     final SequencedSet<Prefix> due = new SaltedSet<>(SALT);
   }
@@ -37,9 +37,9 @@ public final class SecondLook {
   private final Lane proven = new Lane();
   private final Lane spoofable = new Lane();
   private final List<Lane> lanes = List.of(proven, spoofable);
-  private final Budget budget = new Budget(VERDICTS_PER_SECOND, BURST);
+  private final RateLimit budget = new RateLimit(VERDICTS_PER_SECOND, BURST);
 
-  synchronized void hold(Finding trace) {
+  synchronized void hold(Detection trace) {
     Lane lane = trace.strength() == Strength.TRACE ? proven : spoofable;
     Prefix prefix = trace.entry().prefix();
     if (lane.held.putLast(prefix, trace) == null) {
@@ -84,11 +84,11 @@ public final class SecondLook {
   }
 
   /** The traces of watched prefixes, as far as the budget goes. The rest wait. */
-  synchronized List<Finding> release(long nowMillis) {
-    var released = new ArrayList<Finding>();
+  synchronized List<Detection> release(long nowMillis) {
+    var released = new ArrayList<Detection>();
     for (Lane lane : lanes) {
       while (!lane.due.isEmpty()) {
-        Finding trace = requireNonNull(lane.held.get(lane.due.getFirst()));
+        Detection trace = requireNonNull(lane.held.get(lane.due.getFirst()));
         if (nowMillis - trace.atMillis() <= Tries.WINDOW_MILLIS) {
           if (!budget.take(nowMillis)) {
             return released;

@@ -51,7 +51,7 @@ final class SynFloods {
   }
 
   /** Takes a flow that was refused or aborted. */
-  @Nullable Finding weigh(Prefix suspect, Flow flow) {
+  @Nullable Detection weigh(Prefix suspect, Flow flow) {
     var key = new FloodKey(suspect, Scans.target(flow));
     Count count = counts.use(key);
     long ageMillis = Math.abs(flow.atMillis() - count.sinceMillis);

@@ -11,7 +11,7 @@ import repmesh.core.decision.Allowlist;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Prefix;
 import repmesh.core.table.SaltedSet;
-import repmesh.sensor.detect.Finding.Strength;
+import repmesh.sensor.detect.Detection.Strength;
 
 /**
  * Confirms as benign the partners that the mesh suspects. Thread-safe.
@@ -21,16 +21,16 @@ import repmesh.sensor.detect.Finding.Strength;
  */
 public final class Vouching {
   private final Allowlist partners;
-  private final QueueByLength watches = new QueueByLength(new Budget(10, 200), 1_000);
-  private final QueueByLength blocks = new QueueByLength(new Budget(50, 1_000), 10_000);
+  private final QueueByLength watches = new QueueByLength(new RateLimit(10, 200), 1_000);
+  private final QueueByLength blocks = new QueueByLength(new RateLimit(50, 1_000), 10_000);
 
   /** Prefix lengths take turns, so that a partner's many addresses do not hold up its networks. */
   private static final class QueueByLength {
     private final SequencedMap<Integer, SequencedSet<Prefix>> due = new LinkedHashMap<>();
-    private final Budget budget;
+    private final RateLimit budget;
     private final int roomPerLength;
 
-    QueueByLength(Budget budget, int roomPerLength) {
+    QueueByLength(RateLimit budget, int roomPerLength) {
       this.budget = budget;
       this.roomPerLength = roomPerLength;
     }
@@ -42,12 +42,12 @@ public final class Vouching {
       }
     }
 
-    synchronized List<Finding> release(long nowMillis) {
-      var released = new ArrayList<Finding>();
+    synchronized List<Detection> release(long nowMillis) {
+      var released = new ArrayList<Detection>();
       while (!due.isEmpty() && budget.take(nowMillis)) {
         var turn = due.pollFirstEntry();
         Entry benign = Entry.confirmation(turn.getValue().removeFirst(), false);
-        released.add(new Finding(benign, Strength.ALARM, nowMillis));
+        released.add(new Detection(benign, Strength.ALARM, nowMillis));
         if (!turn.getValue().isEmpty()) {
           due.put(turn.getKey(), turn.getValue());
         }
@@ -75,11 +75,11 @@ public final class Vouching {
   }
 
   /** What is due for watches. */
-  List<Finding> release(long nowMillis) {
+  List<Detection> release(long nowMillis) {
     return watches.release(nowMillis);
   }
 
-  List<Finding> releaseForBlocks(long nowMillis) {
+  List<Detection> releaseForBlocks(long nowMillis) {
     return blocks.release(nowMillis);
   }
 }

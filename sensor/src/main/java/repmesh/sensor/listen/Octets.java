@@ -3,7 +3,7 @@ package repmesh.sensor.listen;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import repmesh.core.log.Prefix;
-import repmesh.sensor.read.Addresses;
+import repmesh.sensor.read.AddressParser;
 
 /** Reads in network order. Running out of bytes is always a {@link BufferUnderflowException}. */
 final class Octets {
@@ -41,7 +41,7 @@ final class Octets {
   }
 
   static Prefix v6(ByteBuffer in) {
-    return Addresses.ofV6(in.getLong(), in.getLong());
+    return AddressParser.ofV6(in.getLong(), in.getLong());
   }
 
   static void skip(ByteBuffer in, long length) {

@@ -19,7 +19,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.decision.Allowlist;
 import repmesh.core.log.Prefix;
-import repmesh.sensor.read.Addresses;
+import repmesh.sensor.read.AddressParser;
 
 /**
  * Empties a UDP socket on a thread of its own, since routers send in bursts and the kernel's buffer
@@ -105,7 +105,7 @@ public final class Receiver implements Closeable {
     try {
       while (true) {
         var from = (InetSocketAddress) next(buffer.clear());
-        Prefix sender = Addresses.of(from.getAddress());
+        Prefix sender = AddressParser.of(from.getAddress());
         if (!exporters.covers(sender)) {
           lastUnlisted = sender;
           unlisted.incrementAndGet();

@@ -116,7 +116,7 @@ final class EveAlerts {
   private static boolean wasAskedForByName(Row row, Ends ends) {
     return Stream.of("http.hostname", "tls.sni")
         .flatMap(field -> Stream.ofNullable(row.find(field)))
-        .anyMatch(name -> !Objects.equals(Addresses.parse(name), ends.server()));
+        .anyMatch(name -> !Objects.equals(AddressParser.parse(name), ends.server()));
   }
 
   private static boolean answersAnAttack(Rule rule, boolean isServerTheVictim) {

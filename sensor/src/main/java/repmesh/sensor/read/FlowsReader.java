@@ -30,7 +30,7 @@ public final class FlowsReader implements LogReader {
   private final Sampling sampling;
   private final Consumer<String> caveats;
   private Csv csv = Csv.COMMAS;
-  private Columns columns = new Columns(HEADER, Csv.COMMAS::cells, Map.of());
+  private TableHeader columns = new TableHeader(HEADER, Csv.COMMAS::cells, Map.of());
   private @Nullable String header;
 
   /** False if commas in an added column, which an attacker may fill, would move the others. */
@@ -89,7 +89,7 @@ public final class FlowsReader implements LogReader {
 
   private void readHeader(String line) {
     csv = Csv.like(line);
-    columns = new Columns(line, csv::cells, Map.of());
+    columns = new TableHeader(line, csv::cells, Map.of());
     header = line;
     mayHaveMore = columns.beginWith(KNOWN) && mayEndInFreeText();
     hasFreeText = !KNOWN.containsAll(columns.names());

@@ -48,10 +48,10 @@ final class NfdumpLayouts {
           "bytes");
 
   /** What {@code -o 'fmt:%tsr,%td,%pr,%sa,%sp,%da,%dp,%flg,%pkt,%byt'} gives in every version. */
-  private static final Columns PINNED = columns("ts,td,pr,sa,sp,da,dp,flg,ipkt,ibyt");
+  private static final TableHeader PINNED = columns("ts,td,pr,sa,sp,da,dp,flg,ipkt,ibyt");
 
   /** What {@code -o csv} begins with up to version 1.7.4. */
-  private static final Columns CSV = columns("ts,te,td,sa,da,sp,dp,pr,flg,fwd,stos,ipkt,ibyt");
+  private static final TableHeader CSV = columns("ts,te,td,sa,da,sp,dp,pr,flg,fwd,stos,ipkt,ibyt");
 
   private static final Pattern TWO_DATES = Pattern.compile("\\d{4}-[^,]*,\\d{4}-");
   private static final Pattern CSV_HEADER =
@@ -95,7 +95,7 @@ final class NfdumpLayouts {
   private static final int MAX_OBJECT_CHARS = 16_384;
 
   private final StringBuilder object = new StringBuilder();
-  private @Nullable Columns named;
+  private @Nullable TableHeader named;
   private @Nullable String header;
 
   @Nullable String header() {
@@ -122,7 +122,7 @@ final class NfdumpLayouts {
       return false;
     }
     if (!isNumeric && CSV_HEADER.matcher(line).find()) {
-      Columns columns = columns(line);
+      TableHeader columns = columns(line);
       named = columns;
       header = line;
       BadLine.requireColumns(
@@ -144,8 +144,8 @@ final class NfdumpLayouts {
     return (TWO_DATES.matcher(line).lookingAt() ? CSV : PINNED).row(line);
   }
 
-  private static Columns columns(String header) {
-    return new Columns(header, Csv.like(header)::cells, SYNONYMS);
+  private static TableHeader columns(String header) {
+    return new TableHeader(header, Csv.like(header)::cells, SYNONYMS);
   }
 
   /** An object has no others inside it, so the first line that closes one ends it. */

@@ -78,7 +78,7 @@ interface Row {
 
   default Prefix address(String name) {
     String text = text(name);
-    Prefix address = Addresses.parse(text);
+    Prefix address = AddressParser.parse(text);
     if (address == null) {
       throw BadLine.of(name, text, "an IP address");
     }

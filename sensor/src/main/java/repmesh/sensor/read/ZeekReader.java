@@ -22,7 +22,7 @@ final class ZeekReader implements LogReader {
   private final ZeekConnections connections;
   private final Proxies proxies;
   private final Times times = new Times(ZoneOffset.UTC);
-  private @Nullable Columns columns;
+  private @Nullable TableHeader columns;
   private @Nullable String header;
 
   ZeekReader(ZeekConnections connections, Proxies proxies) {
@@ -36,7 +36,7 @@ final class ZeekReader implements LogReader {
       if (line.startsWith(FIELDS)) {
         header = line;
         columns =
-            new Columns(
+            new TableHeader(
                 line.substring(FIELDS.length()),
                 text -> Arrays.asList(text.split("\t", -1)),
                 Map.of());

@@ -15,7 +15,7 @@ final class Delivery {
   /** How one try ended. A status of 0 is no answer. */
   record Answer(int status, String detail, long retryAfterMillis) {}
 
-  final Batch batch;
+  final OutgoingBatch batch;
 
   /** Whether forged packets could have caused it. */
   final boolean isForgeable;
@@ -25,7 +25,7 @@ final class Delivery {
   private long pauseMillis;
   private long dueMillis;
 
-  Delivery(Batch batch) {
+  Delivery(OutgoingBatch batch) {
     this.batch = batch;
     this.isForgeable = Boolean.TRUE.equals(batch.forgeable());
   }

@@ -22,7 +22,7 @@ public final class Printout implements Outlet {
 
   @Override
   public void add(List<Entry> entries, @Nullable Bookmark after) {
-    entries.forEach(entry -> out.println(Batch.json(entry)));
+    entries.forEach(entry -> out.println(OutgoingBatch.json(entry)));
   }
 
   @Override

@@ -25,7 +25,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** What a sensor keeps between runs, replaced whole. Only one sensor can have it open. */
 final class StateFile implements Closeable {
   /** Whatever was found before the bookmark is acknowledged, or among the batches. */
-  record State(@Nullable Bookmark bookmark, List<Batch> batches) {}
+  record State(@Nullable Bookmark bookmark, List<OutgoingBatch> batches) {}
 
   private final Path file;
   private final FileChannel lock;

@@ -61,7 +61,7 @@ class LogrotateTest {
   @MethodSource({"modes", "otherPlacesAndCompressors"})
   void aSensorThatKeepsUpOrFallsBehindReadsEachLineOnce(String mode) throws Exception {
     write();
-    try (Feed feed = open()) {
+    try (LineSource feed = open()) {
       for (int behind : List.of(1, 3, 1)) {
         drain(feed);
         for (int i = 0; i < behind; i++) {
@@ -86,7 +86,7 @@ class LogrotateTest {
         rotate(mode);
       }
       write();
-      try (Feed feed = open()) {
+      try (LineSource feed = open()) {
         drain(feed);
       }
     }
@@ -97,7 +97,7 @@ class LogrotateTest {
   @Test
   void aFileThatIsMovedToAnotherFolderIsReadToItsEnd() throws Exception {
     write();
-    try (Feed feed = open()) {
+    try (LineSource feed = open()) {
       drain(feed);
       write();
       rotate("create;olddir old;createolddir");
@@ -115,7 +115,8 @@ class LogrotateTest {
         rotate("create;compress;olddir " + elsewhere);
       }
       write();
-      try (Feed feed = Feed.open(log(), elsewhere, false, false, bookmark, notes::add)) {
+      try (LineSource feed =
+          LineSource.open(log(), elsewhere, false, false, bookmark, notes::add)) {
         drain(feed);
       }
     }
@@ -123,11 +124,11 @@ class LogrotateTest {
     assertThat(notes).isEmpty();
   }
 
-  private Feed open() throws IOException {
-    return Feed.open(log(), false, bookmark, notes::add);
+  private LineSource open() throws IOException {
+    return LineSource.open(log(), false, bookmark, notes::add);
   }
 
-  private void drain(Feed feed) throws Exception {
+  private void drain(LineSource feed) throws Exception {
     for (Lines lines = feed.next(); lines != null; lines = feed.next()) {
       if (!lines.isReplay()) {
         read.addAll(lines.texts());

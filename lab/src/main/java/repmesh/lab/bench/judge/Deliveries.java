@@ -11,7 +11,7 @@ import repmesh.lab.bench.recording.Latencies;
 import repmesh.lab.bench.recording.Recording.Fate;
 import repmesh.lab.bench.recording.Recording.Setback;
 import repmesh.lab.bench.recording.Terms;
-import repmesh.lab.reference.Reference;
+import repmesh.lab.reference.TraceReference;
 import repmesh.lab.traffic.Event;
 import repmesh.lab.traffic.Sensor;
 import repmesh.lab.traffic.Trace;
@@ -46,7 +46,7 @@ final class Deliveries {
   private final List<Sensor> sensors;
   private final Terms terms;
   private final Outages outages;
-  private final Reference reference;
+  private final TraceReference reference;
 
   /** Only those with setbacks, which are few. */
   private final Int2ObjectMap<Lane> lanes = new Int2ObjectOpenHashMap<>();
@@ -58,7 +58,7 @@ final class Deliveries {
   private long unacknowledged;
   private long throttled;
 
-  Deliveries(Trace trace, Terms terms, Outages outages, Reference reference) {
+  Deliveries(Trace trace, Terms terms, Outages outages, TraceReference reference) {
     this.trace = trace;
     this.sensors = trace.sensors();
     this.terms = terms;

@@ -12,8 +12,8 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import repmesh.core.log.Prefix;
 import repmesh.lab.bench.judge.Findings.Breach;
-import repmesh.lab.bench.judge.Hearing.Court;
-import repmesh.lab.bench.judge.Hearing.Witnessed;
+import repmesh.lab.bench.judge.PrefixJudge.Context;
+import repmesh.lab.bench.judge.PrefixJudge.PrefixView;
 import repmesh.lab.bench.recording.Problems;
 import repmesh.lab.bench.recording.Recording;
 import repmesh.lab.bench.recording.Recording.BlocksWhenFresh;
@@ -21,8 +21,8 @@ import repmesh.lab.bench.recording.Recording.View;
 import repmesh.lab.bench.recording.Terms;
 import repmesh.lab.bench.recording.Timeline;
 import repmesh.lab.reference.Bar;
-import repmesh.lab.reference.Reference;
 import repmesh.lab.reference.Ruling;
+import repmesh.lab.reference.TraceReference;
 import repmesh.lab.traffic.Trace;
 
 /** Holds the recordings of a run against the reference. */
@@ -37,7 +37,7 @@ public final class Judge {
       Findings all,
       SortedMap<String, Findings> byTag,
       Deliveries deliveries,
-      Credibility credibility,
+      WeightBounds credibility,
       List<String> broken) {}
 
   private final Trace trace;
@@ -61,32 +61,33 @@ public final class Judge {
    */
   public Judgement judge(long clockErrorMillis) {
     var outages = new Outages(gather(Recording::outages), trace, terms.threshold());
-    var credibility = new Credibility(trace, terms, gather(Recording::opinions));
-    Reference reference = reference(credibility);
+    var credibility = new WeightBounds(trace, terms, gather(Recording::opinions));
+    TraceReference reference = reference(credibility);
     var deliveries = new Deliveries(trace, terms, outages, reference);
     deliveries.play(gather(Recording::setbacks));
     long endMillis = recordings.stream().mapToLong(Recording::endMillis).max().orElseThrow();
     List<BlocksWhenFresh> lists = gather(Recording::blocksWhenFresh);
-    hear(new Court(terms, outages, lists, endMillis, clockErrorMillis), reference.rulings());
+    judgePrefixes(
+        new Context(terms, outages, lists, endMillis, clockErrorMillis), reference.rulings());
     return new Judgement(all, byTag, deliveries, credibility, broken(deliveries));
   }
 
-  private void hear(Court court, Map<Prefix, Ruling> rulings) {
+  private void judgePrefixes(Context context, Map<Prefix, Ruling> rulings) {
     Set<String> shown = ConcurrentHashMap.newKeySet();
     views.parallelStream()
         .flatMap(view -> Stream.concat(Stream.of(view.changes()), view.apart().stream()))
         .forEach(changes -> shown.addAll(changes.keySet()));
     // Nearly all prefixes are never allowed and never shown, and then every view tells the same.
-    List<Witnessed> anyView = witnessed("").subList(0, 1);
+    List<PrefixView> anyView = viewsOf("").subList(0, 1);
     List.copyOf(rulings.keySet()).parallelStream()
         .forEach(prefix -> {
           Ruling ruling = Objects.requireNonNull(rulings.get(prefix));
           String name = prefix.toString();
-          boolean matters = shown.remove(name) || ruling.phases(court.endMillis()).size() > 1;
+          boolean matters = shown.remove(name) || ruling.phases(context.endMillis()).size() > 1;
           if (terms.judged().test(prefix)) {
             Findings ofTag = byTag.computeIfAbsent(ruling.label().tag(), _ -> new Findings());
-            List<Witnessed> seen = matters ? witnessed(name) : anyView;
-            new Hearing(court, name, ruling, seen, List.of(all, ofTag)).hold();
+            List<PrefixView> seen = matters ? viewsOf(name) : anyView;
+            new PrefixJudge(context, name, ruling, seen, List.of(all, ofTag)).judge();
           }
         });
     shown.stream()
@@ -95,10 +96,10 @@ public final class Judge {
   }
 
   /** A verdict near the end of its life, or a block near the end of its hold, may go either way. */
-  private Reference reference(Credibility credibility) {
+  private TraceReference reference(WeightBounds credibility) {
     int seats = trace.seatCount();
     double threshold = terms.threshold();
-    return new Reference(
+    return new TraceReference(
         new Bar(seats, threshold, shortened(terms.lifeMillis()), credibility::atLeast),
         new Bar(
             seats,
@@ -112,15 +113,15 @@ public final class Judge {
     return Math.max(millis / 2, millis - Terms.DEADLINE_MILLIS);
   }
 
-  private List<Witnessed> witnessed(String prefix) {
-    var seen = new ArrayList<Witnessed>();
+  private List<PrefixView> viewsOf(String prefix) {
+    var seen = new ArrayList<PrefixView>();
     for (View view : views) {
       Timeline together = timeline(view.changes(), prefix);
       Timeline enforced = timeline(view.enforced(), prefix);
       boolean isApart = together.steps().length == 0 && !view.apart().isEmpty();
       for (int i = 0; i < Math.max(1, view.apart().size()); i++) {
         Timeline own = isApart ? timeline(view.apart().get(i), prefix) : together;
-        seen.add(new Witnessed(view.sensors().get(i), own, enforced));
+        seen.add(new PrefixView(view.sensors().get(i), own, enforced));
       }
     }
     return seen;

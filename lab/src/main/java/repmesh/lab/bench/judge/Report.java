@@ -161,7 +161,7 @@ public final class Report {
     json.set("mean", mean);
   }
 
-  private void putReporters(Trace trace, List<Recording> parts, Credibility credibility) {
+  private void putReporters(Trace trace, List<Recording> parts, WeightBounds credibility) {
     List<Sensor> sensors = trace.sensors();
     List<Sensor> liars = trace.liars();
     json.put("liars", liars.size());

@@ -10,7 +10,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Writes a history, a JSON object to a line, and is its clock. Thread-safe. */
 public final class Recorder implements AutoCloseable {
-  private static final ObjectWriter JSON = JsonMapper.shared().writerFor(Event.class);
+  private static final ObjectWriter JSON = JsonMapper.shared().writerFor(HistoryEvent.class);
 
   private final long startNanos = System.nanoTime();
   private final Path file;
@@ -25,7 +25,7 @@ public final class Recorder implements AutoCloseable {
     return (System.nanoTime() - startNanos) / 1_000_000;
   }
 
-  public void add(Event event) {
+  public void add(HistoryEvent event) {
     try {
       out.write(JSON.writeValueAsString(event) + "\n");
     } catch (IOException e) {

@@ -20,7 +20,7 @@ public record Setup(
     long patienceMillis,
     int mayLose,
     boolean timesOutages)
-    implements Event {
+    implements HistoryEvent {
 
   public enum Mode {
     /** The check started the mesh, is its only client, and knows every fault. */

@@ -13,9 +13,9 @@ import repmesh.lab.reference.Bar;
  */
 final class OwedLifts {
   private final Setup setup;
-  private final Faults faults;
+  private final FaultHistory faults;
 
-  OwedLifts(Setup setup, Faults faults) {
+  OwedLifts(Setup setup, FaultHistory faults) {
     this.setup = setup;
     this.faults = faults;
   }
@@ -26,7 +26,8 @@ final class OwedLifts {
    * @param amplyCleared from when the clears need no liar
    */
   long owedFrom(long cleared, long amplyCleared) {
-    long quorumPercent = Math.round(100 * (setup.threshold() + Ballots.MARGIN) * setup.seats());
+    long quorumPercent =
+        Math.round(100 * (setup.threshold() + ExpectedBlocks.MARGIN) * setup.seats());
     return Math.min(
         first(cleared, doubtful -> 100 * doubtful < quorumPercent),
         first(
@@ -36,14 +37,14 @@ final class OwedLifts {
   private long first(long from, LongPredicate allows) {
     return LongStream.concat(
             LongStream.of(from), faults.all().stream().mapToLong(fault -> fault.to() + 1))
-        .filter(at -> from <= at && at < Fault.NEVER && allows.test(mostDoubtful(at)))
+        .filter(at -> from <= at && at < FaultSpan.NEVER && allows.test(mostDoubtful(at)))
         .min()
-        .orElse(Fault.NEVER);
+        .orElse(FaultSpan.NEVER);
   }
 
   /** The most seats that lie or are harmed at once, while a lift that begins then may take. */
   private long mostDoubtful(long from) {
-    return LongStream.concat(LongStream.of(from), faults.all().stream().mapToLong(Fault::from))
+    return LongStream.concat(LongStream.of(from), faults.all().stream().mapToLong(FaultSpan::from))
         .filter(at -> from <= at && at <= from + setup.patienceMillis())
         .map(at ->
             IntStream.range(0, setup.nodes().size())

@@ -1,0 +1,294 @@
+package repmesh.lab.bench.judge;
+
+import static repmesh.lab.bench.recording.Timeline.NEVER;
+
+import java.util.List;
+import java.util.function.Consumer;
+import repmesh.lab.bench.judge.Findings.Breach;
+import repmesh.lab.bench.judge.Outages.Span;
+import repmesh.lab.bench.recording.Recording.BlocksWhenFresh;
+import repmesh.lab.bench.recording.Terms;
+import repmesh.lab.bench.recording.Timeline;
+import repmesh.lab.bench.recording.Timeline.Showing;
+import repmesh.lab.reference.Phase;
+import repmesh.lab.reference.Phase.Block;
+import repmesh.lab.reference.Ruling;
+
+/** Holds what the nodes showed of one prefix against the reference's ruling on it. */
+final class PrefixJudge {
+  private static final long UNSEEN = -1;
+
+  /**
+   * One view of the prefix.
+   *
+   * @param sensor any of the view's nodes, since their outages are the same
+   */
+  record PrefixView(int sensor, Timeline timeline, Timeline enforced) {}
+
+  /**
+   * What is the same for every prefix.
+   *
+   * @param clockErrorMillis how far the drivers' clocks may be apart
+   */
+  record Context(
+      Terms terms,
+      Outages outages,
+      List<BlocksWhenFresh> lists,
+      long endMillis,
+      long clockErrorMillis) {}
+
+  /**
+   * How long a change took to reach everyone, or {@link #UNSEEN} if there were no such nodes.
+   *
+   * @param connectedMillis for the nodes that were connected when it was decided
+   * @param returnedMillis for the others, from when each was connected again
+   * @param lastSensor the node that took longest, or another of its driver's
+   */
+  private record Spread(long connectedMillis, long returnedMillis, int lastSensor) {
+    long worstMillis() {
+      return Math.max(connectedMillis, returnedMillis);
+    }
+  }
+
+  private final Context context;
+  private final String prefix;
+  private final Ruling ruling;
+  private final List<PrefixView> views;
+  private final List<Findings> findings;
+
+  /**
+   * @param findings each of these is told all that is found
+   */
+  PrefixJudge(
+      Context context,
+      String prefix,
+      Ruling ruling,
+      List<PrefixView> views,
+      List<Findings> findings) {
+    this.context = context;
+    this.prefix = prefix;
+    this.ruling = ruling;
+    this.views = views;
+    this.findings = findings;
+  }
+
+  void judge() {
+    List<Phase> phases = ruling.phases(context.endMillis());
+    Block settled = Block.FORBIDDEN;
+    for (int i = 0; i < phases.size(); i++) {
+      Phase phase = phases.get(i);
+      long untilMillis = i + 1 < phases.size() ? phases.get(i + 1).fromMillis() : NEVER;
+      if (i == 0) {
+        checkUnblocked(phase, untilMillis);
+      } else if (phase.block() == Block.OWED) {
+        checkBlock(phase, untilMillis, settled != Block.OWED);
+      } else if (phase.block() == Block.FORBIDDEN) {
+        checkLift(phase, untilMillis);
+      }
+      checkLists(i > 0 && phase.block() == Block.FORBIDDEN ? owedLift(phase) : phase, untilMillis);
+      settled = phase.block() == Block.ALLOWED ? settled : phase.block();
+    }
+    if (phases.getLast().block() == Block.ALLOWED && !agreeAtEnd()) {
+      breach(Breach.DISAGREEMENTS, phases.getLast());
+    }
+    if (ruling.firstSeenMillis() >= 0) {
+      boolean anywhere =
+          views.stream().anyMatch(v -> v.timeline().first(0, PrefixJudge::any) != NEVER);
+      boolean everywhere = views.stream().allMatch(v -> first(v, 0, Showing.ALL) != NEVER);
+      tell(found -> found.count(ruling.label().truth(), anywhere, everywhere));
+    }
+  }
+
+  /** A node that says fresh may lack the last 10 s, and nothing older. */
+  private void checkLists(Phase phase, long untilMillis) {
+    for (BlocksWhenFresh list : context.lists()) {
+      if (phase.block() != Block.ALLOWED
+          && phase.fromMillis() + Terms.DEADLINE_MILLIS + context.clockErrorMillis()
+              < list.fromMillis()
+          && list.untilMillis() + context.clockErrorMillis() < untilMillis
+          && list.prefixes().contains(prefix) != (phase.block() == Block.OWED)) {
+        breach(Breach.WRONG_WHEN_FRESH, phase);
+      }
+    }
+  }
+
+  /** No outage excuses a block that no quorum can have asked for yet. */
+  private void checkUnblocked(Phase phase, long untilMillis) {
+    long allowedMillis = untilMillis == NEVER ? NEVER : untilMillis - context.clockErrorMillis();
+    if (views.stream()
+        .anyMatch(view -> view.timeline().first(0, PrefixJudge::any) < allowedMillis)) {
+      breach(Breach.FALSE_BLOCKS, phase);
+    }
+  }
+
+  /**
+   * @param isNew false if the block was owed before, and only in doubt since
+   */
+  private void checkBlock(Phase phase, long untilMillis, boolean isNew) {
+    Spread spread = spread(phase, untilMillis, Showing.ALL);
+    boolean inWarmUp = phase.fromMillis() < context.terms().timedFromMillis();
+    if (spread.worstMillis() == NEVER) {
+      breach(Breach.MISSING_BLOCKS, phase, spread.lastSensor());
+    } else if (spread.worstMillis() > Terms.DEADLINE_MILLIS && !inWarmUp) {
+      breach(Breach.LATE_BLOCKS, phase, spread.lastSensor());
+    }
+    if (strays(phase, untilMillis, Showing.ALL)) {
+      breach(Breach.FALSE_LIFTS, phase);
+    }
+    if (isNew) {
+      time(phase, spread);
+    }
+  }
+
+  private void time(Phase phase, Spread spread) {
+    if (spread.returnedMillis() != UNSEEN) {
+      tell(found -> found.afterOutage.add(spread.returnedMillis()));
+    }
+    long millis = spread.returnedMillis() == NEVER ? NEVER : spread.connectedMillis();
+    if (millis == UNSEEN) {
+      return;
+    }
+    if (phase.postponed()) {
+      tell(found -> found.afterOutage.add(millis));
+    } else if (!context.terms().isTimed(phase.fromMillis())) {
+      tell(found -> found.untimed.add(millis));
+    } else {
+      long waitMillis =
+          millis == NEVER ? NEVER : phase.fromMillis() + millis - ruling.firstSeenMillis();
+      long enforcedMillis = Math.min(millis, enforcedMillis(phase));
+      tell(found -> {
+        found.timed(phase.fromMillis(), millis);
+        found.timesLast.merge(spread.lastSensor(), 1L, Long::sum);
+        found.toEnforce.add(enforcedMillis);
+        found.fromFirstSighting.add(waitMillis);
+        found.early += millis == 0 ? 1 : 0;
+      });
+    }
+  }
+
+  /** Until every node enforced it, as a block or as {@code local}. No promise is judged by this. */
+  private long enforcedMillis(Phase phase) {
+    long lastMillis =
+        views.stream()
+            .mapToLong(view -> view.enforced().first(phase.fromMillis(), Showing.ALL::equals))
+            .max()
+            .orElse(NEVER);
+    return lastMillis == NEVER ? NEVER : lastMillis - phase.fromMillis();
+  }
+
+  /** The lift from when it may wait no longer. */
+  private Phase owedLift(Phase lift) {
+    return new Phase(
+        context.outages().liftOwedFrom(lift.fromMillis(), ruling.amplyClearedMillis()),
+        lift.block(),
+        lift.postponed());
+  }
+
+  private void checkLift(Phase phase, long untilMillis) {
+    Spread spread = spread(owedLift(phase), untilMillis, Showing.NONE);
+    if (spread.worstMillis() > Terms.DEADLINE_MILLIS) {
+      breach(Breach.LATE_LIFTS, phase, spread.lastSensor());
+    }
+    if (strays(phase, untilMillis, Showing.NONE)) {
+      breach(Breach.FALSE_BLOCKS, phase);
+    }
+    if (spread.connectedMillis() != UNSEEN && context.terms().isTimed(phase.fromMillis())) {
+      tell(found -> found.timedLift(phase.fromMillis(), spread.connectedMillis()));
+    }
+  }
+
+  /** A node that goes out before the deadline counts for as long as it had waited by then. */
+  private Spread spread(Phase phase, long untilMillis, Showing goal) {
+    long connectedMillis = UNSEEN;
+    long returnedMillis = UNSEEN;
+    int lastSensor = 0;
+    for (PrefixView view : views) {
+      long fromMillis = phase.fromMillis();
+      while (fromMillis < untilMillis) {
+        Span outage =
+            context.outages().next(view.sensor(), fromMillis).orElse(new Span(NEVER, NEVER));
+        if (outage.fromMillis() <= fromMillis) {
+          fromMillis = outage.untilMillis();
+          continue;
+        }
+        long shownMillis = first(view, fromMillis, goal);
+        long excusedMillis = Math.min(outage.fromMillis(), untilMillis);
+        boolean excused =
+            excusedMillis < shownMillis && excusedMillis - fromMillis <= Terms.DEADLINE_MILLIS;
+        long endMillis = excused ? excusedMillis : shownMillis;
+        long millis = endMillis == NEVER ? NEVER : endMillis - fromMillis;
+        if (millis > Math.max(connectedMillis, returnedMillis)) {
+          lastSensor = view.sensor();
+        }
+        if (fromMillis == phase.fromMillis()) {
+          connectedMillis = Math.max(connectedMillis, millis);
+        } else {
+          returnedMillis = Math.max(returnedMillis, millis);
+        }
+        fromMillis = excused ? excusedMillis : NEVER;
+      }
+    }
+    return new Spread(connectedMillis, returnedMillis, lastSensor);
+  }
+
+  /**
+   * Whether a connected node that had got it right went wrong again. When quorums contend, news of
+   * the last phase may still arrive until the deadline.
+   */
+  private boolean strays(Phase phase, long untilMillis, Showing goal) {
+    long graceMillis = ruling.isContested() ? Terms.DEADLINE_MILLIS : 0;
+    long limitMillis = untilMillis == NEVER ? NEVER : untilMillis - context.clockErrorMillis();
+    for (PrefixView view : views) {
+      long atMillis = first(view, phase.fromMillis(), goal);
+      atMillis = Math.max(atMillis, phase.fromMillis() + graceMillis);
+      while (atMillis < limitMillis) {
+        long wrongMillis = view.timeline().first(atMillis, showing -> showing != goal);
+        if (wrongMillis >= limitMillis) {
+          break;
+        }
+        long backMillis = context.outages().connectedFrom(view.sensor(), wrongMillis);
+        if (backMillis == wrongMillis) {
+          return true;
+        }
+        atMillis = backMillis + Terms.DEADLINE_MILLIS;
+      }
+    }
+    return false;
+  }
+
+  private boolean agreeAtEnd() {
+    List<Showing> last = views.stream().map(view -> view.timeline().at(NEVER)).distinct().toList();
+    return last.size() <= 1 && !last.contains(Showing.SOME);
+  }
+
+  private static long first(PrefixView view, long fromMillis, Showing goal) {
+    return view.timeline().first(fromMillis, showing -> showing == goal);
+  }
+
+  private static boolean any(Showing showing) {
+    return showing != Showing.NONE;
+  }
+
+  private void breach(Breach breach, Phase phase) {
+    breach(breach, phase, "");
+  }
+
+  private void breach(Breach breach, Phase phase, int sensor) {
+    breach(breach, phase, views.size() == 1 ? "" : ", on the host of sensor-" + sensor);
+  }
+
+  private void breach(Breach breach, Phase phase, String where) {
+    String example =
+        "%s (%s, from %d ms%s)".formatted(prefix, ruling.label().tag(), phase.fromMillis(), where);
+    tell(found -> found.add(breach, phase.fromMillis(), example));
+  }
+
+  private void tell(Consumer<Findings> what) {
+    for (Findings found : findings) {
+      // Prefixes are judged on many threads.
+      synchronized (found) {
+        what.accept(found);
+      }
+    }
+  }
+}

@@ -1,0 +1,197 @@
+package repmesh.sensor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import repmesh.sensor.detect.Networks;
+import repmesh.sensor.follow.LineSource;
+import repmesh.sensor.read.Format;
+import repmesh.sensor.report.DurableOutbox;
+import repmesh.sensor.report.NodeApi;
+import repmesh.sensor.report.Printout;
+
+class SensorPipelineTest {
+  private static final String SCAN =
+      "[{\"prefix\":\"198.51.100.0/24\",\"stance\":\"attack\",\"category\":\"scan\",\"confidence\":0.7}]";
+
+  @TempDir Path folder;
+
+  private final StandInNode node;
+  private final List<String> notes = new ArrayList<>();
+
+  SensorPipelineTest() throws IOException {
+    node = new StandInNode();
+  }
+
+  @AfterEach
+  void stopTheNode() {
+    node.close();
+  }
+
+  @Test
+  void nothingOfAFlowButTheVerdictLeavesTheSensor() throws Exception {
+    append(
+        probes("198.51.100.77", 0, 25) + probes("198.18.7.77", 0, 16) + probes("192.0.2.77", 0, 3));
+    run();
+    assertThat(node.posts()).extracting(StandInNode.Request::body).containsExactly(SCAN);
+    assertThat(node.requests())
+        .extracting(StandInNode.Request::path)
+        .isSubsetOf(
+            "/v1/verdicts",
+            "/v1/policy?unless=",
+            "/v1/events?states=block,watch,limit,early",
+            "/v1/suspicions",
+            "/v1/prefixes/198.18.7.0/24");
+    assertThat(
+            node.requests().stream().map(StandInNode.Request::whole).collect(Collectors.joining()))
+        .contains("Bearer token")
+        .doesNotContain(".77", "203.0.113", "192.0.2", "refused", "9876543");
+  }
+
+  @Test
+  void aSecondRunPostsNothingTwiceEvenIfTheScanGoesOn() throws Exception {
+    append(probes("198.51.100.77", 0, 25));
+    assertThat(run().records()).isEqualTo(25);
+    append(probes("198.51.100.77", 25, 25));
+    assertThat(run().records()).isEqualTo(25);
+    assertThat(node.logged()).containsExactly(SCAN);
+  }
+
+  @Test
+  void aLastingAttackIsToldAgainAfterFiveMinutesHoweverOftenTheSensorStarts() throws Exception {
+    long beganMillis = System.currentTimeMillis() - 400_000;
+    for (int minute = 0; minute <= 6; minute++) {
+      append(
+          probes("198.51.100.77", 25 * minute, 25)
+              .replaceAll("(?m)^\\d+", String.valueOf(beganMillis + minute * 60_000L)));
+      run();
+      assertThat(node.logged()).as("minute %d", minute).hasSize(minute < 5 ? 1 : 2);
+    }
+  }
+
+  @Test
+  void soItIsIfTheSavedTimesAreLostAtEachStart() throws Exception {
+    long beganMillis = System.currentTimeMillis() - 400_000;
+    for (int minute = 0; minute <= 5; minute++) {
+      append(
+          probes("198.51.100.77", 25 * minute, 25)
+              .replaceAll("(?m)^\\d+", String.valueOf(beganMillis + minute * 60_000L)));
+      Files.deleteIfExists(folder.resolve("state.told"));
+      run();
+      assertThat(node.logged()).as("minute %d", minute).hasSize(minute < 5 ? 1 : 2);
+    }
+  }
+
+  @Test
+  void orIfTheyAreLostOnceAndTheFirstAlarmIsRotatedAway() throws Exception {
+    long beganMillis = System.currentTimeMillis() - 400_000;
+    for (int minute = 0; minute <= 6; minute++) {
+      append(
+          probes("198.51.100.77", 25 * minute, 25)
+              .replaceAll("(?m)^\\d+", String.valueOf(beganMillis + minute * 60_000L)));
+      run();
+      assertThat(node.logged()).as("minute %d", minute).hasSize(minute < 5 ? 1 : 2);
+      if (minute == 0) {
+        Files.delete(folder.resolve("state.told"));
+      }
+      Files.move(log(), folder.resolve("flows.csv-2027010" + minute));
+    }
+  }
+
+  @Test
+  void aLineThatItsWriterHasNotFinishedIsLeftForTheNextRun() throws Exception {
+    String scan = probes("198.51.100.77", 0, 20);
+    append(scan.substring(0, scan.length() - 30));
+    assertThat(run().records()).isEqualTo(19);
+    append(scan.substring(scan.length() - 30));
+
+    assertThat(run().records()).isEqualTo(1);
+    assertThat(node.logged()).containsExactly(SCAN);
+    assertThat(notes).singleElement().asString().contains("left for the next run");
+  }
+
+  @Test
+  void aScanThatStraddlesARestartIsFound() throws Exception {
+    append("src,dst,dst_port,state,at_ms\n");
+    for (int run = 0; run < 2; run++) {
+      assertThat(node.logged()).isEmpty();
+      for (int i = 0; i < 10; i++) {
+        append(
+            "198.51.100.77,203.0.113.9,%d,refused,%d\n"
+                .formatted(10 * run + i, System.currentTimeMillis()));
+      }
+      run();
+    }
+    assertThat(node.logged()).containsExactly(SCAN);
+  }
+
+  @Test
+  void aBadLineIsCountedOnceAndReportedWithItsNumberAndTheRestGoesOn() throws Exception {
+    append(probes("198.51.100.77", 0, 10) + "torn\n\n" + probes("198.51.100.77", 10, 10));
+    assertThat(run().badLines()).isEqualTo(1);
+    append("torn\n");
+    assertThat(run().badLines()).isEqualTo(1);
+    assertThat(notes)
+        .containsExactly(
+            "line 11 is skipped: it has 1 fields, not 8",
+            "line 23 is skipped: it has 1 fields, not 8");
+    assertThat(node.logged()).containsExactly(SCAN);
+  }
+
+  @Test
+  void aByteOrderMarkIsNoPartOfTheFirstLine() throws Exception {
+    append("\uFEFF" + probes("198.51.100.77", 0, 20));
+    assertThat(run().badLines()).isZero();
+    assertThat(node.logged()).containsExactly(SCAN);
+  }
+
+  @Test
+  void oldRecordsArePrintedByADryRunAndNeverPosted() throws Exception {
+    append(probes("198.51.100.77", 0, 25).replaceAll("(?m)^\\d+", "1700000000000"));
+    assertThat(run().oldRecords()).isEqualTo(25);
+    assertThat(node.posts()).isEmpty();
+    assertThat(notes).anyMatch(note -> note.contains("time zone"));
+
+    var printed = new StringWriter();
+    new SensorPipeline(Networks.usual(), new Printout(new PrintWriter(printed)), notes::add)
+        .dryRun(new RecordSource.Log(Format.FLOWS, LineSource.open(log(), false, null)));
+    assertThat("[" + printed.toString().strip() + "]").isEqualTo(SCAN);
+  }
+
+  private Figures run() throws IOException, InterruptedException {
+    NodeApi api = node.api();
+    try (var outbox = new DurableOutbox(api, folder.resolve("state"), notes::add)) {
+      LineSource feed = LineSource.open(log(), null, false, false, outbox.bookmark(), notes::add);
+      return new SensorPipeline(Networks.usual(), outbox, notes::add)
+          .run(new RecordSource.Log(Format.FLOWS, feed), api, true);
+    }
+  }
+
+  private static String probes(String source, int firstPort, int count) {
+    return IntStream.range(firstPort, firstPort + count)
+        .mapToObj(port ->
+            "%d,%s,203.0.113.9,%d,refused,1,9876543,0\n"
+                .formatted(System.currentTimeMillis(), source, port))
+        .collect(Collectors.joining());
+  }
+
+  private Path log() {
+    return folder.resolve("flows.csv");
+  }
+
+  private void append(String text) throws IOException {
+    Files.writeString(log(), text, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+  }
+}
