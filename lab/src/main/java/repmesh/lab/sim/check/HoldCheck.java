@@ -183,9 +183,8 @@ final class HoldCheck implements Watcher {
   }
 
   private boolean hasQuorum(Machine machine, Prefix prefix) {
-    boolean mayBlock = reference.mayBlock(prefix, rostersSince(prefix));
-    if (mayBlock) {
-      return mayBlock;
+    if (reference.mayBlock(prefix, rostersSince(prefix))) {
+      return true;
     }
     // A weight may have risen since the last look.
     reference.weighAs(machine);
