@@ -99,10 +99,12 @@ class DailyCommandsIT {
     assertThat(json(1, report, list)).isEqualTo(receipt);
     assertThat(at(2, report, list).succeeds().err()).contains("1800/1800");
     at(4, report, list).succeeds();
+    // A page has at most 1,000 of them, so only more pages make the proof longer.
+    at(3, report + " --confidence 0.6", list).succeeds();
     soonBlockedAt(MESH.nodes(), attackers);
 
     Path proof = folder.resolve("proof.json");
-    soonAt(List.of(MESH.node(0)), node -> assertThat(support(node, "10.1.0.5/32")).isEqualTo(0.4));
+    soonAt(List.of(MESH.node(0)), node -> assertThat(support(node, "10.1.0.5/32")).isEqualTo(0.5));
     at(0, "why 10.1.0.5 --proof %s", proof).succeeds();
     assertThat(Files.size(proof)).as("more than is sent at once").isGreaterThan(32 << 10);
     verify(proof).succeeds();
@@ -126,8 +128,11 @@ class DailyCommandsIT {
     at(5, "report --file %s", list).succeeds();
     List.of(0, 1, 2)
         .forEach(node -> at(node, "confirm --outcome benign --file %s", list).succeeds());
+    // A node counts the errors first. The weight follows once the debt is certified.
     within(Mesh.PROMISED)
-        .until(() -> json(3, "reporters sensor-5").get("wrong_recently").asInt() == 40);
+        .until(
+            () -> json(3, "reporters sensor-5"),
+            row -> row.get("wrong_recently").asInt() == 40 && row.get("discredited").asBoolean());
 
     assertThat(at(3, "reporters").out().lines().skip(1).findFirst().orElseThrow())
         .containsPattern("^sensor-5 .* discredited .*wrong verdicts");
