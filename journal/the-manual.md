@@ -18,9 +18,10 @@ That gave about 25,500 words in 22 pages, of which the protocol has 4,500. Pages
 - The threat model said that the kindest opinions of a reporter are dropped as well as the harshest. The code drops only the harshest.
 - The page on enforcers said that a large mesh keeps most evidence on disk, which only an earlier core did.
 - The page on commands said that a block that has ended is not explained, though `why --at` does that, and that `verify` must be told the verdict life, which it takes from the roster.
+- The arena was said to have 17 attacks, and has 16.
 - The list of files lacked `ID.policy` and `history/`.
 - Item 66 of the promise list said that four features "are not to be built", all of which exist.
 
 ## What it costs
 
-A rare case now takes a second look, in `details/`. Nobody has measured whether a newcomer gets on faster.
+A rare case now takes a second look, in `details/` or at that commit. Nobody has measured whether a newcomer gets on faster.
