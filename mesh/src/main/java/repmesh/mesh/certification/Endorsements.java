@@ -131,6 +131,9 @@ final class Endorsements {
         each.unsettled.set(index);
       } else if (finding instanceof Finding.Quorum) {
         refusals++;
+      } else if (!(finding instanceof Finding.Debt)) {
+        // Nothing waits for the other kinds, and a later turn claims them again.
+        each.undecided.clear(index);
       }
     }
     if (each.news > newsBefore) {
