@@ -5,6 +5,7 @@
   check.py directed                 the scenarios of directed.py, which the suite leaves out
   check.py operations               those of operations.py: rollouts, rosters and outages
   check.py theft                    those of theft.py, which are aimed at the logs
+  check.py features                 those of features.py: the policy, late outcomes, first sight, history and the fleet
   check.py list                     the scenarios
   check.py top-up slow              some scenarios
   check.py judge OUT/top-up-*       judges kept records again; --prefix P shows all that is known of P
@@ -31,12 +32,13 @@ from pathlib import Path
 sys.dont_write_bytecode = True
 os.environ["PYTHONDONTWRITEBYTECODE"] = "1"
 import directed
+import features
 import judge
 import operations
 import plant
 import theft
+from history import load
 from scenarios import SCENARIOS, Play
-from amended_judge import AmendedJudge
 
 HERE = Path(__file__).resolve().parent
 DEFAULTS = dict(nodes=20, sites=5, liars=-1, tricks="", seed=1, seconds=130, life=600, hold=3600, rate=20.0, post_every=0.5, confirm_every=3.0,
@@ -108,7 +110,7 @@ def run_all(plans, options, scratch):
 
 def report(folder):
     try:
-        findings = AmendedJudge(judge.load(folder)).run()
+        findings = judge.Judge(load(folder)).run()
     except Exception:  # the other runs must still be reported
         findings = judge.Findings()
         findings.broken.append(traceback.format_exc())
@@ -134,13 +136,13 @@ def main():
     if verb == "list":
         return print("\n".join(f"{name:22} {play.__doc__}" for name, (play, _) in SCENARIOS.items()))
     if verb == "plant":
-        return plant.prove([judge.load(folder) for folder in rest])
+        return plant.prove([load(folder) for folder in rest])
     if verb == "judge" and options.prefix:
-        return AmendedJudge(judge.load(rest[0])).explain(options.prefix)
+        return judge.Judge(load(rest[0])).explain(options.prefix)
     if verb == "judge":
         results = [report(folder) for folder in rest]
     else:
-        if stage := {"directed": directed.Directed, "operations": operations.Operations, "theft": theft.Theft}.get(verb):
+        if stage := {"directed": directed.Directed, "operations": operations.Operations, "theft": theft.Theft, "features": features.Features}.get(verb):
             options.words = [name for name, (script, _) in reversed(SCENARIOS.items()) if getattr(script, "stage", Play) is stage
                              and not getattr(script, "is_long", False)]
         if unknown := set(options.words) - set(SCENARIOS):

@@ -11,7 +11,7 @@ import time
 from asyncio import gather, sleep
 from pathlib import Path
 
-from judge import load
+from history import load
 from scenarios import DUE, GAP, Play, lasting, scenario
 from wire import PEER_PORT, from_json, verdict
 
@@ -143,9 +143,7 @@ class Directed(Play):
             print(*orders, sep="\n", file=node.process.stdin, flush=True)
 
     def fork(self, node):
-        """No page of the third core is empty, so both hold one entry. It is recorded as a request whose outcome is unknown."""
-        if self.plan.core == 2:
-            return self.command_all([node], "fork")
+        """No page is empty, so both hold one entry. It is recorded as a request whose outcome is unknown."""
         prefix = self.record.unique()
         self.record.write("post", t=self.now(), id=prefix, node=node.i, keyed=False, entries=[verdict(prefix, category="other")])
         self.record.write("send", t=self.now(), id=prefix)

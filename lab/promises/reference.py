@@ -31,6 +31,14 @@ def quorum_time(votes, bar, life):
     return -INF
 
 
+def most_liars(seats):
+    return (len(seats) - 1) // 5
+
+
+def wide_majority(seats):
+    return (len(seats) + most_liars(seats)) // 2 + 1
+
+
 def tenth_up(t):
     return t if t == INF else math.ceil(t * 10) / 10
 
@@ -41,7 +49,7 @@ class Reference:
     def __init__(self, votes, run):
         self.votes, self.run = votes, run
         possible = {stance: self.possible(stance) for stance in ("attack", "clear")}
-        certain = {stance: self.certain(stance) for stance in ("attack", "clear")}
+        certain = {"attack": self.certain_attacks(), "clear": self.certain_clears()}
         lasts = run.life + run.hold
         self.may_block_from = next((t for t, _ in possible["attack"]), INF)
         self.may_clear_from = next((t for t, _ in possible["clear"]), INF)
@@ -81,9 +89,9 @@ class Reference:
                 steps.append((t, best))
         return steps
 
-    def certain(self, stance):
+    def certain_attacks(self):
         """Steps (due from, earliest certain time of a quorum), under every roster that may have been in force meanwhile."""
-        votes, steps = [vote for vote in self.votes if vote.stance == stance and vote.truthful and vote.reachable < INF], []
+        votes, steps = [vote for vote in self.votes if vote.stance == "attack" and vote.truthful and vote.reachable < INF], []
         for t in sorted({tenth_up(vote.reachable) for vote in votes} | {roster["t1"] + 1.1 for roster in self.run.rosters[1:]}):
             live = [v for v in votes if v.reachable <= t < v.sent + self.run.life - DUE - SKEW]
             best = min(quorum_time([(v.sent, v.acked + SKEW, v.node, v.hundredths * self.run.least_weight[v.node]) for v in live if v.node in roster["seats"]],
@@ -92,6 +100,34 @@ class Reference:
             if best > (steps[-1][1] if steps else -INF):
                 steps.append((t + DUE, best))
         return steps
+
+    def certain_clears(self):
+        """The same, by items 32 and 33: only the clear quorums that need no liar or that nobody can have outdone."""
+        clears = [vote for vote in self.votes if vote.stance == "clear" and vote.truthful and vote.reachable < INF]
+        if not clears:
+            return []
+        run, owed, steps = self.run, [], []
+        for t in sorted({tenth_up(vote.reachable) for vote in clears} | {roster["t1"] + 1.1 for roster in run.rosters[1:]}):
+            live = [(v.sent, v.acked + SKEW, v.node, v.hundredths * run.least_weight[v.node]) for v in clears if v.reachable <= t < v.sent + run.life - DUE - SKEW]
+            for when in {t} | {back for back in run.returns if back > t}:  # a lift that waits stays owed, however long that takes
+                owed.append((when, min(self.lifting(live, when, roster["seats"]) for roster in run.rosters_in(t - 1, when + DUE + 2))))
+        for t, best in sorted(owed):
+            if best > (steps[-1][1] if steps else -INF):
+                steps.append((t + DUE, best))
+        return steps
+
+    def lifting(self, live, t, seats):
+        """The time of the newest quorum of those clears that must lift in the 10 s from `t`."""
+        clears = [vote for vote in live if vote[2] in seats]
+        bare, away = quorum_time(clears, 21 * len(seats), self.run.life), self.run.out_of_reach(t, t + DUE) & seats
+        against = dict.fromkeys(away, 100)
+        for vote in self.votes:
+            if vote.stance == "attack" and vote.node in seats and vote.acked + SKEW >= bare and vote.sent < t + DUE:
+                against[vote.node] = max(vote.hundredths, against.get(vote.node, 0))
+        if sum(against.values()) < 21 * len(seats):
+            return bare
+        is_wide = len(seats - away) >= wide_majority(seats)
+        return quorum_time(clears, 21 * len(seats) + 100 * most_liars(seats), self.run.life) if is_wide else -INF
 
     def holds(self, state, t0, t1):
         return any(start <= t0 and t1 < end for start, end in self.spans[state])
