@@ -17,10 +17,17 @@ record PastReasons(Explanation why, PastState past) {
     out.writeStringProperty("summary", summary());
   }
 
-  /** Only a node that was fresh can say that a prefix was not blocked. */
+  /**
+   * Only a node that was fresh can say that a prefix was not blocked. One without a record cannot
+   * say that it was either, since the policy forgets its expired allows.
+   */
   private boolean isKnown() {
     State state = why.subject().state();
-    return past.condition() == Condition.FRESH || (state != State.NONE && state != State.WATCH);
+    return switch (past.condition()) {
+      case FRESH -> true;
+      case STALE -> state != State.NONE && state != State.WATCH;
+      case SYNCING -> false;
+    };
   }
 
   private String summary() {
@@ -34,9 +41,10 @@ record PastReasons(Explanation why, PastState past) {
       case SYNCING ->
           sentences.add(
               "This node has no record of that time: it was down, or was wiped since, or the time is too long ago."
-                  + (isKnown()
-                      ? " It learnt of the block later, and cannot tell whether an allow overrode it."
-                      : " Ask another node."));
+                  + (why.subject().state() == State.BLOCK
+                      ? " It has since learnt that the mesh had a block then, but not whether an allow overrode it."
+                      : "")
+                  + " Ask another node.");
     }
     past.listed().stream()
         .filter(rule -> rule.network().contains(why.subject().asked()))

@@ -81,6 +81,15 @@ final class PastDecisionsTest {
   }
 
   @Test
+  void aNodeThatWasDownCannotRuleOutAnAllowOverABlockThatItLearntLater() {
+    String path = "/v1/why/192.0.2.1?at=" + after;
+    Served.await(
+        "the block",
+        () -> mesh.client(2).read(path).get("summary").asString().contains("had a block then"));
+    assertThat(mesh.client(2).read(path).get("state").asString()).isEqualTo("unknown");
+  }
+
+  @Test
   void theProofHoldsForThatTimeAndNoOther() {
     String proof = untilDone(0, during + "&proof=true").body();
     assertThat(check(proof)).matches(shown -> shown.quorum() && shown.claimsBlock());
