@@ -13,6 +13,7 @@ import repmesh.lab.bench.recording.Recording.BlocksWhenFresh;
 import repmesh.lab.bench.recording.Recording.Fate;
 import repmesh.lab.bench.recording.Recording.Outage;
 import repmesh.lab.bench.recording.Recording.Setback;
+import repmesh.lab.bench.recording.Timeline;
 import repmesh.lab.traffic.Label;
 import tools.jackson.databind.JsonNode;
 
@@ -201,6 +202,20 @@ class JudgeTest {
     assertKept();
     assertThat(figure("max_ms")).isEqualTo(30);
     assertThat(figure("after_outage/max_ms")).isEqualTo(1_000);
+  }
+
+  @Test
+  void aWipedNodeThatNeverTurnsFreshFailsTheRunButLiftsNothing() {
+    accuse();
+    run.showEverywhere(true, 1_030);
+    run.outages.add(new Outage(APART, 20_000, 30_000));
+    run.show(APART, false, 50_000);
+    assertBroken("false_lifts");
+
+    run.outages.set(0, new Outage(APART, 20_000, Timeline.NEVER));
+    assertThat(figure("false_lifts")).isZero();
+    assertThat(run.judge(false).path("ok").asBoolean()).isFalse();
+    assertThat(run.judge(false).path("broken").toString()).contains("never came back");
   }
 
   @Test

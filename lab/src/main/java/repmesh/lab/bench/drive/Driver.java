@@ -20,6 +20,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import repmesh.core.log.Prefix;
 import repmesh.lab.bench.recording.Course;
 import repmesh.lab.bench.recording.Problems;
@@ -149,10 +150,12 @@ final class Driver implements AutoCloseable {
       compareLists();
       int audited =
           audit(load, isAmongOthers || drivesAll() ? List.copyOf(seats.keySet()) : List.of());
+      // So that a late block can be traced to its node, and to what that node called itself.
+      List<Outage> unwell = Stream.concat(outages.stream(), course.notFresh().stream()).toList();
       return new Recording(
           local.stream().map(Sensor::number).toList(),
           endMillis,
-          watchers.isEmpty() ? List.of() : List.of(sightings.view(outages)),
+          watchers.isEmpty() ? List.of() : List.of(sightings.view(unwell)),
           outages,
           // In a trace from elsewhere, a cut may keep an acknowledged verdict from a fresh node.
           terms.benchmark() ? faults.blocksWhenFresh() : List.of(),

@@ -15,6 +15,7 @@ import repmesh.lab.bench.recording.Problems;
 import repmesh.lab.bench.recording.Recording.BlocksWhenFresh;
 import repmesh.lab.bench.recording.Recording.Outage;
 import repmesh.lab.bench.recording.Terms;
+import repmesh.lab.bench.recording.Timeline;
 import repmesh.lab.cluster.Api;
 import repmesh.lab.cluster.Cluster;
 import repmesh.lab.cluster.ClusterException;
@@ -189,12 +190,13 @@ final class FaultPlayer implements AutoCloseable {
             0, Math.min(lastEndMillis, trace.lengthMillis() + OVERRUN_MILLIS) - clock.millis());
     var api = cluster.api(seat.name());
     BooleanSupplier isFresh = () -> api.probe().equals(Optional.of("fresh"));
-    if (!clock.await(isFresh, faultsLeftMillis + RECOVERY_MILLIS)) {
+    boolean isBack = clock.await(isFresh, faultsLeftMillis + RECOVERY_MILLIS);
+    if (!isBack) {
       problems.add(seat.name() + " was not fresh 2 minutes after the last fault");
       // It is still out. To hold it to blocks now would report a slow node as a wrong one.
-      clock.await(isFresh, Math.max(0, trace.lengthMillis() - clock.millis()));
+      isBack = clock.await(isFresh, Math.max(0, trace.lengthMillis() - clock.millis()));
     }
-    outages.add(new Outage(seat.number(), fromMillis, clock.millis()));
+    outages.add(new Outage(seat.number(), fromMillis, isBack ? clock.millis() : Timeline.NEVER));
     if (seat.isHonest()) {
       listBlocksIfFresh(api);
     }

@@ -18,6 +18,7 @@ import repmesh.lab.bench.recording.Course.SiteLink;
 import repmesh.lab.bench.recording.Recording;
 import repmesh.lab.bench.recording.Recording.Usage;
 import repmesh.lab.bench.recording.Terms;
+import repmesh.lab.bench.recording.Timeline;
 import repmesh.lab.traffic.Fault;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -54,11 +55,16 @@ final class CourseFigures {
       Report.put(row, "from_s", fault.atMillis() / 1000.0);
       Report.put(row, "until_s", fault.endMillis() / 1000.0);
       Long fresh = freshMillis.get(fault);
-      Report.put(
-          row, "to_fresh_s", fresh == null ? Double.NaN : (fresh - fault.endMillis()) / 1000.0);
+      Report.put(row, "to_fresh_s", fresh == null ? Double.NaN : secondsAfter(fault, fresh));
       row.setAll(
           report.delaysBetween(fault.atMillis() - AROUND_MILLIS, fault.atMillis() + AROUND_MILLIS));
     }
+  }
+
+  private static double secondsAfter(Fault fault, long millis) {
+    return millis == Timeline.NEVER
+        ? Double.POSITIVE_INFINITY
+        : (millis - fault.endMillis()) / 1000.0;
   }
 
   void putStretches(ObjectNode into, Findings findings) {

@@ -137,6 +137,15 @@ public final class Judge {
     var problems = new Problems();
     gather(Recording::problems).forEach(problems::add);
     broken.addAll(problems.list());
+    long lost =
+        gather(Recording::outages).stream()
+            .filter(outage -> outage.untilMillis() == Timeline.NEVER)
+            .map(Recording.Outage::sensor)
+            .distinct()
+            .count();
+    if (lost > 0) {
+      broken.add(lost + " of the nodes never came back, so their later blocks are not judged");
+    }
     if (terms.benchmark() && deliveries.unacknowledged() > 0) {
       broken.add(deliveries.unacknowledged() + " honest entries were never acknowledged");
     }

@@ -103,8 +103,8 @@ final class PrefixJudge {
   private void checkLists(Phase phase, long untilMillis) {
     for (BlocksWhenFresh list : context.lists()) {
       if (phase.block() != Block.ALLOWED
-          && phase.fromMillis() + Terms.DEADLINE_MILLIS + context.clockErrorMillis()
-              < list.fromMillis()
+          && phase.fromMillis()
+              < list.fromMillis() - Terms.DEADLINE_MILLIS - context.clockErrorMillis()
           && list.untilMillis() + context.clockErrorMillis() < untilMillis
           && list.prefixes().contains(prefix) != (phase.block() == Block.OWED)) {
         breach(Breach.WRONG_WHEN_FRESH, phase);
@@ -250,7 +250,7 @@ final class PrefixJudge {
         if (backMillis == wrongMillis) {
           return true;
         }
-        atMillis = backMillis + Terms.DEADLINE_MILLIS;
+        atMillis = backMillis == NEVER ? NEVER : backMillis + Terms.DEADLINE_MILLIS;
       }
     }
     return false;

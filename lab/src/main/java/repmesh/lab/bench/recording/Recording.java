@@ -61,7 +61,11 @@ public record Recording(
         problems);
   }
 
-  /** A span in which a node was dead, paused or cut off, or had not yet recovered from that. */
+  /**
+   * A span in which a node was dead, paused or cut off, or had not yet recovered from that.
+   *
+   * @param untilMillis {@link Timeline#NEVER} if it did not recover, which fails the run
+   */
   public record Outage(int sensor, long fromMillis, long untilMillis) {}
 
   /**
