@@ -11,6 +11,7 @@
 7. **The same again,** with congestion told by the age of the news, and one pull at a time on each link.
 8. **300 nodes on 100 machines.** Is what still breaks only a lack of CPU in a cold JVM, or does it break with two cores a node too?
 9. **1,000 nodes on 225 machines,** for four minutes, which is what is left to spend. How long does a block take to the last of them, what do a node and the links between sites cost, and does a site that was killed catch up?
+10. **Two small machines.** Does one unattended sequence start a run, wait for its end, fetch its records and release the machines?
 
 ## Method
 
