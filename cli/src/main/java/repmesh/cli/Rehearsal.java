@@ -9,10 +9,12 @@ import repmesh.lab.cluster.Layout;
 
 /**
  * Takes a tiny mesh through its usual work, with the JVM flags that are its arguments. {@code
- * scripts/class-cache} runs it to learn which classes a node loads.
+ * scripts/class-cache} runs it to learn which classes and methods a node uses.
  */
 public final class Rehearsal {
-  private static final int POSTS = 3;
+  /** With as many confirmations, enough for all that a post runs to be compiled. */
+  private static final int POSTS = 20;
+
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 
   private Rehearsal() {}
