@@ -123,7 +123,8 @@ public final class Api implements AutoCloseable {
     Events events = backing.events();
     Enforcement enforcement = backing.enforcement();
     List<Route> routes = new ArrayList<>();
-    routes.addAll(new LogRoutes(core, answers, metrics::acknowledged).routes());
+    routes.addAll(
+        new LogRoutes(core, answers, metrics::acknowledged, server::gatherRequests).routes());
     routes.addAll(new DecisionRoutes(core, events, streams, answers).routes());
     routes.addAll(new StatusRoutes(core, threshold, enforcers, sensors, answers).routes());
     routes.add(new WhyRoute(core, backing.history(), answers).route());

@@ -48,8 +48,11 @@ final class LogRoutes {
   private final CompletableFuture<LogId> ownId;
   private final Budget answers;
   private final LongConsumer acknowledgedInNanos;
+  private final Runnable gatherRequests;
 
-  LogRoutes(CoreCalls core, Budget answers, LongConsumer acknowledgedInNanos) {
+  LogRoutes(
+      CoreCalls core, Budget answers, LongConsumer acknowledgedInNanos, Runnable gatherRequests) {
+    this.gatherRequests = gatherRequests;
     this.core = core;
     this.ownId = core.ask(node -> LogId.of(node.status().self()));
     this.answers = answers;
@@ -68,6 +71,7 @@ final class LogRoutes {
     String key = idempotencyKey(request);
     long startNanos = System.nanoTime();
     var unmatched = new ArrayList<Entry>();
+    gatherRequests.run();
     return core.<Outcome>awaitUnhurried(
             (node, done) -> {
               if (!entries.getFirst().kind().isVerdict()) {

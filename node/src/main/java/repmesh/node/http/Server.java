@@ -21,10 +21,12 @@ import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import repmesh.node.logbook.Logbook;
+import repmesh.node.net.CpuWait;
 import repmesh.node.net.Lobby;
 
 /** The API's thread, its listening sockets and its connections. */
@@ -32,6 +34,9 @@ import repmesh.node.net.Lobby;
 public // Timers and channels end with the thread.
 final class Server implements Executor, AutoCloseable {
   private static final Logbook LOG = Logbook.of(Server.class);
+
+  /** A shorter rest would only add a wake-up. */
+  private static final long LEAST_REST_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final EventLoopGroup group =
       new MultiThreadIoEventLoopGroup(
@@ -49,9 +54,12 @@ final class Server implements Executor, AutoCloseable {
   /** Those whose last token may only read. */
   private final Set<Connection> readers = new LinkedHashSet<>();
 
+  private final CpuWait cpuWait = new CpuWait();
+  private final Semaphore tasksHanded = new Semaphore(0);
   private final Limits limits;
   private final Budget requests;
   private final Budget readersRequests;
+  private boolean isRestDue;
 
   public Server(Limits limits) {
     this.limits = limits;
@@ -112,6 +120,18 @@ final class Server implements Executor, AutoCloseable {
     loop.scheduleWithFixedDelay(survivor, millis, millis, TimeUnit.MILLISECONDS);
   }
 
+  /**
+   * Where cores are short, lets further requests gather in the sockets once those at hand are read.
+   * A task from another thread ends that, so no answer waits. Call on this thread.
+   */
+  public void gatherRequests() {
+    if (!isRestDue && cpuWait.restNanos(System.nanoTime()) >= LEAST_REST_NANOS) {
+      isRestDue = true;
+      tasksHanded.drainPermits();
+      loop.schedule(this::rest, 0, TimeUnit.NANOSECONDS);
+    }
+  }
+
   public int connectionCount() {
     return connections.size();
   }
@@ -120,6 +140,9 @@ final class Server implements Executor, AutoCloseable {
   public void execute(Runnable task) {
     try {
       loop.execute(task);
+      if (tasksHanded.availablePermits() == 0) {
+        tasksHanded.release();
+      }
     } catch (RejectedExecutionException _) {
       // The core outlives the API, and may answer a client whose connection has been closed.
     }
@@ -133,6 +156,15 @@ final class Server implements Executor, AutoCloseable {
       group.shutdownGracefully(0, 1, TimeUnit.SECONDS);
     });
     group.terminationFuture().awaitUninterruptibly(2, TimeUnit.SECONDS);
+  }
+
+  private void rest() {
+    isRestDue = false;
+    try {
+      tasksHanded.tryAcquire(cpuWait.restNanos(System.nanoTime()), TimeUnit.NANOSECONDS);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   private void accept(

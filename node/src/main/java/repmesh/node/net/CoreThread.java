@@ -18,8 +18,8 @@ import repmesh.node.logbook.Logbook;
  * otherwise sleeps until the time that the last turn asked for.
  *
  * <p>Turns keep a beat. Each starts with cold caches, so on a busy node a few full turns cost much
- * less than one for each message. The beat slows as turns take longer, as they do on a crowded
- * machine or in code that is not compiled yet.
+ * less than one for each message. The beat slows as turns take longer, as they do in code that is
+ * not compiled yet, and as the thread waits longer for a CPU.
  */
 public final class CoreThread implements Executor, AutoCloseable {
   private static final Logbook LOG = Logbook.of(CoreThread.class);
@@ -40,6 +40,7 @@ public final class CoreThread implements Executor, AutoCloseable {
   private final Consumer<Throwable> fatal;
   private final AtomicInteger hurriedTasks = new AtomicInteger();
 
+  private final CpuWait cpuWait = new CpuWait();
   private LongSupplier turn = () -> Long.MAX_VALUE;
   private long beatNanos;
   private long usualTurnNanos;
@@ -145,7 +146,7 @@ public final class CoreThread implements Executor, AutoCloseable {
       usualTurnNanos += (tookNanos - usualTurnNanos) / 16;
       if (!turnIsDue && alarmMillis > uptimeMillis()) {
         long slowedNanos = Math.min(TURNS_PER_BEAT * usualTurnNanos, LONGEST_BEAT_NANOS);
-        restUntil(startNanos + Math.max(beatNanos, slowedNanos));
+        restUntil(startNanos + Math.max(beatNanos, slowedNanos) + cpuWait.restNanos(startNanos));
       }
       return;
     }
