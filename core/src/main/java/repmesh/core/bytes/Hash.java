@@ -2,8 +2,6 @@ package repmesh.core.bytes;
 
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.security.Provider;
-import java.security.Security;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +10,7 @@ public record Hash(long a, long b, long c, long d) {
   public static final Hash NONE = new Hash(0, 0, 0, 0);
 
   /** To go through the providers takes longer than to hash a page. */
-  private static final Provider PROVIDER = Security.getProviders("MessageDigest.SHA-256")[0];
+  private static final MessageDigest UNUSED = lookUp();
 
   public static Hash of(byte[] bytes) {
     return read(new ByteReader(digest().digest(bytes)));
@@ -21,7 +19,15 @@ public record Hash(long a, long b, long c, long d) {
   /** For bytes that come a piece at a time. */
   public static MessageDigest digest() {
     try {
-      return MessageDigest.getInstance("SHA-256", PROVIDER);
+      return (MessageDigest) UNUSED.clone();
+    } catch (CloneNotSupportedException _) {
+      return lookUp();
+    }
+  }
+
+  private static MessageDigest lookUp() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("every Java runtime has SHA-256", e);
     }

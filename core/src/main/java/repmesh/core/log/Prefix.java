@@ -3,7 +3,6 @@ package repmesh.core.log;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.net.Inet6Address;
 import java.util.ArrayList;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -19,10 +18,7 @@ import repmesh.core.table.Salted;
  */
 public record Prefix(boolean v6, long high, long low, int length)
     implements Comparable<Prefix>, Salted {
-  private static final String OCTET = "(0|[1-9][0-9]{0,2})";
-  private static final Pattern V4 = Pattern.compile(String.join("\\.", OCTET, OCTET, OCTET, OCTET));
   private static final Pattern V6 = Pattern.compile("[0-9a-fA-F:]{2,39}");
-  private static final Pattern LENGTH = Pattern.compile(OCTET);
 
   /** The first prefix of each {@link #shape}. */
   private static final Prefix[] SHAPES =
@@ -62,11 +58,10 @@ public record Prefix(boolean v6, long high, long low, int length)
   /** Parses a network of any width, as in an allowlist. */
   public static Prefix parseAnyLength(String text) {
     int slash = text.indexOf('/');
+    int length = smallNumber(text, slash + 1, text.length());
     ByteReader.require(
-        slash > 0 && LENGTH.matcher(text.substring(slash + 1)).matches(),
-        "a prefix is written address/length, such as 198.51.100.0/24");
+        slash > 0 && length >= 0, "a prefix is written address/length, such as 198.51.100.0/24");
     String address = text.substring(0, slash);
-    int length = Integer.parseInt(text.substring(slash + 1));
     return address.contains(":") ? parseV6(address, length) : parseV4(address, length);
   }
 
@@ -209,15 +204,31 @@ public record Prefix(boolean v6, long high, long low, int length)
   }
 
   private static Prefix parseV4(String text, int length) {
-    Matcher octets = V4.matcher(text);
-    ByteReader.require(octets.matches(), "not an IP address");
     int address = 0;
-    for (int i = 1; i <= 4; i++) {
-      int octet = Integer.parseInt(octets.group(i));
-      ByteReader.require(octet <= 255, "not an IP address");
+    for (int i = 0, from = 0; i < 4; i++) {
+      int end = i < 3 ? text.indexOf('.', from) : text.length();
+      int octet = smallNumber(text, from, end);
+      ByteReader.require(octet >= 0 && octet <= 255, "not an IP address");
       address = address << 8 | octet;
+      from = end + 1;
     }
     return v4(address, length);
+  }
+
+  /** One to three digits with no leading zero, or else -1. A pattern is several times slower. */
+  private static int smallNumber(String text, int from, int end) {
+    if (end <= from || end - from > 3 || (end - from > 1 && text.charAt(from) == '0')) {
+      return -1;
+    }
+    int number = 0;
+    for (int i = from; i < end; i++) {
+      int digit = text.charAt(i) - '0';
+      if (digit < 0 || digit > 9) {
+        return -1;
+      }
+      number = 10 * number + digit;
+    }
+    return number;
   }
 
   private static Prefix parseV6(String text, int length) {

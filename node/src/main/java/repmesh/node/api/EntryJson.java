@@ -112,6 +112,10 @@ public final class EntryJson {
     if (confidence < 0 || confidence > 1) {
       throw Problem.badField("confidence", "must be from 0 to 1, not " + confidence);
     }
+    int nearest = (int) Math.round(confidence * Entry.CERTAIN);
+    if (nearest / (double) Entry.CERTAIN == confidence) {
+      return nearest;
+    }
     return BigDecimal.valueOf(confidence)
         .setScale(2, RoundingMode.HALF_UP)
         .movePointRight(2)
