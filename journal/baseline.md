@@ -22,7 +22,7 @@ The column gathers runs of that commit and of those just before it. Its own rig 
 
 ## The first version
 
-Commit `a9f2c44`, tag `baseline`. It tells every verdict, at a fixed pace. Later versions are timed
+Commit `a9f2c44`. It tells every verdict, at a fixed pace. Later versions are timed
 against it, by the definitions in `docs/benchmark.md`.
 
     ./repmesh bench burst --nodes 100 --json

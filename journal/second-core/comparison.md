@@ -4,7 +4,7 @@
 [the benchmark](../../docs/benchmark.md). How many verdicts a second does each contender take with the p99 time
 to block everywhere within 1 s, and what does a verdict cost?
 
-    git worktree add ../baseline baseline
+    git worktree add ../baseline a9f2c44
     scripts/compare results --baseline ../baseline     # about an hour, on an idle machine
 
 The script unpacks the rivals' Debian packages and runs them with no network. It runs the contenders
