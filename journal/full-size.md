@@ -26,16 +26,39 @@ Other changes came in between runs 3 and 6, so **no row shows one change alone.*
 | run | nodes, machines | what happened |
 |---|---|---|
 | 1 | none, 2 | `ss` and a carried `nft` work. The output that told of the JDK was cut off, and no packet was timed |
-| 2 | 40, 4 | Judged: 38 late blocks, and 6 times a fresh list lacked one. All were decided as the site returned. We take them for verdicts due at nodes that were fresh but slow to acknowledge; that was not traced. Fresh 41 s after the restart of all |
+| 2 | 40, 4 | Judged: 38 late blocks, and 6 times a fresh list lacked one. All were decided as the site returned. Fresh 41 s after the restart of all |
 | 3 | 300, 32 | All stale from 30 s, at 0.6 core a node. Stopped unjudged |
 | 4 | 300, 32 | The same, so crowded votes were not the whole cause. The median node heard W seats within 1.2 s, yet was behind, and its sweep stood for 8 s. Stopped |
 | 5 | 300, 50 | Fresh until the site lost power, but for one node. Its 62 nodes had not caught up after 70 s, and pulled 3,500 needless items a second each. Stopped |
 | 6 | 300, 50 | The same, with the first rule for congestion. Stopped |
-| 7 | 300, 50 | One try was void, as the command came after its start time. Then judged: 12,669 late, 23 missing and 40 false blocks, 7,687 false and 44 late lifts, 33 wrong when fresh, 4 disagreements, 488 entries never acknowledged. Three wiped nodes were not fresh after two minutes, which by reading explains the false lifts. The rest was not traced one by one |
+| 7 | 300, 50 | One try was void, as the command came after its start time. Then judged: 12,669 late, 23 missing and 40 false blocks, 7,687 false and 44 late lifts, 33 wrong when fresh, 4 disagreements, 488 entries never acknowledged. Three wiped nodes were not fresh after two minutes |
 | 8 | 300, 100 | Judged: none of 11,239 timed blocks late or missing, no wrong fresh list, no sampled entry lost. **3 late lifts and 2 false blocks.** The latter were restarted nodes that lifted after 12 to 13 s, and said `stale` meanwhile. p99 2.3 s before the failure, and 6.8 s in all. Fresh 13 s after the first start, 27 s after the power came back, 5 s after the heal and 72 s after the restart of all, by when the load had ended. All turned stale briefly after the heal |
 | 9 | none, 225 | **Lost.** The machines were ready, and the command that starts the run was never sent. They stood idle for 22 minutes, which spent all the machine time that was left: 686 core-hours, where runs 1 to 8 took 314 |
 
 The lesson of 9: the first command on borrowed machines should start the whole run, and somebody else should know when to give them back.
+
+## The wrong answers of runs 2, 7 and 8
+
+A copy of the judge printed each breach with its node, that node's steps, and whether it was then polled as fresh. A second copy differed in one line: `Deliveries.countsFrom` returned the time of the 200.
+That is when [a block is due](../docs/promise-list.md) by the promises, where the benchmark counts from when the verdict should have been sent. Verdicts acknowledged within 3 s still counted from then.
+
+| breach | runs 2, 7, 8 | cause |
+|---|---|---|
+| Wrong when fresh | 6, 33, 0 | Each block needed a verdict of a restarted node that said `fresh`, and so was no longer out, but could not yet acknowledge. In run 2 those nodes were fresh at 57 to 62 s and first acknowledged at 65 to 68 s. **Counted from the 200, none of the 448 lists of runs 2 and 7 is wrong,** and run 2 has no late block either |
+| False lifts | 0, 7,687, 0 | All at three wiped nodes that said `stale` from the wipe on, and had empty lists. The driver ended their outage when it gave up waiting for them. It now keeps them out, and the run fails for that |
+| False blocks | 0, 40, 2 | All were cleared prefixes at stale nodes. Most got the block late and then the lift late. The three wiped nodes showed three lifted blocks again, for up to 54 s, while they had only a part of the past |
+| Late lifts | 0, 44, 3 | Only a fresh node lifts. In run 8 two restarted nodes had turned fresh and then stale again, and the third lift fell in the 8 s for which all were stale after the heal |
+| Late and missing blocks | 38, 12,692, 0 | Counted from the 200, run 7 has 53,211 pairs of a node and a late block or lift. In 34,002 the node was not fresh. In the rest its host had kept only the first and the last of its nodes, and one of those nodes was not fresh |
+| Disagreements | 0, 4, 0 | One of the wiped nodes, still stale at the end, showed four blocks of its own finding. By reading, it lacked the liars' debts |
+
+So no fresh node is shown to have broken a promise. The poll is once a second, and 1.1 s was allowed for it. For the 19,209 pairs the records cannot exclude it; a host now keeps each node's steps around any time that one was stale.
+What is left is one bug: connected nodes are stale for too long, against items 5, 33 and 38. The benchmark keeps its stricter count.
+
+## Where 1.3 cores and 100 Mbit/s went
+
+In run 8 a calm node took 0.6 core and 10 Mbit/s: 0.38 on the core's thread, 0.09 for the API and 0.03 for signatures on other threads. The worst minute was the refill after the restart of all.
+Each node then took 300,000 verdicts a second, nearly seven times the live rate. Only 0.4 MB/s of that came as refills, and 2.8 MB/s by sweeps, since a refilled page is offered like a new one.
+No node is fresh until W have all their evidence, so that time grows with the mesh and with the age of the evidence.
 
 ## A site that starts under load
 
@@ -61,7 +84,7 @@ Run 8 had this and twice the CPU. The change has no test of its own.
 - After a restart of all, a node sent 6.5 MB/s of certificates in run 7, and 1 MB/s in run 8.
 - The JVM's usual compiler settings took 5 to 12% less CPU at 300 nodes than ours, on alternate machines of one mesh. They cost more in the first seconds.
 - `--tricks` liars sign a page for each request and a heartbeat for each peer. They were not run at size.
-- The judge took a minute at 300 nodes, on 8.4 MiB from 100 hosts. It was not timed at 1,000 or 3,000.
+- The judge took a minute at 300 nodes, on 8.4 MiB from 100 hosts. Its reference alone takes 157 s for 12 minutes of 1,000 nodes, on 7 shared cores.
 
 ## Wrong guesses
 
