@@ -8,8 +8,6 @@ import static repmesh.cli.Mesh.soonBlockedAt;
 import static repmesh.cli.Mesh.within;
 
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -236,13 +234,6 @@ class DailyCommandsIT {
 
   @SuppressWarnings("AnnotateFormatMethod")
   private static Run run(String line, Object... values) {
-    var out = new StringWriter();
-    var err = new StringWriter();
-    int status =
-        Main.commandLine()
-            .setOut(new PrintWriter(out, true))
-            .setErr(new PrintWriter(err, true))
-            .execute(line.formatted(values).split(" ", -1));
-    return new Run(status, out.toString(), err.toString());
+    return Run.inThisProcess((Object[]) line.formatted(values).split(" ", -1));
   }
 }

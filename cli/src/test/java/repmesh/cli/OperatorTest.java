@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -433,19 +431,12 @@ class OperatorTest {
   }
 
   private Run run(String line) {
-    var out = new StringWriter();
-    var err = new StringWriter();
     String[] arguments = line.split(" ", -1);
     for (int i = 0; i < arguments.length; i++) {
       if (arguments[i].startsWith("./")) {
         arguments[i] = folder.resolve(arguments[i]).toString();
       }
     }
-    int status =
-        Main.commandLine()
-            .setOut(new PrintWriter(out, true))
-            .setErr(new PrintWriter(err, true))
-            .execute(arguments);
-    return new Run(status, out.toString(), err.toString());
+    return Run.inThisProcess((Object[]) arguments);
   }
 }

@@ -6,7 +6,7 @@ import static repmesh.cli.Mesh.nowAt;
 import static repmesh.cli.Mesh.soonAt;
 import static repmesh.cli.Mesh.soonBlockedAt;
 import static repmesh.cli.Mesh.within;
-import static repmesh.cli.Run.repmesh;
+import static repmesh.cli.Run.inThisProcess;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -138,8 +138,8 @@ class PolicyIT {
         Files.writeString(
             folder.resolve("edited.json"),
             Files.readString(draft).replace("203.0.113", "203.0.114"));
-    repmesh("policy", "sign", edited, "--with", key("operator-1")).failsWith(1, "edited");
-    assertThat(repmesh("policy", "sign", draft, "--with", key("operator-1")).succeeds().out())
+    inThisProcess("policy", "sign", edited, "--with", key("operator-1")).failsWith(1, "edited");
+    assertThat(inThisProcess("policy", "sign", draft, "--with", key("operator-1")).succeeds().out())
         .contains("deny", denied, "case 9");
 
     atCluster("policy", "publish", draft).succeeds();
@@ -190,8 +190,10 @@ class PolicyIT {
             folder.resolve("flows.csv"),
             (guesses.formatted(now, "12.9.1.7") + guesses.formatted(now, "12.8.1.7")).repeat(18));
 
-    atCluster(
+    Run.repmesh(
             "sense",
+            "--cluster",
+            MESH.cluster().dir(),
             "--format",
             "flows",
             log,
@@ -208,7 +210,7 @@ class PolicyIT {
   @Test
   void entriesOutlastAChangeOfKeysOnceTheyAreRenewed() {
     Path dave = folder.resolve("dave.key");
-    String id = repmesh("key", "new", dave).succeeds().out().strip();
+    String id = inThisProcess("key", "new", dave).succeeds().out().strip();
     atCluster("roster", "publish", signedRoster("policy", "--key", "dave=" + id)).succeeds();
     atCluster("policy", "deny", "2001:db8::/48", "--with", dave, "--with", key("operator-0"))
         .succeeds();
@@ -266,16 +268,17 @@ class PolicyIT {
   private Path signedRoster(String verb, Object... options) {
     Path file = folder.resolve("roster.json");
     atCluster("roster", "fetch", file).succeeds();
-    repmesh(Stream.concat(Stream.of("roster", verb, file), Stream.of(options)).toArray())
+    inThisProcess(Stream.concat(Stream.of("roster", verb, file), Stream.of(options)).toArray())
         .succeeds();
     for (int i = 0; i < 2; i++) {
-      repmesh("roster", "sign", file, "--with", MESH.cluster().folder().enrolmentKey(i)).succeeds();
+      inThisProcess("roster", "sign", file, "--with", MESH.cluster().folder().enrolmentKey(i))
+          .succeeds();
     }
     return file;
   }
 
   private static Run atCluster(Object... words) {
-    return repmesh(
+    return inThisProcess(
         Stream.concat(Stream.of(words), Stream.of("--cluster", MESH.cluster().dir())).toArray());
   }
 

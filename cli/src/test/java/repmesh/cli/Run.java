@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -12,8 +14,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
-/** One run of the command, as a process. */
+/** One run of the command. */
 record Run(int status, String out, String err) {
   /** A short-lived JVM never earns back the cost of optimising. */
   static final String QUICK_START = "-XX:TieredStopAtLevel=1";
@@ -21,6 +24,19 @@ record Run(int status, String out, String err) {
   /** Reads both pipes to their end, so it hangs if a node has inherited one. */
   static Run repmesh(Object... arguments) {
     return finish(start(List.of(), arguments));
+  }
+
+  /** Spares a JVM's start. Only for commands that end by themselves and start no process. */
+  static Run inThisProcess(Object... arguments) {
+    String[] words = Stream.of(arguments).map(Object::toString).toArray(String[]::new);
+    var out = new StringWriter();
+    var err = new StringWriter();
+    int status =
+        Main.commandLine(words)
+            .setOut(new PrintWriter(out, true))
+            .setErr(new PrintWriter(err, true))
+            .execute(words);
+    return new Run(status, out.toString(), err.toString());
   }
 
   static Process start(List<String> jvmFlags, Object... arguments) {

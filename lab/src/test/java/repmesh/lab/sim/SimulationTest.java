@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -35,12 +36,13 @@ class SimulationTest {
     var second = new ArrayList<Integer>();
     var untraced = new Simulation(Scenario.RANDOM, OptionalInt.of(6), Trace.NONE);
 
-    Result result = traced(first).run(7);
+    List<Result> results =
+        Stream.of(traced(first), traced(second), untraced).parallel().map(it -> it.run(7)).toList();
+    Result result = results.getFirst();
 
-    assertThat(traced(second).run(7)).isEqualTo(result);
+    assertThat(results).hasSize(3).containsOnly(result);
     assertThat(first).isNotEmpty();
     assertThat(second.equals(first)).as("the two traces are the same").isTrue();
-    assertThat(untraced.run(7)).isEqualTo(result);
     assertThat(untraced.run(8).digest()).isNotEqualTo(result.digest());
   }
 
