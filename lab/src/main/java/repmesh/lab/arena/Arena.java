@@ -7,6 +7,7 @@ import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import me.tongfei.progressbar.ProgressBar;
+import repmesh.lab.reference.Promises;
 
 /**
  * The size of the mesh and the seeds that a study runs with.
@@ -35,7 +36,7 @@ public record Arena(int nodes, int seeds, int threads) {
 
   /** The most seats under a fifth. */
   int mostLiars() {
-    return (nodes - 1) / 5;
+    return Promises.mostLiars(nodes);
   }
 
   /** The fewest seats that make up a percentage. */

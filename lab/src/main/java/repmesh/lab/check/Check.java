@@ -27,6 +27,7 @@ import repmesh.lab.cluster.Faults;
 import repmesh.lab.cluster.Layout;
 import repmesh.lab.cluster.Member;
 import repmesh.lab.hostile.Trick;
+import repmesh.lab.reference.Promises;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -36,7 +37,7 @@ import tools.jackson.databind.JsonNode;
  * @param rate verdicts a second at each node
  */
 public record Check(Path folder, Duration length, int rate, long seed, Consumer<String> progress) {
-  private static final Duration PROMISED = Duration.ofSeconds(10);
+  private static final Duration PROMISED = Duration.ofMillis(Promises.DEADLINE_MILLIS);
   private static final int TRICKS_PER_LIAR = 4;
 
   /**
@@ -144,7 +145,7 @@ public record Check(Path folder, Duration length, int rate, long seed, Consumer<
             .toList(),
         status.required("seats").asInt(),
         // A node shows the support at which it must block. A quorum is a point under that.
-        status.required("threshold").asDouble() - 0.01,
+        status.required("threshold").asDouble() - Promises.BAND,
         known.terms().life().toMillis(),
         known.terms().hold().toMillis(),
         known.patience().toMillis(),

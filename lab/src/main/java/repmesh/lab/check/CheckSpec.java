@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import repmesh.lab.check.drive.FaultProfile;
 import repmesh.lab.hostile.Trick;
+import repmesh.lab.reference.Promises;
 
 /**
  * A mesh for the check to start, and what to do to it.
@@ -23,7 +24,7 @@ public record CheckSpec(
     if (liars < 0 || liars * 5 >= nodes) {
       throw new IllegalArgumentException(
           "The promises are for liars under 20%% of the seats: at most %d of %d."
-              .formatted((nodes - 1) / 5, nodes));
+              .formatted(Promises.mostLiars(nodes), nodes));
     }
     if (!faultGap.isPositive()) {
       throw new IllegalArgumentException("--gap must be 1 or more.");

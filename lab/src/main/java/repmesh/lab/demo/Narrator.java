@@ -8,11 +8,12 @@ import java.util.function.Predicate;
 import repmesh.lab.cluster.Api;
 import repmesh.lab.cluster.ClusterException;
 import repmesh.lab.cluster.Wait;
+import repmesh.lab.reference.Promises;
 
 /** Tells the story. A claim is printed only once every node concerned has borne it out. */
 final class Narrator {
   /** The second promise. */
-  static final Duration PROMISED = Duration.ofSeconds(10);
+  static final Duration PROMISED = Duration.ofMillis(Promises.DEADLINE_MILLIS);
 
   private final PrintStream out;
   private int scenes;

@@ -1,5 +1,6 @@
 package repmesh.lab.sim;
 
+import repmesh.lab.reference.Promises;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -96,7 +97,7 @@ final class Assumptions {
 
   private int spareNow() {
     List<Machine> seats = world.seats();
-    return (seats.size() - 1) / 5 - (int) seats.stream().filter(this::isCaptured).count();
+    return Promises.mostLiars(seats.size()) - (int) seats.stream().filter(this::isCaptured).count();
   }
 
   private boolean isCaptured(Machine seat) {

@@ -1,5 +1,6 @@
 package repmesh.lab.sim;
 
+import repmesh.lab.reference.Promises;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -58,7 +59,7 @@ final class CaptureScript {
     run.stories().stop();
     Machine victim = liars.victim();
     int seats = world.seats().size();
-    int certificate = (seats - (seats - 1) / 5) / 2 + 1;
+    int certificate = (seats - Promises.mostLiars(seats)) / 2 + 1;
     Runnable heal = world.network().cut(List.of(victim), Way.BOTH);
     var operator = new Operator(world, run.random().split());
     List<Integer> sites = Collections.nCopies(5 * certificate + 1 - seats, victim.site());

@@ -1,5 +1,6 @@
 package repmesh.lab.sim;
 
+import repmesh.lab.reference.Promises;
 import static repmesh.lab.sim.check.Invariant.LOST_COPIES_ARE_REPAIRED;
 
 import java.util.ArrayList;
@@ -203,7 +204,7 @@ final class Episodes {
     world.timeline().runFor(millis - 4_001);
     if (random.nextInt(4) != 0) {
       int secondMillis = random.nextInt(20_000, 40_000);
-      int liarsAtMost = (seats.size() - 1) / 5;
+      int liarsAtMost = Promises.mostLiars(seats.size());
       int holders = Math.max(liarsAtMost, rest.size() - most);
       takeAway(rest.subList(holders, rest.size()), secondMillis);
       run.referee().worldChanged();

@@ -1,5 +1,6 @@
 package repmesh.lab.sim;
 
+import repmesh.lab.reference.Promises;
 import static repmesh.lab.sim.check.Invariant.A_FRESH_NODE_HOLDS_WHAT_IT_MISSED;
 import static repmesh.lab.sim.check.Invariant.ONLY_A_QUORUM_BLOCKS;
 import static repmesh.lab.sim.check.Invariant.ONLY_EXPIRY_OR_A_QUORUM_LIFTS;
@@ -26,7 +27,7 @@ import repmesh.lab.sim.world.World;
  * answer, so it can demand more than the referee, which must allow for any weights and cuts.
  */
 final class LaneScript {
-  private static final int PROMISED_MILLIS = 10_000;
+  private static final int PROMISED_MILLIS = Promises.DEADLINE_MILLIS;
 
   // Quorums, in points of support.
   private static final double BARE = 21.5;

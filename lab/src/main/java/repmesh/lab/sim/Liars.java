@@ -1,5 +1,6 @@
 package repmesh.lab.sim;
 
+import repmesh.lab.reference.Promises;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -45,7 +46,7 @@ final class Liars {
     } else if (random.nextBoolean()) {
       moveFirst(world.cellmatesOf(victim));
     }
-    int most = (world.seats().size() - 1) / 5;
+    int most = Promises.mostLiars(world.seats().size());
     int count =
         random.nextInt(3) == 0 && conspiracy == Conspiracy.NONE ? random.nextInt(most + 1) : most;
     world.note("the liars' victim is " + victim);

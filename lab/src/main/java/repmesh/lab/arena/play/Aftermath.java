@@ -14,6 +14,7 @@ import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
+import repmesh.lab.reference.Promises;
 
 /**
  * Honest sensors are fooled and put right, and then live for an hour. Unlike those of a {@link
@@ -89,7 +90,7 @@ public final class Aftermath {
   private double secondsOverOnePoint;
 
   public Aftermath(int seats, long seed) {
-    cast = Cast.scattered(seats, (seats - 1) / 5, seed);
+    cast = Cast.scattered(seats, Promises.mostLiars(seats), seed);
     random = new SplittableRandom(seed);
     honest = new Draw<>(cast.honest(), random);
     viewer = new Viewer(cast, Viewer.START_MILLIS);

@@ -1,5 +1,7 @@
 package repmesh.lab.bench.drive;
 
+import static repmesh.lab.reference.Promises.COPIES;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -16,7 +18,6 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Promise 1, for a sample: what was acknowledged is in the log as posted, and on three disks. */
 final class Audit {
-  private static final int COPIES = 3;
   private static final int MOST_REQUESTS = 300;
   private static final int AT_ONCE = 8;
 

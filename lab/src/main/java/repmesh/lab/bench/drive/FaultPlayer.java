@@ -1,5 +1,7 @@
 package repmesh.lab.bench.drive;
 
+import static repmesh.lab.reference.Promises.STALE_MILLIS;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -36,9 +38,6 @@ final class FaultPlayer implements AutoCloseable {
 
   /** A node that a short cut left fresh gives no sign that its links are back. */
   private static final long RELINK_MILLIS = 5_000;
-
-  /** Promise 4. */
-  private static final long STALE_MILLIS = 30_000;
 
   private final Trace trace;
   private final List<Sensor> local;

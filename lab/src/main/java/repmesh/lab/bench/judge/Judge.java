@@ -1,5 +1,7 @@
 package repmesh.lab.bench.judge;
 
+import static repmesh.lab.reference.Promises.BAND;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -28,9 +30,6 @@ import repmesh.lab.traffic.Trace;
 /** Holds the recordings of a run against the reference. */
 public final class Judge {
   private static final int FEWEST_TIMED = 1_000;
-
-  /** Nodes always block at the threshold, and never this far below it. */
-  private static final double BAND = 0.01;
 
   /** All that is known of a run. It kept its promises if nothing is {@code broken}. */
   record Judgement(

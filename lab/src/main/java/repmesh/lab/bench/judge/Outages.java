@@ -1,5 +1,7 @@
 package repmesh.lab.bench.judge;
 
+import static repmesh.lab.reference.Promises.COPIES;
+
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -10,13 +12,12 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import repmesh.lab.bench.recording.Recording.Outage;
 import repmesh.lab.bench.recording.Terms;
-import repmesh.lab.reference.Bar;
+import repmesh.lab.reference.Promises;
 import repmesh.lab.traffic.Sensor;
 import repmesh.lab.traffic.Trace;
 
 /** When each node was not connected: by a fault of its own, or because no majority was left. */
 final class Outages {
-  private static final int FEWEST_TO_ACKNOWLEDGE = 3;
 
   record Span(long fromMillis, long untilMillis) {}
 
@@ -30,7 +31,7 @@ final class Outages {
     own = outages;
     int seats = trace.seatCount();
     List<Sensor> sensors = trace.sensors();
-    int wideMajority = Bar.wideMajority(seats);
+    int wideMajority = Promises.wideMajority(seats);
     Predicate<BitSet> isQuorum = out -> out.cardinality() >= threshold * seats;
     Predicate<BitSet> leavesFewHonest =
         out ->
@@ -39,7 +40,7 @@ final class Outages {
     meshWide =
         spansWhile(out -> {
           int left = seats - out.cardinality();
-          return left * 2 <= seats || left < FEWEST_TO_ACKNOWLEDGE;
+          return left * 2 <= seats || left < COPIES;
         });
     quorumOut = spansWhile(isQuorum);
     quorumOutAndFewHonest = spansWhile(isQuorum.and(leavesFewHonest));

@@ -2,6 +2,7 @@ package repmesh.lab.bench.recording;
 
 import java.util.function.Predicate;
 import repmesh.core.log.Prefix;
+import repmesh.lab.reference.Promises;
 import repmesh.lab.traffic.Workload;
 
 /**
@@ -19,8 +20,7 @@ public record Terms(
     long lifeMillis,
     long holdMillis,
     Predicate<Prefix> judged) {
-  /** Promise 2. */
-  public static final long DEADLINE_MILLIS = 10_000;
+  public static final long DEADLINE_MILLIS = Promises.DEADLINE_MILLIS;
 
   /** A benchmark runs by the default rules. They are spelt out so that its meaning stays put. */
   public static Terms of(Workload workload) {

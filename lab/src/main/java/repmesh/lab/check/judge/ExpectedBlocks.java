@@ -1,5 +1,7 @@
 package repmesh.lab.check.judge;
 
+import static repmesh.lab.reference.Promises.BAND;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -9,7 +11,7 @@ import repmesh.lab.check.history.HistoryEvent.Answered;
 import repmesh.lab.check.history.HistoryEvent.Sent;
 import repmesh.lab.check.history.PostedVote;
 import repmesh.lab.check.history.Setup;
-import repmesh.lab.reference.Bar;
+import repmesh.lab.reference.Promises;
 
 /**
  * Works out from the honest votes on each story prefix what the mesh may, and must, do about it.
@@ -17,8 +19,6 @@ import repmesh.lab.reference.Bar;
  * "must", only acknowledged votes count, at the least weight that any node gave them.
  */
 final class ExpectedBlocks {
-  /** Above the threshold by this share of the seats, a quorum is beyond doubt. */
-  static final double MARGIN = 0.01;
 
   /** What clocks, and the epochs in which verdicts expire, may add or take away. */
   private static final long EXPIRY_SLACK_MILLIS = 10_000;
@@ -88,7 +88,7 @@ final class ExpectedBlocks {
     long lastAccused = accusing.stream().mapToLong(b -> b.acknowledged).max().orElse(0);
     List<Ballot> newer = clearing.stream().filter(b -> b.sent > lastAccused).toList();
     long cleared =
-        lifts.owedFrom(sureQuorum(newer, 0), sureQuorum(newer, Bar.mostLiars(setup.seats())));
+        lifts.owedFrom(sureQuorum(newer, 0), sureQuorum(newer, Promises.mostLiars(setup.seats())));
     long expired = lastAccused + 2 * setup.lifeMillis() + setup.holdMillis() + EXPIRY_SLACK_MILLIS;
     long crossed =
         sureQuorum(accusing.stream().filter(b -> !b.vote.says().isConfirmation()).toList(), 0);
@@ -122,7 +122,7 @@ final class ExpectedBlocks {
       counted.merge(ballot.node, weight * ballot.vote.percent(), Math::max);
       double percent = counted.values().stream().mapToDouble(Double::doubleValue).sum();
       if (percent
-          >= Math.round(100 * (setup.threshold() + MARGIN) * setup.seats()) + 100L * spareSeats) {
+          >= Math.round(100 * (setup.threshold() + BAND) * setup.seats()) + 100L * spareSeats) {
         return ballot.acknowledged;
       }
     }

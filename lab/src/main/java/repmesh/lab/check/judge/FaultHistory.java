@@ -12,11 +12,12 @@ import java.util.stream.Stream;
 import repmesh.lab.check.history.FaultKind;
 import repmesh.lab.check.history.HistoryEvent.Harmed;
 import repmesh.lab.check.history.HistoryEvent.Healed;
+import repmesh.lab.reference.Promises;
 
 /** What was being done to each node at any time. */
 final class FaultHistory {
-  /** The promise is for "over 30 seconds". */
-  static final long STALE_AFTER_MILLIS = 30_500;
+
+  static final long STALE_AFTER_MILLIS = Promises.SURELY_STALE_MILLIS;
 
   /** No time is promised for a start, only that it needs no operator. */
   static final long START_MILLIS = 60_000;

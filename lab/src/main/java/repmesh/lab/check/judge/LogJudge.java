@@ -1,6 +1,7 @@
 package repmesh.lab.check.judge;
 
 import static repmesh.lab.check.judge.CheckFindings.AT_THE_END;
+import static repmesh.lab.reference.Promises.COPIES;
 
 import java.util.HashMap;
 import java.util.List;
@@ -18,7 +19,6 @@ import repmesh.lab.check.history.Setup;
 
 /** Promise 1: matches what each node acknowledged with what its log holds in the end. */
 final class LogJudge {
-  private static final int COPIES = 3;
   private static final Set<Integer> REFUSALS = Set.of(400, 401, 408, 413, 422, 429);
 
   /** What is known of one request. It is kept small, as an hour has a million of them. */

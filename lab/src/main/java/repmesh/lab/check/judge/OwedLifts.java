@@ -4,7 +4,7 @@ import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import repmesh.lab.check.history.Setup;
-import repmesh.lab.reference.Bar;
+import repmesh.lab.reference.Promises;
 
 /**
  * When a lift is owed. Clears that need no liar lift while a wide majority of honest seats is in
@@ -26,12 +26,12 @@ final class OwedLifts {
    * @param amplyCleared from when the clears need no liar
    */
   long owedFrom(long cleared, long amplyCleared) {
-    long quorumPercent =
-        Math.round(100 * (setup.threshold() + ExpectedBlocks.MARGIN) * setup.seats());
+    long quorumPercent = Math.round(100 * (setup.threshold() + Promises.BAND) * setup.seats());
     return Math.min(
         first(cleared, doubtful -> 100 * doubtful < quorumPercent),
         first(
-            amplyCleared, doubtful -> setup.seats() - doubtful >= Bar.wideMajority(setup.seats())));
+            amplyCleared,
+            doubtful -> setup.seats() - doubtful >= Promises.wideMajority(setup.seats())));
   }
 
   private long first(long from, LongPredicate allows) {

@@ -24,13 +24,14 @@ import java.util.stream.Collectors;
 import repmesh.core.decision.Block;
 import repmesh.core.log.Prefix;
 import repmesh.core.sync.Condition;
+import repmesh.lab.reference.Promises;
 import repmesh.lab.sim.world.Machine;
 import repmesh.lab.sim.world.Watcher;
 import repmesh.lab.sim.world.World;
 
 /** Promises 2 and 3: each node's blocks, against the reference and against each other's. */
 final class BlockCheck implements Watcher {
-  static final int PROMISED_MILLIS = 10_000;
+  static final int PROMISED_MILLIS = Promises.DEADLINE_MILLIS;
   private static final int CATCH_UP_MILLIS = 3_000;
 
   private static final int LISTS_REMEMBERED = 16;
@@ -242,7 +243,7 @@ final class BlockCheck implements Watcher {
         deniers++;
       }
     }
-    return holders <= (seats.size() - 1) / 5
+    return holders <= Promises.mostLiars(seats.size())
         && 2 * deniers <= seats.size()
         && (block
             ? !reference.mustLift(prefix, world.nowMillis() - PROMISED_MILLIS)

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.Hash;
 import repmesh.core.custody.Outcome;
 import repmesh.core.log.Entry;
+import repmesh.lab.reference.Promises;
 import repmesh.lab.sim.client.Clients;
 import repmesh.lab.sim.client.Request;
 import repmesh.lab.sim.world.Machine;
@@ -32,7 +33,7 @@ import repmesh.lab.sim.world.World;
 
 /** Promise 1. Keeps the one true copy of each honest log, from the seals that its key signed. */
 final class CustodyCheck implements Watcher, Clients.Listener {
-  static final int COPIES = 3;
+  static final int COPIES = Promises.COPIES;
   private static final int KEEPERS = 5;
 
   record AcknowledgedPage(Machine author, long number) {}
@@ -256,7 +257,7 @@ final class CustodyCheck implements Watcher, Clients.Listener {
     return page.acknowledgedMillis != Long.MAX_VALUE
         || (page.holders.size() >= COPIES
             && (2 * page.holders.size() > world.everSeated().size()
-                || honestSeatsKeeping(page) > (world.seats().size() - 1) / 5));
+                || honestSeatsKeeping(page) > Promises.mostLiars(world.seats().size())));
   }
 
   /**
@@ -270,7 +271,8 @@ final class CustodyCheck implements Watcher, Clients.Listener {
         .filter(page -> leftWithItsKey(author, page))
         .mapToLong(this::honestSeatsKeeping)
         .anyMatch(keeping ->
-            keeping <= (seats - 1) / 5 && 2 * (keeping + liars + (seats - 1) / 5) > seats);
+            keeping <= Promises.mostLiars(seats)
+                && 2 * (keeping + liars + Promises.mostLiars(seats)) > seats);
   }
 
   private long honestSeatsKeeping(Sealed page) {

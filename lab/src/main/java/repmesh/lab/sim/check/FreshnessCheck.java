@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import repmesh.core.custody.Outcome;
 import repmesh.core.sync.Condition;
+import repmesh.lab.reference.Promises;
 import repmesh.lab.sim.client.Clients;
 import repmesh.lab.sim.client.Request;
 import repmesh.lab.sim.world.Machine;
@@ -20,7 +21,7 @@ import repmesh.lab.sim.world.Watcher;
 /** Promise 4. */
 final class FreshnessCheck implements Watcher, Clients.Listener {
   /** Thirty seconds, and the time that the last answers were still on their way. */
-  private static final int STALE_MILLIS = 30_500;
+  private static final int STALE_MILLIS = Promises.SURELY_STALE_MILLIS;
 
   /** As long as a healed mesh has. */
   private static final int FRESH_MILLIS = 20_000;

@@ -14,6 +14,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.roster.Reporter;
 import repmesh.core.sync.Condition;
+import repmesh.lab.reference.Promises;
 import repmesh.lab.sim.check.RosterHistory.SeatsInForce;
 import repmesh.lab.sim.world.Machine;
 import repmesh.lab.sim.world.Network;
@@ -293,7 +294,7 @@ final class Reach implements Watcher {
     List<Machine> counting = reached.stream().filter(seat -> newest.has(seat.number())).toList();
     long informed = counting.stream().filter(isFounder.or(everFresh::contains)).count();
     long founders = world.seats().stream().filter(isFounder).count();
-    long lying = (founders - 1) / 5;
+    long lying = Promises.mostLiars((int) founders);
     return !isFresh(machine)
         && informed <= 2L * newest.liarsAtMost()
         && counting.stream().filter(isFounder).count()

@@ -15,6 +15,7 @@ import repmesh.core.log.Prefix;
 import repmesh.core.roster.Reporter;
 import repmesh.core.sync.Condition;
 import repmesh.core.trust.Standing;
+import repmesh.lab.reference.Promises;
 import repmesh.lab.sim.client.Clients;
 import repmesh.lab.sim.world.Machine;
 import repmesh.lab.sim.world.OpenedPage;
@@ -267,7 +268,7 @@ public final class Referee {
     int counted = rosters.at(judge).count();
     // A fork costs a key its weight even if retirements have left too many that forked.
     long forked = seats.stream().filter(each -> each.credibility() == 0).count();
-    if (under > Math.max(forked, Math.max(1, (counted - 1) / 5))) {
+    if (under > Math.max(forked, Math.max(1, Promises.mostLiars(counted)))) {
       throw THE_MESH_KEEPS_ITS_WEIGHT.broken(
           "%s has %d of %d seats under full credibility".formatted(judge, under, seats.size()));
     }

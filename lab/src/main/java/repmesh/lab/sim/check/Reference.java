@@ -17,6 +17,7 @@ import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
+import repmesh.lab.reference.Promises;
 import repmesh.lab.sim.check.RosterHistory.SeatsInForce;
 import repmesh.lab.sim.client.Clients;
 import repmesh.lab.sim.client.Request;
@@ -343,7 +344,7 @@ final class Reference implements Clients.Listener {
   }
 
   private double lowestBar(SeatsInForce seats) {
-    return (rules.threshold() - 0.01) * seats.count() - 1e-9;
+    return (rules.threshold() - Promises.BAND) * seats.count() - 1e-9;
   }
 
   /** One that has not been acknowledged may have been logged just now. */

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 import repmesh.core.sync.Condition;
+import repmesh.lab.reference.Promises;
 import repmesh.lab.sim.world.Machine;
 import repmesh.lab.sim.world.World;
 
@@ -49,7 +50,7 @@ final class RosterHistory {
     }
 
     int liarsAtMost() {
-      return (count() - 1) / 5;
+      return Promises.mostLiars(count());
     }
   }
 

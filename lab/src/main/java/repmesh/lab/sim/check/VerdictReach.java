@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import repmesh.core.custody.Outcome;
+import repmesh.lab.reference.Promises;
 import repmesh.lab.sim.client.Clients;
 import repmesh.lab.sim.client.Request;
 import repmesh.lab.sim.world.Machine;
@@ -178,7 +179,7 @@ final class VerdictReach implements Clients.Listener {
   }
 
   private boolean isBridgedToAWideSide(Machine author, List<Machine> seats) {
-    int wide = seats.size() + (seats.size() - 1) / 5;
+    int wide = seats.size() + Promises.mostLiars(seats.size());
     return !isOnAnIsland(author, seats)
         && seats.stream()
             .anyMatch(it -> !world.network().joins(author, it) && 2 * joined(it, seats) > wide);
