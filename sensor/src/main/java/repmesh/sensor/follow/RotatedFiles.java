@@ -3,7 +3,6 @@ package repmesh.sensor.follow;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.math.BigInteger;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -14,11 +13,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.ToLongFunction;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.ZipException;
@@ -26,14 +23,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The files around a log at one moment, and which of them it was rotated to, in what order. */
 final class RotatedFiles {
-  /** A larger number in a name is a date, which rises with time. A count mostly falls. */
-  private static final int MOST_COUNT_DIGITS = 3;
-
   private static final int MOST_TRIES = 20;
 
   private final Places places;
   private final String liveName;
   private final Path home;
+  private final RotatedNames names;
 
   /** Newest first. */
   private final List<Neighbour> neighbours = new ArrayList<>();
@@ -67,6 +62,7 @@ final class RotatedFiles {
     this.places = places;
     liveName = places.live.getFileName().toString();
     home = Objects.requireNonNull(places.live.toAbsolutePath().getParent());
+    names = new RotatedNames(home, liveName);
     Set<Path> beside = list(home);
     add(beside);
     var others = new TreeSet<Path>();
@@ -83,7 +79,7 @@ final class RotatedFiles {
     for (Path folder : others) {
       try {
         Set<Path> paths = list(folder);
-        paths.removeIf(path -> !path.getFileName().toString().startsWith(stem()));
+        paths.removeIf(path -> !path.getFileName().toString().startsWith(names.stem()));
         add(paths);
       } catch (NoSuchFileException e) {
         throw e;
@@ -91,7 +87,8 @@ final class RotatedFiles {
         // A broken folder that may have nothing to do with the log must not stop the sensor.
       }
     }
-    neighbours.sort(Comparator.comparing(Neighbour::modified).thenComparing(this::rank).reversed());
+    neighbours.sort(
+        Comparator.comparing(Neighbour::modified).thenComparing(names::rank).reversed());
   }
 
   private static Set<Path> list(Path folder) throws IOException {
@@ -104,13 +101,13 @@ final class RotatedFiles {
 
   private void add(Set<Path> paths) throws IOException {
     // As text, since a name that the locale cannot spell makes no path.
-    var names = new TreeSet<String>();
-    paths.forEach(path -> names.add(path.getFileName().toString()));
+    var present = new TreeSet<String>();
+    paths.forEach(path -> present.add(path.getFileName().toString()));
     for (Path path : paths) {
       String whole = path.getFileName().toString();
       String name = Compression.withoutEnding(whole);
       // Both are there while the one is being made from the other.
-      boolean isUnfinished = !name.equals(whole) && names.contains(name);
+      boolean isUnfinished = !name.equals(whole) && present.contains(name);
       if (!whole.equals(liveName) && !isUnfinished && Files.isReadable(path)) {
         var seen = Files.readAttributes(path, BasicFileAttributes.class);
         if (seen.isRegularFile()) {
@@ -121,11 +118,6 @@ final class RotatedFiles {
         }
       }
     }
-  }
-
-  private String stem() {
-    int dot = liveName.lastIndexOf('.');
-    return dot > 0 ? liveName.substring(0, dot) : liveName;
   }
 
   /**
@@ -170,7 +162,7 @@ final class RotatedFiles {
     }
     // Another log may have the same stem and the same header, but not the same records.
     boolean isDistinct = mark.offsetBytes() >= OpenLog.CHECKED_BYTES;
-    String start = isDistinct ? stem() : liveName;
+    String start = isDistinct ? names.stem() : liveName;
     var alike = new ArrayList<Neighbour>();
     for (Neighbour other : neighbours) {
       if (other.name.startsWith(start) && passes(other, log -> log.beginsLike(mark))) {
@@ -195,7 +187,7 @@ final class RotatedFiles {
         files -> {
           found.clear();
           for (Neighbour other : files.neighbours) {
-            if (files.isNumbered(other) && !other.key.equals(ownKey)) {
+            if (files.names.isNumbered(other) && !other.key.equals(ownKey)) {
               passes(other, log -> addPrints(log, found));
             }
           }
@@ -239,7 +231,7 @@ final class RotatedFiles {
                 && log.fingerprint() != live.fingerprint()
                 && !log.isStartOf(live);
     for (Neighbour other : neighbours.reversed()) {
-      if (isNumbered(other) && passes(other, isNew)) {
+      if (names.isNumbered(other) && passes(other, isNew)) {
         return other;
       }
     }
@@ -312,27 +304,28 @@ final class RotatedFiles {
   private @Nullable Neighbour after(Neighbour known, List<Neighbour> files) throws IOException {
     List<Neighbour> series =
         files.stream()
-            .filter(other -> other.sizeBytes > 0 && shape(other).equals(shape(known)))
-            .filter(other -> !liesBeyondTheLog(other, known))
+            .filter(other -> other.sizeBytes > 0 && names.shape(other).equals(names.shape(known)))
+            .filter(other -> !names.liesBeyondTheLog(other, known))
             .toList();
     Neighbour beside =
-        afterInItsFolder(
+        names.afterInItsFolder(
             known, series.stream().filter(other -> other.folder().equals(known.folder())).toList());
     Neighbour next = beside;
     var unordered = new ArrayList<Neighbour>();
     for (Neighbour other : writtenSinceElsewhere(known, series)) {
-      if (isNamedLater(other, known)) {
+      if (names.isNamedLater(other, known)) {
         boolean isFirst =
             next == null
-                || (next.modified.compareTo(other.modified) >= 0 && isNamedLater(next, other));
+                || (next.modified.compareTo(other.modified) >= 0
+                    && names.isNamedLater(next, other));
         next = isFirst ? other : next;
       } else {
         unordered.add(other);
       }
     }
     files.stream()
-        .filter(other -> other.sizeBytes > 0 && other.name.startsWith(stem()))
-        .filter(other -> !shape(other).equals(shape(known)))
+        .filter(other -> other.sizeBytes > 0 && other.name.startsWith(names.stem()))
+        .filter(other -> !names.shape(other).equals(names.shape(known)))
         .forEach(unordered::add);
     return placeByRecords(unordered, known, next);
   }
@@ -346,19 +339,19 @@ final class RotatedFiles {
     files.sort(Comparator.comparing(Neighbour::modified));
     Neighbour first = next;
     for (Neighbour other : files) {
-      if (isOwn(other, known) && fillsTheGap(other, known, next)) {
+      if (names.isOwn(other, known) && fillsTheGap(other, known, next)) {
         first = other;
         break;
       }
     }
     for (Neighbour other : files) {
-      if (other.equals(first) || (isOwn(other, known) && wasWrittenInTheGap(other, first))) {
+      if (other.equals(first) || (names.isOwn(other, known) && wasWrittenInTheGap(other, first))) {
         return other;
       }
       boolean mayBeMissed =
-          isOfSeries(other, known)
+          names.isOfSeries(other, known)
               || fillsTheGap(other, known, next)
-              || (isOwn(other, known) && beginningMillis(other.path) != Long.MIN_VALUE);
+              || (names.isOwn(other, known) && beginningMillis(other.path) != Long.MIN_VALUE);
       if (mayBeMissed
           && !isCopy(other.path, known.path)
           && !isCopy(other.path, next == null ? places.live : next.path)) {
@@ -366,14 +359,6 @@ final class RotatedFiles {
       }
     }
     return next;
-  }
-
-  private boolean isOfSeries(Neighbour file, Neighbour known) {
-    return isNumbered(file) || shape(file).equals(shape(known));
-  }
-
-  private boolean isOwn(Neighbour file, Neighbour known) {
-    return isOfSeries(file, known) || isNamedAfterTheLog(file);
   }
 
   /**
@@ -387,21 +372,13 @@ final class RotatedFiles {
       return false;
     }
     for (Neighbour other : neighbours) {
-      if (!other.equals(file) && other.name.startsWith(stem()) && isCopy(file.path, other.path)) {
+      if (!other.equals(file)
+          && other.name.startsWith(names.stem())
+          && isCopy(file.path, other.path)) {
         return false;
       }
     }
     return !isCopy(file.path, places.live);
-  }
-
-  /**
-   * With a date before its extension, or anything after. Any other name may be that of another log.
-   */
-  private boolean isNamedAfterTheLog(Neighbour file) {
-    String extension = liveName.substring(stem().length());
-    String dated = Pattern.quote(stem()) + "[-._]([0-9][-._:T]?){6,}" + Pattern.quote(extension);
-    return file.name.matches(dated)
-        || (!extension.isEmpty() && file.name.matches(Pattern.quote(liveName) + "[-._].+"));
   }
 
   /**
@@ -456,72 +433,6 @@ final class RotatedFiles {
     return kept;
   }
 
-  /**
-   * Dated folders go by their dates, since the names in them may begin anew each day. Files are
-   * moved away from the log as they age, so there the time is enough.
-   */
-  private boolean isNamedLater(Neighbour file, Neighbour than) {
-    String folder = file.folder().toString();
-    String other = than.folder().toString();
-    if (!folder.equals(other)
-        && folder.replaceAll("[0-9]", "0").equals(other.replaceAll("[0-9]", "0"))) {
-      return folder.compareTo(other) > 0;
-    }
-    boolean isNearer = file.folder().equals(home) && !than.folder().equals(home);
-    return rank(file).compareTo(rank(than)) > 0
-        || (isNearer && file.modified.compareTo(than.modified) > 0);
-  }
-
-  private @Nullable Neighbour afterInItsFolder(Neighbour known, List<Neighbour> series) {
-    Optional<Neighbour> higher =
-        series.stream()
-            .filter(other -> number(other).compareTo(number(known)) > 0)
-            .min(Comparator.comparing(this::number));
-    return higher
-        .filter(other -> hasRisen(known, other))
-        .or(() ->
-            series.stream()
-                .filter(other -> rank(other).compareTo(rank(known)) > 0)
-                .filter(other -> other.modified.compareTo(known.modified) >= 0)
-                .min(Comparator.comparing(this::rank)))
-        .orElse(null);
-  }
-
-  /**
-   * Whether the higher number is the later file. A late line can make an older file look so, but it
-   * does not change which was made first, or that older files are compressed first.
-   */
-  private static boolean hasRisen(Neighbour lower, Neighbour higher) {
-    int written = higher.modified.compareTo(lower.modified);
-    int made =
-        lower.isCompressed() == higher.isCompressed()
-            ? higher.created.compareTo(lower.created)
-            : Boolean.compare(lower.isCompressed(), higher.isCompressed());
-    return written >= 0 && made >= 0 && (written > 0 || made > 0);
-  }
-
-  private BigInteger number(Neighbour file) {
-    return new BigInteger("0" + digits(file));
-  }
-
-  private String digits(Neighbour file) {
-    return file.name.substring(sharedChars(file)).replaceAll("[^0-9]", "");
-  }
-
-  /** The log can itself be one of a series of dated files. The later ones get runs of their own. */
-  private boolean liesBeyondTheLog(Neighbour other, Neighbour known) {
-    String live = Compression.withoutEnding(liveName);
-    Comparator<String> order =
-        Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder());
-    return live.replaceAll("[0-9]+", "/").equals(known.name.replaceAll("[0-9]+", "/"))
-        && (order.compare(known.name, other.name) < 0) != (order.compare(other.name, live) < 0);
-  }
-
-  private boolean isNumbered(Neighbour file) {
-    return file.name.startsWith(liveName)
-        && file.name.substring(liveName.length()).matches("[.-][0-9][-0-9._T]*");
-  }
-
   private interface Check {
     boolean of(OpenLog log) throws IOException;
   }
@@ -536,27 +447,5 @@ final class RotatedFiles {
 
   private List<String> keys() {
     return neighbours.stream().map(other -> other.name + " " + other.key).sorted().toList();
-  }
-
-  private String shape(Neighbour file) {
-    int shared = sharedChars(file);
-    return file.name.substring(0, shared) + file.name.substring(shared).replaceAll("[0-9]+", "/");
-  }
-
-  /** Among names of one shape, the later file's sorts last. */
-  private String rank(Neighbour file) {
-    String digits = digits(file);
-    return digits.isEmpty() || digits.length() > MOST_COUNT_DIGITS
-        ? digits
-        : Integer.toString(9_999 - Integer.parseInt(digits));
-  }
-
-  private int sharedChars(Neighbour file) {
-    int shared = 0;
-    while (shared < Math.min(liveName.length(), file.name.length())
-        && liveName.charAt(shared) == file.name.charAt(shared)) {
-      shared++;
-    }
-    return shared;
   }
 }
