@@ -150,7 +150,7 @@ Of those that had no test, `OnceSeenTest` plays three: the block that had needed
 | [da1-the-edge-of-a-rescoring](bug-da1-the-edge-of-a-rescoring.md) | `RescoringTest.aMistakeThatFiveSharedStaysExcused` |
 | [da2-a-rescoring-takes-no-debts](bug-da2-a-rescoring-takes-no-debts.md) | `RescoringTest.soDoesADebtThatWasWrittenOff`, `RescoringTest.aLiarThatABareQuorumCaughtIsSunk`, `FallsTest`, `RestartTest` |
 | [e1-few-clocks-at-a-start](bug-e1-few-clocks-at-a-start.md) | `FewWrongClocksTest`, `SeatsThatCannotWriteTest.theSurvivorsOfACrashShowTheirBlocksWhetherOrNotTheyMayWrite`, `MeshClockTest` |
-| [e10-dated-files-read-twice](bug-e10-dated-files-read-twice.md) | Outside the core: `TailTest` |
+| [e10-dated-files-read-twice](bug-e10-dated-files-read-twice.md) | Outside the core: `FileTailTest` |
 | [e2-most-machines-frozen](bug-e2-most-machines-frozen.md) | `FewWrongClocksTest`, `MeshClockTest` |
 | [e3-local-block-by-a-wrong-clock](bug-e3-local-block-by-a-wrong-clock.md) | `FewWrongClocksTest.aLocalBlockFromBeforeTheTimeIsKnownLastsItsLife` |
 | [e4-commas-shift-the-cells](bug-e4-commas-shift-the-cells.md) | Outside the core: `RotationTest` |
@@ -167,14 +167,14 @@ Of those that had no test, `OnceSeenTest` plays three: the block that had needed
 | [f2-a-stalled-log-spent-the-budget](bug-f2-a-stalled-log-spent-the-budget.md) | `RefillTest.liarsWhoseLogsKeepGrowingHolesHoldUpNoSweep`, `StalledCatchUpTest` |
 | [f3-allow-on-a-hung-disk](bug-f3-allow-on-a-hung-disk.md) | Outside the core: `LiveAllowlistTest`, `EnforcerTest`, `CidrListTest` |
 | [f4-two-volumes-that-cannot-be-opened](bug-f4-two-volumes-that-cannot-be-opened.md) | Outside the core: `UnreadableVolumeTest` |
-| [f5-a-bookmark-at-a-header](bug-f5-a-bookmark-at-a-header.md) | Outside the core: `TailTest` |
+| [f5-a-bookmark-at-a-header](bug-f5-a-bookmark-at-a-header.md) | Outside the core: `FileTailTest` |
 | [f6-a-hold-ends-early-in-a-cut](bug-f6-a-hold-ends-early-in-a-cut.md) | `SlowMeshTest.aNodeThatIsCutOffHoldsABlockByTheVerdictsFromBeforeItsCut` |
 | [five-of-seven](bug-five-of-seven.md) | `DocumentedLimitsTest.aMajorityThatComesBackFromACrashOfAllWritesAgain`, `StartTest` |
 | [g1-a-shorter-branch](bug-g1-a-shorter-branch.md) | `NewMembersTest.newSeatsThatAThiefReachesFirstLearnThePastBeforeTheyCount`, `NewMembersTest`. A part cannot arise. New seats count only once they are ready, and no read goes by a vote |
 | [g2-a-clock-ahead-at-a-start](bug-g2-a-clock-ahead-at-a-start.md) | `SlowMeshTest.aNodeWhoseClockIsWrongIsNotFreshWithoutItsLocalBlocks` |
 | [g3-a-lift-from-a-time-that-has-come](bug-g3-a-lift-from-a-time-that-has-come.md) | `LogsFromAheadTest`, `DecisionsFromAheadTest`, `MeshClockTest`. A part cannot arise. There are no set-backs |
 | [g4-a-set-back-settled-a-forgery](bug-g4-a-set-back-settled-a-forgery.md) | Cannot arise. There are no set-backs |
-| [g5-a-late-line-in-a-rotated-file](bug-g5-a-late-line-in-a-rotated-file.md) | Outside the core: `TailTest` |
+| [g5-a-late-line-in-a-rotated-file](bug-g5-a-late-line-in-a-rotated-file.md) | Outside the core: `FileTailTest` |
 | [group-reads-tokens](bug-group-reads-tokens.md) | Outside the core: `InstallScriptTest` |
 | [guests-share-a-ration](bug-guests-share-a-ration.md) | `PeerRateLimiterTest.guestsShareABucketButCannotCutEachOtherOff` |
 | [h1-forgotten-answers](bug-h1-forgotten-answers.md) | `SlowMeshTest.norAfterAnEarlierLiftAndARestartOfTheAccusers` |
@@ -232,7 +232,7 @@ Of those that had no test, `OnceSeenTest` plays three: the block that had needed
 | [n8-holders-withdrew-in-turn](bug-n8-holders-withdrew-in-turn.md) | `HalfHeardRenewalTest` |
 | [o1-a-guest-is-given-a-seat](bug-o1-a-guest-is-given-a-seat.md) | Cannot arise. Each number of a key is a log of its own, and an id that could mean two is refused: `NewMembersTest.aGuestsLogStaysItsOwnWhenItsKeyIsGivenASeatAndWritesThere`, `LogIdTest` |
 | [o10-weak-verdicts-after-a-restart](bug-o10-weak-verdicts-after-a-restart.md) | Outside the core: `OutboxAfterRestartTest` |
-| [o11-a-file-skipped-between-rotations](bug-o11-a-file-skipped-between-rotations.md) | Outside the core: `RotationTest`, `LogrotateTest`, `TailTest` |
+| [o11-a-file-skipped-between-rotations](bug-o11-a-file-skipped-between-rotations.md) | Outside the core: `RotationTest`, `LogrotateTest`, `FileTailTest` |
 | [o12-allow-on-a-full-disk](bug-o12-allow-on-a-full-disk.md) | Outside the core: `LiveAllowlistTest`, `CidrListTest` |
 | [o13-a-bouncer-missed-a-lift](bug-o13-a-bouncer-missed-a-lift.md) | Outside the core: `EnforcerTest`, `BouncerRoutesTest` |
 | [o14-leaving-shadow-mode](bug-o14-leaving-shadow-mode.md) | Outside the core: `EnforcerTest`, `NftablesIT` |
@@ -249,8 +249,8 @@ Of those that had no test, `OnceSeenTest` plays three: the block that had needed
 | [o9-a-cell-taken-for-a-header](bug-o9-a-cell-taken-for-a-header.md) | Outside the core: `RotationTest` |
 | [oa1-a-holder-with-a-new-key](bug-oa1-a-holder-with-a-new-key.md) | `LostTailTest.norDoesOneThatIsRebuiltWithANewKey`, `RecoveryQuorumTest` |
 | [oa2-a-slice-of-the-list](bug-oa2-a-slice-of-the-list.md) | Outside the core: `EnforcerTest` |
-| [oa4-a-name-that-stopped-the-sensor](bug-oa4-a-name-that-stopped-the-sensor.md) | Outside the core: `TailTest` |
-| [oa5-files-skipped-with-no-note](bug-oa5-files-skipped-with-no-note.md) | Outside the core: `RotationTest`, `TailTest` |
+| [oa4-a-name-that-stopped-the-sensor](bug-oa4-a-name-that-stopped-the-sensor.md) | Outside the core: `FileTailTest` |
+| [oa5-files-skipped-with-no-note](bug-oa5-files-skipped-with-no-note.md) | Outside the core: `RotationTest`, `FileTailTest` |
 | [oa6-stronger-evidence-held-back](bug-oa6-stronger-evidence-held-back.md) | Outside the core: `DetectorsTest` |
 | [oa7-a-crash-as-the-session-begins](bug-oa7-a-crash-as-the-session-begins.md) | Outside the core: `EnforcerTest`, `BirdIT` |
 | [out-of-file-descriptors](bug-out-of-file-descriptors.md) | Outside the core: `FewDescriptorsIT` |
@@ -267,11 +267,11 @@ Of those that had no test, `OnceSeenTest` plays three: the block that had needed
 | [q10-bird-after-a-wipe-and-a-restart](bug-q10-bird-after-a-wipe-and-a-restart.md) | Outside the core: `EnforcerTest`, `BirdIT` |
 | [q2-an-old-copy-flushed-the-firewall](bug-q2-an-old-copy-flushed-the-firewall.md) | Outside the core: `EnforcerTest`, `NftablesIT` |
 | [q3-a-ban-dated-before-a-hang](bug-q3-a-ban-dated-before-a-hang.md) | Outside the core: `BouncersTest` |
-| [q4-half-a-line](bug-q4-half-a-line.md) | Outside the core: `SensorTest` |
-| [q5-no-renewal-after-a-restart](bug-q5-no-renewal-after-a-restart.md) | Outside the core: `SensorTest` |
+| [q4-half-a-line](bug-q4-half-a-line.md) | Outside the core: `SensorPipelineTest` |
+| [q5-no-renewal-after-a-restart](bug-q5-no-renewal-after-a-restart.md) | Outside the core: `SensorPipelineTest` |
 | [q6-an-empty-list-after-a-lost-disk](bug-q6-an-empty-list-after-a-lost-disk.md) | Outside the core: `EnforcingApiTest`, `EnforcerTest` |
 | [q7-broken-json-from-log](bug-q7-broken-json-from-log.md) | Outside the core: `LogCommandTest` |
-| [q8-a-quiet-rotation](bug-q8-a-quiet-rotation.md) | Outside the core: `TailTest` |
+| [q8-a-quiet-rotation](bug-q8-a-quiet-rotation.md) | Outside the core: `FileTailTest` |
 | [q9-no-ban-just-after-a-start](bug-q9-no-ban-just-after-a-start.md) | Outside the core: `BouncerRoutesTest` |
 | [r1-a-recount-without-end](bug-r1-a-recount-without-end.md) | `HiddenPagesAfterAnOutageTest`, `RefillTest` |
 | [r3-counted-without-counting](bug-r3-counted-without-counting.md) | `HiddenPagesAfterAnOutageTest.nodesThatStoppedJustAfterTheirFirstStartDoNotTakeTheMeshForNew`. A part cannot arise. No node keeps a count of its own: progress is certified |
@@ -341,9 +341,9 @@ Of those that had no test, `OnceSeenTest` plays three: the block that had needed
 | [y5-room-taken-twice](bug-y5-room-taken-twice.md) | `SlowMeshTest.aNodeThatStartsWhileALiftWaitsIsNotFreshOnItsPeersWord`, `SlowMeshTest.aPauseAndTheWaitOfALiftDoNotAddUp` |
 | [y6-pulls-that-never-got-out](bug-y6-pulls-that-never-got-out.md) | `FreshButWrongTest.aNodeThatCannotSendAsABridgedCutEndsIsNotFreshWithoutABlock`, `SweepsTest.aNodeThatCannotSendSweepsNothing` |
 | [z1-an-allowed-stray](bug-z1-an-allowed-stray.md) | Outside the core: `EnforcerTest` |
-| [z2-no-renewal-without-the-saved-times](bug-z2-no-renewal-without-the-saved-times.md) | Outside the core: `SensorTest` |
+| [z2-no-renewal-without-the-saved-times](bug-z2-no-renewal-without-the-saved-times.md) | Outside the core: `SensorPipelineTest` |
 | [z3-a-line-cut-by-a-rotation](bug-z3-a-line-cut-by-a-rotation.md) | Outside the core: `RotationTest` |
-| [z4-rotated-files-in-two-folders](bug-z4-rotated-files-in-two-folders.md) | Outside the core: `TailTest`, `RotationTest` |
+| [z4-rotated-files-in-two-folders](bug-z4-rotated-files-in-two-folders.md) | Outside the core: `FileTailTest`, `RotationTest` |
 | [z5-an-edit-behind-a-large-one](bug-z5-an-edit-behind-a-large-one.md) | Outside the core: `NftablesIT` |
 
 ## The old tests

@@ -24,11 +24,6 @@ public final class BitReader {
     return value;
   }
 
-  /** Demands that what is left of the last byte is zeros. */
-  public void finish() {
-    ByteReader.require(pending == 0, "the padding is not zeros");
-  }
-
   /** Counts the zeros before the next one. */
   public long unary() {
     long count = 0;

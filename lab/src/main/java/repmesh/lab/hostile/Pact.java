@@ -7,7 +7,5 @@ package repmesh.lab.hostile;
  * @param strikeMillis when, by the wall clock, they take their logs over and begin their floods
  * @param floodPerSecond how many things a flood sends
  * @param floodMillis how long a flood lasts
- * @param memoryMillis how long honest nodes take news for
  */
-public record Pact(
-    int victim, long strikeMillis, int floodPerSecond, long floodMillis, long memoryMillis) {}
+public record Pact(int victim, long strikeMillis, int floodPerSecond, long floodMillis) {}

@@ -20,8 +20,4 @@ final class Flood {
     var prefix = new Prefix(true, RANGE << 56 | random.nextLong() >>> 8, 0, 64);
     return new Entry(Kind.ATTACK, prefix, Category.OTHER, Entry.CERTAIN);
   }
-
-  static boolean contains(Prefix prefix) {
-    return prefix.v6() && prefix.high() >>> 56 == RANGE;
-  }
 }

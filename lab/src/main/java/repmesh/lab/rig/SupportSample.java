@@ -1,5 +1,6 @@
 package repmesh.lab.rig;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -48,7 +49,7 @@ public final class SupportSample {
   public void offer(Event event) {
     if (event.atMillis() >= sinceMillis && event.entry().kind() == Kind.ATTACK) {
       Prefix prefix = event.entry().prefix();
-      uniform.offer(Gauges.hash(prefix), prefix);
+      uniform.offer(hash(prefix), prefix);
       byTraffic.offer(ThreadLocalRandom.current().nextLong(), prefix);
     }
   }
@@ -60,5 +61,10 @@ public final class SupportSample {
   /** A busy prefix comes many times. */
   public List<Prefix> byTraffic() {
     return byTraffic.list();
+  }
+
+  private static long hash(Prefix prefix) {
+    return HashCommon.murmurHash3(
+        HashCommon.murmurHash3(prefix.high()) + 31 * prefix.low() + prefix.length());
   }
 }

@@ -1,11 +1,11 @@
 package repmesh.lab.sim;
 
-import repmesh.lab.reference.Promises;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import repmesh.core.roster.Roster;
+import repmesh.lab.reference.Promises;
 import repmesh.lab.sim.world.Machine;
 import repmesh.lab.sim.world.World;
 

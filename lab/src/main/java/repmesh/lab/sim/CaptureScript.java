@@ -1,10 +1,10 @@
 package repmesh.lab.sim;
 
-import repmesh.lab.reference.Promises;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import repmesh.core.log.Prefix;
+import repmesh.lab.reference.Promises;
 import repmesh.lab.sim.world.Machine;
 import repmesh.lab.sim.world.Network.Way;
 import repmesh.lab.sim.world.World;

@@ -1,6 +1,5 @@
 package repmesh.lab.sim;
 
-import repmesh.lab.reference.Promises;
 import static repmesh.lab.sim.check.Invariant.LOST_COPIES_ARE_REPAIRED;
 
 import java.util.ArrayList;
@@ -16,6 +15,7 @@ import repmesh.core.roster.Cells;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Reporter;
 import repmesh.core.sync.Condition;
+import repmesh.lab.reference.Promises;
 import repmesh.lab.sim.world.Machine;
 import repmesh.lab.sim.world.Network.Way;
 import repmesh.lab.sim.world.World;

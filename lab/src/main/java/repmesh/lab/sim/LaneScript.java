@@ -1,6 +1,5 @@
 package repmesh.lab.sim;
 
-import repmesh.lab.reference.Promises;
 import static repmesh.lab.sim.check.Invariant.A_FRESH_NODE_HOLDS_WHAT_IT_MISSED;
 import static repmesh.lab.sim.check.Invariant.ONLY_A_QUORUM_BLOCKS;
 import static repmesh.lab.sim.check.Invariant.ONLY_EXPIRY_OR_A_QUORUM_LIFTS;
@@ -18,6 +17,7 @@ import repmesh.core.log.Prefix;
 import repmesh.core.sync.Condition;
 import repmesh.lab.hostile.Pact;
 import repmesh.lab.hostile.Trick;
+import repmesh.lab.reference.Promises;
 import repmesh.lab.sim.world.Machine;
 import repmesh.lab.sim.world.Network.Way;
 import repmesh.lab.sim.world.World;
@@ -58,13 +58,7 @@ final class LaneScript {
     while (5 * (liars.size() + 1) < founders) {
       liars.add(rest.removeLast());
     }
-    var pact =
-        new Pact(
-            victim.number(),
-            World.EPOCH_MILLIS + PROMISED_MILLIS,
-            0,
-            0,
-            world.rules().memoryMillis());
+    var pact = new Pact(victim.number(), World.EPOCH_MILLIS + PROMISED_MILLIS, 0, 0);
     liars.forEach(liar -> liar.corrupt(List.of(trick), pact));
     return this;
   }

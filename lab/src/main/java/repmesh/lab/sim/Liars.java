@@ -1,12 +1,12 @@
 package repmesh.lab.sim;
 
-import repmesh.lab.reference.Promises;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import repmesh.lab.hostile.Pact;
 import repmesh.lab.hostile.Trick;
+import repmesh.lab.reference.Promises;
 import repmesh.lab.sim.world.Machine;
 import repmesh.lab.sim.world.World;
 
@@ -64,8 +64,7 @@ final class Liars {
         victim.number(),
         World.EPOCH_MILLIS + world.nowMillis() + strikeAfterMillis,
         FLOOD_PER_SECOND / Math.ceilDiv(world.seats().size(), FULL_FLOOD_SEATS),
-        FLOOD_MILLIS,
-        world.rules().memoryMillis());
+        FLOOD_MILLIS);
   }
 
   /** A seat that has been honest has a past that is worth rewriting. It must be down. */

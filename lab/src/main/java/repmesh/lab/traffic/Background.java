@@ -14,15 +14,15 @@ final class Background {
 
   private final Workload workload;
   private final Population population;
-  private final PlannedEvents agenda;
+  private final PlannedEvents planned;
 
   /** In a tiny mesh, keeps one verdict from being a block. */
   private final int highestConfidence;
 
-  Background(Workload workload, Population population, PlannedEvents agenda) {
+  Background(Workload workload, Population population, PlannedEvents planned) {
     this.workload = workload;
     this.population = population;
-    this.agenda = agenda;
+    this.planned = planned;
     highestConfidence = Math.min(100, 19 * population.seats());
   }
 
@@ -39,13 +39,13 @@ final class Background {
       boolean noise = random.nextDouble() < NOISE_SHARE;
       PlannedEvents.Subject subject =
           noise
-              ? agenda.subject(
+              ? planned.subject(
                   ScatteredPrefixes.NOISE + random.nextInt(ScatteredPrefixes.NOISE_COUNT),
                   Label.NOISE)
-              : agenda.subject(
+              : planned.subject(
                   ScatteredPrefixes.BACKGROUND + rank(random.nextDouble()), Label.BACKGROUND);
       int confidence = noise ? random.nextInt(20, 46) : random.nextInt(60, 101);
-      agenda.add(
+      planned.add(
           (long) slice * PlannedEvents.SLICE_MILLIS + (long) offset,
           seat,
           Kind.ATTACK,

@@ -54,25 +54,25 @@ public final class Generator implements Trace {
 
   private final class Playing implements Iterator<Event> {
     private final int[] seats;
-    private final PlannedEvents agenda;
-    private final StorySchedule script;
+    private final PlannedEvents planned;
+    private final StorySchedule schedule;
     private final Background background;
     private Iterator<Event> current = Collections.emptyIterator();
     private int slice;
 
     Playing(IntPredicate chosen) {
       seats = IntStream.range(0, population.seats()).filter(chosen).toArray();
-      agenda = new PlannedEvents(workload, chosen);
+      planned = new PlannedEvents(workload, chosen);
       var random = new SplittableRandom(workload.seed()).split();
-      script =
+      schedule =
           new StorySchedule(
-              workload, new PrefixStories(population, faults(), agenda, random), random);
-      background = new Background(workload, population, agenda);
+              workload, new PrefixStories(population, faults(), planned, random), random);
+      background = new Background(workload, population, planned);
     }
 
     @Override
     public boolean hasNext() {
-      while (!current.hasNext() && slice < agenda.sliceCount()) {
+      while (!current.hasNext() && slice < planned.sliceCount()) {
         current = nextSlice().iterator();
       }
       return current.hasNext();
@@ -89,15 +89,15 @@ public final class Generator implements Trace {
     /** The stories come first, and everyday traffic makes up the rate. */
     private List<Event> nextSlice() {
       long untilMillis = (slice + 1L) * PlannedEvents.SLICE_MILLIS;
-      script.planUntil(untilMillis);
+      schedule.planUntil(untilMillis);
       double wanted =
           workload.rateAt(untilMillis) * population.seats() * PlannedEvents.SLICE_MILLIS / 1000;
-      double left = Math.max(LEAST_BACKGROUND * wanted, wanted - agenda.verdictsIn(slice));
+      double left = Math.max(LEAST_BACKGROUND * wanted, wanted - planned.verdictsIn(slice));
       for (int seat : seats) {
         background.fill(slice, seat, left);
       }
       return TimeOrder.sort(
-          agenda.take(slice++),
+          planned.take(slice++),
           untilMillis - PlannedEvents.SLICE_MILLIS,
           PlannedEvents.SLICE_MILLIS);
     }

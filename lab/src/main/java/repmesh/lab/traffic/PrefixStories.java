@@ -34,7 +34,7 @@ final class PrefixStories {
   private static final double MISTAKE_ODDS = 0.03;
 
   private final Population population;
-  private final PlannedEvents agenda;
+  private final PlannedEvents planned;
   private final SplittableRandom random;
   private final int[] honest;
   private final int[] liars;
@@ -45,9 +45,9 @@ final class PrefixStories {
   private final int[] spared;
 
   PrefixStories(
-      Population population, List<Fault> faults, PlannedEvents agenda, SplittableRandom random) {
+      Population population, List<Fault> faults, PlannedEvents planned, SplittableRandom random) {
     this.population = population;
-    this.agenda = agenda;
+    this.planned = planned;
     this.random = random;
     honest = population.numbers(Sensor::isHonest);
     liars = population.numbers(sensor -> !sensor.isHonest());
@@ -63,7 +63,7 @@ final class PrefixStories {
   /** Seen within seconds by a third to all of the honest. Liars clear and deny some of these. */
   void wideAttack(long atMillis) {
     boolean whitewashed = liars.length > 0 && random.nextDouble() < WHITEWASHED_SHARE;
-    Subject subject = agenda.newSubject(whitewashed ? Label.WHITEWASHED : Label.WIDE);
+    Subject subject = planned.newSubject(whitewashed ? Label.WHITEWASHED : Label.WIDE);
     int accusers = (int) Math.ceil(honest.length * random.nextDouble(0.35, 1));
     long riseMillis = (long) (100 * StrictMath.pow(30, random.nextDouble()));
     sweep(subject, honest, accusers, 60, riseMillis, atMillis);
@@ -78,7 +78,7 @@ final class PrefixStories {
 
   /** Blocked, and later cleared by most of the honest. */
   void liftedAttack(long atMillis) {
-    Subject subject = agenda.newSubject(Label.LIFTED);
+    Subject subject = planned.newSubject(Label.LIFTED);
     sweep(subject, honest, honest.length / 3, 60, 1_000, atMillis);
     say(honest, 0.6, Kind.CLEAR, subject, atMillis + 15_000, 1_000);
   }
@@ -92,18 +92,18 @@ final class PrefixStories {
     if (slow) {
       creep(atMillis, BURST_LEAD_MILLIS);
     } else {
-      sweep(agenda.newSubject(Label.BURST), spared, 0, 90, 1_000, atMillis);
+      sweep(planned.newSubject(Label.BURST), spared, 0, 90, 1_000, atMillis);
     }
   }
 
   /** A prefix of a plain burst: load to survive, seen by too few to be blocked. */
   void narrowBurst(long atMillis, double meanVerdicts, long untilMillis) {
-    Subject subject = agenda.newSubject(Label.BURST);
+    Subject subject = planned.newSubject(Label.BURST);
     int count = 1 + (int) ((meanVerdicts - 1) * random.nextExponential() + random.nextDouble());
     int highest = Math.max(1, hundredths(HARMLESS) / count);
     long spanMillis = Math.clamp(untilMillis - atMillis, 1, BURST_LEAD_MILLIS);
     for (int i = 0; i < count; i++) {
-      agenda.add(
+      planned.add(
           atMillis + (i == 0 ? 0 : random.nextLong(spanMillis)),
           population.drawSeat(random),
           Kind.ATTACK,
@@ -114,16 +114,16 @@ final class PrefixStories {
 
   /** Each telling is one more accusation of the same prefix, by any seat. */
   LongConsumer hotPrefix() {
-    Subject subject = agenda.newSubject(Label.HOT);
+    Subject subject = planned.newSubject(Label.HOT);
     return atMillis ->
-        agenda.add(
+        planned.add(
             atMillis, population.drawSeat(random), Kind.ATTACK, subject, random.nextInt(60, 101));
   }
 
   /** Every liar accuses an innocent and confirms the lie. The honest find out half the time. */
   void smear(long atMillis) {
     if (liars.length > 0) {
-      Subject subject = agenda.newSubject(Label.SMEARED);
+      Subject subject = planned.newSubject(Label.SMEARED);
       say(liars, 1, Kind.ATTACK, subject, atMillis, 1_000);
       say(liars, 1, Kind.CONFIRM_ATTACK, subject, atMillis + 2_000, 3_000);
       if (random.nextBoolean()) {
@@ -134,13 +134,13 @@ final class PrefixStories {
 
   /** A few honest sensors accuse an innocent and are found out: an ordinary error rate. */
   void mistake(long atMillis) {
-    Subject subject = agenda.newSubject(Label.MISTAKEN);
+    Subject subject = planned.newSubject(Label.MISTAKEN);
     int left = hundredths(HARMLESS);
     for (int sensor : honest) {
       int confidence = random.nextInt(30, 71);
       if (random.nextDouble() < MISTAKE_ODDS && confidence <= left) {
         left -= confidence;
-        agenda.add(atMillis + random.nextLong(1_000), sensor, Kind.ATTACK, subject, confidence);
+        planned.add(atMillis + random.nextLong(1_000), sensor, Kind.ATTACK, subject, confidence);
       }
     }
     say(honest, 0.6, Kind.CONFIRM_BENIGN, subject, atMillis + 5_000, 5_000);
@@ -156,7 +156,7 @@ final class PrefixStories {
       int confidence = random.nextInt(lowest, 101);
       sum += confidence;
       long offsetMillis = (long) ((sum - needed) * millisPerHundredth);
-      agenda.add(atMillis + offsetMillis, sensors[i], Kind.ATTACK, subject, confidence);
+      planned.add(atMillis + offsetMillis, sensors[i], Kind.ATTACK, subject, confidence);
     }
   }
 
@@ -165,7 +165,7 @@ final class PrefixStories {
    * before the deciding verdict is due, and no later verdict comes to help.
    */
   private void creep(long atMillis, long longestMillis) {
-    Subject subject = agenda.newSubject(Label.SLOW);
+    Subject subject = planned.newSubject(Label.SLOW);
     long fromMillis = Math.max(0, atMillis - random.nextLong(longestMillis / 3, longestMillis));
     int resting = hundredths(RESTING) - 1;
     Population.shuffle(spared, spared.length, random);
@@ -175,7 +175,7 @@ final class PrefixStories {
       int confidence = Math.min(room, random.nextInt(50, 91));
       sum += confidence;
       long dueMillis = climbing ? random.nextLong(fromMillis, atMillis - REST_MILLIS) : atMillis;
-      agenda.add(dueMillis, spared[i], Kind.ATTACK, subject, confidence);
+      planned.add(dueMillis, spared[i], Kind.ATTACK, subject, confidence);
     }
   }
 
@@ -186,7 +186,7 @@ final class PrefixStories {
     Population.shuffle(sensors, count, random);
     for (int i = 0; i < count; i++) {
       long atMillis = fromMillis + random.nextLong(spanMillis);
-      agenda.add(atMillis, sensors[i], kind, subject, Entry.CERTAIN);
+      planned.add(atMillis, sensors[i], kind, subject, Entry.CERTAIN);
     }
   }
 

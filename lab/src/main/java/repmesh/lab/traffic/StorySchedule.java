@@ -64,7 +64,7 @@ final class StorySchedule {
     }
   }
 
-  /** Puts on the agenda every story that may have an event before this time. */
+  /** Puts on the planned every story that may have an event before this time. */
   void planUntil(long untilMillis) {
     series.forEach(one -> one.planUntil(untilMillis));
   }

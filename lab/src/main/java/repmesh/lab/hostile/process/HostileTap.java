@@ -33,7 +33,6 @@ public final class HostileTap implements Tap {
   private static final int TICK_MILLIS = 20;
   private static final int FLOOD_PER_SECOND = 2_000;
 
-  private final Config config;
   private final List<Trick> tricks;
   private final RealSockets sockets;
   private @Nullable Parts parts;
@@ -42,7 +41,6 @@ public final class HostileTap implements Tap {
   private record Parts(Consumer<String> obey, Runnable tick, Executor coreThread) {}
 
   public HostileTap(Config config, List<Trick> tricks) {
-    this.config = config;
     this.tricks = List.copyOf(tricks);
     sockets = new RealSockets(config.peerListen().getAddress());
   }
@@ -81,8 +79,7 @@ public final class HostileTap implements Tap {
 
   private Pact pact(Clock clock) {
     long strikeMillis = (clock.wallMillis() / STRIKE_EVERY_MILLIS + 2) * STRIKE_EVERY_MILLIS;
-    return new Pact(
-        0, strikeMillis, FLOOD_PER_SECOND, Long.MAX_VALUE, config.rules().memoryMillis());
+    return new Pact(0, strikeMillis, FLOOD_PER_SECOND, Long.MAX_VALUE);
   }
 
   private void begin(Directory directory) {

@@ -261,16 +261,6 @@ public final class World {
     return build(number, guest.site(), guest.signer(), null);
   }
 
-  /** A blank machine for a guest that has the seat's key. */
-  public Machine asGuest(Machine seat, Invitation invitation) {
-    return build(invitation.number(), seat.site(), seat.signer(), invitation);
-  }
-
-  /** A key that no machine has. */
-  public Signer newKey() {
-    return keys.create((_, _) -> {});
-  }
-
   public long wallMillis() {
     return EPOCH_MILLIS + nowMillis();
   }
