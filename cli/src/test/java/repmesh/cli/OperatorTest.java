@@ -4,6 +4,7 @@ import static java.nio.file.attribute.PosixFilePermissions.fromString;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumingThat;
 
 import java.io.IOException;
 import java.net.InetAddress;
@@ -163,7 +164,10 @@ class OperatorTest {
         .failsWith(1, "a and b are both at");
     run("roster rotate ./roster --name a --key " + id("b")).failsWith(1, "listed twice");
     run("roster rotate ./roster --name a --key " + "0".repeat(64)).failsWith(2, "no Ed25519 key");
-    run("roster fetch ./roster").failsWith(2, "--config");
+    // Where the package is installed, this would call that machine's own node.
+    assumingThat(
+        Files.notExists(Path.of("/etc/repmesh/repmesh.toml")),
+        () -> run("roster fetch ./roster").failsWith(2, "--config"));
     Files.writeString(folder.resolve("seats.csv"), "name,site,address,key\na,s,a:1,beef\n");
     run("roster create ./other" + create).failsWith(1, "seats.csv: seat 1 (a)", "64 hex");
 
