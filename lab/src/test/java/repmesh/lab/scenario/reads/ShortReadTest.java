@@ -81,4 +81,17 @@ class ShortReadTest {
     assertThat(reader.saysFresh()).as("set-up").isTrue();
     assertThat(mesh.read(reader, author, 1, 1_000, false)).isNotEqualTo(EMPTY_LOG);
   }
+
+  @Test
+  void anEntryCanBeReadAtOnceThoughTheFinalPageBeforeItIsArchived() {
+    var mesh = ScriptedMesh.started(5);
+    Machine author = mesh.seat(0);
+    mesh.acknowledges(author, 1);
+    mesh.pass(15_000);
+    mesh.acknowledges(author, 2);
+    mesh.members().forEach(it -> it.disk().archive(author.number(), 1));
+
+    assertThat(mesh.read(mesh.seat(4), author, 2, 1_000, false))
+        .isEqualTo(new Reading.Entries(2, List.of(ScriptedMesh.SAID)));
+  }
 }

@@ -118,6 +118,9 @@ final class LogReads {
     /** The last page that is known to have none of the entries that are still wanted. */
     private Head passed = Head.NONE;
 
+    /** A final head that nobody shows, as if it is archived. The entries may lie beyond it. */
+    private long unshown;
+
     /** The anchors of the last search, and of the one that gave the last page. None if final. */
     private Head searchedFrom = Head.NONE;
 
@@ -147,18 +150,18 @@ final class LogReads {
         end = anchor;
         closePoll();
       }
-      if (anchor.head.number() > passed.number()) {
+      if (anchor.head.number() > Math.max(passed.number(), unshown)) {
         search(anchor.head);
-      } else if (anchor.isEnd) {
+      } else if (anchor.isEnd && passed.number() >= unshown) {
         succeed();
-      } else if (poll != null && poll.ageMillis() >= MarkPolls.TIMEOUT_MILLIS) {
+      } else if (anchor.isEnd || (poll != null && poll.ageMillis() >= MarkPolls.TIMEOUT_MILLIS)) {
         fail();
       }
     }
 
     private Anchor chooseAnchor() {
       Head settled = finality.finalHead(log);
-      if (settled.number() > passed.number()) {
+      if (settled.number() > Math.max(passed.number(), unshown)) {
         return new Anchor(settled, false);
       }
       if (log == self && knowsOwnEnd()) {
@@ -208,15 +211,19 @@ final class LogReads {
       var span = new Span(Span.Unit.ENTRIES, nextSeq(), limit - entries.size());
       PageSearches.Reach reach =
           entries.isEmpty() ? PageSearches.Reach.ALL_FROM_NEAREST : PageSearches.Reach.ALL;
-      searches.find(new PageSearches.Query(log, anchor, span, reach, _ -> true), this::found);
+      searches.find(
+          new PageSearches.Query(log, anchor, span, reach, _ -> true),
+          found -> found(anchor, found));
     }
 
-    private void found(PageSearches.Found found) {
+    private void found(Head anchor, PageSearches.Found found) {
       if (stage == Stage.DONE) {
         return;
       }
       stage = Stage.CHOOSING;
-      if (found.pages().isEmpty()) {
+      if (found.pages().isEmpty() && unshown == 0 && found.stuckAt() == anchor.number()) {
+        unshown = anchor.number();
+      } else if (found.pages().isEmpty()) {
         fail();
       }
       for (StoredPage stored : found.pages()) {
