@@ -124,6 +124,18 @@ final class CutScript {
     heal.run();
   }
 
+  /** Liars relay only heartbeats, and each side has a part of a quorum. It is due at the heal. */
+  void splitAQuorum() {
+    run.stories().stop();
+    cast.pass(3_000, 3_000);
+    List<List<Machine>> sides = split(honest.size() / 2);
+    Runnable heal = cast.bridge(sides, Bridge.Load.CERTIFICATES, false);
+    Prefix prefix = cast.attack(sides.getFirst(), 0.12);
+    cast.tell(sides.getLast(), Kind.ATTACK, prefix, 0.12);
+    cast.pass(12_000, 15_000);
+    heal.run();
+  }
+
   /** Each way takes up to 0.6 s, which is as slow as a connected node may be. */
   void slowTheLinks() {
     run.inject("slow the links", () -> world.network().setSlower(SLOWEST_MILLIS));

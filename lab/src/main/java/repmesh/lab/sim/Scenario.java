@@ -52,7 +52,8 @@ public enum Scenario {
   OLD_CLEARS,
   QUEUED_RENEWAL,
   STOLEN_KEY,
-  OUTGROWN_ROSTER;
+  OUTGROWN_ROSTER,
+  SPLIT_QUORUM;
 
   /** 0 for a short life, 1 for a short hold too, 4 for a hold of minutes, or else the default. */
   int drawRules(RandomGenerator random) {
@@ -98,6 +99,7 @@ public enum Scenario {
       case LATE_HEAL -> new CutScript(run)::healLate;
       case ONE_WAY_BRIDGE -> new CutScript(run)::relayOneWay;
       case THREE_ISLANDS -> new CutScript(run)::relayBetweenIslands;
+      case SPLIT_QUORUM -> new CutScript(run)::splitAQuorum;
       case SLOW_LINKS -> new CutScript(run)::slowTheLinks;
       case ACCUSERS_DIE -> new OutageScript(run)::loseTheAccusers;
       case ONE_DISK -> new OutageScript(run)::keepOneDisk;

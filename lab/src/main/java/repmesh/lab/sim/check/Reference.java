@@ -180,13 +180,25 @@ final class Reference implements Clients.Listener {
     if (areTooFew(newer)) {
       return false;
     }
+    boolean isParted = newer.stream().anyMatch(vote -> reach.wasBridged(vote.request));
+    return newer.stream()
+        .map(vote -> vote.request.machine())
+        .limit(isParted ? newer.size() : 1)
+        .anyMatch(seat -> haveQuorumInReachOf(seat, newer, acknowledgedMillis, needsSpareSeats));
+  }
+
+  private boolean haveQuorumInReachOf(
+      Machine seat, List<Vote> newer, long acknowledgedMillis, LongPredicate needsSpareSeats) {
+    long lifeMillis = rules.lifeMillis() - slackMillis();
     for (Vote oldest : newer) {
       long from = oldest.request.postedMillis();
+      long reachedMillis = Math.min(acknowledgedMillis, from + lifeMillis);
       boolean withoutLiars = needsSpareSeats.test(from);
       var confidences = new HashMap<Integer, Double>();
       for (Vote vote : newer) {
         if (vote.request.postedMillis() >= from
-            && reach.sinceMillis(vote.request) <= from + lifeMillis) {
+            && reach.sinceMillis(vote.request) <= from + lifeMillis
+            && !reach.wasKeptFrom(seat, vote.request, reachedMillis)) {
           confidences.merge(vote.reporter, vote.confidence, Math::max);
         }
       }

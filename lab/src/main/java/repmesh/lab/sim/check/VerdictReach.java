@@ -42,11 +42,19 @@ final class VerdictReach implements Clients.Listener {
       boolean onAnIsland,
       Map<Machine, Long> informed) {}
 
+  /**
+   * A request that only liars let its author store, from a side of a cut.
+   *
+   * @param side the honest seats there, which are no majority
+   */
+  private record Bridged(List<Machine> side, long untilMillis) {}
+
   private final World world;
   private final RosterHistory rosters;
   private final Reach reach;
   private final Map<Request, Stored> spreading = new HashMap<>();
   private final Map<Request, Long> delayedUntilMillis = new HashMap<>();
+  private final Map<Request, Bridged> bridged = new HashMap<>();
 
   VerdictReach(World world, RosterHistory rosters, Reach reach) {
     this.world = world;
@@ -56,6 +64,23 @@ final class VerdictReach implements Clients.Listener {
 
   long sinceMillis(Request request) {
     return delayedUntilMillis.getOrDefault(request, request.acknowledgedMillis());
+  }
+
+  boolean wasBridged(Request request) {
+    return bridged.containsKey(request);
+  }
+
+  /**
+   * Whether liars could still keep it from the seat at that time, while the heartbeats that they
+   * relayed let the mesh run on. A quorum that no honest seat has in reach holds back no watermark.
+   */
+  boolean wasKeptFrom(Machine seat, Request request, long millis) {
+    Bridged cut = bridged.get(request);
+    return cut != null
+        && !cut.side.contains(seat)
+        && millis < cut.untilMillis
+        && reach.firstRanMillis(request.acknowledgedMillis() + BlockCheck.PROMISED_MILLIS)
+            < cut.untilMillis;
   }
 
   /**
@@ -116,6 +141,8 @@ final class VerdictReach implements Clients.Listener {
         spreading.put(request, new Stored(seats, reached, onAnIsland, new HashMap<>()));
         if (onAnIsland) {
           delayedUntilMillis.put(request, NOT_YET);
+        } else if (isBridged(author, seats)) {
+          bridged.put(request, new Bridged(sideOf(author, seats), NOT_YET));
         }
       }
     };
@@ -124,6 +151,10 @@ final class VerdictReach implements Clients.Listener {
   void measure() {
     List<Machine> seats = world.seats();
     long now = world.nowMillis();
+    bridged.replaceAll((request, cut) ->
+        cut.untilMillis == NOT_YET && 2 * sideOf(request.machine(), seats).size() > seats.size()
+            ? new Bridged(cut.side, now)
+            : cut);
     spreading.forEach((request, stored) -> {
       if (isOutOfReach(request, stored, seats)) {
         delayedUntilMillis.put(request, NOT_YET);
@@ -176,6 +207,14 @@ final class VerdictReach implements Clients.Listener {
   private boolean isWithMostOfItsOwnSeats(Machine author) {
     List<Machine> own = rosters.at(author).seats().stream().mapToObj(world::machine).toList();
     return !isOnAnIsland(author, own) || own.size() > author.core().directory().cells().count();
+  }
+
+  private boolean isBridged(Machine author, List<Machine> seats) {
+    return !isOnAnIsland(author, seats) && 2 * sideOf(author, seats).size() <= seats.size();
+  }
+
+  private List<Machine> sideOf(Machine author, List<Machine> seats) {
+    return seats.stream().filter(it -> it.isHonest() && world.network().joins(author, it)).toList();
   }
 
   private boolean isBridgedToAWideSide(Machine author, List<Machine> seats) {
