@@ -276,8 +276,7 @@ public final class Decisions {
             reviewEarly(prefix, nowMillis);
           }
           endAccusations(
-              prefix,
-              clock.uptimeMillis() - (nowMillis - certification.certified(prefix).clearMillis()));
+              prefix, uptimeAgo(nowMillis - certification.certified(prefix).clearMillis()));
         });
   }
 
@@ -351,11 +350,15 @@ public final class Decisions {
   }
 
   private void expire(SensorAccusations accusations, long lifeMillis) {
-    long oldestMillis = clock.uptimeMillis() - lifeMillis;
+    long oldestMillis = uptimeAgo(lifeMillis);
     for (Prefix next; (next = accusations.overdue(oldestMillis)) != null; ) {
       Prefix prefix = next;
       change(prefix, () -> accusations.removeIfBefore(prefix, Long.MAX_VALUE));
     }
+  }
+
+  private long uptimeAgo(long ageMillis) {
+    return clock.suspensions().uptimeAgo(ageMillis, clock.uptimeMillis());
   }
 
   private void endAccusations(Prefix prefix, long beforeUptimeMillis) {
@@ -411,7 +414,9 @@ public final class Decisions {
   }
 
   private Block spanOf(SensorAccusations.Accusation accusation, long lifeMillis) {
-    long madeMillis = clock.nowMillis() - (clock.uptimeMillis() - accusation.uptimeMillis());
+    long madeMillis =
+        clock.nowMillis()
+            - clock.suspensions().ageMillis(accusation.uptimeMillis(), clock.uptimeMillis());
     return new Block(accusation.prefix(), madeMillis, madeMillis + lifeMillis);
   }
 

@@ -42,7 +42,14 @@ final class FirstTime {
       // Among fewer than 2f + 1 keepers this may be a liar's, however far behind.
       long offset = keepers.reachedBy(liars + 1);
       if (keepers.reachedBy(keepers.count() - liars) <= offset + AGREEMENT_MILLIS) {
-        return new Step(Certainty.KEPT, offset);
+        if (!mayHaveSlept(keepers, liars)) {
+          return new Step(Certainty.KEPT, offset);
+        }
+        OptionalLong clocks = byClocks(readings.ofClocks(), roster, liars, uptimeMillis);
+        return clocks.isPresent()
+            ? new Step(
+                Certainty.KEPT, Math.clamp(clocks.getAsLong(), offset, offset + ROUGH_MILLIS))
+            : null;
       }
     }
     if (certainty == Certainty.GUESSED) {
@@ -50,6 +57,19 @@ final class FirstTime {
       return offset.isPresent() ? new Step(Certainty.PROPOSED, offset.getAsLong()) : null;
     }
     return byProposals(readings.where(it -> it.echo().certainty() != Certainty.GUESSED), liars);
+  }
+
+  /**
+   * Keepers who are too few to settle a doubt cannot tell a suspension from a step of all clocks.
+   * The clocks are believed only as far as they may be wrong at any start of all.
+   */
+  private static boolean mayHaveSlept(TimeReadings keepers, int liars) {
+    TimeReadings sure =
+        keepers.where(it ->
+            it.echo().certainty() == Certainty.KEPT
+                || it.echo().wallMillis() - it.echo().timeMillis() <= AGREEMENT_MILLIS
+                || it.echo().wallMillis() - it.echo().timeMillis() > ROUGH_MILLIS);
+    return !keepers.areMost() && sure.count() <= liars;
   }
 
   /**

@@ -39,6 +39,7 @@ public final class MeshClock {
   private final TimePoll poll;
   private final FirstTime firstTime;
   private final Every slew = new Every(SLEW_PERIOD_MILLIS);
+  private final Suspensions suspensions = new Suspensions();
   private Certainty certainty = Certainty.GUESSED;
 
   /** The time less the uptime, as each offset is. */
@@ -95,6 +96,11 @@ public final class MeshClock {
   /** The machine's, for timeouts. */
   public long uptimeMillis() {
     return clock.uptimeMillis();
+  }
+
+  public Suspensions suspensions() {
+    watchTheClock();
+    return suspensions;
   }
 
   /** While it is not, the node signs nothing and is not fresh. */
@@ -201,6 +207,9 @@ public final class MeshClock {
     // Unless most know of no later roster, the node may be counting on too few liars.
     if (ahead.count() > liars
         && sample.where(it -> it.echo().term() <= membership.term()).areMost()) {
+      if (certainty == Certainty.DOUBTED) {
+        suspensions.prolongLast(ahead.reachedBy(liars + 1) - offset);
+      }
       offset = ahead.reachedBy(liars + 1);
       keptTerm = membership.term();
       diagnostics.count("time_steps");
@@ -277,6 +286,7 @@ public final class MeshClock {
             : 0;
     suspendedMillis = total;
     offset += sleptMillis > PRECISION_MILLIS ? sleptMillis : 0;
+    suspensions.add(clock.uptimeMillis(), sleptMillis);
     poll.startOver();
     if (certainty == Certainty.KEPT && jumpMillis - sleptMillis > AGREEMENT_MILLIS) {
       certainty = Certainty.DOUBTED;

@@ -17,4 +17,11 @@ record TimeReading(Echo echo, long answeredMillis) {
     return Math.clamp(
         own, echo.wallMillis() - answeredMillis, echo.wallMillis() - echo.askedMillis());
   }
+
+  TimeReading ofClock() {
+    long wallMillis = echo.wallMillis();
+    return new TimeReading(
+        new Echo(echo.askedMillis(), wallMillis, wallMillis, Certainty.GUESSED, echo.hasRun(), 0),
+        answeredMillis);
+  }
 }

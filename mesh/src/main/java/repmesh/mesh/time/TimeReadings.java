@@ -38,6 +38,11 @@ record TimeReadings(List<TimeReading> all, int seats) {
     return keepers().where(reading -> reading.echo().term() >= term);
   }
 
+  /** As if each seat had gone by its machine's clock. */
+  TimeReadings ofClocks() {
+    return new TimeReadings(all.stream().map(TimeReading::ofClock).toList(), seats);
+  }
+
   TimeReadings where(Predicate<TimeReading> test) {
     return new TimeReadings(all.stream().filter(test).toList(), seats);
   }

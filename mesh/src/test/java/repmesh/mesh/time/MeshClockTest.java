@@ -17,6 +17,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.decision.State;
+import repmesh.core.log.Category;
+import repmesh.core.log.Entry;
+import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Roster;
@@ -87,6 +90,26 @@ class MeshClockTest {
     }
     mesh.awaitAll(10_000, Attacks::isFresh);
     assertTheTimeIsOffBy(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLocalBlockAgesWhileItsNodeIsSuspended(boolean isReported) {
+    mesh = new TestMesh(7, 1, new Rules(0.21, 20_000, 20_000));
+    mesh.awaitAll(20_000, Attacks::isFresh);
+    TestNode sleeper = mesh.node(3);
+    var before = new Entry(Kind.ATTACK, Prefix.parse("192.0.2.0/24"), Category.SCAN, 100);
+    var onWaking = new Entry(Kind.ATTACK, Prefix.parse("198.51.100.0/24"), Category.SCAN, 100);
+    sleeper.post(null, before);
+    mesh.run(1_000);
+
+    sleeper.suspend(30_000, isReported);
+    mesh.run(30_000);
+    sleeper.post(null, onWaking);
+    mesh.run(3_000);
+
+    assertThat(sleeper.stateOf(before.prefix())).isEqualTo(State.NONE);
+    assertThat(sleeper.stateOf(onWaking.prefix())).isEqualTo(State.LOCAL);
   }
 
   @Test
@@ -219,15 +242,55 @@ class MeshClockTest {
     assertTheTimeIsOffBy(0);
   }
 
+  @ParameterizedTest
+  @CsvSource({"3, 1, 3", "3, 1, 2", "7, 2, 4"})
+  void theLastKeepersLeaveNobodyBehindIfTheyWereBrieflySuspendedUnawares(
+      int seats, int keepers, int running) {
+    mesh = TestMesh.ready(seats, 1);
+    nodes(keepers, seats).forEach(TestNode::kill);
+    nodes(0, keepers).forEach(node -> node.suspend(30_000, false));
+    mesh.run(31_000);
+
+    nodes(keepers, running).forEach(TestNode::start);
+
+    mesh.awaitAll(20_000, node -> node.core().status().writable());
+    assertTheTimeIsOffBy(0);
+  }
+
+  @Test
+  void aLoneKeeperWhoseClockAloneStepsTakesNobodyAhead() {
+    mesh = TestMesh.ready(3, 1);
+    nodes(1, 3).forEach(TestNode::kill);
+    mesh.node(0).stepClock(30_000);
+
+    mesh.node(1).start();
+
+    mesh.awaitAll(20_000, node -> node.core().status().writable());
+    assertTheTimeIsOffBy(0);
+  }
+
+  /** A limit: they get the same messages as if the keeper had been suspended. */
+  @Test
+  void clocksThatAllStepByUnderAMinuteWhileMostSeatsAreDownTakeTheMeshAhead() {
+    mesh = TestMesh.ready(3, 1);
+    nodes(1, 3).forEach(TestNode::kill);
+    mesh.nodes().forEach(node -> node.stepClock(30_000));
+
+    nodes(1, 3).forEach(TestNode::start);
+
+    mesh.awaitAll(20_000, node -> node.core().unreadyReason() == null);
+    assertTheTimeIsOffBy(30_000);
+  }
+
   @Test
   void aLoneKeeperThatWasSuspendedUnawaresLeavesTheMeshBehind() {
     mesh = TestMesh.ready(3, 1);
     nodes(1, 3).forEach(TestNode::kill);
-    mesh.node(0).suspend(30_000, false);
-    mesh.run(31_000);
+    mesh.node(0).suspend(2 * MINUTE, false);
+    mesh.run(2 * MINUTE + 1_000);
     nodes(1, 3).forEach(TestNode::start);
     mesh.awaitAll(20_000, node -> node.core().unreadyReason() == null);
-    assertTheTimeIsOffBy(-30_000);
+    assertTheTimeIsOffBy(-2 * MINUTE);
   }
 
   @Test
