@@ -181,6 +181,11 @@ final class Ballots {
     return history.uncovered().stream().allMatch(tip -> tip.isWithin(certified(ofTip(tip.id()))));
   }
 
+  /** On this node's own word that the claim was certified, so the history must be emptied next. */
+  void holdAncestorsOf(Claim claim) {
+    hold(new Ballot(claim, clock.uptimeMillis()), new BitSet(), new TreeMap<>());
+  }
+
   /** Empties the history. What the seats that count now vouch for comes back as it is settled. */
   void emptyHistory() {
     history.clear().forEach(claim -> stage(claim, true));

@@ -10,6 +10,7 @@ import repmesh.core.bytes.ByteWriter;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
+import repmesh.core.roster.Roster;
 import repmesh.core.table.Salt;
 import repmesh.mesh.credibility.CertifiedDebts;
 import repmesh.mesh.credibility.Credibility;
@@ -23,6 +24,7 @@ import repmesh.mesh.gossip.Gossip;
 import repmesh.mesh.host.Machine;
 import repmesh.mesh.host.Peers;
 import repmesh.mesh.host.Signatures;
+import repmesh.mesh.host.Timing;
 import repmesh.mesh.legacy.LegacyDebts;
 import repmesh.mesh.legacy.LegacyQuorums;
 import repmesh.mesh.legacy.LegacyValues;
@@ -64,6 +66,14 @@ public final class Certification {
   private final Turns turns;
   private final Alerts alerts = new Alerts();
   private long weighedVersion = -1;
+
+  /**
+   * Until then the roster that this node last left was the mesh's. Later it may have been misled.
+   */
+  private long inStepUntilMillis = NEVER;
+
+  /** New seats need time to vouch for the last claims, or all would empty their histories. */
+  private long recountDueMillis = NEVER;
 
   /** Reads the saved history, and tells the listener of its prefixes. */
   public Certification(
@@ -120,7 +130,9 @@ public final class Certification {
             freshness,
             findings,
             this::onClaim);
-    replica.load(signatures);
+    if (replica.load(signatures)) {
+      startOver();
+    }
     clock.atLeast(history.newestTurnMillis());
     weigh();
   }
@@ -187,8 +199,15 @@ public final class Certification {
   }
 
   public void membershipChanged() {
-    if (clock.isKnown() && replica.recountIfNeeded()) {
-      startOver();
+    Roster next = membership.inForce();
+    if (!next.hasTheSeatsOf(weights().roster())) {
+      inStepUntilMillis =
+          freshness.hasMet(next) ? membership.changedMillis() + Timing.SPREAD_MILLIS : NEVER;
+      recountDueMillis =
+          clock.nowMillis() < inStepUntilMillis ? inStepUntilMillis + Timing.SPREAD_MILLIS : NEVER;
+    }
+    if (clock.isKnown()) {
+      recountIfDue();
     }
     weighedVersion = -1;
     weigh();
@@ -215,14 +234,12 @@ public final class Certification {
 
   /** Only while the time is known. */
   public void tick() {
-    if (replica.recountIfNeeded()) {
-      startOver();
-    }
+    recountIfDue();
     freshness.review(replica.tick(freshness.isFresh(), gossip.isBehind() || gossip.isCongested()));
     clock.atLeast(history.newestTurnMillis());
     weigh();
     evidence.expire(horizonMillis());
-    attacks.tick();
+    attacks.tick(freshness.isWhole());
     lifts.tick();
     certified.outcomes().review(history.floorMillis(), clock.nowMillis());
     inherited.tick(freshness.isFresh());
@@ -249,7 +266,9 @@ public final class Certification {
     weighedVersion = debts.version();
     Weights next = dueWeights();
     if (!next.tallyAs(weights())) {
-      attacks.weightsWillBe(next, freshness.isWhole() && freshness.isFresh());
+      long outdatedMillis =
+          next.roster().hasTheSeatsOf(weights().roster()) ? Long.MAX_VALUE : inStepUntilMillis;
+      attacks.weightsWillBe(next, freshness.isWhole() && freshness.isFresh(), outdatedMillis);
       tallies.weigh(next, clock.nowMillis());
     }
   }
@@ -263,8 +282,15 @@ public final class Certification {
         key -> membership.directory().get(key).retired());
   }
 
+  private void recountIfDue() {
+    if (clock.nowMillis() >= recountDueMillis && replica.recountIfNeeded()) {
+      startOver();
+    }
+  }
+
   private void startOver() {
     List<Prefix> prefixes = List.copyOf(certified.prefixes());
+    inherited.takeCertified();
     certified.clear();
     endorsements.clear();
     freshness.startOver();

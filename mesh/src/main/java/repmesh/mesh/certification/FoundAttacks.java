@@ -11,6 +11,7 @@ import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.core.table.Salt;
 import repmesh.core.table.SaltedMap;
+import repmesh.core.table.SaltedSet;
 import repmesh.mesh.evidence.Stance;
 import repmesh.mesh.evidence.Weights;
 import repmesh.mesh.host.Timing;
@@ -58,7 +59,14 @@ public final class FoundAttacks {
   private final SaltedMap<Prefix, Found> due;
   private final SaltedMap<Prefix, Found> renewals;
   private final FormerWeights former;
+
+  /** Those of the due that clients have been shown as blocks. */
+  private final SaltedSet<Prefix> announced;
+
   private long weighedMillis = NEVER;
+
+  /** The last moment at which the node was not whole. */
+  private long partialMillis = NEVER;
 
   FoundAttacks(
       Rules rules,
@@ -76,6 +84,7 @@ public final class FoundAttacks {
     this.changed = changed;
     this.due = new SaltedMap<>(salt);
     this.renewals = new SaltedMap<>(salt);
+    this.announced = new SaltedSet<>(salt);
     this.former = new FormerWeights(tallies);
   }
 
@@ -102,6 +111,13 @@ public final class FoundAttacks {
     }
   }
 
+  /** Its block is shown without a certificate, which may have to wait for W seats. */
+  public void announced(Prefix prefix) {
+    if (due.containsKey(prefix)) {
+      announced.add(prefix);
+    }
+  }
+
   /** The evidence has raised its alert. */
   void alerted(Prefix prefix, long quorumMillis) {
     if (tallies.isTooLateToFind(quorumMillis)) {
@@ -125,13 +141,13 @@ public final class FoundAttacks {
    * Comes just before the weights change. What the next ones do not show becomes due.
    *
    * @param isCurrent false for a node that may have learned of the change long after the others
+   * @param outdatedMillis what was found from then on went by a roster that the mesh had left
    */
-  void weightsWillBe(Weights next, boolean isCurrent) {
+  void weightsWillBe(Weights next, boolean isCurrent, long outdatedMillis) {
     if (isCurrent) {
       former.willBe(next, clock.nowMillis());
     }
     weighedMillis = clock.nowMillis();
-    long lapsesAtMillis = clock.nowMillis() + (isCurrent ? STAND_BY_MILLIS : 0);
     List<Prefix> waiting =
         Stream.concat(
                 due.keySet().stream(), renewals.keySet().stream().limit(tallies.reviewsPerTick()))
@@ -141,16 +157,23 @@ public final class FoundAttacks {
       long quorumMillis = Math.max(found.quorumMillis, tallies.quorumMillis(prefix, Stance.ATTACK));
       if (quorumMillis
           > Math.max(tallies.attackMillis(prefix, next), certified.of(prefix).attackMillis())) {
+        if (found.foundMillis >= outdatedMillis) {
+          announced.remove(prefix);
+        }
+        long lapsesAtMillis =
+            weighedMillis + (isCurrent || announced.contains(prefix) ? STAND_BY_MILLIS : 0);
         renewals.remove(prefix);
         due.put(prefix, found.withQuorum(quorumMillis).lapsingBy(lapsesAtMillis));
       }
     }
   }
 
-  void tick() {
+  /** Only a whole seat can get a certificate, so until then an announced block does not lapse. */
+  void tick(boolean isWhole) {
+    partialMillis = isWhole ? partialMillis : clock.nowMillis();
     former.forgetBefore(clock.nowMillis() - pace().certifiedWithinMillis());
     due.entrySet().stream()
-        .filter(each -> hasLapsed(each.getValue()))
+        .filter(each -> hasLapsed(each.getKey(), each.getValue()))
         .map(Map.Entry::getKey)
         .toList()
         .forEach(this::lookAgain);
@@ -192,8 +215,12 @@ public final class FoundAttacks {
     return due.isEmpty() ? null : due.get(due.firstKey());
   }
 
-  private boolean hasLapsed(Found found) {
-    long endMillis = Math.min(found.lapsesAtMillis, QuorumTimes.endOf(found.quorumMillis, rules));
+  private boolean hasLapsed(Prefix prefix, Found found) {
+    long lapsesAtMillis =
+        Math.max(
+            found.lapsesAtMillis,
+            announced.contains(prefix) ? partialMillis + STAND_BY_MILLIS : NEVER);
+    long endMillis = Math.min(lapsesAtMillis, QuorumTimes.endOf(found.quorumMillis, rules));
     return clock.nowMillis() >= endMillis || tallies.isTooLateToFind(found.quorumMillis);
   }
 
@@ -228,6 +255,7 @@ public final class FoundAttacks {
     long stepMillis = times.attackMillis() + pace.leastGainMillis();
     if (isRenewal && !tallies.isTooLate(quorumMillis - pace.certifiedWithinMillis())) {
       due.remove(prefix);
+      announced.remove(prefix);
       renewals.put(prefix, renewals.getOrDefault(prefix, found).withQuorum(quorumMillis));
     } else if (isRenewal && quorumMillis <= stepMillis) {
       drop(prefix, Math.max(talliedMillis, stepMillis));
@@ -249,6 +277,7 @@ public final class FoundAttacks {
 
   private void drop(Prefix prefix, long alertAfterMillis) {
     due.remove(prefix);
+    announced.remove(prefix);
     renewals.remove(prefix);
     tallies.alertAfter(prefix, Stance.ATTACK, alertAfterMillis);
     changed.accept(prefix);

@@ -83,9 +83,12 @@ public final class Freshness {
         present.seats().stream()
             .filter(seat -> !membership.directory().get(seat.number()).retired())
             .count();
-    return isFresh()
-        || (left < present.seatCount()
-            && isRecent(Quorums.reachedBy(Quorums.wide(next), next, votes::metMillis)));
+    return isFresh() || (left < present.seatCount() && hasMet(next));
+  }
+
+  /** Whether W seats of that roster have lately named no claim or roster that this node lacks. */
+  boolean hasMet(Roster roster) {
+    return isRecent(Quorums.reachedBy(Quorums.wide(roster), roster, votes::metMillis));
   }
 
   /** When the roster took effect, if that was before this node's start. Or else NEVER. */

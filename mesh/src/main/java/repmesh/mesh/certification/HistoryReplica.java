@@ -58,15 +58,25 @@ final class HistoryReplica {
     countedBy = membership.inForce();
   }
 
-  /** The disk is trusted no more than a peer: its certificates are counted again. */
-  void load(Signatures signatures) {
+  /**
+   * The disk is trusted no more than a peer: its certificates are counted again. If only an earlier
+   * roster's count, the listener hears what they cover, and this tells that it was emptied again.
+   */
+  boolean load(Signatures signatures) {
     log.replay(claim -> ballots.stage(claim, true));
-    for (ClaimMessage.Certificate each : log.loadCertificates()) {
+    List<ClaimMessage.Certificate> certificates = log.loadCertificates();
+    for (ClaimMessage.Certificate each : certificates) {
       ballots.take(
           each, heartbeat -> heartbeat.signed().isGenuine(membership.directory(), signatures));
       ballots.settle();
     }
     saved = toSave();
+    if (!saved.tips.isEmpty() || certificates.isEmpty()) {
+      return false;
+    }
+    certificates.forEach(each -> ballots.holdAncestorsOf(each.claim()));
+    ballots.emptyHistory();
+    return true;
   }
 
   void countVotesOn(Claim claim) {

@@ -22,8 +22,8 @@ import repmesh.mesh.legacy.LegacyQuorums;
 import repmesh.mesh.time.MeshClock;
 
 /**
- * The quorums that this node's disk had before an upgrade. Their verdicts may have expired, so the
- * disk is the evidence.
+ * The quorums that this node had before an upgrade, or before a roster whose seats had no time to
+ * vouch for them. Their verdicts may have expired, so its own record is the evidence.
  *
  * <pre>
  * a block  due      --a certificate covers it, or the mesh is fresh without--> offered
@@ -46,6 +46,12 @@ final class InheritedFindings {
   private final Set<Prefix> due;
   private final Every expiries = new Every(Timing.PROMISE_MILLIS);
 
+  /**
+   * Liars may own an earlier roster, so its quorums are never merely offered. A seat endorses only
+   * once it holds what W others name, which has some progress unless they too have lost all.
+   */
+  private boolean mayBeMisled;
+
   InheritedFindings(
       Rules rules,
       CertifiedFindings certified,
@@ -62,19 +68,28 @@ final class InheritedFindings {
     due = new SaltedSet<>(salt);
   }
 
-  /** Takes the quorum that leads in each row. Comes before any certificate. */
+  /** Comes before any certificate. */
   void load(List<LegacyQuorums> rows) {
-    for (LegacyQuorums row : rows) {
-      Prefix prefix = row.prefix();
-      Stance stance = row.attackMillis() >= row.clearMillis() ? Stance.ATTACK : Stance.CLEAR;
-      long millis = Math.max(row.attackMillis(), row.clearMillis());
-      forget(prefix);
-      if (millis != NEVER) {
-        quorums.put(prefix, new Finding.Quorum(stance, prefix, millis));
-        if (stance == Stance.ATTACK) {
-          due.add(prefix);
-          changed.accept(prefix);
-        }
+    rows.forEach(
+        row -> take(row.prefix(), new QuorumTimes(row.attackMillis(), row.clearMillis(), NEVER)));
+  }
+
+  /** Comes just before the history is emptied. */
+  void takeCertified() {
+    certified.prefixes().forEach(prefix -> take(prefix, certified.of(prefix)));
+    mayBeMisled |= !certified.prefixes().isEmpty();
+  }
+
+  /** Takes the quorum that leads. */
+  private void take(Prefix prefix, QuorumTimes times) {
+    Stance stance = times.attackMillis() >= times.clearMillis() ? Stance.ATTACK : Stance.CLEAR;
+    long millis = Math.max(times.attackMillis(), times.clearMillis());
+    forget(prefix);
+    if (millis != NEVER) {
+      quorums.put(prefix, new Finding.Quorum(stance, prefix, millis));
+      if (stance == Stance.ATTACK) {
+        due.add(prefix);
+        changed.accept(prefix);
       }
     }
   }
@@ -134,6 +149,9 @@ final class InheritedFindings {
   void tick(boolean isFresh) {
     if (isFresh || certified.progressMillis() != NEVER) {
       List.copyOf(due).forEach(this::settle);
+      if (mayBeMisled) {
+        quorums.clear();
+      }
     }
     if (!quorums.isEmpty() && expiries.isDue(clock.uptimeMillis())) {
       long endMillis = isOver() ? Long.MAX_VALUE : clock.nowMillis();

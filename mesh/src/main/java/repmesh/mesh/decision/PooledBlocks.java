@@ -107,7 +107,7 @@ final class PooledBlocks {
                 || certification.attacks().of(shown.prefix) != null)
         .forEach(shown -> due.add(shown.prefix));
     found.stream()
-        .takeWhile(prefix -> hasWaited(byPrefix.get(prefix), nowMillis))
+        .takeWhile(prefix -> isOverdue(byPrefix.get(prefix), nowMillis))
         .forEach(due::add);
     return due;
   }
@@ -153,15 +153,10 @@ final class PooledBlocks {
     }
     Shown shown =
         before != null ? before : new Shown(prefix, ownMillis, own.foundMillis(), Basis.FOUND);
-    // What a node finds as it starts has been in its reach all the while that it was syncing.
-    boolean isFromBeforeTheStart =
-        own.sinceMillis() == NEVER
-            && nowMillis - certification.freshness().heardMostMillis() < Timing.PROMISE_MILLIS
-            && certification.freshness().meshWatermarkMillis() == NEVER;
-    Basis basis =
-        shown.isLocal() && (isFromBeforeTheStart || hasWaited(shown, nowMillis))
-            ? Basis.OVERDUE
-            : shown.basis;
+    Basis basis = shown.isLocal() && isOverdue(shown, nowMillis) ? Basis.OVERDUE : shown.basis;
+    if (basis == Basis.OVERDUE) {
+      certification.attacks().announced(prefix);
+    }
     return new Shown(prefix, ownMillis, shown.sinceMillis, basis);
   }
 
@@ -174,15 +169,27 @@ final class PooledBlocks {
         || (freshness.isFresh() && (isCleared || (freshness.isWhole() && isTallied)));
   }
 
+  private boolean isOverdue(@Nullable Shown shown, long nowMillis) {
+    return shown != null && (isFromBeforeTheStart(shown, nowMillis) || hasWaited(shown, nowMillis));
+  }
+
+  /** What a node finds as it starts has been in its reach all the while that it was syncing. */
+  private boolean isFromBeforeTheStart(Shown shown, long nowMillis) {
+    FoundAttacks.Found own = certification.attacks().of(shown.prefix);
+    return own != null
+        && own.sinceMillis() == NEVER
+        && nowMillis - certification.freshness().heardMostMillis() < Timing.PROMISE_MILLIS
+        && certification.freshness().meshWatermarkMillis() == NEVER;
+  }
+
   /**
    * A node that is not fresh may have got the verdicts late, as a cut healed. One in a minority may
    * have missed a roster, so what it finds stays its own decision.
    */
-  private boolean hasWaited(@Nullable Shown shown, long nowMillis) {
+  private boolean hasWaited(Shown shown, long nowMillis) {
     long patienceMillis =
         certification.freshness().isFresh() ? PATIENCE_MILLIS : 2 * Timing.SPREAD_MILLIS;
-    return shown != null
-        && nowMillis - Math.max(shown.sinceMillis, certification.freshness().minorityMillis())
+    return nowMillis - Math.max(shown.sinceMillis, certification.freshness().minorityMillis())
             >= patienceMillis
         && certification.freshness().heardMostMillis() > shown.sinceMillis;
   }

@@ -10,8 +10,10 @@ import repmesh.core.decision.State;
 import repmesh.core.log.Kind;
 import repmesh.core.quorum.Rules;
 import repmesh.core.sync.Condition;
+import repmesh.mesh.host.Timing;
 import repmesh.mesh.testing.TestMesh;
 import repmesh.mesh.testing.TestNode;
+import repmesh.mesh.wire.MessageType;
 
 class OutagesTest {
   @Test
@@ -99,5 +101,23 @@ class OutagesTest {
           6_000, node -> Story.blocksIfFresh(node) && (node.equals(next) || Story.isFresh(node)));
       story.awaitReady();
     }
+  }
+
+  @Test
+  void aQuorumThatANodeFindsOnItsDiskIsABlockAsSoonAsItHearsMostSeats() {
+    var story = new Story(9, 1);
+    IntStream.range(5, 9).forEach(seat -> story.mesh.node(seat).kill());
+    story.mesh.run(15_000);
+    story.say(Kind.ATTACK, Story.TARGET, 0, 3);
+    story.await(Story::blocks);
+    story.mesh.node(0).kill();
+    story.mesh.filter((_, to, frame) -> to != 0 || MessageType.of(frame) == MessageType.ECHO);
+    story.mesh.node(0).start();
+    story.mesh.run(10_500);
+    assertThat(story.mesh.node(0).stateOf(Story.TARGET)).isEqualTo(State.LOCAL);
+
+    story.mesh.filter((_, _, _) -> true);
+
+    assertThat(story.await(Story::blocks)).isLessThan(Timing.SPREAD_MILLIS);
   }
 }

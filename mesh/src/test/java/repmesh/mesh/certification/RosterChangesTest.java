@@ -3,12 +3,14 @@ package repmesh.mesh.certification;
 import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.mesh.certification.Story.TARGET;
 
+import java.util.EnumSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.decision.Block;
+import repmesh.core.decision.State;
 import repmesh.core.log.Category;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
@@ -16,6 +18,7 @@ import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Roster;
 import repmesh.mesh.testing.TestMesh;
 import repmesh.mesh.testing.TestNode;
+import repmesh.mesh.wire.MessageType;
 
 class RosterChangesTest {
   /** CA4-rest, W6-wiped, and a certified block whose signers and accusers all leave. */
@@ -135,6 +138,37 @@ class RosterChangesTest {
   }
 
   @Test
+  void aBusyMeshStaysFreshAsItOutgrowsItsCertificates() {
+    var story = new Story(6, 1);
+    Roster next = story.mesh.founders().roster();
+    for (int seat = 6; seat < 16; seat++) {
+      next = next.add(TestMesh.applicant(seat), story.mesh.nowMillis() + 8_000);
+    }
+    story.publish(next);
+    for (int seat = 6; seat < 16; seat++) {
+      story.mesh.add(seat, TestMesh.sign(next), null).start();
+    }
+    story.mesh.filter((_, to, frame) -> to < 6 || MessageType.of(frame) != MessageType.CLAIM);
+    story.mesh.run(6_000);
+
+    for (int block = 0; block < 40; block++) {
+      story.say(Kind.ATTACK, Story.prefix(block), 0, 4);
+      assertThat(story.honest()).allMatch(node -> node.core().unreadyReason() == null);
+    }
+    assertThat(story.honest()).allMatch(node -> node.core().rosterInForce().seatCount() == 16);
+  }
+
+  @Test
+  void anOldBlockOutlivesAPowerLossOfAllAsARosterTakesEffect() {
+    Story story = growWithAnOldBlock();
+
+    story.restartAll(30_000);
+
+    story.always(20_000, Story::blocksIfFresh);
+    story.await(Story::isFresh);
+  }
+
+  @Test
   void nodesThatRestartAfterARetirementFindNoQuorumInVerdictsThatHadExpired() {
     var story = new Story(10, 7, new Rules(0.21, 20_000, 600_000));
     var verdict = new Entry(Kind.ATTACK, TARGET, Category.OTHER, 96);
@@ -152,6 +186,48 @@ class RosterChangesTest {
 
     story.always(15_000, node -> !Story.enforces(node));
     story.awaitReady();
+  }
+
+  /** The newest claim then has a certificate of the outgoing seats alone. */
+  private static Story growWithAnOldBlock() {
+    var story = new Story(4, 8);
+    story.block(0, 1);
+    story.mesh.run(Rules.DEFAULT.memoryMillis() + 150_000);
+    story.say(Kind.ATTACK, Story.prefix(0), 0, 3);
+    Roster next = story.mesh.founders().roster();
+    for (int seat = 4; seat < 9; seat++) {
+      next = next.add(TestMesh.applicant(seat), story.mesh.nowMillis());
+    }
+    story.publish(next);
+    for (int seat = 4; seat < 9; seat++) {
+      story.mesh.add(seat, TestMesh.sign(next), null).start();
+    }
+    story.await(node -> node.core().rosterWaitsFor() == null && Story.isFresh(node));
+    var votes = EnumSet.of(MessageType.RELAY, MessageType.PULLED);
+    story.mesh.filter((from, _, frame) -> from < 4 || !votes.contains(MessageType.of(frame)));
+    story.mesh.node(3).cutPower();
+    story.say(Kind.ATTACK, Story.prefix(1), 0, 3);
+    story.await(node -> node.stateOf(Story.prefix(1)) == State.BLOCK);
+    story.mesh.run(500);
+    story.mesh.filter((_, _, _) -> true);
+    return story;
+  }
+
+  @Test
+  void aBlockOfABareMajorityStaysWhenItsAccuserIsRetired() {
+    var story = new Story(11, 9);
+    IntStream.range(6, 11).forEach(seat -> story.mesh.node(seat).kill());
+    story.mesh.run(15_000);
+    story.say(Kind.ATTACK, TARGET, 3, 6);
+    story.await(Story::blocks);
+
+    story.mesh.node(5).kill();
+    story.publish(story.mesh.founders().roster().retire("sensor-5"));
+    story.mesh.run(15_000);
+    IntStream.range(6, 11).forEach(seat -> story.mesh.node(seat).start());
+
+    story.always(20_000, node -> node.number() > 5 || Story.blocks(node));
+    story.await(node -> Story.isFresh(node) && Story.blocks(node));
   }
 
   /** PA1-turns. */

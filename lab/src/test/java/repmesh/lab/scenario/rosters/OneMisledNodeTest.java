@@ -14,6 +14,7 @@ import static repmesh.lab.scenario.Tampering.sendOnly;
 import static repmesh.lab.scenario.rosters.OldRoster.growWithoutTheFirst;
 import static repmesh.lab.scenario.rosters.OldRoster.vote;
 
+import java.util.EnumSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -119,6 +120,31 @@ class OneMisledNodeTest {
   @ValueSource(longs = {0, 590_000})
   void norDoesABlockThatFourNodesTookByAnOldRosterSpread(long ageMillis) {
     steerSeveral(7, ageMillis);
+  }
+
+  @Test
+  void norIfTheyRestartAfterTheLiarsHaveShownThemTheNewRoster() {
+    ScriptedMesh mesh = ScriptedMesh.started(10);
+    Runnable heal = growWithoutTheFirst(7, mesh);
+    mesh.pass(5_000);
+    vote(mesh, Kind.ATTACK, PARTNER, mesh.meshMillis());
+    mesh.pass(10_000);
+    List<Machine> misled = List.of(mesh.seat(0), mesh.seat(4), mesh.seat(5), mesh.seat(6));
+    assertThat(blocking(misled, PARTNER)).as("set-up").isEqualTo(misled);
+    var rosters = EnumSet.of(MessageType.MEMBERSHIP_DIGEST, MessageType.MEMBERSHIP_UPDATE);
+    for (Machine other : mesh.seats(7, 16)) {
+      other.intercept((to, frame) ->
+          to.number() >= 7 || rosters.contains(MessageType.of(frame)) ? frame : null);
+    }
+    heal.run();
+    mesh.pass(8_000);
+    assertThat(misled).as("set-up").allMatch(it -> it.core().rosterInForce().seatCount() == 16);
+
+    misled.forEach(ScriptedMesh::restart);
+    mesh.seats(7, 16).forEach(Tampering::behave);
+    mesh.pass(20_000);
+
+    assertThat(mesh.seats(4, 16)).allMatch(it -> isFresh(it) && !blocks(it, PARTNER));
   }
 
   /** No liar acts. The founders hear of the new seats 30 s after those count. */
