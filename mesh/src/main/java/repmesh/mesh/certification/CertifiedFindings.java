@@ -55,6 +55,10 @@ final class CertifiedFindings {
     return progressMillis;
   }
 
+  long progressTurnMillis() {
+    return progressTurnMillis;
+  }
+
   /** The progress, or how far this node had counted before an upgrade. */
   long countedMillis() {
     return Math.max(progressMillis, inheritedDebts.savedMillis());

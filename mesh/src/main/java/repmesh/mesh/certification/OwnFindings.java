@@ -132,7 +132,15 @@ final class OwnFindings {
   }
 
   private boolean isProgressDue(long turnMillis) {
-    return !certified.hasProgressInMinuteOf(turnMillis) || havePiledUp(turnMillis);
+    return !certified.hasProgressInMinuteOf(turnMillis)
+        || hasStalled(turnMillis)
+        || havePiledUp(turnMillis);
+  }
+
+  /** A seat that has just started may hold the watermark back for a quorum that is too late. */
+  private boolean hasStalled(long turnMillis) {
+    return turnMillis - Math.max(freshness.meshWatermarkMillis(), certified.progressTurnMillis())
+        >= Timing.PROMISE_MILLIS / 2;
   }
 
   /** Even if it is not new: tips that fill the votes are just what stops the progress. */

@@ -58,6 +58,27 @@ class LapsesTest {
     assertAllAgreeAndNoBlockEnded(story);
   }
 
+  /**
+   * Just W seats run, so the mesh's watermark cannot tell that node that the quorum is too late.
+   */
+  @Test
+  void aBackdatedVoteThatOnlyAStartingNodeCountsMakesNobodyStale() {
+    var story = new Story(6, 1, new Rules(0.21, 20_000, 600_000));
+    Liar liar = story.capture(5);
+    story.mesh.node(4).kill();
+    story.say(Kind.ATTACK, TARGET, 0, 1);
+    long stampMillis = story.mesh.nowMillis();
+    story.mesh.run(43_000);
+    liar.show(seat -> seat < 4, stampMillis, Story.verdict(Kind.ATTACK, TARGET));
+    story.mesh.run(500);
+
+    story.mesh.node(3).kill();
+    story.mesh.node(3).start();
+
+    story.always(10_000, node -> node.number() == 3 || Story.isFresh(node));
+    story.always(20_000, node -> Story.isFresh(node) && !Story.enforces(node));
+  }
+
   @Test
   void aVoteThatStayedOnAnIslandForALifeMakesNoBlockAtTheHeal() {
     var story = new Story(6, 1, new Rules(0.21, 20_000, 600_000));
