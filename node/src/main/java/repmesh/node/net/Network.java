@@ -71,6 +71,18 @@ public final class Network implements PeerLinks, AutoCloseable {
   private long turnedNanos = System.nanoTime();
   private long turnDueMillis = Long.MAX_VALUE;
   private long drainedMillis;
+
+  /**
+   * Since the sockets were last read only in part. A turn may follow another with no read between.
+   */
+  private long turnsSinceFullRead = Integer.MAX_VALUE / 2;
+
+  /**
+   * A frame's share of the last poll, to which the core leaves most of its work under a backlog.
+   * Were that free, a link would wait for hundreds of others' frames after each that it pays for.
+   */
+  private long pollNanosPerFrame;
+
   private @Nullable Receiver inbox;
   private @Nullable Future<?> ticks;
 
@@ -146,7 +158,7 @@ public final class Network implements PeerLinks, AutoCloseable {
 
   @Override
   public long backlogMillis() {
-    return promptReaders.isEmpty() ? 0 : thread.uptimeMillis() - drainedMillis;
+    return isDrained() ? 0 : thread.uptimeMillis() - drainedMillis;
   }
 
   @Override
@@ -205,7 +217,13 @@ public final class Network implements PeerLinks, AutoCloseable {
         && traffic.heldOutBytes < MAX_HELD_BYTES;
   }
 
+  private boolean isDrained() {
+    return promptReaders.isEmpty() && turnsSinceFullRead > 2;
+  }
+
   private long turn(LongSupplier poll) {
+    turnsSinceFullRead = traffic.hasReadEnoughForATurn() ? 0 : turnsSinceFullRead + 1;
+    long framesBefore = traffic.messagesIn;
     traffic.bytesInAtLastTurn = traffic.bytesIn;
     // On a slow machine, reading the sockets must not outrun the reading of what they brought.
     long promptNanos =
@@ -215,11 +233,16 @@ public final class Network implements PeerLinks, AutoCloseable {
             10 * SLICE_NANOS);
     deliver(Priority.URGENT, urgentReaders, URGENT_FRAMES, SLICE_NANOS);
     deliver(Priority.PROMPT, promptReaders, 0, promptNanos);
-    if (promptReaders.isEmpty()) {
+    if (isDrained()) {
       drainedMillis = thread.uptimeMillis();
     }
     deliver(Priority.CAN_WAIT, otherReaders, 0, SLICE_NANOS);
+    long polledNanos = System.nanoTime();
     long dueMillis = poll.getAsLong();
+    pollNanosPerFrame =
+        Math.min(
+            SLICE_NANOS,
+            (System.nanoTime() - polledNanos) / Math.max(1, traffic.messagesIn - framesBefore));
     flush();
 
     turnedNanos = System.nanoTime();
@@ -252,7 +275,7 @@ public final class Network implements PeerLinks, AutoCloseable {
       deliver(peer, link, link.takeFrame(priority));
       long beforeNanos = nowNanos;
       nowNanos = System.nanoTime();
-      readers.charge(peer.number, nowNanos - beforeNanos);
+      readers.charge(peer.number, nowNanos - beforeNanos + pollNanosPerFrame);
       if (link.hasFrame(priority)) {
         readers.add(peer.number);
       }
