@@ -235,7 +235,7 @@ public final class Certification {
   /** Only while the time is known. */
   public void tick() {
     recountIfDue();
-    freshness.review(replica.tick(freshness.isFresh(), gossip.isBehind() || gossip.isCongested()));
+    freshness.review(replica.tick(freshness.isFresh(), gossip.isBehind() || !gossip.mayAsk()));
     clock.atLeast(history.newestTurnMillis());
     weigh();
     evidence.expire(horizonMillis());

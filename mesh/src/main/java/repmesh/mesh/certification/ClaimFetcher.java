@@ -56,6 +56,10 @@ final class ClaimFetcher {
 
   private long lastAncestorMillis = NEVER;
   private long lastAskMillis = NEVER;
+
+  /** The first question since a certificate last brought anything. */
+  private long firstAskMillis = NEVER;
+
   private long sweptMillis = NEVER;
 
   ClaimFetcher(
@@ -178,16 +182,24 @@ final class ClaimFetcher {
               .orElse(nowMillis);
     }
 
+    long patienceMillis = isBehind ? Timing.SPREAD_MILLIS : PATIENCE_MILLIS;
     List<Integer> unasked =
         ahead.stream()
             .filter(seat ->
-                nowMillis - votes.aheadSinceMillis(seat) >= PATIENCE_MILLIS
+                nowMillis - votes.aheadSinceMillis(seat) >= patienceMillis
                     && lastAskedMillis(seat) < chanceMillis)
             .sorted(Comparator.comparingLong(this::lastAskedMillis))
             .toList();
+    // One neighbour's answer is large, and usually has what the others would send.
+    int most =
+        isFirstAsk()
+            ? 1
+            : nowMillis - firstAskMillis < PATIENCE_MILLIS / 2 + peers.readingMillis()
+                ? 0
+                : CERTIFICATE_ASKS_PER_TICK;
     unasked.stream()
         .filter(seat -> !votes.stillNamedBy(seat).stream().allMatch(ballots::proves))
-        .limit(isBehind ? 0 : CERTIFICATE_ASKS_PER_TICK)
+        .limit(isBehind ? 0 : most)
         .forEach(this::askForCertificates);
     // The others' tips move on, so this node is merely late. More answers would make it later.
     if (lastAskMillis < chanceMillis && !unasked.isEmpty()) {
@@ -195,7 +207,13 @@ final class ClaimFetcher {
     }
   }
 
+  private boolean isFirstAsk() {
+    return firstAskMillis < lastAncestorMillis
+        || clock.nowMillis() - lastAskMillis > Timing.SPREAD_MILLIS;
+  }
+
   private void askForCertificates(int seat) {
+    firstAskMillis = isFirstAsk() ? clock.nowMillis() : firstAskMillis;
     lastAskMillis = clock.nowMillis();
     askedForCertificates.put(seat, lastAskMillis);
     peers.send(

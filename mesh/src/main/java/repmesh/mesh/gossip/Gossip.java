@@ -16,6 +16,7 @@ import repmesh.core.roster.Reporter;
 import repmesh.mesh.host.Diagnostics;
 import repmesh.mesh.host.Peers;
 import repmesh.mesh.host.Signatures;
+import repmesh.mesh.host.Timing;
 import repmesh.mesh.log.Heartbeat;
 import repmesh.mesh.log.Page;
 import repmesh.mesh.log.PageHeader;
@@ -154,12 +155,12 @@ public final class Gossip {
    * anyone for it would only add to those.
    */
   public boolean isBehind() {
-    return logs.isBehind() || logs.congestion().isMerelyLate();
+    return logs.isBehind() || logs.backlog().lagMillis() > Timing.SPREAD_MILLIS;
   }
 
-  /** Whether frames wait while the news of a wide majority is late, or has not come at all. */
-  public boolean isCongested() {
-    return logs.congestion().isCongested();
+  /** Whether the node has read enough, since it last asked for anything, to ask in this tick. */
+  public boolean mayAsk() {
+    return logs.backlog().mayAsk();
   }
 
   /** The header of the last page of a log that this node has heard. */
@@ -202,11 +203,11 @@ public final class Gossip {
 
   public void tick() {
     relayer.hearReceived();
-    logs.reviewBacklog(peers.backlogMillis());
     routes.tick(clock.uptimeMillis());
     if (!clock.isKnown()) {
       return;
     }
+    logs.reviewBacklog(peers.backlogMillis());
     logs.moveHorizon(horizonMillis.getAsLong());
     loadLastPages();
     holdings.feed().advance(clock.uptimeMillis());
@@ -214,13 +215,13 @@ public final class Gossip {
     if (isBehind()) {
       diagnostics.count("ticks_behind");
     }
-    if (logs.isBehind()) {
-      return;
+    if (mayAsk()) {
+      patience.round(partners.roundTrips(), peers.readingMillis(), logs.backlog().ticksPerRound());
+      if (!logs.skipsAhead()) {
+        sweeps.round();
+      }
+      refill.round(sweeps.sweptMillis(), clock.nowMillis());
     }
-    patience.tick(partners.roundTrips(), peers.readingMillis());
-
-    sweeps.tick();
-    refill.tick(sweeps.sweptMillis(), clock.nowMillis());
   }
 
   /** Sends what has gathered, and returns the uptime at which to call again at the latest. */

@@ -5,8 +5,10 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import repmesh.core.host.Every;
 import repmesh.core.table.Salt;
 import repmesh.mesh.host.Peers;
+import repmesh.mesh.host.Timing;
 import repmesh.mesh.log.Page;
 import repmesh.mesh.log.SignedHead;
 import repmesh.mesh.time.MeshClock;
@@ -24,6 +26,9 @@ final class GossipServer {
   private final MeshClock clock;
   private final Holdings holdings;
 
+  /** A question that has waited here for long has a cursor that is no longer known. */
+  private final Every listsWhileBehind = new Every(Timing.SPREAD_MILLIS / 4);
+
   GossipServer(Peers peers, MeshClock clock, Holdings holdings) {
     this.peers = peers;
     this.clock = clock;
@@ -39,8 +44,9 @@ final class GossipServer {
     var salt = new Salt(sweep.nonce());
     ArrivalFeed feed = holdings.feed();
     feed.advance(clock.uptimeMillis());
-    // A question that has waited here for long has a cursor that is no longer known.
-    if (!feed.knows(sweep.cursor()) && holdings.logs().isBehind()) {
+    if (!feed.knows(sweep.cursor())
+        && holdings.logs().isBehind()
+        && !listsWhileBehind.isDue(clock.uptimeMillis())) {
       return;
     }
     List<ItemRef> refs = feed.knows(sweep.cursor()) ? new ArrayList<>() : listLogs(salt);

@@ -20,11 +20,12 @@ import repmesh.mesh.time.MeshClock;
 
 /** Every reporter's {@link HeardLog}, and how much of each log is wanted. */
 final class HeardLogs {
+  private static final long SILENT_MILLIS = Timing.HEARTBEAT_MILLIS + Timing.SPREAD_MILLIS;
+
   private final Membership membership;
   private final MeshClock clock;
   private final Rules rules;
   private final Backlog backlog = new Backlog();
-  private final Congestion congestion = new Congestion();
   private final HeardIndex index = new HeardIndex();
   private final LongSupplier legacyEndMillis;
 
@@ -34,6 +35,11 @@ final class HeardLogs {
   private final IntSet sated = new IntOpenHashSet();
 
   private long horizonMillis = NEVER;
+
+  /** Shows the relay's progress until it has brought a wide majority once. */
+  private int logsRelayed;
+
+  private boolean skipsAhead;
 
   HeardLogs(Membership membership, MeshClock clock, Rules rules, LongSupplier legacyEndMillis) {
     this.legacyEndMillis = legacyEndMillis;
@@ -78,11 +84,14 @@ final class HeardLogs {
     return log.mayBeat(clock.uptimeMillis(), membership.directory().roster().seatCount());
   }
 
+  /** Also of an item that a pull brought first, or its log would be pulled from then on. */
   void relayed(int reporter, long stampMillis) {
-    index.set(
-        reporter,
-        HeardIndex.Stamp.RELAYED,
-        Math.max(stampMillis, index.millis(reporter, HeardIndex.Stamp.RELAYED)));
+    long beforeMillis = index.millis(reporter, HeardIndex.Stamp.RELAYED);
+    if (stampMillis > beforeMillis
+        && stampMillis <= index.millis(reporter, HeardIndex.Stamp.NEWEST)) {
+      logsRelayed += beforeMillis == NEVER ? 1 : 0;
+      index.set(reporter, HeardIndex.Stamp.RELAYED, stampMillis);
+    }
   }
 
   /** A fork can only raise it, and does so with the seat's next heartbeat. */
@@ -114,22 +123,49 @@ final class HeardLogs {
 
   /** Once in each tick. */
   void reviewBacklog(long backlogMillis) {
-    congestion.review(
-        backlogMillis, clock.nowMillis(), () -> reachedByWide(HeardIndex.Stamp.NEWEST));
     backlog.review(
         backlogMillis,
         clock.nowMillis(),
-        () -> reachedByWide(HeardIndex.Stamp.RELAYED),
-        () -> reachedByWide(HeardIndex.Stamp.NEWEST));
+        () -> reachedByWide(HeardIndex.Stamp.NEWEST),
+        () -> Math.max(logsRelayed, reachedByWide(HeardIndex.Stamp.RELAYED)));
+    skipsAhead = isBehind() && awaitsRefill();
   }
 
-  /** See {@link Gossip#isBehind}. */
+  /** See {@link Backlog#isBehind}. */
   boolean isBehind() {
     return backlog.isBehind();
   }
 
-  Congestion congestion() {
-    return congestion;
+  /**
+   * Whether this node is behind, and out of touch for lack of older pages. Its tallies then count
+   * for nothing, and to be fresh it needs only the newest heartbeats. So it leaves all else to the
+   * refill.
+   */
+  boolean skipsAhead() {
+    return skipsAhead;
+  }
+
+  /** It takes one item of a log in as long a time as that is late, so it never falls far behind. */
+  boolean skips(int reporter, long stampMillis) {
+    long lateMillis = clock.nowMillis() - stampMillis;
+    return skipsAhead
+        && lateMillis > Timing.SPREAD_MILLIS
+        && stampMillis - index.millis(reporter, HeardIndex.Stamp.NEWEST) < lateMillis;
+  }
+
+  Backlog backlog() {
+    return backlog;
+  }
+
+  /**
+   * Whether the reporter's item of that stamp is likely to be among the frames that wait: the relay
+   * brought its log until this node fell behind, and has not come to that item yet.
+   */
+  boolean isUnread(int reporter, long stampMillis) {
+    long relayedMillis = index.millis(reporter, HeardIndex.Stamp.RELAYED);
+    return backlog.isBehind()
+        && stampMillis > relayedMillis
+        && backlog.readUntilMillis() - relayedMillis <= SILENT_MILLIS;
   }
 
   boolean isSilent(int reporter) {
@@ -137,8 +173,8 @@ final class HeardLogs {
         Reporter.isGuest(reporter)
             ? of(reporter).newestMillis()
             : index.millis(reporter, HeardIndex.Stamp.NEWEST);
-    return Math.min(clock.nowMillis(), backlog.readUntilMillis()) - newestMillis
-        > Timing.HEARTBEAT_MILLIS + Timing.SPREAD_MILLIS;
+    return clock.nowMillis() - newestMillis > SILENT_MILLIS
+        && !isUnread(reporter, clock.nowMillis());
   }
 
   long horizonMillis() {
@@ -188,6 +224,11 @@ final class HeardLogs {
         changed(log);
       }
     }
+  }
+
+  private boolean awaitsRefill() {
+    long wholeMillis = reachedByWide(HeardIndex.Stamp.HEARD_UNTIL);
+    return wholeMillis == NEVER || backlog.heardMillis() - wholeMillis > Timing.PROMISE_MILLIS;
   }
 
   private long reachedByWide(HeardIndex.Stamp stamp) {

@@ -35,12 +35,6 @@ record Holdings(HeardLogs logs, PageCache cache, ArrivalFeed feed, PageStore dis
     };
   }
 
-  /** The same, for any of the pages that lead up to a last head. */
-  boolean mayLackRun(ItemRef ref, Salt salt) {
-    return lacks(ref, salt)
-        || logs.lacksAny(logs.of(ref.reporter()), ref.number() - ref.runPages() + 1, ref.number());
-  }
-
   /** What this node has of an item. */
   List<Item> find(ItemRef ref) {
     HeardLog log = logs.of(ref.reporter());

@@ -108,9 +108,6 @@ final class ItemIntake {
     ItemRef.Sort sort = sortOf(isNewPage, heartbeat != null);
     if (sort != null) {
       holdings.feed().add(sort, signed, source != Source.FETCHED, clock.uptimeMillis());
-      if (source != Source.FETCHED) {
-        logs.relayed(item.reporter(), signed.stampMillis());
-      }
       if (source != Source.CHECKED) {
         peers.refund(peer, item.wireBytes() + Peers.SIGNATURE_BYTES);
       }

@@ -42,9 +42,11 @@ final class LikelyHolders {
     int witness = routes.nextInLine(log, seat -> seat != self);
     int standIn = routes.nextInLine(log, seat -> seat != self && seat != witness);
     Cells cells = membership.directory().cells();
+    IntPredicate isLive = seat -> peers.isUp(seat) || !logs.isSilent(seat);
     var far = new ArrayList<Integer>();
     for (int cell = 0; cell < cells.count(); cell++) {
-      far.add(cells.firstInLine(cell, log, seat -> peers.isUp(seat) || !logs.isSilent(seat)));
+      int usual = cells.witness(cell, log);
+      far.add(isLive.test(usual) ? usual : cells.firstInLine(cell, log, isLive));
     }
     Collections.shuffle(far, random);
     far.addFirst(log);

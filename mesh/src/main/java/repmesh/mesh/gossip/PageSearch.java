@@ -116,9 +116,26 @@ final class PageSearch {
     holders.add(peer);
   }
 
+  /** Notes the peer as a holder, if the page is among those that are still being asked for. */
+  boolean takesOver(int peer, long number) {
+    boolean isSought =
+        shortfall != null
+            && number >= shortfall.first
+            && number <= shortfall.last
+            && !exhausted.contains(peer);
+    if (isSought) {
+      holders.add(peer);
+    }
+    return isSought;
+  }
+
+  boolean isToBegin(long nowMillis) {
+    return phase == Phase.WAITING && nowMillis >= dueMillis;
+  }
+
   /** Whom to ask now, or -1. */
   int next(long nowMillis, Supplier<IntList> likelyHolders) {
-    if (phase == Phase.WAITING && nowMillis >= dueMillis) {
+    if (isToBegin(nowMillis)) {
       if (shortfall == null) {
         exhausted.clear();
       }

@@ -104,7 +104,9 @@ final class Partner {
 
   /** The next question, the last one again if it seems lost, or null. */
   GossipMessage.@Nullable Sweep ask(MeshClock clock, Patience patience, RandomGenerator random) {
-    if (open == null) {
+    if (open == null && wanted.awaitsRelay()) {
+      return null;
+    } else if (open == null) {
       open =
           new Question(
               random.nextLong(), clock.nowMillis(), clock.uptimeMillis(), patience.nowMillis());
@@ -117,7 +119,12 @@ final class Partner {
 
   /** An offer that does not fit in the queue is taken in part, and is asked for again. */
   void take(
-      GossipMessage.Offer offer, Holdings holdings, int most, long uptimeMillis, long nowMillis) {
+      GossipMessage.Offer offer,
+      Holdings holdings,
+      int most,
+      long uptimeMillis,
+      long nowMillis,
+      Refill refill) {
     Question question = open;
     if (question == null || question.nonce != offer.nonce()) {
       return;
@@ -127,13 +134,12 @@ final class Partner {
     roundTripMillis = uptimeMillis - question.uptimeMillis;
     var salt = new Salt(offer.nonce());
     for (ItemRef ref : offer.refs()) {
-      if (ref.sort() == ItemRef.Sort.LAST_HEAD
-          ? holdings.mayLackRun(ref, salt)
-          : holdings.lacks(ref, salt)) {
-        if (wanted.size() >= most) {
-          return;
-        }
+      if (!holdings.lacks(ref, salt) || refill.takesOver(peer, ref)) {
+        refill.heardBy(peer, ref);
+      } else if (wanted.size() < most) {
         wanted.add(ref, salt, offeredMillis, nowMillis);
+      } else {
+        return;
       }
     }
     cursor = offer.cursor();

@@ -78,8 +78,7 @@ final class Partners {
   void fetched(int peer, int seat, boolean wasSilent) {
     Partner partner = find(peer);
 
-    if ((wasSilent && !logs.congestion().isMerelyLate())
-        || (partner != null && partner.bridgedSeat() == seat)) {
+    if (wasSilent || (partner != null && partner.bridgedSeat() == seat)) {
       add(peer, Partner.Role.BRIDGE).bridge(seat, patience.nowMillis());
     }
   }
@@ -103,7 +102,7 @@ final class Partners {
       }
     }
     long reach = (long) heard.size() * linked.size();
-    if (!logs.congestion().isMerelyLate()) {
+    if (!logs.isBehind()) {
       rotate(reach);
     }
     draw(heard, DRAWN - drawn().count(), reach);
@@ -116,9 +115,7 @@ final class Partners {
           DRAWN / 2,
           reach);
     }
-    if (!logs.congestion().isMerelyLate()) {
-      probe(silent);
-    }
+    probe(silent);
   }
 
   /**

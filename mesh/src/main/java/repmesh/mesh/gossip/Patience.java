@@ -4,7 +4,7 @@ import java.util.Arrays;
 import repmesh.mesh.host.Timing;
 
 /**
- * How long gossip waits for a peer. Its time runs only while the node ticks, so a node that was
+ * How long gossip waits for a peer. Its time runs by a tick in each round, so a node that was
  * paused or is short of CPU reads what has come before it gives anyone up.
  */
 final class Patience {
@@ -19,13 +19,15 @@ final class Patience {
    * @param roundTrips of the partners that this node drew. A minority of them cannot stretch it
    * @param readingMillis how long an answer may wait here to be read. A large one waits longer than
    *     the offers that the round trips time
+   * @param ticks how many the round took, and so how much slower this time runs
    */
-  void tick(long[] roundTrips, long readingMillis) {
-    this.readingMillis = readingMillis;
+  void round(long[] roundTrips, long readingMillis, int ticks) {
+    this.readingMillis = readingMillis / ticks;
     nowMillis += Timing.TICK_MILLIS;
     if (roundTrips.length > 0) {
       Arrays.sort(roundTrips);
-      roundTripMillis = Math.min(roundTrips[(roundTrips.length - 1) / 2], MOST_ROUND_TRIP_MILLIS);
+      roundTripMillis =
+          Math.min(roundTrips[(roundTrips.length - 1) / 2] / ticks, MOST_ROUND_TRIP_MILLIS);
     }
   }
 
@@ -36,11 +38,6 @@ final class Patience {
   /** Whether one answer to a question of that time is overdue, so that others are asked too. */
   boolean isLate(long askedMillis) {
     return nowMillis - askedMillis > Timing.TICK_MILLIS + Math.max(roundTripMillis, readingMillis);
-  }
-
-  /** Whether even a congested node should have read the answer by now. */
-  boolean isLost(long askedMillis) {
-    return nowMillis - askedMillis >= Math.max(timeoutMillis(), Timing.PROMISE_MILLIS / 4);
   }
 
   /** Enough for a question, its answer, and a second of each. */

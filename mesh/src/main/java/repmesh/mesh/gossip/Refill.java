@@ -5,6 +5,7 @@ import static repmesh.mesh.host.Timing.NEVER;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -42,6 +43,9 @@ final class Refill {
   private static final int MAX_GAPS_OF_LOG = 64;
   private static final int MAX_GAPS = 256;
 
+  /** To list the holders of all logs at once would stall the thread. */
+  private static final int BEGUN_PER_QUESTION = 32;
+
   /** A holder that is busy says nothing, so it is given up only after so many timeouts in a row. */
   private static final int MAX_TIMEOUTS = 3;
 
@@ -78,6 +82,7 @@ final class Refill {
   private long offersSweptMillis = NEVER;
   private long sweptMillis = NEVER;
   private long lagMillis;
+  private boolean isOutOfTouch;
 
   Refill(
       Peers peers,
@@ -116,9 +121,21 @@ final class Refill {
   }
 
   /**
+   * Whether an offered page is left to the refill. Partners that refill too offer all that they
+   * get, and to pull that would bring it twice, and as fast as the news.
+   */
+  boolean takesOver(int peer, ItemRef ref) {
+    PageSearch search =
+        isOutOfTouch && ref.sort() == ItemRef.Sort.PAGE ? searches.get(ref.reporter()) : null;
+    return search != null
+        && !search.log().runs().has(ref.number())
+        && search.takesOver(peer, ref.number());
+  }
+
+  /**
    * @param offersMillis up to when all that partners offered has come, or is known to be missing
    */
-  void tick(long offersMillis, long meshMillis) {
+  void round(long offersMillis, long meshMillis) {
     logs.all().forEach(this::notice);
     offersSweptMillis = offersMillis;
     for (int holder : List.copyOf(questions.keySet())) {
@@ -165,6 +182,7 @@ final class Refill {
     Roster roster = directory.roster();
     long manyMillis = oldestBut(roster.liarsAtMost(), ages);
     long mostMillis = oldestBut(roster.seatCount() - Quorums.wide(roster), ages);
+    isOutOfTouch = mostMillis > 0;
     long owedMillis = Long.MAX_VALUE;
     for (PageSearch search : searches.values()) {
       owedMillis = Math.min(owedMillis, search.holdsSweepsAt(patience, manyMillis, mostMillis));
@@ -177,12 +195,16 @@ final class Refill {
   }
 
   private void ask() {
+    int begun = 0;
     var fresh = new TreeMap<Integer, Question>();
-    int room = holdings.cache().isBusy() || logs.isBehind() ? 0 : MAX_QUESTIONS - questions.size();
-    for (PageSearch search : room == 0 ? List.<PageSearch>of() : List.copyOf(searches.values())) {
+    int room =
+        holdings.cache().isBusy() ? 0 : (logs.isBehind() ? 1 : MAX_QUESTIONS) - questions.size();
+    for (PageSearch search : room <= 0 ? List.<PageSearch>of() : List.copyOf(searches.values())) {
       int reporter = search.log().reporter();
-      int holder =
-          search.next(patience.nowMillis(), () -> holders.of(reporter, timeouts::containsKey));
+      if (search.isToBegin(patience.nowMillis()) && begun++ >= room * BEGUN_PER_QUESTION) {
+        continue;
+      }
+      int holder = search.next(patience.nowMillis(), () -> holdersOf(reporter));
       if (holder < 0
           || questions.containsKey(holder)
           || (fresh.size() == room && !fresh.containsKey(holder))) {
@@ -218,6 +240,14 @@ final class Refill {
             new GossipMessage.AskRefill(question.nonce, logs.horizonMillis(), question.gaps)));
   }
 
+  private IntList holdersOf(int log) {
+    IntList likely = holders.of(log, timeouts::containsKey);
+    if (holdings.disk().shelf().highest(log) == 0) {
+      likely.rem(peers.self());
+    }
+    return likely;
+  }
+
   /** Only pages that were asked for, and now are heard, show that the holder may have more. */
   private void onRefilled(int peer, GossipMessage.Refilled refilled) {
     intake.forEach(
@@ -245,7 +275,9 @@ final class Refill {
             !isFull
                 ? Answer.NO_MORE
                 : isPrompt && served.contains(log) ? Answer.MORE : Answer.SLOW);
-    ask();
+    if (logs.backlog().mayAsk() && !logs.isBehind()) {
+      ask();
+    }
   }
 
   private void close(int holder, IntFunction<Answer> answerForLog) {

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.MalformedException;
 import repmesh.mesh.host.Peers;
@@ -19,7 +20,7 @@ import repmesh.mesh.wire.MessageType;
 final class Relayer {
   private static final int BUNDLE_BYTES = 256 << 10;
 
-  private static final int BUNDLES_TOGETHER = 48;
+  private static final int BUNDLES_TOGETHER = 96;
   private static final int SMALL_BUNDLE_ITEMS = 24;
 
   private record Received(int peer, List<Item> items) {}
@@ -45,23 +46,40 @@ final class Relayer {
     peers.on(MessageType.RELAY, GossipMessage.Relay::read, this::onRelay);
   }
 
-  /** Bundles that come together are heard together, so that more signatures are checked ahead. */
+  /**
+   * Bundles that come together are heard together, so that more signatures are checked ahead. A
+   * link pays for the time that its frame takes with its place in line, so no frame does another
+   * link's work.
+   */
   private void onRelay(int peer, GossipMessage.Relay relay) {
-    received.add(new Received(peer, relay.items()));
+    // What comes from its author is owed to the cell.
+    Predicate<Item> isWanted =
+        item ->
+            item.reporter() == peer
+                || !holdings.logs().skips(item.reporter(), item.signed().stampMillis());
+    received.add(
+        new Received(
+            peer,
+            holdings.logs().skipsAhead()
+                ? relay.items().stream().filter(isWanted).toList()
+                : relay.items()));
     if (peers.backlogMillis() == 0
         || received.size() == BUNDLES_TOGETHER
         || relay.items().size() > SMALL_BUNDLE_ITEMS) {
-      hearReceived();
+      hearReceived(each -> each.peer == peer);
     }
   }
 
   /** Comes before the core concludes anything from the frames that it has been given. */
   void hearReceived() {
-    if (received.isEmpty()) {
-      return;
+    if (!received.isEmpty()) {
+      hearReceived(_ -> true);
     }
-    List<Received> all = List.copyOf(received);
-    received.clear();
+  }
+
+  private void hearReceived(Predicate<Received> such) {
+    List<Received> all = received.stream().filter(such).toList();
+    received.removeIf(such);
     intake.checkingAhead(
         () -> all.stream().flatMap(each -> each.items.stream()), () -> all.forEach(this::hearAll));
   }
@@ -84,6 +102,7 @@ final class Relayer {
 
   void hear(int peer, Item item, ItemIntake.Source source) {
     boolean isNew = intake.take(peer, item, source);
+    holdings.logs().relayed(item.reporter(), item.signed().stampMillis());
     if (peer != item.reporter() || (peer == peers.self() && !routes.isOwnWitness())) {
       return;
     }

@@ -6,8 +6,8 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
-import repmesh.core.host.Every;
 import repmesh.core.table.Salt;
 import repmesh.mesh.host.Peers;
 import repmesh.mesh.host.Timing;
@@ -33,7 +33,7 @@ final class Sweeps {
    */
   private static final int DRAWN_BYTES = 1 << 20;
 
-  private record Round(long meshMillis, long startMillis) {}
+  private record Sweep(long meshMillis, long startMillis) {}
 
   private final Peers peers;
   private final MeshClock clock;
@@ -44,16 +44,16 @@ final class Sweeps {
   private final Patience patience;
   private final RandomGenerator random;
   private final Salt salt;
-  private final Every period = new Every(PERIOD_MILLIS);
-  private final Deque<Round> rounds = new ArrayDeque<>();
+  private final Deque<Sweep> open = new ArrayDeque<>();
 
   /** When each item was first pulled from anyone, by its salted key, the oldest first. */
   private final LinkedHashMap<Long, Long> pulledMillis = new LinkedHashMap<>();
 
   private long sweptMillis = NEVER;
+  private long waitedMillis = PERIOD_MILLIS;
 
   /** No sweep times out unless all partners could be asked for what it lacks. */
-  private long congestedMillis;
+  private long behindMillis;
 
   Sweeps(
       Peers peers,
@@ -82,9 +82,9 @@ final class Sweeps {
     return sweptMillis;
   }
 
-  void tick() {
-    if (holdings.logs().congestion().isCongested()) {
-      congestedMillis = patience.nowMillis();
+  void round() {
+    if (holdings.logs().isBehind()) {
+      behindMillis = patience.nowMillis();
     }
     while (!pulledMillis.isEmpty()
         && pulledMillis.sequencedValues().getFirst() + 2 * patience.timeoutMillis()
@@ -92,13 +92,13 @@ final class Sweeps {
       pulledMillis.pollFirstEntry();
     }
     partners.all().forEach(this::pull);
-    while (!rounds.isEmpty() && isOver(rounds.element())) {
-      sweptMillis = rounds.remove().meshMillis - ArrivalFeed.FLIGHT_MILLIS;
+    while (!open.isEmpty() && isOver(open.element())) {
+      sweptMillis = open.remove().meshMillis - ArrivalFeed.FLIGHT_MILLIS;
     }
-    rounds.removeIf(round -> round.startMillis + Timing.PROMISE_MILLIS < patience.nowMillis());
-    if (period.isDue(patience.nowMillis())) {
+    open.removeIf(sweep -> sweep.startMillis + Timing.PROMISE_MILLIS < patience.nowMillis());
+    if (isDue()) {
       partners.review();
-      rounds.add(new Round(clock.nowMillis(), patience.nowMillis()));
+      open.add(new Sweep(clock.nowMillis(), patience.nowMillis()));
       for (Partner partner : partners.all()) {
         if (partner.role() == Partner.Role.DRAWN) {
           peers.refund(partner.peer(), DRAWN_BYTES);
@@ -111,11 +111,36 @@ final class Sweeps {
     }
   }
 
-  private boolean isOver(Round round) {
-    return partners.all().stream().anyMatch(partner -> partner.offeredMillis() >= round.meshMillis)
-        && (patience.hasTimedOut(Math.max(round.startMillis, congestedMillis))
-            || partners.all().stream()
-                .allMatch(partner -> partner.sweptMillis() >= round.meshMillis));
+  private boolean isDue() {
+    Backlog backlog = holdings.logs().backlog();
+    waitedMillis += backlog.ticksPerRound() * Timing.TICK_MILLIS;
+    boolean isDue =
+        waitedMillis
+            >= (backlog.isBehind() ? periodWhileBehind(backlog.lagMillis()) : PERIOD_MILLIS);
+    waitedMillis = isDue ? 0 : waitedMillis;
+    return isDue;
+  }
+
+  /** Just often enough to keep a watermark of use, and seldom once it is too late for that. */
+  private static long periodWhileBehind(long lagMillis) {
+    return Math.clamp(
+        lagMillis * lagMillis / (Timing.SPREAD_MILLIS / 4),
+        Timing.SPREAD_MILLIS,
+        Timing.PROMISE_MILLIS);
+  }
+
+  private boolean isOver(Sweep sweep) {
+    long offered = countPartners(partner -> partner.offeredMillis() >= sweep.meshMillis);
+    long swept = countPartners(partner -> partner.sweptMillis() >= sweep.meshMillis);
+    int all = partners.all().size();
+    // A node that is behind gives up a few silent partners, but nothing that was offered.
+    boolean mayTimeOut =
+        patience.hasTimedOut(behindMillis) || (swept == offered && 2 * swept > all);
+    return offered > 0 && (swept == all || (mayTimeOut && patience.hasTimedOut(sweep.startMillis)));
+  }
+
+  private long countPartners(Predicate<Partner> such) {
+    return partners.all().stream().filter(such).count();
   }
 
   private void onOffer(int peer, GossipMessage.Offer offer) {
@@ -128,7 +153,7 @@ final class Sweeps {
                   MAX_WANTED / partners.all().size(),
                   GossipMessage.MAX_ITEMS / 4,
                   MAX_WANTED_OF_ONE);
-      partner.take(offer, holdings, most, clock.uptimeMillis(), patience.nowMillis());
+      partner.take(offer, holdings, most, clock.uptimeMillis(), patience.nowMillis(), refill);
       pull(partner);
     }
   }
@@ -150,20 +175,24 @@ final class Sweeps {
   }
 
   private void pull(Partner partner) {
-    if (partner.wanted().size() == 0 || holdings.logs().isBehind()) {
+    if (partner.wanted().size() == 0
+        || !holdings.logs().backlog().mayAsk()
+        || holdings.logs().skipsAhead()) {
       return;
     }
     peers.charge(partner.peer(), partner.wanted().size());
-    partner.wanted().prune(holdings, patience, ref -> refill.heardBy(partner.peer(), ref));
-    List<ItemRef> refs = partner.wanted().next(patience, this::mayPull);
+    List<ItemRef> refs =
+        partner
+            .wanted()
+            .next(holdings, patience, this::mayPull, ref -> refill.heardBy(partner.peer(), ref));
     if (!refs.isEmpty()) {
       peers.send(partner.peer(), new GossipMessage.Pull(refs));
     }
   }
 
   /**
-   * From one partner first. If that is late, from all, so any number of liars cost one wait. A
-   * congested node asks one at a time.
+   * From one partner first. If that is late, from all, so any number of liars cost one wait. A node
+   * that is behind asks one at a time.
    */
   private boolean mayPull(ItemRef ref) {
     // Any newer heartbeat will do, so all offers of one are the same item.
@@ -173,12 +202,12 @@ final class Sweeps {
             : ref.stampMillis();
     long key = salt.mix(salt.mix(ref.reporter(), stampMillis), ref.number());
     Long firstMillis = pulledMillis.putIfAbsent(key, patience.nowMillis());
-    if (firstMillis == null || !holdings.logs().congestion().isCongested()) {
+    if (firstMillis == null || !holdings.logs().isBehind()) {
       return firstMillis == null || patience.isLate(firstMillis);
     }
-    if (patience.isLost(firstMillis)) {
+    if (patience.hasTimedOut(firstMillis)) {
       pulledMillis.putLast(key, patience.nowMillis());
     }
-    return patience.isLost(firstMillis);
+    return patience.hasTimedOut(firstMillis);
   }
 }

@@ -232,6 +232,16 @@ final class GossipNode implements Gossip.Listener, Clock, PeerLinks {
     later(0, () -> gossip().linkDown(peer));
   }
 
+  /** As one of many in a turn, so that no poll follows it. */
+  void readNow(int peer, List<Page> bundle) {
+    run()
+        .peers
+        .receive(
+            peer,
+            new GossipMessage.Relay(bundle.stream().map(page -> Item.of(page, null)).toList())
+                .toFrame());
+  }
+
   void receive(long delayMillis, int peer, byte[] frame) {
     bytesIn.merge(Objects.requireNonNull(MessageType.of(frame)), (long) frame.length, Long::sum);
     later(

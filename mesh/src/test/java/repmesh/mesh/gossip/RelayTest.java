@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
@@ -99,6 +100,22 @@ class RelayTest {
     }
     assertThat(mesh.node(1).heartbeats() - before).isLessThan(2 * 48 + 40);
     mesh.awaitHeard(Timing.SPREAD_MILLIS, seat -> seat > 0, mesh.write(2_000, seat -> seat > 0, 1));
+  }
+
+  @Test
+  void noFrameDoesTheWorkOfAnotherLinksBundle() {
+    var mesh = GossipMesh.running(5, 8);
+    GossipNode busy = mesh.node(0);
+    busy.isFlooded = true;
+    List<Page> waiting = List.of(mesh.node(1).signer.next(mesh.nowMillis(), 1));
+    List<Page> large = Collections.nCopies(100, mesh.node(2).signer.next(mesh.nowMillis(), 1));
+
+    busy.readNow(3, waiting);
+    busy.readNow(4, large);
+
+    assertThat(busy.hasHeard(large)).isTrue();
+    assertThat(busy.hasHeard(waiting)).isFalse();
+    mesh.awaitHeard(2 * Timing.TICK_MILLIS, seat -> seat == 0, waiting);
   }
 
   @Test

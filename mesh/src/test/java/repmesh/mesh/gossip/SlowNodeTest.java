@@ -40,7 +40,6 @@ class SlowNodeTest {
         .isLessThan(bytesIn(slow, MessageType.RELAY) / 10);
   }
 
-  /** Their relay is late too, so none of them is behind. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2})
   void aWholeSiteThatStartsSlowlyCatchesUp(long seed) {
@@ -57,13 +56,43 @@ class SlowNodeTest {
     mesh.write(4_000, others, ENTRIES);
 
     cell.forEach(GossipNode::start);
+    slow.bytesIn.clear();
     cell.forEach(node -> node.bytesPerMilli = usual / 2);
     List<Page> pages = mesh.write(6_000, others, ENTRIES);
     cell.forEach(node -> node.bytesPerMilli = 2.5 * usual);
     mesh.write(25_000, others, ENTRIES);
 
     assertThat(cell).allMatch(node -> node.hasHeard(pages));
-    assertThat(cell).allMatch(node -> node.sweepLagMillis() < Timing.PROMISE_MILLIS / 2);
+    assertThat(cell).allMatch(node -> node.sweepLagMillis() < Timing.SPREAD_MILLIS);
+    assertThat(bytesIn(slow, MessageType.PULLED)).isLessThan(bytesIn(slow, MessageType.RELAY) / 5);
+  }
+
+  @Test
+  void aNodeThatStaysALittleLateGoesOnSweeping() {
+    var mesh = GossipMesh.running(16, 1);
+    GossipNode late = mesh.node(0);
+    makeLate(mesh, late);
+
+    mesh.write(Timing.PROMISE_MILLIS, _ -> true, ENTRIES);
+
+    assertThat(late.gossip().isBehind()).isTrue();
+    assertThat(late.sweepLagMillis()).isLessThan(Timing.PROMISE_MILLIS / 2);
+  }
+
+  @Test
+  void aNodeThatIsKeptBehindStillPullsALogThatIsWithheld() {
+    var mesh = GossipMesh.running(16, 1);
+    GossipNode late = mesh.node(0);
+    makeLate(mesh, late);
+    mesh.write(3_000, _ -> true, ENTRIES);
+    mesh.node(5).kill();
+
+    Page page = mesh.node(5).signer.next(mesh.nowMillis() + 1, 1);
+    mesh.slip(2, 3, page);
+    mesh.write(Timing.PROMISE_MILLIS, _ -> true, ENTRIES);
+
+    assertThat(late.gossip().isBehind()).isTrue();
+    assertThat(late.hasHeard(List.of(page))).isTrue();
   }
 
   @Test
@@ -91,6 +120,20 @@ class SlowNodeTest {
 
     mesh.awaitHeard(Timing.SPREAD_MILLIS, _ -> true, pages);
     assertThat(flooded.gossip().isBehind()).isFalse();
+  }
+
+  /** Frames always wait, and the news is read a second after it came. */
+  private static void makeLate(GossipMesh mesh, GossipNode late) {
+    late.isFlooded = true;
+    mesh.tamperer =
+        (from, to, frame) -> {
+          MessageType type = MessageType.of(frame);
+          if (to != late.number || (type != MessageType.RELAY && type != MessageType.STORE)) {
+            return frame;
+          }
+          late.receive(1_000, from, frame);
+          return null;
+        };
   }
 
   private static long bytesIn(GossipNode node, MessageType... types) {

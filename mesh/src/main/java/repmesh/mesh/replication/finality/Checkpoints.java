@@ -155,7 +155,7 @@ public final class Checkpoints {
     long now = clock.nowMillis() / TURN_MILLIS;
     turns.headMap(now - OPEN_TURNS, true).clear();
     unjudged.removeIf(this::judge);
-    boolean mayAsk = asks.isDue(uptimeMillis);
+    boolean mayAsk = gossip.mayAsk() && asks.isDue(uptimeMillis);
     turns.forEach((number, turn) -> {
       for (CheckpointTally tally : turn.tallies.values()) {
         if (tally.count(membership.inForce(), membership.directory(), result)) {

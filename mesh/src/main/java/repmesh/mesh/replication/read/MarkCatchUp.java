@@ -146,7 +146,7 @@ final class MarkCatchUp {
             Span.pages(first, first + Proof.MAX_PAGES),
             reach,
             accepts);
-    searches.find(
+    searches.findInSpareTime(
         query,
         found -> {
           if (found.pages().isEmpty()) {

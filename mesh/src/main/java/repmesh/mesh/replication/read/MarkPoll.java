@@ -94,8 +94,10 @@ final class MarkPoll {
   /**
    * Asks again whoever has answered, ever more seldom, and now and then the silent too. Returns how
    * many it has asked.
+   *
+   * @param mayDial whether to ask witnesses without a link too. Each log has others
    */
-  int askPanelIfDue() {
+  int askPanelIfDue(boolean mayDial) {
     if (clock.uptimeMillis() < dueMillis) {
       return 0;
     }
@@ -105,7 +107,9 @@ final class MarkPoll {
       waiting.clear();
     }
     int before = waiting.size();
-    List.of(witnesses, sample, IntList.of(log)).forEach(this::ask);
+    IntList atHand =
+        IntArrayList.toList(witnesses.intStream().filter(seat -> mayDial || peers.isUp(seat)));
+    List.of(atHand, sample, IntList.of(log)).forEach(this::ask);
     return waiting.size() - before;
   }
 

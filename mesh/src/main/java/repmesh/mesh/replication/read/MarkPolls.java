@@ -116,7 +116,11 @@ final class MarkPolls {
   }
 
   private void ask(Running running) {
-    int asked = running.poll.askPanelIfDue();
+    // The sample alone usually bears out a page.
+    int asked =
+        running.poll.askPanelIfDue(
+            running.purpose == Purpose.READ
+                || running.poll.ageMillis() >= Timing.SPREAD_MILLIS / 2);
     if (running.purpose == Purpose.UPKEEP) {
       spentUntilMillis =
           Math.max(spentUntilMillis, clock.uptimeMillis() - 1_000)

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import repmesh.mesh.gossip.Gossip;
 import repmesh.mesh.host.Timing;
 import repmesh.mesh.log.Head;
@@ -53,7 +54,7 @@ final class MissedEnds {
         && newest.stampMillis() > backMillis
         && newest.head().equals(finality.mark(log))) {
       ends.put(log, newest.head().number());
-    } else if (clock.nowMillis() - backMillis >= Timing.SPREAD_MILLIS && polls.hasBudget()) {
+    } else if (clock.nowMillis() - backMillis >= patienceMillis(log, newest) && polls.hasBudget()) {
       asking.put(log, polls.open(MarkPolls.Purpose.UPKEEP, log, Head.NONE, () -> {}));
     }
   }
@@ -73,6 +74,15 @@ final class MissedEnds {
         .filter(it -> it.getValue().showsMore())
         .map(Map.Entry::getKey)
         .toList();
+  }
+
+  /** The mark of a log whose author is heard is about to catch up. */
+  private long patienceMillis(int log, @Nullable Heartbeat newest) {
+    return newest != null
+            && newest.stampMillis() > backMillis
+            && newest.head().number() > finality.mark(log).number()
+        ? Timing.PROMISE_MILLIS
+        : Timing.SPREAD_MILLIS;
   }
 
   /** The marks of a liar's log may never agree, so a poll in vain leaves it to the checkpoints. */

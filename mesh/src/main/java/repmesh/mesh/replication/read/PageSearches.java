@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.host.Clock;
+import repmesh.core.host.Every;
 import repmesh.mesh.host.Peers;
 import repmesh.mesh.host.Timing;
 import repmesh.mesh.log.Head;
@@ -91,6 +92,11 @@ final class PageSearches {
   private final Waypoints waypoints;
   private final Map<Long, Search> searches = new TreeMap<>();
 
+  /** Their callers run only a few at a time. */
+  private final Deque<Runnable> putOff = new ArrayDeque<>();
+
+  private final Every leastUpkeep = new Every(StoredLogs.REVIEW_MILLIS);
+
   /** For each log, the last final head up to which this disk had no gap. */
   private final Map<Integer, Head> gapFreeHeads = new TreeMap<>();
 
@@ -121,6 +127,15 @@ final class PageSearches {
     begin(peers.self(), query, done);
   }
 
+  /** The same for upkeep, which a node that is behind puts off, though not for good. */
+  void findInSpareTime(Query query, Consumer<Found> done) {
+    if (sources.isBehind()) {
+      putOff.add(() -> find(query, done));
+    } else {
+      find(query, done);
+    }
+  }
+
   /** Asks one holder alone for a page. */
   void findAt(int holder, Page page, Consumer<Found> done) {
     Span span = Span.pages(page.number(), page.number());
@@ -149,6 +164,9 @@ final class PageSearches {
 
   void tick() {
     List.copyOf(searches.values()).forEach(Search::tick);
+    while (!putOff.isEmpty() && (!sources.isBehind() || leastUpkeep.isDue(clock.uptimeMillis()))) {
+      putOff.remove().run();
+    }
     waypoints.tick(clock.uptimeMillis());
   }
 

@@ -361,7 +361,7 @@ final class Repair {
       long last = Math.min(duty.last, anchor.number());
       if (first <= last && disk.failure() == null) {
         searched++;
-        searches.find(
+        searches.findInSpareTime(
             new PageSearches.Query(
                 log,
                 anchor,

@@ -15,6 +15,7 @@ import repmesh.core.roster.Cells;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Reporter;
 import repmesh.mesh.gossip.Gossip;
+import repmesh.mesh.host.Peers;
 import repmesh.mesh.host.Timing;
 import repmesh.mesh.log.Head;
 import repmesh.mesh.log.Heartbeat;
@@ -25,13 +26,16 @@ import repmesh.mesh.time.MeshClock;
 final class Sources {
 
   private final int self;
+  private final Peers peers;
   private final Membership membership;
   private final Gossip gossip;
   private final MeshClock clock;
   private final RandomGenerator random;
 
-  Sources(int self, Membership membership, Gossip gossip, MeshClock clock, RandomGenerator random) {
-    this.self = self;
+  Sources(
+      Peers peers, Membership membership, Gossip gossip, MeshClock clock, RandomGenerator random) {
+    this.self = peers.self();
+    this.peers = peers;
     this.membership = membership;
     this.gossip = gossip;
     this.clock = clock;
@@ -109,7 +113,7 @@ final class Sources {
     return witnesses(log).intStream().filter(seat -> seat != self && isInReach(seat)).count();
   }
 
-  /** The log's other witnesses and its author, shuffled, with the silent ones last. */
+  /** The log's other witnesses and its author, shuffled: the linked first, the silent last. */
   List<Integer> holders(int log) {
     var holders = new TreeSet<>(witnesses(log));
     holders.add(log);
@@ -128,7 +132,7 @@ final class Sources {
     nodes.remove(self);
     var order = new ArrayList<>(nodes);
     Collections.shuffle(order, random);
-    order.sort(Comparator.comparing(this::isSilent));
+    order.sort(Comparator.comparing(this::isSilent).thenComparing(node -> !peers.isUp(node)));
     return order;
   }
 }

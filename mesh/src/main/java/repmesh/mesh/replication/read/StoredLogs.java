@@ -87,7 +87,7 @@ public final class StoredLogs {
     this.finality = finality;
     this.replication = replication;
     this.isFresh = isFresh;
-    sources = new Sources(self, membership, gossip, clock, machine.random());
+    sources = new Sources(peers, membership, gossip, clock, machine.random());
     searches =
         new PageSearches(
             peers,
@@ -223,7 +223,7 @@ public final class StoredLogs {
     }
     if (wholeLogs.isEmpty()) {
       membershipChanged();
-    } else if (!sources.isBehind() && reviews.isDue(uptimeMillis)) {
+    } else if (reviews.isDue(uptimeMillis)) {
       review();
     }
     heardPages.tick();
