@@ -251,14 +251,18 @@ final class Recovery {
     IntList sample = placement.sample().seats();
     IntPredicate remembers = seat -> agreeing.contains(seat) && !forgetful.contains(seat);
     IntPredicate remembersAll = remembers.and(seat -> !since.precedesKeyOf(directory.get(seat)));
+    boolean restMayLie =
+        sample.intStream().filter(seat -> !agrees(seat)).count()
+            <= Roster.liarsAmong(sample.size());
     // Else one silent liar and one replaced key would stop this node's writes for good.
     boolean newKeysCount =
-        sample.intStream().filter(seat -> !agrees(seat)).count() <= Roster.liarsAmong(sample.size())
-            && 2 * sample.intStream().filter(remembersAll).count() >= sample.size();
+        restMayLie && 2 * sample.intStream().filter(remembersAll).count() >= sample.size();
     return RecoveryQuorum.shortfall(
         membership.inForce(),
         peers.self(),
-        since,
+        // A new key cannot tell which rosters came before it, and liars may be most of an early
+        // one.
+        restMayLie && lastPage() == 0 ? placement.rosterAge() : since,
         placement.order(),
         newKeysCount ? remembers : remembersAll);
   }

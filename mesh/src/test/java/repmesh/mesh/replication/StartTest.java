@@ -20,13 +20,18 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import repmesh.core.custody.Outcome;
+import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Invitation;
 import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Roster;
 import repmesh.core.roster.SignedRoster;
 import repmesh.core.sync.Condition;
 import repmesh.mesh.log.PageStore;
 import repmesh.mesh.log.StoredPage;
+import repmesh.mesh.testing.Attacks;
 import repmesh.mesh.testing.FakeSigner;
 import repmesh.mesh.testing.TestMesh;
 import repmesh.mesh.testing.TestNode;
@@ -283,6 +288,62 @@ class StartTest {
       awaitWritable(mesh, seat);
       write(mesh, seat, 2);
     }
+  }
+
+  @Test
+  void aFoundersNewKeyWritesThoughTheSilentSeatsAreAllFounders() {
+    TestMesh mesh = TestMesh.ready(6, 1);
+    Roster grown = mesh.founders().roster();
+    for (int seat = 6; seat < 11; seat++) {
+      grown = grown.add(TestMesh.applicant(seat), mesh.nowMillis());
+    }
+    mesh.node(1).core().enrol(TestMesh.sign(grown), _ -> {});
+    for (int seat = 6; seat < 11; seat++) {
+      mesh.add(seat, TestMesh.sign(grown), null).start();
+    }
+    mesh.awaitAll(30_000, node -> node.core().rosterWaitsFor() == null && Attacks.isFresh(node));
+    IntStream.of(0, 4, 5).forEach(seat -> mesh.node(seat).kill());
+
+    SignedRoster next = TestMesh.sign(grown.rotate("sensor-0", FakeSigner.numbered(11).key()));
+    mesh.node(1).core().enrol(next, _ -> {});
+    mesh.add(11, next, null).start();
+
+    Writes.awaitWritable(mesh, 11);
+    Writes.write(mesh, 11, 1);
+  }
+
+  /** The second is a limit: the new seats cannot tell that key from one that has never written. */
+  @ParameterizedTest
+  @CsvSource({"false, 2", "true, 1"})
+  void aSnapshotFromBeforeTheFirstPageRepeatsANumberOnlyIfNoNewSeatHeardOfIt(
+      boolean areFoundersCutOff, int seq) {
+    var mesh = new TestMesh(3, 1, Rules.DEFAULT);
+    Writes.Snapshot blank = Writes.Snapshot.of(mesh.node(0));
+    mesh.awaitAll(10_000, Attacks::isFresh);
+    Roster grown = mesh.founders().roster();
+    for (int seat = 3; seat < 11; seat++) {
+      grown = grown.add(TestMesh.applicant(seat), mesh.nowMillis() + 15_000);
+    }
+    mesh.node(1).core().enrol(TestMesh.sign(grown), _ -> {});
+    for (int seat = 3; seat < 11; seat++) {
+      mesh.add(seat, TestMesh.sign(grown), null).start();
+    }
+    mesh.run(14_000);
+    mesh.cut(seat -> areFoundersCutOff && seat < 3);
+    write(mesh, 0, 1);
+    mesh.run(5_000);
+
+    blank.putBack();
+    mesh.cut(seat -> seat == 1 || seat == 2);
+    mesh.node(0).start();
+
+    mesh.run(15_000);
+    if (!areFoundersCutOff) {
+      assertThat(refusal(mesh, 0)).contains("may have been put back");
+      mesh.heal();
+    }
+    Writes.awaitWritable(mesh, 0);
+    assertThat(Writes.post(mesh, 0, null, verdict(7))).isEqualTo(Writes.numbers(seq, seq));
   }
 
   @Test
