@@ -86,6 +86,7 @@ final class Rounds {
   /** A stored page whose late receipts still show who is silent, and how few keepers would do. */
   private @Nullable Round watched;
 
+  private List<Head> resumed = List.of();
   private long storedThrough;
   private long lastPage;
   private long completed;
@@ -113,8 +114,15 @@ final class Rounds {
     peers.on(MessageType.RECEIPT, Receipt::read, this::onReceipt);
   }
 
-  /** Sends the pages of a tail that an earlier run has signed. */
+  /**
+   * Sends the pages of a tail that an earlier run has signed, unless this run has sent just those.
+   */
   void resume(Tail tail) {
+    List<Head> pages = tail.unstored().stream().map(stored -> stored.page().head()).toList();
+    if (!pages.isEmpty() && pages.equals(resumed)) {
+      return;
+    }
+    resumed = pages;
     lastPage = tail.head().number();
     storedThrough = lastPage - tail.unstored().size();
     tail.unstored().forEach(stored -> begin(stored, null));

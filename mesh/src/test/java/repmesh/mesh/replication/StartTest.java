@@ -79,6 +79,26 @@ class StartTest {
     write(mesh, 1, 2);
   }
 
+  /** Behind the backlog of a start, a round trip can take seconds. */
+  @Test
+  void afterARebootARetryIsAnsweredAsSoonAsTheSeatsHaveSaidWhereTheLogEnds() {
+    var mesh = TestMesh.ready(7, 1);
+    write(mesh, 0, 1);
+    mesh.node(0).cutPower();
+    mesh.delay(500);
+    mesh.node(0).start();
+    long answeredMillis = mesh.nowMillis() + 2_500;
+    mesh.filter((_, _, frame) ->
+        !Writes.is(MessageType.LOG_END, frame) || mesh.nowMillis() > answeredMillis);
+
+    List<Outcome> retry = mesh.node(0).post("key-1", verdict(1));
+    mesh.run(2_500);
+    assertThat(retry).isEmpty();
+
+    mesh.run(1_000);
+    assertThat(retry).containsExactly(Writes.numbers(1, 1));
+  }
+
   @Test
   void oneDeadSeatAndOneThatHasLostBothFoldersStopNoOther() {
     TestMesh mesh = written(5);
