@@ -49,8 +49,7 @@ public record PageStore(Shelf shelf, Consumer<Page> afterPut) {
   }
 
   public boolean holds(Page page) {
-    StoredPage stored = get(page.reporter(), page.number());
-    return stored != null && stored.page().head().equals(page.head());
+    return get(page.reporter(), page.head()) != null;
   }
 
   /**
@@ -64,5 +63,11 @@ public record PageStore(Shelf shelf, Consumer<Page> afterPut) {
   public @Nullable StoredPage get(int reporter, long number) {
     byte[] bytes = shelf.get(reporter, number);
     return bytes == null ? null : StoredPage.readHeld(new ByteReader(bytes));
+  }
+
+  /** Null too if the disk has another page with that number. */
+  public @Nullable StoredPage get(int reporter, Head page) {
+    StoredPage stored = get(reporter, page.number());
+    return stored != null && stored.page().head().equals(page) ? stored : null;
   }
 }

@@ -32,4 +32,9 @@ public final class Quorums {
     Arrays.sort(figures);
     return figures[figures.length - count];
   }
+
+  /** So many of those seats include more of any majority of them than can be liars. */
+  public static int meetingAnyMajority(int seats) {
+    return seats - (seats / 2 + 1) + Roster.liarsAmong(seats) + 1;
+  }
 }

@@ -96,8 +96,8 @@ final class LegacyTail {
     draft(self, head.number()).forEach(this::take);
     var last = new ArrayList<StoredPage>();
     for (Head wanted = head; wanted.number() > 0 && last.size() < Tail.MAX_UNSTORED; ) {
-      StoredPage stored = pages.get(self, wanted.number());
-      if (stored == null || !stored.page().head().equals(wanted)) {
+      StoredPage stored = pages.get(self, wanted);
+      if (stored == null) {
         break;
       }
       last.addFirst(stored);

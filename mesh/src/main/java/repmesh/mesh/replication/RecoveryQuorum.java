@@ -9,17 +9,13 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
+import repmesh.mesh.membership.Quorums;
 
 /** Says whether the seats that have not answered an author could be hiding a stored page of it. */
 final class RecoveryQuorum {
   private static final int MOST_NAMES = 10;
 
   private RecoveryQuorum() {}
-
-  /** So many of the others include more marks of each stored page than there can be liars. */
-  static int answersNeeded(int seats) {
-    return seats - (seats / 2 + 1) + Roster.liarsAmong(seats) + 1;
-  }
 
   /**
    * For whom the author waits, in words for an operator, or null. The count must be met in its
@@ -77,6 +73,6 @@ final class RecoveryQuorum {
             .sorted(Comparator.comparingInt(Reporter::number))
             .toList();
     int seats = Math.min(PrivateSample.MOST, sample.size() + (silent.size() > liars ? retired : 0));
-    return others.size() - silent.size() < answersNeeded(seats) ? silent : List.of();
+    return others.size() - silent.size() < Quorums.meetingAnyMajority(seats) ? silent : List.of();
   }
 }

@@ -90,10 +90,7 @@ final class Line {
 
   @Nullable PageHeader markHeader() {
     if (markHeader == null) {
-      StoredPage stored = held(mark.number());
-      if (stored != null && stored.page().head().equals(mark)) {
-        markHeader = stored.page().header();
-      }
+      markHeader = heldHeader(mark);
     }
     return markHeader;
   }
@@ -126,11 +123,11 @@ final class Line {
     }
     Head head = number <= finalHead.number() ? finalHead : above;
     for (int left = MAX_STEPS; head.number() > number; left--) {
-      StoredPage stored = left == 0 ? null : held(head.number());
-      if (stored == null || !stored.page().head().equals(head)) {
+      PageHeader header = left == 0 ? null : heldHeader(head);
+      if (header == null) {
         return null;
       }
-      head = SkipLink.step(stored.page().header(), number);
+      head = SkipLink.step(header, number);
     }
     return head;
   }
@@ -148,9 +145,7 @@ final class Line {
     // Earlier old pages may be in archives, or lost.
     Page legacy = finalHead.number() == 0 ? pages.lastLegacy(log) : null;
     long first = legacy == null ? finalHead.number() + 1 : legacy.number();
-    StoredPage last =
-        pages.shelf().firstMissing(log, first) > head.number() ? held(head.number()) : null;
-    return last != null && last.page().head().equals(head);
+    return pages.shelf().firstMissing(log, first) > head.number() && heldHeader(head) != null;
   }
 
   /** A checkpoint lists that page. Of old ones nothing else may tell, if their author is gone. */
@@ -288,6 +283,11 @@ final class Line {
     mark = head;
     markHeader = header;
     recent.append(head, uptimeMillis);
+  }
+
+  private @Nullable PageHeader heldHeader(Head head) {
+    StoredPage stored = head.number() > pages.shelf().highest(log) ? null : pages.get(log, head);
+    return stored == null ? null : stored.page().header();
   }
 
   private @Nullable StoredPage held(long number) {

@@ -11,10 +11,10 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import repmesh.core.host.Clock;
-import repmesh.core.roster.Roster;
 import repmesh.mesh.host.Peers;
 import repmesh.mesh.host.Timing;
 import repmesh.mesh.log.Head;
+import repmesh.mesh.membership.Quorums;
 import repmesh.mesh.replication.finality.Finality;
 
 /**
@@ -223,8 +223,7 @@ final class MarkPoll {
   }
 
   private long endAmong(IntList group) {
-    int majority = group.size() / 2 + 1;
-    return nthLowest(group, endsBy, group.size() - majority + Roster.liarsAmong(group.size()) + 1);
+    return nthLowest(group, endsBy, Quorums.meetingAnyMajority(group.size()));
   }
 
   private static long nthLowest(IntList group, Int2LongMap figures, int nth) {
