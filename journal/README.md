@@ -47,6 +47,7 @@ The core was written three times, and "the third core" is today's. **Start with 
 - [Shared mistakes: keeping the mesh's weight when the fleet is fooled](shared-mistakes.md)
 - [Credibility without private state](certified-debts.md)
 - [Outcomes that come late](late-outcomes.md)
+- [An honest seat's weight must not hang on the order of its outcomes](order-of-outcomes.md)
 
 ### Sensors
 

@@ -56,7 +56,7 @@ A rate would also sink an honest seat for its first mistake, if the desk has see
 
 ## Open
 
-An independent tester found both, and each has a failing test.
+An independent tester found both. They were [fixed later](order-of-outcomes.md).
 
 - **mistakes-last.** A confirmer's goodwill is capped at one error, against sleepers. So 30 mistakes that follow 1,000 attacks leave opinions of 15 errors, though the quorum's own count is 0. To leave out of opinions what a quorum has judged would end it, but changes the arena's results, and was not tried.
 - **late-errors-alone.** A widely seen attack is scored promptly and never searched for, so a late record can hold a seat's mistakes and none of its right verdicts. A cure needs a certified count of each day's prompt right verdicts.

@@ -88,11 +88,11 @@ The journal has its results.
 An outcome is a fact, and never a weight. Each node checks a signed page for every verdict, and applies the usual rule with a day in place of a minute:
 
 - A seat counts once for each outcome and side, however often it repeated itself. No verdict is under two outcomes.
-- Sixteen right verdicts make good one error of their day, and repay at most 4 older ones. That day, in UTC, is the one on which the outcome's time ends.
+- Sixteen right verdicts make good one error of their day, and repay at most 4 older ones. That day, in UTC, is that of the verdict's stamp.
 - Errors halve in a week from when the outcome was given. So 60 leave a credibility of 0.04, and 0.06 a day later.
 - **At most *f* seats are under full weight.** With more debtors, the next largest debt comes off every debt, even if they erred on different prefixes. So *f* others with 60 errors free a liar with 60. `status` and `repmesh_shared_errors` then say so.
 - A quorum's outcome is held against nobody if more than *f* were wrong, since the prefix may have been cleaned up.
-- Of a seat's prompt and late debts the larger stands, and not their sum. **Right verdicts that were confirmed promptly make good no late error.** So where quorums confirm attacks at once and mistakes late, an honest seat that errs more than the others can sink. Confirm some of its attacks late too.
+- Of a seat's prompt and late debts the larger stands, and not their sum. Right verdicts that were confirmed promptly [make good late errors too](../order-of-outcomes.md).
 
 A weight moves about 11 s after the outcome, or after the search if that takes longer. A quorum on a prefix that was also accused in the last 10 minutes waits up to 10 more, so that one search serves many.
 

@@ -37,15 +37,24 @@ final class SlowDesk {
 
   private SlowDesk() {}
 
-  static Table run(Arena arena) {
+  /**
+   * @param findsOnlyMistakes as for {@link DeskWeek}. The rivals are then not played
+   */
+  static Table run(Arena arena, boolean findsOnlyMistakes) {
     var columns = new ArrayList<>(List.of("liars", "day", "least honest credibility", "repmesh"));
-    Stream.of(Rival.values()).forEach(rival -> columns.add(rival.toString()));
-    columns.add("beta, desk only");
+    if (!findsOnlyMistakes) {
+      Stream.of(Rival.values()).forEach(rival -> columns.add(rival.toString()));
+      columns.add("beta, desk only");
+    }
     var table =
         new Table(
-            "The % of all weight that 10% liars hold, when a desk looks into 1% of the verdicts hours later",
+            "The % of all weight that 10% liars hold, when "
+                + (findsOnlyMistakes
+                    ? "quorums confirm attacks at once, and a desk all mistakes"
+                    : "a desk looks into 1% of the verdicts")
+                + " hours later",
             columns.toArray(String[]::new));
-    var results = arena.trials(RINGS, (ring, seed) -> play(arena, ring, seed));
+    var results = arena.trials(RINGS, (ring, seed) -> play(arena, ring, findsOnlyMistakes, seed));
     for (int i = 0; i < RINGS.size(); i++) {
       for (int day = 1; day <= DAYS; day++) {
         int index = day - 1;
@@ -66,9 +75,10 @@ final class SlowDesk {
   }
 
   /** For each day, the figures in the table's order. */
-  private static List<List<Double>> play(Arena arena, Ring ring, long seed) {
+  private static List<List<Double>> play(
+      Arena arena, Ring ring, boolean findsOnlyMistakes, long seed) {
     Cast cast = Cast.scattered(arena.nodes(), arena.colluders(), seed);
-    var week = new DeskWeek(cast, seed);
+    var week = new DeskWeek(cast, findsOnlyMistakes, seed);
     var rivals = new Rivals(cast);
     var deskOnly = new Rivals(cast);
     var days = new ArrayList<List<Double>>();
@@ -80,8 +90,10 @@ final class SlowDesk {
             week.shift(
                 ring.lies.applyAsDouble(day), ring.truths.applyAsDouble(day), ring.isTogether);
         week.close(closed);
-        rivals.hear(pagesOf(closed, cast, cast.liars()), shift);
-        deskOnly.hear(pagesOf(closed, cast, List.of()), shift);
+        if (!findsOnlyMistakes) {
+          rivals.hear(pagesOf(closed, cast, cast.liars()), shift);
+          deskOnly.hear(pagesOf(closed, cast, List.of()), shift);
+        }
       }
       double[] weights = week.weights();
       var figures = new ArrayList<Double>();
@@ -89,8 +101,10 @@ final class SlowDesk {
       figures.add(
           cast.liars().stream().mapToDouble(seat -> weights[seat]).sum()
               / Arrays.stream(weights).sum());
-      Stream.of(Rival.values()).forEach(rival -> figures.add(rivals.best(rival).end()));
-      figures.add(deskOnly.best(Rival.BETA).end());
+      if (!findsOnlyMistakes) {
+        Stream.of(Rival.values()).forEach(rival -> figures.add(rivals.best(rival).end()));
+        figures.add(deskOnly.best(Rival.BETA).end());
+      }
       days.add(figures);
     }
     return days;

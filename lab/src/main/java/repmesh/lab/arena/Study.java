@@ -29,6 +29,8 @@ public enum Study {
   SPARSE,
   /** And when only a desk confirms, hours late? */
   DESK,
+  /** And when that desk hears only of mistakes, while quorums confirm attacks at once? */
+  COMPLAINTS,
   /** How far can false confirmations move an honest sensor? */
   LEVER;
 
@@ -47,7 +49,7 @@ public enum Study {
       case RECOVERY -> Fairness.recovery(arena);
       case CAUGHT -> Learning.caught(arena);
       case SPARSE -> Learning.sparse(arena);
-      case DESK -> SlowDesk.run(arena);
+      case DESK, COMPLAINTS -> SlowDesk.run(arena, this == COMPLAINTS);
     };
   }
 

@@ -100,9 +100,7 @@ public final class Certification {
     credibility =
         new Credibility(
             evidence, debts, membership::directory, this::weights, membership::hasForked, salt);
-    certified =
-        new CertifiedFindings(
-            rules, debts, new CertifiedOutcomes(rules, credibility), inheritedDebts, salt);
+    certified = new CertifiedFindings(rules, debts, credibility, inheritedDebts, salt);
     history = new CertifiedHistory(rules, this::onCertified);
     var votes = new SeatVotes(history, membership::holdsRosterOf);
     replica = new HistoryReplica(machine, peers, signatures, membership, clock, history, votes);
@@ -242,6 +240,7 @@ public final class Certification {
     attacks.tick(freshness.isWhole());
     lifts.tick();
     certified.outcomes().review(history.floorMillis(), clock.nowMillis());
+    certified.rights().review(history.floorMillis(), clock.nowMillis());
     inherited.tick(freshness.isFresh());
     freshness.advanceWatermark(Math.min(tallies.talliedMillis(), findings.certifiedUntilMillis()));
     turns.tick();

@@ -9,6 +9,7 @@ import repmesh.core.quorum.Rules;
 import repmesh.core.table.Salt;
 import repmesh.core.table.SaltedMap;
 import repmesh.mesh.credibility.CertifiedDebts;
+import repmesh.mesh.credibility.Credibility;
 import repmesh.mesh.credibility.InheritedDebts;
 import repmesh.mesh.evidence.Stance;
 
@@ -17,6 +18,7 @@ final class CertifiedFindings {
   private final Rules rules;
   private final CertifiedDebts debts;
   private final CertifiedOutcomes outcomes;
+  private final CertifiedRights rights;
   private final InheritedDebts inheritedDebts;
 
   /** In the order of their last change, which is nearly that in which they end. */
@@ -28,13 +30,14 @@ final class CertifiedFindings {
   CertifiedFindings(
       Rules rules,
       CertifiedDebts debts,
-      CertifiedOutcomes outcomes,
+      Credibility credibility,
       InheritedDebts inheritedDebts,
       Salt salt) {
     this.inheritedDebts = inheritedDebts;
     this.rules = rules;
     this.debts = debts;
-    this.outcomes = outcomes;
+    outcomes = new CertifiedOutcomes(rules, credibility);
+    rights = new CertifiedRights(rules, credibility.rights());
     this.quorums = new SaltedMap<>(salt);
     inheritedDebts.stateIn(debts);
   }
@@ -49,6 +52,10 @@ final class CertifiedFindings {
 
   CertifiedOutcomes outcomes() {
     return outcomes;
+  }
+
+  CertifiedRights rights() {
+    return rights;
   }
 
   long progressMillis() {
@@ -77,6 +84,7 @@ final class CertifiedFindings {
       case Finding.Debt(int account, int level) -> level > debts.statedAt(turnMillis, account);
       case Finding.Progress(long millis) -> millis > progressMillis;
       case Finding.Confirmed confirmed -> outcomes.isNew(confirmed, turnMillis);
+      case Finding.Rights counts -> rights.isNew(counts, turnMillis);
       case Finding.Unknown() -> false;
     };
   }
@@ -97,6 +105,7 @@ final class CertifiedFindings {
         forgetEnded();
       }
       case Finding.Confirmed confirmed -> outcomes.certified(confirmed, turnMillis);
+      case Finding.Rights counts -> rights.certified(counts, turnMillis);
       case Finding.Unknown() -> {}
     }
   }
@@ -104,6 +113,7 @@ final class CertifiedFindings {
   void clear() {
     quorums.clear();
     outcomes.clear();
+    rights.clear();
     debts.dropBefore(Long.MAX_VALUE);
     inheritedDebts.stateIn(debts);
     progressMillis = NEVER;

@@ -46,7 +46,6 @@ final class CertifiedOutcomes {
   private final ConfirmedQuorums seen;
   private final LateScores scores;
 
-  /** Half of the history. */
   private final long restateMillis;
 
   /** Quorums before this time may be forgotten, and with them what they have scored. */
@@ -58,7 +57,12 @@ final class CertifiedOutcomes {
   CertifiedOutcomes(Rules rules, Credibility credibility) {
     seen = credibility.quorums();
     scores = credibility.lateScores();
-    restateMillis = Math.max(rules.lifeMillis() + rules.holdMillis(), rules.memoryMillis()) / 2;
+    restateMillis = restateMillis(rules);
+  }
+
+  /** Half of the history. */
+  static long restateMillis(Rules rules) {
+    return Math.max(rules.lifeMillis() + rules.holdMillis(), rules.memoryMillis()) / 2;
   }
 
   /** Changes whenever {@link #outcomes} do. */

@@ -1,8 +1,12 @@
 package repmesh.mesh.certification;
 
+import java.util.List;
+import java.util.stream.IntStream;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.log.Prefix;
+import repmesh.core.roster.Reporter;
+import repmesh.mesh.credibility.Period;
 import repmesh.mesh.evidence.Stance;
 
 /** Something that a seat's own evidence shows. Two findings on one subject merge by maximum. */
@@ -21,6 +25,19 @@ public sealed interface Finding {
    */
   record Confirmed(Stance truth, Prefix prefix, long fromMillis, long millis) implements Finding {}
 
+  /** Quorums promptly confirmed so many verdicts of that period, of each seat from the first. */
+  record Rights(Period period, int firstSeat, List<Integer> counts) implements Finding {
+    IntStream seats() {
+      return IntStream.range(firstSeat, firstSeat + counts.size());
+    }
+
+    int of(int seat) {
+      return seat >= firstSeat && seat - firstSeat < counts.size()
+          ? counts.get(seat - firstSeat)
+          : 0;
+    }
+  }
+
   /** Of a later version. This one neither endorses nor applies it. */
   record Unknown() implements Finding {}
 
@@ -36,6 +53,11 @@ public sealed interface Finding {
       case 4 ->
           new Confirmed(
               in.flag() ? Stance.ATTACK : Stance.CLEAR, Prefix.read(in), in.number(), in.number());
+      case 5 ->
+          new Rights(
+              new Period(in.integer(), in.flag()),
+              in.upTo(Reporter.FIRST_GUEST),
+              in.list(Reporter.FIRST_GUEST, ByteReader::integer));
       default -> new Unknown();
     };
   }
@@ -63,6 +85,13 @@ public sealed interface Finding {
         prefix.write(out);
         out.number(fromMillis);
         out.number(millis);
+      }
+      case Rights(Period period, int firstSeat, List<Integer> counts) -> {
+        to.u8(5);
+        out.number(period.hour());
+        out.flag(period.isDay());
+        out.number(firstSeat);
+        out.list(counts, (count, each) -> each.number(count));
       }
       case Unknown() -> to.u8(255);
     }

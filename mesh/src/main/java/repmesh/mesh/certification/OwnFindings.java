@@ -54,7 +54,11 @@ final class OwnFindings {
         Stream.of(
                 progress,
                 lifts.toClaim(),
-                Stream.concat(debts(), certified.outcomes().toClaim(turnMillis)))
+                Stream.of(
+                        debts(),
+                        certified.outcomes().toClaim(turnMillis),
+                        certified.rights().toClaim(turnMillis))
+                    .flatMap(kind -> kind))
             .flatMap(kind -> kind.filter(isNew).limit(Claim.MAX_FINDINGS / 4));
     boolean awaitsWeights = awaitsWeights(turnMillis);
     return Stream.concat(Stream.concat(few, attacks.toClaim()), inherited.toClaim(turnMillis))
@@ -93,6 +97,7 @@ final class OwnFindings {
           millis <= Math.max(progressMillis(), certified.progressMillis())
               && isProgressDue(turnMillis);
       case Finding.Confirmed confirmed -> certified.outcomes().bearsOut(confirmed, turnMillis);
+      case Finding.Rights counts -> certified.rights().bearsOut(counts);
       case Finding.Unknown() -> false;
     };
   }

@@ -19,7 +19,9 @@ public enum Account {
   /** Verdicts that a {@link LateOutcome} contradicted. */
   LATE,
   /** As {@link #RELIEF}, for {@link #LATE}. */
-  LATE_RELIEF;
+  LATE_RELIEF,
+  /** As {@link #RELIEF}, for {@link #OPINIONS}. */
+  OPINIONS_RELIEF;
 
   public static final int MAX_LEVEL = Debt.MOST / Debt.LEVEL + 1;
 
@@ -37,11 +39,14 @@ public enum Account {
     if (OUTCOMES.has(account)) {
       return RELIEF.of(seatOf(account));
     }
+    if (OPINIONS.has(account)) {
+      return OPINIONS_RELIEF.of(seatOf(account));
+    }
     return LATE.has(account) ? LATE_RELIEF.of(seatOf(account)) : -1;
   }
 
   static boolean isRelief(int account) {
-    return RELIEF.has(account) || LATE_RELIEF.has(account);
+    return RELIEF.has(account) || LATE_RELIEF.has(account) || OPINIONS_RELIEF.has(account);
   }
 
   static int seatOf(int account) {

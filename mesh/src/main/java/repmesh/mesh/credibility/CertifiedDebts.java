@@ -101,9 +101,8 @@ public final class CertifiedDebts {
     return newest;
   }
 
-  /** Adds a relief to the estimates, if earlier slots keep the account above them. */
-  void relieve(int account, Int2IntMap estimates, long nowMillis) {
-    int own = estimates.get(account);
+  /** Adds a relief to the estimates, if earlier slots keep the account above the own level. */
+  void relieve(int account, int own, Int2IntMap estimates, long nowMillis) {
     Int2IntMap inSlot = bySlot.getOrDefault(startOf(nowMillis, SLOT_MILLIS), Int2IntMaps.EMPTY_MAP);
     if (levels().get(account) > Math.max(own, inSlot.get(account))) {
       estimates.put(Account.reliefOf(account), Account.MAX_LEVEL - own);

@@ -37,7 +37,9 @@ public final class Credibility {
   private final ConfirmationTable table = new ConfirmationTable();
   private final OldVerdicts oldVerdicts;
   private final ConfirmedQuorums quorums;
-  private final LateScores lateScores = new LateScores();
+  private final RightVerdicts rights = new RightVerdicts();
+  private final LateDebts lateDebts = new LateDebts(rights);
+  private final LateScores lateScores = new LateScores(lateDebts);
 
   /** What the says follow from. */
   private record Basis(Roster newest, Weights weights, long debtsVersion) {}
@@ -122,7 +124,8 @@ public final class Credibility {
     var present = new Basis(directory.get().roster(), weights.get(), certified.version());
     if (estimator == null) {
       estimator =
-          new Estimator(table, evidence, oldVerdicts, quorums, certified, seats(), salt, nowMillis);
+          new Estimator(
+              table, evidence, oldVerdicts, quorums, rights, certified, seats(), salt, nowMillis);
     } else if (!present.equals(basis)) {
       estimator.weigh(seats());
     }
@@ -148,6 +151,10 @@ public final class Credibility {
 
   public ConfirmedQuorums quorums() {
     return quorums;
+  }
+
+  public RightVerdicts rights() {
+    return rights;
   }
 
   public LateScores lateScores() {
@@ -192,7 +199,7 @@ public final class Credibility {
 
   /** How many errors each seat has lately been excused, since more seats made them than can lie. */
   public double sharedErrors() {
-    return estimator == null ? 0 : estimator.sharedErrors() + lateScores.writtenOffErrors();
+    return estimator == null ? 0 : estimator.sharedErrors() + lateDebts.writtenOffErrors();
   }
 
   /**
@@ -201,7 +208,7 @@ public final class Credibility {
   private Int2IntMap withLateDebts(Estimator prompt, long nowMillis) {
     var all = new Int2IntOpenHashMap(prompt.estimates());
     if (lateScores.isSettled()) {
-      lateScores
+      lateDebts
           .levels(prompt.seats(), nowMillis)
           .forEach((int seat, int level) -> all.put(Account.LATE.of(seat), level));
     }
@@ -209,7 +216,7 @@ public final class Credibility {
         .levels()
         .forEach((int account, int level) -> {
           if (Account.LATE.has(account) && lateScores.isSettled()) {
-            certified.relieve(account, all, nowMillis);
+            certified.relieve(account, all.get(account), all, nowMillis);
           } else if (Account.LATE.has(account)) {
             all.put(account, level);
           }

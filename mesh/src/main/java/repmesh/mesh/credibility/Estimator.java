@@ -43,11 +43,20 @@ final class Estimator {
   private final Reconciliation ofConfirmations;
   private final Ledger verdicts;
   private final Ledger confirmations;
+
+  /** What each seat would owe if every confirmer that blamed it were a quorum. */
+  private final Ledger alleged;
+
+  private final RightVerdicts rights;
   private final Outcomes outcomes;
   private final Opinions opinions;
   private final long beganMillis;
 
-  /** The most that opinions have held against each seat, less an error for each minute since. */
+  /**
+   * The most that opinions have held against each seat, less an error for each minute since. They
+   * depend on the order of the confirmations, so they are capped by {@link #alleged}, which does
+   * not.
+   */
   private int[] charges;
 
   /** Negative until it is asked for after a step. A list of all seats asks once for each. */
@@ -67,6 +76,7 @@ final class Estimator {
       EvidenceStore evidence,
       OldVerdicts oldVerdicts,
       ConfirmedQuorums quorums,
+      RightVerdicts rights,
       CertifiedDebts certified,
       Seats seats,
       Salt salt,
@@ -76,6 +86,8 @@ final class Estimator {
     this.oldVerdicts = oldVerdicts;
     this.certified = certified;
     this.seats = seats;
+    this.rights = rights;
+    rights.recount();
     beganMillis = nowMillis;
     long horizonMillis = evidence.horizonMillis();
     ofVerdicts = new Reconciliation(Account.OUTCOMES, certified, horizonMillis, seats.rows());
@@ -83,8 +95,9 @@ final class Estimator {
         new Reconciliation(Account.CONFIRMATIONS, certified, horizonMillis, seats.rows());
     verdicts = ofVerdicts.ledger();
     confirmations = ofConfirmations.ledger();
+    alleged = Ledger.withoutWriteOffs(Minutes.firstOpen(horizonMillis));
     outcomes = new Outcomes(table, evidence, oldVerdicts, quorums, this::scorer, salt);
-    opinions = new Opinions(table, evidence, seats, salt);
+    opinions = new Opinions(table, evidence, this::allege, seats, salt);
     charges = new int[seats.rows()];
     nextToQueue = table.first();
     for (int ran : certified.minutesFrom(Minutes.firstOpen(horizonMillis))) {
@@ -119,6 +132,7 @@ final class Estimator {
     }
     verdicts.closeBefore(Minutes.firstOpen(evidence.horizonMillis()), seats);
     confirmations.closeBefore(Minutes.firstOpen(evidence.horizonMillis()), seats);
+    alleged.closeBefore(Minutes.firstOpen(evidence.horizonMillis()), seats);
     boolean hasMore =
         oldVerdicts.step(nowMillis, prefix -> outcomes.confirmed(prefix, seats, nowMillis));
     hasMore |= outcomes.step(seats, nowMillis);
@@ -200,7 +214,20 @@ final class Estimator {
 
   private ScoredClaims.Scorer scorer(Account account, long confirmedMillis) {
     Reconciliation of = account == Account.OUTCOMES ? ofVerdicts : ofConfirmations;
-    return phase == Phase.LIVE ? of.ledger()::add : of.scorer(confirmedMillis);
+    ScoredClaims.Scorer scorer =
+        phase == Phase.LIVE ? of.ledger()::add : of.scorer(confirmedMillis);
+    return (seat, minute, isWrong, claims) -> {
+      scorer.add(seat, minute, isWrong, claims);
+      if (account == Account.OUTCOMES && !isWrong && !Reporter.isGuest(seat)) {
+        alleged.add(seat, minute, false, claims);
+        rights.add(seat, minute, claims);
+      }
+    };
+  }
+
+  private void allege(int seat, int minute, boolean isWrong, int claims) {
+    int firstOpen = Minutes.firstOpen(evidence.horizonMillis());
+    alleged.add(seat, Math.max(minute, firstOpen), isWrong, claims);
   }
 
   private void meshRanIn(int next) {
@@ -208,7 +235,9 @@ final class Estimator {
       minute = next;
       verdicts.meshRanIn(next);
       confirmations.meshRanIn(next);
+      alleged.meshRanIn(next);
       opinions.meshRanIn(next);
+      rights.offer();
       Arrays.setAll(charges, seat -> Math.max(0, charges[seat] - Debt.ERROR));
     }
   }
@@ -236,6 +265,11 @@ final class Estimator {
     Arrays.setAll(
         charges,
         seat -> Math.max(0, Debt.under(levels.get(Account.OPINIONS.of(seat))) - Debt.ERROR));
+    alleged.total(seats);
+    for (int seat = 0; seat < charges.length; seat++) {
+      alleged.correct(seat, Minutes.of(nowMillis), Math.max(0, charges[seat] - alleged.debt(seat)));
+    }
+    rights.resume(nowMillis);
     phase = Phase.LIVE;
   }
 
@@ -254,14 +288,19 @@ final class Estimator {
     totalledVersion = certified.version();
     verdicts.total(seats);
     confirmations.total(seats);
+    alleged.total(seats);
     estimates = new Int2IntOpenHashMap();
     for (Reporter key : seats.listed()) {
       int seat = key.seat();
-      charges[seat] = Math.clamp(opinions.debt(seat), charges[seat], Debt.MOST);
+      charges[seat] =
+          (int) Math.min(alleged.debt(seat), Math.max(charges[seat], opinions.debt(seat)));
       estimate(Account.OUTCOMES.of(seat), verdicts.debt(seat));
       estimate(Account.OPINIONS.of(seat), charges[seat]);
       estimate(Account.CONFIRMATIONS.of(seat), confirmations.debt(seat));
-      certified.relieve(Account.OUTCOMES.of(seat), estimates, nowMillis);
+      certified.relieve(
+          Account.OUTCOMES.of(seat), Debt.level(verdicts.debt(seat)), estimates, nowMillis);
+      certified.relieve(
+          Account.OPINIONS.of(seat), Debt.level(alleged.debt(seat)), estimates, nowMillis);
     }
   }
 

@@ -1,29 +1,23 @@
 package repmesh.mesh.credibility;
 
-import static repmesh.mesh.host.Timing.NEVER;
-
-import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import it.unimi.dsi.fastutil.ints.Int2IntMaps;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import java.util.BitSet;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import repmesh.core.log.Prefix;
 import repmesh.core.roster.Roster;
 import repmesh.mesh.evidence.Stance;
 
 /**
- * Which seats each outcome has proved wrong or right, and the debts that follow. It is a set, so to
- * learn a thing twice, or in another order, changes nothing.
+ * Which seats each outcome has proved wrong or right. It is a set, so to learn a thing twice, or in
+ * another order, changes nothing.
  */
 public final class LateScores {
-  private static final double HALF_LIFE_MILLIS = 7.0 * LateOutcome.DAY_MILLIS;
+
   private static final int SEATS_NAMED = 16;
 
   /** How many seats an outcome has judged so far, and whether that is in the debts yet. */
@@ -31,8 +25,10 @@ public final class LateScores {
       LateOutcome outcome, int wrong, int right, boolean counts, List<Integer> firstWrongSeats) {}
 
   private static final class Score {
-    final BitSet wrong = new BitSet(0);
-    final BitSet right = new BitSet(0);
+    /** Sorted codes, one for each claim. */
+    final IntArrayList verdicts = new IntArrayList(0);
+
+    int wrong;
 
     /** Whether it is in force, and when that last changed. */
     boolean stands;
@@ -41,24 +37,24 @@ public final class LateScores {
     boolean counts;
     boolean isExcused;
 
-    IntStream errors() {
-      return isExcused ? IntStream.empty() : wrong.stream();
+    Stream<JudgedVerdict> all() {
+      return verdicts.intStream().mapToObj(JudgedVerdict::decode);
     }
 
-    BitSet seats(boolean areWrong) {
-      return areWrong ? wrong : right;
+    /** Where its claim is, or belongs. */
+    int placeOf(JudgedVerdict verdict) {
+      int first = verdict.code() - verdict.hour();
+      int found = Arrays.binarySearch(verdicts.elements(), 0, verdicts.size(), first);
+      return found < 0 ? ~found : found;
     }
 
-    boolean isEmpty() {
-      return wrong.isEmpty() && right.isEmpty();
+    /** The earliest hour known of its claim, or more than any if there is none. */
+    int hourOf(JudgedVerdict verdict) {
+      int place = placeOf(verdict);
+      return place == verdicts.size()
+          ? JudgedVerdict.HOURS
+          : verdicts.getInt(place) - (verdict.code() - verdict.hour());
     }
-  }
-
-  /** Of the verdicts of one day, by seat. Each weighs what it did at {@link #baseMillis}. */
-  private static final class Day {
-    final Int2DoubleOpenHashMap wrong = new Int2DoubleOpenHashMap();
-    final Int2DoubleOpenHashMap right = new Int2DoubleOpenHashMap();
-    int verdicts;
   }
 
   /** One that was voided stays for its life if it has judged any, since it may be signed again. */
@@ -67,13 +63,12 @@ public final class LateScores {
   /** Those that stand and do not count yet, or the reverse. */
   private final Map<LateOutcome, Score> changing = new TreeMap<>();
 
-  private final Map<Integer, Day> days = new TreeMap<>();
-  private long baseMillis = NEVER;
+  private final LateDebts debts;
   private boolean isSettled;
-  private boolean hasChanged;
-  private long totalledMillis;
-  private int writtenOff;
-  private Int2IntMap levels = Int2IntMaps.EMPTY_MAP;
+
+  LateScores(LateDebts debts) {
+    this.debts = debts;
+  }
 
   /** These are in force from now on. None overlap. */
   public void follow(Set<LateOutcome> outcomes, long nowMillis) {
@@ -98,34 +93,38 @@ public final class LateScores {
   }
 
   /** Its page could not be shown to be in the seat's log. */
-  public void removeRight(LateOutcome outcome, int seat) {
+  public void remove(LateOutcome outcome, JudgedVerdict verdict) {
     Score score = scores.get(outcome);
-    if (score != null && score.right.get(seat)) {
-      score.right.clear(seat);
-      count(outcome, score.counts ? IntStream.of(seat) : IntStream.empty(), false, -1);
+    if (score != null && score.hourOf(verdict) == verdict.hour()) {
+      score.verdicts.removeInt(score.placeOf(verdict));
+      score.wrong -= verdict.isWrong() ? 1 : 0;
+      count(outcome, score, Stream.of(verdict), -1);
     }
   }
 
-  public boolean lacks(LateOutcome outcome, int seat, boolean isWrong) {
+  public boolean lacks(LateOutcome outcome, JudgedVerdict verdict) {
     Score score = scores.get(outcome);
-    return score != null && !score.seats(isWrong).get(seat);
+    return score != null && verdict.hour() < score.hourOf(verdict);
   }
 
   /**
    * A signed page has proved it. A quorum's outcome is held against nobody if more seats were wrong
    * than can lie, since the prefix may have changed since.
    */
-  public void add(LateOutcome outcome, int seat, boolean isWrong, Roster inForce) {
+  public void add(LateOutcome outcome, JudgedVerdict verdict, Roster inForce) {
     Score score = scores.get(outcome);
-    if (score != null && !score.seats(isWrong).get(seat)) {
-      score.seats(isWrong).set(seat);
-      if (score.counts && !(isWrong && score.isExcused)) {
-        count(outcome, IntStream.of(seat), isWrong, 1);
-      }
-      if (!outcome.isSigned() && score.wrong.cardinality() > SharedDebt.mostDebtors(inForce)) {
-        count(outcome, score.counts ? score.errors() : IntStream.empty(), true, -1);
-        score.isExcused = true;
-      }
+    if (score == null || !lacks(outcome, verdict)) {
+      return;
+    }
+    if (score.hourOf(verdict) < JudgedVerdict.HOURS) {
+      remove(outcome, JudgedVerdict.decode(score.verdicts.getInt(score.placeOf(verdict))));
+    }
+    score.verdicts.add(score.placeOf(verdict), verdict.code());
+    score.wrong += verdict.isWrong() ? 1 : 0;
+    count(outcome, score, Stream.of(verdict), 1);
+    if (!outcome.isSigned() && !score.isExcused && score.wrong > SharedDebt.mostDebtors(inForce)) {
+      count(outcome, score, score.all().filter(JudgedVerdict::isWrong), -1);
+      score.isExcused = true;
     }
   }
 
@@ -139,9 +138,9 @@ public final class LateScores {
     isSettled = isCurrent;
     changing.forEach((outcome, score) -> {
       if (score.changedMillis <= millis && score.counts != score.stands) {
+        count(outcome, score, score.all(), -1);
         score.counts = score.stands;
-        count(outcome, score.errors(), true, score.counts ? 1 : -1);
-        count(outcome, score.right.stream(), false, score.counts ? 1 : -1);
+        count(outcome, score, score.all(), 1);
       }
     });
     changing.values().removeIf(score -> score.counts == score.stands);
@@ -160,72 +159,32 @@ public final class LateScores {
         .map(held -> judged(held.getKey(), held.getValue()));
   }
 
-  /** The levels of the seats that owe more than is free, at most a second old. */
-  Int2IntMap levels(Seats seats, long nowMillis) {
-    if (days.isEmpty()) {
-      levels = Int2IntMaps.EMPTY_MAP;
-    } else if (nowMillis - totalledMillis >= (hasChanged ? 1_000 : Minutes.MILLIS)) {
-      hasChanged = false;
-      totalledMillis = nowMillis;
-      levels = total(seats, 1 / weightOf(nowMillis));
+  private void count(LateOutcome outcome, Score score, Stream<JudgedVerdict> verdicts, int sign) {
+    if (score.counts) {
+      verdicts
+          .filter(verdict -> !(verdict.isWrong() && score.isExcused))
+          .forEach(verdict -> debts.count(outcome, verdict, sign));
     }
-    return levels;
-  }
-
-  double writtenOffErrors() {
-    return days.isEmpty() ? 0 : (double) writtenOff / Debt.ERROR;
-  }
-
-  /** The rule for prompt outcomes, with a day in place of each minute. */
-  private Int2IntMap total(Seats seats, double kept) {
-    var ledger = new Ledger(0, new int[0]);
-    days.forEach((number, day) -> {
-      day.wrong.forEach(
-          (seat, sum) -> ledger.add(seat, number, true, (int) Math.round(sum * kept)));
-      day.right.forEach(
-          (seat, sum) -> ledger.add(seat, number, false, (int) Math.round(sum * kept)));
-    });
-    ledger.total(seats);
-    writtenOff = ledger.writtenOff();
-    var next = new Int2IntOpenHashMap();
-    seats.listed().forEach(key -> next.put(key.seat(), Debt.level(ledger.debt(key.seat()))));
-    next.values().removeIf((int level) -> level == 0);
-    return next;
-  }
-
-  private void count(LateOutcome outcome, IntStream seats, boolean areWrong, int sign) {
-    if (days.isEmpty()) {
-      baseMillis = outcome.datedMillis();
-    }
-    int number = (int) (outcome.toMillis() / LateOutcome.DAY_MILLIS);
-    Day day = days.computeIfAbsent(number, _ -> new Day());
-    double weight = sign * weightOf(outcome.datedMillis());
-    seats.forEach(seat -> {
-      (areWrong ? day.wrong : day.right).addTo(seat, weight);
-      day.verdicts += sign;
-      hasChanged = true;
-    });
-    if (day.verdicts == 0) {
-      days.remove(number);
-    }
-  }
-
-  private double weightOf(long millis) {
-    return StrictMath.pow(2, (millis - baseMillis) / HALF_LIFE_MILLIS);
   }
 
   private static Judged judged(LateOutcome outcome, Score score) {
     return new Judged(
         outcome,
-        score.wrong.cardinality(),
-        score.right.cardinality(),
+        score.wrong,
+        score.verdicts.size() - score.wrong,
         score.counts,
-        score.wrong.stream().limit(SEATS_NAMED).boxed().toList());
+        score
+            .all()
+            .filter(JudgedVerdict::isWrong)
+            .limit(SEATS_NAMED)
+            .map(JudgedVerdict::seat)
+            .toList());
   }
 
   private static boolean isOver(LateOutcome outcome, Score score, long nowMillis) {
     return !score.stands
         && !score.counts
-        && (score.isEmpty() || nowMillis - outcome.datedMillis() > LateOutcome.LIFE_MILLIS);
+        && (score.verdicts.isEmpty()
+            || nowMillis - outcome.datedMillis() > LateOutcome.LIFE_MILLIS);
   }
 }

@@ -56,15 +56,26 @@ final class Ledger {
 
   private final NavigableMap<Integer, Minute> open = new TreeMap<>();
   private final Map<Integer, GuestDebt> closedGuests = new TreeMap<>();
+  private final boolean writesOff;
   private int firstOpen;
   private int[] closed;
   private int[] debts;
   private boolean hasChanged = true;
 
   Ledger(int firstOpen, int[] closed) {
+    this(firstOpen, closed, true);
+  }
+
+  private Ledger(int firstOpen, int[] closed, boolean writesOff) {
+    this.writesOff = writesOff;
     this.firstOpen = firstOpen;
     this.closed = closed;
     this.debts = closed;
+  }
+
+  /** For errors that liars can make up, against so many seats that they would seem shared. */
+  static Ledger withoutWriteOffs(int firstOpen) {
+    return new Ledger(firstOpen, new int[0], false);
   }
 
   /** Scores claims, or with a negative number takes them back. A closed minute stays as it is. */
@@ -142,12 +153,15 @@ final class Ledger {
     return open.computeIfAbsent(minute, _ -> new Minute());
   }
 
-  private static int[] after(Minute minute, int[] earlier, Seats seats) {
+  private int[] after(Minute minute, int[] earlier, Seats seats) {
     int[] before = Arrays.copyOf(earlier, seats.rows());
     int[] after = new int[before.length];
     Arrays.setAll(after, seat -> minute.balance(seat, before[seat]));
-    minute.sharedGain = seats.shared().in(seat -> Debt.FREE + gain(before[seat], after[seat]));
-    minute.sharedDebt = seats.shared().in(seat -> minute.lessSharedGain(before[seat], after[seat]));
+    if (writesOff) {
+      minute.sharedGain = seats.shared().in(seat -> Debt.FREE + gain(before[seat], after[seat]));
+      minute.sharedDebt =
+          seats.shared().in(seat -> minute.lessSharedGain(before[seat], after[seat]));
+    }
     Arrays.setAll(after, seat -> minute.left(seat, before[seat], after[seat]));
     return after;
   }

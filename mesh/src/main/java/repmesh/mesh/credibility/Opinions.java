@@ -42,6 +42,11 @@ final class Opinions {
     private int from = -1;
     private int to;
 
+    /** The places of the last answer that was passed on as allegations. */
+    private int allegedFrom;
+
+    private int allegedTo;
+
     Side(long borneOutMillis) {
       this.borneOutMillis = borneOutMillis;
     }
@@ -64,6 +69,16 @@ final class Opinions {
       return (BitSet) seats.clone();
     }
 
+    /** The verdicts of the last answer as errors, less those that the call before gave. */
+    long[] newErrors(Stance stance) {
+      int first = from >= allegedFrom ? Math.clamp(allegedTo, from, to) : from;
+      allegedFrom = from;
+      allegedTo = to;
+      return Arrays.stream(verdicts.elements(), first, to)
+          .map(it -> ScoredClaims.score((char) it, stance, Minutes.of(it >> SEAT_BITS), true))
+          .toArray();
+    }
+
     /** No seat has so high a number, so the search always ends between two verdicts. */
     private int firstAfter(long millis) {
       return ~Arrays.binarySearch(
@@ -80,6 +95,9 @@ final class Opinions {
   /** How many confirmers have found each subject's error on a prefix, and when the last did. */
   private record Finds(Int2IntOpenHashMap bySubject, int minute) {}
 
+  /** The verdicts on a prefix that any confirmer has blamed, and when the last did. */
+  private record Blamed(ScoredClaims claims, int minute) {}
+
   private final ConfirmationTable table;
   private final EvidenceStore evidence;
   private final ConfirmationQueue queue = new ConfirmationQueue();
@@ -91,6 +109,11 @@ final class Opinions {
 
   /** A confirmer makes only a few finds against each seat, which bounds this. */
   private final SaltedMap<Prefix, Finds> finds;
+
+  /** No more than the table's prefixes and their verdicts. */
+  private final SaltedMap<Prefix, Blamed> blamed;
+
+  private final ScoredClaims.Scorer allegations;
 
   /** The last minutes in which the mesh ran, newest first. Opinions age by those alone. */
   private final IntArrayList lastMinutes = new IntArrayList();
@@ -105,13 +128,23 @@ final class Opinions {
   private long work;
   private boolean hasChanged;
 
-  Opinions(ConfirmationTable table, EvidenceStore evidence, Seats seats, Salt salt) {
+  /**
+   * @param allegations takes each claim that is held against a seat, once
+   */
+  Opinions(
+      ConfirmationTable table,
+      EvidenceStore evidence,
+      ScoredClaims.Scorer allegations,
+      Seats seats,
+      Salt salt) {
+    this.allegations = allegations;
     this.table = table;
     this.evidence = evidence;
     this.seats = seats;
     stakes = Stakes.of(seats.liarsAtMost());
     readings = new SaltedMap<>(salt);
     finds = new SaltedMap<>(salt);
+    blamed = new SaltedMap<>(salt);
     matrix.weigh(seats);
   }
 
@@ -153,6 +186,10 @@ final class Opinions {
     unswept = seats.rows();
     while (!finds.isEmpty() && minutesRun - finds.firstEntry().getValue().minute > Minutes.JUDGED) {
       finds.removeFirst();
+    }
+    while (!blamed.isEmpty()
+        && minutesRun - blamed.firstEntry().getValue().minute > Minutes.JUDGED) {
+      blamed.removeFirst();
     }
   }
 
@@ -213,7 +250,7 @@ final class Opinions {
       if (stance == by.stance()) {
         credit(by, side, minutesRun - age);
       } else {
-        blame(by, side, minutesRun - age);
+        blame(by, stance, side, minutesRun - age);
       }
     }
   }
@@ -246,13 +283,14 @@ final class Opinions {
   }
 
   /** Verdicts that a quorum bore out were not wrong: the prefix has changed since. */
-  private void blame(Confirmation by, Side opposed, int minute) {
+  private void blame(Confirmation by, Stance stance, Side opposed, int minute) {
     long afterMillis = Math.max(opposed.borneOutMillis, by.stampMillis() - Minutes.JUDGED_MILLIS);
     BitSet wrong = opposed.seatsBetween(afterMillis, by.stampMillis() + Outcomes.SLACK_MILLIS);
-    int[] subjects =
-        seats.areTooManyToBeLiars(wrong)
-            ? new int[] {OpinionMatrix.FLEET}
-            : subjectsOf(by.seat(), wrong);
+    boolean isShared = seats.areTooManyToBeLiars(wrong);
+    if (!isShared) {
+      allege(by.prefix(), opposed.newErrors(stance));
+    }
+    int[] subjects = isShared ? new int[] {OpinionMatrix.FLEET} : subjectsOf(by.seat(), wrong);
     Finds earlier = finds.get(by.prefix());
     Int2IntOpenHashMap found = earlier == null ? new Int2IntOpenHashMap(0) : earlier.bySubject;
     boolean hasFound = false;
@@ -272,6 +310,16 @@ final class Opinions {
     work += subjects.length;
     if (hasFound) {
       finds.putAndMoveToLast(by.prefix(), new Finds(found, minutesRun));
+    }
+  }
+
+  private void allege(Prefix prefix, long[] errors) {
+    if (errors.length > 0) {
+      Blamed earlier = blamed.get(prefix);
+      ScoredClaims claims = earlier == null ? new ScoredClaims() : earlier.claims;
+      claims.merge(errors, allegations);
+      blamed.putAndMoveToLast(prefix, new Blamed(claims, minutesRun));
+      work += errors.length;
     }
   }
 

@@ -8,16 +8,19 @@ import repmesh.core.bytes.ByteWriter;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
 import repmesh.core.roster.Reporter;
+import repmesh.mesh.credibility.JudgedVerdict;
 import repmesh.mesh.credibility.LateOutcome;
 import repmesh.mesh.evidence.Stance;
 import repmesh.mesh.log.Page;
 
-/** That a seat gave a verdict which an outcome judges. Its repeats are the same find. */
-record Find(LateOutcome outcome, int seat, boolean isWrong) {
+/**
+ * That a seat gave a verdict which an outcome judges. Its repeats within an hour are the same find.
+ */
+record Find(LateOutcome outcome, JudgedVerdict verdict) {
   static final int MOST_PER_OUTCOME = 2 * Reporter.FIRST_GUEST;
 
   static Find of(LateOutcome outcome, int code) {
-    return new Find(outcome, code / 2, code % 2 == 1);
+    return new Find(outcome, JudgedVerdict.decode(code));
   }
 
   /** What a seat's page proves, given the outcomes on each prefix. */
@@ -29,7 +32,8 @@ record Find(LateOutcome outcome, int seat, boolean isWrong) {
           for (LateOutcome outcome : outcomesOn.apply(entry.prefix())) {
             if (outcome.covers(page.stampMillis())) {
               boolean isWrong = (entry.kind() == Kind.ATTACK) != (outcome.truth() == Stance.ATTACK);
-              finds.accept(new Find(outcome, seat, isWrong));
+              finds.accept(
+                  new Find(outcome, JudgedVerdict.of(outcome, seat, isWrong, page.stampMillis())));
             }
           }
         });
@@ -37,11 +41,15 @@ record Find(LateOutcome outcome, int seat, boolean isWrong) {
 
   /** Tells it from the other finds of its outcome. */
   int code() {
-    return 2 * seat + (isWrong ? 1 : 0);
+    return verdict.code();
+  }
+
+  boolean isWrong() {
+    return verdict.isWrong();
   }
 
   static Find read(ByteReader in) {
-    return of(LateOutcome.read(in), in.upTo(MOST_PER_OUTCOME));
+    return of(LateOutcome.read(in), in.upTo(JudgedVerdict.CODES));
   }
 
   void write(ByteWriter out) {

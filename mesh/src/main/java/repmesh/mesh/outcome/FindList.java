@@ -1,5 +1,7 @@
 package repmesh.mesh.outcome;
 
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
@@ -33,6 +35,9 @@ final class FindList {
     /** By each find's code, its log and its page's number in one. */
     final Int2LongMap places = new Int2LongOpenHashMap(2);
 
+    /** By each claim, the code of its earliest find. */
+    final Int2IntMap codes = new Int2IntOpenHashMap(2);
+
     long position;
   }
 
@@ -51,7 +56,13 @@ final class FindList {
 
   void add(Find find, Page page, long nowMillis) {
     Listed listed = byOutcome.computeIfAbsent(find.outcome(), _ -> new Listed());
-    if (listed.places.put(find.code(), page.reporter() * PageHeader.LIMIT + page.number()) == 0) {
+    int earliest = listed.codes.getOrDefault(find.verdict().claim(), Integer.MAX_VALUE);
+    if (find.code() <= earliest) {
+      listed.places.put(find.code(), page.reporter() * PageHeader.LIMIT + page.number());
+    }
+    if (find.code() < earliest) {
+      listed.places.remove(earliest);
+      listed.codes.put(find.verdict().claim(), find.code());
       byPosition.remove(listed.position);
       lastPosition = Math.max(lastPosition + 1, nowMillis * POSITIONS_PER_MILLI);
       listed.position = lastPosition;

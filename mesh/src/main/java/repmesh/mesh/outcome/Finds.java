@@ -5,6 +5,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
+import repmesh.mesh.credibility.JudgedVerdict;
 import repmesh.mesh.credibility.LateOutcome;
 import repmesh.mesh.log.Page;
 import repmesh.mesh.wire.Message;
@@ -30,7 +31,7 @@ record Finds(long id, List<Optional<Page>> pages, List<Row> rows, @Nullable List
       return new Row(
           in.number(),
           LateOutcome.read(in),
-          in.list(Find.MOST_PER_OUTCOME, it -> it.upTo(Find.MOST_PER_OUTCOME)));
+          in.list(Find.MOST_PER_OUTCOME, it -> it.upTo(JudgedVerdict.CODES)));
     }
 
     void write(ByteWriter out) {

@@ -256,7 +256,7 @@ public final class LateOutcomes {
             || !search.outcomesOn(asked.outcome().prefix()).contains(asked.outcome()),
         "the page does not prove the find");
     List<Find> news =
-        finds.stream().filter(it -> scores.lacks(it.outcome(), it.seat(), it.isWrong())).toList();
+        finds.stream().filter(it -> scores.lacks(it.outcome(), it.verdict())).toList();
     proofs.score(news, page);
     news.stream().filter(Find::isWrong).forEach(_ -> readerOf(page.reporter()).seatWasWrong());
   }

@@ -141,7 +141,7 @@ final class LineProofs {
     queue.dueMillis = machine.clock().uptimeMillis() + queue.backoffMillis;
     queue.waiting.stream()
         .filter(Waiting::isCredited)
-        .forEach(it -> scores.removeRight(it.find.outcome(), it.find.seat()));
+        .forEach(it -> scores.remove(it.find.outcome(), it.find.verdict()));
     queue.waiting.replaceAll(it -> new Waiting(it.find, it.page, false));
     while (queue.waiting.size() > MOST_AFTER_A_FAILURE) {
       queue.finds.remove(queue.waiting.removeLast().find);
@@ -149,6 +149,6 @@ final class LineProofs {
   }
 
   private void add(Find find) {
-    scores.add(find.outcome(), find.seat(), find.isWrong(), membership.inForce());
+    scores.add(find.outcome(), find.verdict(), membership.inForce());
   }
 }

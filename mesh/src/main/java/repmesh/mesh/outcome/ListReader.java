@@ -125,7 +125,7 @@ final class ListReader {
   }
 
   private void dropProved() {
-    wanted.removeIf(find -> !scores.lacks(find.outcome(), find.seat(), find.isWrong()));
+    wanted.removeIf(find -> !scores.lacks(find.outcome(), find.verdict()));
     if (wanted.isEmpty() && reached != null) {
       read =
           new ListEnd(

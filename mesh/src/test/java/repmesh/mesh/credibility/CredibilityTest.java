@@ -121,6 +121,54 @@ class CredibilityTest {
     assertThat(node.credibilityOf(0)).isEqualTo(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void norWhenTheMistakesAreConfirmedLastAndByTooFewForAQuorum(int minutesLater) {
+    node.tell(0, ATTACK, 0, 1000);
+    node.tellAll(12, 20, CONFIRM_ATTACK, 30, 970);
+    node.passSeconds(2 + 60 * minutesLater);
+    for (int confirmer = 1; confirmer < 19; confirmer++) {
+      node.tell(confirmer, CONFIRM_BENIGN, 5 * (confirmer % 6), 5);
+    }
+    node.passSeconds(3);
+    assertThat(node.credibilityOf(0)).isEqualTo(1);
+  }
+
+  @Test
+  void mistakesThatAreConfirmedFirstCostNothingOnceTheAttacksAre() {
+    node.tell(0, ATTACK, 0, 1000);
+    node.tellAll(10, 20, CONFIRM_BENIGN, 0, 30);
+    node.passSeconds(120);
+    assertThat(node.level(0)).isEqualTo(30);
+    node.tellAll(12, 20, CONFIRM_ATTACK, 30, 970);
+    node.passSeconds(11);
+    assertThat(node.credibilityOf(0)).isEqualTo(1);
+  }
+
+  /** A liar can copy attacks too, and so few confirmers can be its friends. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void rightVerdictsThatNoQuorumConfirmsMakeGoodNoErrorThatOneDoes(int confirmers) {
+    node.tellAll(0, 10, ATTACK, 30, 970);
+    node.tell(0, ATTACK, 0, 30);
+    node.tellAll(1, 1 + confirmers, CONFIRM_ATTACK, 30, 970);
+    node.tellAll(12, 20, CONFIRM_BENIGN, 0, 30);
+    node.passSeconds(3);
+    assertThat(node.level(0)).isEqualTo(30);
+  }
+
+  @Test
+  void errorsThatWereMadeGoodLongAgoDoNotMultiplyANewOne() {
+    for (int first = 0; first < 2000; first += 100) {
+      node.tell(0, ATTACK, first, 100);
+      node.tellAll(1, 20, CONFIRM_ATTACK, first + 3, 97);
+      node.pass(3, 10_000);
+      node.tellAll(1, 20, CONFIRM_BENIGN, first, 3);
+      node.pass(3, 10_000);
+      assertThat(node.credibilityOf(0)).isEqualTo(1);
+    }
+  }
+
   @Test
   void anAttackerThatWasLaterCleanedUpDoesNotCountAgainstItsAccusers() {
     node.tell(0, ATTACK, 0, 100);
@@ -269,7 +317,7 @@ class CredibilityTest {
     node.tellAll(12, 16, CONFIRM_ATTACK, 60, 1_940);
     node.pass(1, 250);
     node.passMinutes(1);
-    assertThat(node.level(0)).isLessThanOrEqualTo(Opinion.MOST_FINDS);
+    assertThat(node.level(0)).isZero();
   }
 
   @Test

@@ -18,6 +18,7 @@ import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Roster;
+import repmesh.mesh.credibility.JudgedVerdict;
 import repmesh.mesh.credibility.LateOutcome;
 import repmesh.mesh.evidence.Stance;
 import repmesh.mesh.gossip.PageSigner;
@@ -108,7 +109,6 @@ class LateOutcomesTest {
   }
 
   @Test
-  @KnownBug("late-errors-alone")
   void attacksThatWereConfirmedPromptlyMakeGoodMistakesThatAreConfirmedLate() {
     IntStream.of(1, 3, 5).forEach(seat -> post(seat, Kind.ATTACK, 0, 400));
     post(5, Kind.ATTACK, 400, 412);
@@ -120,7 +120,6 @@ class LateOutcomesTest {
   }
 
   @Test
-  @KnownBug("mistakes-last")
   void threeErrorsInAHundredCostNothingWhenTheyAreConfirmedLast() {
     IntStream.of(1, 3, 5).forEach(seat -> post(seat, Kind.ATTACK, 0, 1_000));
     post(5, Kind.ATTACK, 1_000, 1_030);
@@ -128,6 +127,60 @@ class LateOutcomesTest {
     IntStream.of(0, 2, 4).forEach(seat -> post(seat, Kind.CONFIRM_BENIGN, 1_000, 1_030));
     mesh.run(30_000);
     assertThat(mesh.nodes()).allMatch(node -> owes(node, 5, 0));
+  }
+
+  @Test
+  void promptRightVerdictsOutlastTheHistoryAndTheLossOfMostDisks() {
+    mesh = new TestMesh(6, 1, new Rules(0.21, MINUTE, MINUTE));
+    mesh.awaitAll(20_000, node -> node.core().unreadyReason() == null);
+    operators = optIn();
+    beRightPromptly(5, 100, 400);
+    post(5, Kind.ATTACK, 0, 12);
+    post(0, Kind.ATTACK, 12, 42);
+    mesh.run(17 * MINUTE);
+    wipe(0, 1, 2, 3);
+    restartAll(20 * LateOutcome.DAY_MILLIS);
+    mesh.run(MINUTE);
+    publish(false, 0, 42);
+    // A second debtor would take its debt off this one.
+    awaitDebt(0, 30);
+    assertThat(mesh.nodes()).allMatch(node -> owes(node, 5, 0) && judged(node, true) == 42);
+  }
+
+  @Test
+  @KnownBug("rights-late")
+  void attacksThatAreConfirmedLateMakeGoodMistakesThatWereConfirmedPromptly() {
+    post(5, Kind.ATTACK, 0, 412);
+    IntStream.of(0, 2).forEach(seat -> post(seat, Kind.CONFIRM_BENIGN, 400, 412));
+    restartAll(12 * MINUTE);
+    publish(true, 0, 200);
+    publish(true, 200, 400);
+    mesh.run(MINUTE);
+    assertThat(credibility(mesh.node(3), 5)).isGreaterThan(0.95);
+  }
+
+  @Test
+  void aGoodDayBuysNoBurstOfLies() {
+    beRightPromptly(0, 100, 2_100);
+    restartAll(60 * MINUTE);
+    beRightPromptly(0, 2_100, 2_400);
+    post(0, Kind.ATTACK, 0, 60);
+    restartAll(300 * MINUTE);
+    publish(false, 0, 60);
+    awaitDebt(0, 60);
+  }
+
+  @Test
+  void mistakesAreScoredInTheHoursInWhichTheyBeganHoweverLongTheyWereRepeated() {
+    beRightPromptly(5, 100, 500);
+    for (int hour = 1; hour <= 3; hour++) {
+      restartAll(60 * MINUTE);
+      post(5, Kind.ATTACK, 0, 4 * hour);
+    }
+    post(0, Kind.ATTACK, 12, 42);
+    publish(false, 0, 42);
+    awaitDebt(0, 30);
+    assertThat(mesh.nodes()).allMatch(node -> owes(node, 5, 0) && judged(node, true) == 42);
   }
 
   @Test
@@ -205,7 +258,7 @@ class LateOutcomesTest {
                         new Finds.Row(
                             row.position(),
                             row.outcome(),
-                            List.of(new Find(row.outcome(), 1, true).code())))
+                            List.of(new JudgedVerdict(1, true, 0).code())))
                     .toList(),
                 answer.end()));
     publish(false, 0, 4);
@@ -278,6 +331,11 @@ class LateOutcomesTest {
     assertThat(judged(mesh.node(3), true)).isEqualTo(1);
   }
 
+  private void beRightPromptly(int seat, int from, int to) {
+    IntStream.of(seat, 3).forEach(accuser -> post(accuser, Kind.ATTACK, from, to));
+    IntStream.of(1, 2).forEach(confirmer -> post(confirmer, Kind.CONFIRM_ATTACK, from, to));
+  }
+
   private Operators optIn() {
     var next = new Operators(mesh);
     next.enrol(new PolicyKeys(Operators.KEYS, 2, 0, true));
@@ -312,7 +370,7 @@ class LateOutcomesTest {
                 IntStream.range(from, to)
                     .mapToObj(n -> new Entry(Kind.ATTACK, prefix(n), Category.OTHER, Entry.CERTAIN))
                     .toList());
-    List<Integer> codes = List.of(2 * key + (truth == Stance.CLEAR ? 1 : 0));
+    List<Integer> codes = List.of(new JudgedVerdict(key, truth == Stance.CLEAR, 0).code());
     tamper((sender, answer) ->
         sender != liar
             ? answer

@@ -14,8 +14,11 @@ import repmesh.core.table.Salt;
 import repmesh.mesh.credibility.CertifiedDebts;
 import repmesh.mesh.credibility.Credibility;
 import repmesh.mesh.credibility.DebtWeights;
+import repmesh.mesh.credibility.JudgedVerdict;
 import repmesh.mesh.credibility.LateOutcome;
 import repmesh.mesh.credibility.LateScores;
+import repmesh.mesh.credibility.Period;
+import repmesh.mesh.credibility.RightVerdicts;
 import repmesh.mesh.evidence.EvidenceStore;
 import repmesh.mesh.evidence.Stance;
 import repmesh.mesh.evidence.Weights;
@@ -38,7 +41,7 @@ public final class DeskWeek {
   private static final double MISTAKE_REACH = 0.05;
 
   /** A prefix that the desk has looked into. */
-  public record Case(Prefix prefix, boolean isAttacker, List<Integer> accusers) {
+  public record Case(Prefix prefix, boolean isAttacker, List<Integer> accusers, long stampMillis) {
     public Kind confirmation() {
       return isAttacker ? Kind.CONFIRM_ATTACK : Kind.CONFIRM_BENIGN;
     }
@@ -46,12 +49,20 @@ public final class DeskWeek {
 
   private final Cast cast;
   private final SplittableRandom random;
+  private final SplittableRandom stamps;
+  private final boolean findsOnlyMistakes;
   private final Prefixes prefixes = new Prefixes();
   private final Credibility credibility;
   private final Set<LateOutcome> outcomes = new TreeSet<>();
   private long nowMillis = Viewer.START_MILLIS;
 
-  public DeskWeek(Cast cast, long seed) {
+  /**
+   * @param findsOnlyMistakes whether quorums confirm every attack at once, and the desk finds every
+   *     mistake
+   */
+  public DeskWeek(Cast cast, boolean findsOnlyMistakes, long seed) {
+    this.findsOnlyMistakes = findsOnlyMistakes;
+    stamps = new SplittableRandom(~seed);
     this.cast = cast;
     random = new SplittableRandom(seed);
     var none = new CertifiedDebts();
@@ -104,8 +115,13 @@ public final class DeskWeek {
     cases.forEach(closed -> outcomes.add(outcomeOf(closed)));
     scores.follow(outcomes, nowMillis);
     for (Case closed : cases) {
-      closed.accusers.forEach(
-          seat -> scores.add(outcomeOf(closed), seat, !closed.isAttacker, cast.roster()));
+      LateOutcome outcome = outcomeOf(closed);
+      for (int seat : closed.accusers) {
+        scores.add(
+            outcome,
+            JudgedVerdict.of(outcome, seat, !closed.isAttacker, closed.stampMillis),
+            cast.roster());
+      }
     }
     scores.foundUntil(nowMillis, true);
   }
@@ -140,8 +156,14 @@ public final class DeskWeek {
   }
 
   private void accuse(boolean isAttacker, List<Integer> accusers, List<Case> cases) {
-    if (random.nextDouble() >= Math.pow(1 - LOOKED_INTO, accusers.size())) {
-      cases.add(new Case(prefixes.take(1).getFirst(), isAttacker, accusers));
+    long stampMillis = nowMillis - 1 - stamps.nextLong(SHIFT_MILLIS);
+    if (findsOnlyMistakes && isAttacker) {
+      RightVerdicts rights = credibility.rights();
+      Period hour = Period.hourOf(stampMillis);
+      accusers.forEach(seat -> rights.certify(hour, seat, rights.known(hour, seat) + 1));
+    } else if (findsOnlyMistakes
+        || random.nextDouble() >= Math.pow(1 - LOOKED_INTO, accusers.size())) {
+      cases.add(new Case(prefixes.take(1).getFirst(), isAttacker, accusers, stampMillis));
     }
   }
 
