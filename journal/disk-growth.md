@@ -41,6 +41,38 @@ That is a codec of our own, four messages and, by my estimate, 1,000 lines in th
 
 A second search for a Java library of over 256 shares found none. And by the figures above no such code meets the goal: with a tenth of the seats away, the shares alone are 3.3 times the logs, before any whole copy.
 
+## A third look: the library is not the obstacle
+
+**The sizes above rest on a wrong guess,** that 12.6 GiB were 41 copies. The logs are about 90 TB a year, or 230 GiB a day. So a GiB a day on each of 3,000 nodes is 13 times the logs, and 12.6 GiB are 164 times.
+59 copies explain 4.5 GiB. The rest was not traced, and the third core's vault was not measured at that size.
+
+Again all is arithmetic. The attacker captures 599 seats of its choice, 40% of the disks are lost, and a tenth of the seats were away when the shares were made. Where disks are lost at random, a volume may be lost at odds of 1e-15.
+
+| scheme | lost disks | shares, times the logs | GiB a day, with 3 whole copies | ends L6 |
+|---|---|---|---|---|
+| Any 901 of 3,000: RaptorQ, or Reed-Solomon over GF(2^16) | chosen too | 3.3 | 0.49 | yes |
+| Two levels of a 256-share code: any 3 of 12 groups, and any 41 of a group's 250 | chosen too | 24 | 2.1 | yes |
+| The same with any 6 of 12, and any 60 of 250 | at random | 8.3 | 0.87 | yes |
+| Any 24 of 256 shares, on seats of a private draw | at random, and so are the captures | 10.7 | 1.05 | no |
+
+- Two levels fail once the attacker has just enough of just enough groups, so their margins multiply. The first is the best of all shapes, and the second the best of that shape against an attacker who spreads evenly over some groups.
+- A private draw does not stay private. Any seat may read a volume, and so learns who holds its shares.
+- RaptorQ decodes from nearly every set of enough shares, and not from all. An attacker who chooses the set gets better odds than its 1 in 256 for each spare share. We have no bound for that.
+
+| library | |
+|---|---|
+| OpenRQ, RaptorQ in Java | It had no commit from 2018 to 2025. Its unreleased fix of December 2026 changes the shares of blocks over 225 symbols, and its changelog says that a decoder of the other version then returns wrong data. That is no format for years of logs |
+| raptorq-kotlin | One release, and no users listed |
+| liblcrq, Jerasure | C libraries in Debian. The core would then need native code, in the simulator too |
+| Backblaze's, Hadoop's | 256 shares, which is enough for the third row |
+
+**The third row meets the aim with a library that exists.** It was still not built. Nothing is saved until holders delete acknowledged pages, and that needs steps 3 to 5 above. L6 begins at about 180 seats, so no mesh that fits on one machine would show the gain.
+
+One thing is easier than the design above has it. Every seat hears every page, so it can work out its own share as the pages pass, and nobody need send shares or vouch for their root. A reader then has to tell liars' shares from true ones,
+by a code that corrects errors: of 1,800 surviving shares with 599 false, any 602 must do, which is 5 times the logs. The final head checks the result.
+
+`KeepersTest.noPageIsStoredOnFewerSeatsThanCanBeCaptured` shows L6, and fails.
+
 ## Built: spot checks
 
 An author asks one witness for one page every 5 s. That finds a witness that gives receipts and keeps nothing. It adds nothing to what an acknowledgement proves, which already allows for f such seats. It differs from the second core's in three ways:

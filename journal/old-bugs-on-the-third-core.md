@@ -44,7 +44,7 @@ Each of these scenarios had passed on the second core.
 | **unproved-fork.** Each node holds another expired page 1 of a liar. No read gives one, but none proves the fork | L5 | [Fixed](pledged-marks.md#two-smaller-faults) |
 | The wait for latecomers was cut to 8 s from a start, so that a bare majority shows its blocks in time. Right clocks that start after 9 s then come too late, and blocks end | E1 | It is 10 s again |
 
-B1 and L8 still fail. Their tests charge 3.2 or 6.4 ms for each message, which was set by what the second core needed.
+B1 and L8 still failed then. Their tests charge 3.2 or 6.4 ms for each message, which was set by what the second core needed.
 
 ## Wrong guesses
 
@@ -88,7 +88,7 @@ B1 and L8 still fail. Their tests charge 3.2 or 6.4 ms for each message, which w
 | L17 | `FooledFleetTest.baitThatIsAimedAtAFewHonestSeatsSinksThem`, `FooledFleetTest.liesThatAFooledSeatSharesCostNothing` |
 | L20-few | `DocumentedLimitsTest.anAttackThatThreeSitesSeeIsWatchedEverywhereAndBlockedWhereItIsSeen` |
 | L20-slow | `DocumentedLimitsTest.aSlowAttackThatThreeSitesSeeIsWatchedInALargeMesh` |
-| L6 | **Open, and not ported.** It needs an erasure code |
+| L6 | **Open:** `KeepersTest.noPageIsStoredOnFewerSeatsThanCanBeCaptured` fails, and the README has its row. It needs [an erasure code](disk-growth.md) |
 | L8 | `ShortOfCpuTest.aMeshThatStartsShortOfCpuIsFreshAndWritesWithinTwentySeconds` |
 | L9-colluders | `SilentReportersTest.norIfTheAttackLacksSeveralOfTheDead` |
 | LA3 | `DecisionsFromAheadTest.norIfAllThatHasHappenedOnceBefore` |
@@ -107,10 +107,57 @@ B1 and L8 still fail. Their tests charge 3.2 or 6.4 ms for each message, which w
 | V2 | `SlowMeshTest.toppedUpClearsMakeNoHealthyNodeStale` |
 | V2-old-clear | `LiftsTest.aClearThatWasOutOfReachForAWholeLifeNeverCounts` |
 | W6-wiped | `InheritedBlocksTest.norIfMostFoundersHaveSinceLostTheirDisks` |
-| five-of-seven | `DocumentedLimitsTest.aMajorityThatComesBackFromACrashOfAllWritesAgain` |
+| five-of-seven | `DocumentedLimitsTest.aMajorityThatComesBackFromACrashOfAllWritesAgain`; after a reboot, `StartTest.afterARebootFiveOfSevenSayForWhomTheyWaitAndGoOnWithASixthOrAnOperatorsWord` |
+
+[The limits](../docs/limits.md) have what is left of K1-snapshot, C1-moment, P4-disputed, L16, L12, D9, V16, L17, L20 and E1-late, of five-of-seven and I3 after a reboot, and of the wait in D9-late, H10 and J3. Their tests show what does happen.
+So do those of the ten at the firewall and the sensor:
+
+| id | what was mended | what stays, as a limit |
+|---|---|---|
+| F3-list | | `CidrListTest.onADiskThatHangsALineStaysAndTheListSaysSo` |
+| O6-inside | | `EnforcerTest.whatLiesInsideItStaysUntilTheNodeHasCaughtUp` |
+| OA7, Q10-told | | `BirdIT.aRouteOutlivesOneSessionButNotTheNext` |
+| Q1-lost | `BouncersTest.norDoesAMinuteOfLostAnswersSkipAnything` | `BouncersTest.whatLostAnswersHadComesAgainWithinAsLongAndTwoMinutes` |
+| Q2-same | `EnforcerTest.aListThatHasGainedNothingSinceTheBackupIsKeptToo`, `EnforcerTest.bouncersKeepWhatAnOldBackupNamesUntilItIsAllowedOrTheNodeHasCaughtUp` | `EnforcerTest.aListIsEmptiedAfterAnOutageOfOverALease` |
+| Q6-watched | `EnforcerTest.norDoesAProgramThatWatchesTheFileGetAPart` | `CidrListTest.aLostListIsWrittenInPartOnlyIfTheNodeHasNotCaughtUpInTenSeconds` |
+| V19-jvm | | `StopDuringStartIT.butWhileTheJvmStartsItDiesOfTheSignal` |
+| Z3-gap | | `RotationTest.theRestOfALineWhoseStartIsInNeitherFileCountsAsOneRecord` |
+| Z4-late | | `RotationTest.aFileThatOverlapsTheNextInTimeAndHasNoPlaceByNameIsSkippedAloud` |
 
 Of those that had no test, `OnceSeenTest` plays three: the block that had needed a forker's vote, the pause that made all stale, and the new seats' 503s. It plays them in the simulator, where the last two were seen on real processes.
 **Not played:** the connected node that was stale in a seed of `9704369d`, of which nothing more is known; the false blocks of a starved benchmark; and full scale. The suspicions about the lane and the recount concern parts that are gone.
+
+## What outside checks had shown of the second core
+
+These were outages on real processes, and situations from other tools' bug reports.
+
+| case | test |
+|---|---|
+| ca4-rest | as CA4-rest above |
+| five-of-seven, and with a rolling restart | `StartTest.fiveOfSevenWriteAfterAllHaveCrashed`, `StartTest.aRollingRestartWithTwoOfSevenDownStopsNoPost` |
+| i3-dead-and-wiped | `LostDiskAndSilenceTest.fiveSeatsWriteAfterAnOutageThatLeftOneDeadAndOneWiped` |
+| waiting-lift | `HiddenAccusationsTest.withFiveSeatsDeadFourClearsWaitAndSevenLift` |
+| v18-lift-missed | as V18 above |
+| overload | `BackpressureTest.tenTimesWhatCanBeStoredKeepsTheStoreBusyAndTheWaitShort`. [On real nodes](small-nodes.md#overload) it is measured, and no test |
+| slow-disk | `PostingTest.withSyncsOf50MillisAnAcknowledgementTakesUnderAQuarterOfASecond`, `PostingTest.withSyncsOf500MillisNoPostFails` |
+| soak | `FinalHeadTest.anIdleMeshRewritesNoMarksAndTheyOutliveAWipe`. An idle node's CPU and memory have no test |
+| eve-policy-alert, eve-resolver-accused, eve-xff-cdn | `AlertMeaningTest.aBystanderIsNot`, `EveReaderTest.aLookupOfABadNameDoesNotAccuseTheResolver`, `RelayedRecordsTest.oneThatNamesAClientExcusesAloudUnlessAllProxiesAreKnown` |
+| eve-attack-response-inbound | `AlertMeaningTest.anAttackerIsAccused` |
+| nfdump-sampled-syn | `RouterTrafficTest.samplesOfBusyBrowsingAccuseNobody` |
+| nfdump-no-flags | `RouterTrafficTest.aScanIsFoundThoughTheRouterSendsNoFlags` |
+| one-sided-tap | `HonestTrafficTest.whatAOneSidedTapSeesOfClientsAccusesNobody` |
+| ssh-banner-check | `HonestTrafficTest.aCheckOfTheBannerIsNoLogin` |
+| nat64 | `HonestTrafficTest.anAddressThatStandsForAnIpv4HostAccusesNoOtherNetwork` |
+| list-private-addresses | `ListedPrefixesTest.theBogonsOfAPublicListAreLeftOutEvenWithinAWiderNetwork` |
+| bird-same-length | `BirdIT.aBlockBeatsRoutesAsLongAndLongerAndOneThatDoesNotIsReported` |
+| traefik-stream-ranges, lapi-shared-key | `BouncerRoutesTest.eachBouncerHasItsOwnPlaceAndGetsWhatItUnderstands` |
+| lapi-requests | `BouncerRoutesTest.aQuestionIsAnsweredAsCrowdSecWould` |
+| nftables flowtables | `FlowtableTest.eachDeviceIsFilteredBeforeItsFirstFlowtableAndOneThatCannotBeIsReported` |
+| flows-misnamed-column | `SavedFilesTest.aHeaderThatLacksANeededColumnIsAnErrorThatNamesIt` |
+| nfdump-1.8-zero-duration | `SavedFilesTest.nfdumpsDurationsMayBeAClocksTime` |
+| list-bom, list-spamhaus | `NetworkListTest.noTextFileShowsItsByteOrderMark`, `NetworkListTest.aListIsReadAsPeopleSaveIt`, `ListedPrefixesTest.aWideNetworkIsSplitIntoWhatAnEntryMayName` |
+| flows-quoted | `SavedFilesTest.quotesSeparatorsCaseAndEmptyRowsChangeNothing` |
+| nfdump-csv-router-first | `SavedFilesTest.nfdumpsDurationsMayBeAClocksTime`, whose header begins with the router |
 
 ## The bug pages
 

@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import repmesh.core.bytes.Hash;
+import repmesh.testing.KnownBug;
 
 class KeepersTest {
   private static final int CANDIDATES = 2_959;
@@ -29,6 +30,18 @@ class KeepersTest {
   @Test
   void threeFifthsOfTheSeatsDoSoInAFewRounds() {
     assertThat(IntStream.range(0, 20)).allMatch(author -> proves(drawn(author), 1_775, 4));
+  }
+
+  /** Whoever has seen which seats hold a page can capture those. */
+  @Test
+  @KnownBug("L6")
+  void noPageIsStoredOnFewerSeatsThanCanBeCaptured() {
+    Keepers keepers = drawn(0);
+    var captured = new IntOpenHashSet(keepers.seats());
+    IntStream.range(CANDIDATES, CANDIDATES + 40).forEach(captured::add);
+
+    assertThat(keepers.proveCopies(captured, keepers.seats().size()) && captured.size() < 599)
+        .isFalse();
   }
 
   private static boolean proves(Keepers keepers, int answering, int rounds) {
