@@ -59,7 +59,7 @@ final class DatagramFloods {
     return isFlood(flow.samples(), packets, flow.durationMillis())
             || isFlood(count.samples, count.packets, spanMillis)
         ? key.alarm(flow.atMillis())
-        : isFlood(count.samples, 10 * count.packets, spanMillis) ? key.suspicion(flow.atMillis()) : null;
+        : null;
   }
 
   private static boolean isLikeAStream(Flow flow, int lastPort) {
