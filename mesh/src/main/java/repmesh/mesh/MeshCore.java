@@ -157,6 +157,7 @@ public final class MeshCore {
             rules,
             this::horizonMillis,
             this::legacyEndMillis,
+            log -> finalHead(log).number(),
             new Heard());
 
     finality =

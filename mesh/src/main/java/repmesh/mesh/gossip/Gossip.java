@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -79,6 +80,7 @@ public final class Gossip {
       Rules rules,
       LongSupplier horizonMillis,
       LongSupplier legacyEndMillis,
+      IntToLongFunction finalPage,
       Listener listener) {
     this.peers = peers;
     this.membership = membership;
@@ -86,7 +88,7 @@ public final class Gossip {
     this.diagnostics = diagnostics;
     this.horizonMillis = horizonMillis;
     logs = new HeardLogs(membership, clock, rules, legacyEndMillis);
-    holdings = new Holdings(logs, new PageCache(), new ArrivalFeed(random), pages);
+    holdings = new Holdings(logs, new PageCache(finalPage), new ArrivalFeed(random), pages);
     intake = new ItemIntake(peers, signatures, membership, clock, holdings, diagnostics, listener);
     routes = new Routes(peers, membership::directory, seat -> !logs.isSilent(seat), random);
     relayer = new Relayer(peers, membership, routes, holdings, intake);

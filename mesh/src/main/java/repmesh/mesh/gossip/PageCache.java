@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
@@ -21,7 +22,8 @@ import repmesh.mesh.log.SignedHead;
 /**
  * The pages that this node can serve from memory. Each stays long enough for partners to pull it: a
  * flood is refused, and pushes nothing out. A page that this node should hold, and that is not on
- * its disk, then stays until the horizon, since its author may have given it to no disk at all.
+ * its disk, then stays until the horizon, since its author may have given it to no disk at all. Any
+ * other stays until it is final, as far as there is room, since a cut may have kept it from most.
  */
 final class PageCache {
   static final long KEEP_MILLIS = Timing.PROMISE_MILLIS;
@@ -57,7 +59,7 @@ final class PageCache {
       long bytes,
       long uptimeMillis) {}
 
-  private record Kept(byte[] encoded, long stampMillis, long bytes) {}
+  private record Kept(byte[] encoded, long stampMillis, long bytes, boolean isHeld) {}
 
   private static final class OfLog {
     final PagesByNumber<Arrival> recent = new PagesByNumber<>();
@@ -66,12 +68,18 @@ final class PageCache {
     long unstoredBytes;
   }
 
+  private final IntToLongFunction finalPage;
   private final Int2ObjectMap<OfLog> logs = new Int2ObjectOpenHashMap<>();
   private final Map<Integer, OfLog> withUnstored = new TreeMap<>();
   private final Deque<Arrival> arrivals = new ArrayDeque<>();
   private final ByteQueue encoded = new ByteQueue();
   private long recentBytes;
   private long unstoredBytes;
+
+  /** {@code finalPage} gives the number of a log's final head. */
+  PageCache(IntToLongFunction finalPage) {
+    this.finalPage = finalPage;
+  }
 
   boolean isBusy() {
     return recentBytes >= BUSY_BYTES;
@@ -159,21 +167,23 @@ final class PageCache {
       log.recent.remove(old.number);
       log.recentBytes -= old.bytes;
       recentBytes -= old.bytes;
-      if (isUnstored.test(old.reporter, old.number) && !log.unstored.containsKey(old.number)) {
+      boolean isHeld = isUnstored.test(old.reporter, old.number);
+      if ((isHeld || (old.number > finalPage.applyAsLong(old.reporter) && hasRoomToWait(log)))
+          && !log.unstored.containsKey(old.number)) {
         log.unstored.put(
             old.number,
-            new Kept(encoded.copy(old.position, old.length), old.stampMillis, old.bytes));
+            new Kept(encoded.copy(old.position, old.length), old.stampMillis, old.bytes, isHeld));
         log.unstoredBytes += old.bytes;
         unstoredBytes += old.bytes;
         withUnstored.put(old.reporter, log);
       }
       encoded.dropBefore(old.position + old.length);
     }
-    for (OfLog log : withUnstored.values()) {
-      while (log.unstoredBytes > 0 && oldestUnstored(log).stampMillis() < horizonMillis) {
+    withUnstored.forEach((reporter, log) -> {
+      while (log.unstoredBytes > 0 && isSpent(reporter, log.unstored.firstEntry(), horizonMillis)) {
         dropOldestUnstored(log);
       }
-    }
+    });
     while (unstoredBytes > UNSTORED_BYTES) {
       dropOldestUnstored(
           Collections.max(
@@ -192,8 +202,14 @@ final class PageCache {
     return logs.computeIfAbsent(reporter, _ -> new OfLog());
   }
 
-  private static Kept oldestUnstored(OfLog log) {
-    return log.unstored.firstEntry().getValue();
+  /** Such pages take half the room at most, and each log has a share that no other can take. */
+  private boolean hasRoomToWait(OfLog log) {
+    return Math.min(unstoredBytes, log.unstoredBytes * logs.size()) < UNSTORED_BYTES / 4;
+  }
+
+  private boolean isSpent(int reporter, Map.Entry<Long, Kept> page, long horizonMillis) {
+    return page.getValue().stampMillis < horizonMillis
+        || (!page.getValue().isHeld && page.getKey() <= finalPage.applyAsLong(reporter));
   }
 
   private static long bytesOf(Page page) {

@@ -143,6 +143,7 @@ final class GossipNode implements Gossip.Listener, Clock, PeerLinks {
             mesh.rules,
             () -> mesh.horizonMillis,
             () -> Timing.NEVER,
+            _ -> Long.MAX_VALUE,
             this);
     peers.on(MessageType.STORE, Page::read, (_, page) -> hold(page));
     run = new Run(peers, membership, clock, gossip, diagnostics);

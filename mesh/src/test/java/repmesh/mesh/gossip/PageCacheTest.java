@@ -11,7 +11,7 @@ import repmesh.mesh.testing.TestMesh;
 
 class PageCacheTest {
   private final Roster roster = new GossipMesh(3, 3, 1).roster.roster();
-  private final PageCache cache = new PageCache();
+  private final PageCache cache = new PageCache(_ -> Long.MAX_VALUE);
 
   @Test
   void aFloodIsRefusedAndPushesOutNothingThatPartnersMayStillPull() {
