@@ -38,6 +38,16 @@ Our attackers do not try to pass for customers. One that does is limited at its 
 
 Three logins prove the address but not the attack, so they only limit. Blocking on them would stop slow guessers, and would let three liars lock out any administrator.
 
+## Why the mean attack stays over a tenth
+
+Guessing and UDP floods are 16 of its 20 points. **No rule of first sight can reach 10,** since the early tier still lets 13.7% through, and that blocks as soon as three sites accuse, with no sight at all.
+The rest passes before those verdicts: a UDP flood's first record takes 30 s, a slow guesser never makes 15 logins, and the attack reaches a new site every 5 s. Only verdicts on less evidence would change that, and those add to what liars say.
+
+UDP floods are the one kind with no suspicion, so one was tried at a tenth of a flood's rate (`3faeab76`). They fell from 54.7% to 50.4%, and the mean attack from 20.0% to 19.3%. The innocent lost no more.
+It was taken out all the same. Liars alone could then cut any one-way stream of 2,000 small packets a second, such as syslog, to 100, and the benchmark did not show that.
+
+A slower meter for login ports was not tried. By the early tier's column it could gain 1.9 points at most, and it would let liars slow any administrator.
+
 ## What the meter counts
 
 The first meter passed 2 SYNs and 100 datagrams a second (`2d7979bf`). At 10 sites, with faster attacks and hops of 10 s, it let through 24%, 34% and 53% of the three kinds of scan, since many are slower than that.
