@@ -318,7 +318,12 @@ final class Repair {
         wholeMillis = uptimeMillis;
         backoff.succeeded(uptimeMillis + StoredLogs.REVIEW_MILLIS / 2);
       } else {
-        health = uptimeMillis - hopeMillis >= GIVE_UP_MILLIS ? Health.SHORT : Health.LACKING;
+        // Until then it has refused its own pages if they came without their requests.
+        boolean tookAnyCopy = log != self || hasLongLacked();
+        health =
+            tookAnyCopy && uptimeMillis - hopeMillis >= GIVE_UP_MILLIS
+                ? Health.SHORT
+                : Health.LACKING;
         inVainMillis = uptimeMillis;
         backoff.failed(uptimeMillis);
       }

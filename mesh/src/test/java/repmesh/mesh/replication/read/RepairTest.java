@@ -15,6 +15,7 @@ import static repmesh.mesh.replication.read.Reads.write;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,6 +24,8 @@ import repmesh.core.custody.Reading;
 import repmesh.core.custody.RepairStatus;
 import repmesh.core.log.Entry;
 import repmesh.core.roster.Roster;
+import repmesh.mesh.log.PageStore;
+import repmesh.mesh.log.StoredPage;
 import repmesh.mesh.testing.MemoryFolder;
 import repmesh.mesh.testing.TestMesh;
 import repmesh.mesh.testing.TestNode;
@@ -42,6 +45,22 @@ class RepairTest {
     assertThat(synced(node, 0)).isEqualTo(verdicts(1, 200));
     assertThat(synced(node, 1)).isEqualTo(verdicts(1, 5));
     assertThat(node.core().status().repair().shortOfCopies()).isEmpty();
+  }
+
+  @Test
+  void alsoIfNoHolderHasItsPageWithTheRequestsKeys() {
+    TestMesh mesh = TestMesh.ready(5, 1);
+    var _ = mesh.node(0).post("key", Reads.verdict(1));
+    mesh.run(FINAL_MILLIS);
+    write(mesh, 0, 2, 3);
+    mesh.run(FINAL_MILLIS);
+    for (TestNode holder : mesh.nodes()) {
+      var disk = new PageStore(holder.data());
+      disk.put(new StoredPage(Objects.requireNonNull(disk.get(0, 1)).page(), List.of()));
+    }
+    wipe(mesh.node(0));
+    mesh.await(60_000, () -> isRepaired(mesh.node(0)));
+    assertThat(synced(mesh.node(0), 0)).isEqualTo(verdicts(1, 3));
   }
 
   @Test
