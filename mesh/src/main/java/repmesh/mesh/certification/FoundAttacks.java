@@ -198,14 +198,17 @@ public final class FoundAttacks {
 
   boolean bearsOut(Prefix prefix, long quorumMillis) {
     if (isTooLateToEndorse(quorumMillis)
-        || tallies.isOfALaterRoster(prefix, Stance.ATTACK, quorumMillis, Timing.SPREAD_MILLIS)
         || quorumMillis < inherited.millisOf(prefix, Stance.CLEAR)) {
       return false;
     }
-    Found found = due.get(prefix);
+    if (due.containsKey(prefix) && quorumMillis <= dueMillis(prefix)) {
+      return true;
+    }
+    if (tallies.isOfALaterRoster(prefix, Stance.ATTACK, quorumMillis, Timing.SPREAD_MILLIS)) {
+      return false;
+    }
     Found renewal = renewals.get(prefix);
-    return (found != null && quorumMillis <= found.quorumMillis)
-        || tallies.bearsOutAttack(prefix, quorumMillis, clock.nowMillis())
+    return tallies.bearsOutAttack(prefix, quorumMillis, clock.nowMillis())
         || (renewal != null
             && quorumMillis <= former.raise(prefix, quorumMillis - 1, renewal.foundMillis));
   }
@@ -213,6 +216,12 @@ public final class FoundAttacks {
   /** What has been due for longest. */
   @Nullable Found oldestDue() {
     return due.isEmpty() ? null : due.get(due.firstKey());
+  }
+
+  /** That quorum was found under its own roster, or has been borne out by it. */
+  private long dueMillis(Prefix prefix) {
+    Found found = due.get(prefix);
+    return found == null ? NEVER : found.quorumMillis;
   }
 
   private boolean hasLapsed(Prefix prefix, Found found) {
@@ -229,14 +238,16 @@ public final class FoundAttacks {
     long quorumMillis = tallies.quorumMillis(prefix, Stance.ATTACK);
     due.computeIfPresent(
         prefix,
-        (_, found) ->
-            new Found(quorumMillis, found.foundMillis, found.sinceMillis, Long.MAX_VALUE));
+        (_, found) -> new Found(NEVER, found.foundMillis, found.sinceMillis, Long.MAX_VALUE));
     alerted(prefix, quorumMillis);
   }
 
   private void file(Prefix prefix, long talliedMillis) {
     // What is due holds the watermark back, so it must be what the seats will bear out.
-    long quorumMillis = tallies.byItsOwnRoster(prefix, Stance.ATTACK, talliedMillis, 0);
+    long quorumMillis =
+        Math.max(
+            Math.min(talliedMillis, dueMillis(prefix)),
+            tallies.byItsOwnRoster(prefix, Stance.ATTACK, talliedMillis, 0));
     QuorumTimes times = certified.of(prefix);
     long nowMillis = clock.nowMillis();
     if (quorumMillis <= times.attackMillis()

@@ -213,9 +213,10 @@ class RosterChangesTest {
     return story;
   }
 
-  @Test
-  void aBlockOfABareMajorityStaysWhenItsAccuserIsRetired() {
-    var story = new Story(11, 9);
+  @ParameterizedTest
+  @ValueSource(ints = {20_000, 600_000})
+  void aBlockOfABareMajorityStaysWhenItsAccuserIsRetired(int lifeMillis) {
+    var story = new Story(11, 9, new Rules(0.21, lifeMillis, 600_000));
     IntStream.range(6, 11).forEach(seat -> story.mesh.node(seat).kill());
     story.mesh.run(15_000);
     story.say(Kind.ATTACK, TARGET, 3, 6);
@@ -223,8 +224,8 @@ class RosterChangesTest {
 
     story.mesh.node(5).kill();
     story.publish(story.mesh.founders().roster().retire("sensor-5"));
-    story.mesh.run(15_000);
-    IntStream.range(6, 11).forEach(seat -> story.mesh.node(seat).start());
+    story.mesh.run(25_000);
+    story.mesh.node(6).start();
 
     story.always(20_000, node -> node.number() > 5 || Story.blocks(node));
     story.await(node -> Story.isFresh(node) && Story.blocks(node));
