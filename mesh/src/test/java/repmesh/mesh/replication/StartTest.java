@@ -367,6 +367,22 @@ class StartTest {
   }
 
   @Test
+  void aNewKeyTakesEffectThoughItAloneMakesAMajority() {
+    TestMesh mesh = written(3);
+    mesh.run(10_000);
+    IntStream.of(1, 2).forEach(seat -> mesh.node(seat).kill());
+    mesh.run(15_000);
+
+    SignedRoster next =
+        TestMesh.sign(mesh.founders().roster().rotate("sensor-2", FakeSigner.numbered(3).key()));
+    mesh.node(0).core().enrol(next, _ -> {});
+    mesh.add(3, next, null).start();
+
+    mesh.awaitAll(20_000, Attacks::isFresh);
+    assertThat(mesh.running()).allMatch(node -> node.core().rosterInForce().version() == 2);
+  }
+
+  @Test
   void aKeyThatWasReplacedDuringARebootAndOneSilentSeatDoNotStopTheWrites() {
     TestMesh mesh = TestMesh.ready(7, 1);
     Writes.write(mesh, 0, 1);

@@ -44,12 +44,10 @@ final class Isolation {
 
   void tick(long uptimeMillis) {
     if (reviews.isDue(uptimeMillis)) {
-      Roster roster = membership.inForce();
+      // New keys count, or they could never learn their marks from the seats that are left.
       long heardMillis =
-          Quorums.reachedBy(
-              Quorums.majority(roster),
-              roster,
-              seat -> peers.isUp(seat) ? LINKED : stampMillis(seat));
+          Math.max(
+              reachedMillis(membership.inForce()), reachedMillis(membership.directory().roster()));
       silentMillis += REVIEW_MILLIS;
       // One more voice on an island moves it too, but only among the last words of the others.
       if (heardMillis >= majorityMillis + Timing.SPREAD_MILLIS) {
@@ -61,6 +59,11 @@ final class Isolation {
               ? Timing.SPREAD_MILLIS
               : Math.max(0, returningMillis - REVIEW_MILLIS);
     }
+  }
+
+  private long reachedMillis(Roster roster) {
+    return Quorums.reachedBy(
+        Quorums.majority(roster), roster, seat -> peers.isUp(seat) ? LINKED : stampMillis(seat));
   }
 
   private long stampMillis(int seat) {
