@@ -12,6 +12,7 @@
 8. **300 nodes on 100 machines.** Is what still breaks only a lack of CPU in a cold JVM, or does it break with two cores a node too?
 9. **1,000 nodes on 225 machines,** for four minutes, which is what is left to spend. How long does a block take to the last of them, what do a node and the links between sites cost, and does a site that was killed catch up?
 10. **Two small machines.** Does one unattended sequence start a run, wait for its end, fetch its records and release the machines?
+11. **300 nodes on 75 machines,** as many to a machine as 1,000 will have. Now that a late node asks for less, do a site that restarts, a heal, wiped nodes and a restart of all stay calm, with each outage at its full length?
 
 ## Method
 
