@@ -132,11 +132,17 @@ public final class FoundLifts {
   /** Every lift that was in reach by this time is certified, or is waiting for something. */
   long settledUntilMillis() {
     long usualMillis = clock.nowMillis() - USUAL_MILLIS;
-    return lifts.values().stream()
-        .filter(lift -> lift.foundMillis > usualMillis)
-        .mapToLong(lift -> lift.sinceMillis)
+    return lifts.entrySet().stream()
+        .filter(each -> each.getValue().foundMillis > usualMillis && !isLifted(each.getKey()))
+        .mapToLong(each -> each.getValue().sinceMillis)
         .min()
         .orElse(Long.MAX_VALUE);
+  }
+
+  /** Newer clears then change no answer, until a newer attack holds the watermark back itself. */
+  private boolean isLifted(Prefix prefix) {
+    QuorumTimes times = certified.of(prefix);
+    return times.clearMillis() > times.attackMillis();
   }
 
   private void review(Prefix prefix, Lift lift) {

@@ -42,6 +42,20 @@ class LiftsTest {
     story.always(5_000, Story::blocks);
   }
 
+  @Test
+  void moreClearsOfALiftedBlockHoldNoWatermarkBack() {
+    var story = new Story(16, 8);
+    story.block(0, 4);
+    story.say(Kind.CLEAR, TARGET, 0, 16);
+    story.await(node -> !Story.blocks(node));
+    story.mesh.run(2_000);
+
+    for (int step = 0; step < 100; step++) {
+      story.mesh.node(step % 16).post(null, Story.verdict(Kind.CLEAR, TARGET));
+      story.always(100, node -> node.core().status().sync().lagMillis() < 2_500);
+    }
+  }
+
   /** D9-late, H10, J3. */
   @Test
   void aLiftThatWaitsMakesNobodyStaleAndMoreClearsEndTheWait() {
