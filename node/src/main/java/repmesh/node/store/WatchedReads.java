@@ -20,18 +20,14 @@ import java.util.function.Supplier;
  * read is overdue, no other is tried until it has ended.
  *
  * <p>On cores that are full, each handover waits for the scheduler, and a node would do little
- * else. There, for a while, the caller takes by itself what the kernel has in memory.
+ * else. So would one that serves thousands of pages a second. There, for a while, the caller takes
+ * by itself what the kernel has in memory.
  */
 final class WatchedReads {
   /** Waiting is counted in steps, so that a pause of the whole process counts as one. */
   private static final long STEP_MILLIS = 50;
 
-  /** A handover takes far less on a core that is free. */
-  private static final long SLOW_HANDOVER_MILLIS = 2;
-
-  /**
-   * Slow handovers may take a tenth of the time, and so much more. One counts for a step at most.
-   */
+  /** Handovers may take a tenth of the time, and so much more. One counts for a step at most. */
   private static final long MOST_LOST_MILLIS = 500;
 
   private static final int TIMES_LOST = 10;
@@ -134,9 +130,12 @@ final class WatchedReads {
     throw new HungException();
   }
 
-  /** The disk's own time is left out, so a disk that grows slow does not pass for full cores. */
+  /**
+   * The disk's own time is left out, so a disk that grows slow does not pass for full cores. Quick
+   * handovers add up too, since the clock ticks during their share of them.
+   */
   private synchronized void noteHandover(long millis) {
-    if (millis < SLOW_HANDOVER_MILLIS) {
+    if (millis == 0) {
       return;
     }
     long now = uptimeMillis.getAsLong();

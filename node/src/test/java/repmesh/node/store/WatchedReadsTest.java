@@ -22,6 +22,17 @@ class WatchedReadsTest {
     assertThat(uptimeMillis).isLessThan(1_000);
   }
 
+  /** Each takes a fifth of a millisecond, as when a node serves a refill. */
+  @Test
+  void manyQuickHandoversCountAsFewSlowOnesDo() throws IOException {
+    for (int i = 0; i < 20_000; i++) {
+      handoverMillis = i % 5 == 0 ? 1 : 0;
+      read(1, 0);
+    }
+
+    assertThat(uptimeMillis).isLessThan(1_000);
+  }
+
   @Test
   void theyAreWatchedAgainOnceTheCoresAreFree() throws IOException {
     handoverMillis = 30;
