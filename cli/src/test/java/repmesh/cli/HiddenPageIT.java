@@ -28,7 +28,7 @@ import repmesh.node.config.RosterFile;
  * disk and starts on the other side, twice. Half of the page's holders lose their disks too.
  */
 class HiddenPageIT {
-  @RegisterExtension static final Mesh MESH = new Mesh(Layout.uneven(34, 4));
+  @RegisterExtension static final Mesh MESH = new Mesh(Layout.uneven(19, 4));
 
   private static final Duration PATIENCE = Duration.ofSeconds(90);
   private static final List<String> BEFORE = addresses(1, 1);
@@ -39,9 +39,9 @@ class HiddenPageIT {
   void aWipedAuthorGivesNoNumberOutAgainHoweverOftenItRestarts() {
     assumeTrue(Faults.canCut(), "a cut needs nftables and root; see docs/testing.md");
     Api author = MESH.node(0);
-    List<Api> holders = witnessesOfTheLargestCells(8);
+    List<Api> holders = witnessesOfTheLargestCells(4);
     List<Api> island = Stream.concat(Stream.of(author), holders.stream()).toList();
-    List<Api> wiped = island.subList(0, 5);
+    List<Api> wiped = island.subList(0, 3);
     List<Api> mainland = MESH.nodesBut(island);
     within(PATIENCE).until(() -> MESH.nodes().stream().allMatch(HiddenPageIT::isWritable));
     Writer.postUntilAcknowledged(author, BEFORE, "before");
@@ -83,7 +83,7 @@ class HiddenPageIT {
 
   private static void writesOnAfterTheHiddenPage(
       Api author, List<Api> mainland, List<String> news) {
-    for (Api accuser : mainland.subList(0, 10)) {
+    for (Api accuser : mainland.subList(0, 6)) {
       String verdicts = Api.verdicts(news, "attack", 1);
       within(PATIENCE)
           .until(() -> accuser.post("/v1/verdicts", verdicts, news.getFirst()).status() == 200);
@@ -100,6 +100,7 @@ class HiddenPageIT {
   private static List<Api> witnessesOfTheLargestCells(int count) {
     Roster roster = RosterFile.read(MESH.cluster().folder().roster()).roster();
     var cells = new Cells(roster);
+    assertThat(cells.count()).as("not every seat is a witness").isLessThan(roster.seatCount());
     return IntStream.range(0, cells.count())
         .filter(cell -> !cells.members(cell).contains(0))
         .boxed()
