@@ -46,6 +46,9 @@ public final class EvidenceStore {
   private static final int WORK_PER_RECORD = 8;
   private static final int WORK_PER_VERDICT_PURGED = 3;
 
+  /** A trim only frees memory, and visits every record. A busy mesh's horizon moves often. */
+  private static final int TRIMS_PER_LIFE = 20;
+
   /** So many verdicts wait for memory together. */
   private static final int BATCH = 64;
 
@@ -229,8 +232,9 @@ public final class EvidenceStore {
   /** Verdicts stamped before this count no longer. It never takes back an earlier call. */
   public void expire(long horizonMillis) {
     worker.finish();
+    long trimMillis = Math.ceilDiv(lifeMillis, TRIMS_PER_LIFE);
+    nextPass.trims |= horizonMillis / trimMillis > horizonMillis() / trimMillis;
     if (retention.expire(horizonMillis)) {
-      nextPass.trims = true;
       if (horizonMillis > nowMillis - lifeMillis) {
         oweReview(0, Weights.ANY_TALLY);
       }
