@@ -13,6 +13,7 @@
 9. **1,000 nodes on 225 machines,** for four minutes, which is what is left to spend. How long does a block take to the last of them, what do a node and the links between sites cost, and does a site that was killed catch up?
 10. **Two small machines.** Does one unattended sequence start a run, wait for its end, fetch its records and release the machines?
 11. **300 nodes on 75 machines,** as many to a machine as 1,000 will have. Now that a late node asks for less, do a site that restarts, a heal, wiped nodes and a restart of all stay calm, with each outage at its full length?
+12. **1,000 nodes on 252 machines,** with 12 minutes of load and every outage. How long does a block take to the last of them? What do a node and the links between sites cost? Do certification, a start of all and a refill of all stay calm?
 
 ## Method
 
