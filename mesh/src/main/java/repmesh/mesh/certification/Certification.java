@@ -143,6 +143,11 @@ public final class Certification {
     return certified.prefixes();
   }
 
+  /** Whether an earlier version listed it as a block, and the mesh has yet to speak on that. */
+  public boolean isDueSinceTheUpgrade(Prefix prefix) {
+    return inherited.isDueSinceTheUpgrade(prefix);
+  }
+
   public FoundAttacks attacks() {
     return attacks;
   }

@@ -110,6 +110,10 @@ final class InheritedFindings {
         : null;
   }
 
+  boolean isDueSinceTheUpgrade(Prefix prefix) {
+    return !mayBeMisled && due.contains(prefix);
+  }
+
   /** Since when a block has been due, or {@link Long#MAX_VALUE}. */
   long dueSinceMillis() {
     return due.isEmpty() ? Long.MAX_VALUE : NEVER;

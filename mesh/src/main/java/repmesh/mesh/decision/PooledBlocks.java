@@ -170,7 +170,10 @@ final class PooledBlocks {
   }
 
   private boolean isOverdue(@Nullable Shown shown, long nowMillis) {
-    return shown != null && (isFromBeforeTheStart(shown, nowMillis) || hasWaited(shown, nowMillis));
+    return shown != null
+        && (certification.isDueSinceTheUpgrade(shown.prefix)
+            || isFromBeforeTheStart(shown, nowMillis)
+            || hasWaited(shown, nowMillis));
   }
 
   /** What a node finds as it starts has been in its reach all the while that it was syncing. */

@@ -56,6 +56,19 @@ class UpgradedFindingsTest {
   }
 
   @Test
+  void theFirstNodesToStartStillListTheirBlocks() {
+    IntStream.range(0, 7)
+        .forEach(node -> old.saveQuorums(node, List.of(new LegacyQuorums(TARGET, OLD_MILLIS, 0))));
+    old.start(node -> node < 3);
+    old.mesh.run(MINUTE_MILLIS);
+    assertThat(old.mesh.running())
+        .hasSize(3)
+        .allMatch(node -> node.stateOf(TARGET) == State.BLOCK && !Attacks.isFresh(node));
+    old.start(node -> node >= 3);
+    Attacks.awaitReadyWith(old.mesh, TARGET);
+  }
+
+  @Test
   void twoDisksGetNoBlockLiftOrDebtIn() {
     Prefix framed = verdict(2).prefix();
     for (int node = 0; node < 7; node++) {
