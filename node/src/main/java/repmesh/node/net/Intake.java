@@ -63,6 +63,11 @@ final class Intake {
     return !framesOf(priority).isEmpty();
   }
 
+  /** Whether an urgent frame has come only in part. */
+  boolean awaitsUrgent() {
+    return filled > 0 && Priority.of(content) == Priority.URGENT;
+  }
+
   byte[] takeFrame(Priority priority) {
     byte[] frame = framesOf(priority).removeFirst();
     count(-frame.length - Outbox.OVERHEAD_BYTES);

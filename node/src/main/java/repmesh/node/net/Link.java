@@ -127,7 +127,8 @@ final class Link {
     channel
         .config()
         .setTcpNoDelay(true)
-        .setRecvByteBufAllocator(new ReadSizes(() -> !traffic.hasReadEnoughForATurn()))
+        .setRecvByteBufAllocator(
+            new ReadSizes(() -> !traffic.hasReadEnoughForATurn() || intake.awaitsUrgent()))
         .setMessageSizeEstimator(() -> out -> out instanceof ByteBuf bytes ? bytes.capacity() : 0)
         .setWriteBufferWaterMark(UNSENT);
     channel.pipeline().addLast(meter, new Frames());
