@@ -182,7 +182,9 @@ final class ClaimFetcher {
               .orElse(nowMillis);
     }
 
-    long patienceMillis = isBehind ? Timing.SPREAD_MILLIS : PATIENCE_MILLIS;
+    // A late node counts the votes itself soon enough, but one that starts needs the history now.
+    long patienceMillis =
+        isBehind && lastAskMillis != NEVER ? Timing.SPREAD_MILLIS : PATIENCE_MILLIS;
     List<Integer> unasked =
         ahead.stream()
             .filter(seat ->

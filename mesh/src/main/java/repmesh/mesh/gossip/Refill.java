@@ -46,6 +46,9 @@ final class Refill {
   /** To list the holders of all logs at once would stall the thread. */
   private static final int BEGUN_PER_QUESTION = 32;
 
+  /** More searches than this are reviewed only every few rounds. */
+  private static final int SEARCHES_PER_ROUND = 512;
+
   /** A holder that is busy says nothing, so it is given up only after so many timeouts in a row. */
   private static final int MAX_TIMEOUTS = 3;
 
@@ -83,6 +86,7 @@ final class Refill {
   private long sweptMillis = NEVER;
   private long lagMillis;
   private boolean isOutOfTouch;
+  private int roundsSinceReview;
 
   Refill(
       Peers peers,
@@ -136,14 +140,19 @@ final class Refill {
    * @param offersMillis up to when all that partners offered has come, or is known to be missing
    */
   void round(long offersMillis, long meshMillis) {
-    logs.all().forEach(this::notice);
-    offersSweptMillis = offersMillis;
     for (int holder : List.copyOf(questions.keySet())) {
       if (patience.hasTimedOut(Objects.requireNonNull(questions.get(holder)).askedMillis)) {
         int inARow = timeouts.addTo(holder, 1) + 1;
         close(holder, _ -> inARow < MAX_TIMEOUTS ? Answer.SLOW : Answer.SILENT);
       }
     }
+    if (++roundsSinceReview * SEARCHES_PER_ROUND < searches.size()) {
+      ask();
+      return;
+    }
+    roundsSinceReview = 0;
+    logs.all().forEach(this::notice);
+    offersSweptMillis = offersMillis;
     searches.values().removeIf(search -> !logs.lacksAny(search.log(), 1, Long.MAX_VALUE));
     ask();
     sweptMillis = Math.max(sweptMillis, Math.min(offersMillis, owedSinceMillis()));
