@@ -32,6 +32,7 @@ import repmesh.core.roster.Roster;
 import repmesh.core.table.Salt;
 import repmesh.mesh.host.Worker;
 import repmesh.mesh.log.Allowance;
+import repmesh.testing.KnownBug;
 
 class EvidenceStoreTest {
   private static final long START_MILLIS = 1_800_000_000_000L;
@@ -259,6 +260,27 @@ class EvidenceStoreTest {
                 visitor -> store.forEachVerdict(prefix(0), visitor),
                 START_MILLIS + 17_000 - LIFE_MILLIS))
         .hasSize(17);
+  }
+
+  /** Liars who take a little less than the busiest honest seats make those lose verdicts first. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 19})
+  @KnownBug(value = "flood", cases = "19")
+  void aFloodThatStaysBelowTheBusiestSeatsCostsThemNoVerdict(int liars) {
+    var store = new EvidenceStore(RULES, weights(100), new Salt(1), Worker.AT_ONCE, 4 << 20);
+    int busy = 21;
+    IntStream.range(0, busy).forEach(seat -> store.file(seat, START_MILLIS, accusations(0, 1)));
+    int next = 1;
+    for (long now = START_MILLIS; now < START_MILLIS + LIFE_MILLIS; now += LIFE_MILLIS / 100) {
+      for (int seat = 0; seat < busy + liars; seat++) {
+        int count = seat < busy ? 14 : 13;
+        store.file(seat, now, accusations(next, count));
+        next += count;
+      }
+      settle(store, now, heard);
+    }
+
+    assertThat(reportersOf(store, 0)).hasSize(busy);
   }
 
   private static Set<Integer> reportersOf(EvidenceStore store, int number) {
