@@ -45,18 +45,18 @@ DEFAULTS = dict(nodes=20, sites=5, liars=-1, tricks="", seed=1, seconds=130, lif
                 look_every=0.4, hurry=6, weigh_every=5.0, story_every=1.5, copies_every=1.0, stagger=0.05, start_patience=90, start_grace=60,
                 drivers=1, warm_up=3, linger=14, relayed=False, jvm="", captives=0, preloaded=False,
                 reboots=0.0, power_cuts=0)
-SUITE = [("stalls", {}), ("top-up", {}), ("top-up-restarts", {}), ("expiry", {}), ("starved", {}), ("slow", {}), ("cuts", {}), ("hostile", {}),
-         ("mixed", {}), ("restarts", {}), ("roster", {}), ("lost-accusers", {}), ("disks", {}), ("partial-cuts", {}), ("cut-in-a-lift", {}),
-         ("top-up", dict(nodes=11)), ("mixed", dict(nodes=25, seed=2)),
+SUITE = [("hostile", {}), ("top-up-restarts", {}), ("roster", {}), ("stalls", {}), ("top-up", {}), ("expiry", {}), ("starved", {}), ("slow", {}),
+         ("cuts", {}), ("mixed", {}), ("restarts", {}), ("lost-accusers", {}), ("disks", {}), ("partial-cuts", {}), ("cut-in-a-lift", {}),
+         ("top-up", dict(nodes=11)), ("mixed", dict(nodes=25, next_seed=True)),
          ("cuts", dict(nodes=11)), ("mixed", dict(nodes=11, rate=150.0)), ("hostile", dict(nodes=16)), ("restarts", dict(nodes=11)),
-         ("disks", dict(nodes=20, seed=2)), ("roster", dict(nodes=16)), ("expiry", dict(nodes=11)), ("stalls", dict(nodes=11)), ("slow-start", {}),
+         ("disks", dict(nodes=20, next_seed=True)), ("roster", dict(nodes=16)), ("expiry", dict(nodes=11)), ("stalls", dict(nodes=11)), ("slow-start", {}),
          ("bridged", dict(nodes=16)), ("cut-in-a-lift", dict(nodes=11)), ("calm", dict(nodes=11))]
 
 
 def plan_of(name, preset, options):
     plan = {**DEFAULTS, **SCENARIOS[name][1], **preset, **{k: v for k, v in vars(options).items() if k in DEFAULTS and v is not None}}
     most_liars = (plan["nodes"] - 1) // 5
-    plan.update(scenario=name, liars=most_liars if plan["liars"] < 0 else plan["liars"])
+    plan.update(scenario=name, seed=plan["seed"] + plan.pop("next_seed", False), liars=most_liars if plan["liars"] < 0 else plan["liars"])
     return plan
 
 
