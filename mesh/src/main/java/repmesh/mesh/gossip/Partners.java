@@ -26,7 +26,7 @@ final class Partners {
   private static final int DRAWN = 6;
   private static final long DIAL_MILLIS = 1_000;
   private static final long LINGER_MILLIS = Timing.PROMISE_MILLIS / 2;
-  private static final long ROTATION_MILLIS = Timing.PROMISE_MILLIS;
+  private static final int REVIEWS_PER_ROTATION = 40;
   private static final int PEERS_PROBED = 16;
   private static final int SEATS_PROBED = 8;
 
@@ -64,11 +64,6 @@ final class Partners {
 
   @Nullable Partner find(int peer) {
     return partners.get(peer);
-  }
-
-  /** Between two sweeps, each of which begins with a {@link #review}. */
-  long periodMillis() {
-    return Timing.sweepMillis(membership.directory().roster().seatCount());
   }
 
   long[] roundTrips() {
@@ -139,8 +134,7 @@ final class Partners {
                     partner.unansweredMillis(nowMillis) > DIAL_MILLIS + patience.timeoutMillis()
                         && hurry.isDue(nowMillis))
                 .findFirst())
-        .or(() ->
-            drawn().findFirst().filter(_ -> random.nextLong(ROTATION_MILLIS) < periodMillis()))
+        .or(() -> drawn().findFirst().filter(_ -> random.nextInt(REVIEWS_PER_ROTATION) == 0))
         .ifPresent(partner -> {
           partner.release(nowMillis);
           partners.putLast(partner.peer(), partner);

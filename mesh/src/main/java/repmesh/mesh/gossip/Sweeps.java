@@ -20,6 +20,8 @@ import repmesh.mesh.wire.MessageType;
  * never serves is not in reach. Time alone ends none, so a node that cannot send sweeps nothing.
  */
 final class Sweeps {
+  private static final long PERIOD_MILLIS = 2 * Timing.TICK_MILLIS;
+
   /** Shared by the partners that this node did not draw, of whom there may be any number. */
   private static final int MAX_WANTED = 1 << 17;
 
@@ -48,7 +50,7 @@ final class Sweeps {
   private final LinkedHashMap<Long, Long> pulledMillis = new LinkedHashMap<>();
 
   private long sweptMillis = NEVER;
-  private long waitedMillis = Timing.PROMISE_MILLIS;
+  private long waitedMillis = PERIOD_MILLIS;
 
   /** No sweep times out unless all partners could be asked for what it lacks. */
   private long behindMillis;
@@ -114,9 +116,7 @@ final class Sweeps {
     waitedMillis += backlog.ticksPerRound() * Timing.TICK_MILLIS;
     boolean isDue =
         waitedMillis
-            >= (backlog.isBehind()
-                ? periodWhileBehind(backlog.lagMillis())
-                : partners.periodMillis());
+            >= (backlog.isBehind() ? periodWhileBehind(backlog.lagMillis()) : PERIOD_MILLIS);
     waitedMillis = isDue ? 0 : waitedMillis;
     return isDue;
   }

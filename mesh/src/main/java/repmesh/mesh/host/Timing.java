@@ -25,12 +25,6 @@ public final class Timing {
 
   private Timing() {}
 
-  /** The gap between sweeps. With a dozen partners each, news crosses the mesh in about 1 s. */
-  public static long sweepMillis(int seats) {
-    double hops = StrictMath.log(seats) / StrictMath.log(12);
-    return TICK_MILLIS * Math.clamp((long) (SPREAD_MILLIS / 2.0 / hops / TICK_MILLIS), 2, 4);
-  }
-
   /** The least gap between the bundles that a witness relays to its cell. */
   public static long bundleMillis(int seats) {
     return Math.min(TICK_MILLIS, Math.round(2 * Math.sqrt(seats)));
