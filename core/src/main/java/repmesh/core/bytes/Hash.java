@@ -2,6 +2,8 @@ package repmesh.core.bytes;
 
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.security.Provider;
+import java.security.Security;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
@@ -10,7 +12,7 @@ public record Hash(long a, long b, long c, long d) {
   public static final Hash NONE = new Hash(0, 0, 0, 0);
 
   /** To go through the providers takes longer than to hash a page. */
-  private static final MessageDigest UNUSED = lookUp();
+  private static final Provider PROVIDER = Security.getProviders("MessageDigest.SHA-256")[0];
 
   public static Hash of(byte[] bytes) {
     return read(new ByteReader(digest().digest(bytes)));
@@ -19,15 +21,7 @@ public record Hash(long a, long b, long c, long d) {
   /** For bytes that come a piece at a time. */
   public static MessageDigest digest() {
     try {
-      return (MessageDigest) UNUSED.clone();
-    } catch (CloneNotSupportedException _) {
-      return lookUp();
-    }
-  }
-
-  private static MessageDigest lookUp() {
-    try {
-      return MessageDigest.getInstance("SHA-256");
+      return MessageDigest.getInstance("SHA-256", PROVIDER);
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("every Java runtime has SHA-256", e);
     }

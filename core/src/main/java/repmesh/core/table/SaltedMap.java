@@ -10,7 +10,7 @@ import java.util.function.Predicate;
 public final class SaltedMap<K extends Salted, V>
     extends Object2ObjectLinkedOpenCustomHashMap<K, V> {
   /** Each slot that a search passes costs a wait for its key, and most searches find nothing. */
-  private static final float LOAD_FACTOR = 0.5f;
+  static final float LOAD_FACTOR = 0.5f;
 
   public SaltedMap(Salt salt) {
     super(DEFAULT_INITIAL_SIZE, LOAD_FACTOR, salt);

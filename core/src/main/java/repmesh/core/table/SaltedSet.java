@@ -7,11 +7,11 @@ import java.util.Collection;
 @SuppressWarnings("serial")
 public final class SaltedSet<K extends Salted> extends ObjectLinkedOpenCustomHashSet<K> {
   public SaltedSet(Salt salt) {
-    super(salt);
+    super(DEFAULT_INITIAL_SIZE, SaltedMap.LOAD_FACTOR, salt);
   }
 
   public SaltedSet(Collection<? extends K> keys, Salt salt) {
-    super(keys, salt);
+    super(keys, SaltedMap.LOAD_FACTOR, salt);
   }
 
   @Override

@@ -1,7 +1,6 @@
 package repmesh.mesh.decision;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
@@ -140,7 +139,7 @@ public final class Decisions {
       some.add(rest.next());
     }
     return new BlockList(
-        lessAllowed(pooledAmong(some)), rest.hasNext() ? some.getLast().prefix() : null);
+        lessAllowed(pooledAmong(some.stream())), rest.hasNext() ? some.getLast().prefix() : null);
   }
 
   /** All pooled blocks, with what this node's allowlist overrides. */
@@ -432,8 +431,8 @@ public final class Decisions {
     return prefixes;
   }
 
-  private Stream<Block> pooledAmong(Collection<PooledBlocks.Shown> some) {
-    return some.stream().filter(shown -> !shown.isLocal()).map(pooled::blockOf);
+  private Stream<Block> pooledAmong(Stream<PooledBlocks.Shown> some) {
+    return some.filter(shown -> !shown.isLocal()).map(pooled::blockOf);
   }
 
   private List<Block> lessAllowed(Stream<Block> blocks) {

@@ -3,14 +3,9 @@ package repmesh.mesh.decision;
 import static repmesh.mesh.host.Timing.NEVER;
 
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.decision.Block;
 import repmesh.core.log.Prefix;
@@ -55,9 +50,7 @@ final class PooledBlocks {
 
   private final Rules rules;
   private final Certification certification;
-  private final NavigableMap<Prefix, Shown> byPrefix = new TreeMap<>();
-  private final NavigableSet<Shown> byEnd =
-      new TreeSet<>(Comparator.comparingLong(Shown::quorumMillis).thenComparing(Shown::prefix));
+  private final ShownBlocks blocks;
 
   /** Oldest first. */
   private final Set<Prefix> found;
@@ -70,17 +63,18 @@ final class PooledBlocks {
   PooledBlocks(Rules rules, Certification certification, Salt salt) {
     this.rules = rules;
     this.certification = certification;
+    this.blocks = new ShownBlocks(salt);
     this.found = new SaltedSet<>(salt);
     this.overdue = new SaltedSet<>(salt);
     this.doubted = new SaltedSet<>(salt);
   }
 
   @Nullable Shown get(Prefix prefix) {
-    return byPrefix.get(prefix);
+    return blocks.get(prefix);
   }
 
-  Collection<Shown> after(@Nullable Prefix prefix) {
-    return (prefix == null ? byPrefix : byPrefix.tailMap(prefix, false)).values();
+  Stream<Shown> after(@Nullable Prefix prefix) {
+    return blocks.after(prefix);
   }
 
   Set<Prefix> local() {
@@ -99,25 +93,18 @@ final class PooledBlocks {
   List<Prefix> dueForReview(long nowMillis) {
     var due = new ArrayList<>(certification.freshness().isFresh() ? doubted : Set.<Prefix>of());
     // One that awaits a certificate may have newer verdicts, and must not drop off the list first.
-    byEnd.stream()
-        .takeWhile(shown ->
-            QuorumTimes.endOf(shown.quorumMillis, rules) <= nowMillis + 2 * Timing.TICK_MILLIS)
+    blocks.withQuorumBy(nowMillis + 2 * Timing.TICK_MILLIS - QuorumTimes.endOf(0, rules)).stream()
         .filter(shown ->
             QuorumTimes.endOf(shown.quorumMillis, rules) <= nowMillis
                 || certification.attacks().of(shown.prefix) != null)
         .forEach(shown -> due.add(shown.prefix));
-    found.stream()
-        .takeWhile(prefix -> isOverdue(byPrefix.get(prefix), nowMillis))
-        .forEach(due::add);
+    found.stream().takeWhile(prefix -> isOverdue(blocks.get(prefix), nowMillis)).forEach(due::add);
     return due;
   }
 
   /** {@code isTallied}: whether every quorum in the evidence has been found. */
   void review(Prefix prefix, long nowMillis, boolean isTallied) {
-    Shown before = byPrefix.remove(prefix);
-    if (before != null) {
-      byEnd.remove(before);
-    }
+    Shown before = blocks.get(prefix);
     Shown after = borneOut(prefix, before, nowMillis);
     boolean isDoubted = false;
     if (before != null
@@ -130,8 +117,9 @@ final class PooledBlocks {
               : new Shown(prefix, before.quorumMillis, before.sinceMillis, after.basis);
     }
     if (after != null) {
-      byPrefix.put(prefix, after);
-      byEnd.add(after);
+      blocks.put(after);
+    } else {
+      blocks.remove(prefix);
     }
     note(doubted, prefix, isDoubted);
     note(found, prefix, after != null && after.basis == Basis.FOUND);
