@@ -527,7 +527,9 @@ public final class MeshCore {
 
   private boolean isOverloaded() {
     return gossip.isBehind()
-        || (hasWholeEvidence() && pool.lagMillis() > Timing.PROMISE_MILLIS / 2);
+        || (hasWholeEvidence()
+            && (pool.lagMillis() > Timing.PROMISE_MILLIS / 2
+                || certification.blockWaitMillis() > Timing.SPREAD_MILLIS));
   }
 
   private long horizonMillis() {

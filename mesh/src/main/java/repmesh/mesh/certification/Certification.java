@@ -192,6 +192,12 @@ public final class Certification {
     return oldestMillis == NEVER ? Long.MAX_VALUE : oldestMillis;
   }
 
+  /** For how long the oldest block that this node has found has waited for its certificate. */
+  public long blockWaitMillis() {
+    FoundAttacks.Found oldest = attacks.oldestDue();
+    return oldest == null ? 0 : clock.nowMillis() - oldest.foundMillis();
+  }
+
   public void heard(Page page, List<Entry> entries) {
     evidence.file(page.reporter(), page.stampMillis(), entries);
     credibility.heard(page.reporter(), page.stampMillis(), entries, clock.nowMillis());
