@@ -90,6 +90,7 @@ The core was written three times, and "the third core" is today's. **Start with 
 - [Making one node keep up with 3,000 seats](three-thousand-seats.md)
 - [What a node costs among 3,000, and what it could](cost-at-3000-seats.md)
 - [Many nodes on few cores](small-nodes.md)
+- [Cold code on crowded cores](crowded-cores.md)
 - [Running the third core on many machines](full-size.md)
 - [Pauses, and the choice of collector](pauses.md)
 - [Starting a hundred JVMs on one machine](node-start.md)
