@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import repmesh.core.log.Prefix;
 import repmesh.core.sync.Condition;
@@ -79,11 +80,14 @@ final class HoldCheck implements Watcher {
       return;
     }
     rosters.decidesNow(machine);
-    if (!mayBeFromItsDisk(machine, prefix) && !hasQuorum(machine, prefix)) {
+    if (!mayBeFromItsDisk(machine, prefix)
+        && evenAsWeighedBy(machine, () -> !reference.mayBlock(prefix, rostersSince(prefix)))) {
       throw ONLY_A_QUORUM_BLOCKS.broken(
           "%s blocks %s with %d seats".formatted(machine, prefix, rosters.at(machine).count()));
     }
-    if (isUpToDate(machine) && lifts.bind(machine) && lifts.has(prefix)) {
+    if (isUpToDate(machine)
+        && lifts.bind(machine)
+        && evenAsWeighedBy(machine, () -> lifts.has(prefix))) {
       throw ONLY_A_QUORUM_BLOCKS.broken(machine + " blocks " + prefix + " against newer clears");
     }
   }
@@ -182,13 +186,13 @@ final class HoldCheck implements Watcher {
     return misled.getOrDefault(machine, Set.of()).contains(prefix);
   }
 
-  private boolean hasQuorum(Machine machine, Prefix prefix) {
-    if (reference.mayBlock(prefix, rostersSince(prefix))) {
-      return true;
+  /** A weight may have risen since the last look. */
+  private boolean evenAsWeighedBy(Machine machine, BooleanSupplier isWrong) {
+    if (!isWrong.getAsBoolean()) {
+      return false;
     }
-    // A weight may have risen since the last look.
     reference.weighAs(machine);
-    return reference.mayBlock(prefix, rostersSince(prefix));
+    return isWrong.getAsBoolean();
   }
 
   /**
