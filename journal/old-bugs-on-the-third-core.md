@@ -130,6 +130,7 @@ Of those that had no test, `OnceSeenTest` plays three: the block that had needed
 ## What outside checks had shown of the second core
 
 These were outages on real processes, and situations from other tools' bug reports.
+At `b403ecb4` the 20 situations were played again through the commands, and none showed its fault. The unit tests that this section and the last name passed, but for L6. The outages and the three integration tests were not run then.
 
 | case | test |
 |---|---|
