@@ -7,6 +7,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.UnmatchedArgumentException;
+import repmesh.cli.client.RunningNode;
 import repmesh.cli.enrol.GuestCommand;
 import repmesh.cli.enrol.KeyCommand;
 import repmesh.cli.enrol.RosterCommand;
@@ -85,7 +86,9 @@ public final class Main {
     }
     int status = 1;
     try {
-      status = commandLine(args).execute(args);
+      CommandLine root = commandLine(args);
+      status = root.execute(args);
+      disconnect(root);
     } finally {
       if (status != 0) {
         StopHook.remove();
@@ -106,6 +109,15 @@ public final class Main {
     return root.setCaseInsensitiveEnumValuesAllowed(true)
         .setParameterExceptionHandler((mistake, _) -> advise(mistake))
         .setExecutionExceptionHandler((failure, command, _) -> report(failure, command));
+  }
+
+  private static void disconnect(CommandLine command) {
+    for (var mixin : command.getCommandSpec().mixins().values()) {
+      if (mixin.userObject() instanceof RunningNode node) {
+        node.disconnect();
+      }
+    }
+    command.getSubcommands().values().forEach(Main::disconnect);
   }
 
   /** One line, unless the mistake is to have named no command: then the list is the help. */

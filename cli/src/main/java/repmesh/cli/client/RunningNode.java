@@ -121,6 +121,13 @@ public final class RunningNode {
     return client;
   }
 
+  /** Or the JVM's exit waits 300 ms for the client's thread. */
+  public void disconnect() {
+    if (client != null) {
+      client.close();
+    }
+  }
+
   public String get(String path) throws IOException, InterruptedException {
     return client().get(path);
   }
