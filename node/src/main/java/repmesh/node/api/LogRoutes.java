@@ -44,6 +44,7 @@ final class LogRoutes {
       List.of("prefix", "since", "until", "resume");
 
   private final Gate entriesBeingRead = new Gate(8L * MAX_LIMIT);
+  private final LastRefusal lastRefusal = new LastRefusal();
   private final CoreCalls core;
   private final CompletableFuture<LogId> ownId;
   private final Budget answers;
@@ -61,15 +62,20 @@ final class LogRoutes {
 
   List<Route> routes() {
     return List.of(
-        Route.post("/v1/verdicts", request -> post(request, EntryJson.verdicts(request.body()))),
-        Route.post(
-            "/v1/confirmations", request -> post(request, EntryJson.confirmations(request.body()))),
+        Route.post("/v1/verdicts", request -> post(request, EntryJson::verdicts)),
+        Route.post("/v1/confirmations", request -> post(request, EntryJson::confirmations)),
         Route.get("/v1/logs/{id}", this::read));
   }
 
-  private CompletableFuture<Answer> post(Request request, List<Entry> entries) {
+  private CompletableFuture<Answer> post(Request request, Function<byte[], List<Entry>> parser) {
     String key = idempotencyKey(request);
     long startNanos = System.nanoTime();
+    int bodyBytes = request.body().length;
+    Answer refusal = key == null ? lastRefusal.repeatFor(bodyBytes, startNanos) : null;
+    if (refusal != null) {
+      return completedFuture(refusal);
+    }
+    List<Entry> entries = parser.apply(request.body());
     var unmatched = new ArrayList<Entry>();
     gatherRequests.run();
     return core.<Outcome>awaitUnhurried(
@@ -79,7 +85,15 @@ final class LogRoutes {
               }
               node.post(entries, key, done);
             })
-        .thenCombine(ownId, (outcome, id) -> answer(outcome, id, startNanos, unmatched));
+        .thenCombine(
+            ownId,
+            (outcome, id) -> {
+              Answer answer = answer(outcome, id, startNanos, unmatched);
+              return outcome instanceof Outcome.Overloaded
+                      || outcome instanceof Outcome.OverAllowance
+                  ? lastRefusal.keep(answer, bodyBytes, System.nanoTime())
+                  : answer;
+            });
   }
 
   private Answer answer(Outcome outcome, LogId id, long startNanos, List<Entry> unmatched) {
