@@ -17,6 +17,7 @@ final class Backpressure {
   private static final long TARGET_MILLIS = Post.TIMEOUT_MILLIS / 5;
 
   private final BooleanSupplier isLagging;
+  private final AdmissionRate rate = new AdmissionRate();
   private long paidUntilMillis;
   private long limitedUntilMillis;
 
@@ -47,13 +48,15 @@ final class Backpressure {
    */
   boolean admits(int entries, int waiting, long waitedMillis, long gapMillis, long uptimeMillis) {
     boolean lags = isLagging.getAsBoolean();
+    if (lags) {
+      rate.lagged(uptimeMillis);
+    }
     if (lags || waitedMillis > gapMillis + TARGET_MILLIS / 2) {
       limitedUntilMillis = uptimeMillis + Timing.PROMISE_MILLIS;
     }
     double window = storedLately(uptimeMillis) * (gapMillis + TARGET_MILLIS) / TARGET_MILLIS;
-    return isUsual(entries, uptimeMillis)
-        || uptimeMillis >= limitedUntilMillis
-        || (!lags && waiting <= window);
+    boolean hasRoom = uptimeMillis >= limitedUntilMillis || (!lags && waiting <= window);
+    return isUsual(entries, uptimeMillis) || (hasRoom && rate.admits(entries, uptimeMillis));
   }
 
   /** A token bucket of one page. A request leaves as much as it takes, so smaller ones get in. */

@@ -3,6 +3,7 @@ package repmesh.mesh.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
+import java.util.Collections;
 import org.junit.jupiter.api.Test;
 import repmesh.core.custody.Outcome;
 import repmesh.mesh.host.Timing;
@@ -66,5 +67,26 @@ class BackpressureTest {
       }
     }
     assertThat(stored).isEqualTo(240_000);
+  }
+
+  @Test
+  void aDebtOfDecidingThatShowsLateDoesNotComeBackAsLarge() {
+    int decidedPerMilli = 4;
+    var debts = new ArrayDeque<>(Collections.nCopies(20, 0));
+    var backpressure =
+        new Backpressure(() -> debts.getFirst() > decidedPerMilli * Timing.SPREAD_MILLIS);
+    long stored = 0;
+    int mostDebt = 0;
+    for (long millis = 0; millis < 300_000; millis += 100) {
+      int admitted = backpressure.admits(2_000, 0, 0, 40, millis) ? 2_000 : 0;
+      stored += admitted;
+      backpressure.stored(stored, millis);
+      debts.add(Math.max(0, debts.getLast() + admitted - 100 * decidedPerMilli));
+      debts.remove();
+      mostDebt = millis < 150_000 ? 0 : Math.max(mostDebt, debts.getLast());
+    }
+
+    assertThat(mostDebt / decidedPerMilli).isLessThan(5_000);
+    assertThat(stored).isGreaterThan(decidedPerMilli * 300_000L * 9 / 10);
   }
 }
