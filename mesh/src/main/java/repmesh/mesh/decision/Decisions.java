@@ -274,8 +274,9 @@ public final class Decisions {
           if (early != null && early.has(prefix)) {
             reviewEarly(prefix, nowMillis);
           }
-          endAccusations(
-              prefix, uptimeAgo(nowMillis - certification.certified(prefix).clearMillis()));
+          // After a pause this can come before the tick that ends the expired ones.
+          long clearedAgoMillis = nowMillis - certification.certified(prefix).clearMillis();
+          endAccusations(prefix, uptimeAgo(Math.min(clearedAgoMillis, rules.lifeMillis())));
         });
   }
 

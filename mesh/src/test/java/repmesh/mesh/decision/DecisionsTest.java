@@ -49,6 +49,19 @@ class DecisionsTest {
   }
 
   @Test
+  void norIfItIsReviewedBeforeTheFirstTick() {
+    say(verdict(Kind.ATTACK, 100), 0, 4);
+    mesh.await(10_000, () -> node.stateOf(TARGET) == State.BLOCK);
+    mesh.running().stream().skip(1).forEach(TestNode::kill);
+    node.pause(4_300_000);
+    mesh.run(4_299_999);
+
+    node.core().decisions().review(TARGET, true);
+
+    assertThat(node.stateOf(TARGET)).isNotIn(State.LOCAL, State.BLOCK);
+  }
+
+  @Test
   void aLikelyVerdictIsLocalOnlyWhereThePrefixIsWatched() {
     say(verdict(Kind.ATTACK, 80), 0, 2);
     assertThat(node.stateOf(TARGET)).isEqualTo(State.NONE);
