@@ -381,7 +381,7 @@ public final class MeshCore {
 
   /** Whether its tallies may be too low. It turns stale a moment before it is out of touch. */
   public boolean isPartial() {
-    return !hasWholeEvidence() || condition() != Condition.FRESH;
+    return certification.freshness().isPartial() || condition() != Condition.FRESH;
   }
 
   /** What a rolling restart must wait for, in words for an operator, or null if nothing. */

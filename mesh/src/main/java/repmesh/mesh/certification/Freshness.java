@@ -53,6 +53,11 @@ public final class Freshness {
     return sweptMillis > joinedMillis && isRecent(touchMillis);
   }
 
+  /** Whether it may lack a verdict that is 10 s old. Others' certificates can keep it fresh. */
+  public boolean isPartial() {
+    return !isWhole() || clock.nowMillis() - sweptMillis >= FRESH_MILLIS;
+  }
+
   /** The last moment at which it had not heard most seats for 10 s. */
   public long minorityMillis() {
     return minorityMillis;
