@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
-import java.util.stream.Stream;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -36,14 +36,18 @@ class SimulationTest {
     var second = new ArrayList<Integer>();
     var untraced = new Simulation(Scenario.RANDOM, OptionalInt.of(6), Trace.NONE);
 
-    List<Result> results =
-        Stream.of(traced(first), traced(second), untraced).parallel().map(it -> it.run(7)).toList();
-    Result result = results.getFirst();
+    var runs = List.of(start(traced(first), 7), start(traced(second), 7), start(untraced, 7));
+    var other = start(untraced, 8);
+    Result result = runs.getFirst().join();
 
-    assertThat(results).hasSize(3).containsOnly(result);
+    assertThat(runs).map(CompletableFuture::join).containsOnly(result);
     assertThat(first).isNotEmpty();
     assertThat(second.equals(first)).as("the two traces are the same").isTrue();
-    assertThat(untraced.run(8).digest()).isNotEqualTo(result.digest());
+    assertThat(other.join().digest()).isNotEqualTo(result.digest());
+  }
+
+  private static CompletableFuture<Result> start(Simulation simulation, long seed) {
+    return CompletableFuture.supplyAsync(() -> simulation.run(seed));
   }
 
   /** Keeps a hash of each line, since the lines of a long seed take gigabytes. */
