@@ -103,6 +103,7 @@ The core was written three times, and "the third core" is today's. **Start with 
 - [Fuzzing](fuzzing.md)
 - [The launcher: nothing left behind, and nothing else touched](launcher.md)
 - [Running the test suite side by side](test-suite-side-by-side.md)
+- [One lab, and why it still has three judges](one-lab.md)
 - [How the list of promises changed](promise-changes.md)
 
 ## Checks and their results

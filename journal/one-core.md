@@ -48,10 +48,7 @@ They have a budget of their own, which the search did not know, and it now count
 
 ## What is left before it can be applied
 
-- **The whole suite has never run on it at once.** On an earlier commit, of the 121 tests on real processes 8 were skipped and one failed, whose proof had become too small for its purpose. That list is longer now, and was not run again.
-- The node's unit tests ran. Those that failed were the fuzzer's own, and pass now. Most of the lab's and the command line's did not run, nor did the static checks.
-- The judges of `check` and the benchmark still have the switch `liftsMayWait`.
-- `scripts/merge-modules` has not been tried since the new packages came.
+- The whole suite first ran at `95dbc3a7`. It found two faults of lint, and two cases of `DailyCommandsIT` that assumed the second core: one read a weight before its certificate, and one's proof was too small. A longer list had not helped that, since a page takes only 1,000 of it.
 - Jazzer and the search for cost have not been run on the new targets, only their everyday slices.
 - Lost with the second core: a test that pins the bytes of every message, the arena's studies of cost and divergence, and spot checks of holders.
 - The manual is still over 40,000 words, against an aim of 25,000. The page on credibility has no figures.

@@ -51,6 +51,27 @@ Its CPU time suggested 9 to 10 minutes on 32 free cores, and suggests about two 
 - **A wrong guess:** that clusters could take the same addresses. They claim them with a symbolic link, which is atomic. The tests
   that could collide were those that start nodes without the launcher, on fixed addresses. They now use `Loopback`.
 
-## Not tried
+## With one core
 
-A class cache for the nodes that tests start. It needs a class path of jars alone, and the tests' has folders.
+At `95dbc3a7` the suite took 998 s on 32 cores that other work shared, at load averages around 60. **It has not been timed whole since the changes below.** Each figure is one run on that busy machine.
+
+| part | seconds | what it waited for | change | after |
+|---|---|---|---|---|
+| `lab.sim` | 540 | One test played seed 7 three times and then seed 8: 532 s | The four run at once. And a profile of the long seeds had 63% in `Endorsements`, which read refused findings again on every tick | 156 s for both changes, on five cores |
+| `processes` | 427 | `PolicyIT`, 257 s, started a JVM for each command, at 3 s of CPU | Its commands run in the test's JVM | 97 s, on two cores |
+| | | `NftablesIT`, 264 s | Two classes | not run |
+| `unit` | 391 | Maven tests modules in turn, and `node` took 223 s | `node` is a part of its own | not run |
+| | | `OperatorTest`, 82 s, built every command's model for each line | Only the one that is named | 36 s |
+| `mesh` | 178 | | It gets a fifth of the cores while tests with deadlines run | not run |
+
+A class cache for the nodes that tests start was measured and left out. Four nodes took 4.3 to 5.5 s of CPU each to be fresh without it, and 3.4 to 3.5 with it, and it takes 20 s to make.
+
+## On two cores
+
+Fourteen of the classes on real processes ran in turn under `taskset`, with no limit on memory. Twelve passed, among them the demo's 16 nodes (318 s), the rig and `BlocksSpreadIT`'s 19.
+
+- `HiddenPageIT`'s 34 nodes had not ended after six minutes. It now has 19, and passed in 151 s, on nodes that had also become cheaper.
+- **`CheckIT` failed in four runs of four,** the last two at `0b1f4a9d`. Five unharmed nodes say `stale` 10 to 13 s into the first load, and in two runs the node that had been cut off was late too. No other promise broke. The test is unchanged.
+
+Of its eight seats one lies, one is cut off and one is wiped, so each of the other five is needed for a wide majority. The same command outside Maven passed once, as did the second core's.
+Two shorter runs passed too, and logged the parts of the watermark. Heartbeats were about 1 s late, but a node that was behind ended no sweep for up to 6.4 s. With the certificate, the mesh's watermark was 7.3 s old, of the 9.5 allowed.
