@@ -59,7 +59,7 @@ At `95dbc3a7` the suite took 998 s on 32 cores that other work shared, at load a
 |---|---|---|---|---|
 | `lab.sim` | 540 | One test played seed 7 three times and then seed 8: 532 s | The four run at once. And a profile of the long seeds had 63% in `Endorsements`, which read refused findings again on every tick | 156 s for both changes, on five cores |
 | `processes` | 427 | `PolicyIT`, 257 s, started a JVM for each command, at 3 s of CPU | Its commands run in the test's JVM | 97 s, on two cores |
-| | | `NftablesIT`, 264 s | Two classes | not run |
+| | | `NftablesIT`, 264 s | Two classes. Six classes run at once, where five did | not run |
 | `unit` | 391 | Maven tests modules in turn, and `node` took 223 s | `node` is a part of its own | not run |
 | | | `OperatorTest`, 82 s, built every command's model for each line | Only the one that is named | 36 s |
 | `mesh` | 178 | | It gets a fifth of the cores while tests with deadlines run | not run |
