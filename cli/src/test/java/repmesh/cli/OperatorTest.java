@@ -15,6 +15,7 @@ import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.mesh.policy.PolicyKeys;
 import repmesh.node.Node;
 import repmesh.node.config.Config;
 import repmesh.node.config.RosterFile;
@@ -84,6 +86,41 @@ class OperatorTest {
     assertThat(shown.required("signed").asBoolean()).isFalse();
     assertThat(shown.findValuesAsString("id")).containsExactly(id("c"), id("d"), id("b2"));
     assertThat(run("roster show ./roster").out()).contains("d:2", "a, site", id("a") + "  retired");
+  }
+
+  @Test
+  void aRenewalAfterATheftLeavesOutTheThiefsOutcomes() throws IOException {
+    var keys = new StringBuilder("roster policy ./roster --outcomes");
+    for (String name : List.of("alice", "bob", "stolen")) {
+      run("key new ./%s.key".formatted(name)).succeeds();
+      keys.append(" --key %s=%s".formatted(name, id(name)));
+    }
+    run(keys.toString()).succeeds();
+    startAll();
+    String byAlice = " --config ./a.toml --with ./alice.key";
+    String outcome = "policy outcome --outcome benign --from 2d --to 1d" + byAlice;
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .until(() -> run("status --config ./a.toml --json").out().contains("\"fresh\""));
+    run(outcome + " --with ./bob.key 198.51.100.0/24").succeeds();
+    run(outcome + " --with ./stolen.key 203.0.113.0/24").succeeds();
+
+    run("roster fetch ./next --config ./a.toml").succeeds();
+    run("roster policy ./next --remove stolen").succeeds();
+    sign("next");
+    // The mesh's time can trail this machine's clock, which has dated the removal.
+    long floorMillis =
+        PolicyKeys.of(RosterFile.read(folder.resolve("next")).roster()).floorMillis();
+    await().atMost(Duration.ofSeconds(30)).until(() -> meshMillis() >= floorMillis);
+    run("policy renew --except-signed-by stolen --with ./bob.key" + byAlice).succeeds();
+    run("roster publish ./next --drop-policy --config ./a.toml").succeeds();
+
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .untilAsserted(() ->
+            assertThat(run("policy outcomes --json --config ./a.toml").out())
+                .contains("198.51.100.0/24", "\"counts\":true")
+                .doesNotContain("203.0.113"));
   }
 
   @Test
@@ -427,6 +464,11 @@ class OperatorTest {
 
   private String id(String name) {
     return run("key show ./" + name + ".key").succeeds().out().strip();
+  }
+
+  private long meshMillis() {
+    JsonNode status = new JsonMapper().readTree(run("status --config ./a.toml --json").out());
+    return Instant.parse(status.required("mesh_time").asString()).toEpochMilli();
   }
 
   private long versionAt(String name) {

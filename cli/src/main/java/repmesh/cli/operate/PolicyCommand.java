@@ -206,11 +206,12 @@ public final class PolicyCommand {
     signing.needSeveralFor("renew the policy");
     PolicyDrafting drafting = signing.begin(node, null);
     var inForce = new TreeSet<>(node.getJson("/v1/policy").findValuesAsString("id"));
+    var isTrusted = drafting.signedByNoneOf(stolen == null ? List.of() : stolen);
     List<PolicyChange> renewals =
         Stream.concat(
-                drafting.outcomes().stream(),
+                drafting.outcomes(isTrusted).stream(),
                 drafting.held().stream()
-                    .filter(drafting.signedByNoneOf(stolen == null ? List.of() : stolen))
+                    .filter(isTrusted)
                     .map(SignedChange::change)
                     .filter(change -> !change.onCall() && inForce.contains(change.id().toString())))
             .map(drafting::renewal)

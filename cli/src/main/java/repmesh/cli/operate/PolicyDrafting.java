@@ -58,7 +58,7 @@ final class PolicyDrafting {
     held()
         .forEach(
             it -> newestMillis.merge(it.change().subject(), it.change().timeMillis(), Math::max));
-    outcomes()
+    outcomes(_ -> true)
         .forEach(it -> newestMillis.merge(it.kind() + it.subject(), it.timeMillis(), Math::max));
   }
 
@@ -174,9 +174,10 @@ final class PolicyDrafting {
   }
 
   /** Each outcome once, however often it has been renewed. */
-  Collection<PolicyChange> outcomes() {
+  Collection<PolicyChange> outcomes(Predicate<SignedChange> isWanted) {
     var outcomes = new TreeMap<LateOutcome, PolicyChange>();
     held.changes().stream()
+        .filter(isWanted)
         .map(SignedChange::change)
         .filter(it -> it.kind().equals(PolicyChange.OUTCOME) && it.untilMillis() > nowMillis)
         .forEach(it -> outcomes.put(it.outcome(), it));
