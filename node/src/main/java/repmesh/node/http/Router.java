@@ -33,12 +33,13 @@ public final class Router {
     String given = head.headers().get(HttpHeaderNames.AUTHORIZATION, "");
     // Many TAXII clients know no other way. Nowhere else, since a browser would repeat it by
     // itself.
-    if (given.regionMatches(true, 0, BASIC, 0, BASIC.length())
-        && head.uri().startsWith("/taxii2/")) {
+    boolean takesPassword = head.uri().startsWith("/taxii2/");
+    if (takesPassword && given.regionMatches(true, 0, BASIC, 0, BASIC.length())) {
       given = SCHEME + password(given.substring(BASIC.length()).strip());
     }
     if (!given.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
-      throw unauthorized("Send the node's token in the header 'Authorization: Bearer TOKEN'.");
+      throw unauthorized(
+          "Send the node's token in the header 'Authorization: Bearer TOKEN'.", takesPassword);
     }
     byte[] shown = given.substring(SCHEME.length()).strip().getBytes(UTF_8);
     if (isAmong(shown, tokens.full())) {
@@ -50,7 +51,8 @@ public final class Router {
     if (isAmong(shown, tokens.read())) {
       return Access.READ;
     }
-    throw unauthorized("The token is wrong. Use one from [api] in this node's config.");
+    throw unauthorized(
+        "The token is wrong. Use one from [api] in this node's config.", takesPassword);
   }
 
   /** Only a POST may have a body, and that of an open route is not kept. */
@@ -99,8 +101,10 @@ public final class Router {
     return tokens.stream().anyMatch(token -> MessageDigest.isEqual(shown, token.getBytes(UTF_8)));
   }
 
-  private static Problem unauthorized(String detail) {
-    return new Problem(401, detail).withHeader("WWW-Authenticate", "Bearer");
+  /** Some clients send a password only when the challenge asks for one. */
+  private static Problem unauthorized(String detail, boolean takesPassword) {
+    String challenge = takesPassword ? "Basic realm=\"repmesh\", Bearer" : "Bearer";
+    return new Problem(401, detail).withHeader("WWW-Authenticate", challenge);
   }
 
   private static String password(String credentials) {
@@ -108,7 +112,7 @@ public final class Router {
       String pair = new String(Base64.getDecoder().decode(credentials), UTF_8);
       return pair.substring(pair.indexOf(':') + 1);
     } catch (IllegalArgumentException _) {
-      throw unauthorized("The credentials are not in Base64.");
+      throw unauthorized("The credentials are not in Base64.", true);
     }
   }
 }

@@ -52,9 +52,11 @@ final class FeedRoutesTest {
       assertThat(client.read(event).findValuesAsString("to_ids")).containsExactly("true", "false");
       assertThat(reason(client)).startsWith("A quorum cleared it");
 
-      assertThat(withPassword(client, "/taxii2/", "read-token")).isEqualTo(200);
-      assertThat(withPassword(client, "/taxii2/", "wrong")).isEqualTo(401);
-      assertThat(withPassword(client, "/v1/status", "read-token")).isEqualTo(401);
+      assertThat(withPassword(client, "/taxii2/", "read-token").status()).isEqualTo(200);
+      assertThat(withPassword(client, "/taxii2/", "wrong").status()).isEqualTo(401);
+      assertThat(withPassword(client, "/v1/status", "read-token").status()).isEqualTo(401);
+      assertThat(withPassword(client, "/taxii2/", "").header("WWW-Authenticate"))
+          .isEqualTo("Basic realm=\"repmesh\", Bearer");
     }
   }
 
@@ -65,11 +67,9 @@ final class FeedRoutesTest {
         .asString();
   }
 
-  private static int withPassword(CheckedClient client, String path, String password) {
+  private static RawClient.Reply withPassword(CheckedClient client, String path, String password) {
     String basic =
         "Basic " + Base64.getEncoder().encodeToString(("siem:" + password).getBytes(UTF_8));
-    return client
-        .send(RawClient.head("GET", path).replace("Bearer " + RawClient.TOKEN, basic))
-        .status();
+    return client.send(RawClient.head("GET", path).replace("Bearer " + RawClient.TOKEN, basic));
   }
 }
