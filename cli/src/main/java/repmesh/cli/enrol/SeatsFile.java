@@ -2,9 +2,13 @@ package repmesh.cli.enrol;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.MalformedException;
+import repmesh.core.roster.Key;
 import repmesh.core.roster.Roster.Applicant;
 import repmesh.node.config.Address;
 import repmesh.node.config.ConfigException;
@@ -24,19 +28,30 @@ final class SeatsFile {
   }
 
   private static List<Applicant> parse(String csv) {
-    List<String[]> rows = rows(csv);
+    List<String[]> rows =
+        rows(csv).stream().filter(row -> !String.join("", row).isBlank()).toList();
+    List<String> header =
+        rows.stream()
+            .limit(1)
+            .flatMap(Stream::of)
+            .map(name -> name.toLowerCase(Locale.ROOT))
+            .toList();
     ByteReader.require(
-        !rows.isEmpty() && String.join(",", rows.getFirst()).equals(HEADER),
-        "the first line must be " + HEADER);
+        Stream.of(HEADER.split(",")).allMatch(name -> Collections.frequency(header, name) == 1),
+        "the first line must name each of these columns once, with commas between: " + HEADER);
     var seats = new ArrayList<Applicant>();
     for (String[] row : rows.subList(1, rows.size())) {
+      String name = row[row.length == header.size() ? header.indexOf("name") : 0];
       try {
-        ByteReader.require(row.length == 4, "a row has four columns: " + HEADER);
-        Address.parse(row[2]);
-        seats.add(new Applicant(KeyConverter.parse(row[3]), row[0], row[1], row[2]));
+        ByteReader.require(
+            row.length == header.size(), "a row has as many columns as the first line");
+        String address = row[header.indexOf("address")];
+        Address.parse(address);
+        Key key = KeyConverter.parse(row[header.indexOf("key")]);
+        seats.add(new Applicant(key, name, row[header.indexOf("site")], address));
       } catch (MalformedException e) {
         throw new ConfigException(
-            "seat %d (%s): %s".formatted(seats.size() + 1, row[0], e.getMessage()));
+            "seat %d (%s): %s".formatted(seats.size() + 1, name, e.getMessage()));
       }
     }
     return seats;
