@@ -69,7 +69,7 @@ public final class ArchiveCommand {
               names = "--roster",
               required = true,
               paramLabel = "FILE",
-              description = "The roster, against which every seal is checked.")
+              description = "The roster, against which every signature is checked.")
           Path rosterFile,
       @Option(names = "--invitation", paramLabel = "FILE", description = "If it is a guest.")
           @Nullable Path invitationFile,

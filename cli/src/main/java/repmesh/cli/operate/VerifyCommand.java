@@ -95,7 +95,7 @@ public final class VerifyCommand implements Callable<Integer> {
               .formatted(finding, remedy(proof, roster)));
     }
     var text = new StringJoiner(System.lineSeparator());
-    text.add("The proof is unaltered, and every seal in it is genuine.");
+    text.add("The proof is unaltered, and every signature in it is genuine.");
     text.add(finding + (shown.quorum() ? ", which is a quorum." : ", which is no quorum."));
     if (shown.uncounted() > 0) {
       text.add(
