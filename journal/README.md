@@ -116,6 +116,8 @@ The core was written three times, and "the third core" is today's. **Start with 
 - [The old bugs on the third core](old-bugs-on-the-third-core.md)
 - [The policy, tried by someone who did not write it](policy-as-a-user.md)
 - [The fleet's features, tried as a user](fleet-as-a-user.md)
+- [The installed package and its upgrades, tried as a user](package-as-a-user.md)
+- [Changing a rule from the protocol's page alone](reading-the-protocol.md)
 
 ## Detail that the manual leaves out
 
