@@ -65,7 +65,8 @@ Of 344 variants of the seats, roster, config, draft, proof, DROP lists, outcome 
 | | Accuse seven prefixes, against an early tier with a cap of 5 | Five were `early`, at that node alone |
 | one seat | Confirms 200 old verdicts of an honest seat as benign, or signs outcomes with one policy key | No weight moved; refused |
 | | Is dead and wiped when 60 outcomes come, with another node cut off | 0.042 after 9 s |
-| | Confirms its own lies, repeats one right verdict 2,000 times, and copies 2,400 confirmations | Still 0.042 |
+| | Confirms its own lies, repeats one right verdict 2,000 times, and copies 1,200 outcomes that a quorum has confirmed | Still 0.042 after 65 s |
+| | Copies 1,200 confirmations of one honest seat, and completes the quorum itself | **Not settled.** It had 0.042 after 13 s, but the 1,200 right verdicts above came next, so either may have restored its weight |
 | two policy keys | Call 200 honest verdicts benign | Both that seat and the liar had 1.00, with a warning, as in the first trial. The liar alone still caused no block or lift |
 
 ## Not tried
