@@ -26,6 +26,20 @@ class LiftsTest {
   }
 
   @Test
+  void aMinorityThatKeepsAccusingCannotHoldUpALift() {
+    var story = new Story(16, 9);
+    story.block(0, 4);
+    story.say(Kind.CLEAR, TARGET, 4, 8);
+
+    for (int step = 0; step < 60; step++) {
+      story.mesh.node(step % 3).post(null, Story.verdict(Kind.ATTACK, TARGET));
+      story.mesh.run(50);
+    }
+
+    story.always(1_000, node -> !Story.blocks(node));
+  }
+
+  @Test
   void theNewerQuorumWins() {
     var story = new Story(7, 2);
     story.say(Kind.CLEAR, TARGET, 0, 2);
