@@ -60,6 +60,11 @@ final class PullQueue {
     return wants.isEmpty() ? Long.MAX_VALUE : wants.element().afterMillis;
   }
 
+  /** Whether the partner has lately answered every pull. */
+  boolean isReliable(Patience patience) {
+    return failedMillis + Timing.PROMISE_MILLIS < patience.nowMillis();
+  }
+
   /** Whether the next item to pull is likely to be among the frames that wait. */
   boolean awaitsRelay() {
     return awaitsRelay;
@@ -76,7 +81,7 @@ final class PullQueue {
     window = holdings.logs().isBehind() ? LEAST_WINDOW : window;
     int room = open.isEmpty() ? window : 0;
     // A partner that has lately failed to serve is left until the others have.
-    boolean isReliable = failedMillis + Timing.PROMISE_MILLIS < nowMillis;
+    boolean isReliable = isReliable(patience);
     long expiredMillis = nowMillis - TIMEOUTS * patience.timeoutMillis();
     var pulled = new ArrayList<Want>();
     awaitsRelay = false;

@@ -124,8 +124,8 @@ final class Sweeps {
   /** Just often enough to keep a watermark of use, and seldom once it is too late for that. */
   private static long periodWhileBehind(long lagMillis) {
     return Math.clamp(
-        lagMillis * lagMillis / (Timing.SPREAD_MILLIS / 4),
-        Timing.SPREAD_MILLIS,
+        lagMillis * lagMillis / Timing.HEARTBEAT_MILLIS,
+        Timing.SPREAD_MILLIS / 2,
         Timing.PROMISE_MILLIS);
   }
 
@@ -133,10 +133,22 @@ final class Sweeps {
     long offered = countPartners(partner -> partner.offeredMillis() >= sweep.meshMillis);
     long swept = countPartners(partner -> partner.sweptMillis() >= sweep.meshMillis);
     int all = partners.all().size();
-    // A node that is behind gives up a few silent partners, but nothing that was offered.
-    boolean mayTimeOut =
-        patience.hasTimedOut(behindMillis) || (swept == offered && 2 * swept > all);
-    return offered > 0 && (swept == all || (mayTimeOut && patience.hasTimedOut(sweep.startMillis)));
+    // A node that is behind gives up a few partners, but no offer of one that serves.
+    long serving =
+        countPartners(partner ->
+            partner.offeredMillis() >= sweep.meshMillis
+                && partner.sweptMillis() < sweep.meshMillis
+                && partner.wanted().isReliable(patience));
+    boolean mostWillDo =
+        serving == 0
+            && 2 * swept > all
+            && (patience.hasTimedOut(sweep.startMillis)
+                || (holdings.logs().isBehind()
+                    && clock.nowMillis() - sweep.meshMillis >= Timing.SPREAD_MILLIS));
+    return offered > 0
+        && (swept == all
+            || mostWillDo
+            || patience.hasTimedOut(Math.max(sweep.startMillis, behindMillis)));
   }
 
   private long countPartners(Predicate<Partner> such) {

@@ -80,6 +80,28 @@ class SlowNodeTest {
   }
 
   @Test
+  void norIsItHeldUpByPartnersWhoOfferWhatTheyNeverServe() {
+    var mesh = GossipMesh.running(8, 1);
+    GossipNode late = mesh.node(0);
+    makeLate(mesh, late);
+    GossipMesh.Tamperer delays = mesh.tamperer;
+    mesh.tamperer =
+        (from, to, frame) ->
+            from == 1 && MessageType.of(frame) == MessageType.PULLED
+                ? null
+                : delays.apply(from, to, frame);
+    mesh.node(2).kill();
+
+    for (int i = 0; i < 30; i++) {
+      mesh.slip(3, 1, mesh.node(2).signer.next(mesh.nowMillis() + 1, 1));
+      mesh.write(500, _ -> true, ENTRIES);
+    }
+
+    assertThat(late.gossip().isBehind()).isTrue();
+    assertThat(late.sweepLagMillis()).isLessThan(Timing.PROMISE_MILLIS / 2);
+  }
+
+  @Test
   void aNodeThatIsKeptBehindStillPullsALogThatIsWithheld() {
     var mesh = GossipMesh.running(16, 1);
     GossipNode late = mesh.node(0);
