@@ -102,7 +102,10 @@ final class Relayer {
 
   void hear(int peer, Item item, ItemIntake.Source source) {
     boolean isNew = intake.take(peer, item, source);
-    holdings.logs().relayed(item.reporter(), item.signed().stampMillis());
+    // Or any peer could pose as a slow relay, for which a node that is behind would wait.
+    if (peer == item.reporter() || routes.isSeatOfOwnCell(peer)) {
+      holdings.logs().relayed(item.reporter(), item.signed().stampMillis());
+    }
     if (peer != item.reporter() || (peer == peers.self() && !routes.isOwnWitness())) {
       return;
     }

@@ -74,6 +74,11 @@ final class Routes {
     return cell;
   }
 
+  boolean isSeatOfOwnCell(int peer) {
+    Reporter known = directory.get().find(peer);
+    return known != null && known.isSeated() && directory.get().cells().cellOf(known) == ownCell();
+  }
+
   /** Whether no other seat will give this node's own items to its cell. */
   boolean isOwnWitness() {
     return witnessIn(directory.get().cells(), ownCell()) == peers.self();

@@ -6,12 +6,19 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.core.roster.Cells;
 import repmesh.mesh.host.Timing;
+import repmesh.mesh.log.Head;
+import repmesh.mesh.log.Heartbeat;
 import repmesh.mesh.log.Page;
+import repmesh.mesh.log.Sections;
+import repmesh.mesh.log.SignedHead;
 import repmesh.mesh.wire.MessageType;
+import repmesh.testing.KnownBug;
 
 class SlowNodeTest {
   private static final int SEATS = 40;
@@ -142,6 +149,68 @@ class SlowNodeTest {
 
     mesh.awaitHeard(Timing.SPREAD_MILLIS, _ -> true, pages);
     assertThat(flooded.gossip().isBehind()).isFalse();
+  }
+
+  /** The liar floods it, and relays unsigned heartbeats that are too old to be checked. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 60})
+  void forgedStampsKeepNoNodeFromPullingOverItsBridge(int bundles) {
+    var mesh = GossipMesh.running(SEATS, 1);
+    GossipNode flooded = mesh.node(0);
+    int bridge = flooded.gossip().witnesses().getLast();
+    int liar = bridge == 1 ? 2 : 1;
+    mesh.connect(
+        (one, other) -> Math.min(one, other) != 0 || one + other == bridge || one + other == liar);
+    mesh.tamperer = (from, to, frame) -> from == liar && to == 0 ? null : frame;
+    mesh.run(12_000);
+    flooded.isFlooded = true;
+    long stampMillis = mesh.nowMillis() - 1_500;
+    for (int step = 0; step < bundles; step++) {
+      long forgedMillis = stampMillis + step;
+      List<Item> forged =
+          IntStream.range(1, SEATS)
+              .mapToObj(seat ->
+                  new SignedHead(seat, forgedMillis, Head.NONE, Sections.NONE.hash(), new byte[64]))
+              .map(signed -> Item.of(new Heartbeat(signed, Sections.NONE)))
+              .toList();
+      mesh.schedule(500L * step, () -> mesh.inject(liar, 0, forged));
+    }
+    mesh.run(5_000);
+
+    List<Page> pages = mesh.write(500, seat -> seat != 0, ENTRIES);
+
+    mesh.awaitHeard(Timing.PROMISE_MILLIS, _ -> true, pages);
+  }
+
+  @Test
+  @KnownBug("slow-relay")
+  void liarsWhoFloodANodeAndRelayToItAtHalfSpeedHoldBackNoPage() {
+    var mesh = GossipMesh.running(2 * SEATS, 1);
+    GossipNode flooded = mesh.node(0);
+    Cells cells = flooded.membership().directory().cells();
+    List<Integer> liars =
+        cells
+            .members(cells.cellOf(flooded.membership().directory().get(0)))
+            .intStream()
+            .filter(seat -> seat != 0)
+            .limit(4)
+            .boxed()
+            .toList();
+    long fromMillis = mesh.nowMillis();
+    flooded.isFlooded = true;
+    mesh.tamperer =
+        (from, to, frame) -> {
+          if (to != 0 || !liars.contains(from) || MessageType.of(frame) != MessageType.RELAY) {
+            return frame;
+          }
+          flooded.receive(1_000 + mesh.nowMillis() - fromMillis, from, frame);
+          return null;
+        };
+    mesh.run(15_000);
+
+    List<Page> pages = mesh.write(500, seat -> seat != 0 && !liars.contains(seat), ENTRIES);
+
+    mesh.awaitHeard(Timing.PROMISE_MILLIS, _ -> true, pages);
   }
 
   /** Frames always wait, and the news is read a second after it came. */

@@ -47,6 +47,7 @@ public final class TestNode implements MeshCore.Listener, Clock, PeerLinks {
   private long clockErrorMillis;
   private long frozenMillis;
   private long reportedFrozenMillis;
+  private boolean isFlooded;
 
   TestNode(
       TestMesh mesh,
@@ -167,6 +168,11 @@ public final class TestNode implements MeshCore.Listener, Clock, PeerLinks {
     return OptionalLong.of(reportedFrozenMillis);
   }
 
+  /** Liars' frames always wait from now on, though everyone else's get their turn. */
+  public void flood() {
+    isFlooded = true;
+  }
+
   public void takeForEachSync(long millis) {
     syncMillis = millis;
   }
@@ -178,12 +184,12 @@ public final class TestNode implements MeshCore.Listener, Clock, PeerLinks {
   /** Queues a frame, and tells how long it waits to be read. */
   long queueFrame() {
     readUntilMillis = Math.max(readUntilMillis, mesh.nowMillis()) + frameMillis;
-    return backlogMillis();
+    return readUntilMillis - mesh.nowMillis();
   }
 
   @Override
   public long backlogMillis() {
-    return Math.max(0, readUntilMillis - mesh.nowMillis());
+    return Math.max(isFlooded ? 250 : 0, readUntilMillis - mesh.nowMillis());
   }
 
   public void stepClock(long millis) {

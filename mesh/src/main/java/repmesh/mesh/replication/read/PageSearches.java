@@ -247,7 +247,7 @@ final class PageSearches {
     }
 
     void tick() {
-      if (sources.isBehind()) {
+      if (!sources.hasReadAnswers()) {
         askedMillis = Math.min(clock.uptimeMillis(), askedMillis + Timing.TICK_MILLIS);
       } else if (clock.uptimeMillis() - askedMillis >= patienceMillis()) {
         ask(++hedges);

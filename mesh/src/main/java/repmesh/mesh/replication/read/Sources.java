@@ -47,6 +47,11 @@ final class Sources {
     return gossip.isBehind();
   }
 
+  /** Whether this tick counts toward a timeout. A flood can keep a node behind for good. */
+  boolean hasReadAnswers() {
+    return !gossip.isBehind() || gossip.mayAsk();
+  }
+
   IntList seats() {
     return IntArrayList.toList(membership.inForce().seats().stream().mapToInt(Reporter::number));
   }

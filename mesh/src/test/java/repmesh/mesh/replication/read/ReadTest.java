@@ -45,6 +45,29 @@ class ReadTest {
     }
   }
 
+  /** With fewer than W seats to hear, a flood makes a node take itself for behind. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBareMajorityIsReadPastSilentHolders(boolean isFlooded) {
+    TestMesh mesh = TestMesh.ready(16, 1);
+    write(mesh, 1, 1, 3);
+    mesh.run(FINAL_MILLIS);
+    mesh.filter((_, to, frame) -> to != 0 || MessageType.of(frame) != MessageType.PROOF);
+    mesh.node(0).data().wipe();
+    IntStream.range(9, 16).forEach(seat -> mesh.node(seat).kill());
+    if (isFlooded) {
+      mesh.node(0).flood();
+    }
+    mesh.run(5_000);
+    mesh.filter((from, _, frame) -> from > 3 || MessageType.of(frame) != MessageType.PROOF);
+
+    List<List<Reading>> answers =
+        IntStream.range(0, 8).mapToObj(_ -> mesh.node(0).read(1, 1, 3, false)).toList();
+    mesh.run(16_000);
+
+    assertThat(answers).containsOnly(List.of(entries(1, 3)));
+  }
+
   @Test
   void anySpanIsReadAcrossPagesBatchesAndTheFinalHead() {
     TestMesh mesh = TestMesh.ready(5, 2);
