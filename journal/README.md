@@ -113,6 +113,7 @@ The core was written three times, and "the third core" is today's. **Start with 
 - [The third black-box check of the third core](third-core-third-check.md)
 - [Stolen keys and lost folders, on the third core](third-core-stolen-keys.md)
 - [Sweeping the third core](third-core-sweeps.md)
+- [A review of the last rules](review-of-the-last-rules.md)
 - [The old bugs on the third core](old-bugs-on-the-third-core.md)
 - [The policy, tried by someone who did not write it](policy-as-a-user.md)
 - [The fleet's features, tried as a user](fleet-as-a-user.md)

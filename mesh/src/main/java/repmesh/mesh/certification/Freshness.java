@@ -34,6 +34,7 @@ public final class Freshness {
   private long minorityMillis = NEVER;
   private long watermarkMillis = NEVER;
   private long meshWatermarkMillis = NEVER;
+  private boolean lacksHistory;
 
   Freshness(SeatVotes votes, Gossip gossip, Membership membership, MeshClock clock) {
     this.votes = votes;
@@ -66,6 +67,11 @@ public final class Freshness {
   /** This node has heartbeats of most seats that are as new as this. */
   public long heardMostMillis() {
     return Math.max(heardMillis, heardMostMillis);
+  }
+
+  /** Whether an honest seat in reach holds far newer claims, which may have other weights. */
+  public boolean lacksHistory() {
+    return lacksHistory;
   }
 
   /** Whether its own watermark helps to keep the others fresh. */
@@ -142,6 +148,7 @@ public final class Freshness {
     if (heardMillis > aloneMillis) {
       meshWatermarkMillis = Math.max(meshWatermarkMillis, reachedByWide(votes::watermarkMillis));
     }
+    lacksHistory = !isFresh() && honestLeadMillis() > Timing.PROMISE_MILLIS;
   }
 
   /**
@@ -159,6 +166,14 @@ public final class Freshness {
     touchMillis = NEVER;
     watermarkMillis = NEVER;
     meshWatermarkMillis = NEVER;
+  }
+
+  private long honestLeadMillis() {
+    Roster roster = membership.inForce();
+    return Quorums.reachedBy(
+        roster.liarsAtMost() + 1,
+        roster,
+        seat -> isRecent(votes.stampMillis(seat)) ? votes.leadMillis(seat) : 0);
   }
 
   private boolean isRecent(long millis) {

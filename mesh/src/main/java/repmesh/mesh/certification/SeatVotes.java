@@ -120,6 +120,16 @@ final class SeatVotes {
     return seat == null ? NEVER : seat.aheadSinceMillis;
   }
 
+  /** By how much the newest claim that the seat names is newer than all in the history. */
+  long leadMillis(int reporter) {
+    Seat seat = pending.get(reporter);
+    long namedMillis = NEVER;
+    for (ClaimRef ref : seat == null ? List.<ClaimRef>of() : seat.newest.vote.named()) {
+      namedMillis = Math.max(namedMillis, ref.id().turnMillis());
+    }
+    return namedMillis - history.newestTurnMillis();
+  }
+
   /** What the seat named when it was ahead, and has named again since. */
   List<ClaimRef> stillNamedBy(int reporter) {
     Seat seat = seats.get(reporter);

@@ -142,7 +142,8 @@ final class PooledBlocks {
     Shown shown =
         before != null ? before : new Shown(prefix, ownMillis, own.foundMillis(), Basis.FOUND);
     Basis basis = shown.isLocal() && isOverdue(shown, nowMillis) ? Basis.OVERDUE : shown.basis;
-    if (basis == Basis.OVERDUE) {
+    // One that was never fresh may lack any debt or fork, however old.
+    if (basis == Basis.OVERDUE && certification.freshness().meshWatermarkMillis() != NEVER) {
       certification.attacks().announced(prefix);
     }
     return new Shown(prefix, ownMillis, shown.sinceMillis, basis);
@@ -160,8 +161,8 @@ final class PooledBlocks {
   private boolean isOverdue(@Nullable Shown shown, long nowMillis) {
     return shown != null
         && (certification.isDueSinceTheUpgrade(shown.prefix)
-            || isFromBeforeTheStart(shown, nowMillis)
-            || hasWaited(shown, nowMillis));
+            || (!certification.freshness().lacksHistory()
+                && (isFromBeforeTheStart(shown, nowMillis) || hasWaited(shown, nowMillis))));
   }
 
   /** What a node finds as it starts has been in its reach all the while that it was syncing. */

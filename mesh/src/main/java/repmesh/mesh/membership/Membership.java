@@ -53,6 +53,9 @@ public final class Membership {
   private boolean isTimeKnown;
   private View told;
 
+  /** Retired keys and guests are left out, or their forks could pass for those of seats. */
+  private int listedForkers;
+
   /**
    * @param isReadyFor whether this node holds the mesh's history, so that the roster may count on
    *     it
@@ -85,6 +88,7 @@ public final class Membership {
     saved.records().filter(saved::accuses).forEach(record -> forkers.set(record.number()));
     exchange = new MembershipExchange(peers, saved, terms, machine.random());
     told = view();
+    listedForkers = countListedForkers();
     peers.on(MessageType.MEMBERSHIP_UPDATE, Update::read, this::take);
   }
 
@@ -136,11 +140,15 @@ public final class Membership {
     return terms.waitsFor(nowMillis());
   }
 
-  /** Whether this node knows which roster is in force, and the signer of no newer one. */
+  /**
+   * Whether this node knows which roster is in force, and the signer of no newer one, nor of more
+   * forks.
+   */
   public boolean holdsRosterOf(Heartbeat heartbeat) {
     var theirs = MembershipSection.of(heartbeat);
     return terms.proof() != null
         && theirs.due().version() <= newest().roster().version()
+        && theirs.forkers() <= listedForkers
         && !theirs.inForce().isAfter(terms.proven());
   }
 
@@ -197,7 +205,7 @@ public final class Membership {
   }
 
   public byte[] section() {
-    return ByteWriter.encode(terms.section()::write);
+    return ByteWriter.encode(terms.section(listedForkers)::write);
   }
 
   public void linkUp(int peer) {
@@ -354,12 +362,17 @@ public final class Membership {
     }
   }
 
+  private int countListedForkers() {
+    return (int) newest().roster().listed().stream().filter(it -> hasForked(it.number())).count();
+  }
+
   private View view() {
     return new View(terms.proven(), terms.counting().seatsMade(), outgoing() != null);
   }
 
   private void tell() {
     told = view();
+    listedForkers = countListedForkers();
     exchange.changed();
     changed.run();
   }

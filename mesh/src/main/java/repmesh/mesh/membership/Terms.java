@@ -135,8 +135,8 @@ final class Terms {
     return millis - changedMillis < Timing.SPREAD_MILLIS;
   }
 
-  MembershipSection section() {
-    return new MembershipSection(proven(), due.term, own);
+  MembershipSection section(int forkers) {
+    return new MembershipSection(proven(), due.term, own, forkers);
   }
 
   void heard(Heartbeat heartbeat) {

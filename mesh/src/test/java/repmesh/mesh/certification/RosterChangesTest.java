@@ -19,6 +19,7 @@ import repmesh.core.roster.Roster;
 import repmesh.mesh.testing.TestMesh;
 import repmesh.mesh.testing.TestNode;
 import repmesh.mesh.wire.MessageType;
+import repmesh.testing.KnownBug;
 
 class RosterChangesTest {
   /** CA4-rest, W6-wiped, and a certified block whose signers and accusers all leave. */
@@ -218,6 +219,22 @@ class RosterChangesTest {
   void aBlockOfABareMajorityStaysWhenItsAccuserIsRetired(int lifeMillis) {
     var story = new Story(11, 9, new Rules(0.21, lifeMillis, 600_000));
     IntStream.range(6, 11).forEach(seat -> story.mesh.node(seat).kill());
+    blockAndRetireAnAccuser(story);
+  }
+
+  @Test
+  @KnownBug("never-fresh")
+  void soDoesOneOfABareMajorityThatHasRestarted() {
+    var story = new Story(11, 9);
+    IntStream.range(6, 11).forEach(seat -> story.mesh.node(seat).kill());
+    for (int seat = 0; seat < 6; seat++) {
+      story.mesh.node(seat).kill();
+      story.mesh.node(seat).start();
+    }
+    blockAndRetireAnAccuser(story);
+  }
+
+  private static void blockAndRetireAnAccuser(Story story) {
     story.mesh.run(15_000);
     story.say(Kind.ATTACK, TARGET, 3, 6);
     story.await(Story::blocks);

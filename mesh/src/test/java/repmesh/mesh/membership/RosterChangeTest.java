@@ -207,7 +207,10 @@ class RosterChangeTest {
     for (TestNode node : mesh.nodes()) {
       var said =
           new MembershipSection(
-              wasHeldBack || node.number() < 2 ? terms.proven() : next.term(), next.term(), null);
+              wasHeldBack || node.number() < 2 ? terms.proven() : next.term(),
+              next.term(),
+              null,
+              0);
       terms.heard(
           Heartbeat.sign(
               node.signatures(),
