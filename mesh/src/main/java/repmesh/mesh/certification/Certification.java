@@ -104,7 +104,7 @@ public final class Certification {
     history = new CertifiedHistory(rules, this::onCertified);
     var votes = new SeatVotes(history, membership::holdsRosterOf);
     replica = new HistoryReplica(machine, peers, signatures, membership, clock, history, votes);
-    freshness = new Freshness(votes, gossip, membership, clock);
+    freshness = new Freshness(peers, votes, gossip, membership, clock);
     tallies = new Tallies(rules, evidence, first, freshness, certified);
 
     inherited = new InheritedFindings(rules, certified, history, clock, salt, listener::changed);

@@ -5,6 +5,7 @@ import static repmesh.mesh.host.Timing.NEVER;
 import java.util.function.IntToLongFunction;
 import repmesh.core.roster.Roster;
 import repmesh.mesh.gossip.Gossip;
+import repmesh.mesh.host.Peers;
 import repmesh.mesh.host.Timing;
 import repmesh.mesh.membership.Membership;
 import repmesh.mesh.membership.Quorums;
@@ -15,6 +16,7 @@ public final class Freshness {
   /** An answer takes a moment to reach its client. */
   public static final long FRESH_MILLIS = Timing.PROMISE_MILLIS - 500;
 
+  private final Peers peers;
   private final SeatVotes votes;
   private final Gossip gossip;
   private final Membership membership;
@@ -36,7 +38,8 @@ public final class Freshness {
   private long meshWatermarkMillis = NEVER;
   private boolean lacksHistory;
 
-  Freshness(SeatVotes votes, Gossip gossip, Membership membership, MeshClock clock) {
+  Freshness(Peers peers, SeatVotes votes, Gossip gossip, Membership membership, MeshClock clock) {
+    this.peers = peers;
     this.votes = votes;
     this.gossip = gossip;
     this.membership = membership;
@@ -59,7 +62,7 @@ public final class Freshness {
     return !isWhole() || clock.nowMillis() - sweptMillis >= FRESH_MILLIS;
   }
 
-  /** The last moment at which it had not heard most seats for 10 s. */
+  /** The last moment at which it had not heard most seats for 10 s, and had no links to them. */
   public long minorityMillis() {
     return minorityMillis;
   }
@@ -126,7 +129,7 @@ public final class Freshness {
   }
 
   void review(long claimsSweptMillis) {
-    if (!isRecent(heardMostMillis())) {
+    if (!isRecent(heardMostMillis()) && !isLinkedToMost()) {
       minorityMillis = clock.nowMillis();
     }
     if (!isRecent(touchMillis)) {
@@ -183,5 +186,14 @@ public final class Freshness {
   private long reachedByWide(IntToLongFunction figure) {
     Roster roster = membership.inForce();
     return Math.min(clock.nowMillis(), Quorums.reachedBy(Quorums.wide(roster), roster, figure));
+  }
+
+  /** Seats that wait for the time sign nothing, but they do pass on rosters. */
+  private boolean isLinkedToMost() {
+    Roster roster = membership.inForce();
+    return roster.seats().stream()
+            .filter(seat -> seat.number() == peers.self() || peers.isUp(seat.number()))
+            .count()
+        >= Quorums.majority(roster);
   }
 }

@@ -183,7 +183,8 @@ final class PooledBlocks {
         certification.freshness().isFresh() ? PATIENCE_MILLIS : 2 * Timing.SPREAD_MILLIS;
     return nowMillis - Math.max(shown.sinceMillis, certification.freshness().minorityMillis())
             >= patienceMillis
-        && certification.freshness().heardMostMillis() > shown.sinceMillis;
+        && certification.freshness().heardMostMillis()
+            > Math.max(shown.sinceMillis, nowMillis - Timing.PROMISE_MILLIS);
   }
 
   private static void note(Set<Prefix> prefixes, Prefix prefix, boolean isMember) {

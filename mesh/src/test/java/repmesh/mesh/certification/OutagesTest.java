@@ -120,4 +120,19 @@ class OutagesTest {
 
     assertThat(story.await(Story::blocks)).isLessThan(Timing.SPREAD_MILLIS);
   }
+
+  @Test
+  void aRunningNodeShowsABlockAsSoonAsTheStartingSeatsOfABareMajorityDo() {
+    var story = new Story(11, 1);
+    IntStream.range(6, 11).forEach(seat -> story.mesh.node(seat).kill());
+    story.mesh.run(15_000);
+    story.say(Kind.ATTACK, Story.TARGET, 0, 3);
+    IntStream.range(2, 6).forEach(seat -> story.mesh.node(seat).kill());
+    story.mesh.run(15_000);
+
+    IntStream.range(2, 6).forEach(seat -> story.mesh.node(seat).start());
+    story.mesh.run(Timing.SPREAD_MILLIS);
+
+    story.await(Story::blocks);
+  }
 }
