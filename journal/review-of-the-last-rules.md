@@ -31,7 +31,7 @@ Taking the rule out was the other option. It would let one liar lift a bare majo
 
 ## Open
 
-- **never-fresh** is the price of the first cure. A node that has not been fresh cannot tell a change of weights that is news from one that it had lost.
+- **never-fresh** is the price of the first cure. A node that has not been fresh cannot tell a change of weights that is news from one that it had lost. It was then cured: such a node also stands by if its history at the start reached the certified time beside its key. A key that has never held a certificate still does not.
 - **slow-relay.** Four liars of 80 seats, all in one node's cell, flood it and relay at half speed. It takes their delay for its own, and does not pull: a page is overdue only if it trails W heartbeats, and the liars set those.
   The same attack failed at 40 seats, where cells are smaller. A node would have to tell its own lateness by something that its cell cannot delay.
 

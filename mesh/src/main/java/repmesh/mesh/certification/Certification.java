@@ -64,6 +64,7 @@ public final class Certification {
   private final OwnFindings findings;
   private final Endorsements endorsements;
   private final Turns turns;
+  private final boolean startedIntact;
   private final Alerts alerts = new Alerts();
   private long weighedVersion = -1;
 
@@ -131,8 +132,17 @@ public final class Certification {
     if (replica.load(signatures)) {
       startOver();
     }
+    startedIntact =
+        clock.savedMillis() != NEVER
+            && clock.savedMillis() - history.newestTurnMillis()
+                <= HistoryReplica.MOST_UNSAVED_MILLIS;
     clock.atLeast(history.newestTurnMillis());
     weigh();
+  }
+
+  /** A node with a wiped or old disk may lack any debt or fork, however old, until it is fresh. */
+  public boolean mayHaveForgotten() {
+    return !startedIntact && freshness.meshWatermarkMillis() == NEVER;
   }
 
   public QuorumTimes certified(Prefix prefix) {

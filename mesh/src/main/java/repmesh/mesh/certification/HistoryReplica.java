@@ -17,6 +17,8 @@ import repmesh.mesh.time.MeshClock;
 
 /** This node's copy of the certified history: counted from votes, fetched, served and saved. */
 final class HistoryReplica {
+  static final long MOST_UNSAVED_MILLIS = Timing.PROMISE_MILLIS / 2;
+
   /** A start counts by the roster in force, so the same tips need other signers after a change. */
   private record Saved(List<ClaimRef> tips, List<Reporter> seats, List<BitSet> certifiedByThose) {}
 
@@ -151,8 +153,7 @@ final class HistoryReplica {
     }
     // A certificate grows with the mesh, and so do the odds that another node has just saved it.
     long seats = membership.inForce().seatCount();
-    saveDueUptimeMillis =
-        clock.uptimeMillis() + Math.min(seats * seats / 4, Timing.PROMISE_MILLIS / 2);
+    saveDueUptimeMillis = clock.uptimeMillis() + Math.min(seats * seats / 4, MOST_UNSAVED_MILLIS);
     saved = next;
     log.saveCertificates(
         next.tips.stream().map(tip -> ballots.certificateOf(tip.id())).toList(),

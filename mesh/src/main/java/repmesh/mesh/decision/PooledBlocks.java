@@ -142,8 +142,7 @@ final class PooledBlocks {
     Shown shown =
         before != null ? before : new Shown(prefix, ownMillis, own.foundMillis(), Basis.FOUND);
     Basis basis = shown.isLocal() && isOverdue(shown, nowMillis) ? Basis.OVERDUE : shown.basis;
-    // One that was never fresh may lack any debt or fork, however old.
-    if (basis == Basis.OVERDUE && certification.freshness().meshWatermarkMillis() != NEVER) {
+    if (basis == Basis.OVERDUE && !certification.mayHaveForgotten()) {
       certification.attacks().announced(prefix);
     }
     return new Shown(prefix, ownMillis, shown.sinceMillis, basis);

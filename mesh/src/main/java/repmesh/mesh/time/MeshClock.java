@@ -124,6 +124,11 @@ public final class MeshClock {
     }
   }
 
+  /** The newest certificate's time that is kept beside the key, or NEVER. */
+  public long savedMillis() {
+    return savedMillis;
+  }
+
   /** How far the machine's clock is from the mesh's. */
   public long errorMillis() {
     return clock.wallMillis() - nowMillis();

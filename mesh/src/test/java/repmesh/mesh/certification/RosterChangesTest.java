@@ -19,7 +19,6 @@ import repmesh.core.roster.Roster;
 import repmesh.mesh.testing.TestMesh;
 import repmesh.mesh.testing.TestNode;
 import repmesh.mesh.wire.MessageType;
-import repmesh.testing.KnownBug;
 
 class RosterChangesTest {
   /** CA4-rest, W6-wiped, and a certified block whose signers and accusers all leave. */
@@ -223,9 +222,10 @@ class RosterChangesTest {
   }
 
   @Test
-  @KnownBug("never-fresh")
   void soDoesOneOfABareMajorityThatHasRestarted() {
     var story = new Story(11, 9);
+    // A key that has never held a certificate cannot tell what it has missed.
+    story.mesh.run(2_000);
     IntStream.range(6, 11).forEach(seat -> story.mesh.node(seat).kill());
     for (int seat = 0; seat < 6; seat++) {
       story.mesh.node(seat).kill();

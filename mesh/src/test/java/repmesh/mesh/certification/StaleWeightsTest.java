@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.mesh.certification.Story.TARGET;
 
 import java.util.EnumSet;
+import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -42,6 +43,30 @@ class StaleWeightsTest {
     sinkTheLiars();
     story.mesh.cut(seat -> seat >= 5);
     wipeFrom(5);
+    story.mesh.run(30_000);
+    story.say(Kind.ATTACK, TARGET, 8, 11);
+    story.mesh.run(15_000);
+    assertThat(Story.blocks(story.mesh.node(5))).as("the island cannot know").isTrue();
+
+    story.mesh.heal();
+    story.mesh.run(20_000);
+
+    story.always(1_000, node -> Story.isFresh(node) && !Story.blocks(node));
+  }
+
+  @Test
+  void norDoesOneWhoseDisksAreFromBeforeTheFall() {
+    story.mesh.run(1_000);
+    List<TestNode> island = story.mesh.nodes().subList(5, 11);
+    var backups = island.stream().map(node -> node.data().backup()).toList().iterator();
+    story.mesh.run(30_000);
+    sinkTheLiars();
+    story.mesh.cut(seat -> seat >= 5);
+    for (TestNode node : island) {
+      node.kill();
+      node.data().restore(backups.next());
+      node.start();
+    }
     story.mesh.run(30_000);
     story.say(Kind.ATTACK, TARGET, 8, 11);
     story.mesh.run(15_000);
