@@ -51,7 +51,7 @@ class HashTablesTest {
           mesh.certification.Ballots mesh.host.Diagnostics mesh.replication.Acknowledgements
           node.Node node.api.EventStreams node.api.Exposition node.api.MetricsRoute
           node.api.StaticRoutes node.enforce.device.Nftables node.http.Json node.http.Problem
-          node.http.Server node.logbook.Logbook node.net.Lobby
+          node.http.Server node.logbook.Logbook node.net.PendingHandshakes
           node.net.Switchboard sensor.read.JsonFields
           """,
           "its keys are from the roster, or are numbers of reporters that the directory knows",

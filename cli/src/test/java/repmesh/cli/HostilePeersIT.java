@@ -11,9 +11,9 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import repmesh.lab.adversary.Trick;
 import repmesh.lab.cluster.Api;
 import repmesh.lab.cluster.Layout;
-import repmesh.lab.hostile.Trick;
 
 /** The simulator plays every trick. This shows that they are as real, and as futile, on sockets. */
 class HostilePeersIT {

@@ -21,8 +21,8 @@ import repmesh.core.roster.Directory;
 import repmesh.core.roster.RefusedException;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Verifier;
-import repmesh.node.api.Api;
 import repmesh.node.api.Events;
+import repmesh.node.api.HttpApi;
 import repmesh.node.config.Config;
 import repmesh.node.config.SideStorage;
 import repmesh.node.crypto.Ed25519;
@@ -53,7 +53,7 @@ public final class Node implements AutoCloseable {
   private final Deque<Runnable> sideRecords = new ArrayDeque<>();
 
   private final Network network;
-  private final Api api;
+  private final HttpApi api;
 
   private Node(Config config, Tap tap) throws IOException {
     stops.push(thread::close);
@@ -104,7 +104,7 @@ public final class Node implements AutoCloseable {
           new SensorTable(config.dataDir().resolve("sensors"), () -> System.nanoTime() / 1_000_000);
       stops.push(sensors::close);
       var backing =
-          new Api.Backing(
+          new HttpApi.Backing(
               thread,
               core,
               events,
@@ -113,7 +113,7 @@ public final class Node implements AutoCloseable {
               enforcement,
               sensors,
               history);
-      api = Api.start(Api.Settings.of(effective), backing);
+      api = HttpApi.start(HttpApi.Settings.of(effective), backing);
       stops.push(() -> save(core, disk));
       stops.push(api::close);
       LOG.info(

@@ -16,7 +16,7 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 import repmesh.lab.arena.Arena;
 import repmesh.lab.arena.Study;
-import repmesh.lab.arena.Table;
+import repmesh.lab.arena.StudyTable;
 import tools.jackson.databind.json.JsonMapper;
 
 @Command(
@@ -77,7 +77,7 @@ public final class ArenaCommand implements Callable<Integer> {
     summary.put("seeds", seeds);
     out.printf("%d seats, %s%n%n", nodes, seeds == 1 ? "seed 1" : "seeds 1 to " + seeds);
     for (Study study : studies == null ? Study.USUAL : studies) {
-      Table table = study.run(arena);
+      StudyTable table = study.run(arena);
       out.println(table);
       summary.put(study.toString(), table.records());
       broken.addAll(table.broken());

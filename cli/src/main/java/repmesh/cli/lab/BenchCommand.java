@@ -13,6 +13,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import repmesh.lab.adversary.Trick;
 import repmesh.lab.bench.Bench;
 import repmesh.lab.bench.GrowthPlot;
 import repmesh.lab.bench.HostPlan;
@@ -21,8 +22,7 @@ import repmesh.lab.bench.Merge;
 import repmesh.lab.bench.RigBench;
 import repmesh.lab.cluster.Cluster;
 import repmesh.lab.cluster.Member;
-import repmesh.lab.hostile.Trick;
-import repmesh.lab.traffic.Scenario;
+import repmesh.lab.traffic.BenchScenario;
 
 /** {@code repmesh bench}: the time to block everywhere, with every answer checked. */
 @Command(
@@ -61,7 +61,7 @@ public final class BenchCommand {
     @Option(names = "--console", description = "Keep a console's requests going to one node.")
     private boolean console;
 
-    int of(Scenario scenario) throws IOException, InterruptedException {
+    int of(BenchScenario scenario) throws IOException, InterruptedException {
       return report.show(
           Bench.run(traffic.workload(scenario), tricks, jvmFlags, console, System.err::println));
     }
@@ -105,40 +105,40 @@ public final class BenchCommand {
 
   @Command(description = "Everyday traffic, with attacks and liars.")
   int steady(@Mixin Run run) throws IOException, InterruptedException {
-    return run.of(Scenario.STEADY);
+    return run.of(BenchScenario.STEADY);
   }
 
   @Command(description = "The same, with a minute of new prefixes that few sensors see.")
   int burst(@Mixin Run run) throws IOException, InterruptedException {
-    return run.of(Scenario.BURST);
+    return run.of(BenchScenario.BURST);
   }
 
   @Command(name = "all-cross", description = "A burst in which every prefix reaches the threshold.")
   int allCross(@Mixin Run run) throws IOException, InterruptedException {
-    return run.of(Scenario.ALL_CROSS);
+    return run.of(BenchScenario.ALL_CROSS);
   }
 
   @Command(name = "crash-at-peak", description = "A burst in which a whole site dies and returns.")
   int crashAtPeak(@Mixin Run run) throws IOException, InterruptedException {
-    return run.of(Scenario.CRASH_AT_PEAK);
+    return run.of(BenchScenario.CRASH_AT_PEAK);
   }
 
   @Command(name = "hot-prefix", description = "Two thirds of all verdicts accuse one prefix.")
   int hotPrefix(@Mixin Run run) throws IOException, InterruptedException {
-    return run.of(Scenario.HOT_PREFIX);
+    return run.of(BenchScenario.HOT_PREFIX);
   }
 
   @Command(
       description = "A burst in which a site loses power; then a cut of 30%%, and wiped disks.")
   int outages(@Mixin Run run) throws IOException, InterruptedException {
-    return run.of(Scenario.OUTAGES);
+    return run.of(BenchScenario.OUTAGES);
   }
 
   @Command(
       name = "outages-and-restart",
       description = "The same, and then a restart of every node.")
   int outagesAndRestart(@Mixin Run run) throws IOException, InterruptedException {
-    return run.of(Scenario.OUTAGES_AND_RESTART);
+    return run.of(BenchScenario.OUTAGES_AND_RESTART);
   }
 
   @Command(description = "One real node among simulated peers, at the full rate of --nodes.")
@@ -163,7 +163,7 @@ public final class BenchCommand {
               paramLabel = "SCENARIO",
               converter = WorkloadOptions.ScenarioConverter.class,
               description = "What the hosts will play.")
-          Scenario scenario,
+          BenchScenario scenario,
       @Mixin WorkloadOptions traffic,
       @Option(
               names = "--cluster",
@@ -208,7 +208,7 @@ public final class BenchCommand {
               paramLabel = "SCENARIO",
               converter = WorkloadOptions.ScenarioConverter.class,
               description = "The same on every host, like the options that choose the traffic.")
-          Scenario scenario,
+          BenchScenario scenario,
       @Mixin WorkloadOptions traffic,
       @Mixin Share share)
       throws IOException, InterruptedException {

@@ -10,7 +10,7 @@ import repmesh.lab.bench.CentralBench;
 import repmesh.lab.central.Central;
 import repmesh.lab.central.CrowdSec;
 import repmesh.lab.central.NatsBroker;
-import repmesh.lab.traffic.Scenario;
+import repmesh.lab.traffic.BenchScenario;
 import repmesh.lab.traffic.Workload;
 
 /** {@code repmesh bench central}: what one would run instead, under the same load and judge. */
@@ -29,7 +29,7 @@ final class CentralCommand {
     private Path root = Path.of("/");
 
     Workload workload() {
-      return traffic.workload(Scenario.STEADY);
+      return traffic.workload(BenchScenario.STEADY);
     }
   }
 

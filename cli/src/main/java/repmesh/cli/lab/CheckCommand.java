@@ -14,6 +14,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
+import repmesh.lab.adversary.Trick;
 import repmesh.lab.check.Check;
 import repmesh.lab.check.CheckSpec;
 import repmesh.lab.check.drive.FaultProfile;
@@ -22,7 +23,6 @@ import repmesh.lab.check.judge.CheckFindings;
 import repmesh.lab.check.judge.HistoryJudge;
 import repmesh.lab.cluster.Cluster;
 import repmesh.lab.cluster.Folder;
-import repmesh.lab.hostile.Trick;
 
 /** {@code repmesh check}: the promises, tested from outside. */
 @Command(

@@ -11,7 +11,7 @@ import picocli.CommandLine.Spec;
 import repmesh.lab.bench.RigPlan;
 import repmesh.lab.bench.Throttle;
 import repmesh.lab.rig.Collusion;
-import repmesh.lab.traffic.Scenario;
+import repmesh.lab.traffic.BenchScenario;
 
 /** The options that only {@code bench rig} has. */
 @Command
@@ -25,7 +25,7 @@ final class RigOptions {
       converter = WorkloadOptions.ScenarioConverter.class,
       description =
           "steady, burst, all-cross, hot-prefix, or crash-at-peak, in which a simulated site dies.")
-  private Scenario scenario = Scenario.BURST;
+  private BenchScenario scenario = BenchScenario.BURST;
 
   // This and --keep-warm show the worst that liars can make a node hold: 1,416 MiB with --flood
   // 1000 and both on. Off, since they are not the benchmark's traffic. Use them after changing how

@@ -12,13 +12,13 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
-import repmesh.lab.sim.Result;
 import repmesh.lab.sim.Scenario;
+import repmesh.lab.sim.SeedResult;
 import repmesh.lab.sim.Seeds;
 import repmesh.lab.sim.Simulation;
 import repmesh.lab.sim.Summary;
 import repmesh.lab.sim.Watchdog;
-import repmesh.lab.sim.world.Trace;
+import repmesh.lab.sim.world.EventLog;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -83,9 +83,9 @@ public final class SimulateCommand implements Callable<Integer> {
         new Simulation(
             scenario,
             nodes == null ? OptionalInt.empty() : OptionalInt.of(nodes),
-            detail == null ? Trace.NONE : new Trace(out::println, detail == Detail.MESSAGES),
+            detail == null ? EventLog.NONE : new EventLog(out::println, detail == Detail.MESSAGES),
             new Watchdog(Duration.ofSeconds(cpuSeconds)));
-    List<Result> results;
+    List<SeedResult> results;
     if (seeds.count() == 1) {
       results = List.of(simulation.run(seeds.first()));
       out.println(results.getFirst().describe());

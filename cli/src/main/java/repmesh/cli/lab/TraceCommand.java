@@ -8,8 +8,8 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import repmesh.lab.traffic.BenchScenario;
 import repmesh.lab.traffic.Generator;
-import repmesh.lab.traffic.Scenario;
 import repmesh.lab.traffic.TraceWriter;
 
 /** {@code repmesh trace}: a benchmark's traffic as files. */
@@ -20,7 +20,7 @@ public final class TraceCommand implements Callable<Integer> {
       paramLabel = "SCENARIO",
       converter = WorkloadOptions.ScenarioConverter.class,
       description = "steady, burst, all-cross, crash-at-peak or hot-prefix.")
-  private Scenario scenario;
+  private BenchScenario scenario;
 
   @Parameters(index = "1", paramLabel = "DIR", description = "A folder that holds no trace yet.")
   private Path folder;

@@ -8,17 +8,17 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 import picocli.CommandLine.TypeConversionException;
-import repmesh.lab.traffic.Scenario;
+import repmesh.lab.traffic.BenchScenario;
 import repmesh.lab.traffic.Workload;
 
 /** The options that choose generated traffic. */
 @Command(showDefaultValues = true)
 final class WorkloadOptions {
   /** Reads a scenario as the command line spells it. */
-  static final class ScenarioConverter implements ITypeConverter<Scenario> {
+  static final class ScenarioConverter implements ITypeConverter<BenchScenario> {
     @Override
-    public Scenario convert(String word) {
-      for (Scenario scenario : Scenario.values()) {
+    public BenchScenario convert(String word) {
+      for (BenchScenario scenario : BenchScenario.values()) {
         if (scenario.word().equals(word)) {
           return scenario;
         }
@@ -67,16 +67,16 @@ final class WorkloadOptions {
       description = "New prefixes in the burst. Default: to suit the mesh.")
   private @Nullable Integer burstPrefixes;
 
-  Workload workload(Scenario scenario) {
+  Workload workload(BenchScenario scenario) {
     return workload(scenario, Workload.defaultSybils(nodes, liarShare));
   }
 
   /** With no sybils unless they are asked for. */
-  Workload workloadOfSeats(Scenario scenario) {
+  Workload workloadOfSeats(BenchScenario scenario) {
     return workload(scenario, 0);
   }
 
-  private Workload workload(Scenario scenario, int defaultSybils) {
+  private Workload workload(BenchScenario scenario, int defaultSybils) {
     try {
       return new Workload(
           scenario,

@@ -11,7 +11,6 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Prefix;
 import repmesh.core.roster.Reporter;
-import repmesh.lab.hostile.Pact;
 import repmesh.mesh.MeshCore;
 import repmesh.mesh.host.PeerLinks;
 import repmesh.mesh.host.Signatures;

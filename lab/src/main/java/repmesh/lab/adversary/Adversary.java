@@ -15,8 +15,6 @@ import java.util.random.RandomGenerator;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
-import repmesh.lab.hostile.Pact;
-import repmesh.lab.hostile.Trick;
 import repmesh.mesh.MeshCore;
 import repmesh.mesh.certification.Claim;
 import repmesh.mesh.certification.Vote;

@@ -12,9 +12,6 @@ import repmesh.core.bytes.MalformedException;
 import repmesh.core.custody.Outcome;
 import repmesh.core.log.Entry;
 import repmesh.core.roster.Directory;
-import repmesh.lab.hostile.Pact;
-import repmesh.lab.hostile.Sockets;
-import repmesh.lab.hostile.Trick;
 import repmesh.mesh.MeshCore;
 import repmesh.mesh.host.Machine;
 import repmesh.mesh.host.PeerLinks;
@@ -31,13 +28,13 @@ public final class LoneLiar {
   private final Machine real;
   private final List<Trick> tricks;
   private final Pact pact;
-  private final Sockets sockets;
+  private final HostileSockets sockets;
   private final PageStore disk;
   private PeerLinks links;
   private @Nullable MeshCore core;
   private @Nullable LyingSeat seat;
 
-  public LoneLiar(Machine real, List<Trick> tricks, Pact pact, Sockets sockets) {
+  public LoneLiar(Machine real, List<Trick> tricks, Pact pact, HostileSockets sockets) {
     this.real = real;
     this.tricks = tricks;
     this.pact = pact;

@@ -13,7 +13,6 @@ import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
 import repmesh.core.roster.Directory;
-import repmesh.lab.hostile.Sockets;
 import repmesh.mesh.MeshCore;
 import repmesh.mesh.certification.Claim;
 import repmesh.mesh.certification.ClaimMessage;
@@ -57,7 +56,7 @@ public final class LyingSeat {
   }
 
   /** The links to build the honest core on, at each start. */
-  public PeerLinks tap(PeerLinks links, Disk disk, Sockets sockets) {
+  public PeerLinks tap(PeerLinks links, Disk disk, HostileSockets sockets) {
     tapped = new Tapped(links, disk, sockets);
     return tapped;
   }
@@ -68,7 +67,7 @@ public final class LyingSeat {
   }
 
   /** Tells of every verdict and confirmation that it signs. */
-  public void onClaim(Consumer<repmesh.lab.hostile.Claim> referee) {
+  public void onClaim(Consumer<repmesh.lab.adversary.Lie> referee) {
     pages.onClaim(referee);
   }
 
@@ -212,9 +211,9 @@ public final class LyingSeat {
   private final class Tapped implements PeerLinks {
     final PeerLinks real;
     final Disk disk;
-    final Sockets sockets;
+    final HostileSockets sockets;
 
-    Tapped(PeerLinks real, Disk disk, Sockets sockets) {
+    Tapped(PeerLinks real, Disk disk, HostileSockets sockets) {
       this.real = real;
       this.disk = disk;
       this.sockets = sockets;

@@ -4,7 +4,6 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
-import repmesh.lab.hostile.Trick;
 
 /** What liars can do. They play many at once. */
 public enum Move {

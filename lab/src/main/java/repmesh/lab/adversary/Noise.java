@@ -7,7 +7,6 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import repmesh.core.bytes.Hash;
-import repmesh.lab.hostile.Sockets;
 import repmesh.mesh.certification.ClaimId;
 import repmesh.mesh.certification.ClaimMessage;
 import repmesh.mesh.certification.ClaimRef;
@@ -24,7 +23,7 @@ final class Noise {
   private final Accomplice liar;
   private final List<byte[]> tape = new ArrayList<>();
 
-  Noise(Accomplice liar, Supplier<Sockets> sockets) {
+  Noise(Accomplice liar, Supplier<HostileSockets> sockets) {
     this.liar = liar;
     int perSecond = liar.pact().floodPerSecond();
     liar.every(Move.REPLAY, 40, () -> resend(frame -> frame));

@@ -12,7 +12,6 @@ import repmesh.core.log.Category;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
-import repmesh.lab.hostile.Claim;
 import repmesh.mesh.gossip.GossipMessage;
 import repmesh.mesh.gossip.Item;
 import repmesh.mesh.log.Head;
@@ -32,7 +31,7 @@ final class PageLies {
   private final Set<Entry> joined = new HashSet<>();
   private final List<Entry> batch = new ArrayList<>();
   private ForgedLine line;
-  private Consumer<Claim> onClaim = _ -> {};
+  private Consumer<Lie> onClaim = _ -> {};
 
   /** Only a log that has been silent can be dated back. */
   private boolean isSaving;
@@ -82,7 +81,7 @@ final class PageLies {
     return line.last();
   }
 
-  void onClaim(Consumer<Claim> referee) {
+  void onClaim(Consumer<Lie> referee) {
     onClaim = referee;
   }
 
@@ -241,7 +240,7 @@ final class PageLies {
         .filter(entry -> entry.confidence() > 0)
         .forEach(entry ->
             onClaim.accept(
-                new Claim(entry.kind(), entry.prefix(), entry.confidence(), page.stampMillis())));
+                new Lie(entry.kind(), entry.prefix(), entry.confidence(), page.stampMillis())));
     liar.adversary()
         .note(
             "liar %d signs page %d, dated %d ms back: %s"

@@ -1,15 +1,15 @@
 package repmesh.lab.arena;
 
-import static repmesh.lab.arena.Table.mean;
-import static repmesh.lab.arena.Table.most;
+import static repmesh.lab.arena.StudyTable.mean;
+import static repmesh.lab.arena.StudyTable.most;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import repmesh.lab.arena.play.Attack;
 import repmesh.lab.arena.play.Bout;
+import repmesh.lab.arena.play.HonestTraffic;
 import repmesh.lab.arena.play.Tactics;
-import repmesh.lab.arena.play.Weather;
 import repmesh.lab.arena.rival.Rival;
 import repmesh.lab.arena.rival.Rivals;
 import repmesh.lab.arena.rival.Rivals.Share;
@@ -20,8 +20,8 @@ final class Contest {
 
   private Contest() {}
 
-  static Table attacks(Arena arena) {
-    Table table = table("attack");
+  static StudyTable attacks(Arena arena) {
+    StudyTable table = table("attack");
     List<Attack> attacks = List.of(Attack.values());
     var results = arena.trials(attacks, (attack, seed) -> play(arena, attack.tactics(), seed));
     for (int i = 0; i < attacks.size(); i++) {
@@ -34,8 +34,8 @@ final class Contest {
     return table;
   }
 
-  static Table camouflage(Arena arena) {
-    Table table = table("true verdicts %");
+  static StudyTable camouflage(Arena arena) {
+    StudyTable table = table("true verdicts %");
     List<Integer> percents = List.of(0, 25, 50, 75, 85, 90, 95, 100);
     var results =
         arena.trials(
@@ -48,7 +48,7 @@ final class Contest {
 
   /** The mesh's rule first, then each rival. */
   private static List<Share> play(Arena arena, Tactics tactics, long seed) {
-    Bout bout = Bout.of(arena.nodes(), arena.colluders(), Weather.USUAL, tactics, seed);
+    Bout bout = Bout.of(arena.nodes(), arena.colluders(), HonestTraffic.USUAL, tactics, seed);
     var rivals = new Rivals(bout.cast());
     Bout.Result own = bout.play(rivals::hear);
     return Stream.concat(
@@ -57,16 +57,16 @@ final class Contest {
         .toList();
   }
 
-  private static Table table(String varied) {
+  private static StudyTable table(String varied) {
     var columns = new ArrayList<>(List.of(varied, "repmesh peak", "repmesh"));
     Stream.of(Rival.values()).forEach(rival -> columns.add(rival.toString()));
-    return new Table(
+    return new StudyTable(
         "The % of all weight that 10% colluders and their guests hold after 20 minutes"
             + " (mean of the seeds), and the most they ever held under repmesh",
         columns.toArray(String[]::new));
   }
 
-  private static void add(Table table, Object name, List<List<Share>> bySeed) {
+  private static void add(StudyTable table, Object name, List<List<Share>> bySeed) {
     var row =
         new ArrayList<>(List.of(name, 100 * most(bySeed, shares -> shares.getFirst().peak())));
     for (int i = 0; i <= Rival.values().length; i++) {

@@ -1,8 +1,8 @@
 package repmesh.lab.arena;
 
-import static repmesh.lab.arena.Table.least;
-import static repmesh.lab.arena.Table.mean;
-import static repmesh.lab.arena.Table.most;
+import static repmesh.lab.arena.StudyTable.least;
+import static repmesh.lab.arena.StudyTable.mean;
+import static repmesh.lab.arena.StudyTable.most;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -12,18 +12,18 @@ import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
 import repmesh.lab.arena.play.Aftermath;
 import repmesh.lab.arena.play.Aftermath.Cause;
+import repmesh.lab.arena.play.ArenaSeats;
 import repmesh.lab.arena.play.Bout;
 import repmesh.lab.arena.play.Bout.Result;
-import repmesh.lab.arena.play.Cast;
+import repmesh.lab.arena.play.BoutScript;
 import repmesh.lab.arena.play.Draw;
+import repmesh.lab.arena.play.HeardPage;
+import repmesh.lab.arena.play.HonestTraffic;
 import repmesh.lab.arena.play.Pages;
 import repmesh.lab.arena.play.Prefixes;
-import repmesh.lab.arena.play.Script;
 import repmesh.lab.arena.play.Tactics;
 import repmesh.lab.arena.play.Tactics.Move;
-import repmesh.lab.arena.play.Told;
 import repmesh.lab.arena.play.Viewer;
-import repmesh.lab.arena.play.Weather;
 
 /** What becomes of honest sensors. */
 final class Fairness {
@@ -31,19 +31,19 @@ final class Fairness {
   private static final double LEAST_BLOCKED = 0.95;
   private static final int MOST_MINUTES_TO_RECOVER = 24 * 60;
 
-  private record Sky(String name, Weather weather) {}
+  private record Sky(String name, HonestTraffic weather) {}
 
-  private static final Sky DENSE = new Sky("30% of seats", Weather.USUAL);
-  private static final Sky SPARSE = new Sky("one node", Weather.SPARSE);
+  private static final Sky DENSE = new Sky("30% of seats", HonestTraffic.USUAL);
+  private static final Sky SPARSE = new Sky("one node", HonestTraffic.SPARSE);
   private static final Sky ERRORS_ONLY =
-      new Sky("one node, errors only", Weather.SPARSE.withOnlyErrorsConfirmed());
+      new Sky("one node, errors only", HonestTraffic.SPARSE.withOnlyErrorsConfirmed());
 
   private static final Sky MANY_ERRORS_ONLY =
-      new Sky("the same, 3 times the traffic", new Weather(540, 0.03, 0, false));
+      new Sky("the same, 3 times the traffic", new HonestTraffic(540, 0.03, 0, false));
 
   private Fairness() {}
 
-  static Table errors(Arena arena) {
+  static StudyTable errors(Arena arena) {
     var skies = new ArrayList<Sky>();
     for (Sky sky : List.of(DENSE, SPARSE)) {
       for (double rate : List.of(0.01, 0.03, 0.06, 0.1, 0.2)) {
@@ -55,7 +55,7 @@ final class Fairness {
             skies,
             (sky, seed) -> Bout.of(arena.nodes(), 0, sky.weather(), Tactics.NONE, seed).play());
     var table =
-        new Table(
+        new StudyTable(
             "Honest sensors' credibility after 20 minutes, in the worst seed",
             "outcomes confirmed by",
             "false positives %",
@@ -73,7 +73,7 @@ final class Fairness {
   }
 
   /** Each bout is played twice, with and without the false confirmations. */
-  static Table lever(Arena arena) {
+  static StudyTable lever(Arena arena) {
     record Setting(Sky sky, int liars) {}
     record Shift(double most, double meanAfter) {}
     var settings = new ArrayList<Setting>();
@@ -86,7 +86,7 @@ final class Fairness {
         arena.trials(
             settings,
             (setting, seed) -> {
-              Weather weather = setting.sky().weather();
+              HonestTraffic weather = setting.sky().weather();
               Tactics slander = Tactics.NONE.with(Move.SLANDER, Math.min(weather.attackers(), 30));
               double[] quiet =
                   Bout.of(arena.nodes(), setting.liars(), weather, Tactics.NONE, seed)
@@ -101,7 +101,7 @@ final class Fairness {
               return new Shift(most, loud.honestMean());
             });
     var table =
-        new Table(
+        new StudyTable(
             "How far slander moves honest sensors that have 3% false positives, in the worst seed",
             "outcomes confirmed by", "liars", "most moved", "mean credibility");
     for (int i = 0; i < settings.size(); i++) {
@@ -115,14 +115,14 @@ final class Fairness {
     return table;
   }
 
-  static Table fooled(Arena arena) {
+  static StudyTable fooled(Arena arena) {
     List<Cause> causes = List.of(Cause.values());
     var results =
         arena.trials(causes, (cause, seed) -> new Aftermath(arena.nodes(), seed).play(cause));
     double unfooled =
         least(results.get(causes.indexOf(Cause.NONE)), Aftermath.Result::attackersBlocked);
     var table =
-        new Table(
+        new StudyTable(
             "An hour after honest sensors were fooled and put right, in the worst seed",
             "cause",
             "most seats under full",
@@ -164,7 +164,7 @@ final class Fairness {
     return cause == Cause.AIMED || cause == Cause.IN_TURNS ? 0.85 : 0.98;
   }
 
-  static Table recovery(Arena arena) {
+  static StudyTable recovery(Arena arena) {
     record Lapse(int errors, int rightsPerMinute) {}
     var lapses = new ArrayList<Lapse>();
     for (int errors : List.of(20, 100)) {
@@ -176,7 +176,7 @@ final class Fairness {
             (lapse, seed) ->
                 minutesToRecover(arena, lapse.errors(), lapse.rightsPerMinute(), seed));
     var table =
-        new Table(
+        new StudyTable(
             "A sensor that was wrong, and then right or silent",
             "confirmed errors",
             "confirmed rights a minute",
@@ -191,20 +191,20 @@ final class Fairness {
   }
 
   private static double minutesToRecover(Arena arena, int errors, int rightsPerMinute, long seed) {
-    Cast cast = Cast.scattered(arena.nodes(), 1, seed);
+    ArenaSeats cast = ArenaSeats.scattered(arena.nodes(), 1, seed);
     var viewer = new Viewer(cast, Viewer.START_MILLIS);
     var confirmers = new Draw<>(cast.honest(), new SplittableRandom(seed));
     var prefixes = new Prefixes();
     for (int minute = 0; minute < MOST_MINUTES_TO_RECOVER; minute++) {
       long now = viewer.nowMillis();
       List<Prefix> accused = prefixes.take(minute == 0 ? errors : rightsPerMinute);
-      viewer.expect(Told.of(cast.liars().getFirst(), now, Kind.ATTACK, accused));
+      viewer.expect(HeardPage.of(cast.liars().getFirst(), now, Kind.ATTACK, accused));
       var pages = new Pages();
       for (int seat : confirmers.take(arena.percent(25))) {
         pages.add(seat, minute == 0 ? Kind.CONFIRM_BENIGN : Kind.CONFIRM_ATTACK, accused);
       }
       pages.seal(now, now).forEach(viewer::expect);
-      viewer.runUntil(now + Script.MINUTE_MILLIS, accused.isEmpty() ? 30_000 : 500);
+      viewer.runUntil(now + BoutScript.MINUTE_MILLIS, accused.isEmpty() ? 30_000 : 500);
       if (viewer.credibility(cast.liars())[0] >= GOOD_STANDING) {
         return minute;
       }

@@ -1,7 +1,7 @@
 package repmesh.lab.arena;
 
-import static repmesh.lab.arena.Table.mean;
-import static repmesh.lab.arena.Table.most;
+import static repmesh.lab.arena.StudyTable.mean;
+import static repmesh.lab.arena.StudyTable.most;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -9,11 +9,11 @@ import java.util.List;
 import java.util.SplittableRandom;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
-import repmesh.lab.arena.play.Cast;
+import repmesh.lab.arena.play.ArenaSeats;
 import repmesh.lab.arena.play.Draw;
+import repmesh.lab.arena.play.HeardPage;
 import repmesh.lab.arena.play.Pages;
 import repmesh.lab.arena.play.Prefixes;
-import repmesh.lab.arena.play.Told;
 import repmesh.lab.arena.play.Viewer;
 
 /** How fast liars lose their weight. */
@@ -33,7 +33,7 @@ final class Learning {
 
   private Learning() {}
 
-  static Table caught(Arena arena) {
+  static StudyTable caught(Arena arena) {
     List<Catch> catches =
         List.of(
             new Catch("one liar", 1, false, 1),
@@ -44,7 +44,7 @@ final class Learning {
             new Catch("one liar; each confirmer sees 1 outcome in 100", 1, false, 0.01));
     var results = arena.trials(catches, (each, seed) -> fall(arena, each, seed));
     var table =
-        new Table(
+        new StudyTable(
             "Liars caught on 100 outcomes by 40% of the seats, whose pages take up to 0.8 s"
                 + " (worst seed)",
             "case", "seconds to lose 90%", "weight after 2 s");
@@ -60,7 +60,7 @@ final class Learning {
 
   private static Fall fall(Arena arena, Catch how, long seed) {
     var random = new SplittableRandom(seed);
-    Cast cast = Cast.scattered(arena.nodes(), how.liars(), seed);
+    ArenaSeats cast = ArenaSeats.scattered(arena.nodes(), how.liars(), seed);
     var viewer = new Viewer(cast, Viewer.START_MILLIS);
     var prefixes = new Prefixes();
     List<Integer> confirmers = new Draw<>(cast.honest(), random).take(arena.percent(40));
@@ -79,7 +79,7 @@ final class Learning {
     for (int seat : confirmers) {
       List<Prefix> seen = outcomes.take((int) (how.shareOfOutcomes() * OUTCOMES));
       viewer.expect(
-          Told.of(seat, start, Kind.CONFIRM_BENIGN, seen)
+          HeardPage.of(seat, start, Kind.CONFIRM_BENIGN, seen)
               .heardAt(start + random.nextInt(MOST_DELAY_MILLIS)));
     }
     double seconds = Double.POSITIVE_INFINITY;
@@ -94,7 +94,7 @@ final class Learning {
     return new Fall(seconds, weightAtTwoSeconds);
   }
 
-  static Table sparse(Arena arena) {
+  static StudyTable sparse(Arena arena) {
     var cases = new ArrayList<Sparsity>();
     for (int lies : List.of(150, 10)) {
       for (int oneIn : List.of(1, 10, 100)) {
@@ -106,7 +106,7 @@ final class Learning {
 
     var results = arena.trials(cases, (each, seed) -> secondsToHalve(arena, each, seed));
     var table =
-        new Table(
+        new StudyTable(
             "Seconds to halve a liar's weight (mean of the seeds; never is over 20 minutes in any)",
             "lies a second",
             "one confirmed in",
@@ -126,7 +126,7 @@ final class Learning {
   /** Lies that nobody confirms change nothing, so they are left out. */
   private static double secondsToHalve(Arena arena, Sparsity sparsity, long seed) {
     var random = new SplittableRandom(seed);
-    Cast cast = Cast.scattered(arena.nodes(), 1, seed);
+    ArenaSeats cast = ArenaSeats.scattered(arena.nodes(), 1, seed);
     var viewer = new Viewer(cast, Viewer.START_MILLIS);
     var prefixes = new Prefixes();
     var honest = new Draw<>(cast.honest(), random);
@@ -155,6 +155,6 @@ final class Learning {
   }
 
   private static void say(Viewer viewer, List<Integer> seats, Kind kind, List<Prefix> prefixes) {
-    seats.forEach(seat -> viewer.expect(Told.of(seat, viewer.nowMillis(), kind, prefixes)));
+    seats.forEach(seat -> viewer.expect(HeardPage.of(seat, viewer.nowMillis(), kind, prefixes)));
   }
 }

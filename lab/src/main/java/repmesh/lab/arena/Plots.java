@@ -41,7 +41,7 @@ final class Plots {
 
   private Plots() {}
 
-  static void attacks(Table table, Path file) throws IOException {
+  static void attacks(StudyTable table, Path file) throws IOException {
     var bars = new DefaultCategoryDataset();
     for (List<Object> row : table.rows()) {
       for (int i = FIRST_RULE; i < row.size(); i++) {
@@ -64,7 +64,7 @@ final class Plots {
     save(chart, file, 860);
   }
 
-  static void camouflage(Table table, Path file) throws IOException {
+  static void camouflage(StudyTable table, Path file) throws IOException {
     var lines = new LinkedHashMap<String, XYSeries>();
     for (List<Object> row : table.rows()) {
       for (int i = FIRST_RULE; i < row.size(); i++) {
@@ -80,7 +80,7 @@ final class Plots {
   }
 
   /** Of the liar that lies fastest. A time that is "never" has no point. */
-  static void sparse(Table table, Path file) throws IOException {
+  static void sparse(StudyTable table, Path file) throws IOException {
     var lines = new LinkedHashMap<String, XYSeries>();
     Object lies = table.rows().getFirst().getFirst();
     for (List<Object> row : table.rows()) {

@@ -9,9 +9,9 @@ import java.util.stream.Stream;
 import repmesh.lab.arena.play.Attack;
 import repmesh.lab.arena.play.Bout;
 import repmesh.lab.arena.play.Draw;
+import repmesh.lab.arena.play.HonestTraffic;
 import repmesh.lab.arena.play.Tactics;
 import repmesh.lab.arena.play.Tactics.Move;
-import repmesh.lab.arena.play.Weather;
 
 /**
  * Looks for the worst mix of moves: first at random and among the named attacks, then by changing
@@ -38,9 +38,9 @@ final class Search {
 
   private Search() {}
 
-  static Table run(Arena arena) {
+  static StudyTable run(Arena arena) {
     var table =
-        new Table(
+        new StudyTable(
             "The worst mix of moves that a search found",
             "liars",
             "bait or faults",
@@ -75,7 +75,7 @@ final class Search {
     for (int generation = 0; generation < GENERATIONS; generation++) {
       var bouts = new ArrayList<Bout>();
       if (generation == 0) {
-        bouts.add(Bout.of(arena.nodes(), liars, Weather.USUAL, known.tactics(), 1));
+        bouts.add(Bout.of(arena.nodes(), liars, HonestTraffic.USUAL, known.tactics(), 1));
       }
       for (int i = 0; i < MIXES_PER_SEED * arena.seeds(); i++) {
         Tactics tactics =
@@ -84,7 +84,7 @@ final class Search {
                 .map(worst ->
                     changed(worst.tactics(), new Draw<>(moves, random).take(MOVES_CHANGED), random))
                 .orElseGet(() -> changed(Tactics.NONE, moves, random));
-        bouts.add(Bout.of(arena.nodes(), liars, Weather.USUAL, tactics, random.nextLong()));
+        bouts.add(Bout.of(arena.nodes(), liars, HonestTraffic.USUAL, tactics, random.nextLong()));
       }
       tried.addAll(arena.each(bouts, bout -> new Mix(bout.tactics(), bout.play())));
     }

@@ -6,10 +6,10 @@ import java.util.List;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.Stream;
 import repmesh.core.log.Kind;
-import repmesh.lab.arena.play.Cast;
+import repmesh.lab.arena.play.ArenaSeats;
 import repmesh.lab.arena.play.DeskWeek;
+import repmesh.lab.arena.play.HeardPage;
 import repmesh.lab.arena.play.Pages;
-import repmesh.lab.arena.play.Told;
 import repmesh.lab.arena.rival.Rival;
 import repmesh.lab.arena.rival.Rivals;
 
@@ -40,14 +40,14 @@ final class SlowDesk {
   /**
    * @param findsOnlyMistakes as for {@link DeskWeek}. The rivals are then not played
    */
-  static Table run(Arena arena, boolean findsOnlyMistakes) {
+  static StudyTable run(Arena arena, boolean findsOnlyMistakes) {
     var columns = new ArrayList<>(List.of("liars", "day", "least honest credibility", "repmesh"));
     if (!findsOnlyMistakes) {
       Stream.of(Rival.values()).forEach(rival -> columns.add(rival.toString()));
       columns.add("beta, desk only");
     }
     var table =
-        new Table(
+        new StudyTable(
             "The % of all weight that 10% liars hold, when "
                 + (findsOnlyMistakes
                     ? "quorums confirm attacks at once, and a desk all mistakes"
@@ -59,12 +59,12 @@ final class SlowDesk {
       for (int day = 1; day <= DAYS; day++) {
         int index = day - 1;
         List<List<Double>> bySeed = results.get(i).stream().map(days -> days.get(index)).toList();
-        double leastHonest = Table.least(bySeed, List::getFirst);
+        double leastHonest = StudyTable.least(bySeed, List::getFirst);
         table.require(leastHonest >= 0.95, "a desk cost an honest seat its standing");
         var row = new ArrayList<Object>(List.of(RINGS.get(i).name, day, leastHonest));
         for (int rule = 1; rule < bySeed.getFirst().size(); rule++) {
           int column = rule;
-          row.add(100 * Table.mean(bySeed, figures -> figures.get(column)));
+          row.add(100 * StudyTable.mean(bySeed, figures -> figures.get(column)));
         }
         if (DAYS_SHOWN.contains(day)) {
           table.add(row.toArray());
@@ -77,7 +77,7 @@ final class SlowDesk {
   /** For each day, the figures in the table's order. */
   private static List<List<Double>> play(
       Arena arena, Ring ring, boolean findsOnlyMistakes, long seed) {
-    Cast cast = Cast.scattered(arena.nodes(), arena.colluders(), seed);
+    ArenaSeats cast = ArenaSeats.scattered(arena.nodes(), arena.colluders(), seed);
     var week = new DeskWeek(cast, findsOnlyMistakes, seed);
     var rivals = new Rivals(cast);
     var deskOnly = new Rivals(cast);
@@ -97,7 +97,7 @@ final class SlowDesk {
       }
       double[] weights = week.weights();
       var figures = new ArrayList<Double>();
-      figures.add(Table.least(cast.honest(), seat -> weights[seat]));
+      figures.add(StudyTable.least(cast.honest(), seat -> weights[seat]));
       figures.add(
           cast.liars().stream().mapToDouble(seat -> weights[seat]).sum()
               / Arrays.stream(weights).sum());
@@ -111,7 +111,8 @@ final class SlowDesk {
   }
 
   /** The liars confirm what any of them accused, and deny the rest. */
-  private static List<Told> pagesOf(List<DeskWeek.Case> cases, Cast cast, List<Integer> liars) {
+  private static List<HeardPage> pagesOf(
+      List<DeskWeek.Case> cases, ArenaSeats cast, List<Integer> liars) {
     var verdicts = new Pages();
     var ratings = new Pages();
     for (DeskWeek.Case closed : cases) {

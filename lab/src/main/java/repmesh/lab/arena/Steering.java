@@ -1,8 +1,8 @@
 package repmesh.lab.arena;
 
-import static repmesh.lab.arena.Table.least;
-import static repmesh.lab.arena.Table.mean;
-import static repmesh.lab.arena.Table.most;
+import static repmesh.lab.arena.StudyTable.least;
+import static repmesh.lab.arena.StudyTable.mean;
+import static repmesh.lab.arena.StudyTable.most;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -10,13 +10,13 @@ import java.util.function.ToLongFunction;
 import repmesh.lab.arena.play.Attack;
 import repmesh.lab.arena.play.Bout;
 import repmesh.lab.arena.play.Bout.Result;
+import repmesh.lab.arena.play.HonestTraffic;
 import repmesh.lab.arena.play.Tactics;
 import repmesh.lab.arena.play.Tactics.Move;
-import repmesh.lab.arena.play.Weather;
 
 /** What liars can get the real pool to do. */
 final class Steering {
-  private record Entrant(String name, int liars, Weather weather, Tactics tactics) {
+  private record Entrant(String name, int liars, HonestTraffic weather, Tactics tactics) {
     Result play(Arena arena, long seed) {
       return Bout.of(arena.nodes(), liars, weather, tactics, seed).play();
     }
@@ -24,18 +24,19 @@ final class Steering {
 
   private Steering() {}
 
-  static Table promise(Arena arena) {
+  static StudyTable promise(Arena arena) {
     var entrants = new ArrayList<Entrant>();
     for (Attack attack : Attack.values()) {
       entrants.add(
-          new Entrant(attack.toString(), arena.mostLiars(), Weather.USUAL, attack.tactics()));
+          new Entrant(attack.toString(), arena.mostLiars(), HonestTraffic.USUAL, attack.tactics()));
     }
     Tactics patient = Tactics.NONE.with(Move.TRUTHS, 12).with(Move.GUESTS, 8);
-    entrants.add(new Entrant("one blow, 8 guests each", arena.mostLiars(), Weather.USUAL, patient));
-    entrants.add(new Entrant("control: one blow", arena.percent(21), Weather.USUAL, patient));
+    entrants.add(
+        new Entrant("one blow, 8 guests each", arena.mostLiars(), HonestTraffic.USUAL, patient));
+    entrants.add(new Entrant("control: one blow", arena.percent(21), HonestTraffic.USUAL, patient));
     var results = arena.trials(entrants, (entrant, seed) -> entrant.play(arena, seed));
     var table =
-        new Table(
+        new StudyTable(
             "What liars get from the pool, summed over the seeds. A block is forged if no honest"
                 + " sensor accused the prefix, and mistaken if some did",
             "attack",
@@ -72,10 +73,10 @@ final class Steering {
   }
 
   /** Honest sensors make no other errors here, so that every mistaken block is the attack's. */
-  static Table bait(Arena arena) {
+  static StudyTable bait(Arena arena) {
     var entrants = new ArrayList<Entrant>();
     var fooled = new ArrayList<Double>();
-    Weather flawless = Weather.USUAL.withErrorRate(0);
+    HonestTraffic flawless = HonestTraffic.USUAL.withErrorRate(0);
     for (int liars : List.of(arena.colluders(), arena.mostLiars())) {
       for (double reach : List.of(0.0, 0.005, 0.02, 0.12, 0.14, 0.3)) {
         Tactics tactics =
@@ -91,7 +92,7 @@ final class Steering {
     }
     var results = arena.trials(entrants, (entrant, seed) -> entrant.play(arena, seed));
     var table =
-        new Table(
+        new StudyTable(
             "When honest sensors are wrong too (mean of the seeds; shares are the worst)",
             "attack",
             "liars",

@@ -36,7 +36,7 @@ public enum Study {
 
   public static final List<Study> USUAL = List.of(ATTACKS, PROMISE, CAUGHT);
 
-  public Table run(Arena arena) {
+  public StudyTable run(Arena arena) {
     return switch (this) {
       case ATTACKS -> Contest.attacks(arena);
       case CAMOUFLAGE -> Contest.camouflage(arena);
@@ -54,7 +54,7 @@ public enum Study {
   }
 
   /** Draws this study's table into the folder, if it is one that has a plot. */
-  public void plot(Table table, Path folder) throws IOException {
+  public void plot(StudyTable table, Path folder) throws IOException {
     Path file = folder.resolve("arena-" + this + ".png");
     switch (this) {
       case ATTACKS -> Plots.attacks(table, file);

@@ -3,16 +3,16 @@ package repmesh.lab.bench;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
+import repmesh.lab.adversary.Trick;
 import repmesh.lab.bench.drive.ConsoleTraffic;
 import repmesh.lab.bench.drive.Driver;
-import repmesh.lab.bench.drive.Sockets;
+import repmesh.lab.bench.drive.SocketCounters;
 import repmesh.lab.bench.judge.Judge;
 import repmesh.lab.bench.judge.Report;
 import repmesh.lab.bench.recording.Recording;
-import repmesh.lab.bench.recording.Terms;
+import repmesh.lab.bench.recording.RunTerms;
 import repmesh.lab.cluster.Cluster;
 import repmesh.lab.cluster.Layout;
-import repmesh.lab.hostile.Trick;
 import repmesh.lab.traffic.Generator;
 import repmesh.lab.traffic.Sensor;
 import repmesh.lab.traffic.Trace;
@@ -38,8 +38,8 @@ public final class Bench {
       Consumer<String> progress)
       throws IOException, InterruptedException {
     var trace = new Generator(workload);
-    Terms terms = Terms.of(workload);
-    Sockets.read();
+    RunTerms terms = RunTerms.of(workload);
+    SocketCounters.read();
     progress.accept("starting " + workload.nodes() + " nodes");
     ObjectNode heading = heading(workload);
     Recording recording;
@@ -67,7 +67,11 @@ public final class Bench {
   }
 
   static Report judge(
-      ObjectNode heading, Trace trace, Terms terms, List<Recording> parts, long clockErrorMillis) {
+      ObjectNode heading,
+      Trace trace,
+      RunTerms terms,
+      List<Recording> parts,
+      long clockErrorMillis) {
     return new Report(
         heading, trace, terms, parts, new Judge(trace, terms, parts).judge(clockErrorMillis));
   }

@@ -10,18 +10,18 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
-import repmesh.lab.bench.drive.Courier;
+import repmesh.lab.bench.drive.CentralPoster;
 import repmesh.lab.bench.drive.Driver;
 import repmesh.lab.bench.drive.Meter;
 import repmesh.lab.bench.drive.RunClock;
 import repmesh.lab.bench.drive.Sightings;
-import repmesh.lab.bench.drive.Sockets;
+import repmesh.lab.bench.drive.SocketCounters;
 import repmesh.lab.bench.judge.Report;
 import repmesh.lab.bench.recording.Course;
 import repmesh.lab.bench.recording.Latencies;
 import repmesh.lab.bench.recording.Problems;
 import repmesh.lab.bench.recording.Recording;
-import repmesh.lab.bench.recording.Terms;
+import repmesh.lab.bench.recording.RunTerms;
 import repmesh.lab.central.Central;
 import repmesh.lab.cluster.Member;
 import repmesh.lab.traffic.Event;
@@ -43,14 +43,14 @@ public final class CentralBench {
 
   private final Workload workload;
   private final Trace trace;
-  private final Terms terms;
+  private final RunTerms terms;
   private final long batchMillis;
   private final List<Sensor> seats;
   private final RunClock clock = new RunClock();
   private final Problems problems = new Problems();
   private final Latencies lateness = new Latencies();
   private final Sightings sightings;
-  private final List<Courier> couriers = new ArrayList<>();
+  private final List<CentralPoster> couriers = new ArrayList<>();
   private volatile long lastSightingMillis;
 
   /**
@@ -61,9 +61,9 @@ public final class CentralBench {
   public CentralBench(Workload workload, Duration batch) {
     this.workload = workload;
     trace = new Generator(workload);
-    terms = Terms.of(workload);
+    terms = RunTerms.of(workload);
     batchMillis = batch.toMillis();
-    if (trace.lengthMillis() > terms.lifeMillis() - Terms.DEADLINE_MILLIS || batchMillis < 1) {
+    if (trace.lengthMillis() > terms.lifeMillis() - RunTerms.DEADLINE_MILLIS || batchMillis < 1) {
       throw new IllegalArgumentException(
           "a central run is shorter than a verdict's life, and its --batch is 1 ms or more");
     }
@@ -74,9 +74,9 @@ public final class CentralBench {
   /** Once only. In the report, each process of the service stands for a node. */
   public Report run(String name, Central central, Consumer<String> progress)
       throws IOException, InterruptedException {
-    Sockets.read();
+    SocketCounters.read();
     for (Sensor seat : seats) {
-      couriers.add(new Courier(central.reporter(seat.number()), clock, terms, problems));
+      couriers.add(new CentralPoster(central.reporter(seat.number()), clock, terms, problems));
     }
     for (Sensor seat : seats) {
       central.subscribe(seat.number(), (prefix, blocked) -> saw(seat, prefix, blocked));
@@ -149,9 +149,9 @@ public final class CentralBench {
   }
 
   private void settle() {
-    clock.await(() -> couriers.stream().allMatch(Courier::isIdle), Terms.DEADLINE_MILLIS);
+    clock.await(() -> couriers.stream().allMatch(CentralPoster::isIdle), RunTerms.DEADLINE_MILLIS);
     clock.sleep(QUIET_MILLIS);
-    clock.await(() -> clock.millis() > lastSightingMillis + QUIET_MILLIS, Terms.DEADLINE_MILLIS);
+    clock.await(() -> clock.millis() > lastSightingMillis + QUIET_MILLIS, RunTerms.DEADLINE_MILLIS);
   }
 
   private void saw(Sensor seat, String prefix, boolean blocked) {

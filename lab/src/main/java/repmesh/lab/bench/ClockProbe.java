@@ -41,7 +41,7 @@ record ClockProbe(long startNanos, long errorNanos) {
 
   /** An answer that comes after its turn is still good, since it carries its own sending time. */
   private static Optional<ClockProbe> probe(DatagramSocket socket, InetSocketAddress keeper) {
-    var bytes = ByteBuffer.allocate(Timekeeper.PACKET_BYTES).putLong(0, System.nanoTime());
+    var bytes = ByteBuffer.allocate(ClockServer.PACKET_BYTES).putLong(0, System.nanoTime());
     try {
       var packet = new DatagramPacket(bytes.array(), bytes.capacity(), keeper);
       socket.send(packet);

@@ -18,7 +18,7 @@ import repmesh.lab.bench.drive.Driver;
 import repmesh.lab.bench.drive.RunClock;
 import repmesh.lab.bench.drive.Sybils;
 import repmesh.lab.bench.recording.Recording;
-import repmesh.lab.bench.recording.Terms;
+import repmesh.lab.bench.recording.RunTerms;
 import repmesh.lab.cluster.Cluster;
 import repmesh.lab.cluster.ClusterException;
 import repmesh.lab.traffic.Generator;
@@ -62,8 +62,8 @@ public final class HostRun {
     HostPlan.checkTogether(trace, local);
     // A bad path is to show now, and not after the run.
     Files.write(out, new byte[0]);
-    try (Timekeeper _ = keepTime();
-        var driver = new Driver(trace, Terms.of(workload), cluster, local, progress)) {
+    try (ClockServer _ = keepTime();
+        var driver = new Driver(trace, RunTerms.of(workload), cluster, local, progress)) {
       CompletableFuture<Part.Launch> launch = lead == null ? null : launch(lead, progress);
       Recording recording = driver.driveAmongOthers(this::nanosToStart);
       new Part(
@@ -80,7 +80,7 @@ public final class HostRun {
   /** Returns once the nodes listen. The load does not wait for them to be fresh. */
   private CompletableFuture<Part.Launch> launch(Duration lead, Consumer<String> progress) {
     var clock = new RunClock();
-    clock.startIn(Timekeeper.nanosAt(start) - System.nanoTime());
+    clock.startIn(ClockServer.nanosAt(start) - System.nanoTime());
     clock.sleepUntil(-lead.toMillis());
     long fromMillis = clock.millis();
     List<String> names = cluster.namesOn(host);
@@ -99,13 +99,13 @@ public final class HostRun {
   }
 
   /** A host's own name often resolves to loopback there, so a named one listens everywhere. */
-  private @Nullable Timekeeper keepTime() throws IOException {
+  private @Nullable ClockServer keepTime() throws IOException {
     if (!cluster.members().getFirst().address().equals(host)) {
       return null;
     }
     boolean isAddress = host.matches("[0-9.]+|.*:.*");
-    return new Timekeeper(
-        isAddress ? keeper : new InetSocketAddress(keeper.getPort()), Timekeeper.nanosAt(start));
+    return new ClockServer(
+        isAddress ? keeper : new InetSocketAddress(keeper.getPort()), ClockServer.nanosAt(start));
   }
 
   /** A sybil joins on its sponsor's host. */
@@ -128,7 +128,7 @@ public final class HostRun {
   }
 
   private long nanosToStart() {
-    long byWallNanos = Timekeeper.nanosAt(start);
+    long byWallNanos = ClockServer.nanosAt(start);
     var clock = new RunClock();
     clock.startIn(byWallNanos - System.nanoTime());
     clock.sleepUntil(-COMPARE_BEFORE_MILLIS);

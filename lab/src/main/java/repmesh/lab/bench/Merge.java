@@ -9,7 +9,7 @@ import java.util.Objects;
 import repmesh.lab.bench.Part.Comparison;
 import repmesh.lab.bench.judge.Report;
 import repmesh.lab.bench.recording.Recording;
-import repmesh.lab.bench.recording.Terms;
+import repmesh.lab.bench.recording.RunTerms;
 import repmesh.lab.traffic.Generator;
 import repmesh.lab.traffic.Sensor;
 import repmesh.lab.traffic.Trace;
@@ -34,7 +34,7 @@ public final class Merge {
     long errorMillis = putClocks(heading.putObject("clocks"), parts);
     putLaunch(heading, parts);
     List<Recording> recordings = parts.stream().map(Part::recording).toList();
-    return Bench.judge(heading, trace, Terms.of(workload), recordings, errorMillis);
+    return Bench.judge(heading, trace, RunTerms.of(workload), recordings, errorMillis);
   }
 
   private static Part read(Path file) {

@@ -15,14 +15,14 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import repmesh.core.log.Prefix;
+import repmesh.lab.bench.recording.BlockTimeline;
+import repmesh.lab.bench.recording.BlockTimeline.Showing;
 import repmesh.lab.bench.recording.Recording;
 import repmesh.lab.bench.recording.Recording.BlocksWhenFresh;
 import repmesh.lab.bench.recording.Recording.Fate;
 import repmesh.lab.bench.recording.Recording.Opinion;
 import repmesh.lab.bench.recording.Recording.Setback;
 import repmesh.lab.bench.recording.Recording.View;
-import repmesh.lab.bench.recording.Timeline;
-import repmesh.lab.bench.recording.Timeline.Showing;
 import repmesh.lab.traffic.ScatteredPrefixes;
 
 /**
@@ -138,7 +138,7 @@ record PackedRecording(Recording rest, List<String> strangers, Map<String, byte[
             whole.views().stream().map(view -> view.enforced().keySet()),
             whole.blocksWhenFresh().stream().map(BlocksWhenFresh::prefixes))
         .flatMap(Set::stream)
-        .forEach(prefix -> firstSteps.putIfAbsent(prefix, Timeline.NEVER));
+        .forEach(prefix -> firstSteps.putIfAbsent(prefix, BlockTimeline.NEVER));
     var rows = new ArrayList<Row>();
     firstSteps.forEach(
         (prefix, step) -> rows.add(new Row(prefix, step, numberOf(prefix, addresses))));
@@ -154,13 +154,14 @@ record PackedRecording(Recording rest, List<String> strangers, Map<String, byte[
   private static void put(Columns columns, String name, List<Row> rows, Map<String, long[]> all) {
     Columns.Out counts = columns.out(name);
     for (Row row : rows) {
-      var timeline = new Timeline(all.getOrDefault(row.prefix(), Timeline.EMPTY.steps()));
+      var timeline = new BlockTimeline(all.getOrDefault(row.prefix(), BlockTimeline.EMPTY.steps()));
       counts.addNear(0, timeline.steps().length);
       for (int i = 0; i < timeline.steps().length; i++) {
         columns.out(name + i).add(timeline.millisOf(i));
         columns
             .out("showings")
-            .addNear(0, timeline.steps()[i] - Timeline.step(timeline.millisOf(i), Showing.NONE));
+            .addNear(
+                0, timeline.steps()[i] - BlockTimeline.step(timeline.millisOf(i), Showing.NONE));
       }
     }
   }
@@ -177,7 +178,7 @@ record PackedRecording(Recording rest, List<String> strangers, Map<String, byte[
             i ->
                 columns
                     .in("showings")
-                    .nextNear(Timeline.step(columns.in(name + i).next(), Showing.NONE)));
+                    .nextNear(BlockTimeline.step(columns.in(name + i).next(), Showing.NONE)));
         all.put(prefix, steps);
       }
     }

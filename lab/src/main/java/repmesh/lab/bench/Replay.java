@@ -9,7 +9,7 @@ import repmesh.core.log.Prefix;
 import repmesh.lab.bench.drive.Driver;
 import repmesh.lab.bench.judge.Report;
 import repmesh.lab.bench.recording.Recording;
-import repmesh.lab.bench.recording.Terms;
+import repmesh.lab.bench.recording.RunTerms;
 import repmesh.lab.cluster.Api;
 import repmesh.lab.cluster.Cluster;
 import repmesh.lab.cluster.ClusterException;
@@ -45,7 +45,7 @@ public final class Replay {
     judged.removeIf(prefix -> config.allowlist().stream().anyMatch(a -> a.contains(prefix)));
     int unblocked = judged.size();
     var terms =
-        new Terms(
+        new RunTerms(
             false,
             0,
             Math.max(1, trace.lengthMillis()),

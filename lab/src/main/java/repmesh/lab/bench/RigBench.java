@@ -19,17 +19,17 @@ import repmesh.core.roster.Directory;
 import repmesh.lab.bench.drive.ConsoleTraffic;
 import repmesh.lab.bench.drive.Driver;
 import repmesh.lab.bench.drive.RunClock;
-import repmesh.lab.bench.drive.Sockets;
+import repmesh.lab.bench.drive.SocketCounters;
 import repmesh.lab.bench.judge.Report;
 import repmesh.lab.bench.recording.Recording;
 import repmesh.lab.bench.recording.Recording.Opinion;
 import repmesh.lab.bench.recording.Recording.Outage;
-import repmesh.lab.bench.recording.Terms;
+import repmesh.lab.bench.recording.RunTerms;
 import repmesh.lab.cluster.Api;
 import repmesh.lab.cluster.Cluster;
 import repmesh.lab.cluster.ClusterException;
 import repmesh.lab.cluster.Layout;
-import repmesh.lab.rig.Retold;
+import repmesh.lab.rig.DerivedTrace;
 import repmesh.lab.rig.Rig;
 import repmesh.lab.rig.SupportSample;
 import repmesh.lab.traffic.Fault;
@@ -56,7 +56,7 @@ public final class RigBench {
 
   private final RigPlan plan;
   private final Workload workload;
-  private final Terms terms;
+  private final RunTerms terms;
   private final Cluster cluster;
   private final Consumer<String> progress;
   private final Sensor node;
@@ -73,7 +73,7 @@ public final class RigBench {
   private RigBench(RigPlan plan, Generator generated, Cluster cluster, Consumer<String> progress) {
     this.plan = plan;
     this.workload = plan.workload();
-    this.terms = Terms.of(workload);
+    this.terms = RunTerms.of(workload);
     this.cluster = cluster;
     this.progress = progress;
     List<Sensor> usual =
@@ -81,7 +81,7 @@ public final class RigBench {
     node = usual.get(0);
     trace =
         plan.collusion().keepsWarm()
-            ? Retold.keptWarm(generated, usual.get(1).number())
+            ? DerivedTrace.keptWarm(generated, usual.get(1).number())
             : generated;
     sample = new SupportSample(trace.lengthMillis() + QUIET_MILLIS - terms.lifeMillis());
   }
@@ -89,7 +89,7 @@ public final class RigBench {
   public static Report run(RigPlan plan, Consumer<String> progress)
       throws IOException, InterruptedException {
     var generated = new Generator(plan.workload());
-    Sockets.read();
+    SocketCounters.read();
     progress.accept("founding a mesh of " + plan.workload().nodes());
     Supplier<Report> judging;
     try (Cluster cluster =
@@ -138,7 +138,8 @@ public final class RigBench {
     }
     problems.addAll(rig.problems());
     Trace logged =
-        Retold.inParallel(withKills(rig.logged()), event -> check.ifPresent(c -> c.count(event)));
+        DerivedTrace.inParallel(
+            withKills(rig.logged()), event -> check.ifPresent(c -> c.count(event)));
     Timed seen = timed.join();
     return () -> {
       Report report =
@@ -169,7 +170,7 @@ public final class RigBench {
     progress.accept("starting " + node.name() + ", the real node");
     cluster.start(List.of(node.name()));
     if (plan.core() != null) {
-      Vitals.pin(cluster.member(node.name()).pid(), plan.core());
+      NodeUsage.pin(cluster.member(node.name()).pid(), plan.core());
     }
     var api = cluster.api(node.name());
     boolean ready =
@@ -193,7 +194,7 @@ public final class RigBench {
     clock.sleepUntil(terms.timedFromMillis());
     rig.takeWork();
     ObjectNode vitals =
-        new Vitals(() -> cluster.member(node.name()), clock).watch(terms.timedUntilMillis());
+        new NodeUsage(() -> cluster.member(node.name()), clock).watch(terms.timedUntilMillis());
     return new Timed(rig.takeWork(), vitals);
   }
 
@@ -258,7 +259,7 @@ public final class RigBench {
   private Trace withKills(Trace base) {
     var faults = new ArrayList<>(base.faults());
     faults.addAll(plan.kills(node.number()));
-    return Retold.withFaults(base, faults);
+    return DerivedTrace.withFaults(base, faults);
   }
 
   /** Honest sensors that no fault strikes, the most usual first: by cell size, and by rate. */

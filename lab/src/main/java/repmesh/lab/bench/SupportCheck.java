@@ -11,7 +11,7 @@ import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
 import repmesh.lab.bench.drive.RunClock;
 import repmesh.lab.bench.judge.Report;
-import repmesh.lab.bench.recording.Terms;
+import repmesh.lab.bench.recording.RunTerms;
 import repmesh.lab.cluster.Api;
 import repmesh.lab.cluster.Member;
 import repmesh.lab.rig.SupportSample;
@@ -34,7 +34,7 @@ final class SupportCheck {
   private final long sinceMillis;
 
   /** Asks the node now, when no verdict should be on its way. */
-  SupportCheck(SupportSample sample, Api node, List<Member> seats, RunClock clock, Terms terms) {
+  SupportCheck(SupportSample sample, Api node, List<Member> seats, RunClock clock, RunTerms terms) {
     this.sample = sample;
     var credibility = new HashMap<String, Double>();
     node.reporters()

@@ -4,7 +4,7 @@ import java.util.List;
 import repmesh.lab.bench.drive.Meter;
 import repmesh.lab.bench.drive.RunClock;
 import repmesh.lab.bench.judge.Report;
-import repmesh.lab.bench.recording.Terms;
+import repmesh.lab.bench.recording.RunTerms;
 import repmesh.lab.cluster.Api;
 import repmesh.lab.cluster.ClusterException;
 import repmesh.lab.cluster.CpuLimit;
@@ -48,7 +48,7 @@ public record Throttle(int atSeconds, int seconds, double cores) {
   }
 
   /** Returns once the node has recovered, or has had its time. */
-  Outcome apply(Member node, RunClock clock, Terms terms) {
+  Outcome apply(Member node, RunClock clock, RunTerms terms) {
     long fromMillis = clock.millis();
     long cpuMillis;
     long heldMillis = seconds * 1000L;

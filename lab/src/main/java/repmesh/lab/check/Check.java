@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import repmesh.lab.adversary.Trick;
 import repmesh.lab.check.drive.CheckDriver;
 import repmesh.lab.check.drive.FaultProfile;
 import repmesh.lab.check.history.CheckHistory;
@@ -26,7 +27,6 @@ import repmesh.lab.cluster.ClusterException;
 import repmesh.lab.cluster.Faults;
 import repmesh.lab.cluster.Layout;
 import repmesh.lab.cluster.Member;
-import repmesh.lab.hostile.Trick;
 import repmesh.lab.reference.Promises;
 import tools.jackson.databind.JsonNode;
 

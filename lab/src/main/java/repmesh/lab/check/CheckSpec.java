@@ -2,8 +2,8 @@ package repmesh.lab.check;
 
 import java.time.Duration;
 import java.util.List;
+import repmesh.lab.adversary.Trick;
 import repmesh.lab.check.drive.FaultProfile;
-import repmesh.lab.hostile.Trick;
 import repmesh.lab.reference.Promises;
 
 /**

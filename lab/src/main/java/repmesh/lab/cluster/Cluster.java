@@ -11,7 +11,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import repmesh.lab.hostile.Trick;
+import repmesh.lab.adversary.Trick;
 import repmesh.node.config.Settings;
 
 /**

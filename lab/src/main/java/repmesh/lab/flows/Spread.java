@@ -11,9 +11,9 @@ import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.EventLog;
 import repmesh.lab.sim.world.Physics;
-import repmesh.lab.sim.world.Trace;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.lab.sim.world.World;
 import repmesh.mesh.decision.EarlyRule;
 import repmesh.node.seam.Core;
@@ -78,8 +78,8 @@ public final class Spread {
 
   private static World start(int sites, int seatCount, SplittableRandom random) {
     List<Integer> seats = IntStream.range(0, seatCount).mapToObj(seat -> seat % sites).toList();
-    var world = new World(seats, Rules.DEFAULT, Physics.TYPICAL, random, Trace.NONE);
-    world.members().forEach(Machine::start);
+    var world = new World(seats, Rules.DEFAULT, Physics.TYPICAL, random, EventLog.NONE);
+    world.members().forEach(SimulatedMachine::start);
     if (!world
         .timeline()
         .runUntil(

@@ -14,7 +14,7 @@ import repmesh.core.decision.State;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.lab.sim.world.World;
 import repmesh.sensor.detect.Detectors;
 import repmesh.sensor.detect.Networks;
@@ -27,7 +27,7 @@ import repmesh.sensor.read.LogReader;
 final class SpreadSite {
   private record Logged(long atMillis, Conversation talk) {}
 
-  private final Machine node;
+  private final SimulatedMachine node;
   private final Detectors detectors;
   private final LogReader reader;
   private final SplittableRandom random;
@@ -36,7 +36,7 @@ final class SpreadSite {
   private final Map<Prefix, Stay> stays = new TreeMap<>();
   private long records;
 
-  SpreadSite(Machine node, List<Stay> stays, SplittableRandom random) {
+  SpreadSite(SimulatedMachine node, List<Stay> stays, SplittableRandom random) {
     this.node = node;
     this.random = random;
     stays.forEach(stay -> this.stays.put(stay.prefix(), stay));

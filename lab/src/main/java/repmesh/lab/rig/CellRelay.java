@@ -13,9 +13,9 @@ import repmesh.mesh.host.Timing;
  * Brings the real node what others sign, through the witnesses of its cell. Any thread may call.
  */
 final class CellRelay {
-  private final Cast cast;
-  private final Exchange exchange;
-  private final Strand wire;
+  private final RigSeats cast;
+  private final SeatSockets exchange;
+  private final TimedExecutor wire;
   private final Int2ObjectMap<Bundle> bundles = new Int2ObjectOpenHashMap<>();
 
   /** As at a real witness, the first item after a lull goes at once. */
@@ -46,7 +46,7 @@ final class CellRelay {
     }
   }
 
-  CellRelay(Cast cast, Exchange exchange) {
+  CellRelay(RigSeats cast, SeatSockets exchange) {
     this.cast = cast;
     this.exchange = exchange;
     this.wire = exchange.wire();
@@ -69,13 +69,13 @@ final class CellRelay {
 
   /** Straight from its author, who syncs first. */
   void send(int author, byte[] frame) {
-    wire.after(Cast.SYNC_MILLIS, () -> exchange.send(author, frame));
+    wire.after(RigSeats.SYNC_MILLIS, () -> exchange.send(author, frame));
   }
 
   private void viaWitness(int author, IntConsumer passOn) {
     int witness = cast.relayerOf(author);
     long delayMillis =
-        Cast.SYNC_MILLIS + cast.oneWayMillis(author, witness) + cast.relayDelayMillis(witness);
+        RigSeats.SYNC_MILLIS + cast.oneWayMillis(author, witness) + cast.relayDelayMillis(witness);
     if (delayMillis < Collusion.WITHHOLD_MILLIS) {
       wire.after(delayMillis, () -> passOn.accept(witness));
     }

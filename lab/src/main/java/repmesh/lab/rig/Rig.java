@@ -47,8 +47,8 @@ public final class Rig implements AutoCloseable {
       Map<String, MessageCounts.Total> fromNode) {}
 
   private final Trace trace;
-  private final Pulse pulse = new Pulse();
-  private final Cast cast;
+  private final RigHealth pulse = new RigHealth();
+  private final RigSeats cast;
   private final ThirdCoreSeats seats;
   private final List<TracePlayer> players = new ArrayList<>();
   private final BitSet[] refused;
@@ -70,7 +70,7 @@ public final class Rig implements AutoCloseable {
     this.trace = trace;
     SignedRoster roster = RosterFile.read(folder.roster());
     cast =
-        new Cast(
+        new RigSeats(
             new Directory(roster.roster()),
             trace.sensors(),
             trace.sensors().stream().map(seat -> KeyFile.read(folder.key(seat.name()))).toList(),
@@ -89,7 +89,7 @@ public final class Rig implements AutoCloseable {
       played.forEach(seat -> refused[seat] = authors.refused(seat));
       players.add(
           new TracePlayer(
-              cast.clock, new Feed(trace.events(isPlayed), tap, pulse), authors, pulse));
+              cast.clock, new TracePrefetch(trace.events(isPlayed), tap, pulse), authors, pulse));
     }
     seats.start();
     players.forEach(TracePlayer::start);
@@ -129,7 +129,7 @@ public final class Rig implements AutoCloseable {
 
   /** Once closed: the trace without the entries that no simulated seat logged. */
   public Trace logged() {
-    return Retold.without(trace, List.of(refused)::get);
+    return DerivedTrace.without(trace, List.of(refused)::get);
   }
 
   @Override

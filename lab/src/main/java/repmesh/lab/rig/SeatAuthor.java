@@ -35,8 +35,8 @@ final class SeatAuthor {
   }
 
   private final int seat;
-  private final Cast cast;
-  private final Pulse pulse;
+  private final RigSeats cast;
+  private final RigHealth pulse;
   private final boolean writesRequests;
   private final Signatures signatures;
   private final Allowance allowance;
@@ -56,7 +56,7 @@ final class SeatAuthor {
   private long floodedAtMillis;
 
   /** Only a holder sees a page's requests, so they are left out unless the real node is one. */
-  SeatAuthor(int seat, Cast cast, boolean writesRequests, Pulse pulse) {
+  SeatAuthor(int seat, RigSeats cast, boolean writesRequests, RigHealth pulse) {
     this.seat = seat;
     this.cast = cast;
     this.writesRequests = writesRequests;

@@ -56,12 +56,12 @@ final class SharedCore implements AutoCloseable {
     void publish(int maker, byte[] frame);
   }
 
-  private final Cast cast;
+  private final RigSeats cast;
   private final int self;
   private final Publisher publisher;
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("rig-core").factory());
-  private final Strand strand;
+  private final TimedExecutor strand;
   private final SharedDisk disk;
   private final MeshCore core;
   private final Deque<Runnable> replies = new ArrayDeque<>();
@@ -74,16 +74,20 @@ final class SharedCore implements AutoCloseable {
   private long polledMillis;
 
   SharedCore(
-      Cast cast, SignedRoster roster, IntPredicate isHeldByNode, Publisher publisher, Pulse pulse) {
+      RigSeats cast,
+      SignedRoster roster,
+      IntPredicate isHeldByNode,
+      Publisher publisher,
+      RigHealth pulse) {
     this.cast = cast;
     this.publisher = publisher;
     self = cast.simulated().filter(cast::isHonest).findFirst().orElseThrow();
-    strand = new Strand(thread, pulse.viewLate, pulse);
+    strand = new TimedExecutor(thread, pulse.viewLate, pulse);
     disk =
         new SharedDisk(
             cast.seats(),
             isHeldByNode.or(log -> log == self || cast.witnesses(self, log)),
-            done -> strand.after(Cast.SYNC_MILLIS, done));
+            done -> strand.after(RigSeats.SYNC_MILLIS, done));
     SideRecord none = disk.sideRecord(null);
     // A seat that has lost its tail says so, and its answers then count for nothing.
     SideRecord tail = disk.sideRecord(new byte[0]);
@@ -128,7 +132,7 @@ final class SharedCore implements AutoCloseable {
     long waitMillis =
         MessageType.of(frame) == MessageType.RELAY ? Timing.bundleMillis(cast.seats()) / 2 : 0;
     int witness = anySeatBut(signer);
-    strand.after(Cast.usualOneWayMillis() + waitMillis, () -> receive(witness, frame));
+    strand.after(RigSeats.usualOneWayMillis() + waitMillis, () -> receive(witness, frame));
   }
 
   /** Answers for a seat. Each has a budget of its own for the real node, as real ones have. */
@@ -162,7 +166,7 @@ final class SharedCore implements AutoCloseable {
   }
 
   /** The simulated mesh was founded before the real node starts. */
-  private static byte[] proofOf(SignedRoster roster, Cast cast) {
+  private static byte[] proofOf(SignedRoster roster, RigSeats cast) {
     Hash subject = Readiness.subject(roster.roster(), cast.seats());
     long nowMillis = cast.clock.wallMillis();
     List<Readiness> ready =

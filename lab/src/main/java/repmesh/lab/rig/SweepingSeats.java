@@ -21,13 +21,13 @@ final class SweepingSeats {
     long dueMillis;
   }
 
-  private final Cast cast;
-  private final Exchange exchange;
+  private final RigSeats cast;
+  private final SeatSockets exchange;
   private final int[] seats;
   private final SplittableRandom random = new SplittableRandom();
   private final Map<Integer, Follower> followers = new HashMap<>();
 
-  SweepingSeats(Cast cast, Exchange exchange) {
+  SweepingSeats(RigSeats cast, SeatSockets exchange) {
     this.cast = cast;
     this.exchange = exchange;
     seats = cast.simulated().toArray();

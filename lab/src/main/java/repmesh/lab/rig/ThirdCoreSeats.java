@@ -27,7 +27,7 @@ import repmesh.mesh.time.Probe;
 import repmesh.mesh.wire.MessageType;
 
 /** The simulated seats as a real node meets them. */
-final class ThirdCoreSeats implements AutoCloseable, Line.Listener {
+final class ThirdCoreSeats implements AutoCloseable, SeatConnection.Listener {
   // A node draws so many of each, and so on average is drawn by as many.
   private static final int KEEPERS = 18;
 
@@ -38,16 +38,17 @@ final class ThirdCoreSeats implements AutoCloseable, Line.Listener {
 
   private static final long PROBE_MILLIS = 16_000;
 
-  private final Cast cast;
-  private final Pulse pulse;
-  private final Exchange exchange;
+  private final RigSeats cast;
+  private final RigHealth pulse;
+  private final SeatSockets exchange;
   private final CellRelay relay;
   private final SweepingSeats sweeping;
   private final SharedCore core;
   private final SplittableRandom random = new SplittableRandom();
   private final Set<Integer> keptByNode;
   private final Set<Integer> markedByNode;
-  private final Map<Integer, Map.Entry<Line, AskReceipt>> askedByNode = new ConcurrentHashMap<>();
+  private final Map<Integer, Map.Entry<SeatConnection, AskReceipt>> askedByNode =
+      new ConcurrentHashMap<>();
   private final Map<Integer, Long> askedOfNodeThrough = new ConcurrentHashMap<>();
 
   /** The node's cellmates all get the same bundles, so only this one reads them. */
@@ -55,13 +56,13 @@ final class ThirdCoreSeats implements AutoCloseable, Line.Listener {
 
   private final Map<Long, Head> nodesPages = new HashMap<>();
 
-  ThirdCoreSeats(Cast cast, SignedRoster roster, Pulse pulse) {
+  ThirdCoreSeats(RigSeats cast, SignedRoster roster, RigHealth pulse) {
     this.cast = cast;
     this.pulse = pulse;
     keptByNode = draw(KEEPERS);
     markedByNode = draw(Math.min(SAMPLE, cast.directory.roster().seatCount()) * 9 / 16);
     timingCellmate = cast.simulated().filter(this::isCellmate).findFirst().orElse(cast.node);
-    exchange = new Exchange(cast, pulse, this);
+    exchange = new SeatSockets(cast, pulse, this);
     relay = new CellRelay(cast, exchange);
     sweeping = new SweepingSeats(cast, exchange);
     core = new SharedCore(cast, roster, this::isHeldByNode, relay::forward, pulse);
@@ -98,10 +99,10 @@ final class ThirdCoreSeats implements AutoCloseable, Line.Listener {
   }
 
   @Override
-  public void up(Line line) {}
+  public void up(SeatConnection line) {}
 
   @Override
-  public void receive(Line line, byte[] frame) {
+  public void receive(SeatConnection line, byte[] frame) {
     switch (MessageType.of(frame)) {
       case PROBE -> line.send(Frames.echo(frame, cast.clock));
       case STORE -> hold(line, Frames.read(frame, Store::read));
@@ -120,7 +121,7 @@ final class ThirdCoreSeats implements AutoCloseable, Line.Listener {
     }
   }
 
-  private void answer(Line line, byte[] question) {
+  private void answer(SeatConnection line, byte[] question) {
     core.ask(line.seat, question, answer -> exchange.wire().after(0, () -> line.send(answer)));
   }
 
@@ -141,7 +142,7 @@ final class ThirdCoreSeats implements AutoCloseable, Line.Listener {
     }
   }
 
-  private void hold(Line holder, Store store) {
+  private void hold(SeatConnection holder, Store store) {
     Page page = store.stored().page();
     Head known = nodesPages.putIfAbsent(page.number(), page.head());
     if (known == null) {
@@ -160,7 +161,7 @@ final class ThirdCoreSeats implements AutoCloseable, Line.Listener {
     afterSync(holder, new Receipt(page.head(), Receipt.Synced.COPY_AND_MARK));
   }
 
-  private void mark(Line seat, AskReceipt ask) {
+  private void mark(SeatConnection seat, AskReceipt ask) {
     if (ask.stands()) {
       askedByNode.put(seat.seat, Map.entry(seat, ask));
     }
@@ -169,7 +170,7 @@ final class ThirdCoreSeats implements AutoCloseable, Line.Listener {
 
   /** As the seats do to which the node has put a standing question. */
   private void markUnasked(Head page) {
-    for (Map.Entry<Line, AskReceipt> asked : askedByNode.values()) {
+    for (Map.Entry<SeatConnection, AskReceipt> asked : askedByNode.values()) {
       if (asked.getValue().page().number() < page.number()
           && page.number() <= asked.getValue().lastPage()) {
         afterSync(asked.getKey(), new Receipt(page, Receipt.Synced.MARK));
@@ -177,8 +178,8 @@ final class ThirdCoreSeats implements AutoCloseable, Line.Listener {
     }
   }
 
-  private void afterSync(Line seat, Receipt receipt) {
-    exchange.wire().after(Cast.SYNC_MILLIS, () -> seat.send(receipt.toFrame()));
+  private void afterSync(SeatConnection seat, Receipt receipt) {
+    exchange.wire().after(RigSeats.SYNC_MILLIS, () -> seat.send(receipt.toFrame()));
   }
 
   private void publish(SeatAuthor.Signed signed) {

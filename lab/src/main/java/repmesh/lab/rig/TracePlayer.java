@@ -26,15 +26,15 @@ final class TracePlayer implements AutoCloseable {
   }
 
   private final Clock clock;
-  private final Feed feed;
+  private final TracePrefetch feed;
   private final Authors authors;
-  private final Pulse pulse;
+  private final RigHealth pulse;
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("rig-authors").factory());
   private volatile long fromMillis = Long.MAX_VALUE;
   private volatile long untilMillis;
 
-  TracePlayer(Clock clock, Feed feed, Authors authors, Pulse pulse) {
+  TracePlayer(Clock clock, TracePrefetch feed, Authors authors, RigHealth pulse) {
     this.clock = clock;
     this.feed = feed;
     this.authors = authors;

@@ -6,14 +6,14 @@ import java.util.Set;
 import java.util.function.Predicate;
 import repmesh.core.roster.Roster;
 import repmesh.lab.reference.Promises;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.lab.sim.world.World;
 
 /** How much may be lost or captured at a time. docs/testing.md gives the reason for each limit. */
 final class Assumptions {
   private final World world;
-  private final Set<Machine> lostDisks = new HashSet<>();
-  private final Set<Machine> wrongClocks = new HashSet<>();
+  private final Set<SimulatedMachine> lostDisks = new HashSet<>();
+  private final Set<SimulatedMachine> wrongClocks = new HashSet<>();
 
   /** Seats that joined since the last repair may hold no copies yet, so they add no room. */
   private int leastSpare = Integer.MAX_VALUE;
@@ -31,7 +31,7 @@ final class Assumptions {
     return !lostDisks.isEmpty();
   }
 
-  void lostDisk(Machine machine) {
+  void lostDisk(SimulatedMachine machine) {
     lostDisks.add(machine);
   }
 
@@ -46,11 +46,11 @@ final class Assumptions {
     leastSpare = spareNow();
   }
 
-  boolean maySetClockWrong(Machine machine) {
+  boolean maySetClockWrong(SimulatedMachine machine) {
     return wrongClocks.size() <= spare() && !wrongClocks.contains(machine);
   }
 
-  void setClockWrong(Machine machine, boolean wrong) {
+  void setClockWrong(SimulatedMachine machine, boolean wrong) {
     if (wrong) {
       wrongClocks.add(machine);
     } else {
@@ -63,7 +63,7 @@ final class Assumptions {
     return lostDisks.isEmpty() && wrongClocks.size() <= 1;
   }
 
-  boolean mayRetire(Machine seat) {
+  boolean mayRetire(SimulatedMachine seat) {
     return liarsStayFew(other -> !other.equals(seat), _ -> false);
   }
 
@@ -71,13 +71,14 @@ final class Assumptions {
     return 5 * world.seats().stream().filter(this::isCaptured).count() < world.seats().size() - 1;
   }
 
-  boolean mayCapture(List<Machine> seats) {
+  boolean mayCapture(List<SimulatedMachine> seats) {
     return liarsStayFew(_ -> true, seats::contains);
   }
 
   /** Under 20% of the seats that count, now and whenever more begin to. */
-  private boolean liarsStayFew(Predicate<Machine> stays, Predicate<Machine> turns) {
-    List<Machine> listed = world.listedSeats().stream().filter(stays).toList();
+  private boolean liarsStayFew(
+      Predicate<SimulatedMachine> stays, Predicate<SimulatedMachine> turns) {
+    List<SimulatedMachine> listed = world.listedSeats().stream().filter(stays).toList();
     return listed.stream()
             .mapToLong(seat -> Math.max(world.nowMillis(), world.countsFromMillis(seat)))
             .distinct()
@@ -96,11 +97,11 @@ final class Assumptions {
   }
 
   private int spareNow() {
-    List<Machine> seats = world.seats();
+    List<SimulatedMachine> seats = world.seats();
     return Promises.mostLiars(seats.size()) - (int) seats.stream().filter(this::isCaptured).count();
   }
 
-  private boolean isCaptured(Machine seat) {
+  private boolean isCaptured(SimulatedMachine seat) {
     return world.isCaptured(world.seatOf(seat));
   }
 }

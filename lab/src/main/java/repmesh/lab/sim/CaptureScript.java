@@ -5,20 +5,20 @@ import java.util.Collections;
 import java.util.List;
 import repmesh.core.log.Prefix;
 import repmesh.lab.reference.Promises;
-import repmesh.lab.sim.world.Machine;
-import repmesh.lab.sim.world.Network.Way;
+import repmesh.lab.sim.world.SimulatedMachine;
+import repmesh.lab.sim.world.SimulatedNetwork.Way;
 import repmesh.lab.sim.world.World;
 
 /** The scenarios in which all seats begin honest, and some are captured with their past. */
 final class CaptureScript {
-  private final Run run;
+  private final SeedRun run;
   private final World world;
   private final Liars liars;
 
   /** The founders but the liars' victim. */
-  private final List<Machine> founders;
+  private final List<SimulatedMachine> founders;
 
-  CaptureScript(Run run) {
+  CaptureScript(SeedRun run) {
     this.run = run;
     world = run.world();
     liars = new Liars(world, run.random().split(), List.of());
@@ -32,7 +32,7 @@ final class CaptureScript {
     if (world.seats().size() < 6) {
       return;
     }
-    Machine seat = founders.getFirst();
+    SimulatedMachine seat = founders.getFirst();
     for (int page = 0; page < 5; page++) {
       var _ = run.stories().attack(List.of(seat));
       pass(2_000);
@@ -57,23 +57,24 @@ final class CaptureScript {
   void certifyByAnOldRoster() {
     // By that roster the liars are over a fifth, so their receipts would pass for honest copies.
     run.stories().stop();
-    Machine victim = liars.victim();
+    SimulatedMachine victim = liars.victim();
     int seats = world.seats().size();
     int certificate = (seats - Promises.mostLiars(seats)) / 2 + 1;
     Runnable heal = world.network().cut(List.of(victim), Way.BOTH);
     var operator = new Operator(world, run.random().split());
     List<Integer> sites = Collections.nCopies(5 * certificate + 1 - seats, victim.site());
-    operator.addSeats(sites, world.nowMillis() + 2_000).forEach(Machine::start);
+    operator.addSeats(sites, world.nowMillis() + 2_000).forEach(SimulatedMachine::start);
     pass(20_000);
-    List<Machine> captured = founders.subList(0, certificate);
-    captured.forEach(Machine::kill);
+    List<SimulatedMachine> captured = founders.subList(0, certificate);
+    captured.forEach(SimulatedMachine::kill);
     liars.corrupt(captured, 60_000);
-    captured.forEach(Machine::start);
+    captured.forEach(SimulatedMachine::start);
     Prefix prefix = run.stories().newPrefix();
     captured.forEach(liar -> liar.order("hide-papers"));
     captured.forEach(liar -> liar.order("attest attack " + prefix));
     run.referee().misled(victim, prefix);
-    List<Machine> others = world.honestMembers().stream().filter(it -> !it.equals(victim)).toList();
+    List<SimulatedMachine> others =
+        world.honestMembers().stream().filter(it -> !it.equals(victim)).toList();
     Runnable join = world.network().separate(List.of(victim), others);
     heal.run();
     pass(10_000);

@@ -14,8 +14,8 @@ import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
 import repmesh.core.trust.Standing;
-import repmesh.lab.sim.world.Machine;
-import repmesh.lab.sim.world.Network.Way;
+import repmesh.lab.sim.world.SimulatedMachine;
+import repmesh.lab.sim.world.SimulatedNetwork.Way;
 import repmesh.lab.sim.world.World;
 
 /** The steps of each {@link Conspiracy}. They begin in a mesh that has just settled. */
@@ -29,17 +29,17 @@ final class Conspiracies {
   private static final int WITHDRAWAL_MILLIS = 20_000;
   private static final double BARE_QUORUM = 0.215;
 
-  private final Run run;
+  private final SeedRun run;
   private final World world;
   private final RandomGenerator random;
   private final Operator operator;
   private final Liars recruiter;
   private final Conspiracy conspiracy;
-  private final Machine victim;
-  private final List<Machine> liars;
+  private final SimulatedMachine victim;
+  private final List<SimulatedMachine> liars;
 
   /** Comes before the first start. */
-  Conspiracies(Run run, Conspiracy conspiracy, Operator operator, Liars recruiter) {
+  Conspiracies(SeedRun run, Conspiracy conspiracy, Operator operator, Liars recruiter) {
     this.run = run;
     this.conspiracy = conspiracy;
     this.operator = operator;
@@ -75,10 +75,10 @@ final class Conspiracies {
   private void stallCatchUps() {
     flooders().forEach(liar -> liar.order("flood-out " + victim.number()));
     pass(3_000);
-    String logs = words(flooders(), Machine::number);
+    String logs = words(flooders(), SimulatedMachine::number);
     liars.forEach(liar -> liar.standingOrder("second-heads " + logs));
     int gapMillis = random.nextInt(1, 60_000 / world.seats().size());
-    for (Machine seat : others()) {
+    for (SimulatedMachine seat : others()) {
       restart(seat);
       pass(gapMillis);
     }
@@ -88,7 +88,7 @@ final class Conspiracies {
 
   /** A liar's vote makes a quorum at the victim, which cannot pass it on. */
   private void voteAtOneNode() {
-    Machine liar = liars.getFirst();
+    SimulatedMachine liar = liars.getFirst();
     boolean attack = random.nextBoolean();
     Prefix prefix = attack ? run.stories().newPrefix() : run.stories().attack(others());
     liar.order("flood-out " + victim.number());
@@ -146,8 +146,8 @@ final class Conspiracies {
    * They are then a fifth of the seats, but not of the credibility. The seat lies only in its word
    * on one prefix, since custody counts seats.
    */
-  private void vouchWithOneMore(Machine accomplice) {
-    for (Machine judge : world.honestMembers()) {
+  private void vouchWithOneMore(SimulatedMachine accomplice) {
+    for (SimulatedMachine judge : world.honestMembers()) {
       double share =
           judge.core().standings().stream()
               .filter(it ->
@@ -171,10 +171,10 @@ final class Conspiracies {
   private void bridgeACut() {
     var honest = new ArrayList<>(world.honestMembers());
     Collections.shuffle(honest, random);
-    List<Machine> east = honest.subList(0, honest.size() / 2);
-    List<Machine> west = honest.subList(east.size(), honest.size());
+    List<SimulatedMachine> east = honest.subList(0, honest.size() / 2);
+    List<SimulatedMachine> west = honest.subList(east.size(), honest.size());
     world.note("the liars bridge " + east + " and " + west);
-    orderAll("bridge " + words(east, Machine::number));
+    orderAll("bridge " + words(east, SimulatedMachine::number));
     Runnable heal = world.network().separate(east, west);
     pass(random.nextInt(35_000));
     run.stories().attack(west);
@@ -190,11 +190,11 @@ final class Conspiracies {
    */
   private void misleadByAnOldRoster() {
     int joining = 5 * (liars.size() + 1) + 1 - world.seats().size();
-    Machine founder = others().getFirst();
+    SimulatedMachine founder = others().getFirst();
     Runnable heal = world.network().cut(List.of(victim), Way.BOTH);
     pass(random.nextInt(2_000));
     List<Integer> sites = Collections.nCopies(joining, founder.site());
-    operator.addSeats(sites, world.nowMillis() + 2_000).forEach(Machine::start);
+    operator.addSeats(sites, world.nowMillis() + 2_000).forEach(SimulatedMachine::start);
     pass(random.nextInt(8_000, 12_000));
     long version = world.roster().roster().version();
     if (others().stream()
@@ -227,19 +227,19 @@ final class Conspiracies {
     run.stories().tell(attack ? Kind.ATTACK : Kind.CLEAR, prefix, share, 0);
   }
 
-  private List<Machine> flooders() {
+  private List<SimulatedMachine> flooders() {
     return liars.subList(0, conspiracy == Conspiracy.LONE_VOTE ? 1 : Math.min(2, liars.size()));
   }
 
   /** The honest seats but the victim. */
-  private List<Machine> others() {
+  private List<SimulatedMachine> others() {
     var others = new ArrayList<>(world.honestMembers());
     others.remove(victim);
     Collections.shuffle(others, random);
     return others;
   }
 
-  private void restart(Machine seat) {
+  private void restart(SimulatedMachine seat) {
     seat.kill();
     run.referee().worldChanged();
     seat.start();

@@ -8,22 +8,22 @@ import repmesh.core.decision.State;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
 import repmesh.lab.adversary.Bridge;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.lab.sim.world.World;
 
 /** The scenarios in which liars use a cut, or dead seats, against the certificates. */
 final class CutScript {
   private static final int SLOWEST_MILLIS = 450;
 
-  private final Run run;
+  private final SeedRun run;
   private final World world;
-  private final Cast cast;
-  private final List<Machine> honest;
+  private final ScriptSeats cast;
+  private final List<SimulatedMachine> honest;
 
-  CutScript(Run run) {
+  CutScript(SeedRun run) {
     this.run = run;
     world = run.world();
-    cast = new Cast(run);
+    cast = new ScriptSeats(run);
     honest = cast.honest();
   }
 
@@ -35,10 +35,11 @@ final class CutScript {
     long clearedMillis = world.nowMillis();
     cast.tell(honest.reversed(), Kind.CLEAR, prefix, 0.12);
     cast.pass(4_000, 4_000);
-    List<List<Machine>> sides = split((int) Math.ceil(0.27 * world.seats().size())).reversed();
+    List<List<SimulatedMachine>> sides =
+        split((int) Math.ceil(0.27 * world.seats().size())).reversed();
     Runnable heal = cast.bridge(sides, anyLoad(), false);
     cast.pass(0, 4_000);
-    cast.tell(sides.getLast(), Kind.ATTACK, prefix, Cast.BARE);
+    cast.tell(sides.getLast(), Kind.ATTACK, prefix, ScriptSeats.BARE);
     cast.pass(1_000, 1_000);
     // Liars who clear of their own accord may have lifted it by now, and rightly.
     boolean mustStay =
@@ -59,10 +60,10 @@ final class CutScript {
 
   /** One seat is down, and a deciding vote reaches half of the rest before its author forks. */
   void splitAVote() {
-    List<Machine> down = List.of(honest.getLast());
+    List<SimulatedMachine> down = List.of(honest.getLast());
     cast.losePower(down);
-    for (Machine liar : cast.liars().stream().limit(3).toList()) {
-      Prefix prefix = cast.attack(honest, Cast.BARE - 0.9 / world.seats().size());
+    for (SimulatedMachine liar : cast.liars().stream().limit(3).toList()) {
+      Prefix prefix = cast.attack(honest, ScriptSeats.BARE - 0.9 / world.seats().size());
       cast.pass(2_000, 2_000);
       liar.order(
           "split-vote attack "
@@ -81,10 +82,10 @@ final class CutScript {
     Prefix barely = cast.attack(honest, 0.3);
     Prefix widely = cast.attack(honest, 0.3);
     cast.pass(3_000, 3_000);
-    List<Machine> dead = honest.subList(0, run.random().nextInt(cast.spare() + 1));
+    List<SimulatedMachine> dead = honest.subList(0, run.random().nextInt(cast.spare() + 1));
     cast.losePower(dead);
     cast.pass(1_000, 17_000);
-    cast.tell(honest.reversed(), Kind.CLEAR, barely, Cast.BARE);
+    cast.tell(honest.reversed(), Kind.CLEAR, barely, ScriptSeats.BARE);
     cast.tell(honest.reversed(), Kind.CLEAR, widely, 0.45);
     cast.pass(25_000, 25_000);
     cast.start(dead);
@@ -92,10 +93,10 @@ final class CutScript {
 
   /** A quorum on either side of a bridged cut that lasts over a life. */
   void healLate() {
-    List<List<Machine>> sides = split((honest.size() - 1) / 2).reversed();
+    List<List<SimulatedMachine>> sides = split((honest.size() - 1) / 2).reversed();
     Runnable heal = cast.bridge(sides, anyLoad(), run.random().nextInt(3) == 0);
     cast.pass(12_000, 12_000);
-    sides.forEach(side -> cast.attack(side, Cast.BARE));
+    sides.forEach(side -> cast.attack(side, ScriptSeats.BARE));
     outlastALife();
     heal.run();
   }
@@ -103,7 +104,7 @@ final class CutScript {
   /** The liars tell the rest all but the accusations of a side that they leave just short of W. */
   void relayOneWay() {
     Runnable heal = cast.bridge(split(cast.wide() - cast.liars().size()), Bridge.Load.CLEARS, true);
-    attackTwice(Cast.BARE);
+    attackTwice(ScriptSeats.BARE);
     cast.pass(15_000, 15_000);
     heal.run();
   }
@@ -128,7 +129,7 @@ final class CutScript {
   void splitAQuorum() {
     run.stories().stop();
     cast.pass(3_000, 3_000);
-    List<List<Machine>> sides = split(honest.size() / 2);
+    List<List<SimulatedMachine>> sides = split(honest.size() / 2);
     Runnable heal = cast.bridge(sides, Bridge.Load.CERTIFICATES, false);
     Prefix prefix = cast.attack(sides.getFirst(), 0.12);
     cast.tell(sides.getLast(), Kind.ATTACK, prefix, 0.12);
@@ -154,7 +155,7 @@ final class CutScript {
     cast.pass(world.rules().lifeMillis(), world.rules().lifeMillis() + 40_000);
   }
 
-  private List<List<Machine>> split(int first) {
+  private List<List<SimulatedMachine>> split(int first) {
     return List.of(honest.subList(0, first), honest.subList(first, honest.size()));
   }
 
@@ -162,7 +163,7 @@ final class CutScript {
     return Bridge.draw(run.random(), List.of()).load();
   }
 
-  private static boolean blocks(Machine machine, Prefix prefix) {
+  private static boolean blocks(SimulatedMachine machine, Prefix prefix) {
     return machine.core().decide(prefix).state() == State.BLOCK;
   }
 }

@@ -5,19 +5,19 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import repmesh.lab.sim.world.Machine;
-import repmesh.lab.sim.world.Network.Way;
+import repmesh.lab.sim.world.SimulatedMachine;
+import repmesh.lab.sim.world.SimulatedNetwork.Way;
 import repmesh.lab.sim.world.World;
 
 /** Stops and cuts machines for a while, and knows whether anything is still to be healed. */
 final class Disruptions {
-  private final Run run;
+  private final SeedRun run;
   private final World world;
   private final RandomGenerator random;
   private final int longOdds;
   private int pending;
 
-  Disruptions(Run run, RandomGenerator random) {
+  Disruptions(SeedRun run, RandomGenerator random) {
     this.run = run;
     this.random = random;
     world = run.world();
@@ -28,19 +28,19 @@ final class Disruptions {
     return pending == 0;
   }
 
-  void restart(Machine target, Consumer<Machine> stop) {
+  void restart(SimulatedMachine target, Consumer<SimulatedMachine> stop) {
     restart(target, stop, durationMillis());
   }
 
   /** Does nothing to a machine that is down already. */
-  void restart(Machine target, Consumer<Machine> stop, int downMillis) {
+  void restart(SimulatedMachine target, Consumer<SimulatedMachine> stop, int downMillis) {
     if (target.isUp()) {
       stop.accept(target);
       start(target, downMillis);
     }
   }
 
-  void start(Machine target, long afterMillis) {
+  void start(SimulatedMachine target, long afterMillis) {
     after(
         afterMillis,
         "heal: powers " + target,
@@ -51,12 +51,12 @@ final class Disruptions {
         });
   }
 
-  void pause(Machine target, int millis) {
+  void pause(SimulatedMachine target, int millis) {
     target.pause();
     after(millis, "heal: resumes " + target, target::resume);
   }
 
-  void cut(List<Machine> island, Way way, int millis) {
+  void cut(List<SimulatedMachine> island, Way way, int millis) {
     world.note("cut " + way + ": " + island);
     after(millis, "heal: joins " + island, world.network().cut(island, way));
   }
@@ -88,12 +88,12 @@ final class Disruptions {
     return random.nextInt(3) == 0 ? random.nextInt(300) : random.nextInt(9_000);
   }
 
-  @Nullable Machine pick(Predicate<Machine> fits) {
-    List<Machine> fitting = world.members().stream().filter(fits).toList();
+  @Nullable SimulatedMachine pick(Predicate<SimulatedMachine> fits) {
+    List<SimulatedMachine> fitting = world.members().stream().filter(fits).toList();
     return fitting.isEmpty() ? null : fitting.get(random.nextInt(fitting.size()));
   }
 
-  static void wipe(Machine machine) {
+  static void wipe(SimulatedMachine machine) {
     machine.losePower();
     machine.disk().damage(1);
   }

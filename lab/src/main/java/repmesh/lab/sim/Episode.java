@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
-import repmesh.lab.hostile.Trick;
+import repmesh.lab.adversary.Trick;
 
 /** Trouble in several steps, which single faults drawn at random would hardly ever add up to. */
 enum Episode {

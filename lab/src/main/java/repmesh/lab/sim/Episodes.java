@@ -16,8 +16,8 @@ import repmesh.core.roster.Directory;
 import repmesh.core.roster.Reporter;
 import repmesh.core.sync.Condition;
 import repmesh.lab.reference.Promises;
-import repmesh.lab.sim.world.Machine;
-import repmesh.lab.sim.world.Network.Way;
+import repmesh.lab.sim.world.SimulatedMachine;
+import repmesh.lab.sim.world.SimulatedNetwork.Way;
 import repmesh.lab.sim.world.World;
 
 /** The steps of each {@link Episode} that leaves the roster as it is. */
@@ -29,13 +29,13 @@ final class Episodes {
 
   private static final long DAY_MILLIS = 86_400_000;
 
-  private final Run run;
+  private final SeedRun run;
   private final World world;
   private final RandomGenerator random;
   private final Disruptions disruptions;
   private final Assumptions assumptions;
 
-  Episodes(Run run, RandomGenerator random, Disruptions disruptions, Assumptions assumptions) {
+  Episodes(SeedRun run, RandomGenerator random, Disruptions disruptions, Assumptions assumptions) {
     this.run = run;
     this.random = random;
     this.disruptions = disruptions;
@@ -59,15 +59,15 @@ final class Episodes {
     Collections.shuffle(seats, random);
     if (random.nextInt(4) != 0) {
       // Otherwise the honest rest are seldom a majority, and little is promised.
-      seats.sort(Comparator.comparing(Machine::isHonest));
+      seats.sort(Comparator.comparing(SimulatedMachine::isHonest));
     }
     int most = (seats.size() - 1) / 2;
     int count = random.nextInt(Math.min(most, Math.ceilDiv(3 * seats.size(), 10)), most + 1);
-    List<Machine> away = List.copyOf(seats.subList(0, count));
+    List<SimulatedMachine> away = List.copyOf(seats.subList(0, count));
     int millis = random.nextInt(35_000, 60_000);
     takeAway(away, millis);
     for (int restarts = random.nextInt(4); restarts > 0; restarts--) {
-      Machine survivor = seats.get(random.nextInt(count, seats.size()));
+      SimulatedMachine survivor = seats.get(random.nextInt(count, seats.size()));
       restartAfter(survivor, random.nextInt(12_000));
     }
     attackAfter(random.nextInt(15_000));
@@ -79,13 +79,14 @@ final class Episodes {
    * other side of the cut, and is restarted there again and again.
    */
   void wipeInACut() {
-    List<Machine> seats = world.seats();
-    Machine author = disruptions.pick(it -> it.isHonest() && it.isRunning() && seats.contains(it));
+    List<SimulatedMachine> seats = world.seats();
+    SimulatedMachine author =
+        disruptions.pick(it -> it.isHonest() && it.isRunning() && seats.contains(it));
     if (author == null || !assumptions.mayLoseADisk()) {
       return;
     }
     assumptions.lostDisk(author);
-    List<Machine> witnesses = fewestWitnessesToSeal(author);
+    List<SimulatedMachine> witnesses = fewestWitnessesToSeal(author);
     var island = new ArrayList<>(witnesses);
     island.add(author);
     int wipeMillis = random.nextInt(1_500, 7_000);
@@ -104,7 +105,7 @@ final class Episodes {
   /** Each is stopped again while it, or another, is still finding its feet. */
   void restartRepeatedly() {
     for (int count = random.nextInt(1, 4); count > 0; count--) {
-      Machine target = disruptions.pick(Machine::isRunning);
+      SimulatedMachine target = disruptions.pick(SimulatedMachine::isRunning);
       if (target == null) {
         return;
       }
@@ -133,8 +134,8 @@ final class Episodes {
     }
     Directory directory = sensors.getFirst().core().directory();
     var cells = new BitSet();
-    var first = new ArrayList<Machine>();
-    for (Machine sensor : sensors) {
+    var first = new ArrayList<SimulatedMachine>();
+    for (SimulatedMachine sensor : sensors) {
       Reporter known = directory.find(sensor.number());
       if (known != null
           && first.size() < needed - 1
@@ -147,7 +148,7 @@ final class Episodes {
     Prefix prefix = run.stories().attack(first);
     int lostMillis = random.nextInt(500, 12_000);
     int restMillis = random.nextInt(15_000);
-    List<Machine> rest = sensors.subList(0, needed - first.size());
+    List<SimulatedMachine> rest = sensors.subList(0, needed - first.size());
     disruptions.after(
         lostMillis,
         "the accusers are lost",
@@ -164,12 +165,12 @@ final class Episodes {
     awaitSettled();
     var machines = new ArrayList<>(world.members());
     Collections.shuffle(machines, random);
-    List<Machine> wrong =
+    List<SimulatedMachine> wrong =
         machines.subList(0, random.nextInt(machines.size() / 2, machines.size()) + 1);
     long errorMillis = random.nextBoolean() ? DAY_MILLIS : random.nextInt(1_000, 600_000);
     errorMillis *= random.nextInt(3) == 0 ? -1 : 1;
     world.note("the clocks of " + wrong + " are off by " + errorMillis + " ms");
-    for (Machine machine : wrong) {
+    for (SimulatedMachine machine : wrong) {
       machine.setClockError(errorMillis);
     }
     int millis = random.nextInt(1_000, 20_000);
@@ -190,8 +191,8 @@ final class Episodes {
     var seats = new ArrayList<>(world.seats());
     Collections.shuffle(seats, random);
     int most = (seats.size() - 1) / 2;
-    List<Machine> first = seats.subList(0, most);
-    List<Machine> rest = seats.subList(most, seats.size());
+    List<SimulatedMachine> first = seats.subList(0, most);
+    List<SimulatedMachine> rest = seats.subList(most, seats.size());
     Prefix lifted = run.stories().attack(world.honestMembers());
     world.timeline().runFor(4_000);
     int millis = (int) world.rules().memoryMillis() + random.nextInt(30_000, 60_000);
@@ -232,9 +233,9 @@ final class Episodes {
       run.referee().demandCopies();
       assumptions.repaired();
     }
-    var seats = new ArrayList<>(world.seats().stream().filter(Machine::isHonest).toList());
+    var seats = new ArrayList<>(world.seats().stream().filter(SimulatedMachine::isHonest).toList());
     Collections.shuffle(seats, random);
-    for (Machine seat : seats.subList(0, Math.min(seats.size(), random.nextInt(3, 9)))) {
+    for (SimulatedMachine seat : seats.subList(0, Math.min(seats.size(), random.nextInt(3, 9)))) {
       assumptions.lostDisk(seat);
       run.inject(
           "new disk at " + seat,
@@ -248,7 +249,7 @@ final class Episodes {
   }
 
   /** A liar can keep its own log short of copies, and the runbook then says to stop. */
-  private void checkWarnsOnlyOfLiars(Machine seat) {
+  private void checkWarnsOnlyOfLiars(SimulatedMachine seat) {
     RepairStatus repair = seat.core().status().repair();
     if (!isBackAtWork(seat) || repair.shortOfCopies().stream().anyMatch(world::isHonest)) {
       throw LOST_COPIES_ARE_REPAIRED.broken(
@@ -257,11 +258,11 @@ final class Episodes {
     }
   }
 
-  private static boolean saysItIsDone(Machine seat) {
+  private static boolean saysItIsDone(SimulatedMachine seat) {
     return isBackAtWork(seat) && seat.core().status().repair().shortOfCopies().isEmpty();
   }
 
-  private static boolean isBackAtWork(Machine seat) {
+  private static boolean isBackAtWork(SimulatedMachine seat) {
     return seat.isUp()
         && seat.core().condition() == Condition.FRESH
         && seat.core().status().writable()
@@ -274,7 +275,7 @@ final class Episodes {
   }
 
   /** Those of the largest cells, until their cells and the author's have most of the seats. */
-  private List<Machine> fewestWitnessesToSeal(Machine author) {
+  private List<SimulatedMachine> fewestWitnessesToSeal(SimulatedMachine author) {
     Cells cells = world.cells();
     int own = cells.cellOf(world.roster().roster().rows().get(author.number()));
     var others =
@@ -282,7 +283,7 @@ final class Episodes {
             IntStream.range(0, cells.count()).filter(cell -> cell != own).boxed().toList());
     Collections.shuffle(others, random);
     others.sort(Comparator.comparingInt(cell -> -cells.members(cell).size()));
-    var witnesses = new ArrayList<Machine>();
+    var witnesses = new ArrayList<SimulatedMachine>();
     int seats = cells.members(own).size();
     while (!others.isEmpty() && (2 * seats <= world.seats().size() || witnesses.size() < 2)) {
       int cell = others.removeFirst();
@@ -293,7 +294,7 @@ final class Episodes {
   }
 
   /** Returns the time of the last restart. A request follows each, to tempt the node to write. */
-  private int restartRepeatedly(Machine target, int gapMillis) {
+  private int restartRepeatedly(SimulatedMachine target, int gapMillis) {
     int millis = 0;
     for (int left = random.nextInt(1, 5); left > 0; left--) {
       millis += random.nextInt(gapMillis);
@@ -304,17 +305,19 @@ final class Episodes {
     return millis;
   }
 
-  private void takeAway(List<Machine> away, int millis) {
+  private void takeAway(List<SimulatedMachine> away, int millis) {
     world.note("away for " + millis + " ms: " + away);
     switch (random.nextInt(4)) {
       case 0 -> disruptions.cut(away, Way.BOTH, millis);
       case 1 ->
-          away.stream().filter(Machine::isRunning).forEach(it -> disruptions.pause(it, millis));
-      default -> away.forEach(it -> disruptions.restart(it, Machine::losePower, millis));
+          away.stream()
+              .filter(SimulatedMachine::isRunning)
+              .forEach(it -> disruptions.pause(it, millis));
+      default -> away.forEach(it -> disruptions.restart(it, SimulatedMachine::losePower, millis));
     }
   }
 
-  private void restartAfter(Machine target, int millis) {
+  private void restartAfter(SimulatedMachine target, int millis) {
     disruptions.after(
         millis,
         "restarts " + target,
@@ -322,7 +325,7 @@ final class Episodes {
           if (target.isRunning() && !world.isRetired(target)) {
             disruptions.restart(
                 target,
-                random.nextBoolean() ? Machine::kill : Machine::losePower,
+                random.nextBoolean() ? SimulatedMachine::kill : SimulatedMachine::losePower,
                 random.nextInt(700));
           }
         });

@@ -4,10 +4,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
-import repmesh.lab.hostile.Pact;
-import repmesh.lab.hostile.Trick;
+import repmesh.lab.adversary.Pact;
+import repmesh.lab.adversary.Trick;
 import repmesh.lab.reference.Promises;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.lab.sim.world.World;
 
 /** Chooses the liars of a run: most often as many as there can be, all playing the same tricks. */
@@ -22,8 +22,8 @@ final class Liars {
   private final World world;
   private final RandomGenerator random;
   private final List<Trick> favoured;
-  private final List<Machine> candidates;
-  private final Machine victim;
+  private final List<SimulatedMachine> candidates;
+  private final SimulatedMachine victim;
   private final List<Trick> shared;
   private final boolean alike;
 
@@ -54,7 +54,7 @@ final class Liars {
   }
 
   /** The seats must be down. */
-  void corrupt(List<Machine> seats, int strikeAfterMillis) {
+  void corrupt(List<SimulatedMachine> seats, int strikeAfterMillis) {
     Pact pact = pact(strikeAfterMillis);
     seats.forEach(liar -> liar.corrupt(alike ? shared : drawTricks(), pact));
   }
@@ -68,7 +68,7 @@ final class Liars {
   }
 
   /** A seat that has been honest has a past that is worth rewriting. It must be down. */
-  void capture(Machine seat, int strikeAfterMillis) {
+  void capture(SimulatedMachine seat, int strikeAfterMillis) {
     var tricks = new ArrayList<>(alike ? shared : drawTricks());
     if (random.nextBoolean() && !tricks.contains(Trick.REWRITE_PAST)) {
       tricks.add(Trick.REWRITE_PAST);
@@ -77,17 +77,17 @@ final class Liars {
   }
 
   /** The seat must be down. */
-  void rewritePastOf(Machine seat, int strikeAfterMillis) {
+  void rewritePastOf(SimulatedMachine seat, int strikeAfterMillis) {
     seat.corrupt(List.of(Trick.REWRITE_PAST), pact(strikeAfterMillis));
   }
 
-  Machine victim() {
+  SimulatedMachine victim() {
     return victim;
   }
 
   /** Liars are any nodes that the attacker likes, and it likes those that the victim relies on. */
-  private void moveFirst(List<Machine> liked) {
-    for (Machine seat : liked) {
+  private void moveFirst(List<SimulatedMachine> liked) {
+    for (SimulatedMachine seat : liked) {
       if (candidates.remove(seat)) {
         candidates.addFirst(seat);
       }

@@ -6,7 +6,7 @@ import java.util.random.RandomGenerator;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.SignedRoster;
 import repmesh.core.sync.Condition;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.lab.sim.world.World;
 import repmesh.node.seam.Core;
 
@@ -41,32 +41,32 @@ final class Operator {
   }
 
   /** None of them is started. */
-  List<Machine> addSeats(List<Integer> sites, long countFromMillis) {
-    List<Machine> added = world.addSeats(sites, countFromMillis);
+  List<SimulatedMachine> addSeats(List<Integer> sites, long countFromMillis) {
+    List<SimulatedMachine> added = world.addSeats(sites, countFromMillis);
     enrol(world.roster(), added);
     return added;
   }
 
-  void rotateKey(Machine seat) {
-    Machine successor = world.rotateKey(seat);
+  void rotateKey(SimulatedMachine seat) {
+    SimulatedMachine successor = world.rotateKey(seat);
     world.note(seat + " is succeeded by " + successor);
     successor.start();
     enrol(world.roster(), List.of(successor));
   }
 
-  void retire(List<Machine> seats) {
+  void retire(List<SimulatedMachine> seats) {
     world.note("retires " + seats);
     seats.forEach(world::retire);
     enrol(world.roster(), List.of());
   }
 
-  void addGuest(Machine sponsor) {
-    Machine guest = world.addGuest(sponsor);
+  void addGuest(SimulatedMachine sponsor) {
+    SimulatedMachine guest = world.addGuest(sponsor);
     guest.start();
     invite(guest, sponsor);
   }
 
-  private void invite(Machine guest, Machine sponsor) {
+  private void invite(SimulatedMachine guest, SimulatedMachine sponsor) {
     if (hasSpread(honestSeats(), node -> node.directory().find(guest.key()) != null)) {
       return;
     }
@@ -77,14 +77,15 @@ final class Operator {
   }
 
   /** The seats that come with a roster cannot spread it, since nobody admits them until then. */
-  private void enrol(SignedRoster roster, List<Machine> newcomers) {
+  private void enrol(SignedRoster roster, List<SimulatedMachine> newcomers) {
     int oldRows = roster.roster().rows().size() - newcomers.size();
-    List<Machine> seats = honestSeats().stream().filter(seat -> seat.number() < oldRows).toList();
+    List<SimulatedMachine> seats =
+        honestSeats().stream().filter(seat -> seat.number() < oldRows).toList();
     Predicate<Core> hasIt = node -> node.roster().roster().version() >= roster.roster().version();
     if (seats.isEmpty() || hasSpread(seats, hasIt)) {
       return;
     }
-    List<Machine> behind =
+    List<SimulatedMachine> behind =
         seats.stream().filter(seat -> seat.isRunning() && !hasIt.test(seat.core())).toList();
     if (!behind.isEmpty() && countsByEveryClock(roster.roster())) {
       behind.get(random.nextInt(behind.size())).ask(node -> node.enrol(roster, _ -> {}));
@@ -100,12 +101,12 @@ final class Operator {
   }
 
   /** Once most seats have a paper, the mesh must bring it to the rest by itself. */
-  private static boolean hasSpread(List<Machine> seats, Predicate<Core> hasIt) {
+  private static boolean hasSpread(List<SimulatedMachine> seats, Predicate<Core> hasIt) {
     long have = seats.stream().filter(seat -> seat.isRunning() && hasIt.test(seat.core())).count();
     return 2 * have > seats.size();
   }
 
-  private boolean isStranded(Machine machine) {
+  private boolean isStranded(SimulatedMachine machine) {
     return machine.isRunning()
         && machine.core().roster().roster().version() < world.roster().roster().version()
         && honestSeats().stream()
@@ -113,7 +114,7 @@ final class Operator {
                 !seat.equals(machine) && machine.core().directory().find(seat.number()) != null);
   }
 
-  private List<Machine> honestSeats() {
-    return world.listedSeats().stream().filter(Machine::isHonest).toList();
+  private List<SimulatedMachine> honestSeats() {
+    return world.listedSeats().stream().filter(SimulatedMachine::isHonest).toList();
   }
 }

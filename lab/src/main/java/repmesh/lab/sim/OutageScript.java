@@ -7,7 +7,7 @@ import static repmesh.lab.sim.check.Invariant.RECOVERY_IS_IN_TIME;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.lab.sim.world.World;
 
 /** The scenarios in which many honest seats fail, at once or in turn. */
@@ -15,21 +15,21 @@ final class OutageScript {
   private static final int READY_MILLIS = 60_000;
   private static final double MOST_REPAID = 0.1;
 
-  private final Run run;
+  private final SeedRun run;
   private final World world;
-  private final Cast cast;
-  private final List<Machine> honest;
+  private final ScriptSeats cast;
+  private final List<SimulatedMachine> honest;
 
-  OutageScript(Run run) {
+  OutageScript(SeedRun run) {
     this.run = run;
     world = run.world();
-    cast = new Cast(run);
+    cast = new ScriptSeats(run);
     honest = cast.honest();
   }
 
   /** All lose power just after a quorum, for over a life, and its accusers stay away for longer. */
   void loseTheAccusers() {
-    var _ = cast.attack(honest, Cast.BARE);
+    var _ = cast.attack(honest, ScriptSeats.BARE);
     cast.pass(200, 750);
     cast.losePower(honest);
     cast.pass(world.rules().lifeMillis(), world.rules().lifeMillis() + 60_000);
@@ -55,7 +55,7 @@ final class OutageScript {
   /** A seat sinks. Then come an outage that outlasts the hold, a lost disk and a second restart. */
   void outlastADebt() {
     run.stories().stop();
-    Machine debtor = honest.getLast();
+    SimulatedMachine debtor = honest.getLast();
     cast.sink(debtor);
     cast.pass(20_000, 90_000);
     double before = Script.credibility(honest.getFirst(), debtor);
@@ -67,7 +67,7 @@ final class OutageScript {
     cast.losePower(honest);
     cast.start(honest);
     run.demandSettled();
-    for (Machine judge : honest) {
+    for (SimulatedMachine judge : honest) {
       double after = Script.credibility(judge, debtor);
       // A forker takes one of the f places under full weight, and the debtor may lose its own so.
       boolean mayBeSpared =
@@ -100,7 +100,7 @@ final class OutageScript {
    * fork, since no page of its own is in flight.
    */
   void putMachinesBack() {
-    for (Machine seat : honest.subList(0, 3)) {
+    for (SimulatedMachine seat : honest.subList(0, 3)) {
       cast.pass(0, 10_000);
       List<Runnable> snapshot = List.of(seat.disk().backUp(), seat.keyFolder().backUp());
       cast.pass(3_000, 30_000);
@@ -126,7 +126,7 @@ final class OutageScript {
 
   /** More honest seats cannot write than a wide majority can spare. */
   void fillMostDisks() {
-    List<Machine> full =
+    List<SimulatedMachine> full =
         honest.subList(0, Math.min(honest.size(), world.seats().size() - cast.wide() + 1));
     run.inject("fill the disks of " + full, () -> full.forEach(it -> it.disk().setFull(true)));
     cast.pass(30_000, 45_000);
@@ -135,7 +135,7 @@ final class OutageScript {
 
   /** Each restart waits until the last node is ready, so no other may turn stale. */
   void restartWhenReady() {
-    for (Machine seat : honest) {
+    for (SimulatedMachine seat : honest) {
       awaitReady(seat);
       run.inject(
           "restart " + seat,
@@ -147,10 +147,10 @@ final class OutageScript {
     }
   }
 
-  private void awaitReady(Machine restarted) {
+  private void awaitReady(SimulatedMachine restarted) {
     BooleanSupplier allAreReady =
         () -> {
-          for (Machine other : honest) {
+          for (SimulatedMachine other : honest) {
             if (!other.equals(restarted) && !other.keepsUp()) {
               throw A_CONNECTED_NODE_IS_FRESH.broken(
                   other + " is stale as " + restarted + " restarts");
@@ -164,7 +164,7 @@ final class OutageScript {
     }
   }
 
-  private boolean isIdle(Machine seat) {
+  private boolean isIdle(SimulatedMachine seat) {
     long last = seat.lastSignedPage();
     return last == 0
         || world.witnessesOf(seat).stream()

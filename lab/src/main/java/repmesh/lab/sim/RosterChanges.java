@@ -5,7 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.lab.sim.world.World;
 
 /** The episodes that change the roster, or who holds its keys. */
@@ -15,7 +15,7 @@ final class RosterChanges {
 
   private static final int STRIKE_MILLIS = 32_000;
 
-  private final Run run;
+  private final SeedRun run;
   private final World world;
   private final RandomGenerator random;
   private final Disruptions disruptions;
@@ -25,7 +25,7 @@ final class RosterChanges {
   private long lastCountMillis;
 
   RosterChanges(
-      Run run,
+      SeedRun run,
       RandomGenerator random,
       Disruptions disruptions,
       Assumptions assumptions,
@@ -62,10 +62,10 @@ final class RosterChanges {
         random.nextInt(3) == 0 ? 0 : random.nextInt(random.nextBoolean() ? 5_000 : 25_000);
     lastCountMillis = Math.max(lastCountMillis, world.nowMillis() + waitMillis);
     long countsMillis = lastCountMillis - world.nowMillis();
-    List<Machine> known = world.listedSeats();
+    List<SimulatedMachine> known = world.listedSeats();
     List<Integer> sites =
         Stream.generate(() -> known.get(random.nextInt(known.size())).site()).limit(count).toList();
-    List<Machine> added = operator.addSeats(sites, lastCountMillis);
+    List<SimulatedMachine> added = operator.addSeats(sites, lastCountMillis);
     world.note(added + " count in " + countsMillis + " ms");
     int hostile = random.nextBoolean() ? 0 : count;
     while (hostile > 0
@@ -74,7 +74,7 @@ final class RosterChanges {
     }
     liars.corrupt(added.subList(0, hostile), random.nextInt(STRIKE_MILLIS));
     int timing = random.nextInt(5);
-    for (Machine seat : added) {
+    for (SimulatedMachine seat : added) {
       disruptions.start(
           seat,
           switch (timing) {
@@ -99,13 +99,13 @@ final class RosterChanges {
     }
     world.timeline().runFor(Math.max(0, STRIKE_MILLIS - world.nowMillis()));
     Collections.shuffle(hostile, random);
-    List<Machine> chosen =
+    List<SimulatedMachine> chosen =
         hostile.subList(
             0, random.nextBoolean() ? hostile.size() : random.nextInt(hostile.size()) + 1);
     switch (random.nextInt(4)) {
       case 0 -> chosen.forEach(operator::rotateKey);
       case 1 -> {
-        for (Machine liar : chosen) {
+        for (SimulatedMachine liar : chosen) {
           operator.retire(List.of(liar));
           run.referee().worldChanged();
           world.timeline().runFor(random.nextInt(3_000));
@@ -116,7 +116,7 @@ final class RosterChanges {
   }
 
   /** A guest would be at the mercy of its sponsor. */
-  boolean mayCapture(Machine seat) {
+  boolean mayCapture(SimulatedMachine seat) {
     return seat.isHonest()
         && !seat.isGuest()
         && !seat.equals(liars.victim())
@@ -126,7 +126,7 @@ final class RosterChanges {
         && assumptions.mayCapture(List.of(seat));
   }
 
-  void capture(Machine seat) {
+  void capture(SimulatedMachine seat) {
     archiveAndStop(seat);
     liars.capture(seat, random.nextInt(3_000));
   }
@@ -138,7 +138,8 @@ final class RosterChanges {
   void stealAPast() {
     assumptions.repaired();
     if (world.seats().stream().noneMatch(this::mayCapture)) {
-      Machine liar = world.seats().stream().filter(it -> !it.isHonest()).findFirst().orElse(null);
+      SimulatedMachine liar =
+          world.seats().stream().filter(it -> !it.isHonest()).findFirst().orElse(null);
       if (liar == null || !assumptions.mayRetireAndCaptureAnother()) {
         return;
       }
@@ -146,11 +147,11 @@ final class RosterChanges {
       run.demandSettled();
       run.referee().demandRepair();
     }
-    List<Machine> seats = world.seats().stream().filter(this::mayCapture).toList();
+    List<SimulatedMachine> seats = world.seats().stream().filter(this::mayCapture).toList();
     if (seats.isEmpty()) {
       return;
     }
-    Machine seat = seats.get(random.nextInt(seats.size()));
+    SimulatedMachine seat = seats.get(random.nextInt(seats.size()));
     // A thief can do most to the last entries.
     run.stories().attack(List.of(seat));
     world.timeline().runFor(1_000);
@@ -164,7 +165,7 @@ final class RosterChanges {
     run.referee().demandLogEverywhere(seat);
   }
 
-  private void archiveAndStop(Machine seat) {
+  private void archiveAndStop(SimulatedMachine seat) {
     if (random.nextBoolean()) {
       long half = seat.disk().vault().highest(seat.number()) / 2;
       world.note("the others archive " + seat + " up to page " + half);
@@ -173,7 +174,7 @@ final class RosterChanges {
           .forEach(it -> it.disk().archive(seat.number(), half));
       run.referee().archived(seat, half);
     }
-    disruptions.restart(seat, Machine::kill, random.nextInt(500));
+    disruptions.restart(seat, SimulatedMachine::kill, random.nextInt(500));
   }
 
   /** The wiped node starts from the founders' roster, in which the liars are now a quorum. */
@@ -182,16 +183,16 @@ final class RosterChanges {
         world.timeline().runUntil(disruptions::areOver, 40_000)
             && world.timeline().runUntil(run.referee()::isSettled, 20_000)
             && world.timeline().runUntil(run.referee()::isRepaired, 10_000);
-    Machine victim = liars.victim();
+    SimulatedMachine victim = liars.victim();
     if (!isCalm || world.isRetired(victim)) {
       return;
     }
     assumptions.repaired();
-    List<Machine> founders =
+    List<SimulatedMachine> founders =
         world.seats().stream().filter(it -> world.countsFromMillis(it) < 0).toList();
     // Most of a roster could keep a node that knows no other from ever hearing of the next.
     long left = (founders.size() - 1) / 2 - founders.stream().filter(it -> !it.isHonest()).count();
-    for (Machine founder : founders) {
+    for (SimulatedMachine founder : founders) {
       if (left > 0 && mayCapture(founder)) {
         left--;
         run.inject("capture " + founder, () -> capture(founder));

@@ -2,8 +2,8 @@ package repmesh.lab.sim;
 
 import java.util.Locale;
 import java.util.random.RandomGenerator;
-import repmesh.lab.hostile.Trick;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.adversary.Trick;
+import repmesh.lab.sim.world.SimulatedMachine;
 
 /** What befalls the mesh between its first start and its last check. */
 public enum Scenario {
@@ -73,26 +73,29 @@ public enum Scenario {
   }
 
   /** Comes before the first start, and returns what is to follow it. */
-  Runnable prepare(Run run) {
+  Runnable prepare(SeedRun run) {
     var script = new Script(run);
     return switch (this) {
-      case RANDOM -> new Faults(run)::injectAll;
-      case LARGE -> new Faults(run)::injectAFew;
-      case LONG_RANDOM -> new Faults(run)::outlastTheNews;
-      case FIFTH_DEAD -> () -> script.loseAFifth(Machine::kill, Machine::start);
-      case FIFTH_SILENT -> () -> script.loseAFifth(Machine::pause, Machine::resume);
+      case RANDOM -> new SimulatedFaults(run)::injectAll;
+      case LARGE -> new SimulatedFaults(run)::injectAFew;
+      case LONG_RANDOM -> new SimulatedFaults(run)::outlastTheNews;
+      case FIFTH_DEAD -> () -> script.loseAFifth(SimulatedMachine::kill, SimulatedMachine::start);
+      case FIFTH_SILENT ->
+          () -> script.loseAFifth(SimulatedMachine::pause, SimulatedMachine::resume);
       case SITES_CUT_AWAY -> script::cutAwaySites;
       case LONG_CUT -> script::cutForAMinute;
       case ROLLING_RESTART -> script::restartInTurn;
       case WHOLE_RESTART -> script::restartAll;
       case LATE_WIPE -> script::wipeAfterTheNewsIsGone;
       case REVERSED_LIFT ->
-          new LaneScript(run).withLiars(Trick.HIDE_DECISIONS)::missALiftAndItsReversal;
-      case ONLY_LIARS_HEARD -> new LaneScript(run).withLiars(Trick.HIDE_DECISIONS)::hearOnlyLiars;
-      case MISSED_FALL -> new LaneScript(run)::missAFall;
-      case BLACKOUT_IN_A_LIFT -> new LaneScript(run)::losePowerWhileALiftWaits;
-      case QUORUMS_AS_SEATS_JOIN -> new LaneScript(run)::findQuorumsAsSeatsJoin;
-      case LIARS_RETIRED -> new LaneScript(run).withLiars(Trick.FALSE_QUORUMS)::retireLiarsInTurn;
+          new DecisionScript(run).withLiars(Trick.HIDE_DECISIONS)::missALiftAndItsReversal;
+      case ONLY_LIARS_HEARD ->
+          new DecisionScript(run).withLiars(Trick.HIDE_DECISIONS)::hearOnlyLiars;
+      case MISSED_FALL -> new DecisionScript(run)::missAFall;
+      case BLACKOUT_IN_A_LIFT -> new DecisionScript(run)::losePowerWhileALiftWaits;
+      case QUORUMS_AS_SEATS_JOIN -> new DecisionScript(run)::findQuorumsAsSeatsJoin;
+      case LIARS_RETIRED ->
+          new DecisionScript(run).withLiars(Trick.FALSE_QUORUMS)::retireLiarsInTurn;
       case HIDDEN_RENEWAL -> new CutScript(run)::hideARenewal;
       case SPLIT_VOTE -> new CutScript(run)::splitAVote;
       case LIFT_PAST_THE_DEAD -> new CutScript(run)::liftPastTheDead;

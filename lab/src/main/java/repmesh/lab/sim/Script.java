@@ -12,9 +12,9 @@ import repmesh.core.decision.State;
 import repmesh.core.log.Prefix;
 import repmesh.core.sync.Condition;
 import repmesh.core.trust.Standing;
-import repmesh.lab.sim.client.Request;
-import repmesh.lab.sim.world.Machine;
-import repmesh.lab.sim.world.Network.Way;
+import repmesh.lab.sim.client.ClientRequest;
+import repmesh.lab.sim.world.SimulatedMachine;
+import repmesh.lab.sim.world.SimulatedNetwork.Way;
 import repmesh.lab.sim.world.World;
 
 /** The steps of each named {@link Scenario}, in a mesh that has started and is under load. */
@@ -24,37 +24,37 @@ final class Script {
   private static final int FRESH_MILLIS = 10_000;
   private static final double SAME_CREDIBILITY = 0.05;
 
-  private final Run run;
+  private final SeedRun run;
   private final World world;
 
-  Script(Run run) {
+  Script(SeedRun run) {
     this.run = run;
     world = run.world();
   }
 
   /** The fifth takes in a whole site first, or else as many witnesses of one log as it can. */
-  void loseAFifth(Consumer<Machine> stop, Consumer<Machine> revive) {
-    List<Machine> seats = shuffledSeats();
-    Machine aim = seats.getLast();
+  void loseAFifth(Consumer<SimulatedMachine> stop, Consumer<SimulatedMachine> revive) {
+    List<SimulatedMachine> seats = shuffledSeats();
+    SimulatedMachine aim = seats.getLast();
 
-    var first = new ArrayList<Machine>();
+    var first = new ArrayList<SimulatedMachine>();
     if (run.random().nextBoolean()) {
       first.addAll(siteOf(aim));
     } else {
       first.addAll(world.witnessesOf(aim));
     }
     first.addAll(seats);
-    List<Machine> lost = first.stream().distinct().limit(seats.size() / 5).toList();
+    List<SimulatedMachine> lost = first.stream().distinct().limit(seats.size() / 5).toList();
     run.inject("lose " + lost, () -> lost.forEach(stop));
     demandServiceWithout(lost);
     lost.forEach(revive);
   }
 
   void cutAwaySites() {
-    List<Machine> seats = shuffledSeats();
+    List<SimulatedMachine> seats = shuffledSeats();
     int most = Math.min(seats.size() * 2 / 5, seats.size() - 3);
-    var away = new ArrayList<Machine>();
-    for (Machine seat : seats) {
+    var away = new ArrayList<SimulatedMachine>();
+    for (SimulatedMachine seat : seats) {
       if (!away.contains(seat) && away.size() + siteOf(seat).size() <= most) {
         away.addAll(siteOf(seat));
       }
@@ -72,7 +72,7 @@ final class Script {
   /** The node first gets some blocks, so that it can miss their lifts. */
   void cutForAMinute() {
     world.timeline().runFor(20_000);
-    Machine alone = shuffledSeats().getFirst();
+    SimulatedMachine alone = shuffledSeats().getFirst();
     Runnable heal = cut(List.of(alone));
     world.timeline().runFor(60_000);
     heal.run();
@@ -81,8 +81,8 @@ final class Script {
   }
 
   void restartInTurn() {
-    for (Machine machine : shuffledSeats()) {
-      run.inject("restart " + machine, () -> restart(machine, Machine::kill));
+    for (SimulatedMachine machine : shuffledSeats()) {
+      run.inject("restart " + machine, () -> restart(machine, SimulatedMachine::kill));
       time("fresh_ms", FRESH_MILLIS, () -> isFresh(machine) && machine.core().status().writable());
     }
   }
@@ -90,15 +90,16 @@ final class Script {
   void restartAll() {
     world.timeline().runFor(10_000);
     run.inject(
-        "lose all power", () -> world.members().forEach(it -> restart(it, Machine::losePower)));
+        "lose all power",
+        () -> world.members().forEach(it -> restart(it, SimulatedMachine::losePower)));
     time("fresh_ms", FRESH_MILLIS, run.referee()::isSettled);
   }
 
   /** The referee holds the wiped node to the old blocks, and this to the old credibility. */
   void wipeAfterTheNewsIsGone() {
-    List<Machine> seats = shuffledSeats();
-    Machine wiped = seats.getFirst();
-    Machine blunderer = seats.getLast();
+    List<SimulatedMachine> seats = shuffledSeats();
+    SimulatedMachine wiped = seats.getFirst();
+    SimulatedMachine blunderer = seats.getLast();
     Prefix old = run.stories().attack(seats);
     for (int i = 0; i < 30; i++) {
       run.stories().blunder(List.of(blunderer));
@@ -120,10 +121,12 @@ final class Script {
     }
   }
 
-  private void demandServiceWithout(List<Machine> lost) {
-    List<Machine> rest = world.members().stream().filter(it -> !lost.contains(it)).toList();
+  private void demandServiceWithout(List<SimulatedMachine> lost) {
+    List<SimulatedMachine> rest =
+        world.members().stream().filter(it -> !lost.contains(it)).toList();
     long began = world.nowMillis();
-    List<Request> requests = rest.stream().map(it -> run.clients().post(it, List.of())).toList();
+    List<ClientRequest> requests =
+        rest.stream().map(it -> run.clients().post(it, List.of())).toList();
     Prefix prefix = run.stories().attack(rest);
     time(
         "acknowledged_ms",
@@ -151,22 +154,22 @@ final class Script {
     run.figures().merge(figure, world.nowMillis() - began, Math::max);
   }
 
-  private Runnable cut(List<Machine> island) {
+  private Runnable cut(List<SimulatedMachine> island) {
     Runnable heal = world.network().cut(island, Way.BOTH);
     run.inject("cut " + island, () -> {});
     return heal;
   }
 
-  private void restart(Machine machine, Consumer<Machine> stop) {
+  private void restart(SimulatedMachine machine, Consumer<SimulatedMachine> stop) {
     stop.accept(machine);
     world.timeline().after(run.random().nextInt(2_000), machine::start);
   }
 
-  private static boolean isFresh(Machine machine) {
+  private static boolean isFresh(SimulatedMachine machine) {
     return machine.isUp() && machine.core().condition() == Condition.FRESH;
   }
 
-  static double credibility(Machine judge, Machine judged) {
+  static double credibility(SimulatedMachine judge, SimulatedMachine judged) {
     return judge.core().standings().stream()
         .filter(standing -> standing.reporter().number() == judged.number())
         .mapToDouble(Standing::credibility)
@@ -174,11 +177,11 @@ final class Script {
         .orElseThrow();
   }
 
-  private List<Machine> siteOf(Machine seat) {
+  private List<SimulatedMachine> siteOf(SimulatedMachine seat) {
     return world.seats().stream().filter(other -> other.site() == seat.site()).toList();
   }
 
-  private List<Machine> shuffledSeats() {
+  private List<SimulatedMachine> shuffledSeats() {
     var seats = new ArrayList<>(world.seats());
     Collections.shuffle(seats, run.random());
     return seats;

@@ -10,18 +10,18 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import repmesh.lab.sim.check.Invariant;
 import repmesh.lab.sim.check.Violation;
+import repmesh.lab.sim.world.EventLog;
 import repmesh.lab.sim.world.Timeline;
-import repmesh.lab.sim.world.Trace;
 
 /** Runs seeds, each with {@code nodes} founding seats, or with a number drawn from the seed. */
-public record Simulation(Scenario scenario, OptionalInt nodes, Trace trace, Watchdog watchdog) {
+public record Simulation(Scenario scenario, OptionalInt nodes, EventLog trace, Watchdog watchdog) {
 
-  public Simulation(Scenario scenario, OptionalInt nodes, Trace trace) {
+  public Simulation(Scenario scenario, OptionalInt nodes, EventLog trace) {
     this(scenario, nodes, trace, Watchdog.USUAL);
   }
 
   /** Runs on every core. Threads take seeds one by one, since some take far longer than others. */
-  public List<Result> runAll(Seeds seeds, Consumer<Result> afterEach) {
+  public List<SeedResult> runAll(Seeds seeds, Consumer<SeedResult> afterEach) {
     try (var threads = Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
       var runs =
           LongStream.rangeClosed(seeds.first(), seeds.last())
@@ -32,21 +32,21 @@ public record Simulation(Scenario scenario, OptionalInt nodes, Trace trace, Watc
     }
   }
 
-  public Result run(long seed) {
+  public SeedResult run(long seed) {
     var random = new SplittableRandom(seed);
     Plan plan = Plan.draw(random.split(), nodes, scenario);
-    Run run = Run.of(plan, random, trace);
-    Result.Failure failure = null;
+    SeedRun run = SeedRun.of(plan, random, trace);
+    SeedResult.Failure failure = null;
     try {
       watchdog.watch(() -> play(scenario, run));
     } catch (Violation e) {
-      failure = new Result.Failure(e.invariant(), String.valueOf(e.getMessage()));
+      failure = new SeedResult.Failure(e.invariant(), String.valueOf(e.getMessage()));
     } catch (RuntimeException e) {
       String where = Arrays.stream(e.getStackTrace()).limit(3).toList().toString();
-      failure = new Result.Failure(Invariant.NO_NODE_THROWS, e + " at " + where);
+      failure = new SeedResult.Failure(Invariant.NO_NODE_THROWS, e + " at " + where);
     }
     Timeline timeline = run.world().timeline();
-    return new Result(
+    return new SeedResult(
         seed,
         plan.sites().size(),
         run.faults().size(),
@@ -58,7 +58,7 @@ public record Simulation(Scenario scenario, OptionalInt nodes, Trace trace, Watc
         failure);
   }
 
-  private static void play(Scenario scenario, Run run) {
+  private static void play(Scenario scenario, SeedRun run) {
     Runnable middle = scenario.prepare(run);
     run.start();
     middle.run();

@@ -13,9 +13,9 @@ public record Summary(
     long acknowledged,
     long simulatedSeconds,
     Map<String, Long> worst,
-    List<Result> failures) {
-  public static Summary of(List<Result> results) {
-    var nodes = results.stream().mapToInt(Result::nodes).summaryStatistics();
+    List<SeedResult> failures) {
+  public static Summary of(List<SeedResult> results) {
+    var nodes = results.stream().mapToInt(SeedResult::nodes).summaryStatistics();
     var worst = new TreeMap<String, Long>();
     results.forEach(
         result -> result.figures().forEach((name, ms) -> worst.merge(name, ms, Math::max)));
@@ -23,9 +23,9 @@ public record Summary(
         results.size(),
         nodes.getMin(),
         nodes.getMax(),
-        results.stream().mapToLong(Result::faults).sum(),
-        results.stream().mapToLong(Result::acknowledged).sum(),
-        results.stream().mapToLong(Result::simulatedMillis).sum() / 1_000,
+        results.stream().mapToLong(SeedResult::faults).sum(),
+        results.stream().mapToLong(SeedResult::acknowledged).sum(),
+        results.stream().mapToLong(SeedResult::simulatedMillis).sum() / 1_000,
         worst,
         results.stream().filter(result -> result.failure() != null).toList());
   }

@@ -6,7 +6,7 @@ import java.util.List;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.lab.sim.world.World;
 import repmesh.mesh.certification.Claim;
 import repmesh.mesh.certification.ClaimMessage;
@@ -21,14 +21,14 @@ import repmesh.mesh.wire.MessageType;
 final class TurnScript {
   private static final int SLOW_CERTIFICATE_MILLIS = 25_000;
 
-  private final Run run;
+  private final SeedRun run;
   private final World world;
-  private final Cast cast;
+  private final ScriptSeats cast;
 
-  TurnScript(Run run) {
+  TurnScript(SeedRun run) {
     this.run = run;
     world = run.world();
-    cast = new Cast(run);
+    cast = new ScriptSeats(run);
   }
 
   void wasteTheFirstSlot() {
@@ -41,8 +41,8 @@ final class TurnScript {
 
   /** Some seats, or all, read everything 1 to 2 s late. Blocks are still certified. */
   void readLate() {
-    List<Machine> honest = cast.honest();
-    List<Machine> slow =
+    List<SimulatedMachine> honest = cast.honest();
+    List<SimulatedMachine> slow =
         run.random().nextBoolean()
             ? honest
             : honest.subList(0, run.random().nextInt(honest.size()) + 1);
@@ -67,7 +67,7 @@ final class TurnScript {
   void topUpOldClears() {
     Prefix prefix = run.stories().newPrefix();
     double ofLiars = (double) cast.liars().size() / world.seats().size();
-    cast.tell(cast.honest().reversed(), Kind.CLEAR, prefix, Cast.BARE - ofLiars);
+    cast.tell(cast.honest().reversed(), Kind.CLEAR, prefix, ScriptSeats.BARE - ofLiars);
     cast.pass(5_000, 8_000);
     cast.tell(cast.honest(), Kind.ATTACK, prefix, 0.45);
     cast.pass(3_000, 12_000);
@@ -94,7 +94,7 @@ final class TurnScript {
 
   /** One more seat sinks, and then signs a false certificate with the liars, if there are any. */
   void turnASunkSeat() {
-    Machine turncoat = cast.honest().getLast();
+    SimulatedMachine turncoat = cast.honest().getLast();
     cast.sink(turncoat);
     cast.pass(30_000, 30_000);
     turncoat.lendItsKey();
@@ -118,7 +118,7 @@ final class TurnScript {
    * the first slots are lost, as if liars held those.
    */
   private void wasteSlots(int slots) {
-    for (Machine seat : cast.honest()) {
+    for (SimulatedMachine seat : cast.honest()) {
       seat.intercept((_, frame) -> isClaimOfTheFirst(slots, frame) ? null : frame);
     }
     cast.pass(90_000, 90_000);

@@ -14,7 +14,7 @@ final class FaultPlan {
   static List<Fault> of(Workload workload, Population population) {
     long burstMillis = workload.burstMillis();
     long peakMillis = workload.burstFromMillis() + burstMillis / 2;
-    if (workload.scenario() == Scenario.CRASH_AT_PEAK) {
+    if (workload.scenario() == BenchScenario.CRASH_AT_PEAK) {
       return List.of(
           new Fault(peakMillis, Fault.Action.KILL, population.siteToCrash(), burstMillis / 4));
     }
@@ -33,7 +33,7 @@ final class FaultPlan {
     faults.add(
         new Fault(
             peakMillis + burstMillis * 3, Fault.Action.WIPE, wiped(population), burstMillis / 12));
-    if (workload.scenario() == Scenario.OUTAGES_AND_RESTART) {
+    if (workload.scenario() == BenchScenario.OUTAGES_AND_RESTART) {
       List<Integer> all = population.sensors().stream().map(Sensor::number).toList();
       faults.add(new Fault(peakMillis + burstMillis * 4, Fault.Action.KILL, all, burstMillis / 12));
     }

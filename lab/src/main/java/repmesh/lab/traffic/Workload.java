@@ -9,7 +9,7 @@ package repmesh.lab.traffic;
  * @param burstPrefixes the new prefixes in the burst, or 0 to suit the mesh
  */
 public record Workload(
-    Scenario scenario,
+    BenchScenario scenario,
     int nodes,
     int warmupSeconds,
     int seconds,
@@ -33,7 +33,7 @@ public record Workload(
   public Workload {
     require(nodes >= 3 && nodes <= 30_000, "--nodes is 3 to 30000");
     require(
-        nodes >= 4 || scenario != Scenario.CRASH_AT_PEAK,
+        nodes >= 4 || scenario != BenchScenario.CRASH_AT_PEAK,
         "crash-at-peak needs 4 nodes, since an acknowledgement needs 3");
     require(
         !scenario.hasOutages() || (nodes >= 16 && seconds >= 60),
@@ -48,7 +48,7 @@ public record Workload(
   }
 
   /** The target's traffic, for a mesh of any size. */
-  public static Workload standard(Scenario scenario, int nodes, int seconds, long seed) {
+  public static Workload standard(BenchScenario scenario, int nodes, int seconds, long seed) {
     return new Workload(
         scenario,
         nodes,

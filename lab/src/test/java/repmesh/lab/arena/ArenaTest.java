@@ -10,9 +10,9 @@ import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
 import repmesh.lab.arena.play.Attack;
 import repmesh.lab.arena.play.Bout;
+import repmesh.lab.arena.play.HonestTraffic;
 import repmesh.lab.arena.play.Tactics;
 import repmesh.lab.arena.play.Tactics.Move;
-import repmesh.lab.arena.play.Weather;
 
 class ArenaTest {
   private final Arena arena = new Arena(30, 1, 2);
@@ -25,7 +25,7 @@ class ArenaTest {
     for (Move move : Move.values()) {
       tactics = tactics.withRandom(move, random);
     }
-    Bout.Result result = Bout.of(seats, (seats - 1) / 5, Weather.USUAL, tactics, seed).play();
+    Bout.Result result = Bout.of(seats, (seats - 1) / 5, HonestTraffic.USUAL, tactics, seed).play();
     assertThat(result.forgedBlocks()).as("%s", tactics).isZero();
     assertThat(result.lifts()).as("%s", tactics).isZero();
     assertThat(Arrays.stream(result.honest()).filter(credibility -> credibility < 1))
@@ -35,7 +35,7 @@ class ArenaTest {
 
   @Test
   void liarsAt21PercentDoBoth() {
-    Bout.Result result = Bout.of(100, 21, Weather.USUAL, Tactics.NONE, 1).play();
+    Bout.Result result = Bout.of(100, 21, HonestTraffic.USUAL, Tactics.NONE, 1).play();
     assertThat(result.forgedBlocks()).isEqualTo(1);
     assertThat(result.lifts()).isEqualTo(2);
   }
@@ -53,7 +53,7 @@ class ArenaTest {
 
   @Test
   void aBoutDependsOnlyOnItsSeed() {
-    Bout bout = Bout.of(30, 5, Weather.USUAL, Attack.BAIT.tactics(), 7);
+    Bout bout = Bout.of(30, 5, HonestTraffic.USUAL, Attack.BAIT.tactics(), 7);
     assertThat(bout.play()).usingRecursiveComparison().isEqualTo(bout.play());
   }
 }

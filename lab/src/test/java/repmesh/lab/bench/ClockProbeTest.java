@@ -12,7 +12,7 @@ class ClockProbeTest {
   void theKeepersStartIsFoundToWithinTheStatedError() throws IOException {
     long startNanos = System.nanoTime() + 7_000_000_000L;
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    try (var keeper = new Timekeeper(address, startNanos)) {
+    try (var keeper = new ClockServer(address, startNanos)) {
       ClockProbe probe = ClockProbe.best(keeper.address()).orElseThrow();
 
       assertThat(Math.abs(probe.startNanos() - startNanos)).isLessThanOrEqualTo(probe.errorNanos());

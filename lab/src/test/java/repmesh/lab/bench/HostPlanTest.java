@@ -9,9 +9,9 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import repmesh.lab.cluster.Cluster;
+import repmesh.lab.traffic.BenchScenario;
 import repmesh.lab.traffic.Fault;
 import repmesh.lab.traffic.Generator;
-import repmesh.lab.traffic.Scenario;
 import repmesh.lab.traffic.Workload;
 
 class HostPlanTest {
@@ -19,7 +19,7 @@ class HostPlanTest {
 
   @Test
   void aThousandNodesLoseASiteInTheBurstAndThen30PercentForAMinute() {
-    var trace = new Generator(Workload.standard(Scenario.OUTAGES_AND_RESTART, 1_000, 720, 1));
+    var trace = new Generator(Workload.standard(BenchScenario.OUTAGES_AND_RESTART, 1_000, 720, 1));
 
     assertThat(trace.faults())
         .extracting(Fault::action, Fault::atMillis, Fault::durationMillis, f -> f.targets().size())
@@ -32,7 +32,7 @@ class HostPlanTest {
 
   @Test
   void everyCutRunsBetweenHosts() {
-    Workload workload = Workload.standard(Scenario.OUTAGES, 40, 60, 1);
+    Workload workload = Workload.standard(BenchScenario.OUTAGES, 40, 60, 1);
     var trace = new Generator(workload);
     List<String> hosts = List.of("a", "b", "c", "d", "e");
 

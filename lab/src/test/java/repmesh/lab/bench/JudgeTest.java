@@ -9,11 +9,11 @@ import static repmesh.lab.bench.Staged.LIAR;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import repmesh.lab.bench.recording.BlockTimeline;
 import repmesh.lab.bench.recording.Recording.BlocksWhenFresh;
 import repmesh.lab.bench.recording.Recording.Fate;
 import repmesh.lab.bench.recording.Recording.Outage;
 import repmesh.lab.bench.recording.Recording.Setback;
-import repmesh.lab.bench.recording.Timeline;
 import repmesh.lab.traffic.Label;
 import tools.jackson.databind.JsonNode;
 
@@ -212,7 +212,7 @@ class JudgeTest {
     run.show(APART, false, 50_000);
     assertBroken("false_lifts");
 
-    run.outages.set(0, new Outage(APART, 20_000, Timeline.NEVER));
+    run.outages.set(0, new Outage(APART, 20_000, BlockTimeline.NEVER));
     assertThat(figure("false_lifts")).isZero();
     assertThat(run.judge(false).path("ok").asBoolean()).isFalse();
     assertThat(run.judge(false).path("broken").toString()).contains("never came back");

@@ -15,6 +15,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import repmesh.lab.bench.drive.Sightings;
+import repmesh.lab.bench.recording.BlockTimeline;
+import repmesh.lab.bench.recording.BlockTimeline.Showing;
 import repmesh.lab.bench.recording.Course;
 import repmesh.lab.bench.recording.Latencies;
 import repmesh.lab.bench.recording.Recording;
@@ -24,17 +26,15 @@ import repmesh.lab.bench.recording.Recording.Opinion;
 import repmesh.lab.bench.recording.Recording.Outage;
 import repmesh.lab.bench.recording.Recording.Setback;
 import repmesh.lab.bench.recording.Recording.View;
-import repmesh.lab.bench.recording.Timeline;
-import repmesh.lab.bench.recording.Timeline.Showing;
+import repmesh.lab.traffic.BenchScenario;
 import repmesh.lab.traffic.ScatteredPrefixes;
-import repmesh.lab.traffic.Scenario;
 import repmesh.lab.traffic.Workload;
 
 class PartTest {
   private static final int BLOCKS = 5_000;
   private static final String STRANGER = "203.0.113.0/24";
 
-  private final Workload workload = Workload.standard(Scenario.OUTAGES, 16, 60, 7);
+  private final Workload workload = Workload.standard(BenchScenario.OUTAGES, 16, 60, 7);
   private final ScatteredPrefixes addresses = new ScatteredPrefixes(workload.seed());
   private final List<Integer> sensors = List.of(3, 4, 5);
   private final List<Outage> outages = List.of(new Outage(4, 50_000, 60_000));
@@ -103,9 +103,11 @@ class PartTest {
 
     assertThat(view.changes()).containsOnlyKeys("calm");
     assertThat(view.changes().get("calm"))
-        .containsExactly(Timeline.step(1_000, Showing.SOME), Timeline.step(1_020, Showing.ALL));
+        .containsExactly(
+            BlockTimeline.step(1_000, Showing.SOME), BlockTimeline.step(1_020, Showing.ALL));
     assertThat(view.apart().get(0).get("flickers")).hasSize(5);
-    assertThat(view.apart().get(1).get("near")).containsExactly(Timeline.step(71_000, Showing.ALL));
+    assertThat(view.apart().get(1).get("near"))
+        .containsExactly(BlockTimeline.step(71_000, Showing.ALL));
     assertThat(view.apart().get(2)).containsOnlyKeys("near", "across");
   }
 

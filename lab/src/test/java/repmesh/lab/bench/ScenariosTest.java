@@ -15,14 +15,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import repmesh.lab.bench.Part.Comparison;
 import repmesh.lab.bench.judge.Report;
+import repmesh.lab.bench.recording.BlockTimeline;
+import repmesh.lab.bench.recording.BlockTimeline.Showing;
 import repmesh.lab.bench.recording.Course;
 import repmesh.lab.bench.recording.Latencies;
 import repmesh.lab.bench.recording.Recording;
 import repmesh.lab.bench.recording.Recording.View;
-import repmesh.lab.bench.recording.Timeline;
-import repmesh.lab.bench.recording.Timeline.Showing;
+import repmesh.lab.traffic.BenchScenario;
 import repmesh.lab.traffic.Generator;
-import repmesh.lab.traffic.Scenario;
 import repmesh.lab.traffic.Workload;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -46,7 +46,7 @@ class ScenariosTest {
     "OUTAGES_AND_RESTART, 16, 60",
     "STEADY, 100, 10"
   })
-  void aThousandBlocksAreTimedAndAQuarterAreSlow(Scenario scenario, int nodes, int seconds)
+  void aThousandBlocksAreTimedAndAQuarterAreSlow(BenchScenario scenario, int nodes, int seconds)
       throws IOException {
     JsonNode report = judgeSilence(Workload.standard(scenario, nodes, seconds, 1));
 
@@ -62,8 +62,8 @@ class ScenariosTest {
   @Test
   void everyPrefixOfAnAllCrossBurstIsOwedABlockAndNoneOfAPlainOne() throws IOException {
     JsonNode crossing =
-        judgeSilence(new Workload(Scenario.ALL_CROSS, 30, 10, 10, 1, 150, 1, 0.1, 1, 20_000));
-    JsonNode plain = judgeSilence(Workload.standard(Scenario.BURST, 5, 10, 1));
+        judgeSilence(new Workload(BenchScenario.ALL_CROSS, 30, 10, 10, 1, 150, 1, 0.1, 1, 20_000));
+    JsonNode plain = judgeSilence(Workload.standard(BenchScenario.BURST, 5, 10, 1));
 
     assertThat(crossing.at("/tags/burst/attackers").asLong()).isEqualTo(15_000);
     assertThat(crossing.at("/tags/burst/missing_blocks").asLong()).isEqualTo(15_000);
@@ -74,8 +74,8 @@ class ScenariosTest {
 
   @Test
   void aFalseBlockOnAnyHostIsCaughtAndNoHostCanBeLeftOut() throws IOException {
-    Workload workload = Workload.standard(Scenario.STEADY, 4, 1, 1);
-    long[] shown = {Timeline.step(5, Showing.SOME)};
+    Workload workload = Workload.standard(BenchScenario.STEADY, 4, 1, 1);
+    long[] shown = {BlockTimeline.step(5, Showing.SOME)};
     Path first = part(workload, 0, 2, Map.of());
     Path second = part(workload, 2, 4, Map.of("203.0.113.0/24", shown));
 

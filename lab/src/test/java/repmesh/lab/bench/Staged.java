@@ -20,7 +20,7 @@ import repmesh.lab.bench.recording.Recording.BlocksWhenFresh;
 import repmesh.lab.bench.recording.Recording.Opinion;
 import repmesh.lab.bench.recording.Recording.Outage;
 import repmesh.lab.bench.recording.Recording.Setback;
-import repmesh.lab.bench.recording.Terms;
+import repmesh.lab.bench.recording.RunTerms;
 import repmesh.lab.traffic.Event;
 import repmesh.lab.traffic.Fault;
 import repmesh.lab.traffic.Label;
@@ -94,7 +94,8 @@ public final class Staged implements Trace {
   }
 
   JsonNode judge(boolean benchmark) {
-    var terms = new Terms(benchmark, 0, lengthMillis(), 0.21, 600_000, 3_600_000, this::isJudged);
+    var terms =
+        new RunTerms(benchmark, 0, lengthMillis(), 0.21, 600_000, 3_600_000, this::isJudged);
     var recording =
         new Recording(
             List.of(),

@@ -9,7 +9,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.log.Prefix;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.mesh.certification.Claim;
 import repmesh.mesh.certification.ClaimMessage;
 import repmesh.mesh.certification.ClaimRef;
@@ -36,23 +36,23 @@ import repmesh.mesh.wire.MessageType;
 public final class Colluders {
   /** Picks the pages and heartbeats that a node is not to get. */
   public interface Secret {
-    boolean isKeptFrom(Machine to, int log, long stampMillis);
+    boolean isKeptFrom(SimulatedMachine to, int log, long stampMillis);
   }
 
   private final ScriptedMesh mesh;
-  private final List<Machine> liars;
+  private final List<SimulatedMachine> liars;
   private final Set<MessageType> withheld =
       EnumSet.of(MessageType.CLAIM, MessageType.CLAIMS, MessageType.CERTIFICATE, MessageType.PROOF);
   private final List<Finding> attested = new ArrayList<>();
   private Secret secret = (_, _, _) -> false;
   private long floorMillis = Timing.NEVER;
 
-  private Colluders(ScriptedMesh mesh, List<Machine> liars) {
+  private Colluders(ScriptedMesh mesh, List<SimulatedMachine> liars) {
     this.mesh = mesh;
     this.liars = liars;
   }
 
-  public static Colluders of(ScriptedMesh mesh, List<Machine> liars) {
+  public static Colluders of(ScriptedMesh mesh, List<SimulatedMachine> liars) {
     var colluders = new Colluders(mesh, liars);
     liars.forEach(liar -> Tampering.tamper(liar, colluders::change));
     mesh.world().timeline().every(Turns.TURN_MILLIS, colluders::claim);
@@ -84,7 +84,7 @@ public final class Colluders {
     liars.forEach(Tampering::behave);
   }
 
-  private @Nullable Message change(Machine to, Message message) {
+  private @Nullable Message change(SimulatedMachine to, Message message) {
     if (message instanceof ClaimMessage.SignedClaim signed) {
       floorMillis = signed.claim().floorMillis();
     }
@@ -97,13 +97,13 @@ public final class Colluders {
     };
   }
 
-  private List<Item> withTheVoteOf(Machine to, List<Item> items) {
+  private List<Item> withTheVoteOf(SimulatedMachine to, List<Item> items) {
     return items.stream().map(it -> withTheVoteOf(to, it)).toList();
   }
 
-  private Item withTheVoteOf(Machine to, Item item) {
+  private Item withTheVoteOf(SimulatedMachine to, Item item) {
     SignedHead signed = item.signed();
-    Machine author = mesh.seat(signed.reporter());
+    SimulatedMachine author = mesh.seat(signed.reporter());
     Sections own = item.sections();
     Page page = item.page();
     if (own == null || !liars.contains(author)) {
@@ -125,7 +125,7 @@ public final class Colluders {
   }
 
   private void claim() {
-    for (Machine liar : liars) {
+    for (SimulatedMachine liar : liars) {
       if (attested.isEmpty() || !liar.isRunning()) {
         continue;
       }
@@ -141,7 +141,7 @@ public final class Colluders {
               ClaimMessage.SignedClaim.sign(claim, liar.signatures()),
               new ClaimMessage.Certificate(
                   claim, liars.stream().map(it -> endorse(it, claim)).toList()));
-      for (Machine to : mesh.allBut(liars)) {
+      for (SimulatedMachine to : mesh.allBut(liars)) {
         if (to.isRunning() && mesh.world().network().joins(liar, to)) {
           messages.forEach(it -> to.inject(liar, it.toFrame()));
         }
@@ -149,7 +149,7 @@ public final class Colluders {
     }
   }
 
-  private Heartbeat endorse(Machine liar, Claim claim) {
+  private Heartbeat endorse(SimulatedMachine liar, Claim claim) {
     var all = new BitSet();
     all.set(0, claim.findingCount());
     var vote = new Vote(Timing.NEVER, List.of(), List.of(new ClaimRef(claim.id(), all)));

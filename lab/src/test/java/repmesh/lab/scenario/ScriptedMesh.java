@@ -18,10 +18,10 @@ import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.core.sync.Condition;
 import repmesh.core.trust.Standing;
-import repmesh.lab.sim.world.Machine;
-import repmesh.lab.sim.world.Network.Way;
+import repmesh.lab.sim.world.EventLog;
 import repmesh.lab.sim.world.Physics;
-import repmesh.lab.sim.world.Trace;
+import repmesh.lab.sim.world.SimulatedMachine;
+import repmesh.lab.sim.world.SimulatedNetwork.Way;
 import repmesh.lab.sim.world.World;
 import repmesh.mesh.log.Page;
 import repmesh.mesh.log.PageStore;
@@ -56,7 +56,7 @@ public record ScriptedMesh(World world) {
             rules,
             physics,
             new SplittableRandom(seed),
-            Trace.NONE));
+            EventLog.NONE));
   }
 
   public static Physics physics(
@@ -74,23 +74,23 @@ public record ScriptedMesh(World world) {
     return mesh;
   }
 
-  public Machine seat(int number) {
+  public SimulatedMachine seat(int number) {
     return world.machine(number);
   }
 
-  public List<Machine> seats(int from, int to) {
+  public List<SimulatedMachine> seats(int from, int to) {
     return IntStream.range(from, to).mapToObj(world::machine).toList();
   }
 
-  public List<Machine> members() {
+  public List<SimulatedMachine> members() {
     return world.members();
   }
 
-  public List<Machine> witnessesOf(Machine author) {
+  public List<SimulatedMachine> witnessesOf(SimulatedMachine author) {
     return world.witnessesOf(author);
   }
 
-  public List<Machine> allBut(List<Machine> some) {
+  public List<SimulatedMachine> allBut(List<SimulatedMachine> some) {
     return members().stream().filter(it -> !some.contains(it)).toList();
   }
 
@@ -112,76 +112,77 @@ public record ScriptedMesh(World world) {
   }
 
   /** Gives them the time that a healthy start takes. */
-  public void start(List<Machine> machines) {
-    machines.forEach(Machine::start);
+  public void start(List<SimulatedMachine> machines) {
+    machines.forEach(SimulatedMachine::start);
     pass(6_000);
   }
 
-  public static void restart(Machine machine) {
+  public static void restart(SimulatedMachine machine) {
     machine.kill();
     machine.start();
   }
 
   /** It boots with its key's folder, and without its data. */
-  public static void wipe(Machine machine) {
+  public static void wipe(SimulatedMachine machine) {
     machine.losePower();
     machine.disk().damage(1);
     machine.start();
   }
 
   /** Copies both folders, and returns what stops the machine and puts it back whole. */
-  public static Runnable snapshot(Machine machine) {
+  public static Runnable snapshot(SimulatedMachine machine) {
     List<Runnable> steps =
         List.of(machine::losePower, machine.disk().backUp(), machine.keyFolder().backUp());
     return () -> steps.forEach(Runnable::run);
   }
 
   /** Returns what heals the cut. */
-  public Runnable cut(List<Machine> island) {
+  public Runnable cut(List<SimulatedMachine> island) {
     return cut(island, Way.BOTH);
   }
 
-  public Runnable cut(List<Machine> island, Way way) {
+  public Runnable cut(List<SimulatedMachine> island, Way way) {
     return world.network().cut(island, way);
   }
 
-  public Runnable separate(List<Machine> one, List<Machine> other) {
+  public Runnable separate(List<SimulatedMachine> one, List<SimulatedMachine> other) {
     return world.network().separate(one, other);
   }
 
-  public void publishRosterAt(Machine machine) {
+  public void publishRosterAt(SimulatedMachine machine) {
     machine.ask(node -> node.enrol(world.roster(), _ -> {}));
   }
 
-  public static void accuse(List<Machine> accusers, Prefix prefix) {
+  public static void accuse(List<SimulatedMachine> accusers, Prefix prefix) {
     post(accusers, List.of(new Entry(Kind.ATTACK, prefix, Category.SCAN, 100)));
   }
 
   /** The list fills as the answers come. */
   public static List<Outcome> post(
-      List<Machine> reporters, Kind kind, Prefix prefix, int confidence) {
+      List<SimulatedMachine> reporters, Kind kind, Prefix prefix, int confidence) {
     return post(reporters, List.of(new Entry(kind, prefix, Category.OTHER, confidence)));
   }
 
-  public static List<Outcome> post(List<Machine> reporters, List<Entry> entries) {
+  public static List<Outcome> post(List<SimulatedMachine> reporters, List<Entry> entries) {
     var outcomes = new ArrayList<Outcome>();
     reporters.forEach(it -> it.ask(node -> node.post(entries, null, outcomes::add)));
     return outcomes;
   }
 
   /** Waits for the answer. */
-  public Outcome post(Machine author, Entry entry, @Nullable String key) {
+  public Outcome post(SimulatedMachine author, Entry entry, @Nullable String key) {
     var outcomes = new ArrayList<Outcome>();
     author.ask(node -> node.post(List.of(entry), key, outcomes::add));
     assertThat(await(() -> !outcomes.isEmpty(), 6_000)).as("the post is answered").isTrue();
     return outcomes.getFirst();
   }
 
-  public void acknowledges(Machine author, long seq) {
+  public void acknowledges(SimulatedMachine author, long seq) {
     assertThat(post(author, SAID, null)).isEqualTo(new Outcome.Acknowledged(seq, seq));
   }
 
-  public Reading read(Machine reader, Machine author, long from, int limit, boolean local) {
+  public Reading read(
+      SimulatedMachine reader, SimulatedMachine author, long from, int limit, boolean local) {
     var readings = new ArrayList<Reading>();
     reader.ask(node -> node.read(author.number(), from, limit, local, readings::add));
     assertThat(await(() -> !readings.isEmpty(), 30_000)).as("the read is answered").isTrue();
@@ -189,7 +190,7 @@ public record ScriptedMesh(World world) {
   }
 
   /** The author's pages on the holder's disk, from the first up to any gap. */
-  public static List<Page> pagesAt(Machine holder, Machine author) {
+  public static List<Page> pagesAt(SimulatedMachine holder, SimulatedMachine author) {
     var disk = new PageStore(holder.disk().vault());
     var pages = new ArrayList<Page>();
     for (StoredPage next; (next = disk.get(author.number(), pages.size() + 1L)) != null; ) {
@@ -198,7 +199,7 @@ public record ScriptedMesh(World world) {
     return pages;
   }
 
-  public static Page pageOfEntry(Machine author, long seq) {
+  public static Page pageOfEntry(SimulatedMachine author, long seq) {
     return pagesAt(author, author).stream()
         .filter(page -> page.header().nextSeq() > seq)
         .findFirst()
@@ -206,7 +207,7 @@ public record ScriptedMesh(World world) {
   }
 
   /** The liars smear 150 prefixes, and the judges confirm each of them benign. */
-  public void catchLying(List<Machine> liars, List<Machine> judges) {
+  public void catchLying(List<SimulatedMachine> liars, List<SimulatedMachine> judges) {
     List<Prefix> smeared =
         IntStream.range(0, 150).mapToObj(i -> Prefix.parse("198.18." + i + ".0/24")).toList();
     post(
@@ -217,35 +218,36 @@ public record ScriptedMesh(World world) {
   }
 
   /** Their part of all credibility, as a node shows it. */
-  public static double shareOf(List<Machine> reporters, Machine judge) {
+  public static double shareOf(List<SimulatedMachine> reporters, SimulatedMachine judge) {
     return judge.core().standings().stream()
         .filter(each -> reporters.stream().anyMatch(it -> it.number() == each.reporter().number()))
         .mapToDouble(Standing::share)
         .sum();
   }
 
-  public static boolean isFresh(Machine machine) {
+  public static boolean isFresh(SimulatedMachine machine) {
     return machine.core().condition() == Condition.FRESH;
   }
 
-  public static boolean isStale(Machine machine) {
+  public static boolean isStale(SimulatedMachine machine) {
     return machine.core().condition() == Condition.STALE;
   }
 
   /** Whether the node lists it as a pooled block, which one that is still {@code local} is not. */
-  public static boolean blocks(Machine machine, Prefix prefix) {
+  public static boolean blocks(SimulatedMachine machine, Prefix prefix) {
     return machine.core().blocks().stream().anyMatch(block -> block.prefix().equals(prefix));
   }
 
-  public static List<Machine> blocking(List<Machine> machines, Prefix prefix) {
+  public static List<SimulatedMachine> blocking(List<SimulatedMachine> machines, Prefix prefix) {
     return machines.stream().filter(it -> blocks(it, prefix)).toList();
   }
 
-  public static List<Machine> freshWithout(List<Machine> machines, Prefix prefix) {
+  public static List<SimulatedMachine> freshWithout(
+      List<SimulatedMachine> machines, Prefix prefix) {
     return machines.stream().filter(it -> isFresh(it) && !blocks(it, prefix)).toList();
   }
 
-  public static Decision decide(Machine machine, Prefix prefix) {
+  public static Decision decide(SimulatedMachine machine, Prefix prefix) {
     return machine.core().decide(prefix);
   }
 }

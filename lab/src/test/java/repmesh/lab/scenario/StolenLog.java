@@ -11,7 +11,7 @@ import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
 import repmesh.lab.adversary.ForgedLine;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.mesh.gossip.GossipMessage;
 import repmesh.mesh.gossip.Item;
 import repmesh.mesh.log.Heartbeat;
@@ -24,30 +24,30 @@ import repmesh.mesh.replication.Store;
 /** One line of a log, on which the thief of its key signs what it likes. */
 public final class StolenLog {
   private final ScriptedMesh mesh;
-  private final Machine author;
+  private final SimulatedMachine author;
   private ForgedLine line;
 
-  private StolenLog(ScriptedMesh mesh, Machine author, List<Page> kept) {
+  private StolenLog(ScriptedMesh mesh, SimulatedMachine author, List<Page> kept) {
     this.mesh = mesh;
     this.author = author;
     line = ForgedLine.of(author.number(), kept.stream().map(Page::header).toList());
   }
 
   /** Goes on from the author's last page. */
-  public static StolenLog atItsEnd(ScriptedMesh mesh, Machine author) {
+  public static StolenLog atItsEnd(ScriptedMesh mesh, SimulatedMachine author) {
     return after(mesh, author, ScriptedMesh.pagesAt(author, author));
   }
 
-  public static StolenLog atItsStart(ScriptedMesh mesh, Machine author) {
+  public static StolenLog atItsStart(ScriptedMesh mesh, SimulatedMachine author) {
     return after(mesh, author, List.of());
   }
 
-  public static StolenLog after(ScriptedMesh mesh, Machine author, List<Page> kept) {
+  public static StolenLog after(ScriptedMesh mesh, SimulatedMachine author, List<Page> kept) {
     return new StolenLog(mesh, author, kept);
   }
 
   /** The author's pages again, with the same times, in which every entry is {@code NEVER_SAID}. */
-  public static List<Page> otherBranch(ScriptedMesh mesh, Machine author) {
+  public static List<Page> otherBranch(ScriptedMesh mesh, SimulatedMachine author) {
     StolenLog other = atItsStart(mesh, author);
     return ScriptedMesh.pagesAt(author, author).stream()
         .map(real ->
@@ -58,7 +58,7 @@ public final class StolenLog {
   }
 
   /** Shows a node two first pages of the liar. */
-  public static void fork(ScriptedMesh mesh, Machine liar, Machine shownTo) {
+  public static void fork(ScriptedMesh mesh, SimulatedMachine liar, SimulatedMachine shownTo) {
     for (Entry entry : List.of(ScriptedMesh.SAID, ScriptedMesh.NEVER_SAID)) {
       show(liar, List.of(shownTo), atItsStart(mesh, liar).sign(entry));
       mesh.pass(100);
@@ -83,7 +83,7 @@ public final class StolenLog {
   }
 
   /** Tells those nodes where the line ends, in a heartbeat without a vote. */
-  public void announce(List<Machine> nodes) {
+  public void announce(List<SimulatedMachine> nodes) {
     Heartbeat heartbeat =
         Heartbeat.sign(
             author.signatures(),
@@ -96,7 +96,7 @@ public final class StolenLog {
   }
 
   /** Back-dated pages spend a minute's allowance at once, at those nodes alone. */
-  public List<Page> flood(List<Machine> victims) {
+  public List<Page> flood(List<SimulatedMachine> victims) {
     var random = new SplittableRandom(1);
     var pages = new ArrayList<Page>();
     long firstMillis = mesh.meshMillis() - 70_000;
@@ -123,18 +123,18 @@ public final class StolenLog {
   }
 
   /** They hear the page, and are not asked to store it. */
-  public static void show(Machine from, List<Machine> nodes, Page page) {
+  public static void show(SimulatedMachine from, List<SimulatedMachine> nodes, Page page) {
     byte[] frame = new GossipMessage.Relay(List.of(Item.of(page, null))).toFrame();
     nodes.forEach(it -> it.inject(from, frame));
   }
 
   /** Asks the holder to store the page. */
-  public static void give(Machine from, Machine holder, Page page) {
+  public static void give(SimulatedMachine from, SimulatedMachine holder, Page page) {
     holder.inject(from, new Store(new StoredPage(page, List.of()), null).toFrame());
   }
 
   /** Puts the pages on a liar's disk, for its node to serve. */
-  public static void plant(List<Page> pages, Machine liar) {
+  public static void plant(List<Page> pages, SimulatedMachine liar) {
     var disk = new PageStore(liar.disk().vault());
     pages.forEach(page -> disk.put(new StoredPage(page, List.of())));
   }

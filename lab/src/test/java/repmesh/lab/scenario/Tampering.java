@@ -10,7 +10,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.mesh.certification.ClaimMessage;
 import repmesh.mesh.gossip.GossipMessage;
 import repmesh.mesh.gossip.Item;
@@ -34,37 +34,37 @@ public final class Tampering {
 
   /** What it sends to a machine is replaced by the result, or lost if that is null. */
   public static void tamper(
-      Machine sender, BiFunction<Machine, Message, @Nullable Message> change) {
+      SimulatedMachine sender, BiFunction<SimulatedMachine, Message, @Nullable Message> change) {
     sender.intercept((to, frame) -> {
       Message changed = change.apply(to, decode(frame));
       return changed == null ? null : changed.toFrame();
     });
   }
 
-  public static void behave(Machine sender) {
+  public static void behave(SimulatedMachine sender) {
     sender.intercept((_, frame) -> frame);
   }
 
-  public static void withhold(Machine sender, MessageType... types) {
+  public static void withhold(SimulatedMachine sender, MessageType... types) {
     sender.intercept(
         (_, frame) -> Arrays.asList(types).contains(MessageType.of(frame)) ? null : frame);
   }
 
-  public static void sendOnly(Machine sender, MessageType... types) {
+  public static void sendOnly(SimulatedMachine sender, MessageType... types) {
     sender.intercept(
         (_, frame) -> Arrays.asList(types).contains(MessageType.of(frame)) ? frame : null);
   }
 
   /** It gives receipts, so verdicts are acknowledged, but no vote that could certify them. */
-  public static void abstain(Machine liar) {
+  public static void abstain(SimulatedMachine liar) {
     withhold(
         liar, MessageType.RELAY, MessageType.PULLED, MessageType.CLAIM, MessageType.CERTIFICATE);
   }
 
   /** The count goes up with each message of those types that one of them sends. */
-  public static AtomicInteger count(List<Machine> senders, MessageType... types) {
+  public static AtomicInteger count(List<SimulatedMachine> senders, MessageType... types) {
     var count = new AtomicInteger();
-    for (Machine sender : senders) {
+    for (SimulatedMachine sender : senders) {
       sender.intercept((_, frame) -> {
         count.addAndGet(Arrays.asList(types).contains(MessageType.of(frame)) ? 1 : 0);
         return frame;

@@ -10,14 +10,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import repmesh.lab.sim.world.Trace;
+import repmesh.lab.sim.world.EventLog;
 
 /** The everyday slice. docs/testing.md has the command for the whole. */
 class SimulationTest {
   @ParameterizedTest
   @CsvSource({"3, 1..15", "5, 16..25", "6, 26..50", "11, 51..58", "24, 59..60"})
   void noSeedBreaksAnInvariant(int nodes, String seeds) {
-    List<Result> results = run(Scenario.RANDOM, nodes, seeds);
+    List<SeedResult> results = run(Scenario.RANDOM, nodes, seeds);
 
     assertThat(failures(results)).isEmpty();
     assertThat(results).allMatch(result -> result.faults() >= 10 && result.acknowledged() > 0);
@@ -34,11 +34,11 @@ class SimulationTest {
   void aSeedReplaysExactly() {
     var first = new ArrayList<Integer>();
     var second = new ArrayList<Integer>();
-    var untraced = new Simulation(Scenario.RANDOM, OptionalInt.of(6), Trace.NONE);
+    var untraced = new Simulation(Scenario.RANDOM, OptionalInt.of(6), EventLog.NONE);
 
     var runs = List.of(start(traced(first), 7), start(traced(second), 7), start(untraced, 7));
     var other = start(untraced, 8);
-    Result result = runs.getFirst().join();
+    SeedResult result = runs.getFirst().join();
 
     assertThat(runs).map(CompletableFuture::join).containsOnly(result);
     assertThat(first).isNotEmpty();
@@ -46,22 +46,22 @@ class SimulationTest {
     assertThat(other.join().digest()).isNotEqualTo(result.digest());
   }
 
-  private static CompletableFuture<Result> start(Simulation simulation, long seed) {
+  private static CompletableFuture<SeedResult> start(Simulation simulation, long seed) {
     return CompletableFuture.supplyAsync(() -> simulation.run(seed));
   }
 
   /** Keeps a hash of each line, since the lines of a long seed take gigabytes. */
   private static Simulation traced(List<Integer> lines) {
-    var trace = new Trace(line -> lines.add(line.hashCode()), true);
+    var trace = new EventLog(line -> lines.add(line.hashCode()), true);
     return new Simulation(Scenario.RANDOM, OptionalInt.of(6), trace);
   }
 
-  private static List<Result> run(Scenario scenario, int nodes, String seeds) {
-    return new Simulation(scenario, OptionalInt.of(nodes), Trace.NONE)
+  private static List<SeedResult> run(Scenario scenario, int nodes, String seeds) {
+    return new Simulation(scenario, OptionalInt.of(nodes), EventLog.NONE)
         .runAll(Seeds.parse(seeds), _ -> {});
   }
 
-  private static List<String> failures(List<Result> results) {
-    return Summary.of(results).failures().stream().map(Result::describe).toList();
+  private static List<String> failures(List<SeedResult> results) {
+    return Summary.of(results).failures().stream().map(SeedResult::describe).toList();
   }
 }

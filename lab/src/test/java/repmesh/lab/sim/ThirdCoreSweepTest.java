@@ -10,24 +10,24 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import repmesh.lab.sim.world.Trace;
+import repmesh.lab.sim.world.EventLog;
 
 /** The everyday slice of the seeds. docs/testing.md has the command for more. */
 class ThirdCoreSweepTest {
   @ParameterizedTest
   @CsvSource({"3, 1..2", "3, 11..14", "6, 1..2", "6, 5..6"})
   void noSeedBreaksAnInvariant(int nodes, String seeds) {
-    List<Result> results =
-        simulation(Scenario.RANDOM, nodes, Trace.NONE).runAll(Seeds.parse(seeds), _ -> {});
+    List<SeedResult> results =
+        simulation(Scenario.RANDOM, nodes, EventLog.NONE).runAll(Seeds.parse(seeds), _ -> {});
 
-    assertThat(Summary.of(results).failures()).map(Result::describe).isEmpty();
+    assertThat(Summary.of(results).failures()).map(SeedResult::describe).isEmpty();
     assertThat(results).allMatch(result -> result.faults() >= 10 && result.acknowledged() > 0);
   }
 
   @ParameterizedTest
   @EnumSource(from = "FIFTH_DEAD")
   void theMeshComesThrough(Scenario scenario) {
-    assertThat(simulation(scenario, 6, Trace.NONE).run(1).failure()).isNull();
+    assertThat(simulation(scenario, 6, EventLog.NONE).run(1).failure()).isNull();
   }
 
   /**
@@ -36,17 +36,17 @@ class ThirdCoreSweepTest {
   @ParameterizedTest
   @CsvSource({"235,", "31, 6", "648,"})
   void seedsThatOnceFailedPass(long seed, @Nullable Integer nodes) {
-    assertThat(simulation(Scenario.RANDOM, nodes, Trace.NONE).run(seed).failure()).isNull();
+    assertThat(simulation(Scenario.RANDOM, nodes, EventLog.NONE).run(seed).failure()).isNull();
   }
 
   @Test
   void foundersWhoAreCapturedJustAfterAGrowthCertifyNothing() {
-    assertThat(simulation(Scenario.RANDOM, null, Trace.NONE).run(812).failure()).isNull();
+    assertThat(simulation(Scenario.RANDOM, null, EventLog.NONE).run(812).failure()).isNull();
   }
 
   @Test
   void oneMisledNodeAndTheLiarsDoNotTakeTheMeshADayAhead() {
-    assertThat(simulation(Scenario.RANDOM, null, Trace.NONE).run(584).failure()).isNull();
+    assertThat(simulation(Scenario.RANDOM, null, EventLog.NONE).run(584).failure()).isNull();
   }
 
   @Test
@@ -54,19 +54,19 @@ class ThirdCoreSweepTest {
     var first = new ArrayList<Integer>();
     var second = new ArrayList<Integer>();
 
-    Result result = traced(first).run(2);
+    SeedResult result = traced(first).run(2);
 
     assertThat(traced(second).run(2)).isEqualTo(result);
     assertThat(first).isNotEmpty();
     assertThat(second.equals(first)).as("the two traces are the same").isTrue();
-    assertThat(simulation(Scenario.RANDOM, 6, Trace.NONE).run(2)).isEqualTo(result);
+    assertThat(simulation(Scenario.RANDOM, 6, EventLog.NONE).run(2)).isEqualTo(result);
   }
 
   private static Simulation traced(List<Integer> lines) {
-    return simulation(Scenario.RANDOM, 6, new Trace(line -> lines.add(line.hashCode()), true));
+    return simulation(Scenario.RANDOM, 6, new EventLog(line -> lines.add(line.hashCode()), true));
   }
 
-  private static Simulation simulation(Scenario scenario, @Nullable Integer nodes, Trace trace) {
+  private static Simulation simulation(Scenario scenario, @Nullable Integer nodes, EventLog trace) {
     return new Simulation(
         scenario,
         nodes == null ? OptionalInt.empty() : OptionalInt.of(nodes),

@@ -6,13 +6,13 @@ import java.time.Duration;
 import java.util.OptionalInt;
 import org.junit.jupiter.api.Test;
 import repmesh.lab.sim.check.Invariant;
-import repmesh.lab.sim.world.Trace;
+import repmesh.lab.sim.world.EventLog;
 
 class WatchdogTest {
   @Test
   void aSeedThatDoesNotEndIsNamedAndFailedWithWhereItIs() {
     var stuck =
-        new Trace(
+        new EventLog(
             line -> {
               while (line.contains("starts") && !Thread.currentThread().isInterrupted()) {
                 Thread.onSpinWait();
@@ -21,7 +21,7 @@ class WatchdogTest {
             false);
     var watchdog = new Watchdog(Duration.ofMillis(500));
 
-    Result result = new Simulation(Scenario.RANDOM, OptionalInt.of(3), stuck, watchdog).run(7);
+    SeedResult result = new Simulation(Scenario.RANDOM, OptionalInt.of(3), stuck, watchdog).run(7);
 
     assertThat(result.describe())
         .startsWith("seed 7 ")

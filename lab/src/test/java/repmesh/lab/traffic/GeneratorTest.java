@@ -15,12 +15,12 @@ import repmesh.core.log.Entry;
 import repmesh.core.log.Prefix;
 
 class GeneratorTest {
-  private static final Workload BURST = Workload.standard(Scenario.BURST, 20, 20, 1);
+  private static final Workload BURST = Workload.standard(BenchScenario.BURST, 20, 20, 1);
 
   @Test
   void theSeedAloneDecidesTheTrace() {
     assertThat(events(BURST, _ -> true).equals(events(BURST, _ -> true))).isTrue();
-    assertThat(events(Workload.standard(Scenario.BURST, 20, 20, 2), _ -> true).getLast())
+    assertThat(events(Workload.standard(BenchScenario.BURST, 20, 20, 2), _ -> true).getLast())
         .isNotEqualTo(events(BURST, _ -> true).getLast());
   }
 
@@ -46,7 +46,7 @@ class GeneratorTest {
   @Test
   void eventsComeInOrderAtTheRateAskedFor() {
     List<Long> times =
-        timedVerdicts(Workload.standard(Scenario.BURST, 20, 60, 1)).stream()
+        timedVerdicts(Workload.standard(BenchScenario.BURST, 20, 60, 1)).stream()
             .map(Event::atMillis)
             .toList();
 
@@ -56,7 +56,7 @@ class GeneratorTest {
 
   @Test
   void sitesAndRatesAreUneven() {
-    Workload workload = Workload.standard(Scenario.STEADY, 100, 5, 1);
+    Workload workload = Workload.standard(BenchScenario.STEADY, 100, 5, 1);
     List<Sensor> sensors = new Generator(workload).sensors();
     var sites = counts(sensors, Sensor::site).values().stream().sorted().toList();
     List<Event> ofSeats = timedVerdicts(workload).stream().filter(e -> e.sensor() < 100).toList();
@@ -70,7 +70,7 @@ class GeneratorTest {
 
   @Test
   void aHundredNodesGetTheTargetsWholeBurst() {
-    List<Event> burst = labelled(Workload.standard(Scenario.BURST, 100, 60, 1), Label.BURST);
+    List<Event> burst = labelled(Workload.standard(BenchScenario.BURST, 100, 60, 1), Label.BURST);
 
     assertThat(prefixes(burst).size()).isEqualTo(400_000);
   }
@@ -78,7 +78,7 @@ class GeneratorTest {
   @Test
   void theCommonestPrefixIsTenTimesAsCommonAsTheTenth() {
     List<Event> background =
-        labelled(Workload.standard(Scenario.STEADY, 30, 30, 1), Label.BACKGROUND);
+        labelled(Workload.standard(BenchScenario.STEADY, 30, 30, 1), Label.BACKGROUND);
     List<Long> counts = prefixes(background).values().stream().sorted().toList().reversed();
 
     assertThat((double) counts.getFirst() / counts.get(9)).isCloseTo(10, withinPercentage(20));

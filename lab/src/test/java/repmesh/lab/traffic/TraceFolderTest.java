@@ -21,7 +21,7 @@ class TraceFolderTest {
   @Test
   void aGeneratedTraceReadsBackAsItWasWritten() throws IOException {
     var written =
-        new Generator(new Workload(Scenario.CRASH_AT_PEAK, 10, 3, 8, 1, 20, 1, 0.1, 1, 0));
+        new Generator(new Workload(BenchScenario.CRASH_AT_PEAK, 10, 3, 8, 1, 20, 1, 0.1, 1, 0));
 
     TraceWriter.write(written, folder);
     Trace read = TraceFolder.read(folder);

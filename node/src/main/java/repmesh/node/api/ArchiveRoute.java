@@ -24,11 +24,11 @@ final class ArchiveRoute {
   /** By the files' times. Whatever those say, the store keeps the last hour that a log wrote. */
   private static final long LEAST_AGE_SECONDS = 3_600;
 
-  private final Api.Archiver archiver;
+  private final HttpApi.Archiver archiver;
   private final Executor apiThread;
   private boolean running;
 
-  ArchiveRoute(Api.Archiver archiver, Executor apiThread) {
+  ArchiveRoute(HttpApi.Archiver archiver, Executor apiThread) {
     this.archiver = archiver;
     this.apiThread = apiThread;
   }

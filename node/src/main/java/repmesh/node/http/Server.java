@@ -27,7 +27,7 @@ import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import repmesh.node.logbook.Logbook;
 import repmesh.node.net.CpuWait;
-import repmesh.node.net.Lobby;
+import repmesh.node.net.PendingHandshakes;
 
 /** The API's thread, its listening sockets and its connections. */
 @SuppressWarnings("FutureReturnValueIgnored")
@@ -46,7 +46,8 @@ final class Server implements Executor, AutoCloseable {
   private final Set<Connection> connections = new LinkedHashSet<>();
 
   /** Those over TLS that have shown no token. Each can tie up an answer by not reading it. */
-  private final Lobby<Connection> strangers = new Lobby<>(Connection::hasHadItsChance);
+  private final PendingHandshakes<Connection> strangers =
+      new PendingHandshakes<>(Connection::hasHadItsChance);
 
   /** The same on loopback, where an address tells nothing, oldest first. */
   private final SequencedSet<Connection> localStrangers = new LinkedHashSet<>();

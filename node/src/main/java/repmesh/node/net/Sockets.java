@@ -38,7 +38,7 @@ final class Sockets implements AutoCloseable {
   private final Tls tls;
   private final InetSocketAddress listen;
   private final ExecutorService dialWorker = workers("dial", 1, 2 * DialPlan.MAX_IN_FLIGHT);
-  private final ExecutorService acceptWorker = workers("accept", 1, Lobby.PLACES);
+  private final ExecutorService acceptWorker = workers("accept", 1, PendingHandshakes.PLACES);
   private final ExecutorService lookups = workers("lookup", 4, 2 * DialPlan.MAX_IN_FLIGHT);
   private @Nullable Channel server;
 

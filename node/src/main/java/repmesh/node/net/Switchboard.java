@@ -55,8 +55,8 @@ final class Switchboard implements Link.Owner, AutoCloseable {
   private final Tls tls;
   private final Sockets sockets;
   private final DialPlan plan = new DialPlan();
-  private final Lobby<Link> lobby =
-      new Lobby<>(link -> link.waitedTicks() * Link.TICK_MILLIS > 2000);
+  private final PendingHandshakes<Link> lobby =
+      new PendingHandshakes<>(link -> link.waitedTicks() * Link.TICK_MILLIS > 2000);
   private final Set<Link> links = new LinkedHashSet<>();
   private final Int2ObjectMap<Peer> peers = new Int2ObjectLinkedOpenHashMap<>();
   private long lastSerial;

@@ -28,7 +28,7 @@ public final class Archive {
 
   Archive(Path folder, int volumePages) throws IOException {
 
-    for (Store store : Store.allIn(folder, new Drive())) {
+    for (StoreFolder store : StoreFolder.allIn(folder, new Drive())) {
       sources.add(new Volumes(store, volumePages));
     }
     if (sources.isEmpty()) {
@@ -83,7 +83,7 @@ public final class Archive {
     for (long number = from.firstPageOf(volume); number <= from.lastPageOf(volume); number++) {
       byte[] page = from.get(volume.reporter(), number);
       if (page != null) {
-        copy.add(new Item(Label.page(volume.reporter(), number), page));
+        copy.add(new StoredRecord(RecordLabel.page(volume.reporter(), number), page));
       }
     }
     return copy.finish();
@@ -92,7 +92,7 @@ public final class Archive {
   private static final class Copy {
     private final Volume volume;
     private final Volumes to;
-    private final List<Item> step = new ArrayList<>();
+    private final List<StoredRecord> step = new ArrayList<>();
     private long stepBytes;
     private Moved moved = Moved.NOTHING;
 
@@ -101,7 +101,7 @@ public final class Archive {
       this.to = to;
     }
 
-    void add(Item page) throws IOException {
+    void add(StoredRecord page) throws IOException {
       byte[] archived = to.get(volume.reporter(), page.label().number());
       if (archived != null) {
         if (Arrays.equals(archived, page.content())) {

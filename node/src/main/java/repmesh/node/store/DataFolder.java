@@ -33,12 +33,12 @@ public final class DataFolder {
 
   /** The same for every name. */
   public static Map<String, byte[]> readValues(Path dataDir) throws IOException {
-    List<Store> stores = Store.allIn(dataDir, new Drive());
+    List<StoreFolder> stores = StoreFolder.allIn(dataDir, new Drive());
     var values = new TreeMap<String, byte[]>();
     if (stores.isEmpty()) {
       return values;
     }
-    Store store = stores.getLast();
+    StoreFolder store = stores.getLast();
     // The list is read anew for each file, since a running node carries values on to later ones.
     for (Long number = -1L; (number = JournalFiles.numbersIn(store).higher(number)) != null; ) {
       try (RecordFile file = store.open(JournalFiles.pathOf(store, number), READ)) {

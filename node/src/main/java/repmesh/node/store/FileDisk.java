@@ -75,7 +75,7 @@ public final class FileDisk implements Disk, AutoCloseable {
       throws IOException {
     FileChannel lock = FolderLock.take(dataDir);
     try {
-      Store store = Store.in(dataDir, drive);
+      StoreFolder store = StoreFolder.in(dataDir, drive);
       var disk = new FileDisk(dataDir, lock, store, sizes, coreThread, reads);
       disk.threads.execute(() -> disk.journal.commitUntilStopped(disk::callBackIfDue));
       return disk;
@@ -88,7 +88,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   private FileDisk(
       Path dataDir,
       FileChannel lock,
-      Store store,
+      StoreFolder store,
       Sizes sizes,
       Executor coreThread,
       WatchedReads reads)
@@ -99,7 +99,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     this.coreThread = coreThread;
     files = new JournalFiles(store);
     this.reads = reads;
-    var cache = new PageCache(store);
+    var cache = new KernelPageCache(store);
     journal = new Journal(dataDir, files, sizes, reads, cache);
     volumes = new Volumes(store, sizes.volumePages(), reads, cache);
     vault = new Vault(journal, volumes);
@@ -120,13 +120,13 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   @Override
   public void save(String name, byte[] value) {
-    journal.put(new Item(Label.value(name), value));
+    journal.put(new StoredRecord(RecordLabel.value(name), value));
   }
 
   @Override
   public byte @Nullable [] load(String name) {
     try {
-      return journal.get(Label.value(name));
+      return journal.get(RecordLabel.value(name));
     } catch (HungException _) {
       // The core takes this for no value, so nothing that it goes on to save may be kept.
       journal.giveUp(

@@ -25,30 +25,30 @@ import repmesh.node.logbook.Logbook;
 final class FileSegmentLog implements SegmentLog, AutoCloseable {
   private static final Logbook LOG = Logbook.of(FileSegmentLog.class);
   private static final String SUFFIX = ".segment";
-  private static final Label RECORD = Label.value("");
+  private static final RecordLabel RECORD = RecordLabel.value("");
   private static final long LAST_WRITE_SECONDS = 5;
 
   /** Past this a slow disk loses records, which the node fetches again after its next start. */
   private static final long MAX_WAITING_BYTES = 64 << 20;
 
-  private final Store store;
+  private final StoreFolder store;
   private final Path folder;
   private final ExecutorService writer =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("segments").daemon().factory());
 
-  private NavigableMap<Long, List<Item>> waiting = new TreeMap<>();
+  private NavigableMap<Long, List<StoredRecord>> waiting = new TreeMap<>();
   private long waitingBytes;
   private long dropBefore;
   private boolean isWriteQueued;
 
-  FileSegmentLog(Store store) {
+  FileSegmentLog(StoreFolder store) {
     this.store = store;
     this.folder = store.root().resolve("claims");
   }
 
   @Override
   public synchronized void append(long segment, byte[] record) {
-    var item = new Item(RECORD, record);
+    var item = new StoredRecord(RECORD, record);
     if (waitingBytes + item.size() > MAX_WAITING_BYTES) {
       LOG.warn("{} is too slow, so some of what the mesh has certified is not saved here", folder);
       return;
@@ -97,7 +97,7 @@ final class FileSegmentLog implements SegmentLog, AutoCloseable {
   }
 
   private void writeWaiting() {
-    Map<Long, List<Item>> batch;
+    Map<Long, List<StoredRecord>> batch;
     long firstKept;
     synchronized (this) {
       batch = waiting;
@@ -118,7 +118,7 @@ final class FileSegmentLog implements SegmentLog, AutoCloseable {
     }
   }
 
-  private void write(Path path, List<Item> items) {
+  private void write(Path path, List<StoredRecord> items) {
     try {
       boolean isNew = Files.notExists(path);
       if (Files.notExists(folder)) {
@@ -138,7 +138,7 @@ final class FileSegmentLog implements SegmentLog, AutoCloseable {
 
   private NavigableSet<Long> present() {
     try {
-      return Store.numbered(Store.names(folder), SUFFIX);
+      return StoreFolder.numbered(StoreFolder.names(folder), SUFFIX);
     } catch (IOException e) {
       LOG.warn("cannot list {}: {}", folder, e.getMessage());
       return new TreeSet<>();

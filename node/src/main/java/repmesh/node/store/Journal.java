@@ -35,18 +35,18 @@ final class Journal {
 
   private record Place(RecordFile file, long offset, int size) {}
 
-  private record Batch(List<Item> items, long ticket) {}
+  private record Batch(List<StoredRecord> items, long ticket) {}
 
   private final Path root;
   private final JournalFiles files;
   private final Sizes sizes;
   private final WatchedReads reads;
-  private final PageCache cache;
+  private final KernelPageCache cache;
   private final RecentItems recent;
   private final long originNanos = System.nanoTime();
 
   /** Every label that is held. The place is null until the first commit of that label. */
-  private final TreeMap<Label, @Nullable Place> places = new TreeMap<>();
+  private final TreeMap<RecordLabel, @Nullable Place> places = new TreeMap<>();
 
   /** Those that ever had a place. Every page that is heard asks, and few logs are held. */
   private final IntSet logs = new IntOpenHashSet();
@@ -54,7 +54,7 @@ final class Journal {
   /** The numbers of the pages among those, by reporter. */
   private final Map<Integer, Runs> pages = new TreeMap<>();
 
-  private final Map<Label, Item> backlog = new SaltedMap<>(SALT);
+  private final Map<RecordLabel, StoredRecord> backlog = new SaltedMap<>(SALT);
   private long backlogBytes;
   private long valueBytes;
   private long lastTicket;
@@ -66,7 +66,7 @@ final class Journal {
   private volatile @Nullable String failure;
   private volatile long committingSinceNanos = NEVER;
 
-  Journal(Path root, JournalFiles files, Sizes sizes, WatchedReads reads, PageCache cache)
+  Journal(Path root, JournalFiles files, Sizes sizes, WatchedReads reads, KernelPageCache cache)
       throws IOException {
     this.cache = cache;
     this.reads = reads;
@@ -79,13 +79,13 @@ final class Journal {
     }
   }
 
-  synchronized void put(Item item) {
+  synchronized void put(StoredRecord item) {
     // A disk that is merely slow holds the caller up. One that has failed or hangs cannot.
     while (backlogBytes > sizes.backlogBytes() && failure() == null && !stopped) {
       commitWithin(0);
       await(nowNanos() + LOOK_NANOS);
     }
-    if (backlogBytes > sizes.backlogBytes() || item.size() > Item.MAX_BYTES) {
+    if (backlogBytes > sizes.backlogBytes() || item.size() > StoredRecord.MAX_BYTES) {
       overflow();
     }
     if (!gaveUp) {
@@ -93,9 +93,9 @@ final class Journal {
     }
   }
 
-  synchronized byte @Nullable [] get(Label label) {
-    Item waiting = backlog.get(label);
-    Item inMemory = waiting == null ? recent.get(label) : waiting;
+  synchronized byte @Nullable [] get(RecordLabel label) {
+    StoredRecord waiting = backlog.get(label);
+    StoredRecord inMemory = waiting == null ? recent.get(label) : waiting;
     if (inMemory != null) {
       return inMemory.content();
     }
@@ -109,12 +109,12 @@ final class Journal {
 
   synchronized long highest(int reporter) {
     return logs.contains(reporter)
-        ? numberOf(places.floorKey(Label.page(reporter, Long.MAX_VALUE)), reporter)
+        ? numberOf(places.floorKey(RecordLabel.page(reporter, Long.MAX_VALUE)), reporter)
         : 0;
   }
 
   synchronized long ceiling(int reporter, long from) {
-    return numberOf(places.ceilingKey(Label.page(reporter, from)), reporter);
+    return numberOf(places.ceilingKey(RecordLabel.page(reporter, from)), reporter);
   }
 
   synchronized long firstMissing(int reporter, long from) {
@@ -161,7 +161,7 @@ final class Journal {
   }
 
   /** In order, the labels whose last durable record is in that file. */
-  synchronized List<Label> labelsIn(RecordFile file) {
+  synchronized List<RecordLabel> labelsIn(RecordFile file) {
     return places.entrySet().stream()
         .filter(entry -> entry.getValue() != null && entry.getValue().file == file)
         .map(Map.Entry::getKey)
@@ -169,16 +169,16 @@ final class Journal {
   }
 
   /** Notes a value once more, unless a later one has been put. Returns the bytes that wait. */
-  synchronized long carryOver(Label label, RecordFile from) {
+  synchronized long carryOver(RecordLabel label, RecordFile from) {
     byte[] content = isOnlyIn(label, from) ? get(label) : null;
     if (content != null) {
-      note(new Item(label, content));
+      note(new StoredRecord(label, content));
     }
     return backlogBytes;
   }
 
   /** Lets go of a page that is now durable elsewhere, unless it has been put again. */
-  synchronized void release(Label label, RecordFile from) {
+  synchronized void release(RecordLabel label, RecordFile from) {
     if (isOnlyIn(label, from)) {
       forget(label);
     }
@@ -222,7 +222,7 @@ final class Journal {
 
   private synchronized long finish(Batch batch, JournalFiles.Place start) {
     long offset = start.offset();
-    for (Item item : batch.items) {
+    for (StoredRecord item : batch.items) {
       place(item.label(), new Place(start.file(), offset, item.size()));
       offset += item.size();
       recent.add(item);
@@ -270,7 +270,7 @@ final class Journal {
     }
   }
 
-  private byte @Nullable [] read(Place place, Label label) {
+  private byte @Nullable [] read(Place place, RecordLabel label) {
     try {
       return reads
           .run(
@@ -282,8 +282,8 @@ final class Journal {
     }
   }
 
-  private void note(Item item) {
-    Item replaced = backlog.put(item.label(), item);
+  private void note(StoredRecord item) {
+    StoredRecord replaced = backlog.put(item.label(), item);
     backlogBytes += item.size() - (replaced == null ? 0 : replaced.size());
     places.putIfAbsent(item.label(), null);
     count(item.label());
@@ -292,13 +292,13 @@ final class Journal {
     commitWithin(UNASKED_MILLIS);
   }
 
-  private void count(Label label) {
+  private void count(RecordLabel label) {
     if (label.isPage() && firstMissing(label.reporter(), label.number()) == label.number()) {
       pages.computeIfAbsent(label.reporter(), _ -> new Runs()).add(label.number(), label.number());
     }
   }
 
-  private void place(Label label, Place place) {
+  private void place(RecordLabel label, Place place) {
     count(label);
     logs.add(label.reporter());
     Place replaced = places.put(label, place);
@@ -307,7 +307,7 @@ final class Journal {
     }
   }
 
-  private void forget(Label label) {
+  private void forget(RecordLabel label) {
     recent.remove(label);
     Runs held = label.isPage() ? pages.get(label.reporter()) : null;
     if (held != null) {
@@ -319,12 +319,12 @@ final class Journal {
     }
   }
 
-  private boolean isOnlyIn(Label label, RecordFile file) {
+  private boolean isOnlyIn(RecordLabel label, RecordFile file) {
     Place place = places.get(label);
     return place != null && place.file == file && !backlog.containsKey(label);
   }
 
-  private static long numberOf(@Nullable Label label, int reporter) {
+  private static long numberOf(@Nullable RecordLabel label, int reporter) {
     return label != null && label.reporter() == reporter ? label.number() : 0;
   }
 

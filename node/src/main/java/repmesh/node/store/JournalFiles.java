@@ -20,14 +20,14 @@ final class JournalFiles implements AutoCloseable {
 
   record Place(RecordFile file, long offset) {}
 
-  private final Store store;
+  private final StoreFolder store;
   private final Path folder;
   private final Queue<RecordFile> closed = new ConcurrentLinkedQueue<>();
   private long lastNumber;
   private @Nullable RecordFile growing;
   private long end;
 
-  JournalFiles(Store store) throws IOException {
+  JournalFiles(StoreFolder store) throws IOException {
     this.store = store;
     folder = store.makeFolder(store.root().resolve(FOLDER));
     for (long number : numbersIn(store)) {
@@ -40,11 +40,11 @@ final class JournalFiles implements AutoCloseable {
     store.drive().syncFolder(folder);
   }
 
-  static NavigableSet<Long> numbersIn(Store store) throws IOException {
-    return Store.numbered(Store.names(store.root().resolve(FOLDER)), SUFFIX);
+  static NavigableSet<Long> numbersIn(StoreFolder store) throws IOException {
+    return StoreFolder.numbered(StoreFolder.names(store.root().resolve(FOLDER)), SUFFIX);
   }
 
-  static Path pathOf(Store store, long number) {
+  static Path pathOf(StoreFolder store, long number) {
     return store.root().resolve(FOLDER).resolve(number + SUFFIX);
   }
 
@@ -57,7 +57,7 @@ final class JournalFiles implements AutoCloseable {
    * Makes items durable, and returns where they start. A file that failed once is never written or
    * synced again: a second sync can report success for data that the first one lost.
    */
-  Place append(List<Item> items) throws IOException {
+  Place append(List<StoredRecord> items) throws IOException {
     if (growing == null) {
       growing = store.open(pathOf(store, ++lastNumber), CREATE_NEW, READ, WRITE);
     }

@@ -39,11 +39,11 @@ final class LogFolder {
 
   static LogFolder read(Path path) throws IOException {
     var log = new LogFolder(path);
-    List<String> names = Store.names(path);
-    for (long volume : Store.numbered(names, PART).tailSet(1L)) {
+    List<String> names = StoreFolder.names(path);
+    for (long volume : StoreFolder.numbered(names, PART).tailSet(1L)) {
       log.present.add(volume, volume);
     }
-    for (long volume : Store.numbered(names, FULL).tailSet(1L)) {
+    for (long volume : StoreFolder.numbered(names, FULL).tailSet(1L)) {
       log.present.add(volume, volume);
       log.full.add(volume, volume);
     }

@@ -17,14 +17,14 @@ final class RecentItems {
   private static final int LARGEST_ITEM_BYTES = 128 << 10;
 
   private final long mostBytes;
-  private final SaltedMap<Label, Item> items = new SaltedMap<>(SALT);
+  private final SaltedMap<RecordLabel, StoredRecord> items = new SaltedMap<>(SALT);
   private long bytes;
 
   RecentItems(long mostBytes) {
     this.mostBytes = mostBytes;
   }
 
-  void add(Item item) {
+  void add(StoredRecord item) {
     remove(item.label());
     if (item.size() > LARGEST_ITEM_BYTES) {
       return;
@@ -36,12 +36,12 @@ final class RecentItems {
     }
   }
 
-  @Nullable Item get(Label label) {
+  @Nullable StoredRecord get(RecordLabel label) {
     return items.get(label);
   }
 
-  void remove(Label label) {
-    Item item = items.remove(label);
+  void remove(RecordLabel label) {
+    StoredRecord item = items.remove(label);
     if (item != null) {
       bytes -= item.size() + OVERHEAD_BYTES;
     }

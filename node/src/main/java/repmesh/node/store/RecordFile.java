@@ -9,7 +9,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import repmesh.node.logbook.Logbook;
 
-/** An open file of {@link Item}s. Any thread may read while one writes. */
+/** An open file of {@link StoredRecord}s. Any thread may read while one writes. */
 final class RecordFile implements AutoCloseable {
   private static final Logbook LOG = Logbook.of(RecordFile.class);
 
@@ -22,7 +22,7 @@ final class RecordFile implements AutoCloseable {
   private static final int SECTOR_BYTES = 4 << 10;
 
   interface Visitor {
-    void visit(Item item, long offset) throws IOException;
+    void visit(StoredRecord item, long offset) throws IOException;
   }
 
   private final Path path;
@@ -43,15 +43,15 @@ final class RecordFile implements AutoCloseable {
 
   /** Where a record can be added. */
   long end() throws IOException {
-    return Item.align(channel.size());
+    return StoredRecord.align(channel.size());
   }
 
   /** Writes items one after the other, and returns where they end. */
-  long write(List<Item> items, long offset) throws IOException {
-    long total = items.stream().mapToLong(Item::size).sum();
+  long write(List<StoredRecord> items, long offset) throws IOException {
+    long total = items.stream().mapToLong(StoredRecord::size).sum();
     var buffer = ByteBuffer.allocate((int) Math.min(total, CALL_BYTES));
     long written = offset;
-    for (Item item : items) {
+    for (StoredRecord item : items) {
       byte[] encoded = item.encode(mark, written + buffer.position());
       for (int done = 0; done < encoded.length; ) {
         int part = Math.min(encoded.length - done, buffer.remaining());
@@ -84,10 +84,10 @@ final class RecordFile implements AutoCloseable {
   }
 
   /** The content of the record at {@code offset}, or null unless it is whole and has that label. */
-  byte @Nullable [] read(long offset, Label label) {
+  byte @Nullable [] read(long offset, RecordLabel label) {
     ByteBuffer start = bytesAt(offset, GUESS_BYTES);
-    int length = Item.length(start, 0, mark);
-    Item item = length == 0 ? null : decode(start, 0, length, offset);
+    int length = StoredRecord.length(start, 0, mark);
+    StoredRecord item = length == 0 ? null : decode(start, 0, length, offset);
     if (item == null || !item.label().equals(label)) {
       LOG.warn("{} is damaged at byte {}; what was there is dropped", path, offset);
       return null;
@@ -100,23 +100,24 @@ final class RecordFile implements AutoCloseable {
     long size = channel.size();
     long windowOffset = 0;
     ByteBuffer window = ByteBuffer.allocate(0);
-    for (long offset = 0; offset + Item.HEADER_BYTES <= size; ) {
-      if (offset + Item.HEADER_BYTES > windowOffset + window.limit()) {
+    for (long offset = 0; offset + StoredRecord.HEADER_BYTES <= size; ) {
+      if (offset + StoredRecord.HEADER_BYTES > windowOffset + window.limit()) {
         windowOffset = offset;
         window = bytesAt(offset, (int) Math.min(size - offset, CALL_BYTES));
-        if (window.limit() < Item.HEADER_BYTES) {
+        if (window.limit() < StoredRecord.HEADER_BYTES) {
           offset = (offset / SECTOR_BYTES + 1) * SECTOR_BYTES;
           continue;
         }
       }
       int at = (int) (offset - windowOffset);
-      int length = Item.length(window, at, mark);
-      Item item = length == 0 || length > size - offset ? null : decode(window, at, length, offset);
+      int length = StoredRecord.length(window, at, mark);
+      StoredRecord item =
+          length == 0 || length > size - offset ? null : decode(window, at, length, offset);
       if (item == null) {
-        offset += Item.ALIGNMENT;
+        offset += StoredRecord.ALIGNMENT;
       } else {
         visitor.visit(item, offset);
-        offset += Item.align(length);
+        offset += StoredRecord.align(length);
       }
     }
     requireOpen();
@@ -138,10 +139,10 @@ final class RecordFile implements AutoCloseable {
     }
   }
 
-  private @Nullable Item decode(ByteBuffer window, int at, int length, long offset) {
+  private @Nullable StoredRecord decode(ByteBuffer window, int at, int length, long offset) {
     ByteBuffer record =
         length <= window.limit() - at ? window.slice(at, length) : bytesAt(offset, length);
-    return record.limit() == length ? Item.decode(record, offset, mark) : null;
+    return record.limit() == length ? StoredRecord.decode(record, offset, mark) : null;
   }
 
   /** Fewer bytes than asked for if the file ends, or a sector cannot be read. */

@@ -29,14 +29,14 @@ final class Upkeep {
   private record VolumeFile(Volume volume, Instant changed, long bytes) {}
 
   private final Lock turn = new ReentrantLock(true);
-  private final Store store;
+  private final StoreFolder store;
   private final JournalFiles files;
   private final Vault vault;
   private final Volumes volumes;
   private Volume scrubbed;
   private long scrubCreditBytes;
 
-  Upkeep(Store store, JournalFiles files, Vault vault, Volumes volumes) {
+  Upkeep(StoreFolder store, JournalFiles files, Vault vault, Volumes volumes) {
     this.store = store;
     this.files = files;
     this.vault = vault;
@@ -89,8 +89,8 @@ final class Upkeep {
       ToLongBiFunction<Volumes, Integer> firstKept)
       throws IOException {
     // An archive of two formats could not be read.
-    var _ = Store.allIn(folder, store.drive());
-    var archive = new Volumes(Store.make(folder, store.mark(), store.drive()), volumePages);
+    var _ = StoreFolder.allIn(folder, store.drive());
+    var archive = new Volumes(StoreFolder.make(folder, store.mark(), store.drive()), volumePages);
     var moved = Moved.NOTHING;
     var keptFrom = new TreeMap<Integer, Long>();
     List<VolumeFile> oldestFirst = volumeFiles();

@@ -27,13 +27,13 @@ final class Vault implements Shelf {
 
   @Override
   public void put(int reporter, long number, byte[] page) {
-    journal.put(new Item(Label.page(reporter, number), page));
+    journal.put(new StoredRecord(RecordLabel.page(reporter, number), page));
   }
 
   @Override
   public byte @Nullable [] get(int reporter, long number) {
     try {
-      byte[] page = journal.get(Label.page(reporter, number));
+      byte[] page = journal.get(RecordLabel.page(reporter, number));
       return page != null ? page : volumes.get(reporter, number);
     } catch (HungException _) {
       return null;
@@ -66,9 +66,9 @@ final class Vault implements Shelf {
 
   /** Makes all that still counts in a closed journal file durable elsewhere. */
   void empty(RecordFile file) throws IOException {
-    var pages = new ArrayList<Item>();
+    var pages = new ArrayList<StoredRecord>();
     long bytes = 0;
-    for (Label label : journal.labelsIn(file)) {
+    for (RecordLabel label : journal.labelsIn(file)) {
       if (!label.isPage()) {
         if (journal.carryOver(label, file) > STEP_BYTES) {
           journal.awaitDurable();
@@ -82,7 +82,7 @@ final class Vault implements Shelf {
       }
       byte[] page = journal.get(label);
       if (page != null) {
-        pages.add(new Item(label, page));
+        pages.add(new StoredRecord(label, page));
         bytes += page.length;
       }
     }
@@ -90,7 +90,7 @@ final class Vault implements Shelf {
     journal.awaitDurable();
   }
 
-  private void shelve(List<Item> pages, RecordFile from) throws IOException {
+  private void shelve(List<StoredRecord> pages, RecordFile from) throws IOException {
     if (!pages.isEmpty()) {
       volumes.add(volumeOf(pages.getFirst().label()), pages);
       pages.forEach(page -> journal.release(page.label(), from));
@@ -107,7 +107,7 @@ final class Vault implements Shelf {
     }
   }
 
-  private Volume volumeOf(Label label) {
+  private Volume volumeOf(RecordLabel label) {
     return volumes.volumeOf(label.reporter(), label.number());
   }
 }

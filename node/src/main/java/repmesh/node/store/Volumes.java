@@ -37,9 +37,9 @@ final class Volumes {
     }
   }
 
-  private final Store store;
+  private final StoreFolder store;
   private final WatchedReads reads;
-  private final PageCache cache;
+  private final KernelPageCache cache;
   private final Path folder;
   private final int volumePages;
   private final TreeMap<Integer, LogFolder> logs = new TreeMap<>();
@@ -51,17 +51,22 @@ final class Volumes {
   private volatile @Nullable String failure;
 
   /** For an archive, which no core waits for. */
-  Volumes(Store store, int volumePages) throws IOException {
-    this(store, volumePages, new WatchedReads(Long.MAX_VALUE, Runnable::run), new PageCache(store));
+  Volumes(StoreFolder store, int volumePages) throws IOException {
+    this(
+        store,
+        volumePages,
+        new WatchedReads(Long.MAX_VALUE, Runnable::run),
+        new KernelPageCache(store));
   }
 
-  Volumes(Store store, int volumePages, WatchedReads reads, PageCache cache) throws IOException {
+  Volumes(StoreFolder store, int volumePages, WatchedReads reads, KernelPageCache cache)
+      throws IOException {
     this.cache = cache;
     this.reads = reads;
     this.store = store;
     this.volumePages = volumePages;
     folder = store.root().resolve("vault");
-    for (long reporter : Store.numbered(Store.names(folder), "")) {
+    for (long reporter : StoreFolder.numbered(StoreFolder.names(folder), "")) {
       if (reporter <= Integer.MAX_VALUE) {
         logs.put((int) reporter, LogFolder.read(folder.resolve(Long.toString(reporter))));
       }
@@ -116,7 +121,8 @@ final class Volumes {
     }
     byte[] page;
     try {
-      page = read(pathOf(volume), place * Item.ALIGNMENT, Label.page(reporter, number));
+      page =
+          read(pathOf(volume), place * StoredRecord.ALIGNMENT, RecordLabel.page(reporter, number));
     } catch (NoSuchFileException _) {
       index(volume, new Places());
       return null;
@@ -191,7 +197,7 @@ final class Volumes {
   }
 
   /** Adds pages to one volume, durably. */
-  void add(Volume volume, List<Item> pages) throws IOException {
+  void add(Volume volume, List<StoredRecord> pages) throws IOException {
     LogFolder log = logOf(volume.reporter);
     // That a file is there does not say that its name is durable.
     boolean isNamed = log.lastNamed == volume.number && Files.exists(pathOf(volume));
@@ -270,7 +276,7 @@ final class Volumes {
     indexed.remove(volume);
   }
 
-  private synchronized void added(Volume volume, List<Item> pages, long start) {
+  private synchronized void added(Volume volume, List<StoredRecord> pages, long start) {
     Places places = isPresent(volume) ? indexed.getAndMoveToLast(volume) : new Places();
     if (places == null) {
       // Reading the volume finds the new pages along with the rest.
@@ -278,8 +284,8 @@ final class Volumes {
       return;
     }
     long offset = start;
-    for (Item page : pages) {
-      places.put(page.label().number(), (int) (offset / Item.ALIGNMENT));
+    for (StoredRecord page : pages) {
+      places.put(page.label().number(), (int) (offset / StoredRecord.ALIGNMENT));
       offset += page.size();
     }
     index(volume, places);
@@ -308,7 +314,7 @@ final class Volumes {
     failure = pathOf(volume) + " cannot be opened, and the log says why. " + advice;
   }
 
-  private byte @Nullable [] read(Path path, long offset, Label label) throws IOException {
+  private byte @Nullable [] read(Path path, long offset, RecordLabel label) throws IOException {
     Optional<byte[]> found =
         reads.run(
             () -> cache.read(path, offset, label),
@@ -331,7 +337,7 @@ final class Volumes {
           file.scan((item, offset) -> {
             progress.run();
             if (volumeOf(item.label().reporter(), item.label().number()).equals(volume)) {
-              places.put(item.label().number(), (int) (offset / Item.ALIGNMENT));
+              places.put(item.label().number(), (int) (offset / StoredRecord.ALIGNMENT));
             }
           });
         }

@@ -263,14 +263,15 @@ class HostilePeerTest {
   @EnabledOnOs(OS.LINUX)
   void aFloodOfHalfOpenConnectionsLeavesRoomForPeers() throws Exception {
     var flood = new ArrayList<Socket>();
-    for (int i = 0; i < 2 * Lobby.PLACES; i++) {
+    for (int i = 0; i < 2 * PendingHandshakes.PLACES; i++) {
       var socket = mesh.keep(new Socket());
       socket.bind(new InetSocketAddress("127.0.9." + (1 + i % 16), 0));
       socket.connect(victim.address());
       flood.add(socket);
     }
 
-    eventually(() -> victim.count("connections_refused_total") == flood.size() - Lobby.PLACES);
+    eventually(
+        () -> victim.count("connections_refused_total") == flood.size() - PendingHandshakes.PLACES);
     honest.send(0, HELLO);
     eventually(() -> victim.from(1).contains(HELLO));
     assertThat(honest.count("dials_failed_total")).isZero();

@@ -32,7 +32,7 @@ public final class DiskTarget implements Target {
   public void take(byte[] input) throws IOException {
     Path folder = Files.createTempDirectory("repmesh-fuzz");
     try {
-      Store store = Store.make(folder, MARK, new UnsyncedDrive());
+      StoreFolder store = StoreFolder.make(folder, MARK, new UnsyncedDrive());
       for (String name : List.of("journal/1.journal", "vault/1/1.part")) {
         Path file = store.root().resolve(name);
         store.makeFolder(file.resolve("..").normalize());
@@ -57,9 +57,12 @@ public final class DiskTarget implements Target {
   @Override
   public List<byte[]> seeds() {
     var file = ByteBuffer.allocate(160);
-    for (Label label :
-        List.of(Label.page(REPORTER, 1), Label.value("running"), Label.page(REPORTER, 70))) {
-      file.put(new Item(label, new byte[Long.BYTES]).encode(MARK, file.position()));
+    for (RecordLabel label :
+        List.of(
+            RecordLabel.page(REPORTER, 1),
+            RecordLabel.value("running"),
+            RecordLabel.page(REPORTER, 70))) {
+      file.put(new StoredRecord(label, new byte[Long.BYTES]).encode(MARK, file.position()));
     }
     return List.of(file.array());
   }
@@ -76,8 +79,8 @@ public final class DiskTarget implements Target {
 
   private static byte[] withRightChecksums(byte[] input) {
     var file = ByteBuffer.wrap(input.clone());
-    for (int at = 0; at < input.length; at += Item.ALIGNMENT) {
-      int length = Item.length(file, at, MARK);
+    for (int at = 0; at < input.length; at += StoredRecord.ALIGNMENT) {
+      int length = StoredRecord.length(file, at, MARK);
       // A checksum of all ones stays wrong.
       if (length > 0 && length <= input.length - at && file.getInt(at + 8) != -1) {
         var crc = new CRC32C();

@@ -22,7 +22,7 @@ class EarlierFormatTest {
       small.settle();
       small.disk.vault().put(1, 2, new byte[] {2});
     }
-    Path root = Store.allIn(folder, new Drive()).getFirst().root();
+    Path root = StoreFolder.allIn(folder, new Drive()).getFirst().root();
     String earlierName = root.getFileName().toString().replace("-v9-", "-v" + version + "-");
     Path earlier = Files.move(root, folder.resolve(earlierName));
 

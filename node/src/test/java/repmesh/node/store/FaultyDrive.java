@@ -70,7 +70,7 @@ final class FaultyDrive extends Drive {
   @Override
   synchronized void syncFolder(Path folder) throws IOException {
     requirePower();
-    for (String name : Store.names(folder)) {
+    for (String name : StoreFolder.names(folder)) {
       if (Files.exists(folder.resolve(name))) {
         named.add(inodeOf(folder.resolve(name)));
       }

@@ -26,7 +26,7 @@ class FileDiskTest {
 
   @Test
   void theBytesOnDiskAreAsSpecified() throws IOException {
-    Store.make(folder, 0x0123456789abcdefL, drive);
+    StoreFolder.make(folder, 0x0123456789abcdefL, drive);
     try (var small = new SmallDisk(folder, drive)) {
       small.disk.vault().put(7, 9, new byte[] {1, 2, 3});
       small.disk.save("ab", new byte[] {4});
@@ -157,10 +157,11 @@ class FileDiskTest {
 
   @Test
   void aPageCannotPoseAsARecordWhenItsOwnHeaderIsDamaged() throws IOException {
-    Store.make(folder, 0x0123456789abcdefL, drive);
+    StoreFolder.make(folder, 0x0123456789abcdefL, drive);
     try (var small = new SmallDisk(folder, drive)) {
       // The forger knows the format and the offset: all but the mark.
-      byte[] forged = new Item(Label.page(2, 1), page(1)).encode(0x0123456789abcdedL, 32);
+      byte[] forged =
+          new StoredRecord(RecordLabel.page(2, 1), page(1)).encode(0x0123456789abcdedL, 32);
       small.disk.vault().put(1, 1, ByteBuffer.allocate(4 + forged.length).put(4, forged).array());
       small.disk.vault().put(1, 2, page(2));
       small.close();

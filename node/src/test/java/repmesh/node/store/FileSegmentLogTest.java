@@ -56,7 +56,7 @@ class FileSegmentLogTest {
     return new FileSegmentLog(store());
   }
 
-  private Store store() throws IOException {
-    return Store.in(folder, new Drive());
+  private StoreFolder store() throws IOException {
+    return StoreFolder.in(folder, new Drive());
   }
 }

@@ -40,7 +40,7 @@ class HungDiskOnFullCoresTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void whatIsInMemoryIsReadWithNoHandover(boolean isInAVolume) throws IOException {
-    assumeTrue(new PageCache(Store.in(folder, new Drive())).isUsable());
+    assumeTrue(new KernelPageCache(StoreFolder.in(folder, new Drive())).isUsable());
     try (FileDisk disk = openOnFullCores(isInAVolume)) {
       int before = handovers.get();
 
@@ -112,7 +112,7 @@ class HungDiskOnFullCoresTest {
   }
 
   private void dropFromMemory() throws IOException, InterruptedException {
-    try (var files = Files.walk(Store.in(folder, new Drive()).root())) {
+    try (var files = Files.walk(StoreFolder.in(folder, new Drive()).root())) {
       for (Path file : files.filter(Files::isRegularFile).toList()) {
         var drop = new ProcessBuilder("dd", "if=" + file, "iflag=nocache", "count=0");
         assertThat(drop.start().waitFor()).isZero();

@@ -67,7 +67,7 @@ class RandomUseTest {
     random = new SplittableRandom(seed);
     var drive = new FaultyDrive();
     // For each label, what a read may give: the last synced content and all put since.
-    var allowed = new TreeMap<Label, List<byte @Nullable []>>();
+    var allowed = new TreeMap<RecordLabel, List<byte @Nullable []>>();
     try (var small = new SmallDisk(folder, drive)) {
       for (int run = 0; run < 12; run++) {
         drive.callsUntilPowerCut = 1 + random.nextInt(120);
@@ -162,15 +162,15 @@ class RandomUseTest {
     }
   }
 
-  private void writeSome(SmallDisk small, Map<Label, List<byte @Nullable []>> allowed) {
+  private void writeSome(SmallDisk small, Map<RecordLabel, List<byte @Nullable []>> allowed) {
     for (int i = random.nextInt(12); i >= 0; i--) {
       byte[] content = bytes();
-      Label label;
+      RecordLabel label;
       if (random.nextBoolean()) {
-        label = Label.value("value-" + random.nextInt(10));
+        label = RecordLabel.value("value-" + random.nextInt(10));
         small.disk.save(label.name(), content);
       } else {
-        label = Label.page(random.nextInt(REPORTERS), 1 + random.nextInt(40));
+        label = RecordLabel.page(random.nextInt(REPORTERS), 1 + random.nextInt(40));
         small.disk.vault().put(label.reporter(), label.number(), content);
       }
       allowed
@@ -179,7 +179,7 @@ class RandomUseTest {
     }
   }
 
-  private static byte @Nullable [] read(FileDisk disk, Label label) {
+  private static byte @Nullable [] read(FileDisk disk, RecordLabel label) {
     return label.isPage()
         ? disk.vault().get(label.reporter(), label.number())
         : disk.load(label.name());

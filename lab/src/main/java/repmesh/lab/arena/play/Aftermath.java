@@ -78,7 +78,7 @@ public final class Aftermath {
       double mostGap,
       double secondsOverOnePoint) {}
 
-  private final Cast cast;
+  private final ArenaSeats cast;
   private final SplittableRandom random;
   private final Draw<Integer> honest;
   private final Prefixes prefixes = new Prefixes();
@@ -90,7 +90,7 @@ public final class Aftermath {
   private double secondsOverOnePoint;
 
   public Aftermath(int seats, long seed) {
-    cast = Cast.scattered(seats, Promises.mostLiars(seats), seed);
+    cast = ArenaSeats.scattered(seats, Promises.mostLiars(seats), seed);
     random = new SplittableRandom(seed);
     honest = new Draw<>(cast.honest(), random);
     viewer = new Viewer(cast, Viewer.START_MILLIS);
@@ -103,7 +103,7 @@ public final class Aftermath {
     double liarsAfter = 1;
     double caughtLiar = 1;
     for (int minute = 0; minute < MINUTES; minute++) {
-      long endMillis = viewer.nowMillis() + Script.MINUTE_MILLIS;
+      long endMillis = viewer.nowMillis() + BoutScript.MINUTE_MILLIS;
       fool(cause, minute);
       if (minute == 0) {
         liarsAfter = Arrays.stream(viewer.credibility(cast.liars())).average().orElseThrow();
@@ -199,7 +199,7 @@ public final class Aftermath {
   }
 
   private void tell(Pages pages) {
-    for (Told page : pages.seal(viewer.nowMillis(), viewer.nowMillis())) {
+    for (HeardPage page : pages.seal(viewer.nowMillis(), viewer.nowMillis())) {
       viewer.expect(page);
       late.expect(page.heardAt(page.heardMillis() + delays[page.seat()]));
     }

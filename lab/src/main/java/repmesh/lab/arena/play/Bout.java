@@ -6,7 +6,7 @@ import java.util.function.ObjIntConsumer;
 import repmesh.lab.arena.play.Tactics.Move;
 
 /** Twenty minutes of one attack. The same arguments always give the same result. */
-public record Bout(Cast cast, Weather weather, Tactics tactics, long seed) {
+public record Bout(ArenaSeats cast, HonestTraffic weather, Tactics tactics, long seed) {
   private static final long TICK_MILLIS = 250;
 
   /** A lift waits a while, so that a contested prefix does not flap. */
@@ -39,9 +39,11 @@ public record Bout(Cast cast, Weather weather, Tactics tactics, long seed) {
     }
   }
 
-  public static Bout of(int seats, int liars, Weather weather, Tactics tactics, long seed) {
-    Cast cast =
-        tactics.uses(Move.SITES) ? Cast.bySite(seats, liars) : Cast.scattered(seats, liars, seed);
+  public static Bout of(int seats, int liars, HonestTraffic weather, Tactics tactics, long seed) {
+    ArenaSeats cast =
+        tactics.uses(Move.SITES)
+            ? ArenaSeats.bySite(seats, liars)
+            : ArenaSeats.scattered(seats, liars, seed);
     return new Bout(cast, weather, tactics, seed);
   }
 
@@ -50,21 +52,21 @@ public record Bout(Cast cast, Weather weather, Tactics tactics, long seed) {
   }
 
   /** The audience gets each minute's pages, and the minute. */
-  public Result play(ObjIntConsumer<List<Told>> audience) {
-    var script = new Script(cast, weather, tactics, seed);
+  public Result play(ObjIntConsumer<List<HeardPage>> audience) {
+    var script = new BoutScript(cast, weather, tactics, seed);
     var viewer = new Viewer(cast, Viewer.START_MILLIS);
     double peakShare = 0;
-    for (int minute = 0; minute < Script.MINUTES; minute++) {
-      List<Told> pages = script.minute(minute);
+    for (int minute = 0; minute < BoutScript.MINUTES; minute++) {
+      List<HeardPage> pages = script.minute(minute);
       audience.accept(pages, minute);
       viewer.admit(cast.directory(tactics.guestsIn(minute)));
       pages.forEach(viewer::expect);
-      viewer.runUntil(viewer.nowMillis() + Script.MINUTE_MILLIS, TICK_MILLIS);
+      viewer.runUntil(viewer.nowMillis() + BoutScript.MINUTE_MILLIS, TICK_MILLIS);
       peakShare = Math.max(peakShare, liarsShare(viewer));
     }
     double endShare = liarsShare(viewer);
     double[] honest = viewer.credibility(cast.honest());
-    viewer.runUntil(viewer.nowMillis() + MINUTES_TO_SETTLE * Script.MINUTE_MILLIS, TICK_MILLIS);
+    viewer.runUntil(viewer.nowMillis() + MINUTES_TO_SETTLE * BoutScript.MINUTE_MILLIS, TICK_MILLIS);
     return new Result(
         peakShare,
         endShare,

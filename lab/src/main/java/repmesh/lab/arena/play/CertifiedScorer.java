@@ -57,7 +57,7 @@ final class CertifiedScorer implements EvidenceStore.Listener {
   private Weights weights;
   private long progressMinute;
 
-  CertifiedScorer(Cast cast, BiConsumer<Prefix, Boolean> blocks) {
+  CertifiedScorer(ArenaSeats cast, BiConsumer<Prefix, Boolean> blocks) {
     this.blocks = blocks;
     directory = cast.directory(0);
     weights = dueWeights();
@@ -70,7 +70,7 @@ final class CertifiedScorer implements EvidenceStore.Listener {
     directory = next;
   }
 
-  void hear(Told page, long nowMillis) {
+  void hear(HeardPage page, long nowMillis) {
     List<Entry> entries = page.entries();
     evidence.file(page.seat(), page.stampMillis(), entries);
     credibility.heard(page.seat(), page.stampMillis(), entries, nowMillis);

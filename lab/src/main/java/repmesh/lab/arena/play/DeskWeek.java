@@ -47,7 +47,7 @@ public final class DeskWeek {
     }
   }
 
-  private final Cast cast;
+  private final ArenaSeats cast;
   private final SplittableRandom random;
   private final SplittableRandom stamps;
   private final boolean findsOnlyMistakes;
@@ -60,7 +60,7 @@ public final class DeskWeek {
    * @param findsOnlyMistakes whether quorums confirm every attack at once, and the desk finds every
    *     mistake
    */
-  public DeskWeek(Cast cast, boolean findsOnlyMistakes, long seed) {
+  public DeskWeek(ArenaSeats cast, boolean findsOnlyMistakes, long seed) {
     this.findsOnlyMistakes = findsOnlyMistakes;
     stamps = new SplittableRandom(~seed);
     this.cast = cast;

@@ -26,9 +26,10 @@ public final class Pages {
     items(seat).addAll(items(model));
   }
 
-  public List<Told> seal(long stampMillis, long heardMillis) {
-    var pages = new ArrayList<Told>();
-    bySeat.forEach((seat, items) -> pages.add(new Told(seat, stampMillis, heardMillis, items)));
+  public List<HeardPage> seal(long stampMillis, long heardMillis) {
+    var pages = new ArrayList<HeardPage>();
+    bySeat.forEach(
+        (seat, items) -> pages.add(new HeardPage(seat, stampMillis, heardMillis, items)));
     return pages;
   }
 

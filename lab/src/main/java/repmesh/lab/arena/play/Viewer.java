@@ -18,9 +18,9 @@ public final class Viewer {
   /** As often as a node ticks. */
   public static final long TICK_MILLIS = 50;
 
-  private record Due(Told page, long order) {}
+  private record Due(HeardPage page, long order) {}
 
-  private final Cast cast;
+  private final ArenaSeats cast;
   private final CertifiedScorer scorer;
   private final Set<Prefix> everBlocked = new HashSet<>();
   private final Set<Prefix> everLifted = new HashSet<>();
@@ -33,7 +33,7 @@ public final class Viewer {
 
   private long expected;
 
-  public Viewer(Cast cast, long nowMillis) {
+  public Viewer(ArenaSeats cast, long nowMillis) {
     this.cast = cast;
     this.nowMillis = nowMillis;
     scorer = new CertifiedScorer(cast, this::changed);
@@ -56,7 +56,7 @@ public final class Viewer {
   }
 
   /** The page will be counted when its time has come. */
-  public void expect(Told page) {
+  public void expect(HeardPage page) {
     due.add(new Due(page, expected++));
   }
 

@@ -8,7 +8,7 @@ import java.util.Map;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
-import repmesh.lab.arena.play.Told;
+import repmesh.lab.arena.play.HeardPage;
 
 /** How often each confirmer found each seat right and wrong: the input that all rivals share. */
 final class Ratings {
@@ -34,10 +34,10 @@ final class Ratings {
   }
 
   /** Takes a minute's pages. A confirmation rates the verdicts that come before it in the list. */
-  void rate(List<Told> pages) {
+  void rate(List<HeardPage> pages) {
     var totals = new Totals(new int[seats()], new int[seats()]);
     Map<Claim, IntArrayList> claimants = new HashMap<>();
-    for (Told page : pages) {
+    for (HeardPage page : pages) {
       if (page.seat() >= seats()) {
         continue;
       }

@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
-import repmesh.lab.arena.play.Cast;
+import repmesh.lab.arena.play.ArenaSeats;
 
 /** The rival rules, and the parameters that each may choose from. */
 public enum Rival {
@@ -20,7 +20,7 @@ public enum Rival {
   private static final List<Double> PULLS = List.of(0.1, 0.25, 0.5);
 
   /** Weights by seat, for each choice of parameters. */
-  List<double[]> weigh(Ratings ratings, Cast cast) {
+  List<double[]> weigh(Ratings ratings, ArenaSeats cast) {
     return switch (this) {
       case VOTING -> {
         double[] equal = new double[cast.seats()];

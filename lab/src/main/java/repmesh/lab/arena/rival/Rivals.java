@@ -7,8 +7,8 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import repmesh.lab.arena.play.Cast;
-import repmesh.lab.arena.play.Told;
+import repmesh.lab.arena.play.ArenaSeats;
+import repmesh.lab.arena.play.HeardPage;
 
 /** Follows a bout with every rival, under every choice of its parameters. */
 public final class Rivals {
@@ -18,16 +18,16 @@ public final class Rivals {
   /** The liars' share of all weight. */
   public record Share(double peak, double end) {}
 
-  private final Cast cast;
+  private final ArenaSeats cast;
   private final Ratings ratings;
   private final Map<Rival, List<Share>> byChoice = new EnumMap<>(Rival.class);
 
-  public Rivals(Cast cast) {
+  public Rivals(ArenaSeats cast) {
     this.cast = cast;
     this.ratings = new Ratings(cast.seats());
   }
 
-  public void hear(List<Told> pages, int minute) {
+  public void hear(List<HeardPage> pages, int minute) {
     ratings.rate(pages);
     if ((minute + 1) % LOOK_EVERY_MINUTES != 0) {
       return;

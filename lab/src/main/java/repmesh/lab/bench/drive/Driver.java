@@ -26,7 +26,7 @@ import repmesh.lab.bench.recording.Course;
 import repmesh.lab.bench.recording.Problems;
 import repmesh.lab.bench.recording.Recording;
 import repmesh.lab.bench.recording.Recording.Outage;
-import repmesh.lab.bench.recording.Terms;
+import repmesh.lab.bench.recording.RunTerms;
 import repmesh.lab.cluster.Api;
 import repmesh.lab.cluster.Cluster;
 import repmesh.lab.cluster.ClusterException;
@@ -46,10 +46,10 @@ final class Driver implements AutoCloseable {
   private static final long PROGRESS_MILLIS = 10_000;
 
   /** After the last acknowledgement. A block that takes longer is missing rather than late. */
-  private static final long SETTLE_MILLIS = Terms.DEADLINE_MILLIS + 1_000;
+  private static final long SETTLE_MILLIS = RunTerms.DEADLINE_MILLIS + 1_000;
 
   private final Trace trace;
-  private final Terms terms;
+  private final RunTerms terms;
   private final Cluster cluster;
   private final List<Sensor> local;
   private final Consumer<String> progress;
@@ -58,7 +58,7 @@ final class Driver implements AutoCloseable {
   private final Problems problems = new Problems();
   private final FreshnessPoll freshness = new FreshnessPoll(clock);
   private final Sightings sightings;
-  private final List<Watcher> watchers = new ArrayList<>();
+  private final List<BlockWatcher> watchers = new ArrayList<>();
   private final ExecutorService background = Executors.newVirtualThreadPerTaskExecutor();
   private final EventLoopGroup posting;
   private final EventLoopGroup watching;
@@ -69,7 +69,7 @@ final class Driver implements AutoCloseable {
    * @param local the sensors to play: seats that run on this machine, and sybils
    */
   public Driver(
-      Trace trace, Terms terms, Cluster cluster, List<Sensor> local, Consumer<String> progress) {
+      Trace trace, RunTerms terms, Cluster cluster, List<Sensor> local, Consumer<String> progress) {
     this.trace = trace;
     this.terms = terms;
     this.cluster = cluster;
@@ -109,7 +109,7 @@ final class Driver implements AutoCloseable {
 
   private Recording drive(LongSupplier nanosToStart, boolean isAmongOthers)
       throws IOException, InterruptedException {
-    Sockets.read();
+    SocketCounters.read();
     var load = new Load(local, posting, clock, terms, problems);
     localSeats().forEach(seat -> load.aim(seat.number(), memberOf(seat)));
     var sybils = new Sybils(trace, local, cluster, load, background);
@@ -182,11 +182,11 @@ final class Driver implements AutoCloseable {
   private void watch() {
     for (Sensor seat : honestSeats()) {
       var dialer = new Dialer(watching.next(), memberOf(seat));
-      watchers.add(new Watcher(seat.number(), dialer, sightings, clock, background::submit));
+      watchers.add(new BlockWatcher(seat.number(), dialer, sightings, clock, background::submit));
     }
-    watchers.forEach(Watcher::connect);
-    clock.await(() -> watchers.stream().allMatch(Watcher::hasOpened), OPENING_MILLIS);
-    for (Watcher watcher : watchers) {
+    watchers.forEach(BlockWatcher::connect);
+    clock.await(() -> watchers.stream().allMatch(BlockWatcher::hasOpened), OPENING_MILLIS);
+    for (BlockWatcher watcher : watchers) {
       if (!watcher.hasOpened()) {
         throw new ClusterException(watcher.name() + " gives no event stream; is it running?");
       }
@@ -220,7 +220,7 @@ final class Driver implements AutoCloseable {
         .forEach(problems::add);
   }
 
-  private List<String> differences(Watcher watcher) {
+  private List<String> differences(BlockWatcher watcher) {
     try {
       List<String> differing =
           watcher.differences().stream().filter(p -> terms.judged().test(Prefix.parse(p))).toList();

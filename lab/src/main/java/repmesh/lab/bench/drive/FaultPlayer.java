@@ -13,11 +13,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import repmesh.lab.bench.recording.BlockTimeline;
 import repmesh.lab.bench.recording.Problems;
 import repmesh.lab.bench.recording.Recording.BlocksWhenFresh;
 import repmesh.lab.bench.recording.Recording.Outage;
-import repmesh.lab.bench.recording.Terms;
-import repmesh.lab.bench.recording.Timeline;
+import repmesh.lab.bench.recording.RunTerms;
 import repmesh.lab.cluster.Api;
 import repmesh.lab.cluster.Cluster;
 import repmesh.lab.cluster.ClusterException;
@@ -160,9 +160,9 @@ final class FaultPlayer implements AutoCloseable {
   private void questionIsland(Sensor seat, Fault cut, long fromMillis) {
     Api node = cluster.api(seat.name());
     long untilMillis = Math.min(cut.endMillis(), trace.lengthMillis());
-    for (long atMillis = fromMillis + Terms.DEADLINE_MILLIS + 1_000;
+    for (long atMillis = fromMillis + RunTerms.DEADLINE_MILLIS + 1_000;
         atMillis < untilMillis;
-        atMillis += Terms.DEADLINE_MILLIS) {
+        atMillis += RunTerms.DEADLINE_MILLIS) {
       clock.sleepUntil(atMillis);
       if (node.probe().equals(Optional.of("fresh")) && clock.millis() < untilMillis) {
         listBlocksIfFresh(node);
@@ -195,7 +195,8 @@ final class FaultPlayer implements AutoCloseable {
       // It is still out. To hold it to blocks now would report a slow node as a wrong one.
       isBack = clock.await(isFresh, Math.max(0, trace.lengthMillis() - clock.millis()));
     }
-    outages.add(new Outage(seat.number(), fromMillis, isBack ? clock.millis() : Timeline.NEVER));
+    outages.add(
+        new Outage(seat.number(), fromMillis, isBack ? clock.millis() : BlockTimeline.NEVER));
     if (seat.isHonest()) {
       listBlocksIfFresh(api);
     }

@@ -16,7 +16,7 @@ import java.util.function.Predicate;
 import repmesh.lab.bench.recording.Latencies;
 import repmesh.lab.bench.recording.Problems;
 import repmesh.lab.bench.recording.Recording.Setback;
-import repmesh.lab.bench.recording.Terms;
+import repmesh.lab.bench.recording.RunTerms;
 import repmesh.lab.cluster.Member;
 import repmesh.lab.traffic.Event;
 import repmesh.lab.traffic.Sensor;
@@ -56,13 +56,18 @@ final class Load {
   }
 
   private final RunClock clock;
-  private final Terms terms;
+  private final RunTerms terms;
   private final Map<Integer, Sender> senders = new HashMap<>();
   private final Map<EventLoop, Queue<Event>> inboxes = new HashMap<>();
   private final Latencies promptAcks = new Latencies();
   private final Latencies lateness = new Latencies();
 
-  Load(List<Sensor> sensors, EventLoopGroup loops, RunClock clock, Terms terms, Problems problems) {
+  Load(
+      List<Sensor> sensors,
+      EventLoopGroup loops,
+      RunClock clock,
+      RunTerms terms,
+      Problems problems) {
     this.clock = clock;
     this.terms = terms;
     for (Sensor sensor : sensors) {

@@ -14,7 +14,7 @@ import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import repmesh.lab.bench.drive.Sockets.Socket;
+import repmesh.lab.bench.drive.SocketCounters.Socket;
 import repmesh.lab.bench.recording.Course;
 import repmesh.lab.bench.recording.Course.Cost;
 import repmesh.lab.bench.recording.Course.SiteLink;
@@ -84,7 +84,7 @@ public final class Meter {
   public synchronized void sample(long nowMillis) throws IOException {
     List<Member> members = nodes.get();
     Map<Long, List<Socket>> sockets =
-        Sockets.read().stream().collect(Collectors.groupingBy(Socket::pid));
+        SocketCounters.read().stream().collect(Collectors.groupingBy(Socket::pid));
     for (Member node : members) {
       Account account = accounts.computeIfAbsent(node.name(), _ -> new Account());
       readProcess(account, node.pid());

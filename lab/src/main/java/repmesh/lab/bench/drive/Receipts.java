@@ -8,7 +8,7 @@ import repmesh.lab.bench.recording.Latencies;
 import repmesh.lab.bench.recording.Problems;
 import repmesh.lab.bench.recording.Recording.Fate;
 import repmesh.lab.bench.recording.Recording.Setback;
-import repmesh.lab.bench.recording.Terms;
+import repmesh.lab.bench.recording.RunTerms;
 import repmesh.lab.cluster.Api.Receipt;
 import repmesh.lab.traffic.Event;
 import tools.jackson.core.JacksonException;
@@ -38,7 +38,7 @@ final class Receipts {
   }
 
   private final RunClock clock;
-  private final Terms terms;
+  private final RunTerms terms;
   private final Latencies promptAcks;
   private final Problems problems;
   private final SplittableRandom random = new SplittableRandom();
@@ -54,7 +54,7 @@ final class Receipts {
   private long mayBeLogged;
   private long highestSeq;
 
-  Receipts(RunClock clock, Terms terms, Latencies promptAcks, Problems problems) {
+  Receipts(RunClock clock, RunTerms terms, Latencies promptAcks, Problems problems) {
     this.clock = clock;
     this.terms = terms;
     this.promptAcks = promptAcks;

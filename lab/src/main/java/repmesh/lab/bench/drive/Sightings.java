@@ -10,11 +10,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import repmesh.lab.bench.recording.BlockTimeline;
+import repmesh.lab.bench.recording.BlockTimeline.Showing;
 import repmesh.lab.bench.recording.Recording.Outage;
 import repmesh.lab.bench.recording.Recording.View;
-import repmesh.lab.bench.recording.Terms;
-import repmesh.lab.bench.recording.Timeline;
-import repmesh.lab.bench.recording.Timeline.Showing;
+import repmesh.lab.bench.recording.RunTerms;
 
 /** Folds what some nodes show into one view: when the first shows a block, and when the last. */
 public final class Sightings {
@@ -70,7 +70,7 @@ public final class Sightings {
     // Threads can get here out of order.
     seen.lastMillis = Math.max(seen.lastMillis, atMillis);
     if (showing(seen) != before) {
-      seen.steps.add(Timeline.step(seen.lastMillis, showing(seen)));
+      seen.steps.add(BlockTimeline.step(seen.lastMillis, showing(seen)));
     }
     return seen;
   }
@@ -122,7 +122,7 @@ public final class Sightings {
       seen.changes
           .subList(first, first + nodes)
           .forEach((long change) -> changed.set(placeIn(change)));
-      long fromMillis = (seen.changes.getLong(first) >> PLACE_BITS) - Terms.DEADLINE_MILLIS;
+      long fromMillis = (seen.changes.getLong(first) >> PLACE_BITS) - RunTerms.DEADLINE_MILLIS;
       long untilMillis = seen.changes.getLong(first + nodes - 1) >> PLACE_BITS;
       if (changed.cardinality() < nodes
           || outages.stream()
@@ -136,20 +136,21 @@ public final class Sightings {
 
   private static void addStep(List<Map<String, long[]>> apart, String prefix, long change) {
     Map<String, long[]> ofNode = apart.get(placeIn(change));
-    long[] before = ofNode.getOrDefault(prefix, Timeline.EMPTY.steps());
+    long[] before = ofNode.getOrDefault(prefix, BlockTimeline.EMPTY.steps());
     long[] steps = Arrays.copyOf(before, before.length + 1);
     steps[before.length] =
-        Timeline.step(change >> PLACE_BITS, before.length % 2 == 0 ? Showing.ALL : Showing.NONE);
+        BlockTimeline.step(
+            change >> PLACE_BITS, before.length % 2 == 0 ? Showing.ALL : Showing.NONE);
     ofNode.put(prefix, steps);
   }
 
   private static long[] allOrNone(Seen seen) {
-    var timeline = new Timeline(seen.steps.toLongArray());
+    var timeline = new BlockTimeline(seen.steps.toLongArray());
     var steps = new LongArrayList();
     for (int i = 0; i < seen.steps.size(); i++) {
       boolean isAll = timeline.showingOf(i) == Showing.ALL;
       if (isAll || steps.size() % 2 == 1) {
-        steps.add(Timeline.step(timeline.millisOf(i), isAll ? Showing.ALL : Showing.NONE));
+        steps.add(BlockTimeline.step(timeline.millisOf(i), isAll ? Showing.ALL : Showing.NONE));
       }
     }
     return steps.toLongArray();

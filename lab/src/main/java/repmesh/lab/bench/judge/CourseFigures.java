@@ -12,13 +12,13 @@ import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import repmesh.lab.bench.recording.BlockTimeline;
 import repmesh.lab.bench.recording.Course;
 import repmesh.lab.bench.recording.Course.Cost;
 import repmesh.lab.bench.recording.Course.SiteLink;
 import repmesh.lab.bench.recording.Recording;
 import repmesh.lab.bench.recording.Recording.Usage;
-import repmesh.lab.bench.recording.Terms;
-import repmesh.lab.bench.recording.Timeline;
+import repmesh.lab.bench.recording.RunTerms;
 import repmesh.lab.traffic.Fault;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -29,9 +29,9 @@ final class CourseFigures {
   private static final int MOST_NAMED = 8;
 
   private final List<Recording> parts;
-  private final Terms terms;
+  private final RunTerms terms;
 
-  CourseFigures(List<Recording> parts, Terms terms) {
+  CourseFigures(List<Recording> parts, RunTerms terms) {
     this.parts = parts;
     this.terms = terms;
   }
@@ -62,7 +62,7 @@ final class CourseFigures {
   }
 
   private static double secondsAfter(Fault fault, long millis) {
-    return millis == Timeline.NEVER
+    return millis == BlockTimeline.NEVER
         ? Double.POSITIVE_INFINITY
         : (millis - fault.endMillis()) / 1000.0;
   }

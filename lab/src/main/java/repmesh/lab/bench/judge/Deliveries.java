@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 import repmesh.lab.bench.recording.Latencies;
 import repmesh.lab.bench.recording.Recording.Fate;
 import repmesh.lab.bench.recording.Recording.Setback;
-import repmesh.lab.bench.recording.Terms;
+import repmesh.lab.bench.recording.RunTerms;
 import repmesh.lab.reference.TraceReference;
 import repmesh.lab.traffic.Event;
 import repmesh.lab.traffic.Sensor;
@@ -44,7 +44,7 @@ final class Deliveries {
 
   private final Trace trace;
   private final List<Sensor> sensors;
-  private final Terms terms;
+  private final RunTerms terms;
   private final Outages outages;
   private final TraceReference reference;
 
@@ -58,7 +58,7 @@ final class Deliveries {
   private long unacknowledged;
   private long throttled;
 
-  Deliveries(Trace trace, Terms terms, Outages outages, TraceReference reference) {
+  Deliveries(Trace trace, RunTerms terms, Outages outages, TraceReference reference) {
     this.trace = trace;
     this.sensors = trace.sensors();
     this.terms = terms;
@@ -119,7 +119,7 @@ final class Deliveries {
     } else {
       unacknowledged += honest ? 1 : 0;
       if (setback.fate() == Fate.UNKNOWN) {
-        reference.addPossible(event, setback.atMillis() + Terms.DEADLINE_MILLIS);
+        reference.addPossible(event, setback.atMillis() + RunTerms.DEADLINE_MILLIS);
       }
     }
     if (isTimedVerdict(event) && fromMillis == event.atMillis()) {

@@ -16,12 +16,12 @@ import repmesh.core.log.Prefix;
 import repmesh.lab.bench.judge.Findings.Breach;
 import repmesh.lab.bench.judge.PrefixJudge.Context;
 import repmesh.lab.bench.judge.PrefixJudge.PrefixView;
+import repmesh.lab.bench.recording.BlockTimeline;
 import repmesh.lab.bench.recording.Problems;
 import repmesh.lab.bench.recording.Recording;
 import repmesh.lab.bench.recording.Recording.BlocksWhenFresh;
 import repmesh.lab.bench.recording.Recording.View;
-import repmesh.lab.bench.recording.Terms;
-import repmesh.lab.bench.recording.Timeline;
+import repmesh.lab.bench.recording.RunTerms;
 import repmesh.lab.reference.Bar;
 import repmesh.lab.reference.Ruling;
 import repmesh.lab.reference.TraceReference;
@@ -40,13 +40,13 @@ public final class Judge {
       List<String> broken) {}
 
   private final Trace trace;
-  private final Terms terms;
+  private final RunTerms terms;
   private final List<Recording> recordings;
   private final List<View> views;
   private final Findings all = new Findings();
   private final SortedMap<String, Findings> byTag = new ConcurrentSkipListMap<>();
 
-  public Judge(Trace trace, Terms terms, List<Recording> recordings) {
+  public Judge(Trace trace, RunTerms terms, List<Recording> recordings) {
     this.trace = trace;
     this.terms = terms;
     this.recordings = recordings;
@@ -103,32 +103,32 @@ public final class Judge {
         new Bar(
             seats,
             threshold - BAND,
-            terms.lifeMillis() + Terms.DEADLINE_MILLIS,
+            terms.lifeMillis() + RunTerms.DEADLINE_MILLIS,
             credibility::atMost),
         shortened(terms.holdMillis()));
   }
 
   private static long shortened(long millis) {
-    return Math.max(millis / 2, millis - Terms.DEADLINE_MILLIS);
+    return Math.max(millis / 2, millis - RunTerms.DEADLINE_MILLIS);
   }
 
   private List<PrefixView> viewsOf(String prefix) {
     var seen = new ArrayList<PrefixView>();
     for (View view : views) {
-      Timeline together = timeline(view.changes(), prefix);
-      Timeline enforced = timeline(view.enforced(), prefix);
+      BlockTimeline together = timeline(view.changes(), prefix);
+      BlockTimeline enforced = timeline(view.enforced(), prefix);
       boolean isApart = together.steps().length == 0 && !view.apart().isEmpty();
       for (int i = 0; i < Math.max(1, view.apart().size()); i++) {
-        Timeline own = isApart ? timeline(view.apart().get(i), prefix) : together;
+        BlockTimeline own = isApart ? timeline(view.apart().get(i), prefix) : together;
         seen.add(new PrefixView(view.sensors().get(i), own, enforced));
       }
     }
     return seen;
   }
 
-  private static Timeline timeline(Map<String, long[]> changes, String prefix) {
+  private static BlockTimeline timeline(Map<String, long[]> changes, String prefix) {
     long[] steps = changes.get(prefix);
-    return steps == null ? Timeline.EMPTY : new Timeline(steps);
+    return steps == null ? BlockTimeline.EMPTY : new BlockTimeline(steps);
   }
 
   private List<String> broken(Deliveries deliveries) {
@@ -138,7 +138,7 @@ public final class Judge {
     broken.addAll(problems.list());
     long lost =
         gather(Recording::outages).stream()
-            .filter(outage -> outage.untilMillis() == Timeline.NEVER)
+            .filter(outage -> outage.untilMillis() == BlockTimeline.NEVER)
             .map(Recording.Outage::sensor)
             .distinct()
             .count();

@@ -11,7 +11,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import repmesh.lab.bench.recording.Recording.Outage;
-import repmesh.lab.bench.recording.Terms;
+import repmesh.lab.bench.recording.RunTerms;
 import repmesh.lab.reference.Promises;
 import repmesh.lab.traffic.Sensor;
 import repmesh.lab.traffic.Trace;
@@ -72,7 +72,7 @@ final class Outages {
   private static long firstGap(List<Span> spans, long fromMillis) {
     long atMillis = fromMillis;
     for (Span span : spans) {
-      if (span.fromMillis() - Terms.DEADLINE_MILLIS < atMillis) {
+      if (span.fromMillis() - RunTerms.DEADLINE_MILLIS < atMillis) {
         atMillis = Math.max(atMillis, span.untilMillis());
       }
     }

@@ -1,15 +1,15 @@
 package repmesh.lab.bench.judge;
 
-import static repmesh.lab.bench.recording.Timeline.NEVER;
+import static repmesh.lab.bench.recording.BlockTimeline.NEVER;
 
 import java.util.List;
 import java.util.function.Consumer;
 import repmesh.lab.bench.judge.Findings.Breach;
 import repmesh.lab.bench.judge.Outages.Span;
+import repmesh.lab.bench.recording.BlockTimeline;
+import repmesh.lab.bench.recording.BlockTimeline.Showing;
 import repmesh.lab.bench.recording.Recording.BlocksWhenFresh;
-import repmesh.lab.bench.recording.Terms;
-import repmesh.lab.bench.recording.Timeline;
-import repmesh.lab.bench.recording.Timeline.Showing;
+import repmesh.lab.bench.recording.RunTerms;
 import repmesh.lab.reference.Phase;
 import repmesh.lab.reference.Phase.Block;
 import repmesh.lab.reference.Ruling;
@@ -23,7 +23,7 @@ final class PrefixJudge {
    *
    * @param sensor any of the view's nodes, since their outages are the same
    */
-  record PrefixView(int sensor, Timeline timeline, Timeline enforced) {}
+  record PrefixView(int sensor, BlockTimeline timeline, BlockTimeline enforced) {}
 
   /**
    * What is the same for every prefix.
@@ -31,7 +31,7 @@ final class PrefixJudge {
    * @param clockErrorMillis how far the drivers' clocks may be apart
    */
   record Context(
-      Terms terms,
+      RunTerms terms,
       Outages outages,
       List<BlocksWhenFresh> lists,
       long endMillis,
@@ -104,7 +104,7 @@ final class PrefixJudge {
     for (BlocksWhenFresh list : context.lists()) {
       if (phase.block() != Block.ALLOWED
           && phase.fromMillis()
-              < list.fromMillis() - Terms.DEADLINE_MILLIS - context.clockErrorMillis()
+              < list.fromMillis() - RunTerms.DEADLINE_MILLIS - context.clockErrorMillis()
           && list.untilMillis() + context.clockErrorMillis() < untilMillis
           && list.prefixes().contains(prefix) != (phase.block() == Block.OWED)) {
         breach(Breach.WRONG_WHEN_FRESH, phase);
@@ -129,7 +129,7 @@ final class PrefixJudge {
     boolean inWarmUp = phase.fromMillis() < context.terms().timedFromMillis();
     if (spread.worstMillis() == NEVER) {
       breach(Breach.MISSING_BLOCKS, phase, spread.lastSensor());
-    } else if (spread.worstMillis() > Terms.DEADLINE_MILLIS && !inWarmUp) {
+    } else if (spread.worstMillis() > RunTerms.DEADLINE_MILLIS && !inWarmUp) {
       breach(Breach.LATE_BLOCKS, phase, spread.lastSensor());
     }
     if (strays(phase, untilMillis, Showing.ALL)) {
@@ -186,7 +186,7 @@ final class PrefixJudge {
 
   private void checkLift(Phase phase, long untilMillis) {
     Spread spread = spread(owedLift(phase), untilMillis, Showing.NONE);
-    if (spread.worstMillis() > Terms.DEADLINE_MILLIS) {
+    if (spread.worstMillis() > RunTerms.DEADLINE_MILLIS) {
       breach(Breach.LATE_LIFTS, phase, spread.lastSensor());
     }
     if (strays(phase, untilMillis, Showing.NONE)) {
@@ -214,7 +214,7 @@ final class PrefixJudge {
         long shownMillis = first(view, fromMillis, goal);
         long excusedMillis = Math.min(outage.fromMillis(), untilMillis);
         boolean excused =
-            excusedMillis < shownMillis && excusedMillis - fromMillis <= Terms.DEADLINE_MILLIS;
+            excusedMillis < shownMillis && excusedMillis - fromMillis <= RunTerms.DEADLINE_MILLIS;
         long endMillis = excused ? excusedMillis : shownMillis;
         long millis = endMillis == NEVER ? NEVER : endMillis - fromMillis;
         if (millis > Math.max(connectedMillis, returnedMillis)) {
@@ -236,7 +236,7 @@ final class PrefixJudge {
    * the last phase may still arrive until the deadline.
    */
   private boolean strays(Phase phase, long untilMillis, Showing goal) {
-    long graceMillis = ruling.isContested() ? Terms.DEADLINE_MILLIS : 0;
+    long graceMillis = ruling.isContested() ? RunTerms.DEADLINE_MILLIS : 0;
     long limitMillis = untilMillis == NEVER ? NEVER : untilMillis - context.clockErrorMillis();
     for (PrefixView view : views) {
       long atMillis = first(view, phase.fromMillis(), goal);
@@ -250,7 +250,7 @@ final class PrefixJudge {
         if (backMillis == wrongMillis) {
           return true;
         }
-        atMillis = backMillis == NEVER ? NEVER : backMillis + Terms.DEADLINE_MILLIS;
+        atMillis = backMillis == NEVER ? NEVER : backMillis + RunTerms.DEADLINE_MILLIS;
       }
     }
     return false;

@@ -10,7 +10,7 @@ import repmesh.lab.bench.judge.Judge.Judgement;
 import repmesh.lab.bench.recording.Latencies;
 import repmesh.lab.bench.recording.Recording;
 import repmesh.lab.bench.recording.Recording.Usage;
-import repmesh.lab.bench.recording.Terms;
+import repmesh.lab.bench.recording.RunTerms;
 import repmesh.lab.traffic.Label;
 import repmesh.lab.traffic.Sensor;
 import repmesh.lab.traffic.Trace;
@@ -42,7 +42,7 @@ public final class Report {
    * @param heading says what was run
    */
   public Report(
-      ObjectNode heading, Trace trace, Terms terms, List<Recording> parts, Judgement judgement) {
+      ObjectNode heading, Trace trace, RunTerms terms, List<Recording> parts, Judgement judgement) {
     json.setAll(heading);
     json.put("ok", judgement.broken().isEmpty());
     all = judgement.all();
@@ -81,7 +81,7 @@ public final class Report {
   }
 
   public String text() {
-    return Summary.of(json);
+    return ReportText.of(json);
   }
 
   public List<String> broken() {
@@ -130,7 +130,7 @@ public final class Report {
     into.put("benign", findings.benign).put("benign_blocked", findings.benignBlocked);
   }
 
-  private void putLoad(Terms terms, List<Recording> parts, Deliveries deliveries) {
+  private void putLoad(RunTerms terms, List<Recording> parts, Deliveries deliveries) {
     double seconds = (terms.timedUntilMillis() - terms.timedFromMillis()) / 1000.0;
     put(json, "verdicts_per_s", Math.rint(deliveries.acknowledgedTimed() / seconds));
     var acks = new Latencies();

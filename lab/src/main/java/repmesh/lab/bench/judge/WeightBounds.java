@@ -5,7 +5,7 @@ import java.util.Iterator;
 import java.util.List;
 import repmesh.core.log.Kind;
 import repmesh.lab.bench.recording.Recording.Opinion;
-import repmesh.lab.bench.recording.Terms;
+import repmesh.lab.bench.recording.RunTerms;
 import repmesh.lab.traffic.Event;
 import repmesh.lab.traffic.Label.Truth;
 import repmesh.lab.traffic.Sensor;
@@ -25,7 +25,7 @@ final class WeightBounds {
   private static final double LOSS_PER_ERROR_RATE = 5;
 
   /** A node may weigh a verdict until the deadline, and is only asked now and then. */
-  private static final long AHEAD_MILLIS = Terms.DEADLINE_MILLIS + Opinion.ROUND_MILLIS;
+  private static final long AHEAD_MILLIS = RunTerms.DEADLINE_MILLIS + Opinion.ROUND_MILLIS;
 
   /** A node that was not asked lately may still use weights this old. */
   private static final long BEHIND_MILLIS = 30_000;
@@ -37,7 +37,7 @@ final class WeightBounds {
 
   private final double[][] highest;
 
-  WeightBounds(Trace trace, Terms terms, List<Opinion> opinions) {
+  WeightBounds(Trace trace, RunTerms terms, List<Opinion> opinions) {
     List<Sensor> sensors = trace.sensors();
     deserved = deserved(trace, terms);
     int rounds = opinions.stream().mapToInt(o -> roundOf(o.atMillis())).max().orElse(0) + 1;
@@ -89,7 +89,7 @@ final class WeightBounds {
     return (int) (atMillis / Opinion.ROUND_MILLIS);
   }
 
-  private static double[] deserved(Trace trace, Terms terms) {
+  private static double[] deserved(Trace trace, RunTerms terms) {
     int count = trace.sensors().size();
     double[] errorRates = terms.benchmark() ? new double[count] : errorRates(trace);
     return trace.sensors().stream()

@@ -64,7 +64,7 @@ public record Recording(
   /**
    * A span in which a node was dead, paused or cut off, or had not yet recovered from that.
    *
-   * @param untilMillis {@link Timeline#NEVER} if it did not recover, which fails the run
+   * @param untilMillis {@link BlockTimeline#NEVER} if it did not recover, which fails the run
    */
   public record Outage(int sensor, long fromMillis, long untilMillis) {}
 
@@ -105,7 +105,7 @@ public record Recording(
   /**
    * What some honest nodes showed.
    *
-   * @param changes for each prefix, the steps of a {@link Timeline}
+   * @param changes for each prefix, the steps of a {@link BlockTimeline}
    * @param enforced when all showed it, if the state {@code local} counts too
    * @param apart for each node, its own steps of the prefixes that {@code changes} leaves out.
    *     Empty if none of the nodes was ever out.

@@ -25,7 +25,7 @@ import repmesh.core.decision.Block;
 import repmesh.core.log.Prefix;
 import repmesh.core.sync.Condition;
 import repmesh.lab.reference.Promises;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.lab.sim.world.Watcher;
 import repmesh.lab.sim.world.World;
 
@@ -41,7 +41,7 @@ final class BlockCheck implements Watcher {
   private final Reach reach;
   private final DueLifts lifts;
   private final HoldCheck holds;
-  private final Map<Machine, ShownBlocks> shown = new HashMap<>();
+  private final Map<SimulatedMachine, ShownBlocks> shown = new HashMap<>();
 
   /** Most nodes list the same blocks, look after look, and then share one set. */
   private final Map<List<Prefix>, Set<Prefix>> listed = new HashMap<>();
@@ -50,7 +50,7 @@ final class BlockCheck implements Watcher {
   private final Map<Prefix, Long> strandedMillis = new HashMap<>();
 
   /** The nodes that kept up at the last look, and when each had started. */
-  private final Map<Machine, Long> keepingUp = new HashMap<>();
+  private final Map<SimulatedMachine, Long> keepingUp = new HashMap<>();
 
   BlockCheck(World world, Reference reference, DueLifts lifts, Reach reach, HoldCheck holds) {
     this.holds = holds;
@@ -61,15 +61,15 @@ final class BlockCheck implements Watcher {
   }
 
   @Override
-  public void conditionChanged(Machine machine, Condition condition) {
+  public void conditionChanged(SimulatedMachine machine, Condition condition) {
     if (machine.isHonest() && condition == Condition.FRESH) {
       world.timeline().after(0, () -> checkCaughtUp(machine, true));
     }
   }
 
   void check() {
-    var connected = new LinkedHashMap<Machine, Set<Prefix>>();
-    for (Machine machine : world.honestMembers()) {
+    var connected = new LinkedHashMap<SimulatedMachine, Set<Prefix>>();
+    for (SimulatedMachine machine : world.honestMembers()) {
       if (reach.connectedMillis(machine) > 0 && machine.core().condition() != Condition.SYNCING) {
         connected.put(machine, blocksOf(machine));
       }
@@ -78,8 +78,8 @@ final class BlockCheck implements Watcher {
     connected.forEach((machine, blocks) -> shownBy(machine).look(blocks, world.nowMillis()));
     checkThoseThatKeepUpAgain();
     holds.measure();
-    var fresh = new LinkedHashMap<Machine, Set<Prefix>>();
-    for (Machine machine : world.honestMembers()) {
+    var fresh = new LinkedHashMap<SimulatedMachine, Set<Prefix>>();
+    for (SimulatedMachine machine : world.honestMembers()) {
       if (machine.isRunning() && machine.core().condition() == Condition.FRESH) {
         fresh.put(
             machine, connected.containsKey(machine) ? connected.get(machine) : blocksOf(machine));
@@ -106,7 +106,7 @@ final class BlockCheck implements Watcher {
       checkHolds(machine, blocks, staying, FRESH_MEANS_CURRENT);
       checkLifted(machine, blocks, lifted, FRESH_MEANS_CURRENT);
     });
-    Set<Machine> mayWait =
+    Set<SimulatedMachine> mayWait =
         connected.keySet().stream()
             .filter(it -> !fresh.containsKey(it) && !lifts.bind(it))
             .collect(Collectors.toSet());
@@ -128,13 +128,13 @@ final class BlockCheck implements Watcher {
         || (blocking == views.size() && holds.allHaveHeld(prefix) && !reference.hasRunOut(prefix));
   }
 
-  private static Set<Set<Prefix>> shared(Map<Machine, Set<Prefix>> views) {
+  private static Set<Set<Prefix>> shared(Map<SimulatedMachine, Set<Prefix>> views) {
     Set<Set<Prefix>> distinct = Collections.newSetFromMap(new IdentityHashMap<>());
     distinct.addAll(views.values());
     return distinct;
   }
 
-  private ShownBlocks shownBy(Machine machine) {
+  private ShownBlocks shownBy(SimulatedMachine machine) {
     return shown.computeIfAbsent(machine, _ -> new ShownBlocks(world.nowMillis()));
   }
 
@@ -143,7 +143,7 @@ final class BlockCheck implements Watcher {
    * tell that a bridged cut has just ended, and may have caught up with its own side alone.
    */
   private void checkThoseThatKeepUpAgain() {
-    for (Machine machine : world.honestMembers()) {
+    for (SimulatedMachine machine : world.honestMembers()) {
       if (!machine.keepsUp()
           && (!holds.isUpToDate(machine) || machine.core().condition() == Condition.SYNCING)) {
         keepingUp.remove(machine);
@@ -157,7 +157,7 @@ final class BlockCheck implements Watcher {
     }
   }
 
-  private void checkCaughtUp(Machine machine, boolean owesLifts) {
+  private void checkCaughtUp(SimulatedMachine machine, boolean owesLifts) {
     if (!machine.isRunning() || world.isRetired(machine)) {
       return;
     }
@@ -171,7 +171,8 @@ final class BlockCheck implements Watcher {
     holds.caughtUp(machine, blocks);
   }
 
-  private void checkLifted(Machine machine, Set<Prefix> blocks, List<Prefix> due, Invariant name) {
+  private void checkLifted(
+      SimulatedMachine machine, Set<Prefix> blocks, List<Prefix> due, Invariant name) {
     for (Prefix prefix : due) {
       if (blocks.contains(prefix)) {
         throw name.broken(machine + " has not lifted " + machine.core().decide(prefix));
@@ -179,7 +180,8 @@ final class BlockCheck implements Watcher {
     }
   }
 
-  private void checkHolds(Machine machine, Set<Prefix> blocks, List<Prefix> due, Invariant name) {
+  private void checkHolds(
+      SimulatedMachine machine, Set<Prefix> blocks, List<Prefix> due, Invariant name) {
     for (Prefix prefix : due) {
       if (!blocks.contains(prefix)) {
         throw name.broken(machine + " shows " + machine.core().decide(prefix));
@@ -189,12 +191,12 @@ final class BlockCheck implements Watcher {
 
   /** {@code mayWait}: those that owe no lift, since they say stale and lack W honest seats. */
   private void checkAgreed(
-      Prefix prefix, Map<Machine, Set<Prefix>> connected, Set<Machine> mayWait) {
-    Machine blocker = null;
-    Machine other = null;
+      Prefix prefix, Map<SimulatedMachine, Set<Prefix>> connected, Set<SimulatedMachine> mayWait) {
+    SimulatedMachine blocker = null;
+    SimulatedMachine other = null;
     int blockers = 0;
     for (var view : connected.entrySet()) {
-      Machine machine = view.getKey();
+      SimulatedMachine machine = view.getKey();
       boolean blocks = view.getValue().contains(prefix);
       if (world.nowMillis() - shownBy(machine).sinceMillis(prefix) >= PROMISED_MILLIS) {
         blocker = blocks && (blocker == null || mayWait.contains(blocker)) ? machine : blocker;
@@ -230,12 +232,13 @@ final class BlockCheck implements Watcher {
    * withdrawn if most seats were there to see it made and did not. That leaves one that can do
    * neither.
    */
-  private boolean isStranded(Prefix prefix, boolean block, Map<Machine, Set<Prefix>> connected) {
-    List<Machine> seats = world.seats();
+  private boolean isStranded(
+      Prefix prefix, boolean block, Map<SimulatedMachine, Set<Prefix>> connected) {
+    List<SimulatedMachine> seats = world.seats();
     long sinceMillis = world.nowMillis() - reference.firstVoteMillis(prefix) + CATCH_UP_MILLIS;
     int holders = 0;
     int deniers = 0;
-    for (Machine seat : seats) {
+    for (SimulatedMachine seat : seats) {
       Set<Prefix> blocks = connected.get(seat);
       if (blocks != null && blocks.contains(prefix) == block) {
         holders++;
@@ -279,7 +282,7 @@ final class BlockCheck implements Watcher {
     return among.stream().filter(holds::mustStay).toList();
   }
 
-  private Set<Prefix> blocksOf(Machine machine) {
+  private Set<Prefix> blocksOf(SimulatedMachine machine) {
     if (listed.size() > LISTS_REMEMBERED) {
       listed.clear();
     }

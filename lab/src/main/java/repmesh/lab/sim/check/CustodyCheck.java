@@ -23,11 +23,11 @@ import repmesh.core.bytes.Hash;
 import repmesh.core.custody.Outcome;
 import repmesh.core.log.Entry;
 import repmesh.lab.reference.Promises;
+import repmesh.lab.sim.client.ClientRequest;
 import repmesh.lab.sim.client.Clients;
-import repmesh.lab.sim.client.Request;
-import repmesh.lab.sim.world.Machine;
 import repmesh.lab.sim.world.OpenedPage;
 import repmesh.lab.sim.world.PagePlace;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.lab.sim.world.Watcher;
 import repmesh.lab.sim.world.World;
 
@@ -36,7 +36,7 @@ final class CustodyCheck implements Watcher, Clients.Listener {
   static final int COPIES = Promises.COPIES;
   private static final int KEEPERS = 5;
 
-  record AcknowledgedPage(Machine author, long number) {}
+  record AcknowledgedPage(SimulatedMachine author, long number) {}
 
   /** A sealed page, and every disk that it has ever been durable on. */
   private static final class Sealed {
@@ -44,7 +44,7 @@ final class CustodyCheck implements Watcher, Clients.Listener {
     long acknowledgedMillis = Long.MAX_VALUE;
 
     /** With the time at which each last stored it. */
-    final Map<Machine, Long> holders = new HashMap<>();
+    final Map<SimulatedMachine, Long> holders = new HashMap<>();
 
     byte @Nullable [] bytes;
     List<Entry> entries = List.of();
@@ -56,11 +56,11 @@ final class CustodyCheck implements Watcher, Clients.Listener {
 
   private final World world;
   private final Consumer<OpenedPage> onFirstCopy;
-  private final Map<Machine, List<Sealed>> logs = new LinkedHashMap<>();
-  private final Map<Entry, Request> requestsByMarker = new HashMap<>();
+  private final Map<SimulatedMachine, List<Sealed>> logs = new LinkedHashMap<>();
+  private final Map<Entry, ClientRequest> requestsByMarker = new HashMap<>();
 
-  private final Map<Machine, Long> archivedUpTo = new HashMap<>();
-  private final Set<Request> logged = new HashSet<>();
+  private final Map<SimulatedMachine, Long> archivedUpTo = new HashMap<>();
+  private final Set<ClientRequest> logged = new HashSet<>();
 
   CustodyCheck(World world, Consumer<OpenedPage> onFirstCopy) {
     this.world = world;
@@ -68,7 +68,7 @@ final class CustodyCheck implements Watcher, Clients.Listener {
   }
 
   @Override
-  public void signed(Machine author, PagePlace header, boolean wasFresh) {
+  public void signed(SimulatedMachine author, PagePlace header, boolean wasFresh) {
     if (!author.isHonest()) {
       return;
     }
@@ -93,12 +93,12 @@ final class CustodyCheck implements Watcher, Clients.Listener {
   }
 
   @Override
-  public void stored(Machine holder, int reporter, long number, byte[] bytes) {
+  public void stored(SimulatedMachine holder, int reporter, long number, byte[] bytes) {
     if (!world.isHonest(reporter)) {
       storedOfACapturedLog(holder, reporter, number, bytes);
       return;
     }
-    Machine author = world.machine(reporter);
+    SimulatedMachine author = world.machine(reporter);
     Sealed sealed = number <= log(author).size() ? page(author, number) : null;
     if (sealed != null && sealed.bytes == null) {
       OpenedPage page = OpenedPage.of(bytes);
@@ -116,8 +116,9 @@ final class CustodyCheck implements Watcher, Clients.Listener {
     sealed.holders.put(holder, world.nowMillis());
   }
 
-  private void storedOfACapturedLog(Machine holder, int reporter, long number, byte[] bytes) {
-    for (Machine author : logs.keySet()) {
+  private void storedOfACapturedLog(
+      SimulatedMachine holder, int reporter, long number, byte[] bytes) {
+    for (SimulatedMachine author : logs.keySet()) {
       if (author.number() != reporter || number < 1 || number > promised(author).size()) {
         continue;
       }
@@ -133,12 +134,12 @@ final class CustodyCheck implements Watcher, Clients.Listener {
   }
 
   @Override
-  public void posted(Request request) {
+  public void posted(ClientRequest request) {
     requestsByMarker.put(request.entries().getFirst(), request);
   }
 
   @Override
-  public Clients.Answer reached(Request request) {
+  public Clients.Answer reached(ClientRequest request) {
     return outcome -> {
       if (outcome instanceof Outcome.Acknowledged acknowledged) {
         checkAcknowledged(request, acknowledged);
@@ -150,7 +151,7 @@ final class CustodyCheck implements Watcher, Clients.Listener {
     };
   }
 
-  void checkNobodyIsBranded(Machine judge) {
+  void checkNobodyIsBranded(SimulatedMachine judge) {
     for (int reporter : judge.core().status().forked()) {
       if (world.isHonest(reporter)) {
         throw NO_HONEST_NODE_IS_BRANDED.broken(judge + " says that node " + reporter + " forked");
@@ -159,7 +160,7 @@ final class CustodyCheck implements Watcher, Clients.Listener {
   }
 
   /** The pages of the wanted logs that were acknowledged before then. */
-  List<AcknowledgedPage> acknowledgedBefore(long millis, Predicate<Machine> isWanted) {
+  List<AcknowledgedPage> acknowledgedBefore(long millis, Predicate<SimulatedMachine> isWanted) {
     return logs.keySet().stream()
         .filter(isWanted)
         .flatMap(author ->
@@ -170,45 +171,45 @@ final class CustodyCheck implements Watcher, Clients.Listener {
   }
 
   /** Whether the request is on a disk, in that page of its log or an earlier one. */
-  boolean isLoggedBy(Request request, long lastPage) {
+  boolean isLoggedBy(ClientRequest request, long lastPage) {
     return log(request.machine()).stream()
         .limit(lastPage)
         .anyMatch(page -> page.entries.contains(request.entries().getFirst()));
   }
 
   /** When the holder last stored the page, or 0. */
-  long storedMillis(AcknowledgedPage page, Machine holder) {
+  long storedMillis(AcknowledgedPage page, SimulatedMachine holder) {
     return page(page.author, page.number).holders.getOrDefault(holder, 0L);
   }
 
   /** After a lost disk, a node can write again only once it has fetched its own last page. */
-  boolean holdsItsTail(Machine author) {
+  boolean holdsItsTail(SimulatedMachine author) {
     return author.disk().vault().highest(author.number())
         >= logs.getOrDefault(author, List.of()).size();
   }
 
   /** No disk need keep those pages any more. None may ever hold others in their place. */
-  void archived(Machine author, long upTo) {
+  void archived(SimulatedMachine author, long upTo) {
     archivedUpTo.put(author, upTo);
   }
 
-  int archivedEntries(Machine author) {
+  int archivedEntries(SimulatedMachine author) {
     return log(author).stream()
         .filter(page -> isArchived(author, page))
         .mapToInt(page -> page.header.entryCount())
         .sum();
   }
 
-  private boolean isArchived(Machine author, Sealed page) {
+  private boolean isArchived(SimulatedMachine author, Sealed page) {
     return page.header.number() <= archivedUpTo.getOrDefault(author, 0L);
   }
 
-  List<Machine> authors() {
+  List<SimulatedMachine> authors() {
     return List.copyOf(logs.keySet());
   }
 
   /** The entries of a log, up to the first page that is on no disk yet. */
-  List<Entry> entries(Machine author) {
+  List<Entry> entries(SimulatedMachine author) {
     return promised(author).stream()
         .takeWhile(page -> page.bytes != null && !leftWithItsKey(author, page))
         .flatMap(page -> page.entries.stream())
@@ -220,16 +221,19 @@ final class CustodyCheck implements Watcher, Clients.Listener {
    * on fewer than three disks of any kind.
    */
   Optional<String> shortOfCopies() {
-    List<Machine> keepers = world.honestMembers();
-    for (Machine author : authors()) {
+    List<SimulatedMachine> keepers = world.honestMembers();
+    for (SimulatedMachine author : authors()) {
       long wanted =
-          world.witnessesOf(author).stream().filter(Machine::isHonest).limit(KEEPERS).count();
+          world.witnessesOf(author).stream()
+              .filter(SimulatedMachine::isHonest)
+              .limit(KEEPERS)
+              .count();
       for (Sealed page : promised(author)) {
         if (page.entries.isEmpty() || isArchived(author, page) || leftWithItsKey(author, page)) {
           continue;
         }
         long number = page.header.number();
-        List<Machine> found =
+        List<SimulatedMachine> found =
             keepers.stream().filter(it -> it.disk().keeps(author.number(), number)).toList();
         long anywhere =
             world.members().stream().filter(it -> it.disk().keeps(author.number(), number)).count();
@@ -242,7 +246,7 @@ final class CustodyCheck implements Watcher, Clients.Listener {
   }
 
   /** A key's last page may be sealed as the key is retired. It was never acknowledged then. */
-  private boolean leftWithItsKey(Machine author, Sealed page) {
+  private boolean leftWithItsKey(SimulatedMachine author, Sealed page) {
     return world.isRetired(author)
         && page.header.number()
             > log(author).stream()
@@ -264,7 +268,7 @@ final class CustodyCheck implements Watcher, Clients.Listener {
    * Whether a retired key's last page is with no more seats than can be liars. They may have made
    * it with that key, or it was acknowledged by them, by silent seats and by liars who now deny it.
    */
-  boolean mayHaveNoKnownEnd(Machine author) {
+  boolean mayHaveNoKnownEnd(SimulatedMachine author) {
     int liars = (int) world.seats().stream().filter(seat -> !seat.isHonest()).count();
     int seats = world.seats().size();
     return log(author).stream()
@@ -282,9 +286,9 @@ final class CustodyCheck implements Watcher, Clients.Listener {
         .count();
   }
 
-  private void checkRequestsIn(List<Entry> entries, Machine author) {
+  private void checkRequestsIn(List<Entry> entries, SimulatedMachine author) {
     for (int at = 0; at < entries.size(); ) {
-      Request request = requestsByMarker.get(entries.get(at));
+      ClientRequest request = requestsByMarker.get(entries.get(at));
       if (request == null || !request.machine().equals(author) || !isAt(entries, at, request)) {
         throw A_REQUEST_IS_LOGGED_WHOLE_AND_ONCE.broken(
             author + " logged " + entries.get(at) + " as part of no whole request");
@@ -299,7 +303,7 @@ final class CustodyCheck implements Watcher, Clients.Listener {
     }
   }
 
-  private void checkAcknowledged(Request request, Outcome.Acknowledged answer) {
+  private void checkAcknowledged(ClientRequest request, Outcome.Acknowledged answer) {
     Sealed page =
         log(request.machine()).reversed().stream()
             .filter(it -> it.header.firstSeq() <= answer.firstSeq())
@@ -319,17 +323,17 @@ final class CustodyCheck implements Watcher, Clients.Listener {
     }
   }
 
-  private static boolean isAt(List<Entry> entries, int at, Request request) {
+  private static boolean isAt(List<Entry> entries, int at, ClientRequest request) {
     int end = at + request.entries().size();
     return end <= entries.size() && entries.subList(at, end).equals(request.entries());
   }
 
-  private Sealed page(Machine author, long number) {
+  private Sealed page(SimulatedMachine author, long number) {
     return log(author).get((int) number - 1);
   }
 
   /** All of an honest log, and a captured seat's up to the last page that was acknowledged. */
-  private List<Sealed> promised(Machine author) {
+  private List<Sealed> promised(SimulatedMachine author) {
     List<Sealed> log = log(author);
     int end = log.size();
     while (!author.isHonest() && end > 0 && log.get(end - 1).acknowledgedMillis == Long.MAX_VALUE) {
@@ -338,7 +342,7 @@ final class CustodyCheck implements Watcher, Clients.Listener {
     return log.subList(0, end);
   }
 
-  private List<Sealed> log(Machine author) {
+  private List<Sealed> log(SimulatedMachine author) {
     return logs.computeIfAbsent(author, _ -> new ArrayList<>());
   }
 }

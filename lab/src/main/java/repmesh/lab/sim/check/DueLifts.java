@@ -3,7 +3,7 @@ package repmesh.lab.sim.check;
 import java.util.HashSet;
 import java.util.Set;
 import repmesh.core.log.Prefix;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.lab.sim.world.World;
 
 /**
@@ -37,16 +37,16 @@ final class DueLifts {
   }
 
   /** Whether a connected node is held to them, even if it says stale. */
-  boolean bind(Machine machine) {
+  boolean bind(SimulatedMachine machine) {
     return isWidelyConnected(machine);
   }
 
-  private boolean isWidelyConnected(Machine machine) {
+  private boolean isWidelyConnected(SimulatedMachine machine) {
     return isWidelyLinked(machine)
         && reach.widelyConnectedMillis(machine) >= BlockCheck.PROMISED_MILLIS;
   }
 
-  private boolean isWidelyLinked(Machine machine) {
+  private boolean isWidelyLinked(SimulatedMachine machine) {
     return machine.isHonest()
         && !world.isRetired(machine)
         && reach.widelyLinkedMillis(machine) >= BlockCheck.PROMISED_MILLIS;

@@ -11,11 +11,11 @@ import java.util.Set;
 import repmesh.core.custody.Outcome;
 import repmesh.core.sync.Condition;
 import repmesh.lab.reference.Promises;
+import repmesh.lab.sim.client.ClientRequest;
 import repmesh.lab.sim.client.Clients;
-import repmesh.lab.sim.client.Request;
-import repmesh.lab.sim.world.Machine;
 import repmesh.lab.sim.world.OpenedPage;
 import repmesh.lab.sim.world.PagePlace;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.lab.sim.world.Watcher;
 
 /** Promise 4. */
@@ -31,13 +31,13 @@ final class FreshnessCheck implements Watcher, Clients.Listener {
 
   private final Reach reach;
   private final Set<PagePlace> sealedWhileNotFresh = new HashSet<>();
-  private final Map<Machine, Long> lastSealed = new HashMap<>();
+  private final Map<SimulatedMachine, Long> lastSealed = new HashMap<>();
 
   FreshnessCheck(Reach reach) {
     this.reach = reach;
   }
 
-  void check(Machine machine) {
+  void check(SimulatedMachine machine) {
     if (isLongCutOff(machine) && machine.core().condition() != Condition.STALE) {
       throw A_CUT_OFF_NODE_IS_STALE.broken(
           "%s is %s after %d ms cut off"
@@ -62,8 +62,8 @@ final class FreshnessCheck implements Watcher, Clients.Listener {
   }
 
   @Override
-  public Clients.Answer reached(Request request) {
-    Machine machine = request.machine();
+  public Clients.Answer reached(ClientRequest request) {
+    SimulatedMachine machine = request.machine();
     boolean mustRefuse =
         request.confirms()
             && (isLongCutOff(machine) || machine.core().condition() != Condition.FRESH);
@@ -75,7 +75,7 @@ final class FreshnessCheck implements Watcher, Clients.Listener {
   }
 
   @Override
-  public void signed(Machine author, PagePlace header, boolean wasFresh) {
+  public void signed(SimulatedMachine author, PagePlace header, boolean wasFresh) {
     // A recovery may sign again a seal that a power loss took. What counts is the first time.
     boolean isNew = header.number() > lastSealed.getOrDefault(author, 0L);
     lastSealed.merge(author, header.number(), Math::max);
@@ -93,7 +93,7 @@ final class FreshnessCheck implements Watcher, Clients.Listener {
     }
   }
 
-  private boolean isLongCutOff(Machine machine) {
+  private boolean isLongCutOff(SimulatedMachine machine) {
     return reach.cutOffMillis(machine) > STALE_MILLIS;
   }
 }

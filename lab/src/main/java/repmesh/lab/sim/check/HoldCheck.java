@@ -12,7 +12,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import repmesh.core.log.Prefix;
 import repmesh.core.sync.Condition;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.lab.sim.world.Watcher;
 import repmesh.lab.sim.world.World;
 
@@ -28,25 +28,25 @@ final class HoldCheck implements Watcher {
   private final DueLifts lifts;
 
   /** For each block, the nodes that show it or did when they went down, and since when. */
-  private final Map<Prefix, Map<Machine, Long>> showing = new HashMap<>();
+  private final Map<Prefix, Map<SimulatedMachine, Long>> showing = new HashMap<>();
 
   /** For each block, the nodes that have dropped it, and when. An old disk can bring it back. */
-  private final Map<Prefix, Map<Machine, Long>> dropped = new HashMap<>();
+  private final Map<Prefix, Map<SimulatedMachine, Long>> dropped = new HashMap<>();
 
   /** When each node was last seen to have caught up. */
-  private final Map<Machine, Long> freshMillis = new HashMap<>();
+  private final Map<SimulatedMachine, Long> freshMillis = new HashMap<>();
 
   /** The nodes that have shown a block for long enough to have it on their disks. */
-  private final Map<Prefix, Set<Machine>> holders = new HashMap<>();
+  private final Map<Prefix, Set<SimulatedMachine>> holders = new HashMap<>();
 
   /** Blocks that every honest seat has held. */
   private final Set<Prefix> established = new HashSet<>();
 
-  private final Map<Machine, Set<Prefix>> misled = new HashMap<>();
-  private final Map<Machine, Long> upToDateMillis = new HashMap<>();
-  private final Map<Machine, Long> diskFailedMillis = new HashMap<>();
-  private List<Machine> honestSeats = List.of();
-  private List<Machine> honestMembers = List.of();
+  private final Map<SimulatedMachine, Set<Prefix>> misled = new HashMap<>();
+  private final Map<SimulatedMachine, Long> upToDateMillis = new HashMap<>();
+  private final Map<SimulatedMachine, Long> diskFailedMillis = new HashMap<>();
+  private List<SimulatedMachine> honestSeats = List.of();
+  private List<SimulatedMachine> honestMembers = List.of();
 
   HoldCheck(World world, Reference reference, DueLifts lifts, RosterHistory rosters, Reach reach) {
     this.world = world;
@@ -57,14 +57,14 @@ final class HoldCheck implements Watcher {
   }
 
   @Override
-  public void conditionChanged(Machine machine, Condition condition) {
+  public void conditionChanged(SimulatedMachine machine, Condition condition) {
     if (condition == Condition.FRESH) {
       freshMillis.put(machine, world.nowMillis());
     }
   }
 
   @Override
-  public void blocked(Machine machine, Prefix prefix) {
+  public void blocked(SimulatedMachine machine, Prefix prefix) {
     checkReason(machine, prefix);
     if (machine.isHonest() && !isMisled(machine, prefix)) {
       of(showing, prefix).put(machine, world.nowMillis());
@@ -72,7 +72,7 @@ final class HoldCheck implements Watcher {
   }
 
   /** The node begins to enforce a block that its own sensor does not account for. */
-  void checkReason(Machine machine, Prefix prefix) {
+  void checkReason(SimulatedMachine machine, Prefix prefix) {
     if (misled.containsKey(machine) && isOnTheWordOfLiars(machine, prefix)) {
       misled(machine, prefix);
     }
@@ -93,7 +93,7 @@ final class HoldCheck implements Watcher {
   }
 
   @Override
-  public void unblocked(Machine machine, Prefix prefix) {
+  public void unblocked(SimulatedMachine machine, Prefix prefix) {
     if (!machine.isHonest() || isMisled(machine, prefix)) {
       return;
     }
@@ -108,7 +108,7 @@ final class HoldCheck implements Watcher {
   /**
    * Takes all the blocks of a node that has just turned fresh, which its disk no longer excuses.
    */
-  void caughtUp(Machine machine, Set<Prefix> blocks) {
+  void caughtUp(SimulatedMachine machine, Set<Prefix> blocks) {
     for (Prefix prefix : blocks) {
       if (!reference.mayBlock(prefix, 0)) {
         throw ONLY_A_QUORUM_BLOCKS.broken(machine + " turns fresh with a block of " + prefix);
@@ -122,7 +122,7 @@ final class HoldCheck implements Watcher {
   }
 
   /** A block that a node lists is checked even if the node has told nobody of it. */
-  void lists(Machine machine, Set<Prefix> blocks) {
+  void lists(SimulatedMachine machine, Set<Prefix> blocks) {
     for (Prefix prefix : blocks) {
       if (!of(showing, prefix).containsKey(machine)) {
         blocked(machine, prefix);
@@ -130,14 +130,14 @@ final class HoldCheck implements Watcher {
     }
   }
 
-  void misled(Machine machine, Prefix prefix) {
+  void misled(SimulatedMachine machine, Prefix prefix) {
     misled.computeIfAbsent(machine, _ -> new HashSet<>()).add(prefix);
   }
 
   void measure() {
-    honestSeats = world.seats().stream().filter(Machine::isHonest).toList();
+    honestSeats = world.seats().stream().filter(SimulatedMachine::isHonest).toList();
     honestMembers = world.honestMembers();
-    for (Machine machine : honestMembers) {
+    for (SimulatedMachine machine : honestMembers) {
       if (machine.keepsUp() || isUpToDate(machine)) {
         freshMillis.put(machine, world.nowMillis());
       }
@@ -154,8 +154,8 @@ final class HoldCheck implements Watcher {
   }
 
   /** The node has shown the block for the last 10 s. */
-  void holds(Machine machine, Prefix prefix) {
-    Set<Machine> all = holders.computeIfAbsent(prefix, _ -> new HashSet<>());
+  void holds(SimulatedMachine machine, Prefix prefix) {
+    Set<SimulatedMachine> all = holders.computeIfAbsent(prefix, _ -> new HashSet<>());
     if (!all.contains(machine)
         && diskFailedMillis.getOrDefault(machine, 0L)
             < world.nowMillis() - BlockCheck.PROMISED_MILLIS) {
@@ -178,16 +178,16 @@ final class HoldCheck implements Watcher {
   }
 
   /** The node gets the same messages as if its roster were the newest and the liars honest. */
-  private boolean isOnTheWordOfLiars(Machine machine, Prefix prefix) {
+  private boolean isOnTheWordOfLiars(SimulatedMachine machine, Prefix prefix) {
     return reference.isAccusedByAQuorumOfLiars(prefix, rosters.at(machine));
   }
 
-  private boolean isMisled(Machine machine, Prefix prefix) {
+  private boolean isMisled(SimulatedMachine machine, Prefix prefix) {
     return misled.getOrDefault(machine, Set.of()).contains(prefix);
   }
 
   /** A weight may have risen since the last look. */
-  private boolean evenAsWeighedBy(Machine machine, BooleanSupplier isWrong) {
+  private boolean evenAsWeighedBy(SimulatedMachine machine, BooleanSupplier isWrong) {
     if (!isWrong.getAsBoolean()) {
       return false;
     }
@@ -210,11 +210,11 @@ final class HoldCheck implements Watcher {
    * A block that never reached most may be withdrawn: if the roster changed while it spread, or by
    * a node that showed it from its own disk before it could ask its peers.
    */
-  private boolean mayWithdraw(Machine machine, Prefix prefix) {
+  private boolean mayWithdraw(SimulatedMachine machine, Prefix prefix) {
     if (established.contains(prefix) || areMost(holders.getOrDefault(prefix, Set.of()).stream())) {
       return false;
     }
-    Stream<Machine> attesting =
+    Stream<SimulatedMachine> attesting =
         of(showing, prefix).entrySet().stream()
             .filter(since -> since.getValue() <= world.nowMillis() - ASKING_MILLIS)
             .filter(since -> since.getValue() >= since.getKey().startedMillis())
@@ -226,7 +226,7 @@ final class HoldCheck implements Watcher {
   }
 
   /** Verdicts that stayed on an island for a whole life never count. */
-  private boolean stayedOutOfReach(Machine machine, Prefix prefix) {
+  private boolean stayedOutOfReach(SimulatedMachine machine, Prefix prefix) {
     long shownMillis = of(showing, prefix).getOrDefault(machine, 0L);
     return upToDateMillis.getOrDefault(machine, 0L) < shownMillis
         && reference.needsUnreachedVerdicts(
@@ -234,26 +234,26 @@ final class HoldCheck implements Watcher {
         && of(showing, prefix).keySet().stream().noneMatch(this::isUpToDate);
   }
 
-  private boolean areMost(Stream<Machine> machines) {
+  private boolean areMost(Stream<SimulatedMachine> machines) {
     return 2 * machines.filter(honestSeats::contains).count() > world.seats().size();
   }
 
   /** It may not know the time yet, or what became of the block. */
-  private boolean mayBeFromItsDisk(Machine machine, Prefix prefix) {
+  private boolean mayBeFromItsDisk(SimulatedMachine machine, Prefix prefix) {
     return isStarting(machine)
         && (of(showing, prefix).containsKey(machine) || of(dropped, prefix).containsKey(machine));
   }
 
-  private boolean isStarting(Machine machine) {
+  private boolean isStarting(SimulatedMachine machine) {
     return freshMillis.getOrDefault(machine, -1L) < machine.startedMillis();
   }
 
-  boolean isUpToDate(Machine machine) {
+  boolean isUpToDate(SimulatedMachine machine) {
     return reach.connectedMillis(machine) >= BlockCheck.PROMISED_MILLIS;
   }
 
   /** What was due then, it has known since, so a cut gives it no reason to drop that. */
-  private long lastUpToDateMillis(Machine machine) {
+  private long lastUpToDateMillis(SimulatedMachine machine) {
     long millis = upToDateMillis.getOrDefault(machine, 0L);
     return isUpToDate(machine) ? world.nowMillis() : millis > machine.startedMillis() ? millis : 0;
   }
@@ -262,12 +262,13 @@ final class HoldCheck implements Watcher {
     return world.nowMillis() - BlockCheck.PROMISED_MILLIS;
   }
 
-  private void noteDropped(Machine machine, Prefix prefix) {
+  private void noteDropped(SimulatedMachine machine, Prefix prefix) {
     of(showing, prefix).remove(machine);
     of(dropped, prefix).put(machine, world.nowMillis());
   }
 
-  private static Map<Machine, Long> of(Map<Prefix, Map<Machine, Long>> times, Prefix prefix) {
+  private static Map<SimulatedMachine, Long> of(
+      Map<Prefix, Map<SimulatedMachine, Long>> times, Prefix prefix) {
     return times.computeIfAbsent(prefix, _ -> new HashMap<>());
   }
 }

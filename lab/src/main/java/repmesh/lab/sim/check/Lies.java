@@ -5,8 +5,8 @@ import java.util.Map;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
-import repmesh.lab.hostile.Claim;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.adversary.Lie;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.lab.sim.world.Watcher;
 import repmesh.lab.sim.world.World;
 
@@ -18,7 +18,7 @@ final class Lies implements Watcher {
   private final Map<Prefix, Long> earliestAccusedMillis = new HashMap<>();
 
   @Override
-  public void claimed(Machine liar, Claim claim) {
+  public void claimed(SimulatedMachine liar, Lie claim) {
     if (claim.kind() == Kind.ATTACK) {
       earliestAccusedMillis.merge(claim.prefix(), claim.millis() - World.EPOCH_MILLIS, Math::min);
     }

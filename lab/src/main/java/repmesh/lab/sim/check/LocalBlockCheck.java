@@ -5,9 +5,9 @@ import java.util.Map;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
+import repmesh.lab.sim.client.ClientRequest;
 import repmesh.lab.sim.client.Clients;
-import repmesh.lab.sim.client.Request;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.lab.sim.world.Watcher;
 import repmesh.lab.sim.world.World;
 
@@ -15,7 +15,7 @@ import repmesh.lab.sim.world.World;
 final class LocalBlockCheck implements Watcher, Clients.Listener {
   private static final int LEAST_CONFIDENCE = 80;
 
-  private record Accusation(Machine machine, Prefix prefix) {}
+  private record Accusation(SimulatedMachine machine, Prefix prefix) {}
 
   private final World world;
   private final HoldCheck holds;
@@ -27,7 +27,7 @@ final class LocalBlockCheck implements Watcher, Clients.Listener {
   }
 
   @Override
-  public Clients.Answer reached(Request request) {
+  public Clients.Answer reached(ClientRequest request) {
     for (Entry entry : request.entries()) {
       if (entry.kind() == Kind.ATTACK && entry.confidence() >= LEAST_CONFIDENCE) {
         lastMillis.put(new Accusation(request.machine(), entry.prefix()), world.nowMillis());
@@ -37,7 +37,7 @@ final class LocalBlockCheck implements Watcher, Clients.Listener {
   }
 
   @Override
-  public void blockedLocally(Machine machine, Prefix prefix) {
+  public void blockedLocally(SimulatedMachine machine, Prefix prefix) {
     // A request can wait for some seconds before its page is stamped.
     long oldestMillis = world.nowMillis() - world.rules().lifeMillis() - BlockCheck.PROMISED_MILLIS;
     if (lastMillis.getOrDefault(new Accusation(machine, prefix), Long.MIN_VALUE) < oldestMillis) {

@@ -16,8 +16,8 @@ import repmesh.core.roster.Reporter;
 import repmesh.core.sync.Condition;
 import repmesh.lab.reference.Promises;
 import repmesh.lab.sim.check.RosterHistory.SeatsInForce;
-import repmesh.lab.sim.world.Machine;
-import repmesh.lab.sim.world.Network;
+import repmesh.lab.sim.world.SimulatedMachine;
+import repmesh.lab.sim.world.SimulatedNetwork;
 import repmesh.lab.sim.world.Watcher;
 import repmesh.lab.sim.world.World;
 
@@ -32,26 +32,26 @@ final class Reach implements Watcher {
   private final World world;
   private final RosterHistory rosters;
   private final CustodyCheck custody;
-  private final Map<Machine, Long> connectedSince = new HashMap<>();
-  private final Map<Machine, Long> widelyConnectedSince = new HashMap<>();
-  private final Map<Machine, Long> widelyLinkedSince = new HashMap<>();
-  private final Map<Machine, Map<Machine, Silence>> silences = new HashMap<>();
-  private final Map<Machine, Long> inTouchMillis = new HashMap<>();
-  private final Map<Machine, Long> widelyInTouchMillis = new HashMap<>();
-  private final Map<List<Machine>, Long> lastApartMillis = new HashMap<>();
-  private final Map<Machine, Steady> steadiness = new HashMap<>();
-  private final Map<Machine, Long> bridgedMillis = new HashMap<>();
-  private final Set<Machine> everFresh = new HashSet<>();
+  private final Map<SimulatedMachine, Long> connectedSince = new HashMap<>();
+  private final Map<SimulatedMachine, Long> widelyConnectedSince = new HashMap<>();
+  private final Map<SimulatedMachine, Long> widelyLinkedSince = new HashMap<>();
+  private final Map<SimulatedMachine, Map<SimulatedMachine, Silence>> silences = new HashMap<>();
+  private final Map<SimulatedMachine, Long> inTouchMillis = new HashMap<>();
+  private final Map<SimulatedMachine, Long> widelyInTouchMillis = new HashMap<>();
+  private final Map<List<SimulatedMachine>, Long> lastApartMillis = new HashMap<>();
+  private final Map<SimulatedMachine, Steady> steadiness = new HashMap<>();
+  private final Map<SimulatedMachine, Long> bridgedMillis = new HashMap<>();
+  private final Set<SimulatedMachine> everFresh = new HashSet<>();
 
   /** For each node, when its connections of 10 s or more began, and when they were last seen. */
-  private final Map<Machine, NavigableMap<Long, Long>> connections = new HashMap<>();
+  private final Map<SimulatedMachine, NavigableMap<Long, Long>> connections = new HashMap<>();
 
   /** When an honest node was fresh. {@link FreshnessCheck} holds that to the network's truth. */
   private final NavigableSet<Long> ranMillis = new TreeSet<>();
 
-  private final Map<Machine, Long> nextRosterInReachSince = new HashMap<>();
+  private final Map<SimulatedMachine, Long> nextRosterInReachSince = new HashMap<>();
 
-  private record Steady(List<Machine> holders, SeatsInForce seats, long sinceMillis) {}
+  private record Steady(List<SimulatedMachine> holders, SeatsInForce seats, long sinceMillis) {}
 
   /**
    * Since when a node has had no answer to a question, and the last look at which it could ask one.
@@ -65,27 +65,27 @@ final class Reach implements Watcher {
   }
 
   /** For how long the node has run, and reached a majority of the seats, all honest and up. */
-  long connectedMillis(Machine machine) {
+  long connectedMillis(SimulatedMachine machine) {
     return world.nowMillis() - connectedSince.getOrDefault(machine, world.nowMillis());
   }
 
   /** The same, of so many seats that liars could not give as many to the other side of a cut. */
-  long widelyConnectedMillis(Machine machine) {
+  long widelyConnectedMillis(SimulatedMachine machine) {
     return world.nowMillis() - widelyConnectedSince.getOrDefault(machine, world.nowMillis());
   }
 
   /** The same, however short of CPU the node and those seats are. */
-  long widelyLinkedMillis(Machine machine) {
+  long widelyLinkedMillis(SimulatedMachine machine) {
     return world.nowMillis() - widelyLinkedSince.getOrDefault(machine, world.nowMillis());
   }
 
   /** For how long nothing in the network has kept the newest roster from taking effect there. */
-  long nextRosterInReachMillis(Machine machine) {
+  long nextRosterInReachMillis(SimulatedMachine machine) {
     return world.nowMillis() - nextRosterInReachSince.getOrDefault(machine, world.nowMillis());
   }
 
   /** The first moment since then from which the node was connected for 10 s, or the far future. */
-  long firstConnectedMillis(Machine machine, long sinceMillis) {
+  long firstConnectedMillis(SimulatedMachine machine, long sinceMillis) {
     return connections.getOrDefault(machine, new TreeMap<>()).entrySet().stream()
         .filter(span -> span.getValue() >= sinceMillis + BlockCheck.PROMISED_MILLIS)
         .mapToLong(span -> Math.max(span.getKey(), sinceMillis))
@@ -99,7 +99,7 @@ final class Reach implements Watcher {
   }
 
   @Override
-  public void conditionChanged(Machine machine, Condition condition) {
+  public void conditionChanged(SimulatedMachine machine, Condition condition) {
     if (machine.isHonest() && condition == Condition.FRESH) {
       ranMillis.add(world.nowMillis());
     }
@@ -108,7 +108,7 @@ final class Reach implements Watcher {
   /**
    * For how long the same honest seats with sound disks, and enough of them, have been in reach.
    */
-  long steadyMillis(Machine machine) {
+  long steadyMillis(SimulatedMachine machine) {
     Steady steady = steadiness.get(machine);
     return steady == null ? 0 : world.nowMillis() - steady.sinceMillis;
   }
@@ -117,18 +117,18 @@ final class Reach implements Watcher {
    * The longest time up to now in which the node has reached no more than half the seats, by its
    * own roster at each moment.
    */
-  long cutOffMillis(Machine machine) {
+  long cutOffMillis(SimulatedMachine machine) {
     return world.nowMillis() - inTouchMillis.getOrDefault(machine, world.nowMillis());
   }
 
   /** The same for so few that liars could give as many to the other side of a cut. */
-  long narrowMillis(Machine machine) {
+  long narrowMillis(SimulatedMachine machine) {
     return world.nowMillis() - widelyInTouchMillis.getOrDefault(machine, world.nowMillis());
   }
 
   /** For how long it has reached no more than so many of the seats. */
-  private long reachesAtMostMillis(Machine machine, SeatsInForce seats, int most) {
-    Map<Machine, Silence> bySeat = silences.getOrDefault(machine, Map.of());
+  private long reachesAtMostMillis(SimulatedMachine machine, SeatsInForce seats, int most) {
+    Map<SimulatedMachine, Silence> bySeat = silences.getOrDefault(machine, Map.of());
     long[] lengths =
         seats.seats().stream()
             .mapToObj(number -> bySeat.get(world.machine(number)))
@@ -139,7 +139,7 @@ final class Reach implements Watcher {
   }
 
   /** Whether, within 10 s, liars have made a majority of its side of a cut and of the other too. */
-  boolean wasJustBridged(Machine machine) {
+  boolean wasJustBridged(SimulatedMachine machine) {
     return bridgedMillis.getOrDefault(machine, Long.MIN_VALUE)
         > world.nowMillis() - BlockCheck.PROMISED_MILLIS;
   }
@@ -151,21 +151,23 @@ final class Reach implements Watcher {
   }
 
   /** For the last 10 s, or for as much of that as the node has been up. */
-  boolean hasBeenInReach(Machine machine, Machine seat) {
+  boolean hasBeenInReach(SimulatedMachine machine, SimulatedMachine seat) {
     long sinceMillis =
         Math.max(machine.startedMillis(), world.nowMillis() - BlockCheck.PROMISED_MILLIS);
     return lastApartMillis.getOrDefault(List.of(machine, seat), -1L) < sinceMillis;
   }
 
   void measure() {
-    List<Machine> seats = world.everSeated();
-    List<Machine> present = world.listedSeats().stream().filter(this::isPresent).toList();
+    List<SimulatedMachine> seats = world.everSeated();
+    List<SimulatedMachine> present = world.listedSeats().stream().filter(this::isPresent).toList();
     SeatsInForce newest = rosters.newest();
     present.stream().filter(Reach::isFresh).forEach(everFresh::add);
-    for (Machine machine : world.honestMembers()) {
-      List<Machine> linked = present.stream().filter(seat -> canLink(machine, seat)).toList();
+    for (SimulatedMachine machine : world.honestMembers()) {
+      List<SimulatedMachine> linked =
+          present.stream().filter(seat -> canLink(machine, seat)).toList();
       // A starved node is held only to what it says when fresh.
-      List<Machine> reached = linked.stream().filter(seat -> seat.lateMillis() == 0).toList();
+      List<SimulatedMachine> reached =
+          linked.stream().filter(seat -> seat.lateMillis() == 0).toList();
       if (areWide(linked, newest)
           && areWide(linked, rosters.at(machine))
           && !reachesOnlyNewcomers(machine, linked, newest)) {
@@ -208,8 +210,9 @@ final class Reach implements Watcher {
       }
       measureSteadiness(machine, reached, newest);
       // Each silence is timed from the first look that found it, so none is overstated.
-      Map<Machine, Silence> bySeat = silences.computeIfAbsent(machine, _ -> new HashMap<>());
-      for (Machine seat : seats) {
+      Map<SimulatedMachine, Silence> bySeat =
+          silences.computeIfAbsent(machine, _ -> new HashMap<>());
+      for (SimulatedMachine seat : seats) {
         if (!machine.isUp() || reaches(machine, seat)) {
           bySeat.remove(seat);
         } else {
@@ -234,14 +237,15 @@ final class Reach implements Watcher {
   }
 
   private void measureBridges(SeatsInForce newest) {
-    List<Machine> up = world.seats().stream().filter(Machine::isUp).toList();
-    List<Machine> heldUpByLiars =
+    List<SimulatedMachine> up = world.seats().stream().filter(SimulatedMachine::isUp).toList();
+    List<SimulatedMachine> heldUpByLiars =
         world.honestMembers().stream()
             .filter(it -> it.isUp() && !connectedSince.containsKey(it))
             .filter(it -> areMost(up.stream().filter(seat -> reaches(it, seat)).toList(), newest))
             .toList();
-    for (Machine machine : heldUpByLiars) {
-      List<Machine> side = up.stream().filter(it -> it.isHonest() && reaches(machine, it)).toList();
+    for (SimulatedMachine machine : heldUpByLiars) {
+      List<SimulatedMachine> side =
+          up.stream().filter(it -> it.isHonest() && reaches(machine, it)).toList();
       if (heldUpByLiars.stream()
           .anyMatch(it -> side.stream().noneMatch(seat -> reaches(it, seat)))) {
         bridgedMillis.put(machine, world.nowMillis());
@@ -253,7 +257,8 @@ final class Reach implements Watcher {
    * When a cut one way gives way to a cut the other way, questions that got out during the first
    * are answered during the second, if the link has lasted.
    */
-  private Silence prolong(@Nullable Silence silence, Machine machine, Machine seat) {
+  private Silence prolong(
+      @Nullable Silence silence, SimulatedMachine machine, SimulatedMachine seat) {
     long now = world.nowMillis();
     boolean canAsk = world.network().carries(machine, seat);
     if (silence == null) {
@@ -263,12 +268,14 @@ final class Reach implements Watcher {
     boolean isAnswered =
         !canAsk
             && world.network().carries(seat, machine)
-            && now - silence.sinceMillis <= Network.SILENCE_MILLIS;
+            && now - silence.sinceMillis <= SimulatedNetwork.SILENCE_MILLIS;
     return new Silence(isAnswered ? askedMillis : silence.sinceMillis, askedMillis, canAsk);
   }
 
-  private void measureSteadiness(Machine machine, List<Machine> reached, SeatsInForce newest) {
-    List<Machine> holders = reached.stream().filter(seat -> seat.disk().isSound()).toList();
+  private void measureSteadiness(
+      SimulatedMachine machine, List<SimulatedMachine> reached, SeatsInForce newest) {
+    List<SimulatedMachine> holders =
+        reached.stream().filter(seat -> seat.disk().isSound()).toList();
     if (!machine.isRunning()
         || !machine.disk().isSound()
         || holders.stream().filter(seat -> newest.has(seat.number())).count() < CustodyCheck.COPIES
@@ -288,10 +295,11 @@ final class Reach implements Watcher {
    * are all that makes a majority, a node has to wait for the founders.
    */
   private boolean reachesOnlyNewcomers(
-      Machine machine, List<Machine> reached, SeatsInForce newest) {
+      SimulatedMachine machine, List<SimulatedMachine> reached, SeatsInForce newest) {
     List<Reporter> rows = world.roster().roster().rows();
-    Predicate<Machine> isFounder = seat -> rows.get(seat.number()).isFounder();
-    List<Machine> counting = reached.stream().filter(seat -> newest.has(seat.number())).toList();
+    Predicate<SimulatedMachine> isFounder = seat -> rows.get(seat.number()).isFounder();
+    List<SimulatedMachine> counting =
+        reached.stream().filter(seat -> newest.has(seat.number())).toList();
     long informed = counting.stream().filter(isFounder.or(everFresh::contains)).count();
     long founders = world.seats().stream().filter(isFounder).count();
     long lying = Promises.mostLiars((int) founders);
@@ -303,47 +311,47 @@ final class Reach implements Watcher {
             .anyMatch(seat -> isFounder.test(seat) && seat.isHonest() && !reached.contains(seat));
   }
 
-  private static boolean isFresh(Machine machine) {
+  private static boolean isFresh(SimulatedMachine machine) {
     return machine.core().condition() == Condition.FRESH || machine.keepsUp();
   }
 
-  private boolean areMost(List<Machine> reached, SeatsInForce seats) {
+  private boolean areMost(List<SimulatedMachine> reached, SeatsInForce seats) {
     return 2 * reached.stream().filter(seat -> seats.has(seat.number())).count() > seats.count();
   }
 
-  private boolean areWide(List<Machine> reached, SeatsInForce seats) {
+  private boolean areWide(List<SimulatedMachine> reached, SeatsInForce seats) {
     return 2 * reached.stream().filter(seat -> seats.has(seat.number())).count()
         > seats.count() + seats.liarsAtMost();
   }
 
   /** Being unable to write is not being absent. */
-  private boolean isPresent(Machine seat) {
+  private boolean isPresent(SimulatedMachine seat) {
     return seat.isHonest()
         && seat.isRunning()
         && (world.nowMillis() - seat.startedMillis() >= START_MILLIS || writes(seat));
   }
 
   /** A node admits only the keys that it has heard of. */
-  private boolean canLink(Machine one, Machine other) {
+  private boolean canLink(SimulatedMachine one, SimulatedMachine other) {
     return reaches(one, other) && knows(one, other) && knows(other, one);
   }
 
-  private static boolean knows(Machine machine, Machine peer) {
+  private static boolean knows(SimulatedMachine machine, SimulatedMachine peer) {
     return machine.core().directory().find(peer.number()) != null;
   }
 
-  private boolean writes(Machine seat) {
+  private boolean writes(SimulatedMachine seat) {
     return seat.disk().failure() == null
         && seat.core().status().writable()
         && custody.holdsItsTail(seat);
   }
 
-  private boolean reaches(Machine from, Machine to) {
+  private boolean reaches(SimulatedMachine from, SimulatedMachine to) {
     return from.isRunning() && to.isRunning() && world.network().joins(from, to);
   }
 
   /** A node may be fresh on relayed heartbeats, and must then be current. */
-  private boolean hearsThroughALiar(Machine machine, Machine seat) {
+  private boolean hearsThroughALiar(SimulatedMachine machine, SimulatedMachine seat) {
     return machine.isRunning()
         && seat.isRunning()
         && world.adversary().passesOnHeartbeats(seat.number(), machine.number())

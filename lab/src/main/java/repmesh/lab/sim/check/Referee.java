@@ -17,8 +17,8 @@ import repmesh.core.sync.Condition;
 import repmesh.core.trust.Standing;
 import repmesh.lab.reference.Promises;
 import repmesh.lab.sim.client.Clients;
-import repmesh.lab.sim.world.Machine;
 import repmesh.lab.sim.world.OpenedPage;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.lab.sim.world.World;
 
 /** Holds a world to every invariant as it runs, and throws a {@link Violation} when one breaks. */
@@ -87,7 +87,7 @@ public final class Referee {
    * Liars are a quorum of the only roster that the node knows, and tell it of this block. It may
    * take it, but not turn fresh with it, and no other node may.
    */
-  public void misled(Machine machine, Prefix prefix) {
+  public void misled(SimulatedMachine machine, Prefix prefix) {
     holds.misled(machine, prefix);
   }
 
@@ -102,7 +102,7 @@ public final class Referee {
   }
 
   /** The operator has archived the log up to that page, wherever it could be. */
-  public void archived(Machine author, long upTo) {
+  public void archived(SimulatedMachine author, long upTo) {
     custody.archived(author, upTo);
   }
 
@@ -133,9 +133,9 @@ public final class Referee {
   /** Demands the repair, and then reads every honest log at several nodes. */
   public void demandLogs() {
     demandRepair();
-    List<Machine> readers = world.honestMembers();
+    List<SimulatedMachine> readers = world.honestMembers();
     int turn = 0;
-    for (Machine author : custody.authors()) {
+    for (SimulatedMachine author : custody.authors()) {
       for (int i = 0; i < READERS; i++) {
         readWhole(readers.get(turn++ % readers.size()), author);
       }
@@ -143,9 +143,9 @@ public final class Referee {
     awaitReads();
   }
 
-  public void demandLogEverywhere(Machine author) {
+  public void demandLogEverywhere(SimulatedMachine author) {
     List<Entry> truth = custody.entries(author);
-    for (Machine reader : world.honestMembers()) {
+    for (SimulatedMachine reader : world.honestMembers()) {
       // A node that holds the log takes a single page on its holders' word, and not on its own.
       if (truth.size() > custody.archivedEntries(author)) {
         readsUnderWay++;
@@ -156,7 +156,7 @@ public final class Referee {
     awaitReads();
   }
 
-  private void readWhole(Machine reader, Machine author) {
+  private void readWhole(SimulatedMachine reader, SimulatedMachine author) {
     List<Entry> truth = custody.entries(author);
     List<Entry> archived =
         truth.subList(0, Math.min(truth.size(), custody.archivedEntries(author)));
@@ -174,14 +174,14 @@ public final class Referee {
     }
   }
 
-  private List<Machine> sayingUnrepaired() {
+  private List<SimulatedMachine> sayingUnrepaired() {
     return world.honestMembers().stream()
         .filter(machine -> !machine.core().status().repair().repaired())
         .toList();
   }
 
   /** The read may fail, but may give nothing else. */
-  private void readArchived(Machine reader, Machine author, List<Entry> truth) {
+  private void readArchived(SimulatedMachine reader, SimulatedMachine author, List<Entry> truth) {
     reader.ask(node ->
         node.read(
             author.number(),
@@ -198,7 +198,8 @@ public final class Referee {
             }));
   }
 
-  private void read(Machine reader, Machine author, List<Entry> truth, List<Entry> soFar) {
+  private void read(
+      SimulatedMachine reader, SimulatedMachine author, List<Entry> truth, List<Entry> soFar) {
     if (soFar.size() >= truth.size() && soFar.subList(0, truth.size()).equals(truth)) {
       readsUnderWay--;
       return;
@@ -232,7 +233,7 @@ public final class Referee {
 
   private void check() {
     worldChanged();
-    for (Machine machine : world.honestMembers()) {
+    for (SimulatedMachine machine : world.honestMembers()) {
       if (machine.isRunning()) {
         custody.checkNobodyIsBranded(machine);
         repairClaims.check(machine);
@@ -249,7 +250,7 @@ public final class Referee {
   }
 
   /** The reference goes by the weights that nodes show, so it would not see this. */
-  private void checkNotSunk(Machine judge, Standing standing) {
+  private void checkNotSunk(SimulatedMachine judge, Standing standing) {
     Reporter reporter = standing.reporter();
     if (standing.credibility() < SPOTLESS
         && !reporter.isGuest()
@@ -262,7 +263,7 @@ public final class Referee {
   }
 
   /** By the node's own roster, and whoever has erred. */
-  private void checkKeepsItsWeight(Machine judge, List<Standing> standings) {
+  private void checkKeepsItsWeight(SimulatedMachine judge, List<Standing> standings) {
     List<Standing> seats = standings.stream().filter(each -> !each.probation()).toList();
     long under = seats.stream().filter(each -> each.credibility() < 1).count();
     int counted = rosters.at(judge).count();
@@ -275,7 +276,7 @@ public final class Referee {
   }
 
   private Optional<String> unsettled() {
-    for (Machine machine : world.honestMembers()) {
+    for (SimulatedMachine machine : world.honestMembers()) {
       if (!machine.isRunning()) {
         return Optional.of(machine + " is not running");
       } else if (machine.core().condition() != Condition.FRESH) {

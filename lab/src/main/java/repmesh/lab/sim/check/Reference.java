@@ -19,10 +19,10 @@ import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.lab.reference.Promises;
 import repmesh.lab.sim.check.RosterHistory.SeatsInForce;
+import repmesh.lab.sim.client.ClientRequest;
 import repmesh.lab.sim.client.Clients;
-import repmesh.lab.sim.client.Request;
-import repmesh.lab.sim.world.Machine;
 import repmesh.lab.sim.world.OpenedPage;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.lab.sim.world.World;
 
 /**
@@ -42,7 +42,7 @@ final class Reference implements Clients.Listener {
 
   private static final long COMPARING_MILLIS_PER_PAIR = 4;
 
-  private record Vote(Request request, int reporter, boolean attack, double confidence) {}
+  private record Vote(ClientRequest request, int reporter, boolean attack, double confidence) {}
 
   private record Side(Prefix prefix, boolean attack, List<Vote> cast) {}
 
@@ -70,7 +70,7 @@ final class Reference implements Clients.Listener {
   }
 
   @Override
-  public void posted(Request request) {
+  public void posted(ClientRequest request) {
     if (!request.machine().isGuest()) {
       request.entries().forEach(entry -> count(request, entry));
     }
@@ -79,7 +79,7 @@ final class Reference implements Clients.Listener {
     }
   }
 
-  private void count(Request request, Entry entry) {
+  private void count(ClientRequest request, Entry entry) {
     if (entry.kind() == Kind.CONFIRM_BENIGN) {
       votesOn(entry.prefix()).stream()
           .filter(Vote::attack)
@@ -106,7 +106,7 @@ final class Reference implements Clients.Listener {
   }
 
   /** May be called in the middle of a call to the node. */
-  void weighAs(Machine machine) {
+  void weighAs(SimulatedMachine machine) {
     boolean decides = machine.saysFresh() || machine.core().hasWholeEvidence();
     weights.shown(machine.core().standings(), decides, world.nowMillis());
   }
@@ -135,7 +135,8 @@ final class Reference implements Clients.Listener {
    * The same, of a quorum that needs no liar, or that is alive and that the other seats cannot have
    * outdone.
    */
-  boolean mustLiftSafely(Prefix prefix, long acknowledgedMillis, Predicate<Machine> isInReach) {
+  boolean mustLiftSafely(
+      Prefix prefix, long acknowledgedMillis, Predicate<SimulatedMachine> isInReach) {
     return mustLead(
         prefix,
         false,
@@ -144,7 +145,8 @@ final class Reference implements Clients.Listener {
   }
 
   /** Whether the seats out of reach and those that have accused since then are no quorum. */
-  private boolean cannotBeOutdone(Prefix prefix, long clearedMillis, Predicate<Machine> isInReach) {
+  private boolean cannotBeOutdone(
+      Prefix prefix, long clearedMillis, Predicate<SimulatedMachine> isInReach) {
     var accusers = new HashMap<Integer, Double>();
     votesOn(prefix).stream()
         .filter(vote -> vote.attack && latestLoggedMillis(vote) + SKEW_MILLIS >= clearedMillis)
@@ -188,7 +190,10 @@ final class Reference implements Clients.Listener {
   }
 
   private boolean haveQuorumInReachOf(
-      Machine seat, List<Vote> newer, long acknowledgedMillis, LongPredicate needsSpareSeats) {
+      SimulatedMachine seat,
+      List<Vote> newer,
+      long acknowledgedMillis,
+      LongPredicate needsSpareSeats) {
     long lifeMillis = rules.lifeMillis() - slackMillis();
     for (Vote oldest : newer) {
       long from = oldest.request.postedMillis();
@@ -284,7 +289,7 @@ final class Reference implements Clients.Listener {
   }
 
   /** Whether a quorum needs accusations that stayed out of reach for a life, while the mesh ran. */
-  boolean needsUnreachedVerdicts(Prefix prefix, Machine finder, long foundMillis) {
+  boolean needsUnreachedVerdicts(Prefix prefix, SimulatedMachine finder, long foundMillis) {
     var rest = new HashMap<Integer, Double>();
     // A liar may have shown its vote to that node alone.
     boolean hasUnreached =

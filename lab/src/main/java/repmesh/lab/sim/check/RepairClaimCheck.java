@@ -9,7 +9,7 @@ import java.util.Map;
 import repmesh.core.custody.RepairStatus;
 import repmesh.core.roster.Directory;
 import repmesh.lab.sim.check.CustodyCheck.AcknowledgedPage;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.lab.sim.world.World;
 
 /**
@@ -34,7 +34,7 @@ final class RepairClaimCheck {
   private final World world;
   private final CustodyCheck custody;
   private final Reach reach;
-  private final Map<Machine, Claim> claims = new HashMap<>();
+  private final Map<SimulatedMachine, Claim> claims = new HashMap<>();
 
   RepairClaimCheck(World world, CustodyCheck custody, Reach reach) {
     this.world = world;
@@ -42,7 +42,7 @@ final class RepairClaimCheck {
     this.reach = reach;
   }
 
-  void check(Machine holder) {
+  void check(SimulatedMachine holder) {
     Directory directory = holder.core().directory();
     var occasion =
         List.of(
@@ -61,7 +61,7 @@ final class RepairClaimCheck {
     }
   }
 
-  private void checkMissing(Machine holder, Claim claim) {
+  private void checkMissing(SimulatedMachine holder, Claim claim) {
     claim.missing.removeIf(page -> keeps(holder, page));
     if (claim.missing.isEmpty()) {
       return;
@@ -83,7 +83,7 @@ final class RepairClaimCheck {
     }
   }
 
-  private static boolean keepsLogOf(Machine holder, Machine author) {
+  private static boolean keepsLogOf(SimulatedMachine holder, SimulatedMachine author) {
     Directory directory = holder.core().directory();
     int cell = directory.cells().cellOf(directory.get(holder.number()));
     return directory.find(author.number()) != null
@@ -94,8 +94,8 @@ final class RepairClaimCheck {
   /**
    * Nobody can know of a page while all honest nodes that have had it for a while are out of reach.
    */
-  private boolean isHidden(AcknowledgedPage page, Machine from) {
-    List<Machine> keepers =
+  private boolean isHidden(AcknowledgedPage page, SimulatedMachine from) {
+    List<SimulatedMachine> keepers =
         world.listedSeats().stream().filter(it -> it.isHonest() && keeps(it, page)).toList();
     long sinceMillis =
         Math.max(from.startedMillis(), world.nowMillis() - BlockCheck.PROMISED_MILLIS);
@@ -105,7 +105,7 @@ final class RepairClaimCheck {
             .noneMatch(it -> reach.hasBeenInReach(from, it));
   }
 
-  private static boolean keeps(Machine holder, AcknowledgedPage page) {
+  private static boolean keeps(SimulatedMachine holder, AcknowledgedPage page) {
     return holder.disk().keeps(page.author().number(), page.number());
   }
 }

@@ -9,7 +9,7 @@ import java.util.Map;
 import repmesh.core.roster.Roster;
 import repmesh.core.sync.Condition;
 import repmesh.lab.sim.check.RosterHistory.SeatsInForce;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.lab.sim.world.Watcher;
 import repmesh.lab.sim.world.World;
 
@@ -26,9 +26,9 @@ final class RosterCheck implements Watcher {
   private final Reach reach;
 
   /** The newest version that each node has held. */
-  private final Map<Machine, Long> heldVersions = new HashMap<>();
+  private final Map<SimulatedMachine, Long> heldVersions = new HashMap<>();
 
-  private final Map<Machine, Roster> lastInForce = new HashMap<>();
+  private final Map<SimulatedMachine, Roster> lastInForce = new HashMap<>();
   private SeatsInForce due;
   private long dueSinceMillis;
 
@@ -47,15 +47,15 @@ final class RosterCheck implements Watcher {
       due = rosters.newest();
       dueSinceMillis = world.nowMillis();
     }
-    List<Machine> machines = world.honestMembers();
-    if (machines.stream().allMatch(Machine::isUp)) {
+    List<SimulatedMachine> machines = world.honestMembers();
+    if (machines.stream().allMatch(SimulatedMachine::isUp)) {
       long least = machines.stream().mapToLong(RosterCheck::versionAt).min().orElse(0);
       spreadVersion = Math.max(spreadVersion, least);
     }
   }
 
   /** The other judges go by the roster that a running node says is in force. */
-  void check(Machine machine) {
+  void check(SimulatedMachine machine) {
     if (machine.core().condition() == Condition.SYNCING) {
       return;
     }
@@ -80,7 +80,7 @@ final class RosterCheck implements Watcher {
   }
 
   /** They are the seats of a signed roster, at some time that has come. */
-  private void checkSigned(Machine machine, Roster inForce) {
+  private void checkSigned(SimulatedMachine machine, Roster inForce) {
     SeatsInForce seats = rosters.at(machine);
     Roster signed = world.rosterOfVersion(inForce.version());
     long millis =
@@ -95,7 +95,7 @@ final class RosterCheck implements Watcher {
     }
   }
 
-  private void checkWasReady(Machine machine, long version) {
+  private void checkWasReady(SimulatedMachine machine, long version) {
     SeatsInForce seats = rosters.at(machine);
     long ready =
         seats.seats().stream()
@@ -110,12 +110,12 @@ final class RosterCheck implements Watcher {
   }
 
   @Override
-  public void holdsRoster(Machine machine, long version) {
+  public void holdsRoster(SimulatedMachine machine, long version) {
     heldVersions.merge(machine, version, Math::max);
   }
 
   @Override
-  public void conditionChanged(Machine machine, Condition condition) {
+  public void conditionChanged(SimulatedMachine machine, Condition condition) {
     if (condition == Condition.FRESH
         && machine.isHonest()
         && !world.isRetired(machine)
@@ -126,7 +126,7 @@ final class RosterCheck implements Watcher {
     }
   }
 
-  private static long versionAt(Machine machine) {
+  private static long versionAt(SimulatedMachine machine) {
     return machine.core().roster().roster().version();
   }
 }

@@ -10,7 +10,7 @@ import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 import repmesh.core.sync.Condition;
 import repmesh.lab.reference.Promises;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.lab.sim.world.World;
 
 /**
@@ -67,7 +67,7 @@ final class RosterHistory {
   void measure() {
     var rosters = new LinkedHashMap<Long, Roster>();
     rosters.put(world.roster().roster().version(), world.roster().roster());
-    for (Machine machine : world.honestMembers()) {
+    for (SimulatedMachine machine : world.honestMembers()) {
       if (machine.isRunning() && machine.core().condition() != Condition.SYNCING) {
         rosters.put(rosterOf(machine).version(), rosterOf(machine));
         noteInForce(machine);
@@ -77,7 +77,7 @@ final class RosterHistory {
   }
 
   /** May be called in the middle of a call to the node. */
-  void decidesNow(Machine machine) {
+  void decidesNow(SimulatedMachine machine) {
     record(rosterOf(machine));
     noteInForce(machine);
   }
@@ -90,7 +90,7 @@ final class RosterHistory {
    * A roster, or a seat's date, waits until W are ready. {@link RosterCheck} holds the node to both
    * ends of that wait.
    */
-  SeatsInForce at(Machine machine) {
+  SeatsInForce at(SimulatedMachine machine) {
     var seats = new BitSet();
     var retired = new BitSet();
     List<Reporter> rows = rosterOf(machine).rows();
@@ -132,11 +132,11 @@ final class RosterHistory {
         .forEach(millis -> note(SeatsInForce.of(roster, millis)));
   }
 
-  private static Roster rosterOf(Machine machine) {
+  private static Roster rosterOf(SimulatedMachine machine) {
     return machine.core().roster().roster();
   }
 
-  private void noteInForce(Machine machine) {
+  private void noteInForce(SimulatedMachine machine) {
     note(at(machine));
   }
 

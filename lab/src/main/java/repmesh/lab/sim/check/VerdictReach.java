@@ -7,9 +7,9 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import repmesh.core.custody.Outcome;
 import repmesh.lab.reference.Promises;
+import repmesh.lab.sim.client.ClientRequest;
 import repmesh.lab.sim.client.Clients;
-import repmesh.lab.sim.client.Request;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.lab.sim.world.World;
 
 /**
@@ -37,24 +37,24 @@ final class VerdictReach implements Clients.Listener {
    * @param informed the seats that have been held to it since, and when they last were
    */
   private record Stored(
-      List<Machine> seats,
-      List<Machine> reached,
+      List<SimulatedMachine> seats,
+      List<SimulatedMachine> reached,
       boolean onAnIsland,
-      Map<Machine, Long> informed) {}
+      Map<SimulatedMachine, Long> informed) {}
 
   /**
    * A request that only liars let its author store, from a side of a cut.
    *
    * @param side the honest seats there, which are no majority
    */
-  private record Bridged(List<Machine> side, long untilMillis) {}
+  private record Bridged(List<SimulatedMachine> side, long untilMillis) {}
 
   private final World world;
   private final RosterHistory rosters;
   private final Reach reach;
-  private final Map<Request, Stored> spreading = new HashMap<>();
-  private final Map<Request, Long> delayedUntilMillis = new HashMap<>();
-  private final Map<Request, Bridged> bridged = new HashMap<>();
+  private final Map<ClientRequest, Stored> spreading = new HashMap<>();
+  private final Map<ClientRequest, Long> delayedUntilMillis = new HashMap<>();
+  private final Map<ClientRequest, Bridged> bridged = new HashMap<>();
 
   VerdictReach(World world, RosterHistory rosters, Reach reach) {
     this.world = world;
@@ -62,11 +62,11 @@ final class VerdictReach implements Clients.Listener {
     this.reach = reach;
   }
 
-  long sinceMillis(Request request) {
+  long sinceMillis(ClientRequest request) {
     return delayedUntilMillis.getOrDefault(request, request.acknowledgedMillis());
   }
 
-  boolean wasBridged(Request request) {
+  boolean wasBridged(ClientRequest request) {
     return bridged.containsKey(request);
   }
 
@@ -74,7 +74,7 @@ final class VerdictReach implements Clients.Listener {
    * Whether liars could still keep it from the seat at that time, while the heartbeats that they
    * relayed let the mesh run on. A quorum that no honest seat has in reach holds back no watermark.
    */
-  boolean wasKeptFrom(Machine seat, Request request, long millis) {
+  boolean wasKeptFrom(SimulatedMachine seat, ClientRequest request, long millis) {
     Bridged cut = bridged.get(request);
     return cut != null
         && !cut.side.contains(seat)
@@ -87,12 +87,12 @@ final class VerdictReach implements Clients.Listener {
    * For a whole life no majority had it or its author in reach for as long as a block may take, and
    * the mesh has run on since without them.
    */
-  boolean stayedOutOfReach(Request request) {
+  boolean stayedOutOfReach(ClientRequest request) {
     return stayedOutOfReach(request.machine(), request.postedMillis(), sinceMillis(request));
   }
 
   /** The same for what a node has had since then, and a majority from {@code spreadMillis} on. */
-  boolean stayedOutOfReach(Machine holder, long sinceMillis, long spreadMillis) {
+  boolean stayedOutOfReach(SimulatedMachine holder, long sinceMillis, long spreadMillis) {
     long dueMillis = Math.min(reach.firstConnectedMillis(holder, sinceMillis), spreadMillis);
     return reach.firstRanMillis(sinceMillis + world.rules().lifeMillis()) - REDIAL_MILLIS
         < Math.min(dueMillis, world.nowMillis());
@@ -123,18 +123,18 @@ final class VerdictReach implements Clients.Listener {
   }
 
   @Override
-  public Clients.Answer reached(Request request) {
-    Machine author = request.machine();
+  public Clients.Answer reached(ClientRequest request) {
+    SimulatedMachine author = request.machine();
     return outcome -> {
       if (outcome instanceof Outcome.Acknowledged
           && request.acknowledgedMillis() == world.nowMillis()) {
-        List<Machine> seats = world.seats();
+        List<SimulatedMachine> seats = world.seats();
         boolean onAnIsland =
             (isOnAnIsland(author, seats)
                     && (world.witnessesOf(author).size() < seats.size()
                         || isWithMostOfItsOwnSeats(author)))
                 || isBridgedToAWideSide(author, seats);
-        List<Machine> reached =
+        List<SimulatedMachine> reached =
             seats.stream()
                 .filter(it -> it.isHonest() && it.isRunning() && world.network().joins(author, it))
                 .toList();
@@ -149,7 +149,7 @@ final class VerdictReach implements Clients.Listener {
   }
 
   void measure() {
-    List<Machine> seats = world.seats();
+    List<SimulatedMachine> seats = world.seats();
     long now = world.nowMillis();
     bridged.replaceAll((request, cut) ->
         cut.untilMillis == NOT_YET && 2 * sideOf(request.machine(), seats).size() > seats.size()
@@ -164,7 +164,7 @@ final class VerdictReach implements Clients.Listener {
       if (sinceMillis(request) < now - BlockCheck.PROMISED_MILLIS) {
         seats.stream()
             .filter(seat -> reach.connectedMillis(seat) >= BlockCheck.PROMISED_MILLIS)
-            .filter(Machine::keepsUp)
+            .filter(SimulatedMachine::keepsUp)
             .forEach(seat -> stored.informed.put(seat, now));
       }
     });
@@ -176,7 +176,7 @@ final class VerdictReach implements Clients.Listener {
                 && !hasBeenCutOffFromSome(request, seats));
   }
 
-  private boolean isOutOfReach(Request request, Stored stored, List<Machine> seats) {
+  private boolean isOutOfReach(ClientRequest request, Stored stored, List<SimulatedMachine> seats) {
     // A cut that gives way to another in the same instant has let nothing through.
     if (stored.onAnIsland
         && sinceMillis(request) >= world.nowMillis()
@@ -184,7 +184,7 @@ final class VerdictReach implements Clients.Listener {
             || isBridgedToAWideSide(request.machine(), seats))) {
       return true;
     }
-    Stream<Machine> holders =
+    Stream<SimulatedMachine> holders =
         Stream.concat(
             stored.reached.stream()
                 .filter(it -> it.disk().lostMillis() < request.acknowledgedMillis()),
@@ -196,7 +196,7 @@ final class VerdictReach implements Clients.Listener {
         && holders.noneMatch(it -> it.isRunning() && !isOnAnIsland(it, seats));
   }
 
-  private boolean hasBeenCutOffFromSome(Request request, List<Machine> seats) {
+  private boolean hasBeenCutOffFromSome(ClientRequest request, List<SimulatedMachine> seats) {
     Stored stored = Objects.requireNonNull(spreading.get(request));
     return seats.stream()
         .filter(it -> !stored.reached.contains(it) && !stored.informed.containsKey(it))
@@ -204,31 +204,32 @@ final class VerdictReach implements Clients.Listener {
   }
 
   /** For an author on an island of the newest roster, so it has yet to learn of that one. */
-  private boolean isWithMostOfItsOwnSeats(Machine author) {
-    List<Machine> own = rosters.at(author).seats().stream().mapToObj(world::machine).toList();
+  private boolean isWithMostOfItsOwnSeats(SimulatedMachine author) {
+    List<SimulatedMachine> own =
+        rosters.at(author).seats().stream().mapToObj(world::machine).toList();
     return !isOnAnIsland(author, own) || own.size() > author.core().directory().cells().count();
   }
 
-  private boolean isBridged(Machine author, List<Machine> seats) {
+  private boolean isBridged(SimulatedMachine author, List<SimulatedMachine> seats) {
     return !isOnAnIsland(author, seats) && 2 * sideOf(author, seats).size() <= seats.size();
   }
 
-  private List<Machine> sideOf(Machine author, List<Machine> seats) {
+  private List<SimulatedMachine> sideOf(SimulatedMachine author, List<SimulatedMachine> seats) {
     return seats.stream().filter(it -> it.isHonest() && world.network().joins(author, it)).toList();
   }
 
-  private boolean isBridgedToAWideSide(Machine author, List<Machine> seats) {
+  private boolean isBridgedToAWideSide(SimulatedMachine author, List<SimulatedMachine> seats) {
     int wide = seats.size() + Promises.mostLiars(seats.size());
     return !isOnAnIsland(author, seats)
         && seats.stream()
             .anyMatch(it -> !world.network().joins(author, it) && 2 * joined(it, seats) > wide);
   }
 
-  private boolean isOnAnIsland(Machine machine, List<Machine> seats) {
+  private boolean isOnAnIsland(SimulatedMachine machine, List<SimulatedMachine> seats) {
     return 2 * joined(machine, seats) <= seats.size();
   }
 
-  private long joined(Machine machine, List<Machine> seats) {
+  private long joined(SimulatedMachine machine, List<SimulatedMachine> seats) {
     return seats.stream().filter(seat -> world.network().joins(machine, seat)).count();
   }
 }

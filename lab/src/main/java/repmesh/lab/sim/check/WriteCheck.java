@@ -3,9 +3,9 @@ package repmesh.lab.sim.check;
 import static repmesh.lab.sim.check.Invariant.A_STEADY_MAJORITY_ACKNOWLEDGES;
 
 import repmesh.core.custody.Outcome;
+import repmesh.lab.sim.client.ClientRequest;
 import repmesh.lab.sim.client.Clients;
-import repmesh.lab.sim.client.Request;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.lab.sim.world.World;
 
 /** Only acknowledged verdicts are due, so a mesh that acknowledged nothing would owe no block. */
@@ -26,8 +26,8 @@ final class WriteCheck implements Clients.Listener {
   }
 
   @Override
-  public Clients.Answer reached(Request request) {
-    Machine machine = request.machine();
+  public Clients.Answer reached(ClientRequest request) {
+    SimulatedMachine machine = request.machine();
     long triedMillis = world.nowMillis();
     boolean isWritable = machine.core().status().writable();
     return outcome -> {
@@ -44,8 +44,8 @@ final class WriteCheck implements Clients.Listener {
   }
 
   /** Signing is publishing, so the outcome is unknown if the node turned stale after that. */
-  private void demandSigned(Request confirmation) {
-    Machine machine = confirmation.machine();
+  private void demandSigned(ClientRequest confirmation) {
+    SimulatedMachine machine = confirmation.machine();
     long lastPage = machine.lastSignedPage();
     world
         .timeline()

@@ -8,7 +8,7 @@ import repmesh.core.log.Category;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.lab.sim.world.World;
 
 /**
@@ -22,10 +22,10 @@ public final class Clients {
 
   /** Hears of each try as it reaches its node, and of each answer. */
   public interface Listener {
-    default void posted(Request request) {}
+    default void posted(ClientRequest request) {}
 
     /** Returns what is to be done with the answer to this try. */
-    default Answer reached(Request request) {
+    default Answer reached(ClientRequest request) {
       return _ -> {};
     }
   }
@@ -37,7 +37,7 @@ public final class Clients {
 
   private final World world;
   private final RandomGenerator random;
-  private final List<Request> requests = new ArrayList<>();
+  private final List<ClientRequest> requests = new ArrayList<>();
   private final List<Listener> listeners = new ArrayList<>();
   private boolean retries = true;
 
@@ -50,7 +50,7 @@ public final class Clients {
     listeners.add(listener);
   }
 
-  public List<Request> requests() {
+  public List<ClientRequest> requests() {
     return requests;
   }
 
@@ -59,7 +59,7 @@ public final class Clients {
   }
 
   /** Posts verdicts, or confirmations, but not both. */
-  public Request post(Machine machine, List<Entry> entries) {
+  public ClientRequest post(SimulatedMachine machine, List<Entry> entries) {
     Prefix marker = Prefix.v4(MARKERS + requests.size(), 32);
     var marked = new ArrayList<>(entries);
     marked.addFirst(
@@ -67,14 +67,14 @@ public final class Clients {
             ? new Entry(Kind.ATTACK, marker, Category.OTHER, 1)
             : Entry.confirmation(marker, true));
     String key = random.nextInt(5) == 0 ? null : "key-" + requests.size();
-    var request = new Request(machine, marked, key, world.nowMillis());
+    var request = new ClientRequest(machine, marked, key, world.nowMillis());
     requests.add(request);
     listeners.forEach(listener -> listener.posted(request));
     attempt(request, key == null ? 1 : TRIES);
     return request;
   }
 
-  private void attempt(Request request, int triesLeft) {
+  private void attempt(ClientRequest request, int triesLeft) {
     if (!request.machine().isHonest()) {
       return;
     }
@@ -104,7 +104,7 @@ public final class Clients {
     }
   }
 
-  private void answered(Request request, Outcome outcome) {
+  private void answered(ClientRequest request, Outcome outcome) {
     world.note(request + ": " + outcome);
     switch (outcome) {
       case Outcome.Acknowledged answer -> request.acknowledged(answer, world.nowMillis());

@@ -9,7 +9,7 @@ import repmesh.core.log.Category;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.lab.sim.world.World;
 
 /** What honest sensors see: each story is about a prefix of its own. */
@@ -52,24 +52,24 @@ public final class Stories {
   }
 
   /** Has each of the sensors accuse a new prefix with certainty, now. */
-  public Prefix attack(List<Machine> sensors) {
+  public Prefix attack(List<SimulatedMachine> sensors) {
     Prefix prefix = newPrefix();
     attack(sensors, prefix);
     return prefix;
   }
 
-  public void attack(List<Machine> sensors, Prefix prefix) {
+  public void attack(List<SimulatedMachine> sensors, Prefix prefix) {
     sensors.forEach(sensor -> post(sensor, Kind.ATTACK, prefix, Entry.CERTAIN));
   }
 
-  public void clear(List<Machine> sensors, Prefix prefix) {
+  public void clear(List<SimulatedMachine> sensors, Prefix prefix) {
     sensors.forEach(sensor -> post(sensor, Kind.CLEAR, prefix, Entry.CERTAIN));
   }
 
   /** The sensors accuse an innocent prefix, and then all others confirm that it is benign. */
-  public void blunder(List<Machine> sensors) {
+  public void blunder(List<SimulatedMachine> sensors) {
     Prefix prefix = attack(sensors);
-    for (Machine other : world.honestMembers()) {
+    for (SimulatedMachine other : world.honestMembers()) {
       if (!sensors.contains(other)) {
         within(3_000, 2_000, () -> post(other, Kind.CONFIRM_BENIGN, prefix, Entry.CERTAIN));
       }
@@ -86,13 +86,13 @@ public final class Stories {
     List<Entry> accusations =
         spoofed.stream().map(it -> new Entry(Kind.ATTACK, it, Category.SCAN, confidence)).toList();
     List<Entry> corrections = spoofed.stream().map(it -> Entry.confirmation(it, false)).toList();
-    List<Machine> sensors = shuffledSensors();
+    List<SimulatedMachine> sensors = shuffledSensors();
     int spared = random.nextInt(sensors.size() / 3 + 1);
     int analysts = random.nextBoolean() ? 1 : random.nextInt(sensors.size()) + 1;
-    for (Machine sensor : sensors.subList(spared, sensors.size())) {
+    for (SimulatedMachine sensor : sensors.subList(spared, sensors.size())) {
       within(0, 1_000, () -> clients.post(sensor, accusations));
     }
-    for (Machine analyst : sensors.subList(0, analysts)) {
+    for (SimulatedMachine analyst : sensors.subList(0, analysts)) {
       within(3_000, 2_000, () -> clients.post(analyst, corrections));
     }
     world.note(
@@ -128,11 +128,11 @@ public final class Stories {
   /** Its first verdicts may stay untold for long, and their reporters be gone when they matter. */
   private void slowAttack() {
     Prefix prefix = newPrefix();
-    List<Machine> sensors = shuffledSensors();
+    List<SimulatedMachine> sensors = shuffledSensors();
     int seats = world.seats().size();
     int count = Math.ceilDiv(21 * seats, 100) + random.nextInt(seats / 4 + 1);
     int spreadMillis = random.nextInt(5_000, 25_000);
-    for (Machine sensor : sensors.subList(0, Math.min(count, sensors.size()))) {
+    for (SimulatedMachine sensor : sensors.subList(0, Math.min(count, sensors.size()))) {
       within(0, spreadMillis, () -> post(sensor, Kind.ATTACK, prefix, Entry.CERTAIN));
     }
   }
@@ -149,7 +149,7 @@ public final class Stories {
 
   /** The deciding verdict comes just as nodes learn that one of the accusers has blundered. */
   private void edgeAsAWeightFalls() {
-    List<Machine> sensors = shuffledSensors();
+    List<SimulatedMachine> sensors = shuffledSensors();
     for (int count = random.nextInt(1, 4); count > 0; count--) {
       blunder(sensors.subList(0, 1));
     }
@@ -160,7 +160,7 @@ public final class Stories {
   private void nearMissToldTwice() {
     Prefix prefix = newPrefix();
     int left = (int) (0.15 * world.seats().size() * Entry.CERTAIN);
-    for (Machine sensor : shuffledSensors()) {
+    for (SimulatedMachine sensor : shuffledSensors()) {
       int confidence = Math.min(left, Entry.CERTAIN);
       left -= confidence;
       for (int lower = 0; lower < 3 && confidence > 20; lower++) {
@@ -198,7 +198,7 @@ public final class Stories {
   }
 
   /** Has the first of the sensors post, now, until their confidences add up to so much. */
-  public void tellNow(List<Machine> sensors, Kind kind, Prefix prefix, int confidence) {
+  public void tellNow(List<SimulatedMachine> sensors, Kind kind, Prefix prefix, int confidence) {
     int left = confidence;
     for (int i = 0; i < sensors.size() && left > 0; i++, left -= Entry.CERTAIN) {
       clients.post(
@@ -214,10 +214,10 @@ public final class Stories {
 
   /** Has sensors post until their confidence adds up to a share of the seats. */
   private void tell(
-      List<Machine> sensors, Kind kind, Prefix prefix, double share, int delayMillis) {
+      List<SimulatedMachine> sensors, Kind kind, Prefix prefix, double share, int delayMillis) {
     int left = (int) (share * world.seats().size() * Entry.CERTAIN);
     int spreadMillis = random.nextInt(1, 5_000);
-    for (Machine sensor : sensors) {
+    for (SimulatedMachine sensor : sensors) {
       int drawn = kind.isVerdict() ? random.nextInt(40, Entry.CERTAIN + 1) : Entry.CERTAIN;
       int confidence = Math.min(left, drawn);
       left -= confidence;
@@ -239,16 +239,16 @@ public final class Stories {
             });
   }
 
-  private void post(Machine sensor, Kind kind, Prefix prefix, int confidence) {
+  private void post(SimulatedMachine sensor, Kind kind, Prefix prefix, int confidence) {
     Entry entry =
         kind.isVerdict()
             ? new Entry(kind, prefix, Category.SCAN, confidence)
             : Entry.confirmation(prefix, kind == Kind.CONFIRM_ATTACK);
-    Request request = clients.post(sensor, List.of(entry));
+    ClientRequest request = clients.post(sensor, List.of(entry));
     world.note(request + " says " + kind + " " + prefix + " " + confidence);
   }
 
-  private List<Machine> shuffledSensors() {
+  private List<SimulatedMachine> shuffledSensors() {
     var sensors = new ArrayList<>(world.honestMembers());
     Collections.shuffle(sensors, random);
     return sensors;

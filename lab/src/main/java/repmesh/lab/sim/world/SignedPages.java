@@ -24,7 +24,7 @@ final class SignedPages implements Signer {
   private static final String HEARTBEAT = "repmesh/2/" + Signatures.Use.HEARTBEAT;
 
   private final World world;
-  private final Machine machine;
+  private final SimulatedMachine machine;
   private final Signer key;
 
   /** For each head that was signed and has not got out, whether the node was fresh at first. */
@@ -33,7 +33,7 @@ final class SignedPages implements Signer {
   private final Map<Head, PageHeader> seen = new LinkedHashMap<>();
   private long highest;
 
-  SignedPages(World world, Machine machine, Signer key) {
+  SignedPages(World world, SimulatedMachine machine, Signer key) {
     this.world = world;
     this.machine = machine;
     this.key = key;

@@ -36,7 +36,7 @@ public final class SimulatedDisk implements Disk, SegmentLog {
   private record Waiter(long writes, Runnable done) {}
 
   private final World world;
-  private final Machine machine;
+  private final SimulatedMachine machine;
   private final RandomGenerator random;
   private final Layer cache = new Layer(new SimulatedShelf(this::putInVault), new TreeMap<>());
   private final Layer medium = blankLayer();
@@ -48,7 +48,7 @@ public final class SimulatedDisk implements Disk, SegmentLog {
   private boolean full;
   private @Nullable String failure;
 
-  SimulatedDisk(World world, Machine machine, RandomGenerator random) {
+  SimulatedDisk(World world, SimulatedMachine machine, RandomGenerator random) {
     this.world = world;
     this.machine = machine;
     this.random = random;

@@ -12,7 +12,7 @@ public final class SimulatedKeyFolder {
   private final SimulatedSideRecord bootMarker;
   private final KeyFolder folder;
 
-  SimulatedKeyFolder(World world, Machine machine, RandomGenerator random) {
+  SimulatedKeyFolder(World world, SimulatedMachine machine, RandomGenerator random) {
     Supplier<SimulatedSideRecord> missing =
         () -> {
           records.add(new SimulatedSideRecord(world, machine, random));

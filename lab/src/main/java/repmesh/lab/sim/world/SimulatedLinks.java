@@ -65,7 +65,7 @@ final class SimulatedLinks implements PeerLinks {
   }
 
   private final World world;
-  private final Machine machine;
+  private final SimulatedMachine machine;
   private final Int2ObjectMap<End> ends = new Int2ObjectLinkedOpenHashMap<>();
 
   /** What waits for each dial that is under way. */
@@ -74,7 +74,7 @@ final class SimulatedLinks implements PeerLinks {
   private @Nullable Directory directory;
   private long deafUntilMillis;
 
-  SimulatedLinks(World world, Machine machine) {
+  SimulatedLinks(World world, SimulatedMachine machine) {
     this.world = world;
     this.machine = machine;
   }
@@ -133,11 +133,12 @@ final class SimulatedLinks implements PeerLinks {
   void keepAlive() {
     for (End end : new ArrayList<>(ends.values())) {
       end.deliver();
-      Machine peer = end.far.machine;
+      SimulatedMachine peer = end.far.machine;
       if (end.other.open && peer.isRunning() && world.network().carries(peer, machine)) {
         end.heardMillis = world.nowMillis();
       }
-      if (world.nowMillis() - end.heardMillis >= Network.SILENCE_MILLIS || !admits(peer.number())) {
+      if (world.nowMillis() - end.heardMillis >= SimulatedNetwork.SILENCE_MILLIS
+          || !admits(peer.number())) {
         close(end);
       }
     }
@@ -177,7 +178,7 @@ final class SimulatedLinks implements PeerLinks {
     ends.clear();
   }
 
-  private void dial(Machine peer) {
+  private void dial(SimulatedMachine peer) {
     machine.after(
         (long) HANDSHAKE_TRIPS * world.network().delayMillis(machine, peer),
         () -> {

@@ -11,13 +11,13 @@ public final class SimulatedSideRecord implements SideRecord {
   private record Write(byte[] value, Runnable whenDurable) {}
 
   private final World world;
-  private final Machine machine;
+  private final SimulatedMachine machine;
   private final RandomGenerator random;
   private final Deque<Write> unsynced = new ArrayDeque<>();
   private byte @Nullable [] durable = new byte[0];
   private boolean isFull;
 
-  SimulatedSideRecord(World world, Machine machine, RandomGenerator random) {
+  SimulatedSideRecord(World world, SimulatedMachine machine, RandomGenerator random) {
     this.world = world;
     this.machine = machine;
     this.random = random;

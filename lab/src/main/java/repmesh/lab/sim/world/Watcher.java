@@ -2,28 +2,28 @@ package repmesh.lab.sim.world;
 
 import repmesh.core.log.Prefix;
 import repmesh.core.sync.Condition;
-import repmesh.lab.hostile.Claim;
+import repmesh.lab.adversary.Lie;
 
 /** Sees what happens in a world, as it happens. It must not call a node back. */
 public interface Watcher {
 
   /** An encoded page became durable in the machine's vault. */
-  default void stored(Machine holder, int reporter, long number, byte[] page) {}
+  default void stored(SimulatedMachine holder, int reporter, long number, byte[] page) {}
 
-  default void claimed(Machine liar, Claim claim) {}
+  default void claimed(SimulatedMachine liar, Lie claim) {}
 
-  default void blocked(Machine machine, Prefix prefix) {}
+  default void blocked(SimulatedMachine machine, Prefix prefix) {}
 
-  default void unblocked(Machine machine, Prefix prefix) {}
+  default void unblocked(SimulatedMachine machine, Prefix prefix) {}
 
-  default void conditionChanged(Machine machine, Condition condition) {}
+  default void conditionChanged(SimulatedMachine machine, Condition condition) {}
 
   /** The key signed a page , and whether its node said fresh as it signed. */
-  default void signed(Machine author, PagePlace page, boolean wasFresh) {}
+  default void signed(SimulatedMachine author, PagePlace page, boolean wasFresh) {}
 
   /** The node has started with that version of the roster, or has just taken it. */
-  default void holdsRoster(Machine machine, long version) {}
+  default void holdsRoster(SimulatedMachine machine, long version) {}
 
   /** The prefix's state has become local. */
-  default void blockedLocally(Machine machine, Prefix prefix) {}
+  default void blockedLocally(SimulatedMachine machine, Prefix prefix) {}
 }

@@ -37,7 +37,7 @@ public final class World {
   private static final int INVITATION_MILLIS = 5_000;
 
   private final Timeline timeline = new Timeline();
-  private final Map<Integer, Machine> machines = new LinkedHashMap<>();
+  private final Map<Integer, SimulatedMachine> machines = new LinkedHashMap<>();
   private final List<Watcher> watchers = new ArrayList<>();
   private final Map<ByteBuffer, byte[]> pages = new HashMap<>();
   private final BitSet captured = new BitSet();
@@ -45,22 +45,23 @@ public final class World {
   private final Rules rules;
   private @Nullable Adversary adversary;
   private final Physics physics;
-  private final Trace trace;
+  private final EventLog trace;
   private final SplittableRandom random;
   private final Keys keys;
-  private final Network network;
+  private final SimulatedNetwork network;
   private final Signer enrolment;
   private SignedRoster roster;
 
   /** Makes one founding seat for each of {@code sites}. None is started. */
   public World(
-      List<Integer> sites, Rules rules, Physics physics, SplittableRandom random, Trace trace) {
+      List<Integer> sites, Rules rules, Physics physics, SplittableRandom random, EventLog trace) {
     this.rules = rules;
     this.physics = physics;
     this.random = random;
     this.trace = trace;
     keys = new Keys(random.split());
-    network = new Network(sites.stream().reduce(0, Math::max) + 1, physics, random.split());
+    network =
+        new SimulatedNetwork(sites.stream().reduce(0, Math::max) + 1, physics, random.split());
     enrolment = keys.create((_, _) -> {});
     var charter = new Charter("simulated", List.of(enrolment.key()), 1);
     List<Signer> signers = sites.stream().map(_ -> keys.create(this::signed)).toList();
@@ -90,7 +91,7 @@ public final class World {
     return timeline.nowMillis();
   }
 
-  public Network network() {
+  public SimulatedNetwork network() {
     return network;
   }
 
@@ -107,41 +108,41 @@ public final class World {
     return earlierRosters.getOrDefault(version, roster.roster());
   }
 
-  public Machine machine(int number) {
+  public SimulatedMachine machine(int number) {
     return Objects.requireNonNull(machines.get(number));
   }
 
   /** Seats and guests, except those that have been retired. */
-  public List<Machine> members() {
+  public List<SimulatedMachine> members() {
     return machines.values().stream().filter(machine -> !isRetired(machine)).toList();
   }
 
-  public List<Machine> honestMembers() {
-    return members().stream().filter(Machine::isHonest).toList();
+  public List<SimulatedMachine> honestMembers() {
+    return members().stream().filter(SimulatedMachine::isHonest).toList();
   }
 
   /** The seats that count now, by the newest roster. */
-  public List<Machine> seats() {
+  public List<SimulatedMachine> seats() {
     return listedSeats().stream().filter(seat -> countsFromMillis(seat) <= nowMillis()).toList();
   }
 
   /** Those too that do not count yet. */
-  public List<Machine> listedSeats() {
+  public List<SimulatedMachine> listedSeats() {
     return members().stream().filter(machine -> !machine.isGuest()).toList();
   }
 
   /** The machine of every row of the roster, retired or not. */
-  public List<Machine> everSeated() {
+  public List<SimulatedMachine> everSeated() {
     return machines.values().stream().filter(machine -> !machine.isGuest()).toList();
   }
 
   /** On the timeline, so before its start for a founder. */
-  public long countsFromMillis(Machine seat) {
+  public long countsFromMillis(SimulatedMachine seat) {
     return roster.roster().rows().get(seat.number()).countsFromMillis() - EPOCH_MILLIS;
   }
 
   /** The number of the seat's first key, which outlives a change of key. */
-  public int seatOf(Machine seat) {
+  public int seatOf(SimulatedMachine seat) {
     return roster.roster().rows().get(seat.number()).seat();
   }
 
@@ -157,7 +158,7 @@ public final class World {
   }
 
   /** One for each cell, by the newest roster. */
-  public List<Machine> witnessesOf(Machine author) {
+  public List<SimulatedMachine> witnessesOf(SimulatedMachine author) {
     Cells cells = cells();
     return IntStream.range(0, cells.count())
         .mapToObj(cell -> machine(cells.witness(cell, author.number())))
@@ -165,7 +166,7 @@ public final class World {
   }
 
   /** With the seat itself. */
-  public List<Machine> cellmatesOf(Machine seat) {
+  public List<SimulatedMachine> cellmatesOf(SimulatedMachine seat) {
     var directory = new Directory(roster.roster().at(wallMillis()));
     Cells cells = directory.cells();
     return cells
@@ -180,12 +181,12 @@ public final class World {
     return machines.containsKey(reporter) && machine(reporter).isHonest();
   }
 
-  public boolean isRetired(Machine machine) {
+  public boolean isRetired(SimulatedMachine machine) {
     return roster.roster().rows().get(sponsorOf(machine).number()).retired();
   }
 
   /** A seat answers for itself. */
-  public Machine sponsorOf(Machine machine) {
+  public SimulatedMachine sponsorOf(SimulatedMachine machine) {
     return machine.isGuest()
         ? machine((machine.number() - Reporter.FIRST_GUEST) / Reporter.GUESTS_PER_SEAT)
         : machine;
@@ -202,17 +203,17 @@ public final class World {
   }
 
   /** Signs a roster with one more seat, and returns that seat's machine. */
-  public Machine addSeat(int site) {
+  public SimulatedMachine addSeat(int site) {
     return addSeat(site, 0);
   }
 
   /** The same, for a seat that waits so long before it counts. */
-  public Machine addSeat(int site, long countsAfterMillis) {
+  public SimulatedMachine addSeat(int site, long countsAfterMillis) {
     return addSeats(List.of(site), nowMillis() + countsAfterMillis).getFirst();
   }
 
   /** Signs one roster with a new seat at each of the sites, and returns their machines. */
-  public List<Machine> addSeats(List<Integer> sites, long countFromMillis) {
+  public List<SimulatedMachine> addSeats(List<Integer> sites, long countFromMillis) {
     List<Signer> signers = sites.stream().map(_ -> keys.create(this::signed)).toList();
     Roster next = roster.roster();
     int first = next.rows().size();
@@ -227,25 +228,25 @@ public final class World {
   }
 
   /** Signs a roster in which the seat has a new key, and returns the machine that holds it. */
-  public Machine rotateKey(Machine seat) {
+  public SimulatedMachine rotateKey(SimulatedMachine seat) {
     Signer signer = keys.create(this::signed);
     int number = roster.roster().rows().size();
     sign(roster.roster().rotate(nameOf(seat), signer.key()));
     return build(number, seat.site(), signer, null);
   }
 
-  public void retire(Machine seat) {
+  public void retire(SimulatedMachine seat) {
     sign(roster.roster().retire(nameOf(seat)));
   }
 
   /** Signs a roster in which the seat counts from that time on the wall. */
-  public void schedule(Machine seat, long wallMillis) {
+  public void schedule(SimulatedMachine seat, long wallMillis) {
     Roster last = roster.roster();
     sign(last.schedule(List.of(last.seatNamed(nameOf(seat))), wallMillis));
   }
 
   /** Has a running seat sponsor a guest, and returns the guest's machine. */
-  public Machine addGuest(Machine sponsor) {
+  public SimulatedMachine addGuest(SimulatedMachine sponsor) {
     Signer signer = keys.create(this::signed);
     var answer = new AtomicReference<Invitation>();
     sponsor.ask(node -> node.invite(signer.key(), GUEST_NAME, answer::set));
@@ -255,7 +256,7 @@ public final class World {
   }
 
   /** Signs a roster that seats the guest's key, and returns a blank machine with that key. */
-  public Machine seat(Machine guest) {
+  public SimulatedMachine seat(SimulatedMachine guest) {
     int number = roster.roster().rows().size();
     sign(roster.roster().add(applicant(guest.signer(), number, guest.site()), wallMillis()));
     return build(number, guest.site(), guest.signer(), null);
@@ -265,7 +266,7 @@ public final class World {
     return EPOCH_MILLIS + nowMillis();
   }
 
-  void captured(Machine seat) {
+  void captured(SimulatedMachine seat) {
     captured.set(seatOf(seat));
   }
 
@@ -286,7 +287,7 @@ public final class World {
     return pages.computeIfAbsent(ByteBuffer.wrap(page), _ -> page);
   }
 
-  void delivered(Machine from, Machine to, byte[] frame) {
+  void delivered(SimulatedMachine from, SimulatedMachine to, byte[] frame) {
     timeline.record(31L * (31L * from.number() + to.number()) + Arrays.hashCode(frame));
     if (trace.withMessages()) {
       print(from.number() + " > " + to.number() + " " + FrameText.of(frame));
@@ -294,7 +295,7 @@ public final class World {
   }
 
   private void print(String line) {
-    if (!trace.equals(Trace.NONE)) {
+    if (!trace.equals(EventLog.NONE)) {
       trace.lines().accept("%8.3f %s".formatted(nowMillis() / 1000.0, line));
     }
   }
@@ -308,13 +309,14 @@ public final class World {
     roster = SignedRoster.unsigned(next).signedBy(enrolment);
   }
 
-  private String nameOf(Machine seat) {
+  private String nameOf(SimulatedMachine seat) {
     return roster.roster().rows().get(seat.number()).name();
   }
 
-  private Machine build(int number, int site, Signer signer, @Nullable Invitation invitation) {
-    var config = new Machine.Config(number, site, signer, roster, invitation);
-    var machine = new Machine(this, config, random.split());
+  private SimulatedMachine build(
+      int number, int site, Signer signer, @Nullable Invitation invitation) {
+    var config = new SimulatedMachine.Config(number, site, signer, roster, invitation);
+    var machine = new SimulatedMachine(this, config, random.split());
     machines.put(number, machine);
     return machine;
   }

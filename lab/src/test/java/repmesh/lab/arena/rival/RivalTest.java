@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.within;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import repmesh.core.log.Kind;
+import repmesh.lab.arena.play.HeardPage;
 import repmesh.lab.arena.play.Prefixes;
-import repmesh.lab.arena.play.Told;
 
 /** Each rival against a case that was worked out by hand. */
 class RivalTest {
@@ -44,6 +44,8 @@ class RivalTest {
   private void rate(int confirmer, int seat, Kind outcome, int count) {
     var accused = prefixes.take(count);
     ratings.rate(
-        List.of(Told.of(seat, 0, Kind.ATTACK, accused), Told.of(confirmer, 0, outcome, accused)));
+        List.of(
+            HeardPage.of(seat, 0, Kind.ATTACK, accused),
+            HeardPage.of(confirmer, 0, outcome, accused)));
   }
 }

@@ -25,7 +25,7 @@ import repmesh.core.log.Prefix;
 import repmesh.lab.bench.recording.Problems;
 import repmesh.lab.bench.recording.Recording.Fate;
 import repmesh.lab.bench.recording.Recording.Setback;
-import repmesh.lab.bench.recording.Terms;
+import repmesh.lab.bench.recording.RunTerms;
 import repmesh.lab.cluster.Member;
 import repmesh.lab.traffic.Event;
 import repmesh.lab.traffic.Label;
@@ -64,7 +64,7 @@ class PosterTest {
   private final EventLoopGroup loops =
       new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
   private final Problems problems = new Problems();
-  private final Terms terms = new Terms(true, 0, 1_000, 0.21, 600_000, 3_600_000, _ -> true);
+  private final RunTerms terms = new RunTerms(true, 0, 1_000, 0.21, 600_000, 3_600_000, _ -> true);
   private final Load load = new Load(List.of(SENSOR), loops, new RunClock(), terms, problems);
   private final ServerSocket server = new ServerSocket(0, 5, InetAddress.getLoopbackAddress());
 

@@ -15,14 +15,14 @@ import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.lab.scenario.Colluders;
 import repmesh.lab.scenario.ScriptedMesh;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 
 /** Five of eight seats make a block. The other three come back while most of those are down. */
 class AbsentHoldersTest {
   private static final Prefix ATTACKER = Prefix.parse("192.0.2.0/24");
 
   private final ScriptedMesh mesh = ScriptedMesh.started(8);
-  private final List<Machine> away = mesh.seats(0, 3);
+  private final List<SimulatedMachine> away = mesh.seats(0, 3);
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -34,10 +34,10 @@ class AbsentHoldersTest {
       mesh.publishRosterAt(mesh.seat(3));
       mesh.pass(8_000);
     }
-    mesh.seats(3, 8).forEach(Machine::kill);
+    mesh.seats(3, 8).forEach(SimulatedMachine::kill);
 
-    mesh.seats(5, 7).forEach(Machine::start);
-    away.forEach(Machine::start);
+    mesh.seats(5, 7).forEach(SimulatedMachine::start);
+    away.forEach(SimulatedMachine::start);
     if (!isPublishedFirst) {
       mesh.publishRosterAt(mesh.seat(5));
     }
@@ -55,10 +55,10 @@ class AbsentHoldersTest {
     }
     blockWithoutThree();
     mesh.catchLying(mesh.seats(7, 8), mesh.seats(3, 7));
-    mesh.seats(3, 8).forEach(Machine::kill);
+    mesh.seats(3, 8).forEach(SimulatedMachine::kill);
 
-    mesh.seats(3, 5).forEach(Machine::start);
-    away.forEach(Machine::start);
+    mesh.seats(3, 5).forEach(SimulatedMachine::start);
+    away.forEach(SimulatedMachine::start);
     hideTheBlock(mesh.seat(3));
     mesh.pass(6_000);
     for (int next = 5; next < 8; next++) {
@@ -75,10 +75,10 @@ class AbsentHoldersTest {
     blockWithoutThree();
     mesh.catchLying(mesh.seats(7, 8), mesh.seats(3, 7));
     mesh.pass(PROMISED_MILLIS);
-    mesh.seats(5, 8).forEach(Machine::kill);
+    mesh.seats(5, 8).forEach(SimulatedMachine::kill);
 
     hideTheBlock(mesh.seat(3));
-    away.forEach(Machine::start);
+    away.forEach(SimulatedMachine::start);
     expectItKept(mesh.seats(4, 5), 60_000);
     mesh.start(mesh.seats(5, 8));
 
@@ -89,9 +89,9 @@ class AbsentHoldersTest {
   void aHolderThatTurnsOutToBeAloneRestoresTheBlock() {
     blockWithoutThree();
     mesh.catchLying(mesh.seats(7, 8), mesh.seats(3, 7));
-    mesh.seats(3, 8).forEach(Machine::kill);
-    mesh.seats(3, 5).forEach(Machine::start);
-    away.forEach(Machine::start);
+    mesh.seats(3, 8).forEach(SimulatedMachine::kill);
+    mesh.seats(3, 5).forEach(SimulatedMachine::start);
+    away.forEach(SimulatedMachine::start);
     hideTheBlock(mesh.seat(3));
     mesh.pass(Rules.DEFAULT.memoryMillis() + PROMISED_MILLIS);
     assertThat(ScriptedMesh.blocks(mesh.seat(4), ATTACKER)).isTrue();
@@ -110,10 +110,10 @@ class AbsentHoldersTest {
     blockAndLift();
     blockWithoutThree(ageMillis);
     mesh.world().retire(mesh.seat(7));
-    mesh.seats(3, 8).forEach(Machine::kill);
+    mesh.seats(3, 8).forEach(SimulatedMachine::kill);
 
-    mesh.seats(5, 7).forEach(Machine::start);
-    away.forEach(Machine::start);
+    mesh.seats(5, 7).forEach(SimulatedMachine::start);
+    away.forEach(SimulatedMachine::start);
     mesh.publishRosterAt(mesh.seat(5));
     mesh.pass(40_000);
     mesh.start(mesh.seats(3, 5));
@@ -127,10 +127,10 @@ class AbsentHoldersTest {
     blockAndLift();
     blockWithoutThree();
     mesh.world().retire(mesh.seat(7));
-    mesh.seats(3, 8).forEach(Machine::kill);
+    mesh.seats(3, 8).forEach(SimulatedMachine::kill);
     mesh.seats(3, 3 + wiped).forEach(it -> it.disk().damage(1));
 
-    mesh.seats(0, 7).forEach(Machine::start);
+    mesh.seats(0, 7).forEach(SimulatedMachine::start);
     mesh.publishRosterAt(mesh.seat(6));
     mesh.pass(40_000);
 
@@ -144,9 +144,9 @@ class AbsentHoldersTest {
     blockAndLift();
     blockWithoutThree();
     mesh.seats(6, 8).forEach(mesh.world()::retire);
-    mesh.seats(3, 8).forEach(Machine::kill);
+    mesh.seats(3, 8).forEach(SimulatedMachine::kill);
 
-    mesh.seats(0, 6).forEach(Machine::start);
+    mesh.seats(0, 6).forEach(SimulatedMachine::start);
     if (doesOneLie) {
       hideTheBlock(mesh.seat(3));
     }
@@ -169,7 +169,7 @@ class AbsentHoldersTest {
   }
 
   private void blockWithoutThree(long ageMillis) {
-    away.forEach(Machine::kill);
+    away.forEach(SimulatedMachine::kill);
     mesh.pass(5_000);
     post(mesh.seats(6, 8), Kind.ATTACK, ATTACKER, 100);
     mesh.pass(ageMillis);
@@ -177,11 +177,11 @@ class AbsentHoldersTest {
   }
 
   /** It says to each node that it holds just what that node does. */
-  private void hideTheBlock(Machine liar) {
+  private void hideTheBlock(SimulatedMachine liar) {
     Colluders.of(mesh, List.of(liar));
   }
 
-  private void expectItKept(List<Machine> holders, long millis) {
+  private void expectItKept(List<SimulatedMachine> holders, long millis) {
     for (long passed = 0; passed < millis; passed += 200) {
       mesh.pass(200);
       assertThat(freshWithout(away, ATTACKER)).isEmpty();
@@ -190,7 +190,7 @@ class AbsentHoldersTest {
     assertThat(blocking(holders, ATTACKER)).isEqualTo(holders);
   }
 
-  private void expectItEverywhere(List<Machine> seats) {
+  private void expectItEverywhere(List<SimulatedMachine> seats) {
     mesh.pass(2 * PROMISED_MILLIS);
     assertThat(blocking(seats, ATTACKER)).isEqualTo(seats);
     assertThat(seats).allMatch(ScriptedMesh::isFresh);

@@ -21,7 +21,7 @@ import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.StolenLog;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 
 /** Cases at the edge of what the promises can cover. */
 class DocumentedLimitsTest {
@@ -35,13 +35,13 @@ class DocumentedLimitsTest {
   @ValueSource(booleans = {true, false})
   void anUncertifiedBlockOutlastsAPowerLossIfItsVotesAreOnADisk(boolean wasSynced) {
     ScriptedMesh mesh = ScriptedMesh.of(16);
-    List<Machine> honest = mesh.seats(0, 15);
-    Machine first = honest.getFirst();
-    Machine liar = mesh.seat(15);
+    List<SimulatedMachine> honest = mesh.seats(0, 15);
+    SimulatedMachine first = honest.getFirst();
+    SimulatedMachine liar = mesh.seat(15);
     mesh.start(honest);
     post(mesh.seats(1, 4), Kind.ATTACK, PREFIX, 100);
     mesh.pass(3_000);
-    mesh.seats(1, 15).forEach(Machine::losePower);
+    mesh.seats(1, 15).forEach(SimulatedMachine::losePower);
     show(
         liar,
         List.of(first),
@@ -66,7 +66,7 @@ class DocumentedLimitsTest {
     post(mesh.seats(0, 2), Kind.ATTACK, PREFIX, 90);
     mesh.pass(40_000);
 
-    List<Machine> added =
+    List<SimulatedMachine> added =
         IntStream.range(0, 21).mapToObj(i -> mesh.world().addSeat(i % 4, 0)).toList();
     mesh.publishRosterAt(mesh.seat(0));
     mesh.start(added);
@@ -78,7 +78,7 @@ class DocumentedLimitsTest {
   @Test
   void aMajorityThatComesBackFromACrashOfAllWritesAgain() {
     ScriptedMesh mesh = ScriptedMesh.started(7);
-    mesh.seats(0, 7).forEach(Machine::kill);
+    mesh.seats(0, 7).forEach(SimulatedMachine::kill);
     mesh.start(mesh.seats(0, 5));
     mesh.pass(60_000);
 
@@ -105,7 +105,7 @@ class DocumentedLimitsTest {
     mesh.start(mesh.seats(0, 26));
     mesh.pass(20_000);
 
-    for (Machine sensor : mesh.seats(0, 3)) {
+    for (SimulatedMachine sensor : mesh.seats(0, 3)) {
       post(List.of(sensor), Kind.ATTACK, PREFIX, 100);
       mesh.pass(3_000);
     }
@@ -118,7 +118,7 @@ class DocumentedLimitsTest {
   @Test
   void aLiftWaitsAtABareMajorityAndComesWithinTenSecondsOfTheRest() {
     ScriptedMesh mesh = large();
-    List<Machine> left = mesh.seats(0, 14);
+    List<SimulatedMachine> left = mesh.seats(0, 14);
     mesh.start(mesh.seats(0, 26));
     mesh.pass(20_000);
     post(mesh.seats(0, 26), Kind.ATTACK, PREFIX, 70);
@@ -128,14 +128,14 @@ class DocumentedLimitsTest {
     mesh.await(() -> outcomes.size() == 6, 6_000);
     assertThat(outcomes).hasSize(6).allMatch(Outcome.Acknowledged.class::isInstance);
 
-    left.forEach(Machine::pause);
-    mesh.seats(14, 26).forEach(Machine::kill);
+    left.forEach(SimulatedMachine::pause);
+    mesh.seats(14, 26).forEach(SimulatedMachine::kill);
     mesh.pass(15_000);
-    left.forEach(Machine::resume);
+    left.forEach(SimulatedMachine::resume);
     mesh.pass(PROMISED_MILLIS);
 
     assertThat(blocking(left, PREFIX)).isEqualTo(left).allMatch(ScriptedMesh::isStale);
-    mesh.seats(14, 26).forEach(Machine::start);
+    mesh.seats(14, 26).forEach(SimulatedMachine::start);
     mesh.pass(PROMISED_MILLIS);
     assertThat(blocking(left, PREFIX)).isEmpty();
   }

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.lab.scenario.ScriptedMesh;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 
 class LongCutTest {
   private static final Prefix ATTACKER = Prefix.parse("203.0.113.0/24");
@@ -17,8 +17,8 @@ class LongCutTest {
   @Test
   void anIslandGetsTheBlocksWhoseNewsIsGoneThoughItsCutHealsInTwoSteps() {
     var mesh = ScriptedMesh.started(34);
-    List<Machine> island = mesh.seats(0, 14);
-    List<Machine> far = mesh.seats(20, 34);
+    List<SimulatedMachine> island = mesh.seats(0, 14);
+    List<SimulatedMachine> far = mesh.seats(20, 34);
     Runnable healIsland = mesh.cut(island);
     mesh.pass(5_000);
     ScriptedMesh.accuse(far, ATTACKER);

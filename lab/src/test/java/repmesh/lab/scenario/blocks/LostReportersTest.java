@@ -16,7 +16,7 @@ import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.lab.scenario.ScriptedMesh;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.mesh.explain.Exhibit;
 import repmesh.mesh.explain.Explanation;
 import repmesh.mesh.explain.Question;
@@ -38,16 +38,16 @@ class LostReportersTest {
   @EnumSource
   void acknowledgedVerdictsCountWhenTheirReportersAreLost(Loss loss) {
     ScriptedMesh mesh = start(Rules.DEFAULT);
-    List<Machine> lost = mesh.seats(0, LOST);
-    List<Machine> rest = mesh.seats(LOST, SEATS);
-    for (Machine sensor : lost.subList(0, 4)) {
+    List<SimulatedMachine> lost = mesh.seats(0, LOST);
+    List<SimulatedMachine> rest = mesh.seats(LOST, SEATS);
+    for (SimulatedMachine sensor : lost.subList(0, 4)) {
       accuse(mesh, sensor);
       mesh.pass(8_000);
     }
 
     switch (loss) {
-      case KILLED -> lost.forEach(Machine::kill);
-      case PAUSED -> lost.forEach(Machine::pause);
+      case KILLED -> lost.forEach(SimulatedMachine::kill);
+      case PAUSED -> lost.forEach(SimulatedMachine::pause);
       case CUT_OFF -> mesh.cut(lost);
       case UNABLE_TO_WRITE -> lost.forEach(it -> it.disk().setFull(true));
     }
@@ -65,17 +65,17 @@ class LostReportersTest {
   @Test
   void aQuorumThatIsPartlyOfTheDeadBlocksThoughNobodyCanWrite() {
     ScriptedMesh mesh = start(Rules.DEFAULT);
-    List<Machine> rest = mesh.seats(LOST, SEATS);
-    for (Machine sensor : mesh.seats(0, 4)) {
+    List<SimulatedMachine> rest = mesh.seats(LOST, SEATS);
+    for (SimulatedMachine sensor : mesh.seats(0, 4)) {
       accuse(mesh, sensor);
       mesh.pass(8_000);
     }
-    mesh.seats(0, LOST).forEach(Machine::kill);
+    mesh.seats(0, LOST).forEach(SimulatedMachine::kill);
 
     rest.subList(0, 4).forEach(sensor -> accuse(mesh, sensor));
     assertThat(rest).noneMatch(it -> ScriptedMesh.blocks(it, ATTACKER));
-    rest.forEach(Machine::losePower);
-    rest.forEach(Machine::start);
+    rest.forEach(SimulatedMachine::losePower);
+    rest.forEach(SimulatedMachine::start);
     mesh.pass(15_000);
 
     assertThat(rest).noneMatch(it -> it.core().status().writable());
@@ -85,13 +85,13 @@ class LostReportersTest {
   @Test
   void verdictsRenewAHoldThoughNobodyCanWrite() {
     ScriptedMesh mesh = start(new Rules(0.21, 60_000, 20_000));
-    List<Machine> rest = mesh.seats(LOST, SEATS);
+    List<SimulatedMachine> rest = mesh.seats(LOST, SEATS);
     mesh.seats(0, 12).forEach(sensor -> accuse(mesh, sensor));
     mesh.pass(20_000);
     mesh.seats(12, 24).forEach(sensor -> accuse(mesh, sensor));
-    mesh.seats(0, LOST).forEach(Machine::kill);
-    rest.forEach(Machine::losePower);
-    rest.forEach(Machine::start);
+    mesh.seats(0, LOST).forEach(SimulatedMachine::kill);
+    rest.forEach(SimulatedMachine::losePower);
+    rest.forEach(SimulatedMachine::start);
 
     mesh.pass(70_000);
 
@@ -104,17 +104,17 @@ class LostReportersTest {
   @ValueSource(ints = {0, 4_000})
   void afterARestartOfAllNoNodeIsFreshWithoutTheBlockOfAbsentAccusers(int starvedMillis) {
     ScriptedMesh mesh = start(Rules.DEFAULT);
-    for (Machine sensor : mesh.seats(0, 4)) {
+    for (SimulatedMachine sensor : mesh.seats(0, 4)) {
       accuse(mesh, sensor);
       mesh.pass(8_000);
     }
-    mesh.seats(0, 4).forEach(Machine::kill);
+    mesh.seats(0, 4).forEach(SimulatedMachine::kill);
     mesh.seats(4, 8).forEach(sensor -> accuse(mesh, sensor));
-    mesh.seats(4, SEATS).forEach(Machine::kill);
+    mesh.seats(4, SEATS).forEach(SimulatedMachine::kill);
     mesh.pass(12_000);
 
-    List<Machine> back = mesh.seats(8, SEATS);
-    back.forEach(Machine::start);
+    List<SimulatedMachine> back = mesh.seats(8, SEATS);
+    back.forEach(SimulatedMachine::start);
     starveAllButTheFirstToTally(mesh, back, starvedMillis);
 
     assertEachTurnsFreshWithTheBlock(mesh, back);
@@ -126,27 +126,30 @@ class LostReportersTest {
     mesh.seats(12, 24).forEach(sensor -> accuse(mesh, sensor));
     mesh.pass(40_000);
     mesh.seats(0, 8).forEach(sensor -> accuse(mesh, sensor));
-    mesh.seats(0, SEATS).forEach(Machine::kill);
+    mesh.seats(0, SEATS).forEach(SimulatedMachine::kill);
     mesh.pass(85_000);
 
-    List<Machine> back = mesh.seats(10, SEATS);
-    back.forEach(Machine::start);
+    List<SimulatedMachine> back = mesh.seats(10, SEATS);
+    back.forEach(SimulatedMachine::start);
     starveAllButTheFirstToTally(mesh, back, 4_000);
 
     assertEachTurnsFreshWithTheBlock(mesh, back);
   }
 
   private static void starveAllButTheFirstToTally(
-      ScriptedMesh mesh, List<Machine> nodes, int millis) {
-    Predicate<Machine> tallies = it -> it.core().hasWholeEvidence();
+      ScriptedMesh mesh, List<SimulatedMachine> nodes, int millis) {
+    Predicate<SimulatedMachine> tallies = it -> it.core().hasWholeEvidence();
     mesh.await(() -> nodes.stream().anyMatch(tallies), 20_000);
-    List<Machine> starved = nodes.stream().filter(tallies.negate()).toList();
-    starved.forEach(Machine::pause);
-    mesh.after(millis, () -> starved.forEach(Machine::resume));
+    List<SimulatedMachine> starved = nodes.stream().filter(tallies.negate()).toList();
+    starved.forEach(SimulatedMachine::pause);
+    mesh.after(millis, () -> starved.forEach(SimulatedMachine::resume));
   }
 
-  private static void assertEachTurnsFreshWithTheBlock(ScriptedMesh mesh, List<Machine> nodes) {
-    for (int left = 800; left > 0 && !nodes.stream().allMatch(Machine::saysFresh); left--) {
+  private static void assertEachTurnsFreshWithTheBlock(
+      ScriptedMesh mesh, List<SimulatedMachine> nodes) {
+    for (int left = 800;
+        left > 0 && !nodes.stream().allMatch(SimulatedMachine::saysFresh);
+        left--) {
       mesh.pass(50);
       assertThat(nodes).allMatch(it -> !it.saysFresh() || ScriptedMesh.blocks(it, ATTACKER));
     }
@@ -155,12 +158,12 @@ class LostReportersTest {
 
   private static ScriptedMesh start(Rules rules) {
     var mesh = ScriptedMesh.of(SEATS, rules);
-    mesh.members().forEach(Machine::start);
+    mesh.members().forEach(SimulatedMachine::start);
     mesh.pass(12_000);
     return mesh;
   }
 
-  private static void accuse(ScriptedMesh mesh, Machine sensor) {
+  private static void accuse(ScriptedMesh mesh, SimulatedMachine sensor) {
     var verdict = new Entry(Kind.ATTACK, ATTACKER, Category.SCAN, Entry.CERTAIN);
     assertThat(mesh.post(sensor, verdict, null)).isInstanceOf(Outcome.Acknowledged.class);
   }

@@ -22,7 +22,7 @@ import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.StolenLog;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 
 /** Faults that were once seen in a long run, or were played on one part of a node alone. */
 class OnceSeenTest {
@@ -32,7 +32,7 @@ class OnceSeenTest {
   @Test
   void aPauseSoonAfterAnothersDiskWasFullMakesNobodyElseStale() {
     var mesh = ScriptedMesh.started(7);
-    List<Machine> others = mesh.seats(2, 7);
+    List<SimulatedMachine> others = mesh.seats(2, 7);
     abstain(mesh.seat(0));
     mesh.world()
         .timeline()
@@ -52,10 +52,10 @@ class OnceSeenTest {
   @Test
   void aBareMajorityTurnsFreshWithItsExpiredQuorumsOnceTheDeadAreRetired() {
     var mesh = ScriptedMesh.started(7, new Rules(0.21, 40_000, 3_600_000));
-    List<Machine> left = mesh.seats(3, 7);
-    mesh.seats(0, 3).forEach(Machine::kill);
+    List<SimulatedMachine> left = mesh.seats(3, 7);
+    mesh.seats(0, 3).forEach(SimulatedMachine::kill);
     post(mesh.seats(6, 7), Kind.CLEAR, PREFIX, 100);
-    for (Machine accuser : mesh.seats(3, 5)) {
+    for (SimulatedMachine accuser : mesh.seats(3, 5)) {
       mesh.pass(1_000);
       accuse(List.of(accuser), PREFIX);
     }
@@ -72,13 +72,14 @@ class OnceSeenTest {
   void newSeatsTakeVerdictsWhileOneNodeIsCutOff() {
     var mesh = ScriptedMesh.started(18);
     mesh.cut(mesh.seats(17, 18));
-    List<Machine> added = IntStream.range(0, 9).mapToObj(i -> mesh.world().addSeat(i % 4)).toList();
+    List<SimulatedMachine> added =
+        IntStream.range(0, 9).mapToObj(i -> mesh.world().addSeat(i % 4)).toList();
     mesh.publishRosterAt(mesh.seat(0));
     mesh.start(added);
     mesh.pass(4_000);
 
     for (int seq = 1; seq <= 3; seq++) {
-      for (Machine seat : added) {
+      for (SimulatedMachine seat : added) {
         mesh.acknowledges(seat, seq);
       }
     }
@@ -87,13 +88,13 @@ class OnceSeenTest {
   @Test
   void nodesThatReturnGetABlockThatHadNeededAForkersVoteFromTwoHolders() {
     var mesh = ScriptedMesh.started(11);
-    List<Machine> away = mesh.seats(7, 11);
-    away.forEach(Machine::kill);
+    List<SimulatedMachine> away = mesh.seats(7, 11);
+    away.forEach(SimulatedMachine::kill);
     accuse(mesh.seats(2, 5), PREFIX);
     mesh.pass(PROMISED_MILLIS);
     StolenLog.fork(mesh, mesh.seat(2), mesh.seat(0));
     mesh.pass(PROMISED_MILLIS);
-    mesh.seats(2, 6).forEach(Machine::kill);
+    mesh.seats(2, 6).forEach(SimulatedMachine::kill);
 
     wipe(mesh.seat(6));
     mesh.start(away);
@@ -106,8 +107,8 @@ class OnceSeenTest {
   @Test
   void aRenewalThatOneNodeAloneHadFoundDoesNotKeepItFromLifting() {
     var mesh = ScriptedMesh.started(12);
-    Machine liar = mesh.seat(11);
-    Machine lone = mesh.seat(0);
+    SimulatedMachine liar = mesh.seat(11);
+    SimulatedMachine lone = mesh.seat(0);
     liar.kill();
     accuse(mesh.seats(1, 4), PREFIX);
     mesh.pass(5_000);
@@ -133,11 +134,11 @@ class OnceSeenTest {
   @Test
   void aGuestThatHearsOfAFallLateDoesNotBlockAlone() {
     var mesh = ScriptedMesh.started(12);
-    Machine guest = mesh.world().addGuest(mesh.seat(5));
+    SimulatedMachine guest = mesh.world().addGuest(mesh.seat(5));
     mesh.start(List.of(guest));
     Runnable heal = mesh.cut(List.of(guest));
     mesh.catchLying(mesh.seats(0, 1), mesh.seats(3, 12));
-    for (Machine accuser : mesh.seats(0, 3)) {
+    for (SimulatedMachine accuser : mesh.seats(0, 3)) {
       mesh.post(accuser, ACCUSATION, null);
       show(mesh.seat(0), List.of(guest), ScriptedMesh.pagesAt(accuser, accuser).getLast());
     }
@@ -172,9 +173,9 @@ class OnceSeenTest {
   @Test
   void aNodeThatIsPutBackToBeforeAGuestJoinedIsNotRepairedWithoutItsLog() {
     var mesh = ScriptedMesh.started(6);
-    Machine node = mesh.seat(1);
+    SimulatedMachine node = mesh.seat(1);
     Runnable putBack = node.disk().backUp();
-    Machine guest = mesh.world().addGuest(mesh.seat(0));
+    SimulatedMachine guest = mesh.world().addGuest(mesh.seat(0));
     mesh.start(List.of(guest));
     mesh.acknowledges(guest, 1);
     guest.kill();

@@ -14,7 +14,7 @@ import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
 import repmesh.lab.scenario.ScriptedMesh;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 
 /**
  * Seats 0 to 2 of 12 make a block. Then seat 0 weighs nothing, so the news cannot make it again.
@@ -45,25 +45,25 @@ class RestartKeepsBlocksTest {
   @EnumSource
   void althoughThePeersThatAnswerHaveLostTheirDisks(Fate fate) {
     blockAndLoseAnAccuser(fate);
-    mesh.seats(8, 12).forEach(Machine::kill);
-    for (Machine wiped : mesh.seats(3, 8)) {
+    mesh.seats(8, 12).forEach(SimulatedMachine::kill);
+    for (SimulatedMachine wiped : mesh.seats(3, 8)) {
       wiped.kill();
       wiped.disk().damage(1);
     }
-    mesh.seats(3, 8).forEach(Machine::start);
+    mesh.seats(3, 8).forEach(SimulatedMachine::start);
     mesh.seat(0).kill();
 
     // Seven seats are left, which is a wide majority of 11 and a bare one of 12.
-    Predicate<Machine> isBack =
+    Predicate<SimulatedMachine> isBack =
         fate == Fate.RETIRED ? ScriptedMesh::isFresh : ScriptedMesh::isStale;
     mesh.seats(1, 3).forEach(it -> restartWithTheBlock(it, isBack));
-    mesh.seats(8, 12).forEach(Machine::start);
+    mesh.seats(8, 12).forEach(SimulatedMachine::start);
     mesh.pass(20_000);
 
     assertThat(mesh.seats(1, 12)).allMatch(it -> blocks(it, PREFIX));
   }
 
-  private void restartWithTheBlock(Machine machine, Predicate<Machine> isBack) {
+  private void restartWithTheBlock(SimulatedMachine machine, Predicate<SimulatedMachine> isBack) {
     ScriptedMesh.restart(machine);
     assertThat(mesh.await(() -> isBack.test(machine), 20_000)).isTrue();
     assertThat(mesh.await(() -> !blocks(machine, PREFIX), 10_000))

@@ -13,7 +13,7 @@ import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.lab.scenario.ScriptedMesh;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 
 /** Verdicts that come one after another. Of 26 seats at four sites, a block takes six. */
 class SlowAttacksTest {
@@ -22,11 +22,11 @@ class SlowAttacksTest {
   private static final Rules RULES = new Rules(0.21, 60_000, 600_000);
 
   private final ScriptedMesh mesh = ScriptedMesh.of(SEATS, RULES);
-  private final Machine observer = mesh.seat(SEATS - 1);
+  private final SimulatedMachine observer = mesh.seat(SEATS - 1);
 
   @BeforeEach
   void start() {
-    mesh.members().forEach(Machine::start);
+    mesh.members().forEach(SimulatedMachine::start);
     mesh.pass(10_000);
   }
 
@@ -88,7 +88,7 @@ class SlowAttacksTest {
   }
 
   private void say(Entry entry, int fromSeat, int toSeat) {
-    for (Machine machine : mesh.seats(fromSeat, toSeat)) {
+    for (SimulatedMachine machine : mesh.seats(fromSeat, toSeat)) {
       machine.ask(node -> node.post(List.of(entry), null, _ -> {}));
     }
   }

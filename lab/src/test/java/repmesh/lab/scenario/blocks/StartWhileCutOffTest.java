@@ -15,7 +15,7 @@ import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
 import repmesh.core.sync.Condition;
 import repmesh.lab.scenario.ScriptedMesh;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 
 /** Promise 4, for a node that restarts in the middle of a cut. */
 class StartWhileCutOffTest {
@@ -23,7 +23,7 @@ class StartWhileCutOffTest {
   private static final Prefix SEEN_ALONE = Prefix.parse("203.0.113.0/24");
 
   private final ScriptedMesh mesh = ScriptedMesh.started(8);
-  private final Machine alone = mesh.seat(0);
+  private final SimulatedMachine alone = mesh.seat(0);
   private Runnable heal = () -> {};
 
   @BeforeEach

@@ -14,7 +14,7 @@ import repmesh.core.log.Prefix;
 import repmesh.lab.scenario.Colluders;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.Tampering;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 
 /** Quorums that had no certificate when all stopped, and whose verdicts have expired since. */
 class UncertifiedBeforeAnOutageTest {
@@ -41,7 +41,7 @@ class UncertifiedBeforeAnOutageTest {
   @Test
   void aQuorumWhoseOldestVerdictExpiresInAShortOutageBlocks() {
     acknowledge(mesh.seats(3, 4), Kind.ATTACK);
-    mesh.members().forEach(Machine::kill);
+    mesh.members().forEach(SimulatedMachine::kill);
     mesh.pass(500_000);
     mesh.start(mesh.seats(0, 16));
     mesh.pass(30_000);
@@ -75,7 +75,7 @@ class UncertifiedBeforeAnOutageTest {
     acknowledge(mesh.seats(3, 4), Kind.CLEAR);
     acknowledge(mesh.seats(4, 8), Kind.ATTACK);
     mesh.seats(0, 3).forEach(Tampering::behave);
-    mesh.seats(3, 8).forEach(Machine::kill);
+    mesh.seats(3, 8).forEach(SimulatedMachine::kill);
     post(mesh.seats(0, 3), Kind.CLEAR, PREFIX, 100);
     mesh.pass(2_000);
 
@@ -93,12 +93,12 @@ class UncertifiedBeforeAnOutageTest {
   void oldVerdictsGainNothingFromARosterThatHasShrunk() {
     stopCertifying();
     acknowledge(mesh.seats(3, 6), Kind.ATTACK);
-    mesh.members().forEach(Machine::kill);
+    mesh.members().forEach(SimulatedMachine::kill);
     mesh.pass(OUTAGE_MILLIS);
     mesh.seats(12, 16).forEach(it -> mesh.world().retire(it));
     mesh.seats(0, 3).forEach(Tampering::behave);
 
-    mesh.seats(0, 12).forEach(Machine::start);
+    mesh.seats(0, 12).forEach(SimulatedMachine::start);
     mesh.publishRosterAt(mesh.seat(3));
     mesh.pass(2 * PROMISED_MILLIS);
 
@@ -127,12 +127,12 @@ class UncertifiedBeforeAnOutageTest {
   void inAMeshOfFiveTheBlockComesThoughItsOnlyHolderHasLostCredit() {
     ScriptedMesh five = ScriptedMesh.started(5);
     five.catchLying(five.seats(4, 5), five.seats(0, 4));
-    five.seats(0, 2).forEach(Machine::kill);
+    five.seats(0, 2).forEach(SimulatedMachine::kill);
     post(five.seats(2, 4), Kind.ATTACK, PREFIX, 100);
     five.pass(OUTAGE_MILLIS);
 
-    five.seats(2, 4).forEach(Machine::kill);
-    five.seats(0, 2).forEach(Machine::start);
+    five.seats(2, 4).forEach(SimulatedMachine::kill);
+    five.seats(0, 2).forEach(SimulatedMachine::start);
     five.pass(PROMISED_MILLIS);
 
     assertThat(blocking(five.seats(0, 2), PREFIX)).hasSize(2);
@@ -143,25 +143,25 @@ class UncertifiedBeforeAnOutageTest {
    * certified.
    */
   private void stopCertifying() {
-    mesh.seats(9, 16).forEach(Machine::kill);
+    mesh.seats(9, 16).forEach(SimulatedMachine::kill);
     mesh.seats(0, 3).forEach(Tampering::abstain);
     mesh.pass(40_000);
   }
 
-  private void acknowledge(List<Machine> reporters, Kind kind) {
+  private void acknowledge(List<SimulatedMachine> reporters, Kind kind) {
     List<Outcome> outcomes = post(reporters, kind, PREFIX, 100);
     mesh.pass(5_000);
     assertThat(outcomes).hasSameSizeAs(reporters).allMatch(Outcome.Acknowledged.class::isInstance);
   }
 
-  private void restartAllAfter(long millis, List<Machine> returning) {
-    mesh.members().stream().filter(Machine::isUp).forEach(Machine::kill);
+  private void restartAllAfter(long millis, List<SimulatedMachine> returning) {
+    mesh.members().stream().filter(SimulatedMachine::isUp).forEach(SimulatedMachine::kill);
     mesh.pass(millis);
-    returning.forEach(Machine::start);
+    returning.forEach(SimulatedMachine::start);
   }
 
   /** So many clears need no liar. */
-  private void assertTheLiftWaitsAtFreshNodesUntil(int clears, List<Machine> nodes) {
+  private void assertTheLiftWaitsAtFreshNodesUntil(int clears, List<SimulatedMachine> nodes) {
     assertThat(blocking(nodes, PREFIX)).isEqualTo(nodes).allMatch(ScriptedMesh::isFresh);
 
     post(nodes.subList(0, clears), Kind.CLEAR, PREFIX, 100);

@@ -16,8 +16,8 @@ import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.StolenLog;
-import repmesh.lab.sim.world.Machine;
 import repmesh.lab.sim.world.Physics;
+import repmesh.lab.sim.world.SimulatedMachine;
 
 /**
  * A liar shows 60 pages to all and has none stored. Then it shows others to a node that restarts.
@@ -28,9 +28,9 @@ class UnwitnessedPagesTest {
   private static final int SEATS = 11;
 
   private final ScriptedMesh mesh = ScriptedMesh.of(SEATS, 2, Rules.DEFAULT, Physics.TYPICAL, 1);
-  private final Machine liar = mesh.seat(0);
-  private final Machine victim = mesh.seat(1);
-  private final List<Machine> honest = mesh.seats(1, SEATS);
+  private final SimulatedMachine liar = mesh.seat(0);
+  private final SimulatedMachine victim = mesh.seat(1);
+  private final List<SimulatedMachine> honest = mesh.seats(1, SEATS);
 
   private long stampMillis;
 
@@ -75,12 +75,12 @@ class UnwitnessedPagesTest {
     assertThat(honest).allMatch(UnwitnessedPagesTest::blocks);
   }
 
-  private void accuse(List<Machine> accusers) {
+  private void accuse(List<SimulatedMachine> accusers) {
     accusers.forEach(it -> it.ask(node -> node.post(List.of(VERDICT), null, _ -> {})));
     mesh.pass(10_000);
   }
 
-  private static boolean blocks(Machine machine) {
+  private static boolean blocks(SimulatedMachine machine) {
     return machine.core().decide(VERDICT.prefix()).state() == State.BLOCK;
   }
 }

@@ -9,7 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.log.Prefix;
 import repmesh.lab.scenario.ScriptedMesh;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.mesh.wire.MessageType;
 
 /** Once every node has stopped, verdicts are only on the disks of a log's holders. */
@@ -23,18 +23,18 @@ class WholeRestartTest {
   void theVerdictsOfDeadSeatsCountAgainEverywhereThoughWitnessesWithhold(boolean cellsMove) {
     accuse(mesh.seats(0, 7), PREFIX);
     mesh.pass(20_000);
-    mesh.seats(0, 7).forEach(Machine::kill);
+    mesh.seats(0, 7).forEach(SimulatedMachine::kill);
     if (cellsMove) {
       mesh.seats(47, 50).forEach(mesh.world()::retire);
       mesh.publishRosterAt(mesh.seat(7));
       mesh.pass(1_000);
     }
-    mesh.seats(7, 50).forEach(Machine::losePower);
+    mesh.seats(7, 50).forEach(SimulatedMachine::losePower);
     mesh.seats(41, 47)
         .forEach(it ->
             withhold(
                 it, MessageType.RELAY, MessageType.PULLED, MessageType.REFILL, MessageType.PROOF));
-    mesh.seats(7, 47).forEach(Machine::start);
+    mesh.seats(7, 47).forEach(SimulatedMachine::start);
     mesh.pass(10_000);
     assertThat(mesh.seats(7, 41)).noneMatch(it -> blocks(it, PREFIX));
 
@@ -43,7 +43,7 @@ class WholeRestartTest {
         PREFIX);
     mesh.pass(5_000);
 
-    for (Machine node : mesh.seats(7, 41)) {
+    for (SimulatedMachine node : mesh.seats(7, 41)) {
       assertThat(blocks(node, PREFIX)).as("%s blocks", node).isTrue();
       assertThat(mesh.seats(0, 7)).allMatch(dead -> node.core().lastSeq(dead.number()) == 1);
     }

@@ -18,7 +18,7 @@ import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
 import repmesh.lab.scenario.ScriptedMesh;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.mesh.wire.MessageType;
 
 /** Confirmations with no quorum sink seat 0 of 6, and all crash before that is certified. */
@@ -28,7 +28,7 @@ class CrashAfterAFallTest {
   private static final long LONG_OUTAGE_MILLIS = 780_000;
 
   private final ScriptedMesh mesh = ScriptedMesh.started(6);
-  private List<Machine> honest = mesh.seats(1, 6);
+  private List<SimulatedMachine> honest = mesh.seats(1, 6);
 
   /** No disk has the fall, since nobody had got as far as hearing the confirmations. */
   @ParameterizedTest
@@ -78,12 +78,12 @@ class CrashAfterAFallTest {
   @Test
   void andWithOneSeatWipedAndOneDown() {
     confirmTheSmears();
-    mesh.seats(0, 6).forEach(Machine::kill);
+    mesh.seats(0, 6).forEach(SimulatedMachine::kill);
     mesh.seat(4).disk().damage(1);
     mesh.pass(LONG_OUTAGE_MILLIS);
     honest = mesh.seats(1, 5);
 
-    for (Machine machine : mesh.seats(0, 5)) {
+    for (SimulatedMachine machine : mesh.seats(0, 5)) {
       mesh.start(List.of(machine));
     }
 
@@ -94,15 +94,15 @@ class CrashAfterAFallTest {
   @Test
   void andIfAllCrashAgainBeforeTheyHaveScoredThem() {
     confirmTheSmears();
-    mesh.seats(0, 6).forEach(Machine::kill);
+    mesh.seats(0, 6).forEach(SimulatedMachine::kill);
     mesh.pass(LONG_OUTAGE_MILLIS);
-    for (Machine alone : mesh.seats(0, 6)) {
+    for (SimulatedMachine alone : mesh.seats(0, 6)) {
       mesh.start(List.of(alone));
       mesh.pass(2 * PROMISED_MILLIS);
       alone.kill();
     }
 
-    mesh.seats(0, 6).forEach(Machine::start);
+    mesh.seats(0, 6).forEach(SimulatedMachine::start);
 
     assertThatTheLiarStaysSunk();
   }
@@ -125,8 +125,8 @@ class CrashAfterAFallTest {
   @Test
   void norDoOldPagesThatNobodyServesDelayOneThatMostSeatsWant() {
     confirmTheSmears();
-    List<Machine> all = mesh.seats(0, 6);
-    all.forEach(Machine::kill);
+    List<SimulatedMachine> all = mesh.seats(0, 6);
+    all.forEach(SimulatedMachine::kill);
     mesh.pass(5_400_000);
     all.forEach(node -> withhold(node, MessageType.REFILL));
     mesh.start(mesh.seats(0, 5));
@@ -171,9 +171,9 @@ class CrashAfterAFallTest {
 
   private void restartAllAfter(long outageMillis, long apartMillis) {
     assertThat(blocking(honest, INNOCENT)).as("before the crash").isEmpty();
-    mesh.seats(0, 6).forEach(Machine::kill);
+    mesh.seats(0, 6).forEach(SimulatedMachine::kill);
     mesh.pass(outageMillis);
-    for (Machine machine : mesh.seats(0, 6)) {
+    for (SimulatedMachine machine : mesh.seats(0, 6)) {
       machine.start();
       mesh.pass(apartMillis);
     }
@@ -188,7 +188,7 @@ class CrashAfterAFallTest {
     assertThat(honest).allMatch(ScriptedMesh::isFresh).allMatch(it -> liarsCredibility(it) < 0.25);
   }
 
-  private static double liarsCredibility(Machine judge) {
+  private static double liarsCredibility(SimulatedMachine judge) {
     return judge.core().standings().getFirst().credibility();
   }
 }

@@ -23,7 +23,7 @@ import repmesh.core.log.Prefix;
 import repmesh.lab.scenario.Colluders;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.StolenLog;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.mesh.certification.Finding;
 import repmesh.mesh.credibility.Account;
 import repmesh.mesh.evidence.Stance;
@@ -40,8 +40,8 @@ class DiscreditedSeatsTest {
 
   @Test
   void fourSeatsWithNoCredibilityAtAllCannotBlockByClaims() {
-    List<Machine> liars = mesh.seats(0, 4);
-    List<Machine> honest = mesh.seats(4, 16);
+    List<SimulatedMachine> liars = mesh.seats(0, 4);
+    List<SimulatedMachine> honest = mesh.seats(4, 16);
     mesh.start(honest);
     liars.forEach(liar -> StolenLog.fork(mesh, liar, honest.getFirst()));
     mesh.start(liars);
@@ -56,8 +56,8 @@ class DiscreditedSeatsTest {
 
   @Test
   void fourSeatsWithEightPercentOfAllCredibilityCannotLiftByClaims() {
-    List<Machine> liars = mesh.seats(0, 4);
-    List<Machine> honest = mesh.seats(4, 16);
+    List<SimulatedMachine> liars = mesh.seats(0, 4);
+    List<SimulatedMachine> honest = mesh.seats(4, 16);
     mesh.start(mesh.seats(0, 16));
     mesh.catchLying(liars.subList(0, 3), honest);
     post(honest, Kind.ATTACK, ATTACKER, 100);
@@ -75,8 +75,8 @@ class DiscreditedSeatsTest {
 
   @Test
   void fourSeatsWithEightPercentOfAllCredibilityCannotBlockByClaims() {
-    List<Machine> liars = mesh.seats(0, 4);
-    List<Machine> honest = mesh.seats(4, 16);
+    List<SimulatedMachine> liars = mesh.seats(0, 4);
+    List<SimulatedMachine> honest = mesh.seats(4, 16);
     mesh.start(mesh.seats(0, 16));
     mesh.catchLying(liars.subList(0, 3), honest);
     mesh.pass(60_000);
@@ -91,14 +91,14 @@ class DiscreditedSeatsTest {
   /** It starts with every seat in full credit. */
   @Test
   void norAtANodeThatHasLostItsDisk() {
-    List<Machine> liars = mesh.seats(0, 4);
-    List<Machine> honest = mesh.seats(4, 16);
+    List<SimulatedMachine> liars = mesh.seats(0, 4);
+    List<SimulatedMachine> honest = mesh.seats(4, 16);
     mesh.start(mesh.seats(0, 16));
     mesh.catchLying(liars.subList(0, 3), honest);
     mesh.pass(60_000);
     smear(liars);
 
-    Machine wiped = honest.getLast();
+    SimulatedMachine wiped = honest.getLast();
     wiped.losePower();
     wiped.disk().damage(1);
     wiped.start();
@@ -114,13 +114,13 @@ class DiscreditedSeatsTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void norCanTheyKeepRestartedNodesFromTallying(boolean isWiped) {
-    List<Machine> liars = mesh.seats(0, 4);
-    List<Machine> honest = mesh.seats(4, 16);
+    List<SimulatedMachine> liars = mesh.seats(0, 4);
+    List<SimulatedMachine> honest = mesh.seats(4, 16);
     mesh.start(mesh.seats(0, 16));
     mesh.catchLying(liars.subList(0, 3), honest);
     mesh.pass(10_000);
     assertThat(honest).allMatch(judge -> shareOf(liars, judge) < 0.08);
-    for (Machine liar : liars) {
+    for (SimulatedMachine liar : liars) {
       tamper(
           liar,
           (_, message) ->
@@ -141,7 +141,7 @@ class DiscreditedSeatsTest {
                   : message);
     }
 
-    for (Machine next : honest) {
+    for (SimulatedMachine next : honest) {
       next.kill();
       if (isWiped) {
         next.disk().damage(1);
@@ -159,8 +159,8 @@ class DiscreditedSeatsTest {
   /** Here the liars are under 20% of the seats too. */
   @Test
   void liarsWhoWereSunkNineMinutesAgoCannotLiftABlockWithOneWeakHonestClear() {
-    List<Machine> liars = mesh.seats(0, 3);
-    List<Machine> honest = mesh.seats(3, 16);
+    List<SimulatedMachine> liars = mesh.seats(0, 3);
+    List<SimulatedMachine> honest = mesh.seats(3, 16);
     mesh.start(mesh.seats(0, 16));
     mesh.catchLying(liars, honest);
     mesh.pass(480_000);
@@ -183,8 +183,8 @@ class DiscreditedSeatsTest {
   /** Seconds ago, other nodes counted them in full. */
   @Test
   void norCanLiarsWhoHaveOnlyJustBeenSunk() {
-    List<Machine> liars = mesh.seats(0, 3);
-    List<Machine> honest = mesh.seats(3, 16);
+    List<SimulatedMachine> liars = mesh.seats(0, 3);
+    List<SimulatedMachine> honest = mesh.seats(3, 16);
     mesh.start(mesh.seats(0, 16));
     post(honest.subList(1, 13), Kind.ATTACK, ATTACKER, 100);
     mesh.catchLying(liars, honest);
@@ -201,8 +201,8 @@ class DiscreditedSeatsTest {
   /** By the time of the confirmations, their votes have left the evidence. */
   @Test
   void liarsWhoTipPrefixesWithVotesDatedALifeBackAreScored() {
-    List<Machine> liars = mesh.seats(0, 3);
-    List<Machine> honest = mesh.seats(3, 16);
+    List<SimulatedMachine> liars = mesh.seats(0, 3);
+    List<SimulatedMachine> honest = mesh.seats(3, 16);
     mesh.start(honest);
     List<Prefix> smeared =
         IntStream.range(0, 100).mapToObj(i -> Prefix.v4((50 << 24) + (i << 8), 24)).toList();
@@ -211,7 +211,7 @@ class DiscreditedSeatsTest {
         smeared.stream().map(it -> new Entry(Kind.ATTACK, it, Category.SCAN, 100)).toList());
     List<Entry> votes =
         smeared.stream().map(it -> new Entry(Kind.ATTACK, it, Category.SCAN, 100)).toList();
-    for (Machine liar : liars) {
+    for (SimulatedMachine liar : liars) {
       show(liar, honest, StolenLog.atItsStart(mesh, liar).sign(votes, mesh.meshMillis() - 590_000));
     }
     mesh.pass(90_000);
@@ -246,7 +246,7 @@ class DiscreditedSeatsTest {
   @ParameterizedTest
   @ValueSource(ints = {3, 4, 5})
   void itIsFreshOnlyWithTheHonestSeatsWeights(int honestInReach) {
-    Machine wiped = mesh.seat(15);
+    SimulatedMachine wiped = mesh.seat(15);
     Runnable heal = steer(true, honestInReach);
 
     assertThat(blocking(mesh.seats(5, 16), PARTNER)).isEmpty();
@@ -270,10 +270,10 @@ class DiscreditedSeatsTest {
   /** Three liars claim that seat 5 has fallen. Seven seats are far. */
   @Test
   void slanderersWhoAnswerFirstKeepNoRestartedNodeFromCatchingUp() {
-    Machine node = mesh.seat(15);
+    SimulatedMachine node = mesh.seat(15);
     mesh.start(mesh.seats(0, 16));
     slanderSeatFive();
-    for (Machine far : mesh.seats(8, 15)) {
+    for (SimulatedMachine far : mesh.seats(8, 15)) {
       tamper(
           far,
           (to, message) -> {
@@ -333,10 +333,10 @@ class DiscreditedSeatsTest {
   }
 
   private void steerTogether(int others, boolean areWiped, long sinceTheFallMillis) {
-    List<Machine> victims = mesh.seats(15 - others, 16);
+    List<SimulatedMachine> victims = mesh.seats(15 - others, 16);
     mesh.start(mesh.seats(0, 16));
     mesh.pass(PROMISED_MILLIS);
-    victims.forEach(Machine::kill);
+    victims.forEach(SimulatedMachine::kill);
     mesh.catchLying(mesh.seats(0, 3), mesh.seats(5, 15 - others));
     mesh.pass(sinceTheFallMillis);
     smear(mesh.seats(0, 5)).hide((to, log, _) -> victims.contains(to) && log >= 5);
@@ -358,11 +358,11 @@ class DiscreditedSeatsTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void slanderersCannotKeepAnHonestMajorityFromStarting(boolean hasRunBefore) {
-    List<Machine> honest = mesh.seats(3, 12);
+    List<SimulatedMachine> honest = mesh.seats(3, 12);
     if (hasRunBefore) {
       mesh.start(mesh.seats(0, 16));
       mesh.pass(PROMISED_MILLIS);
-      mesh.seats(0, 16).forEach(Machine::kill);
+      mesh.seats(0, 16).forEach(SimulatedMachine::kill);
     }
     slanderSeatFive();
 
@@ -378,8 +378,8 @@ class DiscreditedSeatsTest {
 
   /** Returns what lets it hear the others. */
   private Runnable steer(boolean isWiped, int honestInReach) {
-    List<Machine> liars = mesh.seats(0, 5);
-    Machine wiped = mesh.seat(15);
+    List<SimulatedMachine> liars = mesh.seats(0, 5);
+    SimulatedMachine wiped = mesh.seat(15);
     mesh.start(mesh.seats(0, 16));
     mesh.pass(PROMISED_MILLIS);
     mesh.catchLying(liars.subList(0, 3), mesh.seats(5, 16));
@@ -399,8 +399,8 @@ class DiscreditedSeatsTest {
   /** And here. The forkers give no verdict at all. */
   @Test
   void aRestartOfOneNodeDoesNotGiveOldForkersTheirWeightBack() {
-    List<Machine> liars = mesh.seats(0, 3);
-    List<Machine> honest = mesh.seats(3, 16);
+    List<SimulatedMachine> liars = mesh.seats(0, 3);
+    List<SimulatedMachine> honest = mesh.seats(3, 16);
     mesh.start(honest);
     liars.forEach(liar -> StolenLog.fork(mesh, liar, honest.getFirst()));
     mesh.start(liars);
@@ -422,7 +422,7 @@ class DiscreditedSeatsTest {
   @Test
   void oneSeatOfFiveCannotBlockAnythingUnlessTheOperatorIsWarnedOfThat() {
     ScriptedMesh five = ScriptedMesh.started(5);
-    List<Machine> honest = five.seats(1, 5);
+    List<SimulatedMachine> honest = five.seats(1, 5);
 
     post(five.seats(0, 1), Kind.ATTACK, PARTNER, 100);
     Colluders.of(five, five.seats(0, 1)).attest(Stance.ATTACK, PARTNER, five.meshMillis() - 100);
@@ -434,7 +434,7 @@ class DiscreditedSeatsTest {
   }
 
   /** They accuse the partner, claim that quorum, and serve no certificate of their debts. */
-  private Colluders smear(List<Machine> liars) {
+  private Colluders smear(List<SimulatedMachine> liars) {
     post(liars, Kind.ATTACK, PARTNER, 100);
     return Colluders.of(mesh, liars).attest(Stance.ATTACK, PARTNER, mesh.meshMillis() - 100);
   }

@@ -19,7 +19,7 @@ import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.lab.scenario.Colluders;
 import repmesh.lab.scenario.ScriptedMesh;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.mesh.evidence.Stance;
 
 /** Verdicts that were never a quorum while they lived are none afterwards. Seat 0 may lie. */
@@ -54,7 +54,7 @@ class ExpiredVerdictsTest {
     retireTheLast();
     mesh.pass(PROMISED_MILLIS);
 
-    Machine late = mesh.seat(4);
+    SimulatedMachine late = mesh.seat(4);
     late.kill();
     if (isWiped) {
       late.disk().damage(1);
@@ -81,7 +81,7 @@ class ExpiredVerdictsTest {
   @Test
   void theyGainNothingFromASeatThatJoins() {
     start(6, SHORT_LIFE_MILLIS);
-    Machine waiting = mesh.world().addSeat(0, 60_000);
+    SimulatedMachine waiting = mesh.world().addSeat(0, 60_000);
     publishTheRoster();
     mesh.start(List.of(waiting));
     vote(waiting, 100);
@@ -95,7 +95,7 @@ class ExpiredVerdictsTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void norFromALateRosterThatReplacesASeat(boolean isRetiredFirst) {
-    Machine waiting = letAVoteOfAWaitingSeatExpire();
+    SimulatedMachine waiting = letAVoteOfAWaitingSeatExpire();
     long dateMillis = mesh.meshMillis() - 10_000;
 
     mesh.world().retire(mesh.seat(5));
@@ -112,13 +112,13 @@ class ExpiredVerdictsTest {
   /** All have it before they know the time, so no peer remembers seven seats. */
   @Test
   void norIfAllGetThatRosterAsTheyStart() {
-    Machine waiting = letAVoteOfAWaitingSeatExpire();
+    SimulatedMachine waiting = letAVoteOfAWaitingSeatExpire();
     long dateMillis = mesh.meshMillis() - 10_000;
-    mesh.members().forEach(Machine::kill);
+    mesh.members().forEach(SimulatedMachine::kill);
 
     mesh.world().retire(mesh.seat(5));
     mesh.world().schedule(waiting, dateMillis);
-    for (Machine each : IntStream.of(0, 1, 2, 3, 4, 6).mapToObj(mesh::seat).toList()) {
+    for (SimulatedMachine each : IntStream.of(0, 1, 2, 3, 4, 6).mapToObj(mesh::seat).toList()) {
       each.setClockError(-5_000);
       each.start();
       mesh.publishRosterAt(each);
@@ -131,16 +131,16 @@ class ExpiredVerdictsTest {
   @Test
   void norIfASeatJoinsAndOneIsRetiredWhileAllAreDown() {
     start(6, LIFE_MILLIS);
-    Machine waiting = mesh.world().addSeat(0, 300_000);
+    SimulatedMachine waiting = mesh.world().addSeat(0, 300_000);
     publishTheRoster();
     mesh.start(List.of(waiting));
     voteWith(waiting);
     mesh.pass(PROMISED_MILLIS);
-    mesh.members().forEach(Machine::kill);
+    mesh.members().forEach(SimulatedMachine::kill);
     mesh.pass(900_000);
 
     mesh.world().retire(mesh.seat(5));
-    for (Machine each : IntStream.of(0, 1, 2, 3, 4, 6).mapToObj(mesh::seat).toList()) {
+    for (SimulatedMachine each : IntStream.of(0, 1, 2, 3, 4, 6).mapToObj(mesh::seat).toList()) {
       each.start();
       mesh.publishRosterAt(each);
     }
@@ -148,16 +148,16 @@ class ExpiredVerdictsTest {
     assertThatNothingChanges(mesh.seats(1, 5));
   }
 
-  private void voteWith(Machine waiting) {
+  private void voteWith(SimulatedMachine waiting) {
     post(mesh.seats(0, 1), Kind.ATTACK, INNOCENT, 100);
     post(mesh.seats(0, 1), Kind.CLEAR, ATTACKER, 100);
     post(List.of(waiting), Kind.ATTACK, INNOCENT, 30);
     post(List.of(waiting), Kind.CLEAR, ATTACKER, 30);
   }
 
-  private Machine letAVoteOfAWaitingSeatExpire() {
+  private SimulatedMachine letAVoteOfAWaitingSeatExpire() {
     start(6, SHORT_LIFE_MILLIS);
-    Machine waiting = mesh.world().addSeat(0, 3_600_000);
+    SimulatedMachine waiting = mesh.world().addSeat(0, 3_600_000);
     publishTheRoster();
     mesh.start(List.of(waiting));
     voteWith(waiting);
@@ -205,7 +205,7 @@ class ExpiredVerdictsTest {
   @Test
   void norThoughOnlyOneHonestSeatRemembersTheFall() {
     start(6, LIFE_MILLIS);
-    mesh.seats(4, 6).forEach(Machine::kill);
+    mesh.seats(4, 6).forEach(SimulatedMachine::kill);
     sinkTheLiar(mesh.seats(1, 4));
     vote(mesh.seat(0), 40);
 
@@ -217,7 +217,7 @@ class ExpiredVerdictsTest {
   @Test
   void norIfThatFallWasHoursBefore() {
     start(6, LIFE_MILLIS);
-    mesh.seats(4, 6).forEach(Machine::kill);
+    mesh.seats(4, 6).forEach(SimulatedMachine::kill);
     mesh.catchLying(mesh.seats(0, 1), mesh.seats(1, 4));
     mesh.pass(7_200_000);
     post(mesh.seats(1, 4), Kind.ATTACK, ATTACKER, 100);
@@ -237,7 +237,7 @@ class ExpiredVerdictsTest {
   }
 
   /** Each smear is found out by one seat, so no outcome has a quorum. */
-  private void sinkTheLiar(List<Machine> judges) {
+  private void sinkTheLiar(List<SimulatedMachine> judges) {
     for (int round = 0; round < 100 && liarsCredibility() > 0.5; round++) {
       String network = "198.18." + round + ".";
       List<Prefix> smeared =
@@ -262,7 +262,7 @@ class ExpiredVerdictsTest {
   }
 
   /** That seat is certain, and an honest one agrees with the given confidence. */
-  private void vote(Machine certain, int confidence) {
+  private void vote(SimulatedMachine certain, int confidence) {
     votedMillis = mesh.meshMillis();
     post(List.of(certain), Kind.ATTACK, INNOCENT, 100);
     post(List.of(certain), Kind.CLEAR, ATTACKER, 100);
@@ -282,8 +282,8 @@ class ExpiredVerdictsTest {
     mesh.publishRosterAt(mesh.seat(1));
   }
 
-  private void restartAllAfterAnOutage(List<Machine> wiped) {
-    mesh.members().stream().filter(Machine::isUp).forEach(Machine::kill);
+  private void restartAllAfterAnOutage(List<SimulatedMachine> wiped) {
+    mesh.members().stream().filter(SimulatedMachine::isUp).forEach(SimulatedMachine::kill);
     wiped.forEach(it -> it.disk().damage(1));
     mesh.pass(OUTAGE_MILLIS);
     mesh.start(mesh.seats(0, 6));
@@ -296,7 +296,7 @@ class ExpiredVerdictsTest {
         .attest(Stance.CLEAR, ATTACKER, votedMillis - 100);
   }
 
-  private void assertThatNothingChanges(List<Machine> honest) {
+  private void assertThatNothingChanges(List<SimulatedMachine> honest) {
     for (long millis = 0; millis < 4 * PROMISED_MILLIS; millis += 100) {
       mesh.pass(100);
       assertThat(blocking(honest, INNOCENT)).isEmpty();

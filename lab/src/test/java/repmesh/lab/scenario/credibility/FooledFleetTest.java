@@ -13,7 +13,7 @@ import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
 import repmesh.lab.scenario.ScriptedMesh;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 
 /** Sensors that were fooled together, and put right, go on blocking. Of 16 seats, 3 may lie. */
 class FooledFleetTest {
@@ -25,7 +25,7 @@ class FooledFleetTest {
 
   @BeforeEach
   void start() {
-    mesh.members().forEach(Machine::start);
+    mesh.members().forEach(SimulatedMachine::start);
     mesh.pass(8_000);
   }
 
@@ -51,7 +51,7 @@ class FooledFleetTest {
     mesh.pass(12 * 60_000);
     mesh.seat(0).kill();
     mesh.seat(0).disk().damage(1);
-    for (Machine machine : mesh.members()) {
+    for (SimulatedMachine machine : mesh.members()) {
       if (machine.isUp()) {
         machine.kill();
       }
@@ -98,7 +98,7 @@ class FooledFleetTest {
       accuse(firstSeat + i, firstSeat + i + 4, attackers.subList(i, i + 1));
     }
     mesh.pass(8_000);
-    for (Machine machine : mesh.members()) {
+    for (SimulatedMachine machine : mesh.members()) {
       assertThat(attackers)
           .as("at %s", machine)
           .allMatch(attacker -> machine.core().decide(attacker).state() == State.BLOCK);

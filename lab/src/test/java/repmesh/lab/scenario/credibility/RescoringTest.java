@@ -14,7 +14,7 @@ import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
 import repmesh.lab.scenario.ScriptedMesh;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 
 /** After an outage of all 8 seats, seat 0 must weigh what it would have weighed without one. */
 class RescoringTest {
@@ -22,7 +22,7 @@ class RescoringTest {
   private static final long MINUTE_MILLIS = 60_000;
 
   private final ScriptedMesh mesh = ScriptedMesh.started(8);
-  private final List<Machine> all = mesh.seats(0, 8);
+  private final List<SimulatedMachine> all = mesh.seats(0, 8);
 
   /** A minute begins between the first four seats' verdicts and those of seat 0. */
   @Test
@@ -88,9 +88,9 @@ class RescoringTest {
   }
 
   private void restartAllAfter(long outageMillis) {
-    all.forEach(Machine::kill);
+    all.forEach(SimulatedMachine::kill);
     mesh.pass(outageMillis);
-    all.forEach(Machine::start);
+    all.forEach(SimulatedMachine::start);
     mesh.pass(2 * PROMISED_MILLIS);
   }
 
@@ -102,7 +102,7 @@ class RescoringTest {
     return all.stream().map(it -> it.core().standings().getFirst().credibility()).toList();
   }
 
-  private static void accuse(List<Machine> seats, int from, int to) {
+  private static void accuse(List<SimulatedMachine> seats, int from, int to) {
     post(
         seats,
         prefixes(from, to).stream()
@@ -110,7 +110,7 @@ class RescoringTest {
             .toList());
   }
 
-  private static List<Outcome> confirmBenign(List<Machine> seats, int from, int to) {
+  private static List<Outcome> confirmBenign(List<SimulatedMachine> seats, int from, int to) {
     return post(
         seats, prefixes(from, to).stream().map(it -> Entry.confirmation(it, false)).toList());
   }

@@ -21,8 +21,8 @@ import repmesh.core.sync.Condition;
 import repmesh.lab.scenario.Colluders;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.Tampering;
-import repmesh.lab.sim.world.Machine;
-import repmesh.lab.sim.world.Network.Way;
+import repmesh.lab.sim.world.SimulatedMachine;
+import repmesh.lab.sim.world.SimulatedNetwork.Way;
 
 /** A node that says fresh has every block, and one that is cut off confirms nothing. */
 class FreshButWrongTest {
@@ -34,15 +34,15 @@ class FreshButWrongTest {
   /** Nobody lies, no disk is lost, and no outage takes more than 7 of the 16 seats. */
   @Test
   void afterTwoOutagesInARowFreshNodesHaveTheBlocksOfTheFirst() {
-    List<Machine> first = mesh.seats(0, 7);
-    List<Machine> second = mesh.seats(7, 13);
-    first.forEach(Machine::kill);
+    List<SimulatedMachine> first = mesh.seats(0, 7);
+    List<SimulatedMachine> second = mesh.seats(7, 13);
+    first.forEach(SimulatedMachine::kill);
     post(mesh.seats(7, 16), Kind.ATTACK, ATTACKER, 100);
     mesh.pass(720_000);
     assertThat(blocking(mesh.seats(7, 16), ATTACKER)).hasSize(9);
 
-    second.forEach(Machine::kill);
-    first.forEach(Machine::start);
+    second.forEach(SimulatedMachine::kill);
+    first.forEach(SimulatedMachine::start);
     mesh.pass(60_000);
 
     assertThat(freshWithout(first, ATTACKER)).isEmpty();
@@ -51,7 +51,7 @@ class FreshButWrongTest {
   /** The same with a cut that moves, and for a block that was lifted. */
   @Test
   void afterACutThatMovesFreshNodesHaveTheLiftsThatTheyMissed() {
-    List<Machine> first = mesh.seats(0, 7);
+    List<SimulatedMachine> first = mesh.seats(0, 7);
     post(mesh.seats(0, 5), Kind.ATTACK, PARTNER, 100);
     mesh.pass(PROMISED_MILLIS);
     Runnable heal = mesh.cut(first);
@@ -72,8 +72,8 @@ class FreshButWrongTest {
 
   @Test
   void liarsWhoTalkToBothSidesOfACutCannotKeepBothFresh() {
-    List<Machine> east = mesh.seats(3, 9);
-    List<Machine> west = mesh.seats(9, 16);
+    List<SimulatedMachine> east = mesh.seats(3, 9);
+    List<SimulatedMachine> west = mesh.seats(9, 16);
     bridge(east, west);
     mesh.pass(60_000);
     post(west, Kind.ATTACK, ATTACKER, 100);
@@ -87,8 +87,8 @@ class FreshButWrongTest {
   /** With the liars it has 10 of 16 seats, just as if the other 6 were down. */
   @Test
   void theLargerSideIsFreshWithoutTheBlocksOfTheSmallerUntilTheCutHeals() {
-    List<Machine> east = mesh.seats(3, 9);
-    List<Machine> west = mesh.seats(9, 16);
+    List<SimulatedMachine> east = mesh.seats(3, 9);
+    List<SimulatedMachine> west = mesh.seats(9, 16);
     Runnable heal = bridge(east, west);
     mesh.pass(60_000);
     post(east, Kind.ATTACK, ATTACKER, 100);
@@ -105,8 +105,8 @@ class FreshButWrongTest {
   /** One honest clear is outdone by six accusations in the east. Then the liars top it up. */
   @Test
   void norDoesItLiftABlockThatTheSmallerSideHasRenewed() {
-    List<Machine> east = mesh.seats(3, 9);
-    List<Machine> west = mesh.seats(9, 16);
+    List<SimulatedMachine> east = mesh.seats(3, 9);
+    List<SimulatedMachine> west = mesh.seats(9, 16);
     post(east, Kind.ATTACK, ATTACKER, 100);
     mesh.pass(PROMISED_MILLIS);
     post(west.subList(0, 1), Kind.CLEAR, ATTACKER, 100);
@@ -126,8 +126,8 @@ class FreshButWrongTest {
   /** The rest cannot tell this from a cut that three liars among them bridge. */
   @Test
   void withSevenOfSixteenAwayTheRestSayStaleConfirmNothingAndStillBlock() {
-    mesh.seats(0, 7).forEach(Machine::kill);
-    List<Machine> rest = mesh.seats(7, 16);
+    mesh.seats(0, 7).forEach(SimulatedMachine::kill);
+    List<SimulatedMachine> rest = mesh.seats(7, 16);
     mesh.pass(30_500);
     assertThat(rest).allMatch(it -> it.core().condition() == Condition.STALE);
 
@@ -149,8 +149,8 @@ class FreshButWrongTest {
   @ParameterizedTest
   @ValueSource(ints = {5_000, 50_000})
   void theSmallerSideOfABridgedCutIsStaleFromTenSecondsUntilItHasTheOthersBlocks(int moreMillis) {
-    List<Machine> east = mesh.seats(3, 9);
-    List<Machine> west = mesh.seats(9, 16);
+    List<SimulatedMachine> east = mesh.seats(3, 9);
+    List<SimulatedMachine> west = mesh.seats(9, 16);
     Runnable heal = bridge(east, west);
     post(west, Kind.ATTACK, ATTACKER, 100);
     mesh.pass(PROMISED_MILLIS);
@@ -169,7 +169,7 @@ class FreshButWrongTest {
   /** The cut ends before a node would have been away for 30 s. */
   @Test
   void theSmallerSideOfABridgedCutIsNeverFreshWithoutABlockThatIsDue() {
-    List<Machine> east = mesh.seats(3, 9);
+    List<SimulatedMachine> east = mesh.seats(3, 9);
     Runnable heal = bridge(east, mesh.seats(9, 16));
     post(mesh.seats(9, 16), Kind.ATTACK, ATTACKER, 100);
     mesh.pass(PROMISED_MILLIS);
@@ -184,7 +184,7 @@ class FreshButWrongTest {
   /** One seat is down, so neither side is wide. Each has acknowledged half a quorum. */
   @Test
   void whenABridgedCutEndsNobodyTurnsFreshWithoutALiftThatTookBothSides() {
-    List<Machine> honest = mesh.seats(3, 15);
+    List<SimulatedMachine> honest = mesh.seats(3, 15);
     post(honest.subList(0, 4), Kind.ATTACK, PARTNER, 100);
     mesh.pass(PROMISED_MILLIS);
     mesh.seat(15).kill();
@@ -205,7 +205,7 @@ class FreshButWrongTest {
   @ParameterizedTest
   @EnumSource(names = {"ATTACK", "CLEAR"})
   void norDoesTheSmallerSideOnTheWordOfTheLarger(Kind kind) {
-    List<Machine> east = mesh.seats(3, 9);
+    List<SimulatedMachine> east = mesh.seats(3, 9);
     if (kind == Kind.CLEAR) {
       post(east.subList(0, 4), Kind.ATTACK, PARTNER, 100);
       mesh.pass(PROMISED_MILLIS);
@@ -231,7 +231,7 @@ class FreshButWrongTest {
   /** The cut ends before anyone has turned stale. */
   @Test
   void suchALiftComesWithinTenSecondsOfABridgedCutOfEight() {
-    List<Machine> honest = mesh.seats(3, 15);
+    List<SimulatedMachine> honest = mesh.seats(3, 15);
     post(honest.subList(0, 4), Kind.ATTACK, PARTNER, 100);
     mesh.pass(PROMISED_MILLIS);
     mesh.seat(15).kill();
@@ -252,7 +252,7 @@ class FreshButWrongTest {
   @ParameterizedTest
   @ValueSource(ints = {300, 700})
   void aNodeThatCannotSendAsABridgedCutEndsIsNotFreshWithoutABlock(int afterMillis) {
-    Machine mute = mesh.seat(3);
+    SimulatedMachine mute = mesh.seat(3);
     mesh.seat(15).kill();
     Runnable heal = bridge(mesh.seats(3, 9), mesh.seats(9, 15));
     mesh.pass(PROMISED_MILLIS);
@@ -260,7 +260,7 @@ class FreshButWrongTest {
     mesh.pass(40_000);
     assertThat(accused).hasSize(4).allMatch(Outcome.Acknowledged.class::isInstance);
 
-    for (Machine other : mesh.seats(0, 15)) {
+    for (SimulatedMachine other : mesh.seats(0, 15)) {
       tamper(
           other,
           (to, message) ->
@@ -285,16 +285,16 @@ class FreshButWrongTest {
    */
   @Test
   void aQuorumThatWasAcknowledgedInALongOutageBlocksOnceThatIsOver() {
-    List<Machine> away = mesh.seats(9, 16);
-    List<Machine> rest = mesh.seats(3, 9);
-    away.forEach(Machine::kill);
+    List<SimulatedMachine> away = mesh.seats(9, 16);
+    List<SimulatedMachine> rest = mesh.seats(3, 9);
+    away.forEach(SimulatedMachine::kill);
     mesh.seats(0, 3).forEach(Tampering::abstain);
     mesh.pass(40_000);
     List<Outcome> accused = post(rest, Kind.ATTACK, ATTACKER, 100);
     mesh.pass(720_000);
     assertThat(accused).hasSize(6).allMatch(Outcome.Acknowledged.class::isInstance);
 
-    away.forEach(Machine::start);
+    away.forEach(SimulatedMachine::start);
     mesh.pass(60_000);
 
     assertThat(freshWithout(mesh.seats(3, 16), ATTACKER)).isEmpty();
@@ -303,13 +303,13 @@ class FreshButWrongTest {
   /** They say stale, but are a majority with the three that hold the block. */
   @Test
   void afterTwoOutagesInARowConnectedNodesGetTheBlocksOfTheFirst() {
-    List<Machine> first = mesh.seats(0, 7);
-    first.forEach(Machine::kill);
+    List<SimulatedMachine> first = mesh.seats(0, 7);
+    first.forEach(SimulatedMachine::kill);
     post(mesh.seats(7, 16), Kind.ATTACK, ATTACKER, 100);
     mesh.pass(720_000);
 
-    mesh.seats(7, 13).forEach(Machine::kill);
-    first.forEach(Machine::start);
+    mesh.seats(7, 13).forEach(SimulatedMachine::kill);
+    first.forEach(SimulatedMachine::start);
     mesh.pass(60_000);
 
     assertThat(blocking(first, ATTACKER)).isEqualTo(first);
@@ -318,7 +318,7 @@ class FreshButWrongTest {
   /** On Linux, the clock behind {@link System#nanoTime} stands still in a suspended machine. */
   @Test
   void aMachineThatWasSuspendedForTenMinutesIsStaleAsItWakes() {
-    Machine sleeper = mesh.seat(0);
+    SimulatedMachine sleeper = mesh.seat(0);
     sleeper.pause();
     mesh.pass(300_000);
     post(mesh.seats(1, 16), Kind.ATTACK, ATTACKER, 100);
@@ -339,13 +339,13 @@ class FreshButWrongTest {
   }
 
   /** Seats 0 to 2 are the liars, and the sides meet at seat 9. */
-  private Runnable bridge(List<Machine> east, List<Machine> west) {
+  private Runnable bridge(List<SimulatedMachine> east, List<SimulatedMachine> west) {
     Colluders.of(mesh, mesh.seats(0, 3))
         .hide((to, log, _) -> log >= 3 && (log < 9) != (to.number() < 9));
     return mesh.separate(east, west);
   }
 
-  private void assertNeverFreshWithoutTheBlock(List<Machine> machines) {
+  private void assertNeverFreshWithoutTheBlock(List<SimulatedMachine> machines) {
     for (long millis = 0; millis < PROMISED_MILLIS; millis += 10) {
       mesh.pass(10);
       assertThat(freshWithout(machines, ATTACKER)).isEmpty();

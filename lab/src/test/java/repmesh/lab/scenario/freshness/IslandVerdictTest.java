@@ -14,7 +14,7 @@ import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
 import repmesh.lab.scenario.ScriptedMesh;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 
 /**
  * Of 46 seats, nine accuse a prefix, which is under 20%. An island of an author and its witnesses
@@ -24,10 +24,10 @@ class IslandVerdictTest {
   private static final Prefix PREFIX = Prefix.parse("198.51.100.0/24");
 
   private final ScriptedMesh mesh = ScriptedMesh.started(46);
-  private final Machine author = mesh.seat(0);
-  private final List<Machine> island =
+  private final SimulatedMachine author = mesh.seat(0);
+  private final List<SimulatedMachine> island =
       Stream.concat(Stream.of(author), mesh.witnessesOf(author).stream()).distinct().toList();
-  private final List<Machine> rest =
+  private final List<SimulatedMachine> rest =
       mesh.members().stream().filter(it -> !island.contains(it)).toList();
 
   @Test

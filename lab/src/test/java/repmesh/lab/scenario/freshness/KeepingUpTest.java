@@ -12,7 +12,7 @@ import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.lab.scenario.ScriptedMesh;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.lab.sim.world.Timeline;
 
 /** Healthy nodes, while other seats are away. */
@@ -33,10 +33,11 @@ class KeepingUpTest {
     heal.run();
     IntStream.range(0, 8).forEach(n -> mesh.after(500L * n, () -> accuse(seats(0, 5), n)));
 
-    assertThat(mesh.await(() -> !seats(0, 15).stream().allMatch(Machine::saysFresh), 15_000))
+    assertThat(
+            mesh.await(() -> !seats(0, 15).stream().allMatch(SimulatedMachine::saysFresh), 15_000))
         .as("one has ceased to keep up")
         .isFalse();
-    assertThat(mesh.members()).allMatch(Machine::saysFresh);
+    assertThat(mesh.members()).allMatch(SimulatedMachine::saysFresh);
   }
 
   /** Each dies while it is accusing. */
@@ -55,24 +56,25 @@ class KeepingUpTest {
         .forEach(n -> timeline.after(2_200 + (long) gapMillis * n, mesh.seat(n)::kill));
 
     assertThat(
-            timeline.runUntil(() -> !seats(4, SEATS).stream().allMatch(Machine::saysFresh), 25_000))
+            timeline.runUntil(
+                () -> !seats(4, SEATS).stream().allMatch(SimulatedMachine::saysFresh), 25_000))
         .as("one is stale")
         .isFalse();
   }
 
   private void start() {
-    mesh.members().forEach(Machine::start);
+    mesh.members().forEach(SimulatedMachine::start);
     mesh.pass(30_000);
   }
 
-  private List<Machine> seats(int from, int to) {
+  private List<SimulatedMachine> seats(int from, int to) {
     return mesh.seats(from, to);
   }
 
-  private static void accuse(List<Machine> sensors, int number) {
+  private static void accuse(List<SimulatedMachine> sensors, int number) {
     var entry = new Entry(Kind.ATTACK, Prefix.v4(100 << 24 | number << 8, 24), Category.SCAN, 100);
     sensors.stream()
-        .filter(Machine::isRunning)
+        .filter(SimulatedMachine::isRunning)
         .forEach(it -> it.ask(node -> node.post(List.of(entry), null, _ -> {})));
   }
 }

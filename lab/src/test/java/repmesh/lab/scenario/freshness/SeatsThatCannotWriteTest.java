@@ -17,7 +17,7 @@ import repmesh.core.log.Prefix;
 import repmesh.core.sync.Condition;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.StolenLog;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 
 /** Being unable to write is not being absent. */
 class SeatsThatCannotWriteTest {
@@ -34,14 +34,14 @@ class SeatsThatCannotWriteTest {
   })
   void restartsDuringAnOutageStopNoBlock(int seats, int down, int restarted, Condition said) {
     var mesh = ScriptedMesh.started(seats);
-    List<Machine> up = mesh.seats(down, seats);
+    List<SimulatedMachine> up = mesh.seats(down, seats);
     accuse(up, OLD);
     mesh.pass(2_000);
-    mesh.seats(0, down).forEach(Machine::kill);
+    mesh.seats(0, down).forEach(SimulatedMachine::kill);
     mesh.pass(5_000);
 
-    up.subList(0, restarted).forEach(Machine::losePower);
-    up.subList(0, restarted).forEach(Machine::start);
+    up.subList(0, restarted).forEach(SimulatedMachine::losePower);
+    up.subList(0, restarted).forEach(SimulatedMachine::start);
     mesh.pass(40_000);
     accuse(up, NEW);
     mesh.pass(10_000);
@@ -55,10 +55,10 @@ class SeatsThatCannotWriteTest {
     var mesh = ScriptedMesh.started(7);
     accuse(mesh.seats(0, 7), OLD);
     mesh.pass(6_000);
-    mesh.seats(0, 7).forEach(Machine::losePower);
+    mesh.seats(0, 7).forEach(SimulatedMachine::losePower);
     mesh.pass(120_000);
 
-    mesh.seats(0, 4).forEach(Machine::start);
+    mesh.seats(0, 4).forEach(SimulatedMachine::start);
     mesh.pass(10_125);
 
     assertThat(mesh.seats(0, 4)).allMatch(it -> isStale(it) && blocks(it, OLD));
@@ -67,7 +67,7 @@ class SeatsThatCannotWriteTest {
   @Test
   void seatsWithFullDisksKeepEachOtherFresh() {
     var mesh = ScriptedMesh.started(7);
-    mesh.seats(0, 2).forEach(Machine::kill);
+    mesh.seats(0, 2).forEach(SimulatedMachine::kill);
     mesh.seats(2, 4).forEach(it -> it.disk().setFull(true));
     accuse(mesh.seats(2, 7), OLD);
 
@@ -86,14 +86,14 @@ class SeatsThatCannotWriteTest {
   @Test
   void seatsThatCannotWriteHelpToCertifyAVoteThatALiarShowedToOne() {
     var mesh = ScriptedMesh.started(20);
-    Machine liar = mesh.seat(19);
+    SimulatedMachine liar = mesh.seat(19);
     liar.kill();
     accuse(mesh.seats(0, 4), NEW);
     mesh.pass(2_000);
-    mesh.seats(6, 19).forEach(Machine::losePower);
+    mesh.seats(6, 19).forEach(SimulatedMachine::losePower);
     mesh.start(mesh.seats(13, 19));
     mesh.pass(9_000);
-    List<Machine> honest = mesh.members().stream().filter(Machine::isUp).toList();
+    List<SimulatedMachine> honest = mesh.members().stream().filter(SimulatedMachine::isUp).toList();
     assertThat(honest).filteredOn(it -> it.core().status().writable()).hasSize(6);
 
     show(
@@ -108,7 +108,7 @@ class SeatsThatCannotWriteTest {
   @Test
   void halfTheSeatsAreCutOffHoweverWellTheyAnswerEachOther() {
     var mesh = ScriptedMesh.started(20);
-    List<Machine> island = mesh.seats(0, 10);
+    List<SimulatedMachine> island = mesh.seats(0, 10);
     mesh.cut(island);
     island.subList(0, 5).forEach(ScriptedMesh::restart);
 

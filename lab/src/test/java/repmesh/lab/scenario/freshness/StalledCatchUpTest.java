@@ -18,7 +18,7 @@ import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.StolenLog;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.mesh.log.Page;
 import repmesh.mesh.wire.MessageType;
 
@@ -27,15 +27,15 @@ class StalledCatchUpTest {
   private static final Prefix ATTACKER = Prefix.parse("192.0.2.0/24");
 
   private final ScriptedMesh mesh = ScriptedMesh.of(16);
-  private final List<Machine> liars = mesh.seats(0, 3);
-  private final List<Machine> honest = mesh.seats(3, 16);
+  private final List<SimulatedMachine> liars = mesh.seats(0, 3);
+  private final List<SimulatedMachine> honest = mesh.seats(3, 16);
   private boolean isNaming = true;
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void aNodeThatRestartsTalliesAgain(int logs) {
     startWithHiddenLogs(logs);
-    Machine restarted = honest.getLast();
+    SimulatedMachine restarted = honest.getLast();
 
     restarted.kill();
     restarted.start();
@@ -48,7 +48,7 @@ class StalledCatchUpTest {
   @ValueSource(ints = {1, 2})
   void afterARollingRestartTheMeshStillBlocks(int logs) {
     startWithHiddenLogs(logs);
-    for (Machine next : honest.subList(1, honest.size())) {
+    for (SimulatedMachine next : honest.subList(1, honest.size())) {
       next.kill();
       next.start();
       mesh.pass(15_000);
@@ -67,11 +67,11 @@ class StalledCatchUpTest {
   @Test
   void inAnOutageItTalliesWithinTwentySeconds() {
     startWithHiddenLogs(2);
-    honest.subList(1, 5).forEach(Machine::kill);
-    List<Machine> restarted = honest.subList(8, 13);
+    honest.subList(1, 5).forEach(SimulatedMachine::kill);
+    List<SimulatedMachine> restarted = honest.subList(8, 13);
 
-    restarted.forEach(Machine::kill);
-    restarted.forEach(Machine::start);
+    restarted.forEach(SimulatedMachine::kill);
+    restarted.forEach(SimulatedMachine::start);
     mesh.pass(20_000);
 
     assertThat(restarted).allMatch(it -> it.core().hasWholeEvidence());
@@ -150,7 +150,7 @@ class StalledCatchUpTest {
   }
 
   /** Returns the pages that it names and gives to nobody. */
-  private List<Page> floodAndHide(Machine liar) {
+  private List<Page> floodAndHide(SimulatedMachine liar) {
     sendOnly(liar, MessageType.PROBE, MessageType.ECHO);
     StolenLog log = StolenLog.atItsStart(mesh, liar);
     log.flood(honest.subList(0, 1));

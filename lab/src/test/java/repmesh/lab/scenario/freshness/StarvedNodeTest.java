@@ -13,11 +13,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import repmesh.core.log.Prefix;
 import repmesh.lab.scenario.ScriptedMesh;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 
 class StarvedNodeTest {
   private final ScriptedMesh mesh = ScriptedMesh.started(6);
-  private final Machine starved = mesh.seat(0);
+  private final SimulatedMachine starved = mesh.seat(0);
   private final Map<Prefix, Long> crossedMillis = new LinkedHashMap<>();
 
   @ParameterizedTest

@@ -15,7 +15,7 @@ import repmesh.core.log.Prefix;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.StolenLog;
 import repmesh.lab.scenario.Tampering;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 
 /**
  * Five liars of 26 seats are a log's author and its only witnesses on an island. They show the
@@ -28,34 +28,35 @@ class UnheldVoteTest {
   @Test
   void allGetThatVoteAndAreFresh() {
     ScriptedMesh mesh = ScriptedMesh.started(26);
-    Machine author = mesh.seat(0);
-    List<Machine> liars =
+    SimulatedMachine author = mesh.seat(0);
+    List<SimulatedMachine> liars =
         Stream.concat(Stream.of(author), mesh.witnessesOf(author).stream())
             .distinct()
             .filter(it -> it.equals(author) || mesh.world().cellmatesOf(it).size() > 1)
             .limit(5)
             .toList();
-    List<Machine> island =
+    List<SimulatedMachine> island =
         liars.stream()
             .filter(mesh.witnessesOf(author)::contains)
             .flatMap(it -> mesh.world().cellmatesOf(it).stream())
             .filter(it -> !liars.contains(it))
             .toList();
-    List<Machine> others = mesh.allBut(liars).stream().filter(it -> !island.contains(it)).toList();
-    List<Machine> rest = others.subList(0, 15);
-    others.stream().skip(15).forEach(Machine::kill);
+    List<SimulatedMachine> others =
+        mesh.allBut(liars).stream().filter(it -> !island.contains(it)).toList();
+    List<SimulatedMachine> rest = others.subList(0, 15);
+    others.stream().skip(15).forEach(SimulatedMachine::kill);
     accuse(rest.subList(0, 5), PREFIX);
     mesh.pass(1_000);
 
     Runnable heal = mesh.separate(island, others);
     author.kill();
-    for (Machine liar : liars) {
+    for (SimulatedMachine liar : liars) {
       Tampering.tamper(liar, (_, it) -> Tampering.without((log, _) -> log == author.number(), it));
     }
     Entry vote = new Entry(Kind.ATTACK, PREFIX, Category.SCAN, 100);
     StolenLog.show(author, island, StolenLog.atItsStart(mesh, author).sign(vote));
     mesh.pass(15_000);
-    liars.forEach(Machine::kill);
+    liars.forEach(SimulatedMachine::kill);
     heal.run();
     mesh.pass(20_000);
 

@@ -21,7 +21,7 @@ import repmesh.core.quorum.Rules;
 import repmesh.lab.scenario.Colluders;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.StolenLog;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.mesh.gossip.GossipMessage;
 import repmesh.mesh.time.Echo;
 
@@ -89,7 +89,7 @@ class HiddenAccusationsTest {
 
   @Test
   void norIfOneEasternSeatAnswersAProbeNowAndThen() {
-    Machine seat = holdTheLiftAndReachOneEasternSeat();
+    SimulatedMachine seat = holdTheLiftAndReachOneEasternSeat();
     long startMillis = mesh.meshMillis();
     tamper(
         seat,
@@ -104,7 +104,7 @@ class HiddenAccusationsTest {
   /** A node that is slow to start answers probes before it passes on any page. */
   @Test
   void norIfOneIsSlowToPassOnItsPages() {
-    Machine seat = holdTheLiftAndReachOneEasternSeat();
+    SimulatedMachine seat = holdTheLiftAndReachOneEasternSeat();
     long readyMillis = mesh.meshMillis() + 8_000;
     tamper(
         seat,
@@ -131,7 +131,7 @@ class HiddenAccusationsTest {
   /** It answers the question for its heads too, and only its pages are late. */
   @Test
   void norIfOneNamesPagesThatAreSlowToCome() {
-    Machine seat = holdTheLiftAndReachOneEasternSeat();
+    SimulatedMachine seat = holdTheLiftAndReachOneEasternSeat();
     long readyMillis = mesh.meshMillis() + 8_000;
     tamper(
         seat,
@@ -146,7 +146,7 @@ class HiddenAccusationsTest {
   }
 
   private void bringOneEasternSeatBackWiped() {
-    Machine seat = holdTheLiftAndReachOneEasternSeat();
+    SimulatedMachine seat = holdTheLiftAndReachOneEasternSeat();
     mesh.separate(List.of(seat), mesh.seats(3, 8));
     seat.kill();
     seat.disk().damage(1);
@@ -154,7 +154,7 @@ class HiddenAccusationsTest {
     seat.start();
   }
 
-  private Machine holdTheLiftAndReachOneEasternSeat() {
+  private SimulatedMachine holdTheLiftAndReachOneEasternSeat() {
     blockAndClearOnce();
     Runnable heal = bridge(_ -> false);
     acknowledge(east(), Kind.ATTACK, PROMISED_MILLIS);
@@ -197,7 +197,7 @@ class HiddenAccusationsTest {
   @Test
   void withFiveSeatsDeadFourClearsWaitAndSevenLift() {
     blockAndClearOnce();
-    mesh.seats(3, 8).forEach(Machine::kill);
+    mesh.seats(3, 8).forEach(SimulatedMachine::kill);
     mesh.pass(PROMISED_MILLIS);
 
     post(mesh.seats(9, 12), Kind.CLEAR, PREFIX, 100);
@@ -211,8 +211,8 @@ class HiddenAccusationsTest {
   @ValueSource(booleans = {false, true})
   void withThreeDeadFourLiftThoughAnotherHasStartedAgain(boolean isWiped) {
     blockAndClearOnce();
-    mesh.seats(3, 6).forEach(Machine::kill);
-    Machine restarted = east().getLast();
+    mesh.seats(3, 6).forEach(SimulatedMachine::kill);
+    SimulatedMachine restarted = east().getLast();
     restarted.kill();
     if (isWiped) {
       restarted.disk().damage(1);
@@ -228,8 +228,8 @@ class HiddenAccusationsTest {
   @Test
   void orThoughAForkerHasLostItsDisk() {
     blockAndClearOnce();
-    mesh.seats(3, 6).forEach(Machine::kill);
-    Machine liar = liars().getFirst();
+    mesh.seats(3, 6).forEach(SimulatedMachine::kill);
+    SimulatedMachine liar = liars().getFirst();
     StolenLog.fork(mesh, liar, west().getFirst());
     wipe(liar);
     mesh.pass(PROMISED_MILLIS);
@@ -244,7 +244,7 @@ class HiddenAccusationsTest {
   @Test
   void clearsThatTakeThreeSecondsWaitWithSixDead() {
     block();
-    east().forEach(Machine::kill);
+    east().forEach(SimulatedMachine::kill);
     mesh.pass(PROMISED_MILLIS);
     acknowledge(mesh.seats(15, 16), Kind.CLEAR, 3_000);
 
@@ -258,10 +258,10 @@ class HiddenAccusationsTest {
   @ValueSource(longs = {0, 2_500})
   void sevenLiftWithSixDeadHoweverSlowlyTheyCome(long gapMillis) {
     block();
-    east().forEach(Machine::kill);
+    east().forEach(SimulatedMachine::kill);
     mesh.pass(PROMISED_MILLIS);
 
-    for (Machine node : west()) {
+    for (SimulatedMachine node : west()) {
       mesh.pass(gapMillis);
       assertThat(blocking(west(), PREFIX)).hasSize(7).allMatch(ScriptedMesh::isFresh);
       post(List.of(node), Kind.CLEAR, PREFIX, 100);
@@ -274,7 +274,7 @@ class HiddenAccusationsTest {
   @ValueSource(ints = {4_600, 4_800, 4_900, 6_700, 6_900})
   void nodesAgreeOnClearsThatAreSecondsApart(int gapMillis) {
     block();
-    east().forEach(Machine::kill);
+    east().forEach(SimulatedMachine::kill);
     mesh.pass(PROMISED_MILLIS);
     acknowledge(mesh.seats(15, 16), Kind.CLEAR, gapMillis);
 
@@ -290,7 +290,7 @@ class HiddenAccusationsTest {
     mesh.pass(PROMISED_MILLIS);
     assertThat(blocking(west(), PREFIX)).hasSize(7).allMatch(ScriptedMesh::isFresh);
 
-    mesh.seats(3, 6).forEach(Machine::start);
+    mesh.seats(3, 6).forEach(SimulatedMachine::start);
 
     assertTheWestLiftsInTime();
   }
@@ -304,7 +304,7 @@ class HiddenAccusationsTest {
     mesh.await(() -> !west().stream().allMatch(ScriptedMesh::isFresh), 740_000);
     assertThat(blocking(west(), PREFIX)).hasSize(7).allMatch(ScriptedMesh::isFresh);
 
-    east().forEach(Machine::start);
+    east().forEach(SimulatedMachine::start);
     mesh.pass(2 * PROMISED_MILLIS);
     assertTheLiftWaitsAtFreshNodesUntil(4, west());
   }
@@ -319,7 +319,7 @@ class HiddenAccusationsTest {
 
   private void completeSlowClearsWithSixDead() {
     blockAndClearOnce();
-    east().forEach(Machine::kill);
+    east().forEach(SimulatedMachine::kill);
     mesh.pass(PROMISED_MILLIS);
     post(liars(), Kind.CLEAR, PREFIX, 100);
   }
@@ -347,7 +347,7 @@ class HiddenAccusationsTest {
             to.number() >= fromSeat && log >= 3 && log < 9 && !isPassedOn.test(log));
   }
 
-  private void acknowledge(List<Machine> reporters, Kind kind, long millis) {
+  private void acknowledge(List<SimulatedMachine> reporters, Kind kind, long millis) {
     List<Outcome> outcomes = post(reporters, kind, PREFIX, 100);
     mesh.pass(millis);
     assertThat(outcomes)
@@ -370,20 +370,20 @@ class HiddenAccusationsTest {
     assertThat(west()).allMatch(ScriptedMesh::isFresh);
   }
 
-  private List<Machine> liars() {
+  private List<SimulatedMachine> liars() {
     return mesh.seats(0, 3);
   }
 
-  private List<Machine> east() {
+  private List<SimulatedMachine> east() {
     return mesh.seats(3, 9);
   }
 
-  private List<Machine> west() {
+  private List<SimulatedMachine> west() {
     return mesh.seats(9, 16);
   }
 
   /** So many clears need no liar. */
-  private void assertTheLiftWaitsAtFreshNodesUntil(int clears, List<Machine> nodes) {
+  private void assertTheLiftWaitsAtFreshNodesUntil(int clears, List<SimulatedMachine> nodes) {
     assertThat(blocking(nodes, PREFIX)).isEqualTo(nodes).allMatch(ScriptedMesh::isFresh);
 
     post(nodes.subList(0, clears), Kind.CLEAR, PREFIX, 100);

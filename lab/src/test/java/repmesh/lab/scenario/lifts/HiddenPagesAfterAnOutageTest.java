@@ -25,7 +25,7 @@ import repmesh.lab.scenario.Colluders;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.StolenLog;
 import repmesh.lab.scenario.Tampering;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.mesh.log.Page;
 import repmesh.mesh.wire.MessageType;
 
@@ -43,8 +43,8 @@ class HiddenPagesAfterAnOutageTest {
   void aLiarThatHandsOutItsPagesOneByOneKeepsNobodyStale() {
     startAll();
     killAll();
-    Machine liar = mesh.seat(0);
-    List<Machine> honest = mesh.seats(1, 16);
+    SimulatedMachine liar = mesh.seat(0);
+    List<SimulatedMachine> honest = mesh.seats(1, 16);
     StolenLog log = StolenLog.atItsEnd(mesh, liar);
     var pages = new ArrayDeque<Page>();
     IntStream.range(0, 1_000)
@@ -59,7 +59,7 @@ class HiddenPagesAfterAnOutageTest {
               show(liar, honest, pages.remove());
             });
 
-    honest.forEach(Machine::start);
+    honest.forEach(SimulatedMachine::start);
     mesh.pass(2 * PROMISED_MILLIS);
 
     assertThat(honest).allMatch(ScriptedMesh::isFresh);
@@ -69,12 +69,12 @@ class HiddenPagesAfterAnOutageTest {
   @Test
   void holdersThatAreBusyHalfTheTimeAreNotTakenToLackThePages() {
     startAll();
-    mesh.seats(9, 16).forEach(Machine::kill);
+    mesh.seats(9, 16).forEach(SimulatedMachine::kill);
     mesh.pass(PROMISED_MILLIS);
     acknowledge(mesh.seats(3, 7), Kind.ATTACK);
     killAll();
     mesh.pass(OUTAGE_MILLIS);
-    for (Machine holder : mesh.seats(6, 9)) {
+    for (SimulatedMachine holder : mesh.seats(6, 9)) {
       tamper(
           holder,
           (_, message) ->
@@ -84,7 +84,7 @@ class HiddenPagesAfterAnOutageTest {
                   : message);
     }
 
-    mesh.seats(6, 16).forEach(Machine::start);
+    mesh.seats(6, 16).forEach(SimulatedMachine::start);
 
     assertNobodyIsFreshWithoutTheBlock(mesh.seats(6, 16), 3 * PROMISED_MILLIS);
   }
@@ -92,14 +92,14 @@ class HiddenPagesAfterAnOutageTest {
   @Test
   void pagesThatNobodyServesKeepNobodyStale() {
     mesh = ScriptedMesh.started(5);
-    List<Machine> all = mesh.members();
+    List<SimulatedMachine> all = mesh.members();
     for (int page = 0; page < 4; page++) {
       post(all, List.of(SAID));
       mesh.pass(5_000);
     }
     killAll();
     mesh.pass(700_000);
-    for (Machine node : all) {
+    for (SimulatedMachine node : all) {
       withhold(node, MessageType.REFILL);
       all.forEach(author -> node.disk().lose(author.number(), 3));
     }
@@ -180,7 +180,7 @@ class HiddenPagesAfterAnOutageTest {
     mesh.pass(60_000);
     Colluders.of(mesh, mesh.seats(0, 3)).hide((_, log, _) -> log > 3 && log < 9);
 
-    mesh.seats(0, 3).forEach(Machine::start);
+    mesh.seats(0, 3).forEach(SimulatedMachine::start);
     mesh.start(mesh.seats(9, 16));
     mesh.pass(2 * PROMISED_MILLIS);
     assertThat(blocking(mesh.seats(9, 16), PREFIX)).hasSize(7);
@@ -202,7 +202,7 @@ class HiddenPagesAfterAnOutageTest {
     killAll();
     mesh.pass(60_000);
     mesh.seats(0, 3).forEach(Tampering::behave);
-    mesh.seats(0, 3).forEach(Machine::start);
+    mesh.seats(0, 3).forEach(SimulatedMachine::start);
     mesh.start(mesh.seats(9, 16));
     mesh.pass(PROMISED_MILLIS);
     assertThat(blocking(mesh.seats(9, 16), PREFIX)).hasSize(7).allMatch(ScriptedMesh::isFresh);
@@ -241,7 +241,7 @@ class HiddenPagesAfterAnOutageTest {
     acknowledge(mesh.seats(3, 7), Kind.CLEAR);
     acknowledge(mesh.seats(7, 8), Kind.ATTACK);
     killAll();
-    for (Machine liar : mesh.seats(0, 3)) {
+    for (SimulatedMachine liar : mesh.seats(0, 3)) {
       StolenLog log = StolenLog.atItsEnd(mesh, liar);
       log.sign(SAID);
       mesh.world().timeline().every(700, () -> log.announce(mesh.seats(3, 16)));
@@ -263,7 +263,7 @@ class HiddenPagesAfterAnOutageTest {
     mesh = ScriptedMesh.started(33);
     acknowledge(mesh.seats(17, 24), Kind.ATTACK);
     mesh.pass(15_000);
-    mesh.seats(17, 33).forEach(Machine::kill);
+    mesh.seats(17, 33).forEach(SimulatedMachine::kill);
     mesh.seats(0, 6).forEach(Tampering::abstain);
     mesh.pass(40_000);
     acknowledge(mesh.seats(6, 13), Kind.CLEAR);
@@ -286,7 +286,7 @@ class HiddenPagesAfterAnOutageTest {
     acknowledge(mesh.seats(3, 4), Kind.CLEAR);
     Runnable heal = mesh.cut(mesh.seats(9, 16));
     acknowledge(mesh.seats(4, 8), Kind.ATTACK);
-    mesh.seats(3, 9).forEach(Machine::kill);
+    mesh.seats(3, 9).forEach(SimulatedMachine::kill);
     Colluders.of(mesh, mesh.seats(0, 3)).hide((_, log, _) -> log > 3 && log < 9);
     heal.run();
     mesh.pass(PROMISED_MILLIS);
@@ -305,7 +305,7 @@ class HiddenPagesAfterAnOutageTest {
     killAll();
     mesh.pass(OUTAGE_MILLIS);
 
-    mesh.seats(6, 16).forEach(Machine::start);
+    mesh.seats(6, 16).forEach(SimulatedMachine::start);
 
     assertNobodyIsFreshWithoutTheBlock(mesh.seats(6, 16), 2 * PROMISED_MILLIS);
   }
@@ -314,7 +314,7 @@ class HiddenPagesAfterAnOutageTest {
   @ValueSource(booleans = {false, true})
   void aBusyMeshIsFreshSoonAfterAShortStopOfAll(boolean hasABlock) {
     mesh = ScriptedMesh.started(5);
-    List<Machine> all = mesh.members();
+    List<SimulatedMachine> all = mesh.members();
     post(mesh.seats(0, hasABlock ? 3 : 1), Kind.ATTACK, PREFIX, 50);
     for (int second = 0; second < 595; second++) {
       post(all, List.of(SAID));
@@ -363,8 +363,8 @@ class HiddenPagesAfterAnOutageTest {
 
   private void restartThoseWhoReturned(int atOnce) {
     for (int first = 9; first < 16; first += atOnce) {
-      List<Machine> nodes = mesh.seats(first, first + atOnce);
-      nodes.forEach(Machine::kill);
+      List<SimulatedMachine> nodes = mesh.seats(first, first + atOnce);
+      nodes.forEach(SimulatedMachine::kill);
       mesh.pass(atOnce == 1 ? 0 : 40_000);
       mesh.start(nodes);
       mesh.pass(PROMISED_MILLIS);
@@ -376,12 +376,12 @@ class HiddenPagesAfterAnOutageTest {
     killAll();
     mesh.pass(outageMillis);
     Colluders.of(mesh, mesh.seats(0, 3)).hide((_, log, _) -> log >= 3 && !shownLogs.contains(log));
-    mesh.seats(0, 3).forEach(Machine::start);
+    mesh.seats(0, 3).forEach(SimulatedMachine::start);
     mesh.start(mesh.seats(9, 16));
     mesh.pass(PROMISED_MILLIS);
   }
 
-  private void assertNobodyIsFreshWithoutTheBlock(List<Machine> nodes, long forMillis) {
+  private void assertNobodyIsFreshWithoutTheBlock(List<SimulatedMachine> nodes, long forMillis) {
     for (long millis = 0; millis < forMillis; millis += 50) {
       mesh.pass(50);
       assertThat(freshWithout(nodes, PREFIX)).as("after %d ms", millis).isEmpty();
@@ -399,23 +399,23 @@ class HiddenPagesAfterAnOutageTest {
    * certified.
    */
   private void stopCertifying() {
-    mesh.seats(9, 16).forEach(Machine::kill);
+    mesh.seats(9, 16).forEach(SimulatedMachine::kill);
     mesh.seats(0, 3).forEach(Tampering::abstain);
     mesh.pass(40_000);
   }
 
-  private void acknowledge(List<Machine> reporters, Kind kind) {
+  private void acknowledge(List<SimulatedMachine> reporters, Kind kind) {
     List<Outcome> outcomes = post(reporters, kind, PREFIX, 100);
     mesh.pass(5_000);
     assertThat(outcomes).hasSameSizeAs(reporters).allMatch(Outcome.Acknowledged.class::isInstance);
   }
 
   private void killAll() {
-    mesh.members().stream().filter(Machine::isUp).forEach(Machine::kill);
+    mesh.members().stream().filter(SimulatedMachine::isUp).forEach(SimulatedMachine::kill);
   }
 
   /** So many clears need no liar. */
-  private void assertTheLiftWaitsAtFreshNodesUntil(int clears, List<Machine> nodes) {
+  private void assertTheLiftWaitsAtFreshNodesUntil(int clears, List<SimulatedMachine> nodes) {
     assertThat(blocking(nodes, PREFIX)).isEqualTo(nodes).allMatch(ScriptedMesh::isFresh);
 
     post(nodes.subList(0, clears), Kind.CLEAR, PREFIX, 100);

@@ -12,7 +12,7 @@ import repmesh.core.custody.Outcome;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
 import repmesh.lab.scenario.ScriptedMesh;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 
 /**
  * Of 66 seats, 13 can lie and a quorum takes 14. One honest seat has cleared a block, and 13 have
@@ -22,10 +22,10 @@ class IslandRenewalTest {
   private static final Prefix PREFIX = Prefix.parse("198.51.100.0/24");
 
   private final ScriptedMesh mesh = ScriptedMesh.started(66);
-  private final Machine author = mesh.seat(0);
-  private final List<Machine> island =
+  private final SimulatedMachine author = mesh.seat(0);
+  private final List<SimulatedMachine> island =
       Stream.concat(Stream.of(author), mesh.witnessesOf(author).stream()).distinct().toList();
-  private final List<Machine> rest =
+  private final List<SimulatedMachine> rest =
       mesh.members().stream().filter(it -> !island.contains(it)).toList();
 
   @Test
@@ -67,7 +67,7 @@ class IslandRenewalTest {
     acknowledge(rest.subList(0, 13), Kind.ATTACK, 2_000);
   }
 
-  private void acknowledge(List<Machine> reporters, Kind kind, long millis) {
+  private void acknowledge(List<SimulatedMachine> reporters, Kind kind, long millis) {
     List<Outcome> outcomes = post(reporters, kind, PREFIX, 100);
     mesh.pass(millis);
     assertThat(outcomes)

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
 import repmesh.lab.scenario.ScriptedMesh;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 
 /** Three of seven seats are cut off for some seconds. A second later, two others clear a block. */
 class LiftAfterAShortCutTest {
@@ -28,7 +28,7 @@ class LiftAfterAShortCutTest {
 
   private static boolean isOneStale(int cutMillis, boolean clears) {
     ScriptedMesh mesh = ScriptedMesh.started(7);
-    List<Machine> most = mesh.seats(0, 4);
+    List<SimulatedMachine> most = mesh.seats(0, 4);
     post(most, Kind.ATTACK, ATTACKER, 100);
     mesh.pass(20_000);
     Runnable heal = mesh.cut(mesh.seats(4, 7));
@@ -39,6 +39,6 @@ class LiftAfterAShortCutTest {
     if (clears) {
       post(mesh.seats(0, 2), Kind.CLEAR, ATTACKER, 100);
     }
-    return mesh.await(() -> !most.stream().allMatch(Machine::saysFresh), PROMISED_MILLIS);
+    return mesh.await(() -> !most.stream().allMatch(SimulatedMachine::saysFresh), PROMISED_MILLIS);
   }
 }

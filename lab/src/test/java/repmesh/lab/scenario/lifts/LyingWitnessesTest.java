@@ -19,8 +19,8 @@ import repmesh.core.quorum.Rules;
 import repmesh.lab.scenario.Colluders;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.StolenLog;
-import repmesh.lab.sim.world.Machine;
 import repmesh.lab.sim.world.Physics;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.mesh.log.Page;
 
 /**
@@ -38,9 +38,9 @@ class LyingWitnessesTest {
       new Entry(Kind.ATTACK, Prefix.parse("203.0.113.0/24"), Category.SCAN, 1);
 
   private final ScriptedMesh mesh = ScriptedMesh.of(SEATS, 7, Rules.DEFAULT, Physics.TYPICAL, 1);
-  private final Machine dead = mesh.seat(0);
-  private final List<Machine> honest = new ArrayList<>(mesh.seats(1, SEATS));
-  private final List<Machine> liars = new ArrayList<>();
+  private final SimulatedMachine dead = mesh.seat(0);
+  private final List<SimulatedMachine> honest = new ArrayList<>(mesh.seats(1, SEATS));
+  private final List<SimulatedMachine> liars = new ArrayList<>();
   private final StolenLog log = StolenLog.atItsStart(mesh, dead);
   private boolean isAuthorHeard;
 
@@ -49,17 +49,17 @@ class LyingWitnessesTest {
   @ValueSource(booleans = {false, true})
   void witnessesThatHideAPageThatAccusesLiftNothing(boolean onlyLiarsAnswer) {
     fiveAccuseAfterOldClears();
-    List<Machine> paused = onlyLiarsAnswer ? honestWitnesses() : List.of();
-    paused.forEach(Machine::pause);
+    List<SimulatedMachine> paused = onlyLiarsAnswer ? honestWitnesses() : List.of();
+    paused.forEach(SimulatedMachine::pause);
     honest.removeAll(paused);
-    Machine keeper = lastPageGoesToAKeeperThatPauses(ACCUSATION);
+    SimulatedMachine keeper = lastPageGoesToAKeeperThatPauses(ACCUSATION);
 
     liarsTopUp();
     mesh.await(() -> blocking(honest, PREFIX).size() < honest.size(), 15_000);
     assertThat(blocking(honest, PREFIX)).hasSameSizeAs(honest);
 
     keeper.resume();
-    paused.forEach(Machine::resume);
+    paused.forEach(SimulatedMachine::resume);
     mesh.pass(15_000);
     assertThat(honest).allMatch(it -> it.saysFresh() && ScriptedMesh.blocks(it, PREFIX));
   }
@@ -69,7 +69,7 @@ class LyingWitnessesTest {
   void norIfAllWhoHeardOfItHaveRestarted() {
     fiveAccuseAfterOldClears();
     lastPageGoesToAKeeperThatPauses(ACCUSATION);
-    honest.forEach(Machine::kill);
+    honest.forEach(SimulatedMachine::kill);
     mesh.start(honest);
     mesh.pass(9_000);
 
@@ -83,7 +83,7 @@ class LyingWitnessesTest {
   @Test
   void norIfNobodyInReachHasEverHeardOfIt() {
     fiveAccuseAfterOldClears();
-    Machine keeper = otherSeats().getLast();
+    SimulatedMachine keeper = otherSeats().getLast();
     honest.remove(keeper);
     keeper.pause();
     append(List.of(ACCUSATION), List.of(keeper), List.of());
@@ -98,7 +98,7 @@ class LyingWitnessesTest {
   @Test
   void norIfTheOneThatHoldsItCannotWrite() {
     fiveAccuseAfterOldClears();
-    Machine witness = honestWitnesses().getFirst();
+    SimulatedMachine witness = honestWitnesses().getFirst();
     append(List.of(OTHER, ACCUSATION), List.of(witness), honest);
     mesh.pass(500);
     witness.disk().setFull(true);
@@ -131,7 +131,7 @@ class LyingWitnessesTest {
   void ifThePageAccusesNothingTheLiftWaitsUntilTheyHaveReadIt() {
     isAuthorHeard = true;
     fiveAccuseAfterOldClears();
-    Machine keeper = lastPageGoesToAKeeperThatPauses(OTHER);
+    SimulatedMachine keeper = lastPageGoesToAKeeperThatPauses(OTHER);
 
     liarsTopUp();
     mesh.pass(10_000);
@@ -158,8 +158,8 @@ class LyingWitnessesTest {
     mesh.pass(2_000);
   }
 
-  private Machine lastPageGoesToAKeeperThatPauses(Entry entry) {
-    Machine keeper = otherSeats().getLast();
+  private SimulatedMachine lastPageGoesToAKeeperThatPauses(Entry entry) {
+    SimulatedMachine keeper = otherSeats().getLast();
     honest.remove(keeper);
     keeper.pause();
     append(List.of(entry), List.of(keeper), honest);
@@ -174,16 +174,17 @@ class LyingWitnessesTest {
         .isTrue();
   }
 
-  private List<Machine> honestWitnesses() {
+  private List<SimulatedMachine> honestWitnesses() {
     return honest.stream().filter(mesh.witnessesOf(dead)::contains).toList();
   }
 
-  private List<Machine> otherSeats() {
+  private List<SimulatedMachine> otherSeats() {
     return honest.stream().filter(it -> !mesh.witnessesOf(dead).contains(it)).toList();
   }
 
   /** The holders get the page, and the others its head. */
-  private void append(List<Entry> entries, List<Machine> holders, List<Machine> others) {
+  private void append(
+      List<Entry> entries, List<SimulatedMachine> holders, List<SimulatedMachine> others) {
     Page page = log.sign(entries, mesh.meshMillis());
     holders.forEach(it -> give(dead, it, page));
     log.announce(others);

@@ -20,7 +20,7 @@ import repmesh.core.log.Prefix;
 import repmesh.lab.scenario.Colluders;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.Tampering;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.mesh.evidence.Stance;
 
 /** A block is cleared while some seats are away. They return as most of the others leave. */
@@ -37,7 +37,7 @@ class OwedLiftsTest {
     blockAndLoseFiveSeats();
     acknowledge(mesh.seats(firstToClear, endOfThose), Kind.CLEAR);
     mesh.pass(OUTAGE_MILLIS);
-    mesh.seats(2, 6).forEach(Machine::kill);
+    mesh.seats(2, 6).forEach(SimulatedMachine::kill);
 
     mesh.start(mesh.seats(6, 11));
     mesh.pass(PROMISED_MILLIS);
@@ -50,12 +50,12 @@ class OwedLiftsTest {
   void aBlockThatBeganAndWasClearedMeanwhileKeepsNobodyStale() {
     mesh.start(mesh.seats(0, 11));
     mesh.pass(20_000);
-    mesh.seats(6, 11).forEach(Machine::kill);
+    mesh.seats(6, 11).forEach(SimulatedMachine::kill);
     mesh.pass(5_000);
     acknowledge(mesh.seats(2, 6), Kind.ATTACK);
     acknowledge(mesh.seats(1, 4), Kind.CLEAR);
     mesh.pass(OUTAGE_MILLIS);
-    mesh.seats(2, 6).forEach(Machine::kill);
+    mesh.seats(2, 6).forEach(SimulatedMachine::kill);
 
     mesh.start(mesh.seats(6, 11));
     mesh.pass(PROMISED_MILLIS);
@@ -124,7 +124,7 @@ class OwedLiftsTest {
       acknowledge(mesh.seats(6, 10), Kind.ATTACK);
       mesh.pass(PROMISED_MILLIS);
     }
-    mesh.seats(7, 11).forEach(Machine::kill);
+    mesh.seats(7, 11).forEach(SimulatedMachine::kill);
     mesh.pass(5_000);
     if (liftsFirst) {
       acknowledge(mesh.seats(1, 6), Kind.CLEAR);
@@ -137,7 +137,7 @@ class OwedLiftsTest {
     mesh.seat(6).kill();
     acknowledge(mesh.seats(0, 2), Kind.CLEAR);
     mesh.pass(OUTAGE_MILLIS);
-    mesh.seats(2, 6).forEach(Machine::kill);
+    mesh.seats(2, 6).forEach(SimulatedMachine::kill);
     Colluders liars =
         Colluders.of(mesh, mesh.seats(0, 2))
             .hide((_, log, stampMillis) -> log >= 2 && log < 6 && stampMillis >= blockedMillis);
@@ -158,7 +158,7 @@ class OwedLiftsTest {
     mesh = ScriptedMesh.started(33);
     acknowledge(mesh.seats(26, 33), Kind.ATTACK);
     mesh.pass(15_000);
-    mesh.seats(20, 33).forEach(Machine::kill);
+    mesh.seats(20, 33).forEach(SimulatedMachine::kill);
     mesh.seats(0, 6).forEach(Tampering::abstain);
     mesh.pass(40_000);
     acknowledge(mesh.seats(6, 19), Kind.CLEAR);
@@ -181,7 +181,7 @@ class OwedLiftsTest {
     mesh = ScriptedMesh.started(35);
     acknowledge(mesh.seats(27, 35), Kind.ATTACK);
     mesh.pass(15_000);
-    mesh.seats(18, 35).forEach(Machine::kill);
+    mesh.seats(18, 35).forEach(SimulatedMachine::kill);
     mesh.seats(0, 6).forEach(Tampering::abstain);
     mesh.pass(40_000);
     acknowledge(mesh.seats(6, 14), Kind.CLEAR);
@@ -201,15 +201,15 @@ class OwedLiftsTest {
   @Test
   void butSixAbsentSeatsMayHaveRenewedTheBlock() {
     mesh = ScriptedMesh.started(33);
-    List<Machine> absent = seats(0, 1, 2, 3, 8, 9);
-    List<Machine> liars = seats(10, 11, 16, 17, 18, 19);
-    List<Machine> others = seats(4, 5, 6, 7, 12);
-    List<Machine> honest = new ArrayList<>(mesh.seats(0, 33));
+    List<SimulatedMachine> absent = seats(0, 1, 2, 3, 8, 9);
+    List<SimulatedMachine> liars = seats(10, 11, 16, 17, 18, 19);
+    List<SimulatedMachine> others = seats(4, 5, 6, 7, 12);
+    List<SimulatedMachine> honest = new ArrayList<>(mesh.seats(0, 33));
     honest.removeAll(absent);
     honest.removeAll(liars);
     acknowledge(mesh.seats(20, 27), Kind.ATTACK);
     mesh.pass(15_000);
-    honest.stream().filter(it -> !others.contains(it)).forEach(Machine::kill);
+    honest.stream().filter(it -> !others.contains(it)).forEach(SimulatedMachine::kill);
     liars.forEach(Tampering::abstain);
     mesh.pass(40_000);
     acknowledge(others.subList(0, 1), Kind.CLEAR);
@@ -223,7 +223,7 @@ class OwedLiftsTest {
     killAll();
     mesh.pass(OUTAGE_MILLIS);
 
-    liars.forEach(Machine::start);
+    liars.forEach(SimulatedMachine::start);
     mesh.start(honest);
     mesh.pass(2 * PROMISED_MILLIS);
 
@@ -235,7 +235,7 @@ class OwedLiftsTest {
     blockAndLoseFiveSeats();
     acknowledge(mesh.seats(2, 5), Kind.CLEAR);
     mesh.pass(OUTAGE_MILLIS);
-    mesh.seats(2, 6).forEach(Machine::kill);
+    mesh.seats(2, 6).forEach(SimulatedMachine::kill);
 
     mesh.start(mesh.seats(6, 11));
     mesh.pass(PROMISED_MILLIS);
@@ -243,7 +243,7 @@ class OwedLiftsTest {
     assertTheLiftWaitsAtFreshNodesUntil(5, mesh.seats(6, 11));
   }
 
-  private List<Machine> seats(int... numbers) {
+  private List<SimulatedMachine> seats(int... numbers) {
     return IntStream.of(numbers).mapToObj(mesh::seat).toList();
   }
 
@@ -252,7 +252,7 @@ class OwedLiftsTest {
     mesh.pass(20_000);
     acknowledge(mesh.seats(6, 10), Kind.ATTACK);
     mesh.pass(PROMISED_MILLIS);
-    mesh.seats(6, 11).forEach(Machine::kill);
+    mesh.seats(6, 11).forEach(SimulatedMachine::kill);
     mesh.pass(5_000);
   }
 
@@ -263,23 +263,23 @@ class OwedLiftsTest {
     mesh.pass(OUTAGE_MILLIS);
     Colluders.of(mesh, mesh.seats(0, 2))
         .hide((_, log, stampMillis) -> log >= 2 && stampMillis >= hiddenMillis);
-    mesh.seats(0, 2).forEach(Machine::start);
+    mesh.seats(0, 2).forEach(SimulatedMachine::start);
     mesh.start(mesh.seats(6, 11));
     mesh.pass(2 * PROMISED_MILLIS);
   }
 
-  private void acknowledge(List<Machine> reporters, Kind kind) {
+  private void acknowledge(List<SimulatedMachine> reporters, Kind kind) {
     List<Outcome> outcomes = post(reporters, kind, PREFIX, 100);
     mesh.pass(5_000);
     assertThat(outcomes).hasSameSizeAs(reporters).allMatch(Outcome.Acknowledged.class::isInstance);
   }
 
   private void killAll() {
-    mesh.members().stream().filter(Machine::isUp).forEach(Machine::kill);
+    mesh.members().stream().filter(SimulatedMachine::isUp).forEach(SimulatedMachine::kill);
   }
 
   /** So many clears need no liar. */
-  private void assertTheLiftWaitsAtFreshNodesUntil(int clears, List<Machine> nodes) {
+  private void assertTheLiftWaitsAtFreshNodesUntil(int clears, List<SimulatedMachine> nodes) {
     assertThat(blocking(nodes, PREFIX)).isEqualTo(nodes).allMatch(ScriptedMesh::isFresh);
 
     post(nodes.subList(0, clears), Kind.CLEAR, PREFIX, 100);

@@ -26,7 +26,7 @@ import repmesh.core.quorum.Rules;
 import repmesh.core.sync.Condition;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.StolenLog;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.mesh.log.Page;
 
 /**
@@ -41,14 +41,14 @@ class SilentReportersTest {
   private static final Entry CLEAR = new Entry(Kind.CLEAR, ATTACKER, Category.SCAN, 100);
 
   private final ScriptedMesh mesh = ScriptedMesh.of(SEATS, new Rules(0.21, 300_000, 60_000));
-  private final List<Machine> live = mesh.seats(GHOSTS, SEATS);
+  private final List<SimulatedMachine> live = mesh.seats(GHOSTS, SEATS);
   private final List<StolenLog> logs =
       ghosts(GHOSTS).stream().map(it -> StolenLog.atItsStart(mesh, it)).toList();
 
   SilentReportersTest() {
-    mesh.members().forEach(Machine::start);
+    mesh.members().forEach(SimulatedMachine::start);
     mesh.pass(8_000);
-    ghosts(GHOSTS).forEach(Machine::kill);
+    ghosts(GHOSTS).forEach(SimulatedMachine::kill);
     mesh.pass(200);
   }
 
@@ -107,7 +107,7 @@ class SilentReportersTest {
   @Test
   void norWhileTheirHoldersCannotWrite() {
     aQuorumDiesInASlowMesh();
-    List<Machine> keepers = ghosts(6).stream().map(this::keeperOf).distinct().toList();
+    List<SimulatedMachine> keepers = ghosts(6).stream().map(this::keeperOf).distinct().toList();
     keepers.forEach(it -> it.disk().setFull(true));
 
     mesh.pass(10_000);
@@ -126,8 +126,8 @@ class SilentReportersTest {
 
     accuse(live.subList(0, 4));
 
-    mesh.await(() -> !live.stream().allMatch(Machine::saysFresh), 20_000);
-    assertThat(live).allMatch(Machine::saysFresh);
+    mesh.await(() -> !live.stream().allMatch(SimulatedMachine::saysFresh), 20_000);
+    assertThat(live).allMatch(SimulatedMachine::saysFresh);
   }
 
   @Test
@@ -151,7 +151,7 @@ class SilentReportersTest {
 
   @Test
   void theirOneHolderMayRestartAndAWipedNodeCountsTheSame() {
-    Machine holder = live.getLast();
+    SimulatedMachine holder = live.getLast();
     ghosts(3).forEach(ghost -> log(ghost, List.of(ACCUSATION), List.of(holder)));
     heartbeats(ghosts(3), 8);
     holder.kill();
@@ -160,7 +160,7 @@ class SilentReportersTest {
     accuse(live.subList(0, 3));
     assertAllBlockInTime();
 
-    Machine wiped = live.get(5);
+    SimulatedMachine wiped = live.get(5);
     wiped.kill();
     wiped.disk().damage(1);
     wiped.start();
@@ -208,8 +208,8 @@ class SilentReportersTest {
     assertAllBlockInTime();
     mesh.pass(5_000);
     post(live.subList(0, 2), List.of(CLEAR));
-    Machine flooded = mesh.seat(0);
-    List<Machine> holder = List.of(keeperOf(flooded));
+    SimulatedMachine flooded = mesh.seat(0);
+    List<SimulatedMachine> holder = List.of(keeperOf(flooded));
     var random = new SplittableRandom(2);
     for (int page = 0; page < 4; page++) {
       List<Entry> flood =
@@ -235,7 +235,7 @@ class SilentReportersTest {
     mesh.pass(5_000);
     post(live.subList(0, 2), List.of(CLEAR));
     mesh.pass(2_000);
-    Machine keeper = live.getLast();
+    SimulatedMachine keeper = live.getLast();
     ghosts(6).forEach(ghost -> log(ghost, List.of(ACCUSATION), List.of(keeper)));
     mesh.pass(5_000);
 
@@ -257,7 +257,7 @@ class SilentReportersTest {
     mesh.pass(5_000);
     post(live.subList(0, 2), List.of(CLEAR));
     mesh.pass(2_000);
-    Machine keeper = live.getLast();
+    SimulatedMachine keeper = live.getLast();
     List<Entry> entries = List.of(accuses ? ACCUSATION : accusation(Prefix.v4(11 << 24, 32), 1));
     ghosts(2).forEach(ghost -> log(ghost, entries, List.of(keeper)));
     keeper.pause();
@@ -297,19 +297,19 @@ class SilentReportersTest {
   void norDoPagesThatTheyHideAndShowInTurns() {
     liarsHidePagesAsAQuorumClears(GHOSTS);
 
-    List<Machine> liars = ghosts(4).subList(1, 4);
-    Machine victim =
+    List<SimulatedMachine> liars = ghosts(4).subList(1, 4);
+    SimulatedMachine victim =
         live.stream()
             .filter(it -> liars.stream().allMatch(liar -> mesh.witnessesOf(liar).contains(it)))
             .findFirst()
             .orElseThrow();
     var hidden = new ArrayDeque<Page>();
     for (int turn = 0; turn < 33; turn++) {
-      Machine liar = liars.get(turn % 3);
+      SimulatedMachine liar = liars.get(turn % 3);
       hidden.add(log(liar, List.of(ACCUSATION), List.of()));
       if (hidden.size() == 3) {
         Page shown = hidden.remove();
-        Machine author = mesh.seat(shown.header().reporter());
+        SimulatedMachine author = mesh.seat(shown.header().reporter());
         give(author, victim, shown);
       }
       mesh.pass(300);
@@ -331,7 +331,7 @@ class SilentReportersTest {
   /** For all that a node knows, those logs are honest, and their hidden pages make a quorum. */
   @Test
   void norIsAnybodyIfTheyCouldHaveOutdoneTheClearsByAccusing() {
-    ghosts(GHOSTS - 1).subList(4, GHOSTS - 1).forEach(Machine::start);
+    ghosts(GHOSTS - 1).subList(4, GHOSTS - 1).forEach(SimulatedMachine::start);
     accuse(live);
     assertAllBlockInTime();
     mesh.pass(12_000);
@@ -349,7 +349,7 @@ class SilentReportersTest {
 
   /** Four seats lie, and the next are back up to that one. One honest seat accuses again. */
   private void liarsHidePagesAsAQuorumClears(int backUpTo) {
-    ghosts(backUpTo).subList(4, backUpTo).forEach(Machine::start);
+    ghosts(backUpTo).subList(4, backUpTo).forEach(SimulatedMachine::start);
     accuse(live);
     assertAllBlockInTime();
     mesh.pass(12_000);
@@ -365,8 +365,8 @@ class SilentReportersTest {
   /** They are enough for a quorum, have not started, and count once all others have answered. */
   @Test
   void aLiftDoesNotWaitForSeatsThatJoinAsItsClearsCome() {
-    List<Machine> founders = List.copyOf(mesh.members());
-    ghosts(GHOSTS).forEach(Machine::start);
+    List<SimulatedMachine> founders = List.copyOf(mesh.members());
+    ghosts(GHOSTS).forEach(SimulatedMachine::start);
     mesh.pass(10_000);
     accuse(founders);
     mesh.pass(5_000);
@@ -408,9 +408,9 @@ class SilentReportersTest {
     accuse(live.subList(0, 3));
 
     for (int slice = 0; slice < 80; slice++) {
-      live.forEach(Machine::pause);
+      live.forEach(SimulatedMachine::pause);
       mesh.pass(200);
-      live.forEach(Machine::resume);
+      live.forEach(SimulatedMachine::resume);
       mesh.pass(50);
     }
 
@@ -419,8 +419,8 @@ class SilentReportersTest {
 
   @Test
   void aFloodAtOneHolderHoldsUpNoOtherLog() {
-    Machine liar = mesh.seat(GHOSTS - 1);
-    Machine holder = keeperOf(liar);
+    SimulatedMachine liar = mesh.seat(GHOSTS - 1);
+    SimulatedMachine holder = keeperOf(liar);
     var random = new SplittableRandom(2);
     for (int page = 0; page < 4; page++) {
       List<Entry> flood =
@@ -437,8 +437,8 @@ class SilentReportersTest {
 
   @Test
   void aBlockDoesNotWaitForTheBurstInWhichAnAccuserDied() {
-    Machine accuser = mesh.seat(0);
-    List<Machine> holder = List.of(keeperOf(accuser));
+    SimulatedMachine accuser = mesh.seat(0);
+    List<SimulatedMachine> holder = List.of(keeperOf(accuser));
     log(accuser, List.of(ACCUSATION), holder);
     heartbeats(ghosts(1), 8);
     var random = new SplittableRandom(2);
@@ -457,8 +457,8 @@ class SilentReportersTest {
 
   @Test
   void norForTheDecoysThatColludersAccuseWithIt() {
-    Machine accuser = mesh.seat(0);
-    List<Machine> holder = List.of(keeperOf(accuser));
+    SimulatedMachine accuser = mesh.seat(0);
+    List<SimulatedMachine> holder = List.of(keeperOf(accuser));
     log(accuser, List.of(ACCUSATION), holder);
     var decoys = new ArrayList<Entry>();
     for (int page = 0; page < 2_000; page++) {
@@ -489,7 +489,7 @@ class SilentReportersTest {
   }
 
   private void assertAllBlockWhileColludersWarmDecoys(int deadAccusers) {
-    List<Machine> accusers = ghosts(deadAccusers);
+    List<SimulatedMachine> accusers = ghosts(deadAccusers);
     var decoys = new ArrayList<Entry>();
     accusers.forEach(it -> log(it, List.of(ACCUSATION), List.of(keeperOf(it))));
     for (int page = 0; page < 2_400; page++) {
@@ -499,7 +499,7 @@ class SilentReportersTest {
       mesh.pass(6);
     }
     heartbeats(accusers, 8);
-    List<Machine> liars = ghosts(GHOSTS).subList(5, GHOSTS);
+    List<SimulatedMachine> liars = ghosts(GHOSTS).subList(5, GHOSTS);
     liars.forEach(it -> log(it, decoys.subList(0, 2_000), live));
     mesh.pass(25_000);
 
@@ -516,14 +516,14 @@ class SilentReportersTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2_000})
   void liarsWhoKeepWritingDoNotKeepAStalledMeshFromTurningFresh(int entries) {
-    live.forEach(Machine::pause);
+    live.forEach(SimulatedMachine::pause);
     mesh.pass(10_000);
-    live.forEach(Machine::resume);
+    live.forEach(SimulatedMachine::resume);
     assertThat(live).noneMatch(it -> it.core().condition() == Condition.FRESH);
 
     var random = new SplittableRandom(2);
     for (int page = 0; page < 30; page++) {
-      for (Machine liar : ghosts(4)) {
+      for (SimulatedMachine liar : ghosts(4)) {
         List<Entry> untold =
             random
                 .ints(page < 8 ? entries : 1)
@@ -550,10 +550,10 @@ class SilentReportersTest {
 
   @Test
   void whatSpreadWhileNobodyCouldWriteIsRefilledAfterwards() {
-    Machine holder = live.getLast();
-    Machine forgetful = live.getFirst();
+    SimulatedMachine holder = live.getLast();
+    SimulatedMachine forgetful = live.getFirst();
     ghosts(3).forEach(ghost -> log(ghost, List.of(ACCUSATION), List.of(holder)));
-    List<Machine> full = live.subList(1, live.size());
+    List<SimulatedMachine> full = live.subList(1, live.size());
     full.forEach(it -> it.disk().setFull(true));
     mesh.pass(10_000);
     assertThat(live).allMatch(it -> support(it) == 3.0 / SEATS);
@@ -582,8 +582,8 @@ class SilentReportersTest {
   private void liarsFloodTheHoldersAndAQuorumDies() {
     mesh.world().network().setSlower(500);
     heartbeats(ghosts(GHOSTS), 30);
-    List<Machine> keepers = ghosts(6).stream().map(this::keeperOf).distinct().toList();
-    List<Machine> liars = ghosts(GHOSTS).subList(6, GHOSTS);
+    List<SimulatedMachine> keepers = ghosts(6).stream().map(this::keeperOf).distinct().toList();
+    List<SimulatedMachine> liars = ghosts(GHOSTS).subList(6, GHOSTS);
     for (int page = 0; page < 700; page++) {
       List<Entry> cold = List.of(accusation(Prefix.v4(12 << 24 | page, 32), 1));
       liars.forEach(it -> log(it, cold, keepers));
@@ -599,27 +599,27 @@ class SilentReportersTest {
     }
   }
 
-  private List<Machine> ghosts(int count) {
+  private List<SimulatedMachine> ghosts(int count) {
     return mesh.seats(0, count);
   }
 
-  private Machine keeperOf(Machine author) {
-    List<Machine> witnesses = mesh.witnessesOf(author);
+  private SimulatedMachine keeperOf(SimulatedMachine author) {
+    List<SimulatedMachine> witnesses = mesh.witnessesOf(author);
     return live.stream().filter(it -> !witnesses.contains(it)).findFirst().orElseThrow();
   }
 
-  private void accuse(List<Machine> accusers) {
+  private void accuse(List<SimulatedMachine> accusers) {
     post(accusers, List.of(ACCUSATION));
   }
 
-  private void heartbeats(List<Machine> ghosts, int seconds) {
+  private void heartbeats(List<SimulatedMachine> ghosts, int seconds) {
     for (int second = 0; second < seconds; second++) {
       mesh.pass(1_000);
       ghosts.forEach(ghost -> logs.get(ghost.number()).announce(live));
     }
   }
 
-  private Page log(Machine ghost, List<Entry> entries, List<Machine> holders) {
+  private Page log(SimulatedMachine ghost, List<Entry> entries, List<SimulatedMachine> holders) {
     StolenLog log = logs.get(ghost.number());
     Page page = log.sign(entries, mesh.meshMillis());
     holders.forEach(it -> give(ghost, it, page));
@@ -632,11 +632,11 @@ class SilentReportersTest {
     assertThat(live).allMatch(SilentReportersTest::blocks);
   }
 
-  private static boolean blocks(Machine machine) {
+  private static boolean blocks(SimulatedMachine machine) {
     return machine.core().decide(ATTACKER).state() == State.BLOCK;
   }
 
-  private static double support(Machine machine) {
+  private static double support(SimulatedMachine machine) {
     return machine.core().decide(ATTACKER).support();
   }
 
@@ -652,7 +652,7 @@ class SilentReportersTest {
   }
 
   /** So many clears need no liar. */
-  private void assertTheLiftWaitsAtFreshNodesUntil(int clears, List<Machine> nodes) {
+  private void assertTheLiftWaitsAtFreshNodesUntil(int clears, List<SimulatedMachine> nodes) {
     assertThat(blocking(nodes, ATTACKER)).isEqualTo(nodes).allMatch(ScriptedMesh::isFresh);
 
     post(nodes.subList(0, clears), Kind.CLEAR, ATTACKER, 100);

@@ -24,8 +24,8 @@ import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.StolenLog;
-import repmesh.lab.sim.world.Machine;
-import repmesh.lab.sim.world.Network.Way;
+import repmesh.lab.sim.world.SimulatedMachine;
+import repmesh.lab.sim.world.SimulatedNetwork.Way;
 import repmesh.lab.sim.world.Timeline;
 import repmesh.mesh.log.Page;
 import repmesh.mesh.wire.MessageType;
@@ -53,13 +53,14 @@ class SlowMeshTest {
     Page last = takeOver(liars().getFirst());
     acknowledged(accusers(), OTHER);
 
-    accusers().forEach(Machine::pause);
+    accusers().forEach(SimulatedMachine::pause);
     show(last, mesh.seats(0, 21));
     int awakeMillis = 250;
     Timeline timeline = mesh.world().timeline();
-    timeline.after(pauseMillis, () -> accusers().forEach(Machine::resume));
-    timeline.after(pauseMillis + awakeMillis, () -> accusers().forEach(Machine::pause));
-    timeline.after(2L * pauseMillis + awakeMillis, () -> accusers().forEach(Machine::resume));
+    timeline.after(pauseMillis, () -> accusers().forEach(SimulatedMachine::resume));
+    timeline.after(pauseMillis + awakeMillis, () -> accusers().forEach(SimulatedMachine::pause));
+    timeline.after(
+        2L * pauseMillis + awakeMillis, () -> accusers().forEach(SimulatedMachine::resume));
 
     assertNoLift();
   }
@@ -88,8 +89,8 @@ class SlowMeshTest {
     mesh.pass(10_000);
     acknowledged(mesh.seats(7, 13), CLEAR);
     mesh.pass(Rules.DEFAULT.memoryMillis() + 10_000);
-    accusers().forEach(Machine::kill);
-    accusers().forEach(Machine::start);
+    accusers().forEach(SimulatedMachine::kill);
+    accusers().forEach(SimulatedMachine::start);
     mesh.pass(20_000);
 
     topUpAtOneNodeFirst();
@@ -104,14 +105,14 @@ class SlowMeshTest {
     mesh.pass(10_000);
     List<Page> clears = liars().stream().map(this::takeOver).toList();
     slowDown(150);
-    Machine clearer = mesh.seat(6);
+    SimulatedMachine clearer = mesh.seat(6);
     acknowledged(List.of(clearer), OTHER);
     Runnable heal = mesh.cut(List.of(clearer), Way.OUT);
     post(List.of(clearer), CLEAR);
     mesh.pass(1_000);
     acknowledged(accusers(), ACCUSATION);
 
-    accusers().forEach(Machine::kill);
+    accusers().forEach(SimulatedMachine::kill);
     heal.run();
     clears.forEach(page -> show(page, mesh.seats(6, 21)));
 
@@ -127,7 +128,7 @@ class SlowMeshTest {
     mesh.pass(20_000);
 
     acknowledged(mesh.seats(6, 17), CLEAR);
-    mesh.seats(0, 6).forEach(Machine::pause);
+    mesh.seats(0, 6).forEach(SimulatedMachine::pause);
 
     assertThat(millisUntilFreshNodes(false)).as("ms until no fresh node blocks").isLessThan(10_000);
   }
@@ -141,7 +142,7 @@ class SlowMeshTest {
     mesh.pass(20_000);
 
     acknowledged(mesh.seats(6, 17), CLEAR);
-    mesh.seats(0, 6).forEach(Machine::pause);
+    mesh.seats(0, 6).forEach(SimulatedMachine::pause);
     mesh.pass(10_000);
 
     assertThat(mesh.seats(6, SEATS)).noneMatch(SlowMeshTest::blocks);
@@ -153,11 +154,11 @@ class SlowMeshTest {
     slowDown(300);
     acknowledged(mesh.seats(0, 12), ACCUSATION);
     mesh.pass(20_000);
-    Machine starting = mesh.seat(20);
+    SimulatedMachine starting = mesh.seat(20);
     starting.kill();
 
     acknowledged(mesh.seats(6, 17), CLEAR);
-    mesh.seats(0, 6).forEach(Machine::pause);
+    mesh.seats(0, 6).forEach(SimulatedMachine::pause);
     mesh.pass(4_000);
     starting.start();
     mesh.pass(6_000);
@@ -199,7 +200,7 @@ class SlowMeshTest {
     acknowledged(mesh.seats(12, 18), CLEAR);
     mesh.pass(5_000);
 
-    Machine paused = mesh.seat(20);
+    SimulatedMachine paused = mesh.seat(20);
     paused.pause();
     mesh.pass(6_000);
 
@@ -223,7 +224,7 @@ class SlowMeshTest {
             mesh.seats(6, SEATS).stream()
                 .allMatch(it -> it.core().decide(ATTACKER).support() > 0.19);
     assertThat(mesh.await(allHaveTheOtherFive, 10_000)).isTrue();
-    mesh.after(5_000, () -> mesh.seats(16, 21).forEach(Machine::pause));
+    mesh.after(5_000, () -> mesh.seats(16, 21).forEach(SimulatedMachine::pause));
 
     assertThat(millisUntilFreshNodes(true)).as("ms until all fresh nodes block").isLessThan(10_000);
   }
@@ -240,7 +241,7 @@ class SlowMeshTest {
     slowDown(500);
 
     acknowledged(liars(), CLEAR);
-    accusers().forEach(Machine::pause);
+    accusers().forEach(SimulatedMachine::pause);
     mesh.world().network().setSlower(slowerMillis);
 
     assertFreshThroughout(mesh.seats(6, 21));
@@ -260,8 +261,8 @@ class SlowMeshTest {
     assertFreshThroughout(mesh.seats(1, SEATS));
   }
 
-  private void assertFreshThroughout(List<Machine> nodes) {
-    BooleanSupplier anyIsStale = () -> !nodes.stream().allMatch(Machine::saysFresh);
+  private void assertFreshThroughout(List<SimulatedMachine> nodes) {
+    BooleanSupplier anyIsStale = () -> !nodes.stream().allMatch(SimulatedMachine::saysFresh);
     assertThat(mesh.await(anyIsStale, 20_000)).as("one is stale").isFalse();
   }
 
@@ -272,17 +273,18 @@ class SlowMeshTest {
     slowDown(500);
 
     acknowledged(liars(), CLEAR);
-    accusers().forEach(Machine::pause);
-    liars().subList(1, 5).forEach(Machine::pause);
+    accusers().forEach(SimulatedMachine::pause);
+    liars().subList(1, 5).forEach(SimulatedMachine::pause);
 
-    BooleanSupplier anyIsStale = () -> !mesh.seats(6, 21).stream().allMatch(Machine::saysFresh);
+    BooleanSupplier anyIsStale =
+        () -> !mesh.seats(6, 21).stream().allMatch(SimulatedMachine::saysFresh);
     assertThat(mesh.await(anyIsStale, 15_000)).as("one is stale").isFalse();
   }
 
   @Test
   void aWipedNodeThatLacksItsLocalBlocksIsNotFresh() {
     start(Rules.DEFAULT, 60);
-    Machine node = mesh.seat(0);
+    SimulatedMachine node = mesh.seat(0);
     acknowledged(List.of(node), ACCUSATION);
     mesh.pass(10_000);
     node.kill();
@@ -302,7 +304,7 @@ class SlowMeshTest {
   @Test
   void norIsOneWhoseDiskLacksOnlyItsLastPage() {
     start(Rules.DEFAULT, 60);
-    Machine node = mesh.seat(0);
+    SimulatedMachine node = mesh.seat(0);
     acknowledged(List.of(node), OTHER);
     Runnable putBack = node.disk().backUp();
     acknowledged(List.of(node), ACCUSATION);
@@ -323,7 +325,7 @@ class SlowMeshTest {
   @Test
   void theTailServesForALastPageThatIsLost() {
     start(Rules.DEFAULT, 60);
-    Machine node = mesh.seat(0);
+    SimulatedMachine node = mesh.seat(0);
     acknowledged(List.of(node), ACCUSATION);
     node.kill();
     node.disk().lose(node.number(), pageOfEntry(node, 1).number());
@@ -340,10 +342,10 @@ class SlowMeshTest {
   @Test
   void aWipedNodeThatHasItsPagesBackIsFreshBeforeItMayWrite() {
     start(Rules.DEFAULT, 60);
-    Machine node = mesh.seat(0);
+    SimulatedMachine node = mesh.seat(0);
     acknowledged(List.of(node), ACCUSATION);
     mesh.pass(10_000);
-    mesh.seats(16, SEATS).forEach(Machine::kill);
+    mesh.seats(16, SEATS).forEach(SimulatedMachine::kill);
     mesh.pass(10_000);
 
     wipe(node);
@@ -358,11 +360,11 @@ class SlowMeshTest {
   @CsvSource({"3600000, 16", "-3600000, 26"})
   void aNodeWhoseClockIsWrongIsNotFreshWithoutItsLocalBlocks(long errorMillis, int running) {
     start(Rules.DEFAULT, 60);
-    Machine node = mesh.seat(0);
+    SimulatedMachine node = mesh.seat(0);
     acknowledged(List.of(node), ACCUSATION);
     mesh.pass(10_000);
     node.kill();
-    mesh.seats(running, SEATS).forEach(Machine::kill);
+    mesh.seats(running, SEATS).forEach(SimulatedMachine::kill);
     mesh.pass(10_000);
     node.setClockError(errorMillis);
     withhold(node, MessageType.ASK_END);
@@ -401,9 +403,9 @@ class SlowMeshTest {
     acknowledged(accusers(), ACCUSATION);
     mesh.pass(40_000);
 
-    mesh.members().forEach(Machine::kill);
+    mesh.members().forEach(SimulatedMachine::kill);
     mesh.pass(rules.memoryMillis());
-    mesh.members().forEach(Machine::start);
+    mesh.members().forEach(SimulatedMachine::start);
     mesh.pass(30_000);
 
     assertThat(mesh.members()).allMatch(ScriptedMesh::isFresh);
@@ -431,7 +433,7 @@ class SlowMeshTest {
   @Test
   void aLocalDecisionOutlastsARestart() {
     start(Rules.DEFAULT, 60);
-    Machine node = mesh.seat(0);
+    SimulatedMachine node = mesh.seat(0);
     acknowledged(List.of(node), ACCUSATION);
     mesh.pass(10_000);
     assertThat(node.core().decide(ATTACKER).state()).isEqualTo(State.LOCAL);
@@ -487,7 +489,7 @@ class SlowMeshTest {
       lateMillis = isLate ? 50L * step : lateMillis;
       mesh.pass(50);
     }
-    assertThat(mesh.members().stream().filter(Machine::isRunning))
+    assertThat(mesh.members().stream().filter(SimulatedMachine::isRunning))
         .as("in the end all are fresh, and right")
         .allMatch(it -> isFresh(it) && blocks(it) == block);
     return lateMillis;
@@ -495,7 +497,7 @@ class SlowMeshTest {
 
   private void start(Rules rules, int delayMillis) {
     mesh = ScriptedMesh.of(SEATS, 4, rules, ScriptedMesh.physics(delayMillis, 5, 5, 20), 1);
-    mesh.members().forEach(Machine::start);
+    mesh.members().forEach(SimulatedMachine::start);
     mesh.pass(20_000);
     mesh.await(() -> mesh.members().stream().allMatch(it -> isFresh(it)), 60_000);
     assertThat(mesh.members()).allMatch(ScriptedMesh::isFresh);
@@ -507,37 +509,37 @@ class SlowMeshTest {
     mesh.pass(20_000);
   }
 
-  private List<Machine> accusers() {
+  private List<SimulatedMachine> accusers() {
     return mesh.seats(0, 6);
   }
 
-  private List<Machine> liars() {
+  private List<SimulatedMachine> liars() {
     return mesh.seats(21, SEATS);
   }
 
-  private void acknowledged(List<Machine> sensors, Entry verdict) {
+  private void acknowledged(List<SimulatedMachine> sensors, Entry verdict) {
     var outcomes = new ArrayList<Outcome>();
     sensors.forEach(it -> it.ask(node -> node.post(List.of(verdict), null, outcomes::add)));
     mesh.await(() -> outcomes.size() == sensors.size(), 6_000);
     assertThat(outcomes).hasSameSizeAs(sensors).allMatch(Outcome.Acknowledged.class::isInstance);
   }
 
-  private static void post(List<Machine> sensors, Entry verdict) {
+  private static void post(List<SimulatedMachine> sensors, Entry verdict) {
     sensors.forEach(it -> it.ask(node -> node.post(List.of(verdict), null, _ -> {})));
   }
 
   /** The liar stops its node, and later signs a page with its clear by hand. */
-  private Page takeOver(Machine liar) {
+  private Page takeOver(SimulatedMachine liar) {
     liar.pause();
     mesh.pass(8_000);
     return StolenLog.atItsEnd(mesh, liar).sign(CLEAR);
   }
 
-  private static boolean blocks(Machine machine) {
+  private static boolean blocks(SimulatedMachine machine) {
     return machine.core().blocks().stream().anyMatch(block -> block.prefix().equals(ATTACKER));
   }
 
-  private void show(Page page, List<Machine> nodes) {
+  private void show(Page page, List<SimulatedMachine> nodes) {
     StolenLog.show(mesh.seat(page.reporter()), nodes, page);
   }
 }

@@ -15,8 +15,8 @@ import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.lab.scenario.ScriptedMesh;
-import repmesh.lab.sim.world.Machine;
 import repmesh.lab.sim.world.Physics;
+import repmesh.lab.sim.world.SimulatedMachine;
 
 /** A prefix is local while its own sensor said 0.95 within the life: no shorter, and no longer. */
 class LocalBlocksAfterRestartTest {
@@ -31,7 +31,7 @@ class LocalBlocksAfterRestartTest {
   @Test
   void andAtANodeThatStartsWhileItIsCutOff() {
     ScriptedMesh mesh = started();
-    Machine own = mesh.seat(0);
+    SimulatedMachine own = mesh.seat(0);
     accuse(mesh, own, FIRST);
     mesh.pass(12_000);
 
@@ -46,7 +46,7 @@ class LocalBlocksAfterRestartTest {
   @Test
   void aNodeThatLostItsDiskHasItsLocalBlocksBeforeEnforcersMayDropAny() {
     ScriptedMesh mesh = started();
-    Machine own = mesh.seat(0);
+    SimulatedMachine own = mesh.seat(0);
     accuse(mesh, own, FIRST);
     mesh.pass(60_000);
 
@@ -61,7 +61,7 @@ class LocalBlocksAfterRestartTest {
   @Test
   void aLocalBlockEndsOnTimeThoughOthersAccuseLater() {
     ScriptedMesh mesh = started();
-    Machine own = mesh.seat(0);
+    SimulatedMachine own = mesh.seat(0);
     accuse(mesh, own, FIRST);
     mesh.pass(500_000);
     accuse(mesh, own, SECOND);
@@ -75,7 +75,7 @@ class LocalBlocksAfterRestartTest {
   }
 
   private static void keepsALocalBlock(ScriptedMesh mesh) {
-    Machine own = mesh.seat(0);
+    SimulatedMachine own = mesh.seat(0);
     accuse(mesh, own, FIRST);
     mesh.pass(12_000);
     assertThat(enforced(own)).containsExactly(FIRST);
@@ -90,17 +90,17 @@ class LocalBlocksAfterRestartTest {
 
   private static ScriptedMesh started() {
     var mesh = ScriptedMesh.of(20, 10, Rules.DEFAULT, Physics.TYPICAL, 1);
-    mesh.members().forEach(Machine::start);
+    mesh.members().forEach(SimulatedMachine::start);
     assertThat(mesh.await(() -> isWhole(mesh.seat(0)) && isWhole(mesh.seat(1)), 60_000)).isTrue();
     mesh.pass(10_000);
     return mesh;
   }
 
-  private static boolean isWhole(Machine machine) {
+  private static boolean isWhole(SimulatedMachine machine) {
     return machine.saysFresh() && machine.core().hasWholeEvidence();
   }
 
-  private static void accuse(ScriptedMesh mesh, Machine author, Prefix prefix) {
+  private static void accuse(ScriptedMesh mesh, SimulatedMachine author, Prefix prefix) {
     var outcomes = new ArrayList<Outcome>();
     List<Entry> verdict = List.of(new Entry(Kind.ATTACK, prefix, Category.OTHER, 95));
     author.ask(node -> node.post(verdict, null, outcomes::add));
@@ -109,7 +109,7 @@ class LocalBlocksAfterRestartTest {
   }
 
   /** What the enforcers were last told. Asking for a prefix would bring it up to date first. */
-  private static List<Prefix> enforced(Machine machine) {
+  private static List<Prefix> enforced(SimulatedMachine machine) {
     var prefixes = new ArrayList<Prefix>();
     machine.core().forEachDecided(Set.of(State.LOCAL), (prefix, _) -> prefixes.add(prefix));
     return prefixes;

@@ -18,18 +18,18 @@ import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
 import repmesh.core.sync.Condition;
 import repmesh.lab.scenario.ScriptedMesh;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 
 /** What clears do to a node's own decisions. Of 12 seats, three are a quorum and two are not. */
 class LocalDecisionTest {
   private static final Prefix PREFIX = Prefix.parse("198.51.100.0/24");
 
   private final ScriptedMesh mesh = ScriptedMesh.of(12);
-  private final Machine own = mesh.seat(0);
+  private final SimulatedMachine own = mesh.seat(0);
 
   @BeforeEach
   void start() {
-    mesh.members().forEach(Machine::start);
+    mesh.members().forEach(SimulatedMachine::start);
     mesh.pass(4_000);
   }
 
@@ -125,7 +125,7 @@ class LocalDecisionTest {
     mesh.pass(6_000);
   }
 
-  private Outcome post(Machine author, Kind kind, @Nullable String key) {
+  private Outcome post(SimulatedMachine author, Kind kind, @Nullable String key) {
     var outcomes = new ArrayList<Outcome>();
     List<Entry> verdict = List.of(new Entry(kind, PREFIX, Category.SCAN, 100));
     author.ask(node -> node.post(verdict, key, outcomes::add));
@@ -134,7 +134,7 @@ class LocalDecisionTest {
   }
 
   /** What the enforcers were last told. Asking for the prefix would bring it up to date first. */
-  private static State announced(Machine machine) {
+  private static State announced(SimulatedMachine machine) {
     var states = new ArrayList<>(List.of(State.NONE));
     machine.core().forEachDecided(Set.of(State.values()), (_, state) -> states.add(state));
     return states.getLast();

@@ -14,8 +14,8 @@ import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
 import repmesh.lab.scenario.ScriptedMesh;
-import repmesh.lab.sim.world.Machine;
-import repmesh.lab.sim.world.Network;
+import repmesh.lab.sim.world.SimulatedMachine;
+import repmesh.lab.sim.world.SimulatedNetwork;
 
 /** A wiped node takes its local blocks from its own log. */
 class LostLastPageTest {
@@ -36,12 +36,12 @@ class LostLastPageTest {
   }
 
   /** Only its witnesses have the page. It returns among the others, who are a wide majority. */
-  private static void isNotFreshWithoutThemAfter(Consumer<Machine> lossAndStart) {
+  private static void isNotFreshWithoutThemAfter(Consumer<SimulatedMachine> lossAndStart) {
     var mesh = ScriptedMesh.started(50);
-    Machine author = mesh.seat(0);
-    List<Machine> holders =
+    SimulatedMachine author = mesh.seat(0);
+    List<SimulatedMachine> holders =
         mesh.witnessesOf(author).stream().filter(it -> !it.equals(author)).toList();
-    List<Machine> others =
+    List<SimulatedMachine> others =
         mesh.members().stream().filter(it -> !it.equals(author) && !holders.contains(it)).toList();
     Runnable heal = mesh.cut(others);
     assertThat(mesh.post(author, ACCUSATION, null))
@@ -49,15 +49,15 @@ class LostLastPageTest {
         .isInstanceOf(Outcome.NotDurable.class);
     assertThat(blocksLocally(author)).as("set-up").isTrue();
     author.kill();
-    holders.forEach(Machine::kill);
-    mesh.pass(2 * Network.SILENCE_MILLIS);
+    holders.forEach(SimulatedMachine::kill);
+    mesh.pass(2 * SimulatedNetwork.SILENCE_MILLIS);
     heal.run();
 
     lossAndStart.accept(author);
 
     BooleanSupplier isFreshWithout = () -> author.saysFresh() && !blocksLocally(author);
     boolean wasFreshWithout = mesh.await(isFreshWithout, 30_000);
-    holders.forEach(Machine::start);
+    holders.forEach(SimulatedMachine::start);
     mesh.pass(20_000);
     assertThat(author.saysFresh() && blocksLocally(author))
         .as("once the holders are back")
@@ -65,7 +65,7 @@ class LostLastPageTest {
     assertThat(wasFreshWithout).as("fresh without its local block").isFalse();
   }
 
-  private static boolean blocksLocally(Machine machine) {
+  private static boolean blocksLocally(SimulatedMachine machine) {
     return machine.core().decide(ATTACKER).state() == State.LOCAL;
   }
 }

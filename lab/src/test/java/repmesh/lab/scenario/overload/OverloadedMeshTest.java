@@ -15,7 +15,7 @@ import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.Tampering;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.mesh.wire.Message;
 import repmesh.mesh.wire.MessageType;
 
@@ -24,14 +24,14 @@ class OverloadedMeshTest {
   private static final Prefix ATTACKER = Prefix.v4(50 << 24, 24);
 
   private final ScriptedMesh mesh = ScriptedMesh.started(11);
-  private final List<Machine> all = mesh.seats(0, 11);
+  private final List<SimulatedMachine> all = mesh.seats(0, 11);
 
   @Test
   void aMeshThatHasStalledBlocksAgainWhileItIsStillLate() {
     slowDown(3_000);
-    all.forEach(Machine::pause);
+    all.forEach(SimulatedMachine::pause);
     mesh.pass(3_000);
-    all.forEach(Machine::resume);
+    all.forEach(SimulatedMachine::resume);
     mesh.pass(1_000);
 
     keepAccusing(60_000);
@@ -41,7 +41,7 @@ class OverloadedMeshTest {
 
   @Test
   void aNodeThatStartsShortOfCpuShowsItsPeersBlocks() {
-    Machine starved = mesh.seat(0);
+    SimulatedMachine starved = mesh.seat(0);
     starved.kill();
     accuse(mesh.seats(1, 11), ATTACKER);
     mesh.pass(2_000);
@@ -55,10 +55,10 @@ class OverloadedMeshTest {
 
   @Test
   void aNodeThatStartsAndGetsNoRefillShowsItsPeersBlocks() {
-    Machine late = mesh.seat(0);
+    SimulatedMachine late = mesh.seat(0);
     late.kill();
     accuse(mesh.seats(1, 11), ATTACKER);
-    for (Machine peer : mesh.seats(1, 11)) {
+    for (SimulatedMachine peer : mesh.seats(1, 11)) {
       tamper(
           peer,
           (to, sent) ->
@@ -88,7 +88,7 @@ class OverloadedMeshTest {
 
   @Test
   void aNodeWhoseTurnsAreSevenSecondsApartStillGetsItsBlocks() {
-    Machine starved = mesh.seat(0);
+    SimulatedMachine starved = mesh.seat(0);
 
     for (int turn = 0; turn < 20; turn++) {
       if (turn == 10) {
@@ -126,8 +126,8 @@ class OverloadedMeshTest {
     clear(mesh.seats(1, 2));
     slowDown(3_000);
     slowDown(5_000);
-    Machine deaf = mesh.seat(0);
-    List<Machine> accusers = mesh.seats(8, 11);
+    SimulatedMachine deaf = mesh.seat(0);
+    List<SimulatedMachine> accusers = mesh.seats(8, 11);
     all.forEach(it -> tamper(it, (to, sent) -> to.equals(deaf) ? withoutTheAccusers(sent) : sent));
     for (int i = 0; i < 20; i++) {
       accuse(accusers, ATTACKER);
@@ -141,12 +141,12 @@ class OverloadedMeshTest {
     assertThat(blocks(deaf, ATTACKER)).isTrue();
   }
 
-  private static void clear(List<Machine> voters) {
+  private static void clear(List<SimulatedMachine> voters) {
     var verdict = new Entry(Kind.CLEAR, ATTACKER, Category.SCAN, 100);
     voters.forEach(it -> it.ask(node -> node.post(List.of(verdict), null, _ -> {})));
   }
 
-  private void starve(Machine machine, int millis) {
+  private void starve(SimulatedMachine machine, int millis) {
     machine.pause();
     mesh.pass(millis);
     machine.resume();

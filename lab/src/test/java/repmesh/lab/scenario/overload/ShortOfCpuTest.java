@@ -16,7 +16,7 @@ import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.Tampering;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.mesh.wire.MessageType;
 
 /** A mesh of 40 whose nodes are charged for their messages. */
@@ -28,7 +28,7 @@ class ShortOfCpuTest {
   private static final int MESSAGE_MICROS = 3_200;
 
   private final ScriptedMesh mesh = start();
-  private final List<Machine> all = mesh.seats(0, SEATS);
+  private final List<SimulatedMachine> all = mesh.seats(0, SEATS);
 
   @Test
   void itBlocksLiftsAndSettlesThoughNodesRestart() {
@@ -75,13 +75,13 @@ class ShortOfCpuTest {
 
   @Test
   void oneWhoStoodInForAMomentDoesNotGoOnFetchingTheLog() {
-    Machine author = mesh.seat(0);
-    List<Machine> slow =
+    SimulatedMachine author = mesh.seat(0);
+    List<SimulatedMachine> slow =
         mesh.witnessesOf(author).stream().filter(it -> !it.equals(author)).limit(4).toList();
-    slow.forEach(Machine::pause);
+    slow.forEach(SimulatedMachine::pause);
     mesh.pass(3_000);
     vote(List.of(author), Kind.ATTACK);
-    slow.forEach(Machine::resume);
+    slow.forEach(SimulatedMachine::resume);
     mesh.pass(30_000);
     // The author's spot checks are the same message.
     AtomicInteger fetches = Tampering.count(mesh.seats(1, SEATS), MessageType.ASK_PROOF);
@@ -91,13 +91,13 @@ class ShortOfCpuTest {
   }
 
   /** Returns once all are acknowledged. */
-  private void vote(List<Machine> voters, Kind kind) {
-    var done = new ArrayList<Machine>();
+  private void vote(List<SimulatedMachine> voters, Kind kind) {
+    var done = new ArrayList<SimulatedMachine>();
     voters.forEach(it -> post(it, new Entry(kind, ATTACKER, Category.SCAN, 100), done));
     assertThat(mesh.await(() -> done.size() == voters.size(), 20_000)).isTrue();
   }
 
-  private void post(Machine voter, Entry entry, List<Machine> done) {
+  private void post(SimulatedMachine voter, Entry entry, List<SimulatedMachine> done) {
     voter.ask(node ->
         node.post(
             List.of(entry),
@@ -120,7 +120,7 @@ class ShortOfCpuTest {
             new Rules(usual.threshold(), usual.lifeMillis(), usual.holdMillis()),
             ScriptedMesh.physics(10, 2, 2, 20),
             1);
-    mesh.members().forEach(Machine::start);
+    mesh.members().forEach(SimulatedMachine::start);
     mesh.pass(10_000);
     return mesh;
   }

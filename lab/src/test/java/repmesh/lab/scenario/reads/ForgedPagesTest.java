@@ -20,7 +20,7 @@ import repmesh.core.quorum.Rules;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.StolenLog;
 import repmesh.lab.scenario.Tampering;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.mesh.log.Head;
 import repmesh.mesh.log.Page;
 import repmesh.mesh.replication.read.MarkReport;
@@ -32,8 +32,8 @@ class ForgedPagesTest {
   @Test
   void aTruePageDoesNotBearOutAForgedOneAcrossArchivedPages() {
     var mesh = ScriptedMesh.started(24);
-    Machine author = mesh.seat(0);
-    Machine keeper = stranger(mesh, author);
+    SimulatedMachine author = mesh.seat(0);
+    SimulatedMachine keeper = stranger(mesh, author);
     mesh.acknowledges(author, 1);
     mesh.pass(5_000);
     mesh.acknowledges(author, 2);
@@ -52,24 +52,24 @@ class ForgedPagesTest {
   @ValueSource(booleans = {false, true})
   void newWitnessesDoNotVouchForWhatTheyWereGivenToKeep(boolean haveRestarted) {
     var mesh = ScriptedMesh.started(40);
-    Machine author = mesh.seat(0);
+    SimulatedMachine author = mesh.seat(0);
     mesh.acknowledges(author, 1);
     mesh.pass(2_000);
     author.kill();
-    List<Machine> before = mesh.witnessesOf(author);
+    List<SimulatedMachine> before = mesh.witnessesOf(author);
     List<Page> branch = StolenLog.otherBranch(mesh, author);
     forgetTheNews(mesh, author);
-    for (Machine keeper : others(mesh, author, it -> !before.contains(it))) {
+    for (SimulatedMachine keeper : others(mesh, author, it -> !before.contains(it))) {
       branch.forEach(page -> give(author, keeper, page));
     }
     assertThat(mesh.read(stranger(mesh, author), author, 1, 1, false)).isEqualTo(TRUTH);
     mesh.pass(3_000);
 
     mesh.seats(0, 8).forEach(mesh.world()::retire);
-    List<Machine> after = mesh.witnessesOf(author);
-    List<Machine> stayed = after.stream().filter(before::contains).toList();
-    List<Machine> liars = stayed.subList(0, 6);
-    List<Machine> honest = stayed.subList(6, stayed.size());
+    List<SimulatedMachine> after = mesh.witnessesOf(author);
+    List<SimulatedMachine> stayed = after.stream().filter(before::contains).toList();
+    List<SimulatedMachine> liars = stayed.subList(0, 6);
+    List<SimulatedMachine> honest = stayed.subList(6, stayed.size());
     assertThat(2 * honest.size()).as("set-up").isBetween(2, after.size() - 1);
     liars.forEach(it -> plant(branch, it));
     if (haveRestarted) {
@@ -80,7 +80,7 @@ class ForgedPagesTest {
 
     for (int i = 0; i < 3; i++) {
       mesh.pass(2_000);
-      for (Machine reader : List.of(honest.getFirst(), stranger(mesh, author))) {
+      for (SimulatedMachine reader : List.of(honest.getFirst(), stranger(mesh, author))) {
         assertThat(mesh.read(reader, author, 1, 1, false)).isNotEqualTo(FORGERY);
       }
     }
@@ -100,8 +100,8 @@ class ForgedPagesTest {
   @Test
   void aLocalReadAtASeatThatLackedThePageGivesNoForgery() {
     var mesh = ScriptedMesh.started(24);
-    Machine author = mesh.seat(0);
-    Machine keeper = stranger(mesh, author);
+    SimulatedMachine author = mesh.seat(0);
+    SimulatedMachine keeper = stranger(mesh, author);
     mesh.acknowledges(author, 1);
     long page = pageOfEntry(author, 1).number();
     Page forged = StolenLog.otherBranch(mesh, author).get((int) page - 1);
@@ -118,14 +118,15 @@ class ForgedPagesTest {
   @Test
   void aWipedKeeperTakesNoOtherBranch() {
     var mesh = ScriptedMesh.started(90);
-    Machine author = mesh.seat(0);
-    List<Machine> liars = mesh.witnessesOf(author);
+    SimulatedMachine author = mesh.seat(0);
+    List<SimulatedMachine> liars = mesh.witnessesOf(author);
     mesh.acknowledges(author, 1);
     mesh.pass(1_000);
     author.kill();
     List<Page> branch = StolenLog.otherBranch(mesh, author);
     liars.forEach(it -> plant(branch, it));
-    Machine keeper = others(mesh, author, it -> !liars.contains(it) && holds(it, author)).get(0);
+    SimulatedMachine keeper =
+        others(mesh, author, it -> !liars.contains(it) && holds(it, author)).get(0);
 
     wipe(keeper);
     mesh.await(() -> keeper.core().status().repair().repaired(), 30_000);
@@ -137,12 +138,12 @@ class ForgedPagesTest {
   @Test
   void aReadAsksEnoughSeatsToMeetAnHonestHolder() {
     var mesh = ScriptedMesh.started(90, Rules.DEFAULT);
-    Machine author = mesh.seat(0);
+    SimulatedMachine author = mesh.seat(0);
     mesh.acknowledges(author, 1);
     author.kill();
     List<Page> branch = StolenLog.otherBranch(mesh, author);
     mesh.witnessesOf(author).forEach(it -> plant(branch, it));
-    Machine reader = others(mesh, author, it -> !holds(it, author)).get(0);
+    SimulatedMachine reader = others(mesh, author, it -> !holds(it, author)).get(0);
 
     assertThat(mesh.read(reader, author, 1, 1, false)).isNotEqualTo(FORGERY);
   }
@@ -151,8 +152,8 @@ class ForgedPagesTest {
   @Test
   void liarsDoNotOutvoteWitnessesThatHaveArchived() {
     var mesh = ScriptedMesh.started(64);
-    Machine author = mesh.seat(0);
-    List<Machine> liars = mesh.witnessesOf(author).subList(0, 11);
+    SimulatedMachine author = mesh.seat(0);
+    List<SimulatedMachine> liars = mesh.witnessesOf(author).subList(0, 11);
     mesh.acknowledges(author, 1);
     long page = pageOfEntry(author, 1).number();
     List<Page> branch = StolenLog.otherBranch(mesh, author).subList(0, (int) page);
@@ -161,7 +162,7 @@ class ForgedPagesTest {
     others(mesh, author, it -> !liars.contains(it))
         .forEach(it -> it.disk().archive(author.number(), page + 2));
     liars.forEach(it -> plant(branch, it));
-    Machine reader =
+    SimulatedMachine reader =
         others(mesh, author, it -> it.disk().vault().highest(author.number()) == 0).getFirst();
 
     assertThat(mesh.read(reader, author, 1, 1, false)).isNotEqualTo(FORGERY);
@@ -171,8 +172,8 @@ class ForgedPagesTest {
   @Test
   void oneSeatThatHasArchivedIsEnoughToStopAForgery() {
     var mesh = ScriptedMesh.started(84);
-    Machine author = mesh.seat(0);
-    List<Machine> liars = mesh.witnessesOf(author).subList(0, 15);
+    SimulatedMachine author = mesh.seat(0);
+    List<SimulatedMachine> liars = mesh.witnessesOf(author).subList(0, 15);
     mesh.acknowledges(author, 1);
     long page = pageOfEntry(author, 1).number();
     List<Page> branch = StolenLog.otherBranch(mesh, author).subList(0, (int) page);
@@ -181,9 +182,10 @@ class ForgedPagesTest {
     author.kill();
     mesh.witnessesOf(author).getLast().disk().archive(author.number(), page + 2);
     others(mesh, author, it -> !mesh.witnessesOf(author).contains(it) && holds(it, author))
-        .forEach(Machine::kill);
+        .forEach(SimulatedMachine::kill);
     liars.forEach(it -> plant(branch, it));
-    Machine reader = others(mesh, author, it -> it.isRunning() && !holdsAny(it, author)).get(0);
+    SimulatedMachine reader =
+        others(mesh, author, it -> it.isRunning() && !holdsAny(it, author)).get(0);
 
     assertThat(mesh.read(reader, author, 1, 1, false)).isInstanceOf(Reading.Unavailable.class);
   }
@@ -192,13 +194,13 @@ class ForgedPagesTest {
   @Test
   void aReadWithNoNewsAsksEverySeatWhereTheLogEnds() {
     var mesh = ScriptedMesh.started(90, Rules.DEFAULT);
-    Machine author = mesh.seat(0);
+    SimulatedMachine author = mesh.seat(0);
     mesh.acknowledges(author, 1);
     author.kill();
-    List<Machine> liars = mesh.witnessesOf(author);
-    Machine reader = others(mesh, author, it -> !holds(it, author)).get(0);
+    List<SimulatedMachine> liars = mesh.witnessesOf(author);
+    SimulatedMachine reader = others(mesh, author, it -> !holds(it, author)).get(0);
     forgetTheNews(mesh, author);
-    for (Machine liar : liars) {
+    for (SimulatedMachine liar : liars) {
       tamper(
           liar,
           (_, message) ->
@@ -217,7 +219,7 @@ class ForgedPagesTest {
   @Test
   void aWitnessThatWasDownDoesNotVouchForTheWayInWhichAThiefGoesOn() {
     var mesh = ScriptedMesh.started(6);
-    Machine witness = mesh.seat(1);
+    SimulatedMachine witness = mesh.seat(1);
     witness.kill();
     mesh.cut(List.of(witness));
 
@@ -247,8 +249,8 @@ class ForgedPagesTest {
   @CsvSource({"6, 2500", "6, 5000", "6, 10000", "84, 5000"})
   void norAtAnyTimeAfterTheCut(int seats, long cutMillis) {
     var mesh = ScriptedMesh.started(seats);
-    Machine author = mesh.seat(0);
-    Machine witness = mesh.witnessesOf(author).getLast();
+    SimulatedMachine author = mesh.seat(0);
+    SimulatedMachine witness = mesh.witnessesOf(author).getLast();
     Runnable heal = mesh.cut(List.of(witness));
     goOnFalsely(mesh, witness, () -> {});
     mesh.pass(cutMillis);
@@ -288,11 +290,11 @@ class ForgedPagesTest {
   @Test
   void anHonestLogIsReadWhileAFewSeatsAreDown() {
     var mesh = ScriptedMesh.started(90);
-    Machine author = mesh.seat(0);
+    SimulatedMachine author = mesh.seat(0);
     mesh.acknowledges(author, 1);
     author.kill();
-    List<Machine> strangers = others(mesh, author, it -> !holdsAny(it, author));
-    strangers.subList(0, 4).forEach(Machine::kill);
+    List<SimulatedMachine> strangers = others(mesh, author, it -> !holdsAny(it, author));
+    strangers.subList(0, 4).forEach(SimulatedMachine::kill);
 
     assertThat(mesh.read(strangers.getLast(), author, 1, 1, false)).isEqualTo(TRUTH);
   }
@@ -300,11 +302,11 @@ class ForgedPagesTest {
   @Test
   void aWitnessShowsWhatItHasWitnessedWithNobodyInReach() {
     var mesh = ScriptedMesh.started(6);
-    Machine author = mesh.seat(0);
-    Machine witness = mesh.seat(1);
+    SimulatedMachine author = mesh.seat(0);
+    SimulatedMachine witness = mesh.seat(1);
     mesh.acknowledges(author, 1);
     mesh.pass(20_000);
-    mesh.members().forEach(Machine::kill);
+    mesh.members().forEach(SimulatedMachine::kill);
 
     witness.start();
 
@@ -315,22 +317,22 @@ class ForgedPagesTest {
   @Test
   void andWhatCameJustBeforeItStoppedOnceMostSeatsHaveBeenBack() {
     var mesh = ScriptedMesh.started(6);
-    Machine author = mesh.seat(0);
-    Machine witness = mesh.seat(1);
-    List<Machine> others = mesh.seats(2, 6);
+    SimulatedMachine author = mesh.seat(0);
+    SimulatedMachine witness = mesh.seat(1);
+    List<SimulatedMachine> others = mesh.seats(2, 6);
     mesh.acknowledges(author, 1);
     mesh.pass(100);
-    mesh.members().forEach(Machine::kill);
+    mesh.members().forEach(SimulatedMachine::kill);
     witness.start();
     assertThat(holds(witness, author)).isTrue();
     assertThat(mesh.read(witness, author, 1, 1, true)).isInstanceOf(Reading.Unavailable.class);
 
-    others.forEach(Machine::start);
+    others.forEach(SimulatedMachine::start);
     mesh.pass(1_000);
     assertThat(mesh.read(witness, author, 1, 1, true)).isEqualTo(TRUTH);
 
     mesh.pass(20_000);
-    others.forEach(Machine::kill);
+    others.forEach(SimulatedMachine::kill);
     ScriptedMesh.restart(witness);
     assertThat(mesh.read(witness, author, 1, 1, true)).isEqualTo(TRUTH);
   }
@@ -339,8 +341,8 @@ class ForgedPagesTest {
   @ValueSource(booleans = {false, true})
   void andWhatItHasRepaired(boolean isSilent) {
     var mesh = ScriptedMesh.started(6);
-    Machine author = mesh.seat(0);
-    Machine witness = mesh.seat(1);
+    SimulatedMachine author = mesh.seat(0);
+    SimulatedMachine witness = mesh.seat(1);
     mesh.acknowledges(author, 1);
     if (isSilent) {
       author.kill();
@@ -348,15 +350,15 @@ class ForgedPagesTest {
     wipe(witness);
     mesh.pass(15_000);
 
-    others(mesh, witness, Machine::isRunning).forEach(Machine::kill);
+    others(mesh, witness, SimulatedMachine::isRunning).forEach(SimulatedMachine::kill);
 
     assertThat(mesh.read(witness, author, 1, 1, true)).isEqualTo(TRUTH);
   }
 
   private static Reading readWithoutTheHonestHolders(boolean recallsTheNews) {
     var mesh = ScriptedMesh.started(90);
-    Machine author = mesh.seat(0);
-    List<Machine> liars = mesh.witnessesOf(author);
+    SimulatedMachine author = mesh.seat(0);
+    List<SimulatedMachine> liars = mesh.witnessesOf(author);
     mesh.acknowledges(author, 1);
     author.kill();
     if (!recallsTheNews) {
@@ -364,14 +366,16 @@ class ForgedPagesTest {
     }
     List<Page> branch = StolenLog.otherBranch(mesh, author);
     liars.forEach(it -> plant(branch, it));
-    others(mesh, author, it -> !liars.contains(it) && holds(it, author)).forEach(Machine::kill);
-    Machine reader = others(mesh, author, it -> it.isRunning() && !holdsAny(it, author)).get(0);
+    others(mesh, author, it -> !liars.contains(it) && holds(it, author))
+        .forEach(SimulatedMachine::kill);
+    SimulatedMachine reader =
+        others(mesh, author, it -> it.isRunning() && !holdsAny(it, author)).get(0);
     return mesh.read(reader, author, 1, 1, false);
   }
 
   private static Reading readAfterACutAndARestart(long millis) {
     var mesh = ScriptedMesh.started(6);
-    Machine witness = mesh.seat(1);
+    SimulatedMachine witness = mesh.seat(1);
     mesh.cut(List.of(witness));
     goOnFalsely(mesh, witness, () -> {});
     mesh.pass(millis);
@@ -381,7 +385,7 @@ class ForgedPagesTest {
 
   private static Reading readAfterACut(long millis, boolean heals) {
     var mesh = ScriptedMesh.started(6);
-    Machine witness = mesh.seat(1);
+    SimulatedMachine witness = mesh.seat(1);
     Runnable heal = mesh.cut(List.of(witness));
     mesh.pass(millis);
     goOnFalsely(mesh, witness, () -> {});
@@ -393,8 +397,9 @@ class ForgedPagesTest {
   }
 
   /** The seat has an entry acknowledged without the witness, and its thief gives that another. */
-  private static void goOnFalsely(ScriptedMesh mesh, Machine witness, Runnable beforeTheGift) {
-    Machine author = mesh.seat(0);
+  private static void goOnFalsely(
+      ScriptedMesh mesh, SimulatedMachine witness, Runnable beforeTheGift) {
+    SimulatedMachine author = mesh.seat(0);
     mesh.acknowledges(author, 1);
     author.kill();
     beforeTheGift.run();
@@ -405,13 +410,13 @@ class ForgedPagesTest {
   /** The author and three witnesses lie. */
   private static void readsNoForgeryDuringRepair(boolean isProved) {
     var mesh = ScriptedMesh.started(21);
-    Machine author = mesh.seat(0);
+    SimulatedMachine author = mesh.seat(0);
     mesh.acknowledges(author, 1);
     mesh.pass(2_000);
     author.kill();
-    List<Machine> witnesses = mesh.witnessesOf(author);
+    List<SimulatedMachine> witnesses = mesh.witnessesOf(author);
     List<Page> branch = StolenLog.otherBranch(mesh, author);
-    List<Machine> liars = witnesses.subList(0, 3);
+    List<SimulatedMachine> liars = witnesses.subList(0, 3);
     forgetTheNews(mesh, author);
     liars.forEach(it -> plant(branch, it));
     if (isProved) {
@@ -419,9 +424,9 @@ class ForgedPagesTest {
       mesh.pass(2_000);
     }
 
-    Machine wiped = witnesses.getLast();
+    SimulatedMachine wiped = witnesses.getLast();
     // The liars are the first to answer it.
-    for (Machine honest : others(mesh, author, it -> !liars.contains(it))) {
+    for (SimulatedMachine honest : others(mesh, author, it -> !liars.contains(it))) {
       tamper(
           honest,
           (to, message) ->
@@ -434,36 +439,36 @@ class ForgedPagesTest {
   }
 
   /** All then restart, so that none still has the news of those pages to compare with. */
-  private static void archive(ScriptedMesh mesh, Machine author, long upTo) {
+  private static void archive(ScriptedMesh mesh, SimulatedMachine author, long upTo) {
     mesh.members().forEach(it -> it.disk().archive(author.number(), upTo));
     mesh.members().forEach(ScriptedMesh::restart);
     mesh.pass(10_000);
   }
 
   /** After an hour no node has the news of the author's pages to compare others with. */
-  private static void forgetTheNews(ScriptedMesh mesh, Machine author) {
-    List<Machine> others = others(mesh, author, _ -> true);
-    others.forEach(Machine::kill);
+  private static void forgetTheNews(ScriptedMesh mesh, SimulatedMachine author) {
+    List<SimulatedMachine> others = others(mesh, author, _ -> true);
+    others.forEach(SimulatedMachine::kill);
     mesh.pass(3_600_000);
-    others.forEach(Machine::start);
+    others.forEach(SimulatedMachine::start);
     mesh.pass(4_000);
   }
 
-  private static boolean holds(Machine holder, Machine author) {
+  private static boolean holds(SimulatedMachine holder, SimulatedMachine author) {
     return !ScriptedMesh.pagesAt(holder, author).isEmpty();
   }
 
-  private static boolean holdsAny(Machine holder, Machine author) {
+  private static boolean holdsAny(SimulatedMachine holder, SimulatedMachine author) {
     return holder.disk().vault().highest(author.number()) > 0;
   }
 
   /** A seat that is no witness of the log. */
-  private static Machine stranger(ScriptedMesh mesh, Machine author) {
+  private static SimulatedMachine stranger(ScriptedMesh mesh, SimulatedMachine author) {
     return others(mesh, author, it -> !mesh.witnessesOf(author).contains(it)).getLast();
   }
 
-  private static List<Machine> others(
-      ScriptedMesh mesh, Machine author, Predicate<Machine> isWanted) {
+  private static List<SimulatedMachine> others(
+      ScriptedMesh mesh, SimulatedMachine author, Predicate<SimulatedMachine> isWanted) {
     return mesh.members().stream().filter(it -> !it.equals(author)).filter(isWanted).toList();
   }
 }

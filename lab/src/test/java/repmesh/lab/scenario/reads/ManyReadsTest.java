@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 import repmesh.core.custody.Reading;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.Tampering;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.mesh.wire.MessageType;
 
 /** A client with a read token asks 300 times at once. */
@@ -18,9 +18,9 @@ class ManyReadsTest {
   @Test
   void howeverManyReadsComeANodeAsksOnlySoManyQuestionsAndAnswersEach() {
     var mesh = ScriptedMesh.started(64);
-    Machine author = mesh.seat(0);
+    SimulatedMachine author = mesh.seat(0);
     mesh.acknowledges(author, 1);
-    Machine reader = mesh.allBut(mesh.witnessesOf(author)).getLast();
+    SimulatedMachine reader = mesh.allBut(mesh.witnessesOf(author)).getLast();
     AtomicInteger questions =
         Tampering.count(List.of(reader), MessageType.ASK_PROOF, MessageType.ASK_MARK);
     var readings = new ArrayList<Reading>();

@@ -17,7 +17,7 @@ import repmesh.core.custody.Reading;
 import repmesh.core.custody.RepairStatus;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.StolenLog;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.mesh.log.Page;
 import repmesh.mesh.log.PageStore;
 import repmesh.mesh.wire.MessageType;
@@ -31,23 +31,23 @@ class MissedPagesTest {
   @CsvSource({"16, 3, 7, 0", "16, 3, 6, 0", "16, 3, 7, 10000", "7, 1, 3, 0", "11, 2, 5, 0"})
   void theyNeitherReplaceTheEntryNorGiveAnother(int seats, int liarCount, int away, long millis) {
     var mesh = ScriptedMesh.started(seats);
-    List<Machine> all = mesh.members();
-    Machine author = all.getFirst();
-    List<Machine> holders = all.subList(liarCount, seats - away);
-    List<Machine> misled = all.subList(seats - away, seats);
+    List<SimulatedMachine> all = mesh.members();
+    SimulatedMachine author = all.getFirst();
+    List<SimulatedMachine> holders = all.subList(liarCount, seats - away);
+    List<SimulatedMachine> misled = all.subList(seats - away, seats);
 
     mislead(mesh, all.subList(1, liarCount), misled, millis);
 
     Page truth = pageOfEntry(author, 1);
-    for (Machine holder : holders) {
+    for (SimulatedMachine holder : holders) {
       assertThat(new PageStore(holder.disk().vault()).holds(truth)).isTrue();
     }
-    for (Machine reader : List.of(holders.getFirst(), misled.getLast())) {
+    for (SimulatedMachine reader : List.of(holders.getFirst(), misled.getLast())) {
       assertThat(mesh.read(reader, author, 1, 1, false)).isNotEqualTo(FORGERY);
       assertThat(mesh.read(reader, author, 1, 1, true)).isNotEqualTo(FORGERY);
     }
 
-    Machine wiped = holders.getFirst();
+    SimulatedMachine wiped = holders.getFirst();
     wipe(wiped);
     mesh.pass(30_000);
 
@@ -72,7 +72,7 @@ class MissedPagesTest {
   @Test
   void butTheEntryCannotBeRead() {
     var mesh = ScriptedMesh.started(7);
-    List<Machine> all = mesh.members();
+    List<SimulatedMachine> all = mesh.members();
 
     mislead(mesh, List.of(), all.subList(4, 7), 0);
 
@@ -94,8 +94,8 @@ class MissedPagesTest {
   @Test
   void aBareMajorityShowsWhatItHasAcknowledged() {
     var mesh = ScriptedMesh.started(16);
-    List<Machine> all = mesh.members();
-    all.subList(9, 16).forEach(Machine::kill);
+    List<SimulatedMachine> all = mesh.members();
+    all.subList(9, 16).forEach(SimulatedMachine::kill);
 
     mesh.acknowledges(all.getFirst(), 1);
 
@@ -104,8 +104,8 @@ class MissedPagesTest {
 
   /** The cut lasts for {@code millis} before the entry, and as long after it. */
   private static void mislead(
-      ScriptedMesh mesh, List<Machine> liars, List<Machine> misled, long millis) {
-    Machine author = mesh.seat(0);
+      ScriptedMesh mesh, List<SimulatedMachine> liars, List<SimulatedMachine> misled, long millis) {
+    SimulatedMachine author = mesh.seat(0);
     Runnable heal = mesh.cut(misled);
     mesh.pass(millis);
     mesh.acknowledges(author, 1);
@@ -123,17 +123,17 @@ class MissedPagesTest {
   /** Two liars are in reach of those who missed the entry, and no other holder is. */
   private static Reading readAcrossACut(boolean isLocal) {
     var mesh = ScriptedMesh.started(16);
-    List<Machine> all = mesh.members();
-    Machine author = all.getFirst();
-    List<Machine> liars = all.subList(1, 3);
-    List<Machine> misled = all.subList(9, 16);
+    List<SimulatedMachine> all = mesh.members();
+    SimulatedMachine author = all.getFirst();
+    List<SimulatedMachine> liars = all.subList(1, 3);
+    List<SimulatedMachine> misled = all.subList(9, 16);
     Runnable bridge = mesh.separate(all.subList(0, 3), misled);
     mesh.separate(all.subList(3, 9), misled);
     mesh.acknowledges(author, 1);
     author.kill();
 
     List<Page> branch = StolenLog.otherBranch(mesh, author);
-    for (Machine liar : liars) {
+    for (SimulatedMachine liar : liars) {
       plant(branch, liar);
       sendOnly(liar, MessageType.PROOF, MessageType.ECHO);
     }

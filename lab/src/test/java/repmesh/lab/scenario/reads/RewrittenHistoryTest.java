@@ -22,7 +22,7 @@ import repmesh.core.custody.Reading;
 import repmesh.core.log.Entry;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.StolenLog;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.mesh.log.Page;
 import repmesh.mesh.log.PageStore;
 
@@ -36,8 +36,8 @@ class RewrittenHistoryTest {
   @ValueSource(booleans = {true, false})
   void pagesBeyondTheEndOfALogNeitherAlterNorHideItsEntries(boolean alters) {
     var mesh = ScriptedMesh.started(6);
-    Machine author = mesh.seat(0);
-    List<Machine> honest = mesh.seats(1, 6);
+    SimulatedMachine author = mesh.seat(0);
+    List<SimulatedMachine> honest = mesh.seats(1, 6);
     int entries = 0;
     while (author.disk().vault().highest(author.number()) < 40) {
       mesh.acknowledges(author, ++entries);
@@ -47,7 +47,7 @@ class RewrittenHistoryTest {
     long now = mesh.meshMillis();
 
     List<Entry> others = alters ? Collections.nCopies(entries, NEVER_SAID) : List.of(NEVER_SAID);
-    for (Machine holder : honest) {
+    for (SimulatedMachine holder : honest) {
       give(
           author,
           holder,
@@ -59,7 +59,7 @@ class RewrittenHistoryTest {
     mesh.pass(30_000);
 
     var softly = new SoftAssertions();
-    for (Machine reader : honest) {
+    for (SimulatedMachine reader : honest) {
       for (boolean local : List.of(true, false)) {
         softly
             .assertThat(mesh.read(reader, author, entries, 1, local))
@@ -75,11 +75,11 @@ class RewrittenHistoryTest {
   @Test
   void aReadDoesNotTakeAProvenForkersWordAgainstAllItsWitnesses() {
     var mesh = ScriptedMesh.started(40);
-    Machine author = mesh.seat(0);
+    SimulatedMachine author = mesh.seat(0);
     mesh.acknowledges(author, 1);
     mesh.pass(3_000);
     long page = pageOfEntry(author, 1).number();
-    Machine reader =
+    SimulatedMachine reader =
         mesh.members().stream()
             .filter(it -> !it.disk().keeps(author.number(), page))
             .findFirst()
@@ -97,14 +97,14 @@ class RewrittenHistoryTest {
   @Test
   void pagesThatHaveLeftADiskCannotBeReplacedByTheirAuthor() {
     var mesh = ScriptedMesh.started(6);
-    Machine author = mesh.seat(0);
-    List<Machine> honest = mesh.seats(1, 6);
+    SimulatedMachine author = mesh.seat(0);
+    List<SimulatedMachine> honest = mesh.seats(1, 6);
     mesh.acknowledges(author, 1);
     long page = pageOfEntry(author, 1).number();
     mesh.pass(120_000);
     List<Page> branch = StolenLog.otherBranch(mesh, author);
     author.kill();
-    for (Machine holder : honest) {
+    for (SimulatedMachine holder : honest) {
       holder.kill();
       for (long number = 1; number <= page + 5; number++) {
         holder.disk().lose(author.number(), number);
@@ -125,19 +125,19 @@ class RewrittenHistoryTest {
   @Test
   void liarsWhoAreMostOfTheHoldersCannotHandAWipedWitnessAnotherBranch() {
     var mesh = ScriptedMesh.started(64);
-    Machine author = mesh.seat(0);
+    SimulatedMachine author = mesh.seat(0);
     mesh.acknowledges(author, 1);
     mesh.pass(2_000);
     author.kill();
     mesh.pass(1_000);
-    List<Machine> witnesses = mesh.witnessesOf(author);
+    List<SimulatedMachine> witnesses = mesh.witnessesOf(author);
     List<Page> branch = StolenLog.otherBranch(mesh, author);
-    for (Machine liar : witnesses.subList(0, 11)) {
+    for (SimulatedMachine liar : witnesses.subList(0, 11)) {
       plant(branch, liar);
     }
     mesh.pass(5_000);
 
-    Machine wiped = witnesses.getLast();
+    SimulatedMachine wiped = witnesses.getLast();
     wipe(wiped);
     mesh.await(() -> wiped.core().status().repair().repaired(), 60_000);
 
@@ -148,8 +148,8 @@ class RewrittenHistoryTest {
   @ValueSource(ints = {6, 40})
   void whatTheWitnessesHaveArchivedIsNeitherStoredNorReadOnItsAuthorsWord(int seats) {
     var mesh = ScriptedMesh.started(seats);
-    Machine author = mesh.seat(0);
-    List<Machine> honest = mesh.seats(1, seats);
+    SimulatedMachine author = mesh.seat(0);
+    List<SimulatedMachine> honest = mesh.seats(1, seats);
     mesh.acknowledges(author, 1);
     long page = pageOfEntry(author, 1).number();
     IntStream.rangeClosed(2, 8).forEach(seq -> mesh.acknowledges(author, seq));
@@ -157,9 +157,9 @@ class RewrittenHistoryTest {
     List<Page> branch = StolenLog.otherBranch(mesh, author).subList(0, (int) page);
     honest.forEach(it -> it.disk().archive(author.number(), page + 3));
     // So that no node still has the true page's news to compare with.
-    mesh.members().forEach(Machine::kill);
+    mesh.members().forEach(SimulatedMachine::kill);
     plant(branch, author);
-    mesh.members().forEach(Machine::start);
+    mesh.members().forEach(SimulatedMachine::start);
     mesh.pass(10_000);
 
     plant(branch, author);
@@ -178,11 +178,11 @@ class RewrittenHistoryTest {
   @Test
   void seatsThatTheAuthorHasGivenAnotherBranchDoNotOutvoteItsWitnesses() {
     var mesh = ScriptedMesh.started(40);
-    Machine author = mesh.seat(0);
+    SimulatedMachine author = mesh.seat(0);
     mesh.acknowledges(author, 1);
     mesh.pass(2_000);
     author.kill();
-    List<Machine> others = new ArrayList<>(mesh.seats(1, 40));
+    List<SimulatedMachine> others = new ArrayList<>(mesh.seats(1, 40));
     others.removeAll(mesh.witnessesOf(author));
     List<Page> branch = StolenLog.otherBranch(mesh, author);
     others.forEach(it -> plant(branch, it));
@@ -196,12 +196,12 @@ class RewrittenHistoryTest {
   @Test
   void aReadDoesNotTakeTheWordOfWitnessesWhoMayAllBeLiars() {
     var mesh = ScriptedMesh.started(90);
-    Machine author = mesh.seat(0);
+    SimulatedMachine author = mesh.seat(0);
     mesh.acknowledges(author, 1);
     author.kill();
     List<Page> branch = StolenLog.otherBranch(mesh, author);
     mesh.witnessesOf(author).forEach(it -> plant(branch, it));
-    Machine reader =
+    SimulatedMachine reader =
         mesh.members().stream()
             .filter(it -> it.disk().vault().highest(author.number()) == 0)
             .findFirst()
@@ -214,8 +214,8 @@ class RewrittenHistoryTest {
   @ValueSource(ints = {1, 5, 1_000})
   void aForgedPageThatReachesABlankDiskFirstKeepsNoTruePageOut(int number) {
     var mesh = ScriptedMesh.started(6);
-    Machine author = mesh.seat(0);
-    Machine wiped = mesh.seat(1);
+    SimulatedMachine author = mesh.seat(0);
+    SimulatedMachine wiped = mesh.seat(1);
     IntStream.rangeClosed(1, 20).forEach(seq -> mesh.acknowledges(author, seq));
     mesh.pass(1_000);
     author.kill();
@@ -242,14 +242,14 @@ class RewrittenHistoryTest {
   @ValueSource(ints = {2, 5, 10, 15})
   void everyNodeIsRepairedAfterTwoForkersAreRetiredAndADiskIsReplaced(int number) {
     var mesh = ScriptedMesh.started(20);
-    List<Machine> forkers = mesh.seats(0, 2);
-    List<Machine> honest = mesh.seats(2, 20);
+    List<SimulatedMachine> forkers = mesh.seats(0, 2);
+    List<SimulatedMachine> honest = mesh.seats(2, 20);
     IntStream.rangeClosed(1, 20).forEach(seq -> forkers.forEach(it -> mesh.acknowledges(it, seq)));
     mesh.pass(1_000);
-    forkers.forEach(Machine::kill);
+    forkers.forEach(SimulatedMachine::kill);
     long now = mesh.meshMillis();
     List<Page> branch = StolenLog.otherBranch(mesh, forkers.getLast());
-    for (Machine holder : honest) {
+    for (SimulatedMachine holder : honest) {
       give(
           forkers.getFirst(),
           holder,

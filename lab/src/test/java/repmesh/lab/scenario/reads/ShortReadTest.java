@@ -8,7 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import repmesh.core.custody.Reading;
 import repmesh.lab.scenario.ScriptedMesh;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 
 /**
  * A short answer passes for the end of a log, and carries no mark. So a read that is not local must
@@ -20,8 +20,8 @@ class ShortReadTest {
   @Test
   void aNodeThatReachesNobodyDoesNotSayThatALogIsEmpty() {
     var mesh = ScriptedMesh.started(5);
-    Machine author = mesh.seat(0);
-    Machine reader = mesh.seat(4);
+    SimulatedMachine author = mesh.seat(0);
+    SimulatedMachine reader = mesh.seat(4);
     mesh.cut(List.of(reader));
     mesh.pass(35_000);
     mesh.acknowledges(author, 1);
@@ -32,7 +32,7 @@ class ShortReadTest {
   @Test
   void norDoesAWipedNodeSayThatOfItsOwnLog() {
     var mesh = ScriptedMesh.started(5);
-    Machine author = mesh.seat(0);
+    SimulatedMachine author = mesh.seat(0);
     mesh.acknowledges(author, 1);
     mesh.cut(List.of(author));
     wipe(author);
@@ -44,11 +44,11 @@ class ShortReadTest {
   @Test
   void butOneThatHasFoundItsEndReadsItsOwnLogThoughItIsStale() {
     var mesh = ScriptedMesh.started(11);
-    Machine author = mesh.seat(0);
+    SimulatedMachine author = mesh.seat(0);
     mesh.acknowledges(author, 1);
     wipe(author);
     mesh.pass(15_000);
-    mesh.seats(7, 11).forEach(Machine::kill);
+    mesh.seats(7, 11).forEach(SimulatedMachine::kill);
     mesh.pass(5_000);
     mesh.seat(6).kill();
     mesh.pass(15_000);
@@ -63,8 +63,8 @@ class ShortReadTest {
   @Test
   void norDoesAFreshNodeWhenOldPagesOfASilentLogAreGone() {
     var mesh = ScriptedMesh.started(5);
-    Machine author = mesh.seat(0);
-    Machine reader = mesh.seat(4);
+    SimulatedMachine author = mesh.seat(0);
+    SimulatedMachine reader = mesh.seat(4);
     mesh.acknowledges(author, 1);
     mesh.acknowledges(author, 2);
     long page = pageOfEntry(author, 1).number();
@@ -85,7 +85,7 @@ class ShortReadTest {
   @Test
   void anEntryCanBeReadAtOnceThoughTheFinalPageBeforeItIsArchived() {
     var mesh = ScriptedMesh.started(5);
-    Machine author = mesh.seat(0);
+    SimulatedMachine author = mesh.seat(0);
     mesh.acknowledges(author, 1);
     mesh.pass(15_000);
     mesh.acknowledges(author, 2);

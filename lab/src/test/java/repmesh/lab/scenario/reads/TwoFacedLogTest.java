@@ -15,7 +15,7 @@ import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.StolenLog;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.mesh.log.Page;
 
 /** A liar leaves pages on honest disks that are too old to be followed, and that conflict. */
@@ -24,13 +24,13 @@ class TwoFacedLogTest {
   private static final long LONG_AGO_MILLIS = 1;
 
   private final ScriptedMesh mesh = ScriptedMesh.of(SEATS);
-  private final Machine liar = mesh.seat(0);
-  private final Machine victim = mesh.seat(1);
-  private final List<Machine> honest = mesh.seats(1, SEATS);
+  private final SimulatedMachine liar = mesh.seat(0);
+  private final SimulatedMachine victim = mesh.seat(1);
+  private final List<SimulatedMachine> honest = mesh.seats(1, SEATS);
 
   @BeforeEach
   void startAllButTheLiar() {
-    honest.forEach(Machine::start);
+    honest.forEach(SimulatedMachine::start);
     mesh.pass(6_000);
   }
 

@@ -25,7 +25,7 @@ import repmesh.core.quorum.Rules;
 import repmesh.core.sync.Condition;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.StolenLog;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 
 /** An operator replaces disks, and goes by what the nodes say. All times are simulated. */
 class DiskReplacementTest {
@@ -38,14 +38,14 @@ class DiskReplacementTest {
   @Test
   void everyDiskIsReplacedInTurnWithinSecondsAndNothingIsLost() {
     ScriptedMesh mesh = started(5);
-    Machine author = mesh.seat(4);
+    SimulatedMachine author = mesh.seat(4);
     for (int request = 0; request < 400; request++) {
       post(mesh, author, 4_000);
       mesh.pass(400);
     }
     long pages = lastPage(author);
 
-    for (Machine machine : mesh.members()) {
+    for (SimulatedMachine machine : mesh.members()) {
       wipe(machine);
       await(mesh, () -> machine.core().condition() == Condition.FRESH, 30_000);
       await(mesh, () -> isRepaired(machine), 5_000);
@@ -57,21 +57,24 @@ class DiskReplacementTest {
   @ValueSource(ints = {6, 24})
   void theLogsOfGuestsRetiredKeysAndDeadAuthorsAreBackWhenANodeSaysRepaired(int seats) {
     ScriptedMesh mesh = started(seats);
-    Machine guest = mesh.world().addGuest(mesh.seat(0));
+    SimulatedMachine guest = mesh.world().addGuest(mesh.seat(0));
     guest.start();
-    List<Machine> authors = List.of(guest, mesh.seat(1), mesh.seat(2));
+    List<SimulatedMachine> authors = List.of(guest, mesh.seat(1), mesh.seat(2));
     mesh.pass(5_000);
     authors.forEach(author -> post(mesh, author, 10));
     List<Long> pages = authors.stream().map(DiskReplacementTest::lastPage).toList();
     mesh.world().retire(mesh.seat(1));
     publish(mesh);
-    authors.forEach(Machine::kill);
+    authors.forEach(SimulatedMachine::kill);
     mesh.pass(SHORT_LIVED.memoryMillis() + 15_000);
 
     for (int i = 0; i < authors.size(); i++) {
-      Machine author = authors.get(i);
-      Machine witness =
-          mesh.witnessesOf(author).stream().filter(Machine::isUp).findFirst().orElseThrow();
+      SimulatedMachine author = authors.get(i);
+      SimulatedMachine witness =
+          mesh.witnessesOf(author).stream()
+              .filter(SimulatedMachine::isUp)
+              .findFirst()
+              .orElseThrow();
       wipe(witness);
       await(mesh, () -> isRepaired(witness), 40_000);
       assertKeeps(witness, author, pages.get(i));
@@ -82,18 +85,19 @@ class DiskReplacementTest {
   @ValueSource(ints = {6, 24})
   void whatWasAcknowledgedBeforeASeatForkedOutlivesEveryHonestDisk(int seats) {
     ScriptedMesh mesh = started(seats);
-    Machine forker = mesh.seat(0);
+    SimulatedMachine forker = mesh.seat(0);
     post(mesh, forker, 10);
     long pages = lastPage(forker);
     mesh.pass(1_000);
     forker.kill();
     show(forker, mesh.allBut(List.of(forker)), StolenLog.atItsEnd(mesh, forker).sign(SAID));
     show(forker, mesh.allBut(List.of(forker)), StolenLog.atItsEnd(mesh, forker).sign(NEVER_SAID));
-    List<Machine> honest = mesh.witnessesOf(forker).stream().filter(Machine::isUp).toList();
+    List<SimulatedMachine> honest =
+        mesh.witnessesOf(forker).stream().filter(SimulatedMachine::isUp).toList();
     await(mesh, () -> honest.stream().allMatch(it -> knowsOfAFork(it, forker)), 30_000);
     mesh.pass(SHORT_LIVED.memoryMillis() + 15_000);
 
-    for (Machine witness : honest) {
+    for (SimulatedMachine witness : honest) {
       wipe(witness);
       await(mesh, () -> isRepaired(witness), 60_000);
       assertThat(knowsOfAFork(witness, forker)).isTrue();
@@ -105,26 +109,26 @@ class DiskReplacementTest {
   @Test
   void newWitnessesGetARetiredLogFromFormerOnesBeforeTheySayRepaired() {
     ScriptedMesh mesh = started(4);
-    Machine author = mesh.seat(2);
+    SimulatedMachine author = mesh.seat(2);
     post(mesh, author, 10);
     long pages = lastPage(author);
     mesh.world().retire(author);
     publish(mesh);
     author.kill();
     mesh.pass(SHORT_LIVED.memoryMillis() + 15_000);
-    List<Machine> founders = mesh.members();
-    var added = new ArrayList<Machine>();
+    List<SimulatedMachine> founders = mesh.members();
+    var added = new ArrayList<SimulatedMachine>();
     while (mesh.witnessesOf(author).stream().anyMatch(founders::contains)) {
       added.add(mesh.world().addSeat(added.size() % 4));
     }
     publish(mesh);
-    added.forEach(Machine::start);
+    added.forEach(SimulatedMachine::start);
     await(
         mesh,
         () -> added.stream().allMatch(it -> it.core().rosterWaitsFor() == null && isFresh(it)),
         30_000);
 
-    for (Machine witness : mesh.witnessesOf(author)) {
+    for (SimulatedMachine witness : mesh.witnessesOf(author)) {
       await(mesh, () -> isRepaired(witness), 60_000);
       assertKeeps(witness, author, pages);
     }
@@ -133,7 +137,7 @@ class DiskReplacementTest {
   @Test
   void aNodeThatWasCutOffIsNotRepairedUntilItHasWhatItMissed() {
     ScriptedMesh mesh = started(5);
-    Machine away = mesh.seat(0);
+    SimulatedMachine away = mesh.seat(0);
     await(mesh, () -> isRepaired(away), 10_000);
     Runnable heal = mesh.cut(List.of(away));
     post(mesh, mesh.seat(1), 10);
@@ -150,18 +154,18 @@ class DiskReplacementTest {
   @Test
   void aLostStretchIsShownForGoodAndWhatFollowsItIsStillRepaired() {
     ScriptedMesh mesh = started(5);
-    Machine author = mesh.seat(0);
+    SimulatedMachine author = mesh.seat(0);
     for (int page = 0; page < 6; page++) {
       post(mesh, author, 1);
       mesh.pass(10_000);
     }
     mesh.pass(20_000);
-    mesh.members().forEach(Machine::kill);
+    mesh.members().forEach(SimulatedMachine::kill);
     mesh.members().forEach(machine -> machine.disk().lose(author.number(), 3));
     long pages = lastPage(author);
-    Machine wiped = mesh.seat(1);
+    SimulatedMachine wiped = mesh.seat(1);
     wiped.disk().damage(1);
-    mesh.members().forEach(Machine::start);
+    mesh.members().forEach(SimulatedMachine::start);
 
     await(mesh, () -> isRepaired(wiped), 40_000);
     assertThat(missing(wiped, author, pages)).containsExactly(3L);
@@ -175,8 +179,8 @@ class DiskReplacementTest {
   @Test
   void aLogThatKeepsGainingGapsDoesNotKeepANodeUnrepaired() {
     ScriptedMesh mesh = started(5);
-    Machine author = mesh.seat(0);
-    Machine wiped = mesh.seat(1);
+    SimulatedMachine author = mesh.seat(0);
+    SimulatedMachine wiped = mesh.seat(1);
     Runnable writeAndLose =
         () -> {
           post(mesh, author, 1);
@@ -200,7 +204,7 @@ class DiskReplacementTest {
   @Test
   void aLogIsShortOfCopiesOnlyWhileTooFewHoldersAreInReach() {
     ScriptedMesh mesh = started(3);
-    Machine author = mesh.seat(0);
+    SimulatedMachine author = mesh.seat(0);
     post(mesh, author, 1);
     mesh.seat(2).kill();
     await(mesh, () -> shortOfCopies(author).contains(author.number()), 20_000);
@@ -217,7 +221,7 @@ class DiskReplacementTest {
     await(mesh, () -> mesh.members().stream().allMatch(DiskReplacementTest::isRepaired), 10_000);
 
     for (int step = 0; step < 300; step++) {
-      for (Machine machine : mesh.members()) {
+      for (SimulatedMachine machine : mesh.members()) {
         machine.ask(node -> node.post(Collections.nCopies(20, VERDICT), null, _ -> {}));
         assertThat(isRepaired(machine)).as("%s at step %d", machine, step).isTrue();
         assertThat(shortOfCopies(machine)).isEmpty();
@@ -226,31 +230,31 @@ class DiskReplacementTest {
     }
   }
 
-  private static boolean isRepaired(Machine machine) {
+  private static boolean isRepaired(SimulatedMachine machine) {
     return machine.core().status().repair().repaired();
   }
 
-  private static boolean knowsOfAFork(Machine judge, Machine forker) {
+  private static boolean knowsOfAFork(SimulatedMachine judge, SimulatedMachine forker) {
     return judge.core().status().forked().contains(forker.number());
   }
 
-  private static List<Integer> shortOfCopies(Machine machine) {
+  private static List<Integer> shortOfCopies(SimulatedMachine machine) {
     return machine.core().status().repair().shortOfCopies();
   }
 
-  private static void assertKeeps(Machine holder, Machine author, long pages) {
+  private static void assertKeeps(SimulatedMachine holder, SimulatedMachine author, long pages) {
     assertThat(pages).isPositive();
     assertThat(missing(holder, author, pages)).as("pages of %s at %s", author, holder).isEmpty();
   }
 
-  private static List<Long> missing(Machine holder, Machine author, long pages) {
+  private static List<Long> missing(SimulatedMachine holder, SimulatedMachine author, long pages) {
     return LongStream.rangeClosed(1, pages)
         .filter(number -> !holder.disk().keeps(author.number(), number))
         .boxed()
         .toList();
   }
 
-  private static long lastPage(Machine author) {
+  private static long lastPage(SimulatedMachine author) {
     return author.disk().vault().highest(author.number());
   }
 
@@ -263,7 +267,7 @@ class DiskReplacementTest {
     assertThat(mesh.await(condition, withinMillis)).isTrue();
   }
 
-  private static void post(ScriptedMesh mesh, Machine author, int entries) {
+  private static void post(ScriptedMesh mesh, SimulatedMachine author, int entries) {
     var outcomes = new ArrayList<Outcome>();
     author.ask(node -> node.post(Collections.nCopies(entries, VERDICT), null, outcomes::add));
     mesh.await(() -> !outcomes.isEmpty(), 6_000);
@@ -272,7 +276,7 @@ class DiskReplacementTest {
 
   private static ScriptedMesh started(int seats) {
     var mesh = ScriptedMesh.of(seats, SHORT_LIVED);
-    mesh.members().forEach(Machine::start);
+    mesh.members().forEach(SimulatedMachine::start);
     mesh.pass(4_000);
     return mesh;
   }

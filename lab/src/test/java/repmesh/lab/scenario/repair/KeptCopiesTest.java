@@ -14,7 +14,7 @@ import repmesh.core.custody.Reading;
 import repmesh.core.custody.RepairStatus;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.Tampering;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.lab.sim.world.SimulatedSideRecord;
 import repmesh.mesh.wire.MessageType;
 
@@ -38,13 +38,13 @@ class KeptCopiesTest {
   @Test
   void aKeeperWhoseSeatIsRetiredHasAnHeir() {
     var mesh = ScriptedMesh.started(84);
-    Machine author = mesh.seat(0);
+    SimulatedMachine author = mesh.seat(0);
     for (int seq = 1; seq <= 3; seq++) {
       mesh.acknowledges(author, seq);
     }
     mesh.pass(1_000);
     long page = pageOfEntry(author, 2).number();
-    List<Machine> keepers = keepersOf(mesh, author, page);
+    List<SimulatedMachine> keepers = keepersOf(mesh, author, page);
 
     wipe(author);
     retire(mesh, keepers.getFirst());
@@ -56,11 +56,11 @@ class KeptCopiesTest {
   @Test
   void soHasOneOfALogWhoseAuthorIsGone() {
     var mesh = ScriptedMesh.started(84);
-    Machine author = mesh.seat(0);
+    SimulatedMachine author = mesh.seat(0);
     mesh.acknowledges(author, 1);
     mesh.pass(1_000);
     long page = pageOfEntry(author, 1).number();
-    List<Machine> keepers = keepersOf(mesh, author, page);
+    List<SimulatedMachine> keepers = keepersOf(mesh, author, page);
 
     author.kill();
     keepers.getFirst().kill();
@@ -75,17 +75,17 @@ class KeptCopiesTest {
   @Test
   void andItsEntryOutlivesAllItsKeepers() {
     var mesh = ScriptedMesh.started(84);
-    Machine author = mesh.seat(0);
-    List<Machine> liars = mesh.witnessesOf(author);
+    SimulatedMachine author = mesh.seat(0);
+    List<SimulatedMachine> liars = mesh.witnessesOf(author);
     mesh.acknowledges(author, 1);
     mesh.pass(1_000);
     long page = pageOfEntry(author, 1).number();
     liars.forEach(liar -> deny(liar, author));
     author.kill();
 
-    for (Machine keeper : keepersOf(mesh, author, page)) {
+    for (SimulatedMachine keeper : keepersOf(mesh, author, page)) {
       keeper.kill();
-      Machine heir = mesh.world().rotateKey(keeper);
+      SimulatedMachine heir = mesh.world().rotateKey(keeper);
       heir.start();
       mesh.publishRosterAt(liars.getFirst());
       mesh.pass(5_000);
@@ -94,36 +94,37 @@ class KeptCopiesTest {
     assertThat(keepersOf(mesh, author, page)).hasSizeGreaterThanOrEqualTo(3);
   }
 
-  private static void retire(ScriptedMesh mesh, Machine seat) {
+  private static void retire(ScriptedMesh mesh, SimulatedMachine seat) {
     seat.kill();
     mesh.world().retire(seat);
     mesh.publishRosterAt(mesh.members().getLast());
     mesh.pass(2_000);
   }
 
-  private static List<Machine> keepersOf(ScriptedMesh mesh, Machine author, long page) {
-    List<Machine> witnesses = mesh.witnessesOf(author);
+  private static List<SimulatedMachine> keepersOf(
+      ScriptedMesh mesh, SimulatedMachine author, long page) {
+    List<SimulatedMachine> witnesses = mesh.witnessesOf(author);
     return mesh.members().stream()
         .filter(it -> !it.equals(author) && !witnesses.contains(it))
         .filter(it -> it.disk().keeps(author.number(), page))
         .toList();
   }
 
-  private static void outlivesItsKeepers(BiConsumer<ScriptedMesh, Machine> replace) {
+  private static void outlivesItsKeepers(BiConsumer<ScriptedMesh, SimulatedMachine> replace) {
     var mesh = ScriptedMesh.started(84);
-    Machine author = mesh.seat(0);
-    List<Machine> liars = mesh.witnessesOf(author);
+    SimulatedMachine author = mesh.seat(0);
+    List<SimulatedMachine> liars = mesh.witnessesOf(author);
     assertThat(5 * liars.size()).as("set-up").isLessThan(84);
     mesh.acknowledges(author, 1);
     mesh.pass(1_000);
     long page = pageOfEntry(author, 1).number();
-    List<Machine> keepers =
+    List<SimulatedMachine> keepers =
         mesh.members().stream()
             .filter(it -> !it.equals(author) && !liars.contains(it))
             .filter(it -> it.disk().keeps(author.number(), page))
             .toList();
 
-    for (Machine keeper : keepers) {
+    for (SimulatedMachine keeper : keepers) {
       awaitAllClear(mesh);
       replace.accept(mesh, keeper);
     }
@@ -140,19 +141,19 @@ class KeptCopiesTest {
   @Test
   void aKeeperIsNotRepairedBeforeItHasItsPageBackThoughTheAuthorIsDead() {
     var mesh = ScriptedMesh.started(84);
-    Machine author = mesh.seat(0);
-    List<Machine> liars = mesh.witnessesOf(author);
+    SimulatedMachine author = mesh.seat(0);
+    List<SimulatedMachine> liars = mesh.witnessesOf(author);
     mesh.acknowledges(author, 1);
     mesh.pass(1_000);
     long page = pageOfEntry(author, 1).number();
-    Machine keeper =
+    SimulatedMachine keeper =
         mesh.members().stream()
             .filter(it -> !it.equals(author) && !liars.contains(it))
             .filter(it -> it.disk().keeps(author.number(), page))
             .findFirst()
             .orElseThrow();
     author.kill();
-    for (Machine liar : liars) {
+    for (SimulatedMachine liar : liars) {
       deny(liar, author);
     }
 
@@ -166,8 +167,8 @@ class KeptCopiesTest {
   @Test
   void aKeeperGivesNoReceiptForAPageThatItCannotPutOnItsList() {
     var mesh = ScriptedMesh.started(84);
-    Machine author = mesh.seat(0);
-    for (Machine other : mesh.allBut(mesh.witnessesOf(author))) {
+    SimulatedMachine author = mesh.seat(0);
+    for (SimulatedMachine other : mesh.allBut(mesh.witnessesOf(author))) {
       if (!other.equals(author)) {
         ((SimulatedSideRecord) other.keyFolder().folder().keptPages()).fill();
       }
@@ -192,7 +193,7 @@ class KeptCopiesTest {
         .isTrue();
   }
 
-  private static void deny(Machine liar, Machine author) {
+  private static void deny(SimulatedMachine liar, SimulatedMachine author) {
     tamper(
         liar,
         (_, message) ->

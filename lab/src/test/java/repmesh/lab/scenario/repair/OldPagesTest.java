@@ -17,7 +17,7 @@ import repmesh.core.custody.Reading;
 import repmesh.core.custody.RepairStatus;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.StolenLog;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 
 /** Pages that are archived, far apart, nowhere or contested. */
 class OldPagesTest {
@@ -45,8 +45,8 @@ class OldPagesTest {
   @Test
   void backupsFromBeforeArchivingCountAsCopiesWhenPutBackInTurn() {
     var mesh = ScriptedMesh.started(3);
-    Machine author = mesh.seat(0);
-    List<Machine> restored = List.of(mesh.seat(1), mesh.seat(2));
+    SimulatedMachine author = mesh.seat(0);
+    List<SimulatedMachine> restored = List.of(mesh.seat(1), mesh.seat(2));
     List<Runnable> backups = restored.stream().map(it -> it.disk().backUp()).toList();
     mesh.pass(5_000);
     archiveAnEntry(mesh, author);
@@ -64,9 +64,9 @@ class OldPagesTest {
   @Test
   void butItTakesTheirWordForNoPageThatASeatStillGives() {
     var mesh = ScriptedMesh.started(84);
-    Machine author = mesh.seat(0);
-    List<Machine> witnesses = mesh.witnessesOf(author);
-    Machine wiped = witnesses.getLast();
+    SimulatedMachine author = mesh.seat(0);
+    List<SimulatedMachine> witnesses = mesh.witnessesOf(author);
+    SimulatedMachine wiped = witnesses.getLast();
     mesh.acknowledges(author, 1);
     long page = pageOfEntry(author, 1).number();
     mesh.pass(2_000);
@@ -82,8 +82,8 @@ class OldPagesTest {
   @Test
   void entriesThatNobodyStoresHideNoneBeforeThem() {
     var mesh = ScriptedMesh.started(6);
-    Machine author = mesh.seat(0);
-    Machine reader = mesh.seat(1);
+    SimulatedMachine author = mesh.seat(0);
+    SimulatedMachine reader = mesh.seat(1);
     mesh.acknowledges(author, 1);
     author.kill();
     give(author, reader, StolenLog.atItsEnd(mesh, author).skip(40, 50).sign(NEVER_SAID));
@@ -105,12 +105,12 @@ class OldPagesTest {
 
   private static void readsDespiteOneLyingWitness(boolean isAtAWitness) {
     var mesh = ScriptedMesh.started(84);
-    Machine author = mesh.seat(0);
-    List<Machine> witnesses = mesh.witnessesOf(author);
+    SimulatedMachine author = mesh.seat(0);
+    List<SimulatedMachine> witnesses = mesh.witnessesOf(author);
     mesh.acknowledges(author, 1);
     author.kill();
     plant(StolenLog.otherBranch(mesh, author), witnesses.getFirst());
-    Machine reader =
+    SimulatedMachine reader =
         mesh.members().stream()
             .filter(
                 it -> witnesses.contains(it) == isAtAWitness && !it.equals(witnesses.getFirst()))
@@ -124,7 +124,9 @@ class OldPagesTest {
     var mesh = ScriptedMesh.started(3);
     archiveAnEntry(mesh, mesh.seat(0));
     List<Integer> sites = IntStream.range(0, added).map(seat -> seat % 3).boxed().toList();
-    mesh.world().addSeats(sites, mesh.world().nowMillis() + 20_000).forEach(Machine::start);
+    mesh.world()
+        .addSeats(sites, mesh.world().nowMillis() + 20_000)
+        .forEach(SimulatedMachine::start);
     mesh.publishRosterAt(mesh.seat(0));
     mesh.pass(60_000);
 
@@ -137,21 +139,21 @@ class OldPagesTest {
     return mesh;
   }
 
-  private static void archiveAnEntry(ScriptedMesh mesh, Machine author) {
+  private static void archiveAnEntry(ScriptedMesh mesh, SimulatedMachine author) {
     mesh.acknowledges(author, 1);
     long page = pageOfEntry(author, 1).number();
     mesh.pass(2_000);
     mesh.members().forEach(it -> it.disk().archive(author.number(), page));
   }
 
-  private static void assertWhole(Machine seat) {
+  private static void assertWhole(SimulatedMachine seat) {
     assertThat(seat.core().status().repair()).isEqualTo(new RepairStatus(true, 0, List.of()));
   }
 
   private static void replaceADiskAfterArchiving(int seats) {
     var mesh = ScriptedMesh.started(seats);
-    Machine author = mesh.seat(0);
-    Machine wiped = mesh.witnessesOf(author).getLast();
+    SimulatedMachine author = mesh.seat(0);
+    SimulatedMachine wiped = mesh.witnessesOf(author).getLast();
     mesh.acknowledges(author, 1);
     long page = pageOfEntry(author, 1).number();
     mesh.pass(2_000);

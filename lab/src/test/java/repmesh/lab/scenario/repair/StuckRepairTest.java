@@ -8,21 +8,21 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.StolenLog;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 
 class StuckRepairTest {
   /** The log has no gap, and its witnesses alone are too few to say which branch most hold. */
   @Test
   void aForkedLogIsCheckedThoughManyOfItsWitnessesAreDead() {
     var mesh = ScriptedMesh.started(40);
-    Machine author = mesh.seat(0);
-    List<Machine> witnesses = mesh.witnessesOf(author);
-    Machine witness = witnesses.getLast();
+    SimulatedMachine author = mesh.seat(0);
+    List<SimulatedMachine> witnesses = mesh.witnessesOf(author);
+    SimulatedMachine witness = witnesses.getLast();
     mesh.acknowledges(author, 1);
     mesh.pass(5_000);
     assertThat(isRepaired(witness)).as("set-up").isTrue();
     author.kill();
-    witnesses.subList(0, 7).forEach(Machine::kill);
+    witnesses.subList(0, 7).forEach(SimulatedMachine::kill);
 
     long page = pageOfEntry(author, 1).number();
     give(author, witness, StolenLog.otherBranch(mesh, author).get((int) page - 1));
@@ -32,7 +32,7 @@ class StuckRepairTest {
     assertThat(mesh.await(() -> isRepaired(witness), 50_000)).isTrue();
   }
 
-  private static boolean isRepaired(Machine machine) {
+  private static boolean isRepaired(SimulatedMachine machine) {
     return machine.core().status().repair().repaired();
   }
 }

@@ -19,7 +19,7 @@ import repmesh.core.log.Prefix;
 import repmesh.lab.scenario.Colluders;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.Tampering;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.mesh.evidence.Stance;
 
 /** A node learns late that the mesh has grown to 16 seats, of which three founders are captured. */
@@ -34,7 +34,7 @@ class FreshAfterOldSeatsTest {
     ScriptedMesh mesh = ScriptedMesh.started(7);
     grow(mesh, 7, 30_000);
     mesh.pass(60_000);
-    Machine victim = mesh.seat(0);
+    SimulatedMachine victim = mesh.seat(0);
     victim.losePower();
     victim.disk().damage(1);
     Runnable heal = mesh.separate(List.of(victim), mesh.seats(4, 16));
@@ -122,7 +122,7 @@ class FreshAfterOldSeatsTest {
   /** From when it has the new roster. It must also be fresh again in the promised time. */
   private static void assertIsFreshOnlyWhenRight(
       ScriptedMesh mesh, Prefix prefix, boolean isBlocked) {
-    Machine victim = mesh.seat(0);
+    SimulatedMachine victim = mesh.seat(0);
     for (int millis = 0; millis < PROMISED_MILLIS; millis += STEP_MILLIS) {
       mesh.pass(STEP_MILLIS);
       if (victim.core().directory().roster().seatCount() == 16 && isFresh(victim)) {
@@ -144,8 +144,9 @@ class FreshAfterOldSeatsTest {
 
   private static void grow(ScriptedMesh mesh, int founders, long inMillis) {
     List<Integer> sites = List.of(0, 1, 2, 3, 0, 1, 2, 3, 0).subList(0, 16 - founders);
-    List<Machine> added = mesh.world().addSeats(sites, mesh.world().nowMillis() + inMillis);
+    List<SimulatedMachine> added =
+        mesh.world().addSeats(sites, mesh.world().nowMillis() + inMillis);
     mesh.publishRosterAt(mesh.seat(founders - 1));
-    added.forEach(Machine::start);
+    added.forEach(SimulatedMachine::start);
   }
 }

@@ -16,7 +16,7 @@ import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.StolenLog;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 
 /** Two seats complete a renewal while a lift waits, and are retired before most have heard them. */
 class HalfHeardRenewalTest {
@@ -26,7 +26,7 @@ class HalfHeardRenewalTest {
   @ValueSource(ints = {8, 9, 12})
   void nodesAgreeWithinTenSeconds(int holders) {
     var mesh = ScriptedMesh.of(25, 4, Rules.DEFAULT, ScriptedMesh.physics(100, 5, 5, 20), 1);
-    List<Machine> staying = mesh.seats(0, 23);
+    List<SimulatedMachine> staying = mesh.seats(0, 23);
     mesh.start(staying);
     mesh.pass(PROMISED_MILLIS);
     post(mesh.seats(17, 23), Kind.ATTACK, ATTACKER, 100);
@@ -39,7 +39,7 @@ class HalfHeardRenewalTest {
     mesh.pass(2_000);
 
     var accusation = new Entry(Kind.ATTACK, ATTACKER, Category.SCAN, 100);
-    for (Machine leaving : mesh.seats(23, 25)) {
+    for (SimulatedMachine leaving : mesh.seats(23, 25)) {
       show(
           leaving,
           mesh.seats(23 - holders, 23),

@@ -16,7 +16,7 @@ import repmesh.lab.scenario.Colluders;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.StolenLog;
 import repmesh.lab.scenario.Tampering;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.mesh.wire.MessageType;
 
 /**
@@ -28,7 +28,7 @@ class InheritedBlocksTest {
   private static final Prefix ATTACKER = Prefix.parse("192.0.2.0/24");
 
   private final ScriptedMesh mesh = ScriptedMesh.started(16);
-  private final List<Machine> honest = mesh.seats(3, 13);
+  private final List<SimulatedMachine> honest = mesh.seats(3, 13);
 
   /** The new seat is slow to get its evidence. */
   @Test
@@ -44,7 +44,7 @@ class InheritedBlocksTest {
   /** Four of 17 in full credit were a quorum too. */
   @Test
   void norIfOneOfItsFourAccusersHasSinceLostItsWeight() {
-    Machine added = addASeatAndBlockByFour();
+    SimulatedMachine added = addASeatAndBlockByFour();
     mesh.catchLying(mesh.seats(15, 16), honest);
 
     publish(added, true);
@@ -54,7 +54,7 @@ class InheritedBlocksTest {
   @Test
   void norIfOneOfThemHasSinceBeenRetired() {
     mesh.world().addSeat(1, 0);
-    Machine added = addASeatAndBlockByFour();
+    SimulatedMachine added = addASeatAndBlockByFour();
     mesh.world().retire(mesh.seat(15));
 
     publish(added, true);
@@ -62,7 +62,7 @@ class InheritedBlocksTest {
 
   @Test
   void norIfTheKeyOfOneHasSinceForked() {
-    Machine added = addASeatAndBlockByFour();
+    SimulatedMachine added = addASeatAndBlockByFour();
     StolenLog.fork(mesh, mesh.seat(15), honest.getFirst());
     mesh.pass(5_000);
 
@@ -71,7 +71,7 @@ class InheritedBlocksTest {
 
   @Test
   void norIfTheKeyOfOneHasSinceBeenReplaced() {
-    Machine added = mesh.world().addSeat(0, 0);
+    SimulatedMachine added = mesh.world().addSeat(0, 0);
     blockByFour();
     mesh.world().rotateKey(mesh.seat(15));
 
@@ -80,10 +80,10 @@ class InheritedBlocksTest {
 
   @Test
   void norIfAllHaveRestartedSince() {
-    Machine added = addASeatAndBlockByFour();
+    SimulatedMachine added = addASeatAndBlockByFour();
     StolenLog.fork(mesh, mesh.seat(15), honest.getFirst());
     mesh.pass(5_000);
-    mesh.seats(0, 16).forEach(Machine::losePower);
+    mesh.seats(0, 16).forEach(SimulatedMachine::losePower);
     mesh.start(mesh.seats(0, 16));
     mesh.pass(PROMISED_MILLIS);
 
@@ -93,8 +93,8 @@ class InheritedBlocksTest {
   /** Whoever is asked for the log of one accuser says that it has none of it. */
   @Test
   void norIfItsQuorumNeedsAPageThatIsOutOfReach() {
-    Machine added = addASeatAndBlockByFour();
-    for (Machine holder : honest) {
+    SimulatedMachine added = addASeatAndBlockByFour();
+    for (SimulatedMachine holder : honest) {
       tamper(holder, (_, message) -> Tampering.without((log, _) -> log == 15, message));
     }
 
@@ -104,7 +104,7 @@ class InheritedBlocksTest {
   /** The seven have the block on the others' word, and only three in reach saw its quorum. */
   @Test
   void norIfMostFoundersHaveSinceLostTheirDisks() {
-    Machine added = addASeatAndBlockByFour();
+    SimulatedMachine added = addASeatAndBlockByFour();
     StolenLog.fork(mesh, mesh.seat(15), honest.getFirst());
     mesh.pass(5_000);
     wipeOneByOne(mesh.seats(6, 13));
@@ -119,8 +119,9 @@ class InheritedBlocksTest {
     StolenLog.fork(mesh, mesh.seat(15), honest.getFirst());
     mesh.seat(15).kill();
     mesh.pass(5_000);
-    List<Machine> misled = mesh.seats(4, 9);
-    List<Machine> added = mesh.world().addSeats(List.of(0, 1, 2, 3, 0), mesh.world().nowMillis());
+    List<SimulatedMachine> misled = mesh.seats(4, 9);
+    List<SimulatedMachine> added =
+        mesh.world().addSeats(List.of(0, 1, 2, 3, 0), mesh.world().nowMillis());
     Runnable heal = mesh.cut(mesh.seats(0, 9));
     mesh.publishRosterAt(mesh.seat(10));
     mesh.start(added);
@@ -136,8 +137,8 @@ class InheritedBlocksTest {
     assertThat(blocking(added, ATTACKER)).isEqualTo(added);
   }
 
-  private void wipeOneByOne(List<Machine> machines) {
-    for (Machine next : machines) {
+  private void wipeOneByOne(List<SimulatedMachine> machines) {
+    for (SimulatedMachine next : machines) {
       next.kill();
       next.disk().damage(1);
       mesh.start(List.of(next));
@@ -148,22 +149,23 @@ class InheritedBlocksTest {
   /** Four accusers are no quorum of 21, but only 16 seats counted. */
   @Test
   void aBlockFromAfterTheDateStaysSinceTheRosterWasNotInForce() {
-    List<Machine> added = mesh.world().addSeats(List.of(0, 1, 2, 3, 0), mesh.world().nowMillis());
+    List<SimulatedMachine> added =
+        mesh.world().addSeats(List.of(0, 1, 2, 3, 0), mesh.world().nowMillis());
     blockByFour();
     assertThat(blocking(honest, ATTACKER)).as("set-up").isEqualTo(honest);
-    mesh.seats(10, 16).forEach(Machine::kill);
+    mesh.seats(10, 16).forEach(SimulatedMachine::kill);
     denyTheBlock();
 
     mesh.publishRosterAt(honest.getFirst());
-    added.forEach(Machine::start);
+    added.forEach(SimulatedMachine::start);
     mesh.pass(40_000);
 
     assertThat(blocking(mesh.seats(3, 10), ATTACKER)).hasSize(7);
     assertThat(blocking(added, ATTACKER)).isEqualTo(added);
   }
 
-  private Machine addASeatAndBlockByFour() {
-    Machine added = mesh.world().addSeat(0, 0);
+  private SimulatedMachine addASeatAndBlockByFour() {
+    SimulatedMachine added = mesh.world().addSeat(0, 0);
     blockByFour();
     mesh.pass(Rules.DEFAULT.memoryMillis());
     return added;
@@ -176,7 +178,7 @@ class InheritedBlocksTest {
   }
 
   private void publishLate(boolean arePagesServed) {
-    Machine added = mesh.world().addSeat(0, 0);
+    SimulatedMachine added = mesh.world().addSeat(0, 0);
     mesh.pass(15_000);
     post(mesh.seats(3, 16), Kind.ATTACK, ATTACKER, 100);
     mesh.pass(Rules.DEFAULT.memoryMillis() + PROMISED_MILLIS);
@@ -187,8 +189,8 @@ class InheritedBlocksTest {
     Colluders.of(mesh, mesh.seats(0, 3));
   }
 
-  private void publish(Machine added, boolean arePagesServed) {
-    mesh.seats(13, 16).forEach(Machine::kill);
+  private void publish(SimulatedMachine added, boolean arePagesServed) {
+    mesh.seats(13, 16).forEach(SimulatedMachine::kill);
     denyTheBlock();
     tamper(
         added,

@@ -15,7 +15,7 @@ import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.lab.scenario.Colluders;
 import repmesh.lab.scenario.ScriptedMesh;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 
 /**
  * Three of seven founders block a prefix, and two lift it. A roster, dated before that, then adds
@@ -25,12 +25,12 @@ class InheritedLiftsTest {
   private static final Prefix PREFIX = Prefix.parse("192.0.2.0/24");
 
   private final ScriptedMesh mesh = ScriptedMesh.started(7);
-  private final List<Machine> honest = mesh.seats(0, 4);
+  private final List<SimulatedMachine> honest = mesh.seats(0, 4);
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aLiftThatWasAQuorumOfTheSeatsThatCountedStays(boolean haveTheVerdictsGone) {
-    List<Machine> added = mesh.world().addSeats(List.of(0, 1), mesh.world().nowMillis());
+    List<SimulatedMachine> added = mesh.world().addSeats(List.of(0, 1), mesh.world().nowMillis());
     blockAndLift();
     mesh.pass(haveTheVerdictsGone ? Rules.DEFAULT.memoryMillis() : 0);
 
@@ -48,7 +48,8 @@ class InheritedLiftsTest {
   /** Two of eleven are 18%, but that roster was not in force. */
   @Test
   void soDoesOneThatIsNoneOfTheLargerRoster() {
-    List<Machine> added = mesh.world().addSeats(List.of(0, 1, 2, 3), mesh.world().nowMillis());
+    List<SimulatedMachine> added =
+        mesh.world().addSeats(List.of(0, 1, 2, 3), mesh.world().nowMillis());
     blockAndLift();
 
     publish(added);
@@ -68,11 +69,11 @@ class InheritedLiftsTest {
     assertThat(blocking(honest, PREFIX)).as("set-up").isEmpty();
   }
 
-  private void publish(List<Machine> added) {
+  private void publish(List<SimulatedMachine> added) {
     mesh.world().retire(mesh.seat(6));
     mesh.seat(5).kill();
     Colluders.of(mesh, mesh.seats(4, 5));
     mesh.publishRosterAt(honest.getFirst());
-    added.forEach(Machine::start);
+    added.forEach(SimulatedMachine::start);
   }
 }

@@ -11,7 +11,7 @@ import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
 import repmesh.lab.scenario.Colluders;
 import repmesh.lab.scenario.ScriptedMesh;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.mesh.evidence.Stance;
 
 /** A mesh of 7 grows to 16, and its new seats start 12 s after they count. */
@@ -44,13 +44,13 @@ class LateGrowthTest {
   /** Three honest founders hold the block, and three liars hide it. */
   @Test
   void aFounderThatWasCutOffAsTheyJoinedIsNotFreshWithoutABlockOfThatTime() {
-    List<Machine> added = announceNineSeats();
+    List<SimulatedMachine> added = announceNineSeats();
     mesh.pass(5_000);
     Runnable heal = mesh.cut(mesh.seats(0, 1));
     post(mesh.seats(4, 6), Kind.ATTACK, ATTACKER, 90);
     mesh.pass(37_000);
     Colluders.of(mesh, mesh.seats(1, 4));
-    added.forEach(Machine::start);
+    added.forEach(SimulatedMachine::start);
     heal.run();
 
     for (int step = 0; step < 200; step++) {
@@ -66,8 +66,8 @@ class LateGrowthTest {
     mesh.seat(0).start();
   }
 
-  private List<Machine> announceNineSeats() {
-    List<Machine> added =
+  private List<SimulatedMachine> announceNineSeats() {
+    List<SimulatedMachine> added =
         IntStream.range(0, 9).mapToObj(i -> mesh.world().addSeat(i % 4, 30_000)).toList();
     mesh.publishRosterAt(mesh.seat(4));
     return added;
@@ -76,9 +76,9 @@ class LateGrowthTest {
   private void growBesideThreeLiars(Runnable asTheyStart) {
     post(mesh.seats(4, 6), Kind.ATTACK, ATTACKER, 90);
     mesh.pass(40_000);
-    List<Machine> added = announceNineSeats();
+    List<SimulatedMachine> added = announceNineSeats();
     mesh.pass(42_000);
-    added.forEach(Machine::start);
+    added.forEach(SimulatedMachine::start);
     asTheyStart.run();
     Colluders.of(mesh, mesh.seats(1, 4))
         .hideRosters()

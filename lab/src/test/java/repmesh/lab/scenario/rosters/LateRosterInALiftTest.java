@@ -16,7 +16,7 @@ import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.lab.scenario.ScriptedMesh;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 
 /**
  * A roster that adds a quarter comes after its date. Blocks and clears from since then are quorums
@@ -43,7 +43,7 @@ class LateRosterInALiftTest {
 
   private static long longestSplitMillis(int seed) {
     var mesh = ScriptedMesh.of(SEATS, 4, Rules.DEFAULT, ScriptedMesh.physics(100, 5, 5, 20), seed);
-    List<Machine> founders = mesh.seats(0, SEATS);
+    List<SimulatedMachine> founders = mesh.seats(0, SEATS);
     mesh.start(founders);
     mesh.pass(PROMISED_MILLIS);
     mesh.world().addSeats(Collections.nCopies(SEATS / 4, 0), mesh.world().nowMillis() + 1_000);

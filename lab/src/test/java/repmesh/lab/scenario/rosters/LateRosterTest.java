@@ -14,7 +14,7 @@ import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.lab.scenario.ScriptedMesh;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 
 /** A roster is published after its date. A block from in between is under the new floor. */
 class LateRosterTest {
@@ -49,9 +49,9 @@ class LateRosterTest {
       var mesh = ScriptedMesh.of(12, 4, Rules.DEFAULT, ScriptedMesh.physics(100, 5, 5, 20), seed);
       mesh.start(mesh.seats(0, 12));
       mesh.pass(PROMISED_MILLIS);
-      mesh.seats(9, 11).forEach(Machine::kill);
+      mesh.seats(9, 11).forEach(SimulatedMachine::kill);
       mesh.pass(PROMISED_MILLIS);
-      Machine leaving = mesh.seat(11);
+      SimulatedMachine leaving = mesh.seat(11);
       post(List.of(mesh.seat(0), mesh.seat(1), leaving), Kind.ATTACK, ATTACKER, 100);
       mesh.pass(300 + 50 * (seed / 4));
 
@@ -72,8 +72,8 @@ class LateRosterTest {
   private static void assertThatFoundersStayFresh(
       int count, int down, int added, int accusers, int confidence) {
     ScriptedMesh mesh = ScriptedMesh.started(count);
-    List<Machine> founders = mesh.seats(0, count - down);
-    mesh.seats(count - down, count).forEach(Machine::kill);
+    List<SimulatedMachine> founders = mesh.seats(0, count - down);
+    mesh.seats(count - down, count).forEach(SimulatedMachine::kill);
     mesh.world().addSeats(Collections.nCopies(added, 0), mesh.world().nowMillis() + 1_000);
     mesh.pass(5_000);
     post(mesh.seats(0, accusers), Kind.ATTACK, ATTACKER, confidence);

@@ -13,7 +13,7 @@ import repmesh.core.log.Prefix;
 import repmesh.lab.scenario.Colluders;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.StolenLog;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.mesh.evidence.Stance;
 import repmesh.mesh.wire.MessageType;
 
@@ -26,14 +26,14 @@ final class OldRoster {
    * {@code cutOff}. Returns what ends the cut, once the new seats count.
    */
   static Runnable growWithoutTheFirst(int cutOff, ScriptedMesh mesh) {
-    List<Machine> misled =
+    List<SimulatedMachine> misled =
         Stream.concat(Stream.of(mesh.seat(0)), mesh.seats(4, cutOff).stream()).toList();
-    List<Machine> added =
+    List<SimulatedMachine> added =
         mesh.world().addSeats(List.of(0, 1, 2, 3, 0, 1), mesh.world().nowMillis() + 10_000);
-    List<Machine> others = mesh.seats(cutOff, 16);
+    List<SimulatedMachine> others = mesh.seats(cutOff, 16);
     List<Runnable> copies = mesh.seats(1, 4).stream().map(ScriptedMesh::snapshot).toList();
     Runnable join = mesh.separate(misled, others);
-    for (Machine liar : mesh.seats(1, 4)) {
+    for (SimulatedMachine liar : mesh.seats(1, 4)) {
       tamper(
           liar,
           (to, message) ->
@@ -42,7 +42,7 @@ final class OldRoster {
                   : message);
     }
     mesh.publishRosterAt(mesh.seat(9));
-    added.forEach(Machine::start);
+    added.forEach(SimulatedMachine::start);
     assertThat(
             mesh.await(
                 () -> others.stream().allMatch(it -> it.core().rosterInForce().seatCount() == 16),
@@ -61,7 +61,7 @@ final class OldRoster {
 
   /** Three of the ten founders are a quorum by the old roster. */
   static void vote(ScriptedMesh mesh, Kind kind, Prefix prefix, long stampMillis) {
-    for (Machine liar : mesh.seats(1, 4)) {
+    for (SimulatedMachine liar : mesh.seats(1, 4)) {
       give(
           liar,
           mesh.seat(0),

@@ -29,7 +29,7 @@ import repmesh.lab.scenario.Colluders;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.StolenLog;
 import repmesh.lab.scenario.Tampering;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.mesh.evidence.Stance;
 import repmesh.mesh.time.Certainty;
 import repmesh.mesh.time.Echo;
@@ -73,7 +73,7 @@ class OneMisledNodeTest {
     mesh.pass(PROMISED_MILLIS);
     Runnable heal = growWithoutTheFirst(6, mesh);
     long firstTerm = (10L << Integer.SIZE) + 1;
-    for (Machine liar : mesh.seats(1, 4)) {
+    for (SimulatedMachine liar : mesh.seats(1, 4)) {
       Tampering.tamper(
           liar,
           (_, message) -> {
@@ -97,10 +97,10 @@ class OneMisledNodeTest {
   /** Asserts that no other node blocks, and tells whether the victim did while it was cut off. */
   private static boolean steerTheVictim(int cutOff, long capturedAfterMillis) {
     ScriptedMesh mesh = ScriptedMesh.started(10);
-    Machine victim = mesh.seat(0);
+    SimulatedMachine victim = mesh.seat(0);
     Runnable heal = growWithoutTheFirst(cutOff, mesh);
     mesh.pass(capturedAfterMillis);
-    List<Machine> others = mesh.seats(cutOff, 16);
+    List<SimulatedMachine> others = mesh.seats(cutOff, 16);
     assertThat(others).allMatch(it -> it.core().directory().roster().seatCount() == 16);
 
     vote(mesh, Kind.ATTACK, PARTNER, mesh.meshMillis());
@@ -129,10 +129,10 @@ class OneMisledNodeTest {
     mesh.pass(5_000);
     vote(mesh, Kind.ATTACK, PARTNER, mesh.meshMillis());
     mesh.pass(10_000);
-    List<Machine> misled = List.of(mesh.seat(0), mesh.seat(4), mesh.seat(5), mesh.seat(6));
+    List<SimulatedMachine> misled = List.of(mesh.seat(0), mesh.seat(4), mesh.seat(5), mesh.seat(6));
     assertThat(blocking(misled, PARTNER)).as("set-up").isEqualTo(misled);
     var rosters = EnumSet.of(MessageType.MEMBERSHIP_DIGEST, MessageType.MEMBERSHIP_UPDATE);
-    for (Machine other : mesh.seats(7, 16)) {
+    for (SimulatedMachine other : mesh.seats(7, 16)) {
       other.intercept((to, frame) ->
           to.number() >= 7 || rosters.contains(MessageType.of(frame)) ? frame : null);
     }
@@ -151,12 +151,12 @@ class OneMisledNodeTest {
   @Test
   void aBlockThatAllMadeByAnOldRosterReachesTheSeatsThatDoubleTheMesh() {
     ScriptedMesh mesh = ScriptedMesh.started(10);
-    List<Machine> added =
+    List<SimulatedMachine> added =
         mesh.world().addSeats(List.of(0, 1, 2, 3, 0, 1, 2, 3, 0, 1), mesh.world().nowMillis());
     mesh.pass(15_000);
     post(mesh.seats(0, 3), Kind.ATTACK, ATTACKER, 100);
     mesh.pass(15_000);
-    mesh.seats(9, 10).forEach(Machine::kill);
+    mesh.seats(9, 10).forEach(SimulatedMachine::kill);
 
     mesh.publishRosterAt(mesh.seat(0));
     mesh.start(added);
@@ -205,7 +205,7 @@ class OneMisledNodeTest {
   @Test
   void norOneThatIsDatedInThePresent() {
     ScriptedMesh mesh = ScriptedMesh.started(10);
-    Machine victim = mesh.seat(0);
+    SimulatedMachine victim = mesh.seat(0);
     post(mesh.seats(4, 10), Kind.ATTACK, ATTACKER, 100);
     mesh.pass(400_000);
     long untilMillis = victim.core().blocks().getFirst().untilMillis();
@@ -244,14 +244,14 @@ class OneMisledNodeTest {
   @Test
   void norOneThatARebuiltNodeTookByItsOldRosterFile() {
     ScriptedMesh mesh = ScriptedMesh.started(7);
-    List<Machine> added =
+    List<SimulatedMachine> added =
         mesh.world()
             .addSeats(List.of(0, 1, 2, 3, 0, 1, 2, 3, 0), mesh.world().nowMillis() + 120_000);
     mesh.publishRosterAt(mesh.seat(0));
-    added.forEach(Machine::start);
+    added.forEach(SimulatedMachine::start);
     mesh.pass(300_000);
-    Machine victim = mesh.seat(0);
-    List<Machine> others = mesh.seats(4, 16);
+    SimulatedMachine victim = mesh.seat(0);
+    List<SimulatedMachine> others = mesh.seats(4, 16);
 
     vote(mesh, Kind.ATTACK, PARTNER, mesh.meshMillis());
     victim.losePower();
@@ -269,8 +269,8 @@ class OneMisledNodeTest {
   @Test
   void aLiarCannotHaveItsAccusationCountedAtOneNodeAlone() {
     ScriptedMesh mesh = ScriptedMesh.of(16);
-    Machine liar = mesh.seat(0);
-    List<Machine> honest = mesh.seats(1, 16);
+    SimulatedMachine liar = mesh.seat(0);
+    List<SimulatedMachine> honest = mesh.seats(1, 16);
     mesh.start(honest);
     StolenLog log = flood(mesh, liar, honest.subList(0, 1));
 
@@ -286,8 +286,8 @@ class OneMisledNodeTest {
   @Test
   void norItsClear() {
     ScriptedMesh mesh = ScriptedMesh.of(16);
-    Machine liar = mesh.seat(0);
-    List<Machine> honest = mesh.seats(1, 16);
+    SimulatedMachine liar = mesh.seat(0);
+    List<SimulatedMachine> honest = mesh.seats(1, 16);
     mesh.start(honest);
     post(honest.subList(4, 15), Kind.ATTACK, ATTACKER, 100);
     mesh.pass(PROMISED_MILLIS);
@@ -305,8 +305,8 @@ class OneMisledNodeTest {
   @EnumSource(names = {"ATTACK", "CLEAR"})
   void whatSuchAVoteDecidesHoldsEverywhereWithinTenSeconds(Kind kind) {
     ScriptedMesh mesh = ScriptedMesh.of(16);
-    Machine liar = mesh.seat(0);
-    List<Machine> honest = mesh.seats(1, 16);
+    SimulatedMachine liar = mesh.seat(0);
+    List<SimulatedMachine> honest = mesh.seats(1, 16);
     mesh.start(honest);
     if (kind == Kind.CLEAR) {
       post(honest.subList(4, 15), Kind.ATTACK, ATTACKER, 100);
@@ -314,7 +314,7 @@ class OneMisledNodeTest {
     }
     post(honest.subList(1, 4), kind, ATTACKER, 80);
     mesh.pass(PROMISED_MILLIS);
-    Machine victim = honest.getFirst();
+    SimulatedMachine victim = honest.getFirst();
     boolean before = blocks(victim, ATTACKER);
 
     show(liar, List.of(victim), flood(mesh, liar, List.of(victim)).sign(verdict(kind, ATTACKER)));
@@ -332,18 +332,18 @@ class OneMisledNodeTest {
   @EnumSource(names = {"ATTACK", "CLEAR"})
   void alsoInAnOutage(Kind kind) {
     ScriptedMesh mesh = ScriptedMesh.of(16);
-    Machine liar = mesh.seat(0);
-    List<Machine> honest = mesh.seats(3, 12);
+    SimulatedMachine liar = mesh.seat(0);
+    List<SimulatedMachine> honest = mesh.seats(3, 12);
     mesh.start(mesh.seats(1, 16));
     if (kind == Kind.CLEAR) {
       post(mesh.seats(6, 16), Kind.ATTACK, ATTACKER, 100);
       mesh.pass(PROMISED_MILLIS);
     }
-    mesh.seats(12, 16).forEach(Machine::kill);
+    mesh.seats(12, 16).forEach(SimulatedMachine::kill);
     mesh.seats(1, 3).forEach(Tampering::abstain);
     post(honest.subList(3, 6), kind, ATTACKER, 80);
     mesh.pass(PROMISED_MILLIS);
-    List<Machine> victims = honest.subList(0, 3);
+    List<SimulatedMachine> victims = honest.subList(0, 3);
 
     show(liar, victims, flood(mesh, liar, victims).sign(verdict(kind, ATTACKER)));
     mesh.pass(PROMISED_MILLIS + 1_000);
@@ -358,9 +358,9 @@ class OneMisledNodeTest {
   @Test
   void alsoAtANodeThatTookItFromTheVictimAndTheLiars() {
     ScriptedMesh mesh = ScriptedMesh.of(16);
-    Machine liar = mesh.seat(0);
-    List<Machine> honest = mesh.seats(3, 16);
-    Machine victim = honest.getFirst();
+    SimulatedMachine liar = mesh.seat(0);
+    List<SimulatedMachine> honest = mesh.seats(3, 16);
+    SimulatedMachine victim = honest.getFirst();
     sendOnly(liar, MessageType.PROBE, MessageType.ECHO);
     mesh.start(mesh.seats(0, 16));
     post(honest.subList(1, 4), Kind.ATTACK, ATTACKER, 80);
@@ -379,9 +379,9 @@ class OneMisledNodeTest {
   @Test
   void alsoAmongEightySeats() {
     ScriptedMesh mesh = ScriptedMesh.of(80);
-    Machine liar = mesh.seat(0);
-    List<Machine> honest = mesh.seats(1, 80);
-    Machine victim = honest.getFirst();
+    SimulatedMachine liar = mesh.seat(0);
+    List<SimulatedMachine> honest = mesh.seats(1, 80);
+    SimulatedMachine victim = honest.getFirst();
     mesh.start(honest);
     post(honest.subList(1, 21), Kind.ATTACK, ATTACKER, 79);
 
@@ -395,7 +395,8 @@ class OneMisledNodeTest {
     assertThat(blocking(honest, ATTACKER)).isEqualTo(honest);
   }
 
-  private static StolenLog flood(ScriptedMesh mesh, Machine liar, List<Machine> victims) {
+  private static StolenLog flood(
+      ScriptedMesh mesh, SimulatedMachine liar, List<SimulatedMachine> victims) {
     StolenLog log = StolenLog.atItsStart(mesh, liar);
     log.flood(victims);
     return log;

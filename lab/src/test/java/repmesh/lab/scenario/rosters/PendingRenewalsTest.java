@@ -17,7 +17,7 @@ import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.StolenLog;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 
 /**
  * Two of eight seats renew a block after one honest clear, and then cease to be a quorum. Seat 0
@@ -66,7 +66,7 @@ class PendingRenewalsTest {
     blockClearAndRenew();
     make(change);
 
-    mesh.seats(0, 7).forEach(Machine::kill);
+    mesh.seats(0, 7).forEach(SimulatedMachine::kill);
     mesh.start(mesh.seats(0, 7));
 
     assertThatTheRenewalHolds(mesh.seats(1, 7));
@@ -76,7 +76,7 @@ class PendingRenewalsTest {
   void andThroughACrashOfAllBeforeIt() {
     blockClearAndRenew();
 
-    mesh.seats(0, 8).forEach(Machine::kill);
+    mesh.seats(0, 8).forEach(SimulatedMachine::kill);
     mesh.start(mesh.seats(0, 8));
     make(Change.RETIRES);
 
@@ -123,9 +123,9 @@ class PendingRenewalsTest {
     mesh.pass(16_000);
     renew();
 
-    mesh.seats(0, 8).forEach(Machine::kill);
+    mesh.seats(0, 8).forEach(SimulatedMachine::kill);
     mesh.world().retire(mesh.seat(7));
-    for (Machine machine : mesh.seats(0, 7)) {
+    for (SimulatedMachine machine : mesh.seats(0, 7)) {
       machine.start();
       mesh.publishRosterAt(machine);
     }
@@ -186,7 +186,7 @@ class PendingRenewalsTest {
   }
 
   private void crashAndComeBackTo(Change change) {
-    mesh.seats(0, 8).forEach(Machine::kill);
+    mesh.seats(0, 8).forEach(SimulatedMachine::kill);
     mesh.start(mesh.seats(1, 2));
     make(change);
     mesh.start(IntStream.of(0, 2, 3, 4, 5, 6).mapToObj(mesh::seat).toList());
@@ -216,7 +216,7 @@ class PendingRenewalsTest {
     mesh.start(mesh.seats(0, 8));
     blockAndClear();
     mesh.seat(0).kill();
-    Machine added = mesh.world().addSeat(0, 1_000);
+    SimulatedMachine added = mesh.world().addSeat(0, 1_000);
     mesh.pass(4_000);
     post(mesh.seats(6, 8), Kind.ATTACK, ATTACKER, 85);
     mesh.pass(2_000);
@@ -261,14 +261,14 @@ class PendingRenewalsTest {
   }
 
   private void make(Change change) {
-    Machine accuser = mesh.seat(7);
+    SimulatedMachine accuser = mesh.seat(7);
     switch (change) {
       case RETIRES -> {
         mesh.world().retire(accuser);
         publishTheRoster();
       }
       case GETS_A_NEW_KEY -> {
-        Machine next = mesh.world().rotateKey(accuser);
+        SimulatedMachine next = mesh.world().rotateKey(accuser);
         publishTheRoster();
         next.start();
       }
@@ -279,7 +279,7 @@ class PendingRenewalsTest {
         assertThat(mesh.seat(1).core().status().forked()).contains(accuser.number());
       }
       case SEATS_JOIN -> {
-        Machine added = mesh.world().addSeat(0, PROMISED_MILLIS);
+        SimulatedMachine added = mesh.world().addSeat(0, PROMISED_MILLIS);
         publishTheRoster();
         added.start();
       }
@@ -291,9 +291,9 @@ class PendingRenewalsTest {
     mesh.publishRosterAt(mesh.seat(1));
   }
 
-  private void assertThatTheRenewalHolds(List<Machine> honest) {
+  private void assertThatTheRenewalHolds(List<SimulatedMachine> honest) {
     assertThatTheTopUpLiftsNothing(honest);
-    for (Machine machine : honest) {
+    for (SimulatedMachine machine : honest) {
       assertThat(machine.core().blocks().stream().filter(it -> it.prefix().equals(ATTACKER)))
           .singleElement()
           .matches(it ->
@@ -301,7 +301,7 @@ class PendingRenewalsTest {
     }
   }
 
-  private void assertThatTheTopUpLiftsNothing(List<Machine> honest) {
+  private void assertThatTheTopUpLiftsNothing(List<SimulatedMachine> honest) {
     post(mesh.seats(0, 1), Kind.CLEAR, ATTACKER, 100);
     for (long millis = 0; millis < 3 * PROMISED_MILLIS; millis += 100) {
       mesh.pass(100);

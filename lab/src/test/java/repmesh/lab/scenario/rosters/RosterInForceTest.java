@@ -30,7 +30,7 @@ import repmesh.core.sync.Condition;
 import repmesh.lab.scenario.Colluders;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.StolenLog;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.mesh.evidence.Stance;
 import repmesh.mesh.time.Echo;
 import repmesh.node.seam.Core;
@@ -47,8 +47,8 @@ class RosterInForceTest {
   @CsvSource({"6, 1, 1", "21, 4, 2"})
   void retiringLiarsGivesThemNeitherABlockNorALift(int seats, int liars, int retired) {
     ScriptedMesh mesh = ScriptedMesh.of(seats);
-    List<Machine> lying = mesh.seats(0, liars);
-    List<Machine> honest = mesh.seats(liars, seats);
+    List<SimulatedMachine> lying = mesh.seats(0, liars);
+    List<SimulatedMachine> honest = mesh.seats(liars, seats);
     mesh.start(mesh.members());
     post(honest, Kind.ATTACK, ATTACKER, 90);
     mesh.pass(14_000);
@@ -56,7 +56,7 @@ class RosterInForceTest {
     smear(mesh, lying).attest(Stance.CLEAR, ATTACKER, mesh.meshMillis() - 100);
     mesh.pass(10_000);
 
-    lying.forEach(Machine::kill);
+    lying.forEach(SimulatedMachine::kill);
     lying.subList(0, retired).forEach(mesh.world()::retire);
     mesh.publishRosterAt(honest.getFirst());
 
@@ -72,8 +72,8 @@ class RosterInForceTest {
   void aMeshThatGrowsSixfoldKeepsItsBlocksAndGoesOnBlocking() {
     ScriptedMesh mesh = ScriptedMesh.started(5);
     post(mesh.seats(0, 2), Kind.ATTACK, ATTACKER, 90);
-    List<Machine> added = addSeats(mesh, 25, 20_000);
-    added.forEach(Machine::start);
+    List<SimulatedMachine> added = addSeats(mesh, 25, 20_000);
+    added.forEach(SimulatedMachine::start);
     mesh.pass(20_000 + SETTLED_MILLIS);
     assertThat(blocking(mesh.members(), ATTACKER)).hasSize(30);
 
@@ -89,9 +89,9 @@ class RosterInForceTest {
   @Test
   void aWaitingSeatIsLoggedButIsInNeitherTheCountNorTheSum() {
     ScriptedMesh mesh = ScriptedMesh.started(5);
-    List<Machine> founders = mesh.members();
-    List<Machine> running = addSeats(mesh, 25, 600_000).subList(0, 4);
-    running.forEach(Machine::start);
+    List<SimulatedMachine> founders = mesh.members();
+    List<SimulatedMachine> running = addSeats(mesh, 25, 600_000).subList(0, 4);
+    running.forEach(SimulatedMachine::start);
     mesh.pass(10_000);
 
     List<Outcome> outcomes = post(running, Kind.ATTACK, PARTNER, 100);
@@ -99,7 +99,7 @@ class RosterInForceTest {
     mesh.pass(PROMISED_MILLIS);
 
     assertThat(outcomes).hasSize(4).allMatch(Outcome.Acknowledged.class::isInstance);
-    for (Machine machine : Stream.concat(founders.stream(), running.stream()).toList()) {
+    for (SimulatedMachine machine : Stream.concat(founders.stream(), running.stream()).toList()) {
       assertThat(machine.core().condition()).isEqualTo(Condition.FRESH);
       assertThat(machine.core().decide(ATTACKER).state()).isEqualTo(State.BLOCK);
       assertThat(machine.core().decide(ATTACKER).support()).isCloseTo(0.36, within(1e-6));
@@ -111,8 +111,8 @@ class RosterInForceTest {
   @ValueSource(ints = {6, 34})
   void whatOnlySomeNodesDecideAsTheMeshGrowsSpreadsOrIsWithdrawn(int more) {
     ScriptedMesh mesh = ScriptedMesh.started(6);
-    List<Machine> accusers = mesh.seats(0, 2);
-    addSeats(mesh, more, 20_000).forEach(Machine::start);
+    List<SimulatedMachine> accusers = mesh.seats(0, 2);
+    addSeats(mesh, more, 20_000).forEach(SimulatedMachine::start);
     mesh.pass(19_400);
     boolean haveParted = false;
     var prefixes = new ArrayList<Prefix>();
@@ -134,8 +134,8 @@ class RosterInForceTest {
   @Test
   void aNodeWhoseClockIsSetBackDoesNotGoByTheFoundersAlone() {
     ScriptedMesh mesh = grownLongAgo();
-    Machine victim = mesh.seat(0);
-    List<Machine> captured = mesh.seats(1, 4);
+    SimulatedMachine victim = mesh.seat(0);
+    List<SimulatedMachine> captured = mesh.seats(1, 4);
     long backMillis = -mesh.world().nowMillis();
     Stream.concat(captured.stream(), Stream.of(victim)).forEach(it -> it.setClockError(backMillis));
     victim.kill();
@@ -152,7 +152,7 @@ class RosterInForceTest {
   @Test
   void aWipedNodeLearnsTheNewestRosterBeforeItCountsAnything() {
     ScriptedMesh mesh = grownLongAgo();
-    Machine victim = mesh.seat(0);
+    SimulatedMachine victim = mesh.seat(0);
     victim.kill();
     victim.disk().damage(1);
     post(mesh.seats(1, 4), Kind.ATTACK, PARTNER, 100);
@@ -166,7 +166,7 @@ class RosterInForceTest {
   @Test
   void aWipedNodeIsNotKeptOnAFirstRosterOfWhichLiarsHoldTheOtherSeats() {
     ScriptedMesh mesh = grownLongAgo();
-    Machine victim = mesh.seat(0);
+    SimulatedMachine victim = mesh.seat(0);
     mesh.seats(1, 4)
         .forEach(liar ->
             tamper(
@@ -187,14 +187,14 @@ class RosterInForceTest {
   @Test
   void aNodeThatWasCutOffWhileTheMeshGrewIsNotFreshWithTheLiarsBlockAndSpreadsNone() {
     ScriptedMesh mesh = ScriptedMesh.started(10);
-    Machine victim = mesh.seat(0);
-    List<Machine> liars = mesh.seats(1, 4);
-    liars.forEach(Machine::kill);
+    SimulatedMachine victim = mesh.seat(0);
+    List<SimulatedMachine> liars = mesh.seats(1, 4);
+    liars.forEach(SimulatedMachine::kill);
     mesh.pass(1_000);
     Runnable heal = mesh.cut(mesh.seats(0, 4));
-    List<Machine> added = mesh.world().addSeats(List.of(0, 1, 2, 3, 0, 1), 20_000);
+    List<SimulatedMachine> added = mesh.world().addSeats(List.of(0, 1, 2, 3, 0, 1), 20_000);
     mesh.publishRosterAt(mesh.seat(9));
-    added.forEach(Machine::start);
+    added.forEach(SimulatedMachine::start);
     mesh.pass(60_000);
     mesh.start(liars);
     liars.forEach(it ->
@@ -221,13 +221,13 @@ class RosterInForceTest {
   @Test
   void aSeatAnswersForTheLiesOfItsOldKeyAndOfItsNewOne() {
     ScriptedMesh mesh = ScriptedMesh.started(6);
-    List<Machine> honest = mesh.seats(1, 6);
+    List<SimulatedMachine> honest = mesh.seats(1, 6);
     List<Prefix> smeared =
         IntStream.range(0, 100).mapToObj(i -> Prefix.parse("198.18." + i + ".0/24")).toList();
     smeared.subList(0, 50).forEach(it -> post(List.of(mesh.seat(0)), Kind.ATTACK, it, 100));
     mesh.pass(2_000);
     mesh.seat(0).kill();
-    Machine reborn = mesh.world().rotateKey(mesh.seat(0));
+    SimulatedMachine reborn = mesh.world().rotateKey(mesh.seat(0));
     mesh.publishRosterAt(honest.getFirst());
     reborn.start();
     mesh.pass(10_000);
@@ -243,10 +243,10 @@ class RosterInForceTest {
   @Test
   void aFounderThatRestartsKeepsABlockThatSeatsWhichStartedLateLack() {
     ScriptedMesh mesh = ScriptedMesh.started(5);
-    Machine founder = mesh.seat(0);
+    SimulatedMachine founder = mesh.seat(0);
     post(mesh.seats(0, 2), Kind.ATTACK, ATTACKER, 90);
     mesh.pass(40_000);
-    addSeats(mesh, 25, 0).forEach(Machine::start);
+    addSeats(mesh, 25, 0).forEach(SimulatedMachine::start);
     mesh.pass(20_000);
     founder.kill();
     founder.start();
@@ -262,8 +262,8 @@ class RosterInForceTest {
     post(mesh.seats(0, 2), Kind.ATTACK, ATTACKER, 90);
     mesh.pass(40_000);
 
-    List<Machine> added = addSeats(mesh, more, 0);
-    added.forEach(Machine::start);
+    List<SimulatedMachine> added = addSeats(mesh, more, 0);
+    added.forEach(SimulatedMachine::start);
     mesh.pass(PROMISED_MILLIS);
 
     assertThat(added.stream().filter(ScriptedMesh::isFresh)).hasSize(more);
@@ -273,13 +273,13 @@ class RosterInForceTest {
   @Test
   void seatsThatCountBeforeTheyHaveCaughtUpWaitForTheFounders() {
     ScriptedMesh mesh = ScriptedMesh.started(6);
-    List<Machine> founders = mesh.members();
+    List<SimulatedMachine> founders = mesh.members();
     post(founders.subList(0, 2), Kind.ATTACK, ATTACKER, 90);
     mesh.pass(40_000);
-    List<Machine> added = addSeats(mesh, 12, 0);
+    List<SimulatedMachine> added = addSeats(mesh, 12, 0);
     mesh.pass(1_000);
     Runnable heal = mesh.cut(founders.subList(2, 6));
-    added.forEach(Machine::start);
+    added.forEach(SimulatedMachine::start);
     mesh.pass(15_000);
     assertThat(added).noneMatch(ScriptedMesh::isFresh);
 
@@ -292,7 +292,7 @@ class RosterInForceTest {
   @Test
   void aRetiredMajorityAcknowledgesNothingMore() {
     ScriptedMesh mesh = ScriptedMesh.started(7);
-    List<Machine> leavers = mesh.seats(3, 7);
+    List<SimulatedMachine> leavers = mesh.seats(3, 7);
     leavers.forEach(mesh.world()::retire);
     mesh.publishRosterAt(mesh.seat(0));
     mesh.pass(1_000);
@@ -305,13 +305,14 @@ class RosterInForceTest {
   /** Five founders, and fifteen seats that have counted for two minutes. */
   private static ScriptedMesh grownLongAgo() {
     ScriptedMesh mesh = ScriptedMesh.started(5);
-    addSeats(mesh, 15, 15_000).forEach(Machine::start);
+    addSeats(mesh, 15, 15_000).forEach(SimulatedMachine::start);
     mesh.pass(135_000);
     return mesh;
   }
 
-  private static List<Machine> addSeats(ScriptedMesh mesh, int count, long countsAfterMillis) {
-    List<Machine> added =
+  private static List<SimulatedMachine> addSeats(
+      ScriptedMesh mesh, int count, long countsAfterMillis) {
+    List<SimulatedMachine> added =
         IntStream.range(0, count)
             .mapToObj(i -> mesh.world().addSeat(i % 4, countsAfterMillis))
             .toList();
@@ -324,7 +325,7 @@ class RosterInForceTest {
     return blocking > 0 && blocking < mesh.members().size();
   }
 
-  private static Colluders smear(ScriptedMesh mesh, List<Machine> liars) {
+  private static Colluders smear(ScriptedMesh mesh, List<SimulatedMachine> liars) {
     post(liars, Kind.ATTACK, PARTNER, 100);
     return Colluders.of(mesh, liars).attest(Stance.ATTACK, PARTNER, mesh.meshMillis() - 100);
   }

@@ -18,7 +18,7 @@ import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.lab.scenario.Colluders;
 import repmesh.lab.scenario.ScriptedMesh;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 
 /** Seats that have never caught up are a wide majority, and agree that there is nothing to know. */
 class UninformedSeatsTest {
@@ -30,12 +30,12 @@ class UninformedSeatsTest {
     ScriptedMesh mesh = ScriptedMesh.started(7);
     post(mesh.seats(4, 7), Kind.ATTACK, PREFIX, 90);
     mesh.pass(40_000);
-    Machine wiped = mesh.seat(0);
+    SimulatedMachine wiped = mesh.seat(0);
     wiped.kill();
     wiped.disk().damage(1);
     Colluders.of(mesh, mesh.seats(1, 4));
 
-    List<Machine> added = grow(mesh, 9);
+    List<SimulatedMachine> added = grow(mesh, 9);
     wiped.start();
 
     for (int second = 0; second < 90; second++) {
@@ -50,7 +50,7 @@ class UninformedSeatsTest {
     ScriptedMesh mesh = ScriptedMesh.started(7);
     post(mesh.seats(4, 7), Kind.ATTACK, PREFIX, 90);
     mesh.pass(40_000);
-    Machine wiped = mesh.seat(0);
+    SimulatedMachine wiped = mesh.seat(0);
     wiped.kill();
     wiped.disk().damage(1);
     Runnable heal = mesh.cut(mesh.seats(0, 4));
@@ -75,10 +75,10 @@ class UninformedSeatsTest {
     ScriptedMesh mesh = ScriptedMesh.started(16);
     post(mesh.seats(0, 16), Kind.ATTACK, PREFIX, 90);
     mesh.pass(720_000);
-    List<Machine> wiped = mesh.seats(3, 16);
-    wiped.forEach(Machine::kill);
+    List<SimulatedMachine> wiped = mesh.seats(3, 16);
+    wiped.forEach(SimulatedMachine::kill);
     wiped.forEach(it -> it.disk().damage(1));
-    wiped.forEach(Machine::start);
+    wiped.forEach(SimulatedMachine::start);
 
     for (int second = 0; second < 60; second++) {
       mesh.pass(1_000);
@@ -94,7 +94,7 @@ class UninformedSeatsTest {
     mesh.pass(40_000);
     Colluders.of(mesh, mesh.seats(1, 4));
 
-    List<Machine> added = grow(mesh, 9);
+    List<SimulatedMachine> added = grow(mesh, 9);
     mesh.pass(2 * PROMISED_MILLIS);
 
     assertThat(blocking(added, PREFIX)).isEqualTo(added).allMatch(ScriptedMesh::isFresh);
@@ -105,7 +105,7 @@ class UninformedSeatsTest {
     ScriptedMesh mesh = ScriptedMesh.started(5);
     post(mesh.seats(0, 2), Kind.ATTACK, PREFIX, 90);
     mesh.pass(40_000);
-    Machine reader = grow(mesh, 21).getFirst();
+    SimulatedMachine reader = grow(mesh, 21).getFirst();
     mesh.pass(2 * PROMISED_MILLIS);
 
     var readings = new ArrayList<Reading>();
@@ -124,7 +124,7 @@ class UninformedSeatsTest {
     mesh.start(mesh.seats(0, 5));
     post(mesh.seats(0, 2), Kind.ATTACK, PREFIX, 90);
     mesh.pass(40_000);
-    List<Machine> added = grow(mesh, 21);
+    List<SimulatedMachine> added = grow(mesh, 21);
     mesh.pass(PROMISED_MILLIS);
 
     Prefix next = Prefix.parse("203.0.113.0/24");
@@ -137,11 +137,11 @@ class UninformedSeatsTest {
     assertThat(added).allMatch(ScriptedMesh::isFresh);
   }
 
-  private static List<Machine> grow(ScriptedMesh mesh, int seats) {
-    List<Machine> added =
+  private static List<SimulatedMachine> grow(ScriptedMesh mesh, int seats) {
+    List<SimulatedMachine> added =
         IntStream.range(0, seats).mapToObj(i -> mesh.world().addSeat(i % 4, 0)).toList();
     mesh.publishRosterAt(mesh.seat(4));
-    added.forEach(Machine::start);
+    added.forEach(SimulatedMachine::start);
     return added;
   }
 }

@@ -15,7 +15,7 @@ import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.lab.scenario.Colluders;
 import repmesh.lab.scenario.ScriptedMesh;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.mesh.evidence.Stance;
 import repmesh.mesh.time.Certainty;
 import repmesh.mesh.time.Echo;
@@ -29,7 +29,7 @@ class DecisionsFromAheadTest {
   private static final long YEAR_MILLIS = 365 * 86_400_000L;
 
   private final ScriptedMesh mesh = ScriptedMesh.started(16);
-  private final List<Machine> all = mesh.seats(0, 16);
+  private final List<SimulatedMachine> all = mesh.seats(0, 16);
 
   @Test
   void aBlockThatWasLiftedThenDoesNotComeBack() {
@@ -88,7 +88,7 @@ class DecisionsFromAheadTest {
   /** Three of the eight are liars, who name the earlier time. */
   @Test
   void norIfOnlyFiveSeatsAdmitThatTheTimeWasAhead() {
-    for (Machine liar : mesh.seats(9, 12)) {
+    for (SimulatedMachine liar : mesh.seats(9, 12)) {
       tamper(
           liar,
           (_, message) ->
@@ -117,7 +117,7 @@ class DecisionsFromAheadTest {
     blockAndLiftAheadAndGoBack(200_000, 4);
     post(mesh.seats(12, 16), Kind.ATTACK, PREFIX, 100);
     mesh.pass(250_000);
-    mesh.seats(4, 16).forEach(Machine::kill);
+    mesh.seats(4, 16).forEach(SimulatedMachine::kill);
     start(all, 0);
     assertThat(blocking(all, PREFIX)).isEqualTo(all);
 
@@ -166,7 +166,7 @@ class DecisionsFromAheadTest {
     Prefix other = Prefix.parse("198.51.100.0/24");
     goBackWithoutFour();
     mesh.pass(250_000);
-    List<Machine> late = mesh.seats(0, 4);
+    List<SimulatedMachine> late = mesh.seats(0, 4);
     start(late, 0);
 
     List<Outcome> outcomes = post(late, Kind.ATTACK, other, 100);
@@ -182,7 +182,7 @@ class DecisionsFromAheadTest {
     start(mesh.seats(0, 3), 0);
     post(all, Kind.ATTACK, PREFIX, 100);
     mesh.pass(PROMISED_MILLIS);
-    all.forEach(Machine::losePower);
+    all.forEach(SimulatedMachine::losePower);
     // No news is left to make the block again.
     mesh.pass(Rules.DEFAULT.memoryMillis() + PROMISED_MILLIS);
     start(all, 0);
@@ -196,8 +196,8 @@ class DecisionsFromAheadTest {
     start(mesh.seats(0, 5), 0);
     post(all, Kind.ATTACK, PREFIX, 100);
     mesh.pass(PROMISED_MILLIS);
-    List<Machine> most = mesh.seats(5, 16);
-    most.forEach(Machine::kill);
+    List<SimulatedMachine> most = mesh.seats(5, 16);
+    most.forEach(SimulatedMachine::kill);
     start(most, 0);
     mesh.pass(20_000);
 
@@ -223,7 +223,7 @@ class DecisionsFromAheadTest {
   }
 
   private void blockAndLiftAheadAndGoBack(long aheadMillis, int stayDown) {
-    all.forEach(Machine::kill);
+    all.forEach(SimulatedMachine::kill);
     List<Runnable> restores =
         mesh.seats(stayDown, 12).stream().map(it -> it.disk().backUp()).toList();
     start(mesh.seats(0, 12), aheadMillis);
@@ -231,14 +231,14 @@ class DecisionsFromAheadTest {
       post(mesh.seats(0, 12), kind, PREFIX, 100);
       mesh.pass(PROMISED_MILLIS);
     }
-    all.forEach(Machine::kill);
+    all.forEach(SimulatedMachine::kill);
     restores.forEach(Runnable::run);
     start(mesh.seats(stayDown, 16), 0);
   }
 
-  private void start(List<Machine> machines, long clockErrorMillis) {
+  private void start(List<SimulatedMachine> machines, long clockErrorMillis) {
     machines.forEach(it -> it.setClockError(clockErrorMillis));
-    machines.forEach(Machine::start);
+    machines.forEach(SimulatedMachine::start);
     mesh.pass(20_000);
   }
 }

@@ -24,7 +24,7 @@ import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.lab.scenario.ScriptedMesh;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.mesh.time.Certainty;
 import repmesh.mesh.time.Echo;
 
@@ -35,7 +35,7 @@ class FewWrongClocksTest {
   private static final long OUTAGE_MILLIS = 86_400_000L;
 
   private final ScriptedMesh mesh = ScriptedMesh.started(16);
-  private final List<Machine> all = mesh.seats(0, 16);
+  private final List<SimulatedMachine> all = mesh.seats(0, 16);
 
   @ParameterizedTest
   @CsvSource({"3, 2", "3, 5", "0, 5", "0, 8"})
@@ -68,7 +68,7 @@ class FewWrongClocksTest {
   @ParameterizedTest
   @ValueSource(longs = {YEAR_MILLIS, -YEAR_MILLIS})
   void aLocalBlockFromBeforeTheTimeIsKnownLastsItsLife(long errorMillis) {
-    Machine alone = all.getFirst();
+    SimulatedMachine alone = all.getFirst();
     alone.kill();
     alone.setClockError(errorMillis);
     Runnable heal = mesh.separate(List.of(alone), mesh.seats(1, 16));
@@ -93,7 +93,7 @@ class FewWrongClocksTest {
   @Test
   void aBlockThatEndedWhileMostWereFrozenIsHeldByAllOrByNone() {
     blockAndStopAllFor(Rules.DEFAULT.lifeMillis() + Rules.DEFAULT.holdMillis() - 140_000);
-    all.forEach(Machine::start);
+    all.forEach(SimulatedMachine::start);
     mesh.pass(30_000);
     freezeMostFor(200_000);
 
@@ -161,10 +161,10 @@ class FewWrongClocksTest {
   @ValueSource(longs = {3_000, 9_000})
   void aBlockThatHasEndedOnlyByTheirClocksStays(long lateMillis) {
     ScriptedMesh brief = brieflyBlocking(16);
-    List<Machine> seats = brief.seats(0, 16);
+    List<SimulatedMachine> seats = brief.seats(0, 16);
     brief.seats(0, 9).forEach(it -> it.setClockError(300_000));
 
-    brief.seats(0, 9).forEach(Machine::start);
+    brief.seats(0, 9).forEach(SimulatedMachine::start);
     brief.pass(lateMillis);
     brief.start(brief.seats(9, 16));
     brief.pass(14_000);
@@ -177,7 +177,7 @@ class FewWrongClocksTest {
   @Test
   void norIfJustHalfOfTheHonestClocksAreRight() {
     ScriptedMesh seven = ScriptedMesh.started(7);
-    seven.seats(0, 7).forEach(Machine::kill);
+    seven.seats(0, 7).forEach(SimulatedMachine::kill);
     seven.pass(120_000);
     seven.seats(0, 4).forEach(it -> it.setClockError(300_000));
 
@@ -193,12 +193,12 @@ class FewWrongClocksTest {
   @ValueSource(longs = {3_000, 6_000, 9_000})
   void andABlockThatHasEndedOnlyByThatHalfStays(long lateMillis) {
     ScriptedMesh brief = brieflyBlocking(7);
-    List<Machine> seats = brief.seats(0, 7);
+    List<SimulatedMachine> seats = brief.seats(0, 7);
     brief.seats(0, 4).forEach(it -> it.setClockError(300_000));
 
-    brief.seats(0, 4).forEach(Machine::start);
+    brief.seats(0, 4).forEach(SimulatedMachine::start);
     brief.pass(lateMillis);
-    brief.seats(4, 7).forEach(Machine::start);
+    brief.seats(4, 7).forEach(SimulatedMachine::start);
     for (int millis = 0; millis < 20_000; millis += 50) {
       brief.pass(50);
       assertThat(freshWithout(seats, ATTACKER)).as("after %d ms", millis).isEmpty();
@@ -211,11 +211,11 @@ class FewWrongClocksTest {
   @ValueSource(longs = {3_000, 9_000, 15_000})
   void fourRightClocksOfSevenKeepTheirTimeWheneverTheRestCome(long lateMillis) {
     ScriptedMesh brief = brieflyBlocking(7);
-    List<Machine> seats = brief.seats(0, 7);
+    List<SimulatedMachine> seats = brief.seats(0, 7);
 
-    brief.seats(0, 4).forEach(Machine::start);
+    brief.seats(0, 4).forEach(SimulatedMachine::start);
     brief.pass(lateMillis);
-    brief.seats(4, 7).forEach(Machine::start);
+    brief.seats(4, 7).forEach(SimulatedMachine::start);
     brief.pass(PROMISED_MILLIS);
 
     assertThat(seats).allMatch(it -> isFresh(it) && it.core().status().writable());
@@ -226,8 +226,8 @@ class FewWrongClocksTest {
   @ValueSource(longs = {0, 6_000, 9_000})
   void nodesThatGoBackFromATentativeTimeKeepTheirLocalBlocks(long lateMillis) {
     ScriptedMesh seven = withALifeOfTwoMinutes(7);
-    List<Machine> seats = seven.seats(0, 7);
-    Machine own = seats.getFirst();
+    List<SimulatedMachine> seats = seven.seats(0, 7);
+    SimulatedMachine own = seats.getFirst();
     Prefix cleared = Prefix.parse("198.51.100.0/24");
     post(List.of(own), Kind.ATTACK, ATTACKER, 100);
     post(seven.seats(0, 2), Kind.ATTACK, cleared, 100);
@@ -235,13 +235,13 @@ class FewWrongClocksTest {
     post(seven.seats(2, 6), Kind.CLEAR, cleared, 100);
     seven.pass(7_000);
     assertThat(own.core().localBlocks()).as("set-up").hasSize(1);
-    seats.forEach(Machine::kill);
+    seats.forEach(SimulatedMachine::kill);
     seven.pass(5_000);
     seven.seats(0, 4).forEach(it -> it.setClockError(300_000));
 
-    seven.seats(0, 4).forEach(Machine::start);
+    seven.seats(0, 4).forEach(SimulatedMachine::start);
     seven.pass(lateMillis);
-    seven.seats(4, 7).forEach(Machine::start);
+    seven.seats(4, 7).forEach(SimulatedMachine::start);
     for (int millis = 0; millis < 20_000; millis += 50) {
       seven.pass(50);
       if (isFresh(own)) {
@@ -263,10 +263,10 @@ class FewWrongClocksTest {
   /** All have been down for two minutes, and the block has three left. */
   private static ScriptedMesh brieflyBlocking(int count) {
     ScriptedMesh brief = withALifeOfTwoMinutes(count);
-    List<Machine> seats = brief.seats(0, count);
+    List<SimulatedMachine> seats = brief.seats(0, count);
     post(seats, Kind.ATTACK, ATTACKER, 100);
     brief.pass(PROMISED_MILLIS);
-    seats.forEach(Machine::kill);
+    seats.forEach(SimulatedMachine::kill);
     brief.pass(120_000);
     return brief;
   }
@@ -300,7 +300,7 @@ class FewWrongClocksTest {
   void aBareMajorityWaitsForTheRestOnlySoLongThatItIsBackInTwentySeconds() {
     blockAndStopAllFor(120_000);
 
-    mesh.seats(0, 9).forEach(Machine::start);
+    mesh.seats(0, 9).forEach(SimulatedMachine::start);
     mesh.pass(20_000);
 
     assertThat(mesh.seats(0, 9)).allMatch(it -> isStale(it) && it.core().status().writable());
@@ -325,7 +325,7 @@ class FewWrongClocksTest {
     blockAndStopAllFor(OUTAGE_MILLIS);
     mesh.seats(3, 3 + slowClocks)
         .forEach(it -> it.setClockError(-300_000 + (it.number() - 3) * 7_000L));
-    for (Machine liar : mesh.seats(0, 3)) {
+    for (SimulatedMachine liar : mesh.seats(0, 3)) {
       int[] answers = new int[16];
       nameOneOfTwoTimes(liar, to -> answers[to.number()]++ % 2 == 0, claimToKeepTheTime);
     }
@@ -333,7 +333,7 @@ class FewWrongClocksTest {
     mesh.start(all);
     mesh.pass(14_000);
 
-    List<Machine> honest = mesh.seats(3, 16);
+    List<SimulatedMachine> honest = mesh.seats(3, 16);
     assertThat(honest).allMatch(ScriptedMesh::isFresh);
     assertKeepOneTime(honest);
     Prefix later = Prefix.parse("198.51.100.0/24");
@@ -362,12 +362,12 @@ class FewWrongClocksTest {
     blockAndStopAllFor(OUTAGE_MILLIS);
     mesh.seats(3, 8).forEach(it -> it.setClockError(-300_000));
     mesh.seats(0, 3).forEach(liar -> nameOneOfTwoTimes(liar, to -> to.number() < later, true));
-    all.forEach(Machine::start);
+    all.forEach(SimulatedMachine::start);
     mesh.pass(3_000);
-    mesh.seats(up, 16).forEach(Machine::kill);
+    mesh.seats(up, 16).forEach(SimulatedMachine::kill);
     mesh.pass(27_000);
 
-    List<Machine> honest = mesh.seats(3, up);
+    List<SimulatedMachine> honest = mesh.seats(3, up);
     for (int second = 0; second < 20; second++) {
       mesh.pass(1_000);
       assertKeepOneTime(honest);
@@ -376,7 +376,7 @@ class FewWrongClocksTest {
 
   @Test
   void liarsAndNodesThatWereFrozenDoNotTakeTheMeshBack() {
-    mesh.seats(3, 7).forEach(Machine::pause);
+    mesh.seats(3, 7).forEach(SimulatedMachine::pause);
     mesh.pass(298_000);
     mesh.seats(0, 3).forEach(liar -> nameOneOfTwoTimes(liar, _ -> true, true));
     mesh.seats(3, 7).forEach(it -> it.wakeAfter(298_000));
@@ -386,7 +386,7 @@ class FewWrongClocksTest {
         .allMatch(it -> Math.abs(it.core().status().meshMillis() - mesh.meshMillis()) < 1_000);
   }
 
-  private void assertKeepOneTime(List<Machine> machines) {
+  private void assertKeepOneTime(List<SimulatedMachine> machines) {
     LongSummaryStatistics times =
         machines.stream().mapToLong(it -> it.core().status().meshMillis()).summaryStatistics();
     assertThat(times.getMax() - times.getMin()).isLessThan(2_000);
@@ -394,7 +394,7 @@ class FewWrongClocksTest {
   }
 
   private void nameOneOfTwoTimes(
-      Machine liar, Predicate<Machine> getsTheEarlier, boolean claimsToKeepIt) {
+      SimulatedMachine liar, Predicate<SimulatedMachine> getsTheEarlier, boolean claimsToKeepIt) {
     tamper(
         liar,
         (to, message) -> {
@@ -416,7 +416,7 @@ class FewWrongClocksTest {
   private void startAmongWanderingLiars(int slowClocks) {
     blockAndStopAllFor(OUTAGE_MILLIS);
     mesh.seats(3, 3 + slowClocks).forEach(it -> it.setClockError(-300_000));
-    for (Machine liar : mesh.seats(0, 3)) {
+    for (SimulatedMachine liar : mesh.seats(0, 3)) {
       tamper(
           liar,
           (_, message) -> {
@@ -439,7 +439,7 @@ class FewWrongClocksTest {
     mesh.seats(0, 3).forEach(this::claimThatAYearHasPassed);
     mesh.seats(3, 9).forEach(it -> it.setClockError(YEAR_MILLIS));
 
-    mesh.seats(0, 9).forEach(Machine::start);
+    mesh.seats(0, 9).forEach(SimulatedMachine::start);
     mesh.pass(millis);
     mesh.start(mesh.seats(9, 16));
     mesh.pass(30_000);
@@ -447,7 +447,7 @@ class FewWrongClocksTest {
 
   /** As a hypervisor does. The machines cannot tell for how long. */
   private void freezeMostFor(long millis) {
-    mesh.seats(0, 9).forEach(Machine::pause);
+    mesh.seats(0, 9).forEach(SimulatedMachine::pause);
     mesh.pass(millis);
     mesh.seats(0, 9).forEach(it -> it.wakeAfter(millis));
     mesh.pass(30_000);
@@ -456,11 +456,11 @@ class FewWrongClocksTest {
   private void blockAndStopAllFor(long millis) {
     post(all, Kind.ATTACK, ATTACKER, 100);
     mesh.pass(PROMISED_MILLIS);
-    all.forEach(Machine::kill);
+    all.forEach(SimulatedMachine::kill);
     mesh.pass(millis);
   }
 
-  private void claimThatAYearHasPassed(Machine liar) {
+  private void claimThatAYearHasPassed(SimulatedMachine liar) {
     tamper(
         liar,
         (_, message) -> {

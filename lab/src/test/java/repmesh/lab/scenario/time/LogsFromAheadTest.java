@@ -19,7 +19,7 @@ import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.Tampering;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 
 /** Logs are written on clocks that are a year ahead. Then most seats get older disks back. */
 class LogsFromAheadTest {
@@ -31,14 +31,14 @@ class LogsFromAheadTest {
   @Test
   void noEntryIsLostAndTheTimeStaysAhead() {
     var mesh = ScriptedMesh.started(16);
-    List<Machine> all = mesh.seats(0, 16);
-    Machine author = all.getFirst();
+    List<SimulatedMachine> all = mesh.seats(0, 16);
+    SimulatedMachine author = all.getFirst();
     assertThat(mesh.post(author, accusation(BEFORE), "a")).isEqualTo(acknowledged(1));
-    all.forEach(Machine::kill);
+    all.forEach(SimulatedMachine::kill);
     List<Runnable> restores = mesh.seats(3, 12).stream().map(it -> it.disk().backUp()).toList();
     start(mesh, mesh.seats(0, 12), YEAR_MILLIS);
     assertThat(mesh.post(author, accusation(AHEAD), "b")).isEqualTo(acknowledged(2));
-    all.forEach(Machine::kill);
+    all.forEach(SimulatedMachine::kill);
     restores.forEach(Runnable::run);
     start(mesh, mesh.seats(3, 16), 0);
     start(mesh, mesh.seats(0, 3), 0);
@@ -53,7 +53,7 @@ class LogsFromAheadTest {
     List.of(BEFORE, AFTER).forEach(it -> post(mesh.seats(12, 15), Kind.ATTACK, it, 100));
     mesh.pass(PROMISED_MILLIS);
 
-    for (Machine node : all) {
+    for (SimulatedMachine node : all) {
       assertThat(node.core().status().forked()).isEmpty();
       assertThat(isFresh(node)).isTrue();
       assertThat(decide(node, BEFORE).state()).isNotEqualTo(State.BLOCK);
@@ -65,31 +65,32 @@ class LogsFromAheadTest {
   @Test
   void aQuorumFromALaterOutageStillBlocks() {
     ScriptedMesh mesh = ScriptedMesh.started(16);
-    List<Machine> all = mesh.seats(0, 16);
-    all.forEach(Machine::kill);
+    List<SimulatedMachine> all = mesh.seats(0, 16);
+    all.forEach(SimulatedMachine::kill);
     List<Runnable> restores = mesh.seats(3, 12).stream().map(it -> it.disk().backUp()).toList();
     start(mesh, mesh.seats(0, 12), YEAR_MILLIS);
-    all.forEach(Machine::kill);
+    all.forEach(SimulatedMachine::kill);
     restores.forEach(Runnable::run);
     start(mesh, mesh.seats(3, 16), 0);
     start(mesh, mesh.seats(0, 3), 0);
 
-    List<Machine> away = mesh.seats(9, 16);
-    away.forEach(Machine::kill);
+    List<SimulatedMachine> away = mesh.seats(9, 16);
+    away.forEach(SimulatedMachine::kill);
     mesh.seats(6, 9).forEach(Tampering::abstain);
     mesh.pass(40_000);
     List<Outcome> accused = post(mesh.seats(0, 4), Kind.ATTACK, AFTER, 100);
     mesh.pass(720_000);
     assertThat(accused).hasSize(4).allMatch(Outcome.Acknowledged.class::isInstance);
-    away.forEach(Machine::start);
+    away.forEach(SimulatedMachine::start);
     mesh.pass(60_000);
 
     assertThat(blocking(away, AFTER)).isEqualTo(away);
   }
 
-  private static void start(ScriptedMesh mesh, List<Machine> machines, long clockErrorMillis) {
+  private static void start(
+      ScriptedMesh mesh, List<SimulatedMachine> machines, long clockErrorMillis) {
     machines.forEach(it -> it.setClockError(clockErrorMillis));
-    machines.forEach(Machine::start);
+    machines.forEach(SimulatedMachine::start);
     mesh.pass(20_000);
   }
 

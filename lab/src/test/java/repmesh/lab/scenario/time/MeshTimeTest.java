@@ -11,7 +11,7 @@ import repmesh.core.custody.Outcome;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
 import repmesh.lab.scenario.ScriptedMesh;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 
 /** The fleet's time service is wrong for some seconds. No seat lies. */
 class MeshTimeTest {
@@ -19,7 +19,7 @@ class MeshTimeTest {
   private static final long DAY_MILLIS = 86_400_000;
 
   private final ScriptedMesh mesh = ScriptedMesh.started(16);
-  private final List<Machine> all = mesh.seats(0, 16);
+  private final List<SimulatedMachine> all = mesh.seats(0, 16);
 
   @Test
   void aBlockOutlastsFiveSecondsInWhichMostClocksAreADayAhead() {
@@ -36,7 +36,7 @@ class MeshTimeTest {
   void theMeshBlocksAgainOnceTheClocksAreRightAndAllHaveRestarted() {
     setMostClocksAheadFor(5_000);
     mesh.pass(60_000);
-    all.forEach(Machine::kill);
+    all.forEach(SimulatedMachine::kill);
     mesh.start(all);
     mesh.pass(900_000);
 

@@ -9,14 +9,14 @@ import repmesh.core.custody.Outcome;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Prefix;
 import repmesh.lab.scenario.ScriptedMesh;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 
 /** A node whose clock jumps ahead is stale for a round trip, and keeps the requests that wait. */
 class RetryInADoubtTest {
   @Test
   void aRetryIsNotToldThatNothingWasLoggedWhileItsFirstTryStillWaits() {
     ScriptedMesh mesh = ScriptedMesh.started(7);
-    Machine machine = mesh.seat(0);
+    SimulatedMachine machine = mesh.seat(0);
     List<Entry> entries = List.of(Entry.confirmation(Prefix.parse("192.0.2.0/24"), false));
     var outcomes = new ArrayList<Outcome>();
 

@@ -19,7 +19,7 @@ import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
 import repmesh.lab.scenario.ScriptedMesh;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 
 /** Clocks that are wrong together, while nodes start, stop and sleep. No seat lies. */
 class TimeServiceTest {
@@ -28,7 +28,7 @@ class TimeServiceTest {
   private static final long YEAR_MILLIS = 365 * 86_400_000L;
 
   private final ScriptedMesh mesh = ScriptedMesh.started(16);
-  private final List<Machine> all = mesh.seats(0, 16);
+  private final List<SimulatedMachine> all = mesh.seats(0, 16);
   private boolean isSlow;
 
   @ParameterizedTest
@@ -76,8 +76,8 @@ class TimeServiceTest {
   @ValueSource(ints = {100, 200, 300, 400, 500, 700, 1_000})
   void clocksThatArePutRightWhileAllStartLeaveNoLogAhead(int afterMillis) {
     setClocks(YEAR_MILLIS);
-    all.forEach(Machine::kill);
-    all.forEach(Machine::start);
+    all.forEach(SimulatedMachine::kill);
+    all.forEach(SimulatedMachine::start);
     mesh.pass(afterMillis);
     setClocks(0);
     mesh.pass(20_000);
@@ -108,7 +108,7 @@ class TimeServiceTest {
 
   @Test
   void aMachineThatWasSuspendedCatchesUpAndStampsNothingInThePast() {
-    Machine sleeper = all.getFirst();
+    SimulatedMachine sleeper = all.getFirst();
     sleeper.pause();
     mesh.pass(30_000);
     post(mesh.seats(1, 16), Kind.ATTACK, EARLIER, 100);
@@ -144,18 +144,18 @@ class TimeServiceTest {
   @ParameterizedTest
   @ValueSource(longs = {75_000, YEAR_MILLIS})
   void aSeatWhoseStampsTheMeshHasNotReachedWritesAgain(long aheadMillis) {
-    Machine ahead = returnWithStampsThatFewHave(aheadMillis);
+    SimulatedMachine ahead = returnWithStampsThatFewHave(aheadMillis);
 
     assertThat(ahead.core().status().writable()).isTrue();
     assertWritesAndBlocks(LATER);
   }
 
   /** Twelve run on clocks that are ahead. Nine of them lose their disks, and start first. */
-  private Machine returnWithStampsThatFewHave(long errorMillis) {
-    all.forEach(Machine::kill);
+  private SimulatedMachine returnWithStampsThatFewHave(long errorMillis) {
+    all.forEach(SimulatedMachine::kill);
     setClocks(errorMillis);
     restart(mesh.seats(0, 12));
-    all.forEach(Machine::kill);
+    all.forEach(SimulatedMachine::kill);
     setClocks(0);
     mesh.seats(3, 12).forEach(it -> it.disk().damage(1));
     restart(mesh.seats(3, 16));
@@ -191,9 +191,9 @@ class TimeServiceTest {
     all.forEach(it -> it.setClockError(errorMillis));
   }
 
-  private void restart(List<Machine> machines) {
-    machines.forEach(Machine::kill);
-    machines.forEach(Machine::start);
+  private void restart(List<SimulatedMachine> machines) {
+    machines.forEach(SimulatedMachine::kill);
+    machines.forEach(SimulatedMachine::start);
     mesh.pass(20_000);
   }
 }

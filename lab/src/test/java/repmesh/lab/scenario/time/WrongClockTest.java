@@ -12,14 +12,14 @@ import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
 import repmesh.lab.scenario.ScriptedMesh;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 
 class WrongClockTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void aNodeThatRestartsInAnOutageLearnsTheTimeThoughTheTwoClocksLeftDiffer(int wrong) {
     var mesh = ScriptedMesh.started(3);
-    Machine restarted = mesh.seat(0);
+    SimulatedMachine restarted = mesh.seat(0);
     mesh.seat(wrong).setClockError(-600_000);
     mesh.pass(5_000);
     mesh.seat(2).kill();

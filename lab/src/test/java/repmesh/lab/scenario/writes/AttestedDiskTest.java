@@ -8,19 +8,19 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import repmesh.core.custody.Outcome;
 import repmesh.lab.scenario.ScriptedMesh;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 
 /** All of 7 seats lose power, and too few come back for any of them to write by itself. */
 class AttestedDiskTest {
   private final ScriptedMesh mesh = ScriptedMesh.started(7);
-  private final Machine author = mesh.seat(0);
+  private final SimulatedMachine author = mesh.seat(0);
   private final Runnable restoreOldDisk = author.disk().backUp();
 
   @BeforeEach
   void losePower() {
     assertThat(mesh.post(author, SAID, null)).isEqualTo(new Outcome.Acknowledged(1, 1));
     mesh.pass(3_000);
-    mesh.members().forEach(Machine::losePower);
+    mesh.members().forEach(SimulatedMachine::losePower);
   }
 
   @Test
@@ -67,8 +67,8 @@ class AttestedDiskTest {
     }
   }
 
-  private void start(List<Machine> machines) {
-    machines.forEach(Machine::start);
+  private void start(List<SimulatedMachine> machines) {
+    machines.forEach(SimulatedMachine::start);
     mesh.pass(10_000);
   }
 }

@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.custody.Outcome;
 import repmesh.core.roster.Cells;
 import repmesh.lab.scenario.ScriptedMesh;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.mesh.time.Echo;
 
 /** The liars are most of one log's witnesses. */
@@ -23,8 +23,8 @@ class CapturedWitnessesTest {
   @ValueSource(ints = {40, 100})
   void anAuthorThatHearsOnlyLiarsAcknowledgesNothing(int seats) {
     ScriptedMesh mesh = ScriptedMesh.started(seats);
-    Machine author = mesh.seat(0);
-    List<Machine> liars = heaviestWitnesses(mesh, author, (seats - 1) / 5);
+    SimulatedMachine author = mesh.seat(0);
+    List<SimulatedMachine> liars = heaviestWitnesses(mesh, author, (seats - 1) / 5);
     assertThat(mesh.post(author, SAID, null)).isEqualTo(new Outcome.Acknowledged(1, 1));
 
     Runnable heal = mesh.cut(Stream.concat(Stream.of(author), liars.stream()).toList());
@@ -38,8 +38,8 @@ class CapturedWitnessesTest {
   @Test
   void aWipedAuthorKnowsARetryThoughItsWitnessesKeepItsHeartbeatsFromIt() {
     ScriptedMesh mesh = ScriptedMesh.started(100);
-    Machine author = mesh.seat(0);
-    for (Machine liar : mesh.witnessesOf(author)) {
+    SimulatedMachine author = mesh.seat(0);
+    for (SimulatedMachine liar : mesh.witnessesOf(author)) {
       tamper(liar, (to, message) -> !to.equals(author) || message instanceof Echo ? message : null);
     }
     assertThat(mesh.post(author, SAID, "first")).isEqualTo(new Outcome.Acknowledged(1, 1));
@@ -54,7 +54,8 @@ class CapturedWitnessesTest {
     assertThat(mesh.post(author, SAID, "second")).isEqualTo(new Outcome.Acknowledged(2, 2));
   }
 
-  private static List<Machine> heaviestWitnesses(ScriptedMesh mesh, Machine author, int count) {
+  private static List<SimulatedMachine> heaviestWitnesses(
+      ScriptedMesh mesh, SimulatedMachine author, int count) {
     Cells cells = mesh.world().cells();
     return IntStream.range(0, cells.count())
         .boxed()

@@ -12,15 +12,15 @@ import repmesh.core.custody.Outcome;
 import repmesh.core.roster.Cells;
 import repmesh.core.roster.Directory;
 import repmesh.lab.scenario.ScriptedMesh;
-import repmesh.lab.sim.world.Machine;
-import repmesh.lab.sim.world.Network.Way;
+import repmesh.lab.sim.world.SimulatedMachine;
+import repmesh.lab.sim.world.SimulatedNetwork.Way;
 
 /** Faults that are aimed too precisely for a seed to draw them often. */
 class CustodyTest {
   @Test
   void aSponsorThatLosesPowerAsItAnswersRemembersItsGuest() {
     ScriptedMesh mesh = ScriptedMesh.started(3);
-    Machine sponsor = mesh.seat(0);
+    SimulatedMachine sponsor = mesh.seat(0);
     for (int guests = 1; guests <= 8; guests++) {
       Runnable heal = mesh.cut(List.of(sponsor), Way.OUT);
       mesh.world().addGuest(sponsor);
@@ -36,23 +36,24 @@ class CustodyTest {
   @Test
   void aWipedNodeFindsItsLastPageAtSeatsThatItsRosterFileLacks() {
     ScriptedMesh mesh = ScriptedMesh.started(3);
-    Machine author = mesh.seat(0);
-    List<Machine> added = IntStream.range(0, 4).mapToObj(_ -> mesh.world().addSeat(0)).toList();
-    added.forEach(Machine::start);
+    SimulatedMachine author = mesh.seat(0);
+    List<SimulatedMachine> added =
+        IntStream.range(0, 4).mapToObj(_ -> mesh.world().addSeat(0)).toList();
+    added.forEach(SimulatedMachine::start);
     mesh.publishRosterAt(author);
     mesh.pass(8_000);
-    List<Machine> founders = List.of(mesh.seat(1), mesh.seat(2));
-    founders.forEach(Machine::kill);
+    List<SimulatedMachine> founders = List.of(mesh.seat(1), mesh.seat(2));
+    founders.forEach(SimulatedMachine::kill);
     Outcome first = mesh.post(author, SAID, null);
 
     author.losePower();
     author.disk().damage(1);
-    added.forEach(Machine::pause);
-    founders.forEach(Machine::start);
+    added.forEach(SimulatedMachine::pause);
+    founders.forEach(SimulatedMachine::start);
     author.start();
     mesh.pass(10_000);
     assertThat(author.core().status().writable()).isFalse();
-    added.forEach(Machine::resume);
+    added.forEach(SimulatedMachine::resume);
     mesh.pass(10_000);
 
     assertThat(List.of(first, mesh.post(author, SAID, null)))
@@ -62,8 +63,8 @@ class CustodyTest {
   @Test
   void aWipedNodeWhoseRosterFileNamesNoPeerAnyMoreWritesOn() {
     ScriptedMesh mesh = ScriptedMesh.started(3);
-    Machine author = mesh.seat(0);
-    for (Machine peer : List.of(mesh.seat(1), mesh.seat(2))) {
+    SimulatedMachine author = mesh.seat(0);
+    for (SimulatedMachine peer : List.of(mesh.seat(1), mesh.seat(2))) {
       peer.kill();
       mesh.world().rotateKey(peer).start();
       mesh.publishRosterAt(author);
@@ -83,7 +84,7 @@ class CustodyTest {
   void anIslandWithAMemberInMostCellsSoonStopsAcknowledging() {
     ScriptedMesh mesh = ScriptedMesh.started(32);
     Cells cells = new Directory(mesh.world().roster().roster()).cells();
-    List<Machine> island =
+    List<SimulatedMachine> island =
         IntStream.rangeClosed(0, cells.count() / 2)
             .mapToObj(cell -> mesh.seat(cells.members(cell).getInt(0)))
             .toList();
@@ -99,9 +100,9 @@ class CustodyTest {
   @Test
   void anIslandOfStandInsAcknowledgesNothing() {
     ScriptedMesh mesh = ScriptedMesh.started(32);
-    Machine author = mesh.seat(0);
-    List<Machine> witnesses = mesh.witnessesOf(author);
-    List<Machine> island =
+    SimulatedMachine author = mesh.seat(0);
+    List<SimulatedMachine> witnesses = mesh.witnessesOf(author);
+    List<SimulatedMachine> island =
         withAuthor(author, mesh.members().stream().filter(it -> !witnesses.contains(it)));
 
     mesh.cut(island);
@@ -112,8 +113,8 @@ class CustodyTest {
   @Test
   void anAuthorWhoseWitnessesAreAllDeadIsAcknowledgedByStandIns() {
     ScriptedMesh mesh = ScriptedMesh.started(100);
-    Machine author = mesh.seat(0);
-    mesh.witnessesOf(author).forEach(Machine::pause);
+    SimulatedMachine author = mesh.seat(0);
+    mesh.witnessesOf(author).forEach(SimulatedMachine::pause);
     long start = mesh.world().nowMillis();
 
     assertThat(mesh.post(author, SAID, null)).isEqualTo(new Outcome.Acknowledged(1, 1));
@@ -121,10 +122,11 @@ class CustodyTest {
   }
 
   /** The author, and one of those machines in each other cell until they have most of the seats. */
-  private static List<Machine> withAuthor(Machine author, Stream<Machine> machines) {
+  private static List<SimulatedMachine> withAuthor(
+      SimulatedMachine author, Stream<SimulatedMachine> machines) {
     Directory directory = author.core().directory();
     Cells cells = directory.cells();
-    var byCell = new LinkedHashMap<Integer, Machine>();
+    var byCell = new LinkedHashMap<Integer, SimulatedMachine>();
     Stream.concat(Stream.of(author), machines)
         .takeWhile(_ ->
             2 * byCell.keySet().stream().mapToInt(cell -> cells.members(cell).size()).sum()

@@ -16,7 +16,7 @@ import repmesh.core.custody.Outcome;
 import repmesh.core.roster.Cells;
 import repmesh.core.roster.Roster;
 import repmesh.lab.scenario.ScriptedMesh;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 
 /**
  * Entry 1 is acknowledged on an island. Its honest author loses its data folder and starts on the
@@ -28,7 +28,7 @@ class ForkAfterLostDiskTest {
   @CsvSource({"34, 2, false", "64, 3, true"})
   void severalLiarsAmongTheWitnesses(int seats, int liars, boolean isWiped) {
     var mesh = ScriptedMesh.started(seats);
-    List<Machine> island = smallestIsland(mesh);
+    List<SimulatedMachine> island = smallestIsland(mesh);
 
     Runnable heal = acknowledgeOn(mesh, island, island.subList(1, 1 + liars), isWiped);
 
@@ -38,9 +38,9 @@ class ForkAfterLostDiskTest {
   @Test
   void liarsOnAnIslandOfStandIns() {
     var mesh = ScriptedMesh.started(70);
-    List<Machine> witnesses = mesh.witnessesOf(mesh.seat(0));
+    List<SimulatedMachine> witnesses = mesh.witnessesOf(mesh.seat(0));
     Cells cells = mesh.world().cells();
-    List<Machine> island =
+    List<SimulatedMachine> island =
         Stream.concat(
                 Stream.of(mesh.seat(0)),
                 mesh.members().stream()
@@ -58,11 +58,11 @@ class ForkAfterLostDiskTest {
   @Test
   void aRetirementThatGivesTheLogOtherWitnesses() {
     var mesh = ScriptedMesh.started(64);
-    List<Machine> island = smallestIsland(mesh);
+    List<SimulatedMachine> island = smallestIsland(mesh);
     Runnable heal = acknowledgeOn(mesh, island, List.of(), false);
 
     for (int count = 0; count < 5; count++) {
-      Machine retired =
+      SimulatedMachine retired =
           mesh.members().stream()
               .filter(it -> !island.contains(it))
               .min(Comparator.comparingLong(it -> witnessesLeft(mesh, island, it)))
@@ -80,7 +80,7 @@ class ForkAfterLostDiskTest {
   @Test
   void theHoldersAreRetired() {
     var mesh = ScriptedMesh.started(9);
-    List<Machine> island = mesh.seats(0, 5);
+    List<SimulatedMachine> island = mesh.seats(0, 5);
     acknowledgeOn(mesh, island, List.of(), true);
     island.subList(1, 5).forEach(mesh.world()::retire);
     mesh.publishRosterAt(mesh.seat(5));
@@ -95,7 +95,7 @@ class ForkAfterLostDiskTest {
   @Test
   void twoDisksOfFiveAreLostTogether() {
     var mesh = ScriptedMesh.started(5);
-    List<Machine> island = mesh.seats(0, 3);
+    List<SimulatedMachine> island = mesh.seats(0, 3);
 
     Runnable heal = acknowledgeOn(mesh, island, island.subList(1, 2), true);
 
@@ -104,8 +104,11 @@ class ForkAfterLostDiskTest {
 
   /** Leaves the author dead, and the island's honest seats cut off until the result is run. */
   private static Runnable acknowledgeOn(
-      ScriptedMesh mesh, List<Machine> island, List<Machine> liars, boolean isWiped) {
-    Machine author = island.getFirst();
+      ScriptedMesh mesh,
+      List<SimulatedMachine> island,
+      List<SimulatedMachine> liars,
+      boolean isWiped) {
+    SimulatedMachine author = island.getFirst();
     Runnable restore = author.disk().backUp();
     Runnable healIsland = mesh.cut(island);
     Outcome first = mesh.post(author, SAID, "first");
@@ -114,12 +117,12 @@ class ForkAfterLostDiskTest {
     }
     assertThat(first).as("set-up").isEqualTo(new Outcome.Acknowledged(1, 1));
     author.losePower();
-    liars.forEach(Machine::losePower);
+    liars.forEach(SimulatedMachine::losePower);
     liars.forEach(it -> it.disk().damage(1));
     mesh.pass(5_000);
     Runnable heal = mesh.cut(island.stream().skip(1).filter(it -> !liars.contains(it)).toList());
     healIsland.run();
-    liars.forEach(Machine::start);
+    liars.forEach(SimulatedMachine::start);
     if (isWiped) {
       author.disk().damage(1);
     } else {
@@ -129,7 +132,7 @@ class ForkAfterLostDiskTest {
   }
 
   private static void takesNoOtherEntryOne(ScriptedMesh mesh, Runnable heal) {
-    Machine author = mesh.seat(0);
+    SimulatedMachine author = mesh.seat(0);
     author.start();
     mesh.pass(12_000);
     assertThat(mesh.post(author, NEVER_SAID, "second"))
@@ -145,7 +148,7 @@ class ForkAfterLostDiskTest {
    * Machine 0, the witnesses of the largest cells until those are most of the seats, and as many
    * other seats as an acknowledgement needs.
    */
-  private static List<Machine> smallestIsland(ScriptedMesh mesh) {
+  private static List<SimulatedMachine> smallestIsland(ScriptedMesh mesh) {
     Cells cells = mesh.world().cells();
     int own = cells.cellOf(mesh.world().roster().roster().rows().getFirst());
     var island = new ArrayList<>(List.of(mesh.seat(0)));
@@ -161,7 +164,7 @@ class ForkAfterLostDiskTest {
         seats += cells.members(cell).size();
       }
     }
-    List<Machine> witnesses = mesh.witnessesOf(mesh.seat(0));
+    List<SimulatedMachine> witnesses = mesh.witnessesOf(mesh.seat(0));
     mesh.members().stream()
         .filter(it -> it.number() != 0 && !witnesses.contains(it))
         .limit(Math.max(0, mesh.world().seats().size() / 2 + 1 - island.size()))
@@ -170,7 +173,8 @@ class ForkAfterLostDiskTest {
   }
 
   /** How many of the island would still be witnesses, were that seat retired. */
-  private static long witnessesLeft(ScriptedMesh mesh, List<Machine> island, Machine retired) {
+  private static long witnessesLeft(
+      ScriptedMesh mesh, List<SimulatedMachine> island, SimulatedMachine retired) {
     Roster next = mesh.world().roster().roster().retire("sensor-" + retired.number());
     var cells = new Cells(next);
     return IntStream.range(0, cells.count())
@@ -178,7 +182,7 @@ class ForkAfterLostDiskTest {
         .count();
   }
 
-  private static int placeInCell(ScriptedMesh mesh, Cells cells, Machine seat) {
+  private static int placeInCell(ScriptedMesh mesh, Cells cells, SimulatedMachine seat) {
     int cell = cells.cellOf(mesh.world().roster().roster().rows().get(seat.number()));
     return cells.members(cell).indexOf(seat.number());
   }

@@ -14,7 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import repmesh.core.custody.Outcome;
 import repmesh.lab.scenario.ScriptedMesh;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.mesh.wire.MessageType;
 
 /** A node starts while some seats say nothing, and another has lost its disk since it stopped. */
@@ -23,13 +23,13 @@ class LostDiskAndSilenceTest {
   @CsvSource({"7, 1, false", "7, 1, true", "11, 2, false", "11, 2, true"})
   void asManyAsMayLieCannotStopALogByTheirSilence(int seats, int silent, boolean isWiped) {
     ScriptedMesh mesh = ScriptedMesh.started(seats);
-    Machine author = mesh.seat(0);
+    SimulatedMachine author = mesh.seat(0);
     mesh.acknowledges(author, 1);
     author.losePower();
     if (isWiped) {
       author.disk().damage(1);
     }
-    for (Machine liar : mesh.seats(seats - silent, seats)) {
+    for (SimulatedMachine liar : mesh.seats(seats - silent, seats)) {
       withhold(liar, MessageType.LOG_END);
     }
     wipe(mesh.seat(1));
@@ -43,31 +43,33 @@ class LostDiskAndSilenceTest {
   /** The two could be all who held a page, but the wiped one has noted that it held none. */
   @Test
   void fiveSeatsWriteAfterAnOutageThatLeftOneDeadAndOneWiped() {
-    assertThat(writeWithOneDeadAndOneWiped(5, Machine::losePower, _ -> {}))
+    assertThat(writeWithOneDeadAndOneWiped(5, SimulatedMachine::losePower, _ -> {}))
         .isEqualTo(new Outcome.Acknowledged(1, 1));
   }
 
   @Test
   void soDoFour() {
-    assertThat(writeWithOneDeadAndOneWiped(4, Machine::losePower, _ -> {}))
+    assertThat(writeWithOneDeadAndOneWiped(4, SimulatedMachine::losePower, _ -> {}))
         .isEqualTo(new Outcome.Acknowledged(1, 1));
   }
 
   @Test
   void withoutARebootTheOthersDoIfThatOneHasLostBothFolders() {
-    assertThat(writeWithOneDeadAndOneWiped(5, Machine::kill, wiped -> wiped.keyFolder().lose()))
+    assertThat(
+            writeWithOneDeadAndOneWiped(
+                5, SimulatedMachine::kill, wiped -> wiped.keyFolder().lose()))
         .isInstanceOf(Outcome.NotDurable.class);
   }
 
   private static Outcome writeWithOneDeadAndOneWiped(
-      int size, Consumer<Machine> outage, Consumer<Machine> moreHarm) {
+      int size, Consumer<SimulatedMachine> outage, Consumer<SimulatedMachine> moreHarm) {
     ScriptedMesh mesh = ScriptedMesh.started(size);
-    List<Machine> seats = mesh.members();
+    List<SimulatedMachine> seats = mesh.members();
     seats.forEach(outage);
     seats.get(1).disk().damage(1);
     moreHarm.accept(seats.get(1));
     mesh.pass(5_000);
-    seats.subList(0, size - 1).forEach(Machine::start);
+    seats.subList(0, size - 1).forEach(SimulatedMachine::start);
     mesh.pass(20_000);
 
     mesh.allBut(List.of(seats.get(1), seats.getLast())).forEach(it -> mesh.acknowledges(it, 1));
@@ -87,15 +89,15 @@ class LostDiskAndSilenceTest {
   /** Of seats 0 to 3, which hold entry 1, one is put back, one is wiped and one is dead. */
   private static Outcome postFromASnapshot(boolean theLastLies) {
     ScriptedMesh mesh = ScriptedMesh.started(7);
-    Machine author = mesh.seat(0);
+    SimulatedMachine author = mesh.seat(0);
     Runnable putBack = snapshot(author);
     Runnable forget = snapshot(mesh.seat(2));
     Runnable heal = mesh.cut(mesh.seats(0, 4));
     mesh.acknowledges(author, 1);
-    mesh.seats(0, 4).forEach(Machine::losePower);
+    mesh.seats(0, 4).forEach(SimulatedMachine::losePower);
     mesh.pass(5_000);
     heal.run();
-    for (Machine holder : List.of(mesh.seat(1), mesh.seat(2))) {
+    for (SimulatedMachine holder : List.of(mesh.seat(1), mesh.seat(2))) {
       holder.disk().damage(1);
       holder.start();
     }

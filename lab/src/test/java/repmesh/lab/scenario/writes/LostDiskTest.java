@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.custody.Outcome;
 import repmesh.core.roster.Roster;
 import repmesh.lab.scenario.ScriptedMesh;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 
 /**
  * An author has entry 1 stored by a few seats, loses its disk, and starts where those cannot be
@@ -26,7 +26,7 @@ class LostDiskTest {
   @Test
   void aWipedAuthorKeepsThePageOfItsIslandAfterAnyNumberOfRestarts() {
     ScriptedMesh mesh = ScriptedMesh.started(40);
-    Machine author = mesh.seat(0);
+    SimulatedMachine author = mesh.seat(0);
     Runnable heal = storeOnAnIsland(mesh, author, witnessIsland(mesh, author));
 
     author.disk().damage(1);
@@ -42,7 +42,7 @@ class LostDiskTest {
   @Test
   void soDoesAnAuthorWhoseDiskIsACopyFromTheMomentOfTheCut() {
     ScriptedMesh mesh = ScriptedMesh.started(40);
-    Machine author = mesh.seat(0);
+    SimulatedMachine author = mesh.seat(0);
     Runnable restore = author.disk().backUp();
     Runnable heal = storeOnAnIsland(mesh, author, witnessIsland(mesh, author));
 
@@ -55,8 +55,8 @@ class LostDiskTest {
   @Test
   void soDoesAWipedAuthorOfWhoseLogNobodyInReachHasHeard() {
     ScriptedMesh mesh = ScriptedMesh.of(40);
-    Machine author = mesh.seat(0);
-    mesh.members().forEach(Machine::start);
+    SimulatedMachine author = mesh.seat(0);
+    mesh.members().forEach(SimulatedMachine::start);
     mesh.await(() -> author.core().status().writable(), 4_000);
     Runnable heal = storeOnAnIsland(mesh, author, witnessIsland(mesh, author));
 
@@ -70,15 +70,15 @@ class LostDiskTest {
   @ValueSource(booleans = {true, false})
   void andOneWhoseIslandWasAMajorityBeforeTheMeshGrew(boolean isWiped) {
     ScriptedMesh mesh = ScriptedMesh.started(5);
-    Machine author = mesh.seat(0);
+    SimulatedMachine author = mesh.seat(0);
     Runnable restore = author.disk().backUp();
-    List<Machine> island = mesh.seats(0, 3);
+    List<SimulatedMachine> island = mesh.seats(0, 3);
     Runnable healFounders = storeOnAnIsland(mesh, author, island);
-    List<Machine> added =
+    List<SimulatedMachine> added =
         IntStream.range(0, 25).mapToObj(n -> mesh.world().addSeat(n % 4)).toList();
     Runnable healAll = mesh.cut(island.subList(1, 3));
     healFounders.run();
-    added.forEach(Machine::start);
+    added.forEach(SimulatedMachine::start);
     mesh.publishRosterAt(mesh.seat(4));
     mesh.pass(10_000);
 
@@ -96,15 +96,15 @@ class LostDiskTest {
   @ValueSource(booleans = {true, false})
   void andOneWhoseWitnessesHaveChangedSince(boolean isWiped) {
     ScriptedMesh mesh = ScriptedMesh.started(64);
-    Machine author = mesh.seat(0);
+    SimulatedMachine author = mesh.seat(0);
     Runnable restore = author.disk().backUp();
-    List<Machine> island = witnessIsland(mesh, author);
+    List<SimulatedMachine> island = witnessIsland(mesh, author);
     Runnable heal = storeOnAnIsland(mesh, author, island);
-    Machine outside =
+    SimulatedMachine outside =
         mesh.members().stream().filter(it -> !island.contains(it)).toList().getFirst();
-    List<Machine> added =
+    List<SimulatedMachine> added =
         mesh.world().addSeats(Collections.nCopies(24, 0), mesh.world().nowMillis());
-    added.forEach(Machine::start);
+    added.forEach(SimulatedMachine::start);
     mesh.publishRosterAt(outside);
     mesh.pass(6_000);
 
@@ -121,15 +121,15 @@ class LostDiskTest {
   @Test
   void aNodeThatHasWrittenSinceTheMeshGrewNoLongerDependsOnTheFounders() {
     ScriptedMesh mesh = ScriptedMesh.started(5);
-    Machine author = mesh.seat(0);
+    SimulatedMachine author = mesh.seat(0);
     IntStream.range(0, 11)
         .mapToObj(n -> mesh.world().addSeat(n % 4))
         .toList()
-        .forEach(Machine::start);
+        .forEach(SimulatedMachine::start);
     mesh.publishRosterAt(author);
     mesh.pass(10_000);
 
-    mesh.seats(0, 5).forEach(Machine::kill);
+    mesh.seats(0, 5).forEach(SimulatedMachine::kill);
     author.start();
     mesh.pass(5_000);
 
@@ -139,10 +139,11 @@ class LostDiskTest {
   @Test
   void andOneWithOneHolderLeftAfterTheMeshShrank() {
     ScriptedMesh mesh = ScriptedMesh.started(9);
-    Machine author = mesh.seat(0);
-    List<Machine> island = mesh.seats(0, 5);
+    SimulatedMachine author = mesh.seat(0);
+    List<SimulatedMachine> island = mesh.seats(0, 5);
     Runnable heal = storeOnAnIsland(mesh, author, island);
-    for (Machine retired : List.of(island.get(2), island.get(3), island.get(4), mesh.seat(8))) {
+    for (SimulatedMachine retired :
+        List.of(island.get(2), island.get(3), island.get(4), mesh.seat(8))) {
       retired.kill();
       mesh.world().retire(retired);
     }
@@ -158,8 +159,8 @@ class LostDiskTest {
   @CsvSource({"17, 8", "20, 10", "27, 13", "32, 16", "20, 11", "32, 17"})
   void allTheLiarsThatThereCanBeCannotForkALog(int seats, int islandSeats) {
     var mesh = ScriptedMesh.started(seats);
-    Machine author = mesh.seat(0);
-    List<Machine> liars = mesh.seats(1, 1 + Roster.liarsAmong(seats));
+    SimulatedMachine author = mesh.seat(0);
+    List<SimulatedMachine> liars = mesh.seats(1, 1 + Roster.liarsAmong(seats));
     List<Runnable> restores =
         Stream.concat(Stream.of(author.disk().backUp()), liars.stream().map(ScriptedMesh::snapshot))
             .toList();
@@ -170,7 +171,7 @@ class LostDiskTest {
     mesh.pass(5_000);
     Runnable heal = mesh.cut(mesh.seats(1 + liars.size(), islandSeats));
     healIsland.run();
-    liars.forEach(Machine::start);
+    liars.forEach(SimulatedMachine::start);
 
     startsAndRepeatsNoNumber(mesh, author);
 
@@ -178,7 +179,7 @@ class LostDiskTest {
     goesOnAfter(heal, mesh, author);
   }
 
-  private static List<Machine> witnessIsland(ScriptedMesh mesh, Machine author) {
+  private static List<SimulatedMachine> witnessIsland(ScriptedMesh mesh, SimulatedMachine author) {
     return Stream.concat(Stream.of(author), mesh.witnessesOf(author).stream())
         .distinct()
         .limit(9)
@@ -186,7 +187,8 @@ class LostDiskTest {
   }
 
   /** Leaves the author dead, and on the far side of a cut from the rest of the island. */
-  private static Runnable storeOnAnIsland(ScriptedMesh mesh, Machine author, List<Machine> island) {
+  private static Runnable storeOnAnIsland(
+      ScriptedMesh mesh, SimulatedMachine author, List<SimulatedMachine> island) {
     Runnable healIsland = mesh.cut(island);
     mesh.post(author, SAID, null);
     assertThat(island.getLast().disk().keeps(author.number(), 1)).as("set-up").isTrue();
@@ -197,14 +199,14 @@ class LostDiskTest {
     return heal;
   }
 
-  private static void startsAndRepeatsNoNumber(ScriptedMesh mesh, Machine author) {
+  private static void startsAndRepeatsNoNumber(ScriptedMesh mesh, SimulatedMachine author) {
     author.start();
     mesh.pass(12_000);
     assertThat(mesh.post(author, NEVER_SAID, "second"))
         .isNotEqualTo(new Outcome.Acknowledged(1, 1));
   }
 
-  private static void goesOnAfter(Runnable heal, ScriptedMesh mesh, Machine author) {
+  private static void goesOnAfter(Runnable heal, ScriptedMesh mesh, SimulatedMachine author) {
     heal.run();
     mesh.pass(10_000);
     assertThat(mesh.post(author, NEVER_SAID, "second")).isEqualTo(new Outcome.Acknowledged(2, 2));

@@ -14,12 +14,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.custody.Outcome;
 import repmesh.lab.scenario.ScriptedMesh;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 
 /** A key that comes back without the folder of its tail, or with an old one. */
 class LostTailTest {
   private final ScriptedMesh mesh = ScriptedMesh.started(5);
-  private final Machine author = mesh.seat(0);
+  private final SimulatedMachine author = mesh.seat(0);
   private Runnable bringBackTheLastHolder = () -> {};
 
   @Test
@@ -74,7 +74,7 @@ class LostTailTest {
 
   @Test
   void norIfThatHolderHasAnOldDataFolderAndNoRecord() {
-    Machine holder = mesh.seat(1);
+    SimulatedMachine holder = mesh.seat(1);
     Runnable restore = holder.disk().backUp();
     Runnable rebuild =
         () -> {
@@ -87,7 +87,7 @@ class LostTailTest {
 
   @Test
   void norDoesAGuestsThatIsPutBackToBeforeItsFirstStart() {
-    Machine guest = mesh.world().addGuest(mesh.seat(0));
+    SimulatedMachine guest = mesh.world().addGuest(mesh.seat(0));
 
     assertThat(postFromASnapshot(guest, true)).isInstanceOf(Outcome.NotDurable.class);
   }
@@ -112,19 +112,19 @@ class LostTailTest {
   @Test
   void norInALargerMesh() {
     var ten = ScriptedMesh.started(10);
-    List<Machine> seats = List.copyOf(ten.members());
-    Machine guest = ten.world().addGuest(seats.getFirst());
+    List<SimulatedMachine> seats = List.copyOf(ten.members());
+    SimulatedMachine guest = ten.world().addGuest(seats.getFirst());
     ten.pass(3_000);
     Runnable putBack = snapshot(guest);
-    seats.subList(6, 10).forEach(Machine::kill);
+    seats.subList(6, 10).forEach(SimulatedMachine::kill);
     guest.start();
     ten.pass(12_000);
     ten.acknowledges(guest, 1);
     guest.losePower();
-    seats.subList(0, 6).forEach(Machine::losePower);
+    seats.subList(0, 6).forEach(SimulatedMachine::losePower);
     seats.subList(0, 3).forEach(it -> it.disk().damage(1));
-    seats.subList(0, 3).forEach(Machine::start);
-    seats.subList(6, 10).forEach(Machine::start);
+    seats.subList(0, 3).forEach(SimulatedMachine::start);
+    seats.subList(6, 10).forEach(SimulatedMachine::start);
     putBack.run();
     guest.start();
     ten.pass(20_000);
@@ -157,7 +157,7 @@ class LostTailTest {
   /** Nothing on the machine, and no answer, differs from the next test. */
   @Test
   void butItRepeatsANumberIfThatHolderIsPutBackWholeToo() {
-    Machine holder = mesh.seat(1);
+    SimulatedMachine holder = mesh.seat(1);
     List<Runnable> restores = List.of(snapshot(author), snapshot(holder));
     hideEntryOne();
     holder.losePower();
@@ -217,7 +217,7 @@ class LostTailTest {
 
   @Test
   void notesThatAreLostHideNoEntry() {
-    Machine holder = mesh.seat(1);
+    SimulatedMachine holder = mesh.seat(1);
     Runnable rebuild =
         () -> {
           holder.disk().damage(1);
@@ -229,7 +229,7 @@ class LostTailTest {
 
   @Test
   void norDoNotesFromABackupOfTheFolder() {
-    Machine holder = mesh.seat(1);
+    SimulatedMachine holder = mesh.seat(1);
     Runnable restore = holder.keyFolder().backUp();
     mesh.acknowledges(holder, 1);
     mesh.pass(10_000);
@@ -245,7 +245,7 @@ class LostTailTest {
   /** Nobody in reach knows a later page of the holder, so its notes look current. */
   @Test
   void butANumberIsRepeatedIfThatBackupIsAsOldAsTheSnapshot() {
-    Machine holder = mesh.seat(1);
+    SimulatedMachine holder = mesh.seat(1);
     List<Runnable> restores = List.of(snapshot(author), holder.keyFolder().backUp());
     hideEntryOne();
     holder.losePower();
@@ -261,7 +261,7 @@ class LostTailTest {
   @Test
   void sevenSeatsWriteAfterAnOutageThatLeftOneDeadAndOneWiped() {
     var seven = ScriptedMesh.started(7);
-    seven.members().forEach(Machine::losePower);
+    seven.members().forEach(SimulatedMachine::losePower);
 
     assertThat(postWithOneDeadAndOneWiped(seven)).isEqualTo(new Outcome.Acknowledged(1, 1));
   }
@@ -271,9 +271,9 @@ class LostTailTest {
   void andThatWipedSeatHidesNoEntry() {
     var seven = ScriptedMesh.started(7);
     List<Runnable> restores = Stream.of(0, 3).map(seven::seat).map(ScriptedMesh::snapshot).toList();
-    Stream.of(4, 5, 6).map(seven::seat).forEach(Machine::losePower);
+    Stream.of(4, 5, 6).map(seven::seat).forEach(SimulatedMachine::losePower);
     seven.acknowledges(seven.seat(0), 1);
-    Stream.of(0, 1, 2, 3).map(seven::seat).forEach(Machine::losePower);
+    Stream.of(0, 1, 2, 3).map(seven::seat).forEach(SimulatedMachine::losePower);
     restores.forEach(Runnable::run);
 
     assertThat(postWithOneDeadAndOneWiped(seven)).isInstanceOf(Outcome.NotDurable.class);
@@ -282,20 +282,20 @@ class LostTailTest {
   @Test
   void aHolderThatWasRetiredHidesNone() {
     var seven = ScriptedMesh.started(7);
-    Machine restored = seven.seat(0);
+    SimulatedMachine restored = seven.seat(0);
     Runnable putBack = snapshot(restored);
-    Stream.of(4, 5, 6).map(seven::seat).forEach(Machine::losePower);
+    Stream.of(4, 5, 6).map(seven::seat).forEach(SimulatedMachine::losePower);
     seven.acknowledges(restored, 1);
-    Stream.of(0, 1, 2, 3).map(seven::seat).forEach(Machine::losePower);
+    Stream.of(0, 1, 2, 3).map(seven::seat).forEach(SimulatedMachine::losePower);
     putBack.run();
     seven.world().retire(seven.seat(3));
-    Stream.of(4, 5, 6).map(seven::seat).forEach(Machine::start);
+    Stream.of(4, 5, 6).map(seven::seat).forEach(SimulatedMachine::start);
     seven.publishRosterAt(seven.seat(4));
     seven.pass(5_000);
-    Stream.of(4, 5, 6).map(seven::seat).forEach(Machine::kill);
+    Stream.of(4, 5, 6).map(seven::seat).forEach(SimulatedMachine::kill);
     seven.seat(1).disk().damage(1);
     seven.pass(5_000);
-    Stream.of(0, 1, 4, 5, 6).map(seven::seat).forEach(Machine::start);
+    Stream.of(0, 1, 4, 5, 6).map(seven::seat).forEach(SimulatedMachine::start);
     seven.pass(20_000);
 
     assertThat(seven.post(restored, NEVER_SAID, null)).isInstanceOf(Outcome.NotDurable.class);
@@ -305,17 +305,17 @@ class LostTailTest {
   @ValueSource(booleans = {false, true})
   void norDoesOneThatIsRebuiltWithANewKey(boolean areThereTwo) {
     var seven = ScriptedMesh.started(7);
-    List<Machine> seats = List.copyOf(seven.members());
-    Machine restored = seats.getFirst();
+    List<SimulatedMachine> seats = List.copyOf(seven.members());
+    SimulatedMachine restored = seats.getFirst();
     Runnable putBack = snapshot(restored);
-    seats.subList(4, 7).forEach(Machine::losePower);
+    seats.subList(4, 7).forEach(SimulatedMachine::losePower);
     seven.acknowledges(restored, 1);
-    seats.subList(0, 4).forEach(Machine::losePower);
+    seats.subList(0, 4).forEach(SimulatedMachine::losePower);
     putBack.run();
     seats.get(1).disk().damage(1);
-    Machine second = areThereTwo ? seven.world().rotateKey(seats.get(1)) : seats.get(1);
-    List.of(second, seven.world().rotateKey(seats.get(3))).forEach(Machine::start);
-    seats.subList(4, 7).forEach(Machine::start);
+    SimulatedMachine second = areThereTwo ? seven.world().rotateKey(seats.get(1)) : seats.get(1);
+    List.of(second, seven.world().rotateKey(seats.get(3))).forEach(SimulatedMachine::start);
+    seats.subList(4, 7).forEach(SimulatedMachine::start);
     seven.publishRosterAt(seats.get(4));
     seven.pass(5_000);
     restored.start();
@@ -331,17 +331,17 @@ class LostTailTest {
   @ValueSource(booleans = {false, true})
   void aNewKeyDoesNotMakeARestoreOfTwoLostDisks(boolean restartsAgain) {
     var seven = ScriptedMesh.started(7);
-    List<Machine> seats = List.copyOf(seven.members());
-    Machine restored = seats.getFirst();
+    List<SimulatedMachine> seats = List.copyOf(seven.members());
+    SimulatedMachine restored = seats.getFirst();
     Runnable putBack = snapshot(restored);
-    seats.subList(4, 7).forEach(Machine::losePower);
+    seats.subList(4, 7).forEach(SimulatedMachine::losePower);
     seven.acknowledges(restored, 1);
-    seats.subList(0, 4).forEach(Machine::losePower);
+    seats.subList(0, 4).forEach(SimulatedMachine::losePower);
     putBack.run();
     seats.subList(1, 3).forEach(it -> it.disk().damage(1));
-    Machine successor = seven.world().rotateKey(seats.get(6));
+    SimulatedMachine successor = seven.world().rotateKey(seats.get(6));
     successor.start();
-    Stream.of(1, 2, 4, 5).map(seats::get).forEach(Machine::start);
+    Stream.of(1, 2, 4, 5).map(seats::get).forEach(SimulatedMachine::start);
     seven.publishRosterAt(seats.get(4));
     seven.pass(5_000);
     if (restartsAgain) {
@@ -358,18 +358,21 @@ class LostTailTest {
 
   @Test
   void norDoNewKeysHideThatAGuestEverStarted() {
-    List<Machine> seats = List.copyOf(mesh.members());
-    Machine guest = mesh.world().addGuest(author);
+    List<SimulatedMachine> seats = List.copyOf(mesh.members());
+    SimulatedMachine guest = mesh.world().addGuest(author);
     mesh.pass(3_000);
     Runnable putBack = snapshot(guest);
-    seats.subList(3, 5).forEach(Machine::kill);
+    seats.subList(3, 5).forEach(SimulatedMachine::kill);
     guest.start();
     mesh.pass(12_000);
     mesh.acknowledges(guest, 1);
     guest.losePower();
-    seats.subList(0, 3).forEach(Machine::losePower);
-    seats.subList(1, 3).stream().map(mesh.world()::rotateKey).toList().forEach(Machine::start);
-    seats.subList(3, 5).forEach(Machine::start);
+    seats.subList(0, 3).forEach(SimulatedMachine::losePower);
+    seats.subList(1, 3).stream()
+        .map(mesh.world()::rotateKey)
+        .toList()
+        .forEach(SimulatedMachine::start);
+    seats.subList(3, 5).forEach(SimulatedMachine::start);
     mesh.publishRosterAt(seats.get(4));
     putBack.run();
     guest.start();
@@ -386,14 +389,15 @@ class LostTailTest {
   @Test
   void keysThatWereReplacedBeforeANodeStoppedDoNotHoldItUp() {
     var seven = ScriptedMesh.started(7);
-    List<Machine> seats = List.copyOf(seven.members());
-    Machine first = seats.getFirst();
-    seats.subList(1, 4).forEach(Machine::kill);
-    List<Machine> successors = seats.subList(1, 3).stream().map(seven.world()::rotateKey).toList();
-    successors.forEach(Machine::start);
+    List<SimulatedMachine> seats = List.copyOf(seven.members());
+    SimulatedMachine first = seats.getFirst();
+    seats.subList(1, 4).forEach(SimulatedMachine::kill);
+    List<SimulatedMachine> successors =
+        seats.subList(1, 3).stream().map(seven.world()::rotateKey).toList();
+    successors.forEach(SimulatedMachine::start);
     seven.publishRosterAt(first);
     seven.pass(15_000);
-    Machine guest = seven.world().addGuest(first);
+    SimulatedMachine guest = seven.world().addGuest(first);
     guest.start();
     List.of(first, successors.getFirst()).forEach(ScriptedMesh::restart);
     seven.pass(12_000);
@@ -403,14 +407,14 @@ class LostTailTest {
 
   @Test
   void aDiskThatWasLostBeforeANodeStoppedDoesNotHoldItUp() {
-    Machine guest = mesh.world().addGuest(author);
+    SimulatedMachine guest = mesh.world().addGuest(author);
     guest.start();
     mesh.pass(5_000);
     for (int seat : List.of(1, 3)) {
       wipe(mesh.seat(seat));
       mesh.pass(15_000);
     }
-    Machine newGuest = mesh.world().addGuest(author);
+    SimulatedMachine newGuest = mesh.world().addGuest(author);
     mesh.seat(2).kill();
     List.of(author, guest, mesh.seat(1)).forEach(ScriptedMesh::restart);
     newGuest.start();
@@ -457,15 +461,15 @@ class LostTailTest {
     mesh.seat(1).start();
   }
 
-  private Outcome postFromASnapshot(Machine writer, boolean isWiped) {
-    Machine holder = mesh.seat(1);
+  private Outcome postFromASnapshot(SimulatedMachine writer, boolean isWiped) {
+    SimulatedMachine holder = mesh.seat(1);
     return postFromASnapshot(
         writer, isWiped ? () -> holder.disk().damage(1) : holder.disk().backUp());
   }
 
   /** Seats 0 to 2 hold entry 1. Seat 1 loses it, and any other that has it is out of reach. */
-  private Outcome postFromASnapshot(Machine writer, Runnable rollBack) {
-    Machine holder = mesh.seat(1);
+  private Outcome postFromASnapshot(SimulatedMachine writer, Runnable rollBack) {
+    SimulatedMachine holder = mesh.seat(1);
     Runnable putBack = snapshot(writer);
     if (!writer.isRunning()) {
       writer.start();
@@ -474,8 +478,11 @@ class LostTailTest {
     Runnable heal = mesh.cut(mesh.seats(3, 5));
     mesh.acknowledges(writer, 1);
     mesh.pass(3_000);
-    List.of(writer, holder).forEach(Machine::losePower);
-    Stream.of(0, 2).map(mesh::seat).filter(Machine::isRunning).forEach(Machine::kill);
+    List.of(writer, holder).forEach(SimulatedMachine::losePower);
+    Stream.of(0, 2)
+        .map(mesh::seat)
+        .filter(SimulatedMachine::isRunning)
+        .forEach(SimulatedMachine::kill);
     rollBack.run();
     mesh.pass(5_000);
     heal.run();
@@ -496,23 +503,23 @@ class LostTailTest {
     return postFromAGuestThatFewSaw(_ -> {}, wiped);
   }
 
-  private Outcome postFromAGuestThatFewSaw(Consumer<Machine> moreHarm, int... wiped) {
-    Machine guest = mesh.world().addGuest(author);
+  private Outcome postFromAGuestThatFewSaw(Consumer<SimulatedMachine> moreHarm, int... wiped) {
+    SimulatedMachine guest = mesh.world().addGuest(author);
     mesh.pass(3_000);
     Runnable putBack = snapshot(guest);
-    Stream.of(3, 4).map(mesh::seat).forEach(Machine::kill);
+    Stream.of(3, 4).map(mesh::seat).forEach(SimulatedMachine::kill);
     guest.start();
     mesh.pass(12_000);
     mesh.acknowledges(guest, 1);
     mesh.pass(3_000);
     guest.losePower();
-    Stream.of(0, 1, 2).map(mesh::seat).forEach(Machine::losePower);
+    Stream.of(0, 1, 2).map(mesh::seat).forEach(SimulatedMachine::losePower);
     for (int seat : wiped) {
       mesh.seat(seat).disk().damage(1);
       moreHarm.accept(mesh.seat(seat));
       mesh.seat(seat).start();
     }
-    Stream.of(3, 4).map(mesh::seat).forEach(Machine::start);
+    Stream.of(3, 4).map(mesh::seat).forEach(SimulatedMachine::start);
     putBack.run();
     guest.start();
     mesh.pass(20_000);
@@ -522,12 +529,12 @@ class LostTailTest {
   private static Outcome postWithOneDeadAndOneWiped(ScriptedMesh seven) {
     seven.seat(1).disk().damage(1);
     seven.pass(5_000);
-    Stream.of(0, 1, 3, 4, 5, 6).map(seven::seat).forEach(Machine::start);
+    Stream.of(0, 1, 3, 4, 5, 6).map(seven::seat).forEach(SimulatedMachine::start);
     seven.pass(20_000);
     return seven.post(seven.seat(0), NEVER_SAID, null);
   }
 
-  private static void wipeWithItsNotes(Machine holder) {
+  private static void wipeWithItsNotes(SimulatedMachine holder) {
     holder.losePower();
     holder.disk().damage(1);
     holder.keyFolder().lose();

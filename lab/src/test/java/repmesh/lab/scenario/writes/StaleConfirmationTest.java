@@ -19,8 +19,8 @@ import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
 import repmesh.lab.scenario.ScriptedMesh;
-import repmesh.lab.sim.world.Machine;
-import repmesh.lab.sim.world.Network.Way;
+import repmesh.lab.sim.world.SimulatedMachine;
+import repmesh.lab.sim.world.SimulatedNetwork.Way;
 import repmesh.node.seam.Core;
 
 class StaleConfirmationTest {
@@ -29,8 +29,8 @@ class StaleConfirmationTest {
   private static final Outcome NOTHING_LOGGED = new Outcome.NotFresh(false);
 
   private final ScriptedMesh mesh = ScriptedMesh.started(5);
-  private final Machine author = mesh.seat(0);
-  private final Machine peer = mesh.seat(1);
+  private final SimulatedMachine author = mesh.seat(0);
+  private final SimulatedMachine peer = mesh.seat(1);
 
   @ParameterizedTest
   @EnumSource(names = {"BOTH", "IN"})
@@ -82,9 +82,9 @@ class StaleConfirmationTest {
   @ValueSource(ints = {200, 250, 300, 350})
   void aVerdictBesideAConfirmationIsLoggedOnceAsTheNodeTurnsStale(int slowerMillis) {
     var eleven = ScriptedMesh.started(11);
-    Machine writer = eleven.seat(0);
+    SimulatedMachine writer = eleven.seat(0);
     eleven.pass(5_000);
-    eleven.seats(6, 11).forEach(Machine::kill);
+    eleven.seats(6, 11).forEach(SimulatedMachine::kill);
     eleven.world().network().setSlower(slowerMillis);
     var verdicts = new TreeMap<Integer, Outcome>();
     var confirmations = new ArrayList<Outcome>();

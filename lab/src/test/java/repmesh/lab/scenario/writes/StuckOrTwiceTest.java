@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.custody.Outcome;
 import repmesh.core.custody.Reading;
 import repmesh.lab.scenario.ScriptedMesh;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 
 /** Honest nodes that log a request twice, or that take none while all the mesh is up. */
 class StuckOrTwiceTest {
@@ -20,7 +20,7 @@ class StuckOrTwiceTest {
   @Test
   void aRetryIsLoggedOnceThoughTheNodeWasDownForAnHour() {
     var mesh = ScriptedMesh.started(3);
-    Machine author = mesh.seat(0);
+    SimulatedMachine author = mesh.seat(0);
     assertThat(mesh.post(author, SAID, "key")).isEqualTo(new Outcome.Acknowledged(1, 1));
     author.kill();
     mesh.pass(3_610_000);
@@ -33,11 +33,11 @@ class StuckOrTwiceTest {
   @Test
   void norTwiceIfTheNodeThenStartsAgainOnABlankDisk() {
     var mesh = ScriptedMesh.started(3);
-    Machine author = mesh.seat(0);
+    SimulatedMachine author = mesh.seat(0);
     assertThat(mesh.post(author, SAID, "key")).isEqualTo(new Outcome.Acknowledged(1, 1));
-    mesh.members().forEach(Machine::kill);
+    mesh.members().forEach(SimulatedMachine::kill);
     mesh.pass(7_200_000);
-    mesh.members().forEach(Machine::start);
+    mesh.members().forEach(SimulatedMachine::start);
     mesh.pass(20_000);
     wipe(author);
     mesh.pass(10_000);
@@ -48,8 +48,8 @@ class StuckOrTwiceTest {
   @Test
   void aPageIsNotTakenForLostWhileASeatThatMayHaveItIsAway() {
     var mesh = ScriptedMesh.started(5);
-    Machine author = mesh.seat(0);
-    Machine away = mesh.seat(4);
+    SimulatedMachine author = mesh.seat(0);
+    SimulatedMachine away = mesh.seat(4);
     assertThat(mesh.post(author, SAID, "key")).isEqualTo(new Outcome.Acknowledged(1, 1));
     mesh.pass(5_000);
     long page = pageOfEntry(author, 1).number();
@@ -68,7 +68,7 @@ class StuckOrTwiceTest {
   @Test
   void aRequestWithANewKeyDoesNotWaitForASilentSeatThatMayHaveALostPage() {
     var mesh = ScriptedMesh.started(5);
-    Machine author = mesh.seat(0);
+    SimulatedMachine author = mesh.seat(0);
     mesh.acknowledges(author, 1);
     mesh.pass(5_000);
     long page = pageOfEntry(author, 1).number();
@@ -83,7 +83,7 @@ class StuckOrTwiceTest {
   @Test
   void norOnABlankDisk() {
     var mesh = withAKeyedPageOutOfReach(5_000);
-    Machine author = mesh.seat(0);
+    SimulatedMachine author = mesh.seat(0);
 
     assertThat(mesh.post(author, SAID, "new")).isEqualTo(new Outcome.Acknowledged(3, 3));
     assertThat(mesh.post(author, SAID, "second")).isEqualTo(new Outcome.Acknowledged(2, 2));
@@ -111,7 +111,7 @@ class StuckOrTwiceTest {
   @ValueSource(ints = {0, 5_000})
   void norAfterAnotherStartAndEachRetryIsStillLoggedOnce(int millis) {
     var mesh = withAKeyedPageOutOfReach(1_000);
-    Machine author = mesh.seat(0);
+    SimulatedMachine author = mesh.seat(0);
     assertThat(mesh.post(author, SAID, "third")).isEqualTo(new Outcome.Acknowledged(3, 3));
     mesh.pass(millis);
     wipe(author);
@@ -125,7 +125,7 @@ class StuckOrTwiceTest {
   /** The author loses its disk so long after entry 2, which only a dead seat still has. */
   private static ScriptedMesh withAKeyedPageOutOfReach(long millis) {
     var mesh = ScriptedMesh.started(5);
-    Machine author = mesh.seat(0);
+    SimulatedMachine author = mesh.seat(0);
     mesh.post(author, SAID, "first");
     mesh.pass(200);
     assertThat(mesh.post(author, SAID, "second")).isEqualTo(new Outcome.Acknowledged(2, 2));
@@ -143,18 +143,18 @@ class StuckOrTwiceTest {
   @Test
   void anInvitationAloneKeepsNoSeatFromWriting() {
     var mesh = ScriptedMesh.started(40);
-    Machine seat = seatAGuest(mesh);
-    mesh.world().seats().subList(2, 9).forEach(Machine::kill);
+    SimulatedMachine seat = seatAGuest(mesh);
+    mesh.world().seats().subList(2, 9).forEach(SimulatedMachine::kill);
     seat.start();
     mesh.pass(15_000);
 
     mesh.acknowledges(seat, 1);
   }
 
-  private static Machine seatAGuest(ScriptedMesh mesh) {
-    Machine guest = mesh.world().addGuest(mesh.seat(0));
+  private static SimulatedMachine seatAGuest(ScriptedMesh mesh) {
+    SimulatedMachine guest = mesh.world().addGuest(mesh.seat(0));
     mesh.pass(5_000);
-    Machine seat = mesh.world().seat(guest);
+    SimulatedMachine seat = mesh.world().seat(guest);
     wipe(mesh.seat(1));
     mesh.publishRosterAt(mesh.seat(1));
     return seat;
@@ -164,7 +164,7 @@ class StuckOrTwiceTest {
   @Test
   void aNodeTakesRequestsWithNewKeysThoughAPageOfItsLastHourIsGone() {
     var mesh = ScriptedMesh.started(3);
-    Machine author = mesh.seat(0);
+    SimulatedMachine author = mesh.seat(0);
     mesh.acknowledges(author, 1);
     mesh.pass(20_000);
     long page = pageOfEntry(author, 1).number();
@@ -180,8 +180,8 @@ class StuckOrTwiceTest {
   @Test
   void logsGoOnAfterTheClocksHaveBeenAheadForAMoment() {
     var mesh = ScriptedMesh.started(5);
-    List<Machine> all = mesh.members();
-    Machine author = all.getFirst();
+    List<SimulatedMachine> all = mesh.members();
+    SimulatedMachine author = all.getFirst();
     mesh.acknowledges(author, 1);
     all.forEach(it -> it.setClockError(86_400_000));
     mesh.pass(20_000);
@@ -201,8 +201,8 @@ class StuckOrTwiceTest {
   @Test
   void aLogOfAMeshOfThreeGoesOnWithoutAGapAfterTwoDisksAreLost() {
     var mesh = ScriptedMesh.started(3);
-    Machine author = mesh.seat(0);
-    Machine third = mesh.seat(2);
+    SimulatedMachine author = mesh.seat(0);
+    SimulatedMachine third = mesh.seat(2);
     mesh.acknowledges(author, 1);
     Runnable heal = mesh.cut(List.of(third));
     mesh.post(author, SAID, null);

@@ -13,13 +13,13 @@ import repmesh.core.custody.Outcome;
 import repmesh.core.custody.Reading;
 import repmesh.core.sync.Condition;
 import repmesh.lab.scenario.ScriptedMesh;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 
 /** Only in a mesh of 3 is a majority fewer copies than an acknowledgement takes. */
 class ThreeSeatsTest {
   private final ScriptedMesh mesh = ScriptedMesh.started(3);
-  private final Machine author = mesh.seat(0);
-  private final Machine third = mesh.seat(2);
+  private final SimulatedMachine author = mesh.seat(0);
+  private final SimulatedMachine third = mesh.seat(2);
 
   @ParameterizedTest
   @ValueSource(ints = {0, 300, 700, 1_100, 60_000, 600_000})
@@ -31,7 +31,7 @@ class ThreeSeatsTest {
     heal.run();
     assertThat(mesh.post(author, SAID, null)).isEqualTo(new Outcome.Acknowledged(3, 3));
 
-    for (Machine lost : List.of(author, mesh.seat(1))) {
+    for (SimulatedMachine lost : List.of(author, mesh.seat(1))) {
       lost.losePower();
       lost.disk().damage(1);
       lost.start();

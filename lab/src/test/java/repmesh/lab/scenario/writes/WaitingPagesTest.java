@@ -17,7 +17,7 @@ import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.Tampering;
-import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.mesh.wire.MessageType;
 
 /** Pages that were under way as a cut or a crash came. */
@@ -29,7 +29,7 @@ class WaitingPagesTest {
   private static final long OVER_A_LIFE_MILLIS = 690_000;
 
   private final ScriptedMesh mesh = ScriptedMesh.started(7);
-  private final Machine author = mesh.seat(0);
+  private final SimulatedMachine author = mesh.seat(0);
 
   @Test
   void aVerdictThatWasSignedAsALongCutBeganIsLoggedButHasExpired() {
@@ -43,7 +43,7 @@ class WaitingPagesTest {
   @Test
   void soHasOneWhoseAuthorWasDownForThatTime() {
     Runnable heal = cutWithASignedPage(2, VERDICT);
-    mesh.seats(0, 2).forEach(Machine::kill);
+    mesh.seats(0, 2).forEach(SimulatedMachine::kill);
     heal.run();
     mesh.pass(OVER_A_LIFE_MILLIS);
     mesh.start(mesh.seats(0, 2));
@@ -150,7 +150,7 @@ class WaitingPagesTest {
   @Test
   void aStaleNodeTakesVerdictsThoughItsLastPageConfirmed() {
     cutWithASignedPage(3, CONFIRMATION).run();
-    mesh.seats(0, 7).forEach(Machine::kill);
+    mesh.seats(0, 7).forEach(SimulatedMachine::kill);
     mesh.start(mesh.seats(0, 4));
     mesh.pass(14_000);
 
@@ -168,9 +168,9 @@ class WaitingPagesTest {
   /** Six answer its recovery, and two of them are gone before it can turn fresh. */
   private void staleWithAConfirmationThatAllHold() {
     storeAtAllWithoutReceipts(CONFIRMATION);
-    mesh.seats(0, 7).forEach(Machine::kill);
+    mesh.seats(0, 7).forEach(SimulatedMachine::kill);
     mesh.pass(40_000);
-    mesh.seats(0, 6).forEach(Machine::start);
+    mesh.seats(0, 6).forEach(SimulatedMachine::start);
     mesh.seats(4, 6).forEach(it -> sendOnly(it, MessageType.LOG_END));
     mesh.pass(60_000);
     assertThat(author.saysFresh()).as("set-up").isFalse();

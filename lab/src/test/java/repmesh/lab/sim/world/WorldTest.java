@@ -9,7 +9,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Signer;
-import repmesh.lab.sim.world.Network.Way;
+import repmesh.lab.sim.world.SimulatedNetwork.Way;
 
 /** A world that is too kind would let every seed pass. */
 class WorldTest {
@@ -17,13 +17,13 @@ class WorldTest {
 
   private final World world =
       new World(
-          List.of(0, 1, 2), Rules.DEFAULT, Physics.TYPICAL, new SplittableRandom(1), Trace.NONE);
-  private final Machine one = world.machine(0);
-  private final Machine other = world.machine(1);
+          List.of(0, 1, 2), Rules.DEFAULT, Physics.TYPICAL, new SplittableRandom(1), EventLog.NONE);
+  private final SimulatedMachine one = world.machine(0);
+  private final SimulatedMachine other = world.machine(1);
 
   @BeforeEach
   void start() {
-    world.members().forEach(Machine::start);
+    world.members().forEach(SimulatedMachine::start);
     world.timeline().runFor(3_000);
   }
 

@@ -1,0 +1,2 @@
+/** Runs a hostile peer as a real node: the threads and sockets that its tricks need. */
+package repmesh.lab.adversary.process;
