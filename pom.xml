@@ -12,7 +12,6 @@
 
   <modules>
     <module>core</module>
-    <module>mesh</module>
     <module>node</module>
     <module>sensor</module>
     <module>lab</module>
@@ -66,11 +65,6 @@
       <dependency>
         <groupId>repmesh</groupId>
         <artifactId>repmesh-core</artifactId>
-        <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>repmesh</groupId>
-        <artifactId>repmesh-mesh</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -140,4 +140,4 @@ Their code is gone. [The second core's manual](second-core/README.md) is kept, w
 
 ## Bugs
 
-[The bugs of the first two cores](bug-README.md) have a page each, with the reviews of the fixes. Those that are open today are in [the README](../README.md#known-issues).
+[The bugs of the first two cores](bugs/README.md) have a page each, with the reviews of the fixes. Those that are open today are in [the README](../README.md#known-issues).

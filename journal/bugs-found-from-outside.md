@@ -171,21 +171,21 @@ Under real load the whole mesh went stale for good, and liars' clears could lift
 ## Not mended
 
 - **330 real nodes with half a core each break promise 2** when some machines are slow and a site fails: late blocks and lifts, and returning nodes that say `fresh` too soon ([the run](late-mesh.md#measured)).
-- **In a very slow mesh, a block that rests on the cold verdicts of reporters that have just died comes late if they have left many,** at nodes that [say `stale` meanwhile](bug-t5-fresh-while-a-block-waits.md).
-- **A lift can come over 10 s late while a bare majority recovers from a stall,** at nodes that say `stale` meanwhile. Seed 1119 [was not reproduced](bug-l8-late-after-a-stall-or-a-start.md), and a directed test takes 8 to 9 s.
+- **In a very slow mesh, a block that rests on the cold verdicts of reporters that have just died comes late if they have left many,** at nodes that [say `stale` meanwhile](bugs/t5-fresh-while-a-block-waits.md).
+- **A lift can come over 10 s late while a bare majority recovers from a stall,** at nodes that say `stale` meanwhile. Seed 1119 [was not reproduced](bugs/l8-late-after-a-stall-or-a-start.md), and a directed test takes 8 to 9 s.
 - **A mesh that starts into full load with 0.16 core a node or less can be late,** by up to 5 s in two runs of three. [A start with still less CPU](cold-start.md) now comes up, in minutes.
-- **Five of seven seats cannot write by themselves after all have crashed.** They [could fork](bug-five-of-seven.md) if they did. An operator can [vouch for their disks](recovery-quorum.md).
-- **A machine that is put back whole from a snapshot can still fork,** if nobody in reach knows a later page of its log ([why](bug-k1-second-entry-one.md)).
-- **A liar's vote can still decide at one node alone,** on signed verdicts of 21%. It is [withdrawn within 10 s](bug-d7-vote-at-one-node.md), unless half the sample is away.
-- **A block that a few nodes made as the roster changed can stay with them alone,** if half the seats cannot deny it ([L11](bug-l11-nodes-that-stay-apart.md)).
-- **Colluders can empty a dead seat's bucket of excerpts,** and so make a block late above 300 seats, if it shows under 20% without the dead. So can a mesh in which most seats cannot write ([L9](bug-l9-empty-buckets.md)).
-- **A restarted node drops a block that it alone holds,** if a liar's deciding vote is on no disk ([L12](bug-l12-blocks-that-few-hold.md)).
-- **An attack that few sites see is not blocked everywhere,** and above 300 seats a slow one is not even watched ([L20](bug-l20-attacks-that-few-see.md)).
-- **No run has shown the promises at 3,000 real nodes** ([L19](bug-l19-not-shown-at-scale.md)).
-- **Liars pay nothing for lies that enough fooled seats share,** and aimed bait sinks honest seats ([L17](bug-l17-lies-that-cost-nothing.md)).
-- **Seats that count before they have caught up lack older blocks and debts,** if the honest seats that hold those are under a fifth of the grown mesh. [No rule can mend that](bug-l12-blocks-that-few-hold.md): so few may all be liars
+- **Five of seven seats cannot write by themselves after all have crashed.** They [could fork](bugs/five-of-seven.md) if they did. An operator can [vouch for their disks](recovery-quorum.md).
+- **A machine that is put back whole from a snapshot can still fork,** if nobody in reach knows a later page of its log ([why](bugs/k1-second-entry-one.md)).
+- **A liar's vote can still decide at one node alone,** on signed verdicts of 21%. It is [withdrawn within 10 s](bugs/d7-vote-at-one-node.md), unless half the sample is away.
+- **A block that a few nodes made as the roster changed can stay with them alone,** if half the seats cannot deny it ([L11](bugs/l11-nodes-that-stay-apart.md)).
+- **Colluders can empty a dead seat's bucket of excerpts,** and so make a block late above 300 seats, if it shows under 20% without the dead. So can a mesh in which most seats cannot write ([L9](bugs/l9-empty-buckets.md)).
+- **A restarted node drops a block that it alone holds,** if a liar's deciding vote is on no disk ([L12](bugs/l12-blocks-that-few-hold.md)).
+- **An attack that few sites see is not blocked everywhere,** and above 300 seats a slow one is not even watched ([L20](bugs/l20-attacks-that-few-see.md)).
+- **No run has shown the promises at 3,000 real nodes** ([L19](bugs/l19-not-shown-at-scale.md)).
+- **Liars pay nothing for lies that enough fooled seats share,** and aimed bait sinks honest seats ([L17](bugs/l17-lies-that-cost-nothing.md)).
+- **Seats that count before they have caught up lack older blocks and debts,** if the honest seats that hold those are under a fifth of the grown mesh. [No rule can mend that](bugs/l12-blocks-that-few-hold.md): so few may all be liars
   who made the block up, and promise 3 wins. `RosterInForceTest` shows the line, at 5 seats that become 25 or 26.
-- **The lift that a replay once reported was never reproduced,** in [76 simulated runs](bug-lift-in-a-replay.md). A narrower case of it is mended.
+- **The lift that a replay once reported was never reproduced,** in [76 simulated runs](bugs/lift-in-a-replay.md). A narrower case of it is mended.
 
 ## Changes to existing tests
 

@@ -23,7 +23,7 @@ The same command and kind of machine, for the later fixes up to `a9adc814`. Ever
 | `a9adc814` | **976; 1,107; 995** | 0.86; 0.94; 0.85 | 406; 412; 400 | 14.3; 14.3; 14.9 | 0.71; 0.72; 0.58 | 12.6; 12.5; 12.6 |
 
 By the medians they cost some 50 ms and 0.04 core, which leaves p99 at the target of 1 s. The cause was not traced.
-[L6's page](bug-l6-keepers-that-are-captured.md#at-3000-seats-and-on-100-real-nodes) has the cost of a fix that was left out, and two runs of 100 real nodes on `7c3ba752`.
+[L6's page](bugs/l6-keepers-that-are-captured.md#at-3000-seats-and-on-100-real-nodes) has the cost of a fix that was left out, and two runs of 100 real nodes on `7c3ba752`.
 
 The same again, for the fixes from `b72dba15` to `1e177e0a`. Every run kept every promise. The overall p99 was not kept, and cores and MiB are from samples, so these figures compare only with each other.
 
@@ -48,7 +48,7 @@ The fixes between `a9adc814` and `b72dba15` were not measured by themselves.
 | commit | p99 to block, ms | p99 to acknowledge, ms | cores | MiB | promises |
 |---|---|---|---|---|---|
 | `237feff` | 2,076; 1,906; 2,272 | 1,675; 1,268; 1,426 | 0.26 to 0.28 | 239 | kept |
-| `9704369d` | **10,523; 20,075; 11,405** | 11,524; 16,585; 11,080 | 0.28 to 0.30 | 263 | **broken**: 34, 697 and 131 late blocks ([B2](bug-b2-watched-reads-made-blocks-late.md)) |
+| `9704369d` | **10,523; 20,075; 11,405** | 11,524; 16,585; 11,080 | 0.28 to 0.30 | 263 | **broken**: 34, 697 and 131 late blocks ([B2](bugs/b2-watched-reads-made-blocks-late.md)) |
 | `237feff` | 2,166; 1,494; 1,724 | 1,501; 865; 1,056 | 0.27 to 0.30 | 240 | kept |
 | `7123ae6f`, with B2's fix | **5,957; 6,673; 4,626** | 4,445; 4,512; 3,044 | 0.30 to 0.31 | 267 | kept |
 
@@ -58,8 +58,8 @@ So on full cores the fixes have tripled the time to block. The later fixes of `c
 
 | since | a user now meets |
 |---|---|
-| J4, J5, D9 | Clears under 41% that took over 5 s to gather [wait for absent seats](bug-j4-a-top-up-after-a-short-cut.md), and nodes say `stale`: up to 300 seats with over 30% away, and above 32 also after a break of all. A seat is back only once it has answered for 3 s |
-| TL2 | A lift that has waited for absent seats for over ten minutes [keeps nodes `stale`](bug-tl2-a-forgotten-lift.md), and takes a recount when they return |
+| J4, J5, D9 | Clears under 41% that took over 5 s to gather [wait for absent seats](bugs/j4-a-top-up-after-a-short-cut.md), and nodes say `stale`: up to 300 seats with over 30% away, and above 32 also after a break of all. A seat is back only once it has answered for 3 s |
+| TL2 | A lift that has waited for absent seats for over ten minutes [keeps nodes `stale`](bugs/tl2-a-forgotten-lift.md), and takes a recount when they return |
 | D9-back | `repmesh/17`. For that wait, a seat that was wiped since the clears counts as away, and one that is back is asked for its heads |
 | D9 | With 40 to 50% of the seats away, the rest say `stale` and take no confirmations. They still block |
 | K3 | A mesh of 3 acknowledges nothing, and makes no new pooled block, while one node is away |
@@ -79,8 +79,8 @@ So on full cores the fixes have tripled the time to block. The later fixes of `c
 | S3, D14 | A mesh that has run ahead stays ahead. A clock that is set ahead makes its node `stale` for a round trip |
 | O1 | A guest needs a new key for its seat. A read by the id of a key with two numbers asks every seat, and can be a 503 |
 | O1-forgotten, M4 | In a mesh with guests, each start asks the sample for 8 bytes for each. A doubt about the id of a stolen key can last for good |
-| [reads](bug-reads-ask-every-seat.md) | Above 129 seats a node's reads share 2,000 questions a second, and beyond that get 503 |
-| R4 | A lift on clears from before all nodes in reach came back waits until 11 of 16 seats are back, or [80% and more](bug-j3-absent-liars-hold-up-a-recount.md) above 32 seats. All say `stale` meanwhile, for up to a life and a hold |
+| [reads](bugs/reads-ask-every-seat.md) | Above 129 seats a node's reads share 2,000 questions a second, and beyond that get 503 |
+| R4 | A lift on clears from before all nodes in reach came back waits until 11 of 16 seats are back, or [80% and more](bugs/j3-absent-liars-hold-up-a-recount.md) above 32 seats. All say `stale` meanwhile, for up to a life and a hold |
 | V18 | That does not hold of a lift that was owed before the absent logs end. If liars hide a new block after it, nodes are `fresh` without that until an honest holder is back |
 | V18b | A node keeps all the clears that its recount could not be sure of, and counts again after a restart |
 | CA4, CA5 | A flag in `Changes`. A holder whose row only returning seats deny keeps it, and all are `stale`, until more seats are back |
@@ -88,11 +88,11 @@ So on full cores the fixes have tripled the time to block. The later fixes of `c
 | W6, what a tally saw | Up to 80 bytes of memory and about 20 on the disk for each block, and one more sort in its reviews |
 | G3-own, TW1 | `repmesh/16`. A byte or two in each page |
 | D3-two | After an outage of all, nodes that do not know of a fall wait while up to *f* answers show it and the others are no majority |
-| D3, the weights | With a bare majority in reach, slanderers keep a node that was away from blocking until one more seat is back. Those who have answered are [asked again](bug-j2-slanderers-who-answer-first.md) every 8 s |
-| Y1, T6, Y2 | After 25 s in which no wide majority was current, nodes say `stale` until they have recounted. At 3,000 seats that is [many minutes](bug-r6-what-a-recount-costs.md), by arithmetic |
+| D3, the weights | With a bare majority in reach, slanderers keep a node that was away from blocking until one more seat is back. Those who have answered are [asked again](bugs/j2-slanderers-who-answer-first.md) every 8 s |
+| Y1, T6, Y2 | After 25 s in which no wide majority was current, nodes say `stale` until they have recounted. At 3,000 seats that is [many minutes](bugs/r6-what-a-recount-costs.md), by arithmetic |
 | T1 | Above 300 seats, a lift that hangs on silent seats waits until each node has read their last pages. After a loss of 40% of 3,000 seats that can be minutes, by arithmetic |
 | T5 | From 301 to 3,000 seats, a mesh on slow links can carry 24,000 early excerpts at once, as one of 3,000 could |
-| T1, H6 | Above 300 seats, [liars and absent seats can hold up a lift](bug-h10-liars-hold-up-a-lift.md), and every node is `stale` meanwhile |
+| T1, H6 | Above 300 seats, [liars and absent seats can hold up a lift](bugs/h10-liars-hold-up-a-lift.md), and every node is `stale` meanwhile |
 | V8, V13 | Seats that count before they have caught up can be `stale` for up to 70 minutes |
 | O2 | A node is `stale` while it lacks recent verdicts of its own |
 | C1, K2 | A local read of pages that a node has only on another's word, or of the last seconds, takes a poll, and is a 503 in a cut, or after a start until most seats are back |
@@ -112,20 +112,20 @@ So on full cores the fixes have tripled the time to block. The later fixes of `c
 | EA1 to EA4 | One more write of the ledger after a long outage. The sensor compares rotated files, and drops the first record after one that is lost, skipped or damaged. A quiet log with a similar name can pass for a skipped one |
 | TF2 | The sensor loses the record that a rotation by copying cuts |
 | Z2, Z3, Z4 | A sensor that has lost its saved times can renew once early. Its state holds parts of two lines. A half line that is never finished costs the next file's first record. Rotated files in several folders are compared by their first 8 KiB |
-| DA1 | A rescoring reads up to [11 more minutes of pages](bug-da1-the-edge-of-a-rescoring.md) |
-| N3-long, N1-wiped, D3-many (each in part) | Up to 300 seats, after an outage of all, the tally waits while [old pages are read twice](bug-n3-a-fall-lost-in-a-crash.md), in up to 100 MiB. Meanwhile only blocks of about 41% are made. One slanderer can cause that at any start in which few tally |
-| N1, N3, N4, TW2 | Longer snapshots of credibility, and a save at each large fall. After a restart of most nodes the tally waits for old confirmations. A quorum that is first counted after its expiry [may be missed](bug-n1-expired-verdicts-gained-weight.md) |
+| DA1 | A rescoring reads up to [11 more minutes of pages](bugs/da1-the-edge-of-a-rescoring.md) |
+| N3-long, N1-wiped, D3-many (each in part) | Up to 300 seats, after an outage of all, the tally waits while [old pages are read twice](bugs/n3-a-fall-lost-in-a-crash.md), in up to 100 MiB. Meanwhile only blocks of about 41% are made. One slanderer can cause that at any start in which few tally |
+| N1, N3, N4, TW2 | Longer snapshots of credibility, and a save at each large fall. After a restart of most nodes the tally waits for old confirmations. A quorum that is first counted after its expiry [may be missed](bugs/n1-expired-verdicts-gained-weight.md) |
 | N6, N8 | A change of seats or a fall of weights tallies all pending renewals in one step. An opposed decision can widen a node's lane for 10 minutes |
 | N6-unseen | Up to 20 renewals of blocks with clears are counted and published each second. |
-| E1 | After all were down, a narrow majority starts 10 s later. If over 40% of the clocks are slow, the mesh [starts behind](bug-e1-few-clocks-at-a-start.md) |
+| E1 | After all were down, a narrow majority starts 10 s later. If over 40% of the clocks are slow, the mesh [starts behind](bugs/e1-few-clocks-at-a-start.md) |
 | LA1 | A node that gives up a tentative time reads the last life of its own log again |
 | E1-near | From 11 seats, a narrow majority can start 8 s later after an outage of one to ten minutes |
 | E1-half | After an outage of up to ten minutes, 4 of 7 or 5 of 9 take verdicts up to 8 s later |
-| M3-split | Liars and a few honest nodes that stay ahead for 5 s can [take the mesh forward](bug-m3-liars-whose-clocks-wander.md) |
+| M3-split | Liars and a few honest nodes that stay ahead for 5 s can [take the mesh forward](bugs/m3-liars-whose-clocks-wander.md) |
 | G3-few, CA2 | `repmesh/17`. One more paper for each key whose last seal was ahead. A node that lacks a roster which retires very many such keys can miss pages |
 | N7-growth | After a late roster, a row that is then withdrawn can be `fresh` for 2 s longer |
 | M3 | A mesh that starts behind takes the median of the slow clocks, not the latest. If liars keep moving that, it takes the earlier of two |
-| S7 | On full cores, reads that miss the page cache are slow, and [on some file systems](bug-s7-hung-disk.md) all reads |
+| S7 | On full cores, reads that miss the page cache are slow, and [on some file systems](bugs/s7-hung-disk.md) all reads |
 | E9 | Above about 70 seats, posts get 503 while the list of keepers cannot be written |
 | C7 | A seal takes three syncs in place of one while over some 35 request keys are newer than their file |
 | PA2 | A node that kept up with a bare majority turns `fresh` up to about 6 s later when the rest are back |
@@ -135,9 +135,9 @@ So on full cores the fixes have tripled the time to block. The later fixes of `c
 
 ## Formats
 
-The protocol is `repmesh/17`, which talks to no earlier one, so all nodes upgrade together. The disk is [version 8](bug-u2-going-back-within-a-version.md): a node takes 6 or 7 over as it starts, and there is no way back.
-A keyed request that got 503 and [waited 20 s in a draft](bug-n2-a-draft-that-waited.md) appears only if it is retried. New seats take pages as [archived on fewer seats' word](bug-u1-new-seats-after-archiving.md).
-After the mesh has [gone back in time](bug-g3-a-lift-from-a-time-that-has-come.md), each further set-back holds up the lane until its paper has spread.
-An earlier version cannot read a log whose stamps were [set back](bug-s3b-stamps-in-the-future.md).
-Nor can it read a last seal that has [request keys](bug-c7-keyed-requests-stuck.md) after it.
+The protocol is `repmesh/17`, which talks to no earlier one, so all nodes upgrade together. The disk is [version 8](bugs/u2-going-back-within-a-version.md): a node takes 6 or 7 over as it starts, and there is no way back.
+A keyed request that got 503 and [waited 20 s in a draft](bugs/n2-a-draft-that-waited.md) appears only if it is retried. New seats take pages as [archived on fewer seats' word](bugs/u1-new-seats-after-archiving.md).
+After the mesh has [gone back in time](bugs/g3-a-lift-from-a-time-that-has-come.md), each further set-back holds up the lane until its paper has spread.
+An earlier version cannot read a log whose stamps were [set back](bugs/s3b-stamps-in-the-future.md).
+Nor can it read a last seal that has [request keys](bugs/c7-keyed-requests-stuck.md) after it.
 A folder beside the key must be writable, and also holds the list of kept pages, a digest of request keys, a list of guests and a copy of each enforcer's ledger. The group `repmesh` can no longer read the config.

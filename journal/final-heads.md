@@ -1,7 +1,7 @@
 # Final heads, proved reads and repair
 
 **The problem.** The second core read a log's past by vote. Above 16 seats a read could give a captured key's forgery
-([C3-silenced](bug-c3-read-believed-the-author.md)), and above 80 one liar made reads fail (C3). The third core lets the seats agree
+([C3-silenced](bugs/c3-read-believed-the-author.md)), and above 80 one liar made reads fail (C3). The third core lets the seats agree
 once on a head, and then any one holder proves the rest.
 
 ## What links a page to its past
@@ -106,7 +106,7 @@ A thief can still [split a log](../docs/limits.md#reads).
 ## Three honest copies
 
 Every holder repairs its own disk, so copies are lost for good only with a key. Up to 70 seats the witnesses alone are three honest ones, and a new key takes
-over its seat's logs. Above, [the second core](bug-c6-keepers-lose-copies.md) counted copies, had authors name heirs, and had volunteers for silent logs.
+over its seat's logs. Above, [the second core](bugs/c6-keepers-lose-copies.md) counted copies, had authors name heirs, and had volunteers for silent logs.
 Only volunteers are kept, since they need no message, no state and no author. With a share r of the keys retired and k keepers,
 40 × min(1, 3r + 1 − k/18) are expected, and 40 for a retired author. All 40 at the first retirement would nearly double every disk of a large mesh at once.
 

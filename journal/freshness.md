@@ -12,7 +12,7 @@ about the time, and although its own clock may be wrong or its process paused.
   question means that answers queued during a pause prove nothing.
 - The condition is worked out whenever it is read, and before each message, not on a timer. A node that
   wakes after a minute is stale before it decides anything.
-- ([Since replaced](bug-s3-clocks-that-step.md), as it followed any step.) Mesh time is the machine's clock while that is within 250 ms of the sample's median, and the median
+- ([Since replaced](bugs/s3-clocks-that-step.md), as it followed any step.) Mesh time is the machine's clock while that is within 250 ms of the sample's median, and the median
   otherwise. Peers report their machines' clocks and not their mesh time, or the mesh could drift as a
   whole. Nothing is stamped, replayed or expired until the time is known.
 - To become fresh, a node asks a private sample for their heads, pulls up to what more of them claim

@@ -18,7 +18,7 @@ Every node was a few seconds late, most likely for its cold JVM. Each then did w
 ## The rule
 
 **A node gives up the evidence only while its sample is further than it is.** If most of the sample say that they are over 2 s late themselves, or are no further, it sheds nothing and goes on blocking,
-for up to 30 s of lag. It says `stale` from 8 s as before, and from then its own tally lifts only [on the seats' own answers](bug-b1-short-of-cpu.md). So a stale node can now block on weights that are up to 30 s old. No weight is over 1, so liars alone still cannot.
+for up to 30 s of lag. It says `stale` from 8 s as before, and from then its own tally lifts only [on the seats' own answers](bugs/b1-short-of-cpu.md). So a stale node can now block on weights that are up to 30 s old. No weight is over 1, so liars alone still cannot.
 
 - A node that is behind keeps cold verdicts in its cell, unless its peers are current. Its pages say that it still keeps the cell's bound (`News.Owes`), so holders pass on only what is wanted.
 - A log is silent only if the holder's own copy is old too. Holders' turns, notices and the lane allow for how late the news is.

@@ -40,7 +40,7 @@ With 16 witnesses that is no message more in a healthy mesh of up to 27 seats, a
 
 ## What would close it
 
-The [last seal beside the key](bug-k1-second-entry-one.md) has since closed it for a lost disk. For a machine that is put back whole it is open above 32 seats. It can be closed, but not for nothing:
+The [last seal beside the key](bugs/k1-second-entry-one.md) has since closed it for a lost disk. For a machine that is put back whole it is open above 32 seats. It can be closed, but not for nothing:
 
 1. A start must get past 20% of the seats being silent, or liars could stop any node. Today it gets past 30%. With the liars, up to half the seats can so tell it nothing.
 2. If all who hold a sealed page are in that half, the start sees just what it sees when there is no such page, and seals another.

@@ -166,233 +166,233 @@ At `b403ecb4` the 20 situations were played again through the commands, and none
 
 | page | on the third core |
 |---|---|
-| [1509-late-lift-after-two-cuts](bug-1509-late-lift-after-two-cuts.md) | `LiftAfterAnOutageTest` |
-| [a1-start-on-slow-links](bug-a1-start-on-slow-links.md) | `TimeServiceTest.aNodeThatStartsWhileRoundTripsTakeOverASecondComesUp`, `MeshClockTest` |
-| [attempts-overflow](bug-attempts-overflow.md) | Cannot arise. There are no drafts |
-| [b1-short-of-cpu](bug-b1-short-of-cpu.md) | `OverloadedMeshTest`, `SlowCustodyTest`, `ShortOfCpuTest` |
-| [b2-watched-reads-made-blocks-late](bug-b2-watched-reads-made-blocks-late.md) | Outside the core: `RecentItemsTest` |
-| [c1-pages-beyond-the-end](bug-c1-pages-beyond-the-end.md) | `RewrittenHistoryTest.pagesBeyondTheEndOfALogNeitherAlterNorHideItsEntries`, `RewrittenHistoryTest.aForgedPageThatReachesABlankDiskFirstKeepsNoTruePageOut`, `ForgedPagesTest`, `MissedPagesTest.notEvenInALocalRead`, `MissedPagesTest.aBareMajorityShowsWhatItHasAcknowledged`, `StolenKeyTest` |
-| [c2-archived-history-rewritten](bug-c2-archived-history-rewritten.md) | `RewrittenHistoryTest.pagesThatHaveLeftADiskCannotBeReplacedByTheirAuthor`, `RewrittenHistoryTest.whatTheWitnessesHaveArchivedIsNeitherStoredNorReadOnItsAuthorsWord`, `ForgedPagesTest.liarsDoNotOutvoteWitnessesThatHaveArchived`, `ForgedPagesTest.oneSeatThatHasArchivedIsEnoughToStopAForgery`, `RepairTest`. Outside the core: `ArchiveKeepsTheRecordTest` |
-| [c3-read-believed-the-author](bug-c3-read-believed-the-author.md) | `RewrittenHistoryTest`, `ForgedPagesTest`, `OldPagesTest.oneLyingWitnessCannotMakeACapturedSeatsEntriesUnreadableInALargeMesh`, `OldPagesTest.norAtASeatThatIsNoWitness`, `StolenKeyTest.aWitnessThatSawTheForgeryFirstNeverGivesItAndEndsWithTheFinalLine`, `StolenKeyTest` |
-| [c4-short-reads](bug-c4-short-reads.md) | `ShortReadTest`, `ReadTest`. Outside the core: `OutOfReachIT` |
-| [c6-keepers-lose-copies](bug-c6-keepers-lose-copies.md) | `KeptCopiesTest`, `RepairTest` |
-| [c7-keyed-requests-stuck](bug-c7-keyed-requests-stuck.md) | `StuckOrTwiceTest`, `RetryTest`. Outside the core: `ArchiveCommandIT`, `FileSideRecordTest` |
-| [c8-archiving-spoiled-the-count](bug-c8-archiving-spoiled-the-count.md) | `OldPagesTest`, `RepairTest`. Outside the core: `ArchiveKeepsTheRecordTest` |
-| [ca3-a-true-lift-refused](bug-ca3-a-true-lift-refused.md) | `InheritedLiftsTest.soDoesOneThatIsNoneOfTheLargerRoster` |
-| [ca4-denied-by-those-who-were-away](bug-ca4-denied-by-those-who-were-away.md) | `AbsentHoldersTest`, `RosterChangesTest` |
-| [d1-stalled-catch-up](bug-d1-stalled-catch-up.md) | `StalledCatchUpTest`, `RefillTest` |
-| [d10-many-agreements](bug-d10-many-agreements.md) | `BlocksTest.thousandsOfBlocksAndOfNearMissesAreSettledTogether` |
-| [d11-lone-renewal](bug-d11-lone-renewal.md) | `OnceSeenTest.aRenewalThatOneNodeAloneHadFoundDoesNotKeepItFromLifting` |
-| [d12-lone-guest](bug-d12-lone-guest.md) | `OnceSeenTest.aGuestThatHearsOfAFallLateDoesNotBlockAlone` |
-| [d13-repair-stuck-on-a-fork](bug-d13-repair-stuck-on-a-fork.md) | `StuckRepairTest`, `StolenKeyTest` |
-| [d14-suspended-machine](bug-d14-suspended-machine.md) | `FreshButWrongTest.aMachineThatWasSuspendedForTenMinutesIsStaleAsItWakes`, `TimeServiceTest.aMachineThatWasSuspendedCatchesUpAndStampsNothingInThePast`, `MeshClockTest` |
-| [d15-renewal-by-weights](bug-d15-renewal-by-weights.md) | `OnceSeenTest.aQuorumThatAChangeOfWeightsMakesRenewsTheHold` |
-| [d16-five-seats](bug-d16-five-seats.md) | `DiscreditedSeatsTest.oneSeatOfFiveCannotBlockAnythingUnlessTheOperatorIsWarnedOfThat` |
-| [d2-one-misled-node](bug-d2-one-misled-node.md) | `OneMisledNodeTest`, `OneMisledNodeTest.norDoesABlockThatFourNodesTookByAnOldRosterSpread` |
-| [d3-heads-not-credibility](bug-d3-heads-not-credibility.md) | `DiscreditedSeatsTest`, `RestartKeepsBlocksTest.althoughThePeersThatAnswerHaveLostTheirDisks` |
-| [d4-old-weights-at-the-edge](bug-d4-old-weights-at-the-edge.md) | `DiscreditedSeatsTest` |
-| [d6-review-backlog](bug-d6-review-backlog.md) | `EvidenceStoreTest.repeatsAtTheEdgeOfTheBarBuyFewTalliesAndDelayNoOtherPrefix`, on the store alone |
-| [d7-vote-at-one-node](bug-d7-vote-at-one-node.md) | `OneMisledNodeTest`, `GossipedVotesTest`, `SweepsTest` |
-| [d8-two-outages](bug-d8-two-outages.md) | `FreshButWrongTest` |
-| [d9-both-sides-fresh](bug-d9-both-sides-fresh.md) | `FreshButWrongTest`, `HiddenAccusationsTest`, `SilentReportersTest.aLiftWaitsForPagesThatTheWitnessesLackAndComesIfTheyHoldNoAccusation`, `SilentReportersTest.pagesThatLiarsHideHoldUpNoLiftByThemselves` |
-| [da1-the-edge-of-a-rescoring](bug-da1-the-edge-of-a-rescoring.md) | `RescoringTest.aMistakeThatFiveSharedStaysExcused` |
-| [da2-a-rescoring-takes-no-debts](bug-da2-a-rescoring-takes-no-debts.md) | `RescoringTest.soDoesADebtThatWasWrittenOff`, `RescoringTest.aLiarThatABareQuorumCaughtIsSunk`, `FallsTest`, `RestartTest` |
-| [e1-few-clocks-at-a-start](bug-e1-few-clocks-at-a-start.md) | `FewWrongClocksTest`, `SeatsThatCannotWriteTest.theSurvivorsOfACrashShowTheirBlocksWhetherOrNotTheyMayWrite`, `MeshClockTest` |
-| [e10-dated-files-read-twice](bug-e10-dated-files-read-twice.md) | Outside the core: `FileTailTest` |
-| [e2-most-machines-frozen](bug-e2-most-machines-frozen.md) | `FewWrongClocksTest`, `MeshClockTest` |
-| [e3-local-block-by-a-wrong-clock](bug-e3-local-block-by-a-wrong-clock.md) | `FewWrongClocksTest.aLocalBlockFromBeforeTheTimeIsKnownLastsItsLife` |
-| [e4-commas-shift-the-cells](bug-e4-commas-shift-the-cells.md) | Outside the core: `RotationTest` |
-| [e5-a-volume-that-cannot-be-opened](bug-e5-a-volume-that-cannot-be-opened.md) | Outside the core: `UnreadableVolumeTest`. **Not ported:** a witness on such a disk |
-| [e6-a-hung-enforcer](bug-e6-a-hung-enforcer.md) | Outside the core: `EnforcerTest` |
-| [e7-going-back-a-version](bug-e7-going-back-a-version.md) | Outside the core: `EarlierFormatTest` |
-| [e8-stale-with-all-its-verdicts](bug-e8-stale-with-all-its-verdicts.md) | `SlowMeshTest.aWipedNodeThatHasItsPagesBackIsFreshBeforeItMayWrite`. A part cannot arise. A heartbeat is no page |
-| [e9-a-receipt-before-its-list](bug-e9-a-receipt-before-its-list.md) | `KeptCopiesTest.aKeeperGivesNoReceiptForAPageThatItCannotPutOnItsList`, `KeptPagesTest`. A part cannot arise. An author keeps no list of its keepers: seats volunteer |
-| [ea1-a-restart-after-a-long-outage](bug-ea1-a-restart-after-a-long-outage.md) | Outside the core: `EnforcerTest` |
-| [ea2-a-backup-read-as-well](bug-ea2-a-backup-read-as-well.md) | Outside the core: `RotationTest` |
-| [ea3-more-kinds-of-names](bug-ea3-more-kinds-of-names.md) | Outside the core: `RotationTest` |
-| [ea4-the-rest-of-a-lost-line](bug-ea4-the-rest-of-a-lost-line.md) | Outside the core: `RotationTest` |
-| [f1-a-log-seconded-after-a-cut](bug-f1-a-log-seconded-after-a-cut.md) | `StalledCatchUpTest.norForOneThatIsNamedOnlyAfterTheCut`, `StalledCatchUpTest.norDoLiftsWaitForIt`, `RefillTest` |
-| [f2-a-stalled-log-spent-the-budget](bug-f2-a-stalled-log-spent-the-budget.md) | `RefillTest.liarsWhoseLogsKeepGrowingHolesHoldUpNoSweep`, `StalledCatchUpTest` |
-| [f3-allow-on-a-hung-disk](bug-f3-allow-on-a-hung-disk.md) | Outside the core: `LiveAllowlistTest`, `EnforcerTest`, `CidrListTest` |
-| [f4-two-volumes-that-cannot-be-opened](bug-f4-two-volumes-that-cannot-be-opened.md) | Outside the core: `UnreadableVolumeTest` |
-| [f5-a-bookmark-at-a-header](bug-f5-a-bookmark-at-a-header.md) | Outside the core: `FileTailTest` |
-| [f6-a-hold-ends-early-in-a-cut](bug-f6-a-hold-ends-early-in-a-cut.md) | `SlowMeshTest.aNodeThatIsCutOffHoldsABlockByTheVerdictsFromBeforeItsCut` |
-| [five-of-seven](bug-five-of-seven.md) | `DocumentedLimitsTest.aMajorityThatComesBackFromACrashOfAllWritesAgain`, `StartTest` |
-| [g1-a-shorter-branch](bug-g1-a-shorter-branch.md) | `NewMembersTest.newSeatsThatAThiefReachesFirstLearnThePastBeforeTheyCount`, `NewMembersTest`. A part cannot arise. New seats count only once they are ready, and no read goes by a vote |
-| [g2-a-clock-ahead-at-a-start](bug-g2-a-clock-ahead-at-a-start.md) | `SlowMeshTest.aNodeWhoseClockIsWrongIsNotFreshWithoutItsLocalBlocks` |
-| [g3-a-lift-from-a-time-that-has-come](bug-g3-a-lift-from-a-time-that-has-come.md) | `LogsFromAheadTest`, `DecisionsFromAheadTest`, `MeshClockTest`. A part cannot arise. There are no set-backs |
-| [g4-a-set-back-settled-a-forgery](bug-g4-a-set-back-settled-a-forgery.md) | Cannot arise. There are no set-backs |
-| [g5-a-late-line-in-a-rotated-file](bug-g5-a-late-line-in-a-rotated-file.md) | Outside the core: `FileTailTest` |
-| [group-reads-tokens](bug-group-reads-tokens.md) | Outside the core: `InstallScriptTest` |
-| [guests-share-a-ration](bug-guests-share-a-ration.md) | `PeerRateLimiterTest.guestsShareABucketButCannotCutEachOtherOff` |
-| [h1-forgotten-answers](bug-h1-forgotten-answers.md) | `SlowMeshTest.norAfterAnEarlierLiftAndARestartOfTheAccusers` |
-| [h10-liars-hold-up-a-lift](bug-h10-liars-hold-up-a-lift.md) | `SilentReportersTest`, `LyingWitnessesTest.witnessesThatHideAPageThatAccusesLiftNothing`, `LyingWitnessesTest.ifThePageAccusesNothingTheLiftWaitsUntilTheyHaveReadIt` |
-| [h11-a-wait-outlived-its-lag](bug-h11-a-wait-outlived-its-lag.md) | `LiftsTest.aLiftFollowsSoonAfterACutInWhichNoSideWasAMajority` |
-| [h2-spoken-for-and-quiet](bug-h2-spoken-for-and-quiet.md) | Cannot arise. No verdict is held back, so there are no contests or answers |
-| [h3-clears-heard-first](bug-h3-clears-heard-first.md) | `SlowMeshTest.norWhileTheAccusersAreSlowToHearThem`, `OverloadedMeshTest.butNotWhileItHasYetToHearSeatsThatCanOutdoTheClears` |
-| [h4-empty-bucket](bug-h4-empty-bucket.md) | `SilentReportersTest.norIfOneOfThemAccusedAfterAFlood` |
-| [h5-forkers-counted-twice](bug-h5-forkers-counted-twice.md) | Cannot arise. No verdict is held back, so there are no contests or answers |
-| [h6-fresh-without-the-last-seconds](bug-h6-fresh-without-the-last-seconds.md) | `SilentReportersTest`, `RefillTest` |
-| [h7-contests-use-up-quotas](bug-h7-contests-use-up-quotas.md) | Cannot arise. No verdict is held back, so there are no contests or answers |
-| [h8-answers-without-names](bug-h8-answers-without-names.md) | Cannot arise. No seat speaks for another's log |
-| [h9-a-witness-that-never-answers](bug-h9-a-witness-that-never-answers.md) | `SilentReportersTest.norDoPagesThatTheyHideAndShowInTurns` |
-| [i1-a-guest-that-few-saw-start](bug-i1-a-guest-that-few-saw-start.md) | `LostTailTest.norIfTheOnlySeatInReachThatSawItStartIsWiped`, `LostTailTest.norIfTwoSuchSeatsAreWiped`, `StartTest` |
-| [i2-an-old-folder-and-no-record](bug-i2-an-old-folder-and-no-record.md) | `LostTailTest.norIfThatHolderHasAnOldDataFolderAndNoRecord`, `StartTest` |
-| [i3-one-dead-and-one-wiped](bug-i3-one-dead-and-one-wiped.md) | `LostDiskAndSilenceTest`, `LostTailTest`, `StartTest` |
-| [i4-stale-after-a-late-growth](bug-i4-stale-after-a-late-growth.md) | `LateGrowthTest`, `RosterChangesTest` |
-| [j1-hidden-pages-held-up-a-recount](bug-j1-hidden-pages-held-up-a-recount.md) | `HiddenPagesAfterAnOutageTest.pagesThatOnlyLiarsHoldKeepNobodyStale`, `RefillTest` |
-| [j2-slanderers-who-answer-first](bug-j2-slanderers-who-answer-first.md) | `DiscreditedSeatsTest.slanderersWhoAnswerFirstKeepNoRestartedNodeFromCatchingUp` |
-| [j3-absent-liars-hold-up-a-recount](bug-j3-absent-liars-hold-up-a-recount.md) | `OwedLiftsTest`, `HiddenPagesAfterAnOutageTest.norDoLiarsWhoStayAwayFromALargerMesh`, `IslandVerdictTest` |
-| [j4-a-top-up-after-a-short-cut](bug-j4-a-top-up-after-a-short-cut.md) | `HiddenPagesAfterAnOutageTest.liarsLiftNothingAtNodesThatWereCutOffOnlyForSeconds`, `HiddenAccusationsTest.aTopUpAfterAShortCutLiftsNothing`, `IslandRenewalTest.liarsTopUpNoClearsThatAnIslandHasOutdone`, `IslandRenewalTest.trueClearsWaitAfterTheSameCutUntilTheyNeedNoLiar` |
-| [j5-a-header-that-all-forgot](bug-j5-a-header-that-all-forgot.md) | `LyingWitnessesTest` |
-| [k1-second-entry-one](bug-k1-second-entry-one.md) | `LostTailTest`, `DecisionsFromAheadTest`, `StartTest`. A part cannot arise. No roster takes effect that the founders have not heard of. Outside the core: `FileSideRecordTest`, `HiddenPageIT` |
-| [k2-wiped-witness-took-a-branch](bug-k2-wiped-witness-took-a-branch.md) | `RewrittenHistoryTest.liarsWhoAreMostOfTheHoldersCannotHandAWipedWitnessAnotherBranch`, `ForgedPagesTest.aWipedKeeperTakesNoOtherBranch`, `StolenKeyTest` |
-| [k3-gap-in-a-mesh-of-three](bug-k3-gap-in-a-mesh-of-three.md) | `StuckOrTwiceTest.aLogOfAMeshOfThreeGoesOnWithoutAGapAfterTwoDisksAreLost`, `ThreeSeatsTest`, `HoldersTest` |
-| [k4-retry-after-an-hour-down](bug-k4-retry-after-an-hour-down.md) | `StuckOrTwiceTest.aRetryIsLoggedOnceThoughTheNodeWasDownForAnHour`, `StuckOrTwiceTest.norTwiceIfTheNodeThenStartsAgainOnABlankDisk`, `RetryTest` |
-| [l11-nodes-that-stay-apart](bug-l11-nodes-that-stay-apart.md) | `RestartKeepsBlocksTest.althoughThePeersThatAnswerHaveLostTheirDisks` |
-| [l11-restarts](bug-l11-restarts.md) | Cannot arise. There are no notices, and any node can prove a certificate to any other |
-| [l12-blocks-that-few-hold](bug-l12-blocks-that-few-hold.md) | `DocumentedLimitsTest.anUncertifiedBlockOutlastsAPowerLossIfItsVotesAreOnADisk`, `DocumentedLimitsTest.aMeshThatGrowsOverFivefoldAtOnceHasItsBlocksEverywhere`, `RosterInForceTest`, `RosterChangeTest` |
-| [l16-steered-in-a-minority](bug-l16-steered-in-a-minority.md) | `OneMisledNodeTest.aNodeThatIsCutOffInAMinorityListsNoBlockOfTheLiars`, `OneMisledNodeTest.soIsOneThatIsFreshByItsOldRoster`, `FreshAfterOldSeatsTest`, `RosterChangeTest` |
-| [l17-lies-that-cost-nothing](bug-l17-lies-that-cost-nothing.md) | `DiscreditedSeatsTest.liarsWhoTipPrefixesWithVotesDatedALifeBackAreScored`, `UnpaidLiesTest`, `FooledFleetTest.baitThatIsAimedAtAFewHonestSeatsSinksThem`, `FooledFleetTest.liesThatAFooledSeatSharesCostNothing` |
-| [l18-start-while-cut-off](bug-l18-start-while-cut-off.md) | `StartWhileCutOffTest` |
-| [l19-not-shown-at-scale](bug-l19-not-shown-at-scale.md) | **No test.** It is missing evidence |
-| [l20-attacks-that-few-see](bug-l20-attacks-that-few-see.md) | `DocumentedLimitsTest.anAttackThatThreeSitesSeeIsWatchedEverywhereAndBlockedWhereItIsSeen`, `DocumentedLimitsTest.aSlowAttackThatThreeSitesSeeIsWatchedInALargeMesh`, `LostReportersTest`, `SlowAttacksTest` |
-| [l5-entries-that-nobody-stores](bug-l5-entries-that-nobody-stores.md) | `OldPagesTest.entriesThatNobodyStoresHideNoneBeforeThem`, `TwoFacedLogTest`, `StolenKeyTest`. Outside the core: `LogCommandTest` |
-| [l6-keepers-that-are-captured](bug-l6-keepers-that-are-captured.md) | **Open, and not ported.** It needs an erasure code |
-| [l8-late-after-a-stall-or-a-start](bug-l8-late-after-a-stall-or-a-start.md) | `DocumentedLimitsTest.aLiftWaitsAtABareMajorityAndComesWithinTenSecondsOfTheRest`, `ShortOfCpuTest` |
-| [l9-empty-buckets](bug-l9-empty-buckets.md) | `SilentReportersTest`, `LostReportersTest` |
-| [la1-local-blocks-after-a-tentative-time](bug-la1-local-blocks-after-a-tentative-time.md) | `FewWrongClocksTest.nodesThatGoBackFromATentativeTimeKeepTheirLocalBlocks` |
-| [la2-a-new-key-made-a-restore](bug-la2-a-new-key-made-a-restore.md) | `LostTailTest.aNewKeyDoesNotMakeARestoreOfTwoLostDisks`, `StartTest` |
-| [la3-a-word-that-was-used-up](bug-la3-a-word-that-was-used-up.md) | `DecisionsFromAheadTest.norIfAllThatHasHappenedOnceBefore`, `MeshClockTest` |
-| [lane-flood](bug-lane-flood.md) | Cannot arise. There is no lane. Nearest: `SlowNodeTest.aFloodStopsNoSweep` |
-| [late-answers-at-a-start](bug-late-answers-at-a-start.md) | `RestartKeepsBlocksTest` |
-| [lift-in-a-replay](bug-lift-in-a-replay.md) | `RestartKeepsBlocksTest` |
-| [m1-a-set-back-unchecked-true-pages](bug-m1-a-set-back-unchecked-true-pages.md) | Cannot arise. There are no set-backs |
-| [m2-invitations-that-kept-polls-going](bug-m2-invitations-that-kept-polls-going.md) | Cannot arise. Each number of a key is a log of its own, and an id that could mean two is refused |
-| [m3-liars-whose-clocks-wander](bug-m3-liars-whose-clocks-wander.md) | `FewWrongClocksTest`, `MeshClockTest` |
-| [m4-one-seat-that-notes-a-second-number](bug-m4-one-seat-that-notes-a-second-number.md) | Cannot arise. Each number of a key is a log of its own, and an id that could mean two is refused |
-| [n1-expired-verdicts-gained-weight](bug-n1-expired-verdicts-gained-weight.md) | `ExpiredVerdictsTest.norThoughOnlyOneHonestSeatRemembersTheFall`, `ExpiredVerdictsTest.norIfThatFallWasHoursBefore`, `FallsTest`, `RestartTest` |
-| [n2-a-draft-that-waited](bug-n2-a-draft-that-waited.md) | `ThreeSeatsTest`, `WaitingPagesTest.aPageThatMostSeatsHoldIsLoggedHoweverOld`, `WaitingPagesTest.aVerdictInSuchAPageHasExpiredToo` |
-| [n3-a-fall-lost-in-a-crash](bug-n3-a-fall-lost-in-a-crash.md) | `CrashAfterAFallTest.andWithOneSeatWipedAndOneDown`, `CrashAfterAFallTest.andIfAllCrashAgainBeforeTheyHaveScoredThem`, `CrashAfterAFallTest.soIsOneThatNobodyHadHeardBeforeALongOutage`, `FallsTest`, `RestartTest` |
-| [n5-a-recovered-confirmation](bug-n5-a-recovered-confirmation.md) | `WaitingPagesTest.aStaleNodeTakesVerdictsThoughItsLastPageConfirmed`, `WaitingPagesTest.itNeedsNoOperatorIfAllHoldThatPage`, `StartTest` |
-| [n6-a-renewal-lost-to-a-fall](bug-n6-a-renewal-lost-to-a-fall.md) | `PendingRenewalsTest`, `RosterChangesTest` |
-| [n7-stale-at-a-late-roster](bug-n7-stale-at-a-late-roster.md) | `LateRosterTest`, `RosterChangesTest` |
-| [n8-holders-withdrew-in-turn](bug-n8-holders-withdrew-in-turn.md) | `HalfHeardRenewalTest` |
-| [o1-a-guest-is-given-a-seat](bug-o1-a-guest-is-given-a-seat.md) | Cannot arise. Each number of a key is a log of its own, and an id that could mean two is refused: `NewMembersTest.aGuestsLogStaysItsOwnWhenItsKeyIsGivenASeatAndWritesThere`, `LogIdTest` |
-| [o10-weak-verdicts-after-a-restart](bug-o10-weak-verdicts-after-a-restart.md) | Outside the core: `OutboxAfterRestartTest` |
-| [o11-a-file-skipped-between-rotations](bug-o11-a-file-skipped-between-rotations.md) | Outside the core: `RotationTest`, `LogrotateTest`, `FileTailTest` |
-| [o12-allow-on-a-full-disk](bug-o12-allow-on-a-full-disk.md) | Outside the core: `LiveAllowlistTest`, `CidrListTest` |
-| [o13-a-bouncer-missed-a-lift](bug-o13-a-bouncer-missed-a-lift.md) | Outside the core: `EnforcerTest`, `BouncerRoutesTest` |
-| [o14-leaving-shadow-mode](bug-o14-leaving-shadow-mode.md) | Outside the core: `EnforcerTest`, `NftablesIT` |
-| [o15-a-compressed-file-read-twice](bug-o15-a-compressed-file-read-twice.md) | Outside the core: `RotationTest` |
-| [o16-the-log-of-a-former-guest](bug-o16-the-log-of-a-former-guest.md) | Outside the core: `OperatorTest` |
-| [o17-a-retired-node-said-writable](bug-o17-a-retired-node-said-writable.md) | `StartTest.aRetiredNodeDoesNotSayThatItWrites` |
-| [o2-local-blocks-after-a-restart](bug-o2-local-blocks-after-a-restart.md) | `LocalBlocksAfterRestartTest`, `SlowMeshTest`, `LostLastPageTest` |
-| [o3-copying-and-emptying-counted-twice](bug-o3-copying-and-emptying-counted-twice.md) | Outside the core: `RotationTest`, `LogrotateTest` |
-| [o4-a-rotation-forgot-the-header](bug-o4-a-rotation-forgot-the-header.md) | Outside the core: `RotationTest` |
-| [o5-a-saved-ruleset-loaded-again](bug-o5-a-saved-ruleset-loaded-again.md) | Outside the core: `NftablesIT` |
-| [o6-allow-after-a-lost-disk](bug-o6-allow-after-a-lost-disk.md) | Outside the core: `EnforcerTest`, `NftablesIT`, `BirdIT` |
-| [o7-why-forgot-retired-accusers](bug-o7-why-forgot-retired-accusers.md) | `InquiriesTest.anAccuserThatIsRetiredSinceIsStillListedAfterARestart` |
-| [o8-local-block-ends-late](bug-o8-local-block-ends-late.md) | `LocalBlocksAfterRestartTest.aLocalBlockEndsOnTimeThoughOthersAccuseLater` |
-| [o9-a-cell-taken-for-a-header](bug-o9-a-cell-taken-for-a-header.md) | Outside the core: `RotationTest` |
-| [oa1-a-holder-with-a-new-key](bug-oa1-a-holder-with-a-new-key.md) | `LostTailTest.norDoesOneThatIsRebuiltWithANewKey`, `RecoveryQuorumTest` |
-| [oa2-a-slice-of-the-list](bug-oa2-a-slice-of-the-list.md) | Outside the core: `EnforcerTest` |
-| [oa4-a-name-that-stopped-the-sensor](bug-oa4-a-name-that-stopped-the-sensor.md) | Outside the core: `FileTailTest` |
-| [oa5-files-skipped-with-no-note](bug-oa5-files-skipped-with-no-note.md) | Outside the core: `RotationTest`, `FileTailTest` |
-| [oa6-stronger-evidence-held-back](bug-oa6-stronger-evidence-held-back.md) | Outside the core: `DetectorsTest` |
-| [oa7-a-crash-as-the-session-begins](bug-oa7-a-crash-as-the-session-begins.md) | Outside the core: `EnforcerTest`, `BirdIT` |
-| [out-of-file-descriptors](bug-out-of-file-descriptors.md) | Outside the core: `FewDescriptorsIT` |
-| [p1-forgery-across-the-archive](bug-p1-forgery-across-the-archive.md) | `ForgedPagesTest.aTruePageDoesNotBearOutAForgedOneAcrossArchivedPages`, `RepairTest` |
-| [p2-new-witnesses-vouched](bug-p2-new-witnesses-vouched.md) | `ForgedPagesTest.newWitnessesDoNotVouchForWhatTheyWereGivenToKeep`, `ForgedPagesTest.aWipedWitnessShowsNoPageOfAForkerBeforeItHasCheckedIt`, `NewMembersTest` |
-| [p3-liars-say-archived](bug-p3-liars-say-archived.md) | `RepairTest`. A part cannot arise. One holder's proof is enough, whatever the others say |
-| [p4-witnesses-that-missed-a-page](bug-p4-witnesses-that-missed-a-page.md) | `MissedPagesTest.butTheEntryCannotBeRead`, `StolenKeyTest` |
-| [p5-news-that-leaps-a-gap](bug-p5-news-that-leaps-a-gap.md) | `StolenKeyTest`. A part cannot arise. There are no set-backs |
-| [pa1-a-late-roster-during-a-lift](bug-pa1-a-late-roster-during-a-lift.md) | `LateRosterInALiftTest.noBlockComesBackAtSomeNodesToStay`, `LateRosterInALiftTest.nodesAgreeWithinTenSeconds`, `RosterChangesTest` |
-| [pa2-fresh-on-the-larger-sides-word](bug-pa2-fresh-on-the-larger-sides-word.md) | `FreshButWrongTest.norDoesTheSmallerSideOnTheWordOfTheLarger` |
-| [pages-far-apart](bug-pages-far-apart.md) | `HoldersTest.pagesFarApartBeginFewVolumes`, `HoldersTest` |
-| [papers-outgrow-a-frame](bug-papers-outgrow-a-frame.md) | `MemberRecordsTest.moreRecordsThanFitAFrameOrAValueSpreadAndAreSaved` |
-| [q1-requests-that-were-given-up](bug-q1-requests-that-were-given-up.md) | Outside the core: `BouncersTest`, `BouncerRoutesTest` |
-| [q10-bird-after-a-wipe-and-a-restart](bug-q10-bird-after-a-wipe-and-a-restart.md) | Outside the core: `EnforcerTest`, `BirdIT` |
-| [q2-an-old-copy-flushed-the-firewall](bug-q2-an-old-copy-flushed-the-firewall.md) | Outside the core: `EnforcerTest`, `NftablesIT` |
-| [q3-a-ban-dated-before-a-hang](bug-q3-a-ban-dated-before-a-hang.md) | Outside the core: `BouncersTest` |
-| [q4-half-a-line](bug-q4-half-a-line.md) | Outside the core: `SensorPipelineTest` |
-| [q5-no-renewal-after-a-restart](bug-q5-no-renewal-after-a-restart.md) | Outside the core: `SensorPipelineTest` |
-| [q6-an-empty-list-after-a-lost-disk](bug-q6-an-empty-list-after-a-lost-disk.md) | Outside the core: `EnforcingApiTest`, `EnforcerTest` |
-| [q7-broken-json-from-log](bug-q7-broken-json-from-log.md) | Outside the core: `LogCommandTest` |
-| [q8-a-quiet-rotation](bug-q8-a-quiet-rotation.md) | Outside the core: `FileTailTest` |
-| [q9-no-ban-just-after-a-start](bug-q9-no-ban-just-after-a-start.md) | Outside the core: `BouncerRoutesTest` |
-| [r1-a-recount-without-end](bug-r1-a-recount-without-end.md) | `HiddenPagesAfterAnOutageTest`, `RefillTest` |
-| [r3-counted-without-counting](bug-r3-counted-without-counting.md) | `HiddenPagesAfterAnOutageTest.nodesThatStoppedJustAfterTheirFirstStartDoNotTakeTheMeshForNew`. A part cannot arise. No node keeps a count of its own: progress is certified |
-| [r4-pages-that-liars-hid](bug-r4-pages-that-liars-hid.md) | `HiddenPagesAfterAnOutageTest`, `RefillTest` |
-| [r5-decisions-from-ahead](bug-r5-decisions-from-ahead.md) | `DecisionsFromAheadTest`, `OneMisledNodeTest.norDoesARenewalByAnOldRosterLast`, `OneMisledNodeTest.aRenewalThatIsDatedAheadCostsNoNodeItsBlock`, `MeshClockTest` |
-| [r6-what-a-recount-costs](bug-r6-what-a-recount-costs.md) | `HiddenPagesAfterAnOutageTest.aBusyMeshIsFreshSoonAfterAShortStopOfAll`, `UncertifiedBeforeAnOutageTest.aQuorumWhoseOldestVerdictExpiresInAShortOutageBlocks`. A part cannot arise. There is no recount: every start refills the evidence |
-| [reads-ask-every-seat](bug-reads-ask-every-seat.md) | `ManyReadsTest`, `FinalHeadTest` |
-| [s1-key-updates](bug-s1-key-updates.md) | Outside the core: `HostilePeerTest`, `HostileTlsClientTest` |
-| [s2-stranger-freezes-api](bug-s2-stranger-freezes-api.md) | Outside the core: `HostileTlsClientTest`, `ReadTokenTest` |
-| [s3-clocks-that-step](bug-s3-clocks-that-step.md) | `MeshTimeTest`, `WrongClockTest`, `StuckOrTwiceTest.logsGoOnAfterTheClocksHaveBeenAheadForAMoment`, `TimeServiceTest`, `MeshClockTest` |
-| [s37-a-later-verdict-undid-a-block](bug-s37-a-later-verdict-undid-a-block.md) | `LapsesTest.aVoteThatOneNodeSawAndThatIsThenForkedEndsNoBlock`. **Not ported:** the repeats that follow the fork |
-| [s3b-stamps-in-the-future](bug-s3b-stamps-in-the-future.md) | `TimeServiceTest.aSeatWhoseStampsTheMeshHasNotReachedWritesAgain`, `LogsFromAheadTest`, `MeshClockTest` |
-| [s4-read-token-kills-node](bug-s4-read-token-kills-node.md) | Outside the core: `ReadTokenTest` |
-| [s5-read-token-silences-sensor](bug-s5-read-token-silences-sensor.md) | Outside the core: `ServerTest`, `ReadTokenTest` |
-| [s6-hello-in-tiny-records](bug-s6-hello-in-tiny-records.md) | Outside the core: `HostilePeerTest`, `HostileTlsClientTest` |
-| [s7-hung-disk](bug-s7-hung-disk.md) | Outside the core: `HungDiskTest`, `ServerTest`, `WatchedReadsTest`, `HungDiskOnFullCoresTest` |
-| [s8-verify-trusts-its-maker](bug-s8-verify-trusts-its-maker.md) | Outside the core: `WhyTest`, `VerifyCommandTest` |
-| [seed-700456-repaired-too-soon](bug-seed-700456-repaired-too-soon.md) | `OnceSeenTest.aNodeThatIsPutBackToBeforeAGuestJoinedIsNotRepairedWithoutItsLog` |
-| [slow-readers-of-events](bug-slow-readers-of-events.md) | Outside the core: `EventStreamsTest` |
-| [t1-topped-up-clears](bug-t1-topped-up-clears.md) | `SlowMeshTest.toppedUpClearsLiftNothingWhileTheAccusersArePaused`, `SlowMeshTest.norWhileTheAccusersAreSlowToHearThem`, `SilentReportersTest`, `LyingWitnessesTest`. A part cannot arise. No seat speaks for another's log |
-| [t2-fresh-while-a-lift-waits](bug-t2-fresh-while-a-lift-waits.md) | `SlowMeshTest` |
-| [t3-rounded-ages](bug-t3-rounded-ages.md) | `SlowMeshTest.clearsThatAllCameAfterTheLastAccusationLift` |
-| [t5-fresh-while-a-block-waits](bug-t5-fresh-while-a-block-waits.md) | `SlowMeshTest.aNodeThatOwesABlockForTenSecondsIsNotFresh`, `SilentReportersTest` |
-| [t6-hold-ends-early](bug-t6-hold-ends-early.md) | `SlowMeshTest.aHoldOutlastsAnOutageByAllTheVerdictsThatWereAcknowledged` |
-| [tf1-a-retired-holder](bug-tf1-a-retired-holder.md) | `LostTailTest.aHolderThatWasRetiredHidesNone`, `RecoveryQuorumTest` |
-| [tf2-halves-of-two-lines](bug-tf2-halves-of-two-lines.md) | Outside the core: `RotationTest` |
-| [tiny-tls-records](bug-tiny-tls-records.md) | Outside the core: `HostilePeerTest` |
-| [tl2-a-forgotten-lift](bug-tl2-a-forgotten-lift.md) | `HiddenAccusationsTest.theyKeepNobodyStaleAndNeverCountIfTheyWaitForAWholeLife` |
-| [torn-list-of-kept-pages](bug-torn-list-of-kept-pages.md) | Outside the core: `FileSideRecordTest` |
-| [tw1-an-upgrade-voided-verdicts](bug-tw1-an-upgrade-voided-verdicts.md) | Cannot arise. There are no set-backs |
-| [tw2-a-late-swap-of-seats](bug-tw2-a-late-swap-of-seats.md) | `ExpiredVerdictsTest` |
-| [tw3-thrown-forward-again](bug-tw3-thrown-forward-again.md) | `DecisionsFromAheadTest.andARestartOfMost`, `MeshClockTest` |
-| [u1-new-seats-after-archiving](bug-u1-new-seats-after-archiving.md) | `OldPagesTest` |
-| [u2-going-back-within-a-version](bug-u2-going-back-within-a-version.md) | Outside the core: `EarlierFormatTest` |
-| [v12-a-lift-as-seats-join](bug-v12-a-lift-as-seats-join.md) | `SilentReportersTest.aLiftDoesNotWaitForSeatsThatJoinAsItsClearsCome` |
-| [v13-fresh-after-a-withdrawal](bug-v13-fresh-after-a-withdrawal.md) | `UninformedSeatsTest.norIsAWipedFounderThatWasCutOffWithTheLiars` |
-| [v14-reads-at-a-stale-node](bug-v14-reads-at-a-stale-node.md) | `UninformedSeatsTest.afterAFivefoldGrowthTheyHaveOldBlocksAndReadALogToItsEnd`, `ShortReadTest.butOneThatHasFoundItsEndReadsItsOwnLogThoughItIsStale`, `ReadTest`. Outside the core: `NothingIsLostIT` |
-| [v15-all-stale-after-one-pause](bug-v15-all-stale-after-one-pause.md) | `OnceSeenTest.aPauseSoonAfterAnothersDiskWasFullMakesNobodyElseStale` |
-| [v16-a-verdict-on-an-island](bug-v16-a-verdict-on-an-island.md) | `IslandVerdictTest.itIsNotAcknowledgedAndTheRestAreFreshWithoutTheBlock` |
-| [v17-stale-for-a-lift-after-a-short-cut](bug-v17-stale-for-a-lift-after-a-short-cut.md) | `LiftAfterAShortCutTest` |
-| [v18-a-true-lift-waits-for-absent-seats](bug-v18-a-true-lift-waits-for-absent-seats.md) | `OwedLiftsTest`, `HiddenPagesAfterAnOutageTest.andTheSevenAreFreshMeanwhile`, `HiddenPagesAfterAnOutageTest.aTrueLiftWaitsAtFreshNodesWhileItsHoldersStayAway` |
-| [v18b-a-block-after-the-recount](bug-v18b-a-block-after-the-recount.md) | `OwedLiftsTest.clearsThatLiarsWithholdForALifeKeepNobodyStaleAndMustBeRepeated` |
-| [v19-sigterm-during-a-start](bug-v19-sigterm-during-a-start.md) | Outside the core: `StopDuringStartIT` |
-| [v2-healthy-nodes-turn-stale](bug-v2-healthy-nodes-turn-stale.md) | `SilentReportersTest.seatsThatStopMakeNoHealthyNodeStale`, `SlowMeshTest`, `KeepingUpTest.aBareMajorityKeepsUpThoughPrefixesWarmAsItsCutEnds`, `KeepingUpTest.seatsThatDieOneAfterAnotherMakeNoHealthyNodeStale`, `LiftsTest.aClearThatWasOutOfReachForAWholeLifeNeverCounts` |
-| [v6-verdict-withdrawn-with-a-confirmation](bug-v6-verdict-withdrawn-with-a-confirmation.md) | `StaleConfirmationTest.aVerdictBesideAConfirmationIsLoggedOnceAsTheNodeTurnsStale`, `PostingTest` |
-| [v7-archived-keys](bug-v7-archived-keys.md) | `RewrittenHistoryTest`, `OldPagesTest`, `RetryTest`. Outside the core: `ArchiveLeavesTheKeysTest`, `ArchiveCommandIT` |
-| [v8-new-seats-fresh-on-their-own-word](bug-v8-new-seats-fresh-on-their-own-word.md) | `UninformedSeatsTest`, `RosterInForceTest.seatsThatStartLateTakeOldBlocksHoweverFewTheFoundersAre`, `RosterChangeTest` |
-| [v9-stack-trace-at-a-stop](bug-v9-stack-trace-at-a-stop.md) | Outside the core: `ServerTest` |
-| [w1-block-under-a-lift](bug-w1-block-under-a-lift.md) | Cannot arise. No lift is withdrawn |
-| [w2-heads-by-the-head](bug-w2-heads-by-the-head.md) | `DiscreditedSeatsTest.norCanTheyKeepRestartedNodesFromTallying` |
-| [w3-copied-lone-block](bug-w3-copied-lone-block.md) | `OneMisledNodeTest.alsoAtANodeThatTookItFromTheVictimAndTheLiars` |
-| [w4-lone-vote-in-an-outage](bug-w4-lone-vote-in-an-outage.md) | `OneMisledNodeTest.alsoInAnOutage`, `GossipedVotesTest`, `SweepsTest` |
-| [w5-stranded-inheritance](bug-w5-stranded-inheritance.md) | `OneMisledNodeTest.aBlockThatANodeTookByAnOldRosterDoesNotSpreadToTheMesh` |
-| [w6-true-block-refused](bug-w6-true-block-refused.md) | `InheritedBlocksTest` |
-| [w7-right-votes-scored-wrong](bug-w7-right-votes-scored-wrong.md) | `UnpaidLiesTest.anOldVoteThatAQuorumBoreOutIsNotWrongOnceThatQuorumIsForgotten` |
-| [w8-dated-back-by-liars](bug-w8-dated-back-by-liars.md) | Cannot arise. Findings merge by maximum |
-| [x1-stale-but-not-partial](bug-x1-stale-but-not-partial.md) | `StaleIsPartialTest`. Outside the core: `CutOffIT` |
-| [x2-early-excerpts](bug-x2-early-excerpts.md) | `SilentReportersTest.whatSpreadWhileNobodyCouldWriteIsRefilledAfterwards`. A part cannot arise. There are no excerpts: every node hears whole pages |
-| [x3-throttle-overrun](bug-x3-throttle-overrun.md) | Outside the core: `RigIT` |
-| [x4-scaled-seeds](bug-x4-scaled-seeds.md) | `StalledCatchUpTest.afterACutNobodyWaitsAgainForALogThatItCouldNeverGet`, `LiftsTest.aClearThatWasOutOfReachForAWholeLifeNeverCounts` |
-| [x5-rig-sealed-out-of-order](bug-x5-rig-sealed-out-of-order.md) | Cannot arise. There are no seals |
-| [x6-no-warning-out-of-touch](bug-x6-no-warning-out-of-touch.md) | `TooFewDisksTest`. Outside the core: `DiskStateTest` |
-| [y1-expired-untallied](bug-y1-expired-untallied.md) | `FreshButWrongTest.aQuorumThatWasAcknowledgedInALongOutageBlocksOnceThatIsOver`, `UncertifiedBeforeAnOutageTest` |
-| [y2-too-few-holders](bug-y2-too-few-holders.md) | `FreshButWrongTest.afterTwoOutagesInARowConnectedNodesGetTheBlocksOfTheFirst` |
-| [y3-fresh-as-a-bridge-ends](bug-y3-fresh-as-a-bridge-ends.md) | `FreshButWrongTest.whenABridgedCutEndsNobodyTurnsFreshWithoutALiftThatTookBothSides`, `FreshButWrongTest.suchALiftComesWithinTenSecondsOfABridgedCutOfEight`, `RefillTest` |
-| [y4-retry-in-a-doubt](bug-y4-retry-in-a-doubt.md) | `RetryInADoubtTest`, `RetryTest` |
-| [y5-room-taken-twice](bug-y5-room-taken-twice.md) | `SlowMeshTest.aNodeThatStartsWhileALiftWaitsIsNotFreshOnItsPeersWord`, `SlowMeshTest.aPauseAndTheWaitOfALiftDoNotAddUp` |
-| [y6-pulls-that-never-got-out](bug-y6-pulls-that-never-got-out.md) | `FreshButWrongTest.aNodeThatCannotSendAsABridgedCutEndsIsNotFreshWithoutABlock`, `SweepsTest.aNodeThatCannotSendSweepsNothing` |
-| [z1-an-allowed-stray](bug-z1-an-allowed-stray.md) | Outside the core: `EnforcerTest` |
-| [z2-no-renewal-without-the-saved-times](bug-z2-no-renewal-without-the-saved-times.md) | Outside the core: `SensorPipelineTest` |
-| [z3-a-line-cut-by-a-rotation](bug-z3-a-line-cut-by-a-rotation.md) | Outside the core: `RotationTest` |
-| [z4-rotated-files-in-two-folders](bug-z4-rotated-files-in-two-folders.md) | Outside the core: `FileTailTest`, `RotationTest` |
-| [z5-an-edit-behind-a-large-one](bug-z5-an-edit-behind-a-large-one.md) | Outside the core: `NftablesIT` |
+| [1509-late-lift-after-two-cuts](bugs/1509-late-lift-after-two-cuts.md) | `LiftAfterAnOutageTest` |
+| [a1-start-on-slow-links](bugs/a1-start-on-slow-links.md) | `TimeServiceTest.aNodeThatStartsWhileRoundTripsTakeOverASecondComesUp`, `MeshClockTest` |
+| [attempts-overflow](bugs/attempts-overflow.md) | Cannot arise. There are no drafts |
+| [b1-short-of-cpu](bugs/b1-short-of-cpu.md) | `OverloadedMeshTest`, `SlowCustodyTest`, `ShortOfCpuTest` |
+| [b2-watched-reads-made-blocks-late](bugs/b2-watched-reads-made-blocks-late.md) | Outside the core: `RecentItemsTest` |
+| [c1-pages-beyond-the-end](bugs/c1-pages-beyond-the-end.md) | `RewrittenHistoryTest.pagesBeyondTheEndOfALogNeitherAlterNorHideItsEntries`, `RewrittenHistoryTest.aForgedPageThatReachesABlankDiskFirstKeepsNoTruePageOut`, `ForgedPagesTest`, `MissedPagesTest.notEvenInALocalRead`, `MissedPagesTest.aBareMajorityShowsWhatItHasAcknowledged`, `StolenKeyTest` |
+| [c2-archived-history-rewritten](bugs/c2-archived-history-rewritten.md) | `RewrittenHistoryTest.pagesThatHaveLeftADiskCannotBeReplacedByTheirAuthor`, `RewrittenHistoryTest.whatTheWitnessesHaveArchivedIsNeitherStoredNorReadOnItsAuthorsWord`, `ForgedPagesTest.liarsDoNotOutvoteWitnessesThatHaveArchived`, `ForgedPagesTest.oneSeatThatHasArchivedIsEnoughToStopAForgery`, `RepairTest`. Outside the core: `ArchiveKeepsTheRecordTest` |
+| [c3-read-believed-the-author](bugs/c3-read-believed-the-author.md) | `RewrittenHistoryTest`, `ForgedPagesTest`, `OldPagesTest.oneLyingWitnessCannotMakeACapturedSeatsEntriesUnreadableInALargeMesh`, `OldPagesTest.norAtASeatThatIsNoWitness`, `StolenKeyTest.aWitnessThatSawTheForgeryFirstNeverGivesItAndEndsWithTheFinalLine`, `StolenKeyTest` |
+| [c4-short-reads](bugs/c4-short-reads.md) | `ShortReadTest`, `ReadTest`. Outside the core: `OutOfReachIT` |
+| [c6-keepers-lose-copies](bugs/c6-keepers-lose-copies.md) | `KeptCopiesTest`, `RepairTest` |
+| [c7-keyed-requests-stuck](bugs/c7-keyed-requests-stuck.md) | `StuckOrTwiceTest`, `RetryTest`. Outside the core: `ArchiveCommandIT`, `FileSideRecordTest` |
+| [c8-archiving-spoiled-the-count](bugs/c8-archiving-spoiled-the-count.md) | `OldPagesTest`, `RepairTest`. Outside the core: `ArchiveKeepsTheRecordTest` |
+| [ca3-a-true-lift-refused](bugs/ca3-a-true-lift-refused.md) | `InheritedLiftsTest.soDoesOneThatIsNoneOfTheLargerRoster` |
+| [ca4-denied-by-those-who-were-away](bugs/ca4-denied-by-those-who-were-away.md) | `AbsentHoldersTest`, `RosterChangesTest` |
+| [d1-stalled-catch-up](bugs/d1-stalled-catch-up.md) | `StalledCatchUpTest`, `RefillTest` |
+| [d10-many-agreements](bugs/d10-many-agreements.md) | `BlocksTest.thousandsOfBlocksAndOfNearMissesAreSettledTogether` |
+| [d11-lone-renewal](bugs/d11-lone-renewal.md) | `OnceSeenTest.aRenewalThatOneNodeAloneHadFoundDoesNotKeepItFromLifting` |
+| [d12-lone-guest](bugs/d12-lone-guest.md) | `OnceSeenTest.aGuestThatHearsOfAFallLateDoesNotBlockAlone` |
+| [d13-repair-stuck-on-a-fork](bugs/d13-repair-stuck-on-a-fork.md) | `StuckRepairTest`, `StolenKeyTest` |
+| [d14-suspended-machine](bugs/d14-suspended-machine.md) | `FreshButWrongTest.aMachineThatWasSuspendedForTenMinutesIsStaleAsItWakes`, `TimeServiceTest.aMachineThatWasSuspendedCatchesUpAndStampsNothingInThePast`, `MeshClockTest` |
+| [d15-renewal-by-weights](bugs/d15-renewal-by-weights.md) | `OnceSeenTest.aQuorumThatAChangeOfWeightsMakesRenewsTheHold` |
+| [d16-five-seats](bugs/d16-five-seats.md) | `DiscreditedSeatsTest.oneSeatOfFiveCannotBlockAnythingUnlessTheOperatorIsWarnedOfThat` |
+| [d2-one-misled-node](bugs/d2-one-misled-node.md) | `OneMisledNodeTest`, `OneMisledNodeTest.norDoesABlockThatFourNodesTookByAnOldRosterSpread` |
+| [d3-heads-not-credibility](bugs/d3-heads-not-credibility.md) | `DiscreditedSeatsTest`, `RestartKeepsBlocksTest.althoughThePeersThatAnswerHaveLostTheirDisks` |
+| [d4-old-weights-at-the-edge](bugs/d4-old-weights-at-the-edge.md) | `DiscreditedSeatsTest` |
+| [d6-review-backlog](bugs/d6-review-backlog.md) | `EvidenceStoreTest.repeatsAtTheEdgeOfTheBarBuyFewTalliesAndDelayNoOtherPrefix`, on the store alone |
+| [d7-vote-at-one-node](bugs/d7-vote-at-one-node.md) | `OneMisledNodeTest`, `GossipedVotesTest`, `SweepsTest` |
+| [d8-two-outages](bugs/d8-two-outages.md) | `FreshButWrongTest` |
+| [d9-both-sides-fresh](bugs/d9-both-sides-fresh.md) | `FreshButWrongTest`, `HiddenAccusationsTest`, `SilentReportersTest.aLiftWaitsForPagesThatTheWitnessesLackAndComesIfTheyHoldNoAccusation`, `SilentReportersTest.pagesThatLiarsHideHoldUpNoLiftByThemselves` |
+| [da1-the-edge-of-a-rescoring](bugs/da1-the-edge-of-a-rescoring.md) | `RescoringTest.aMistakeThatFiveSharedStaysExcused` |
+| [da2-a-rescoring-takes-no-debts](bugs/da2-a-rescoring-takes-no-debts.md) | `RescoringTest.soDoesADebtThatWasWrittenOff`, `RescoringTest.aLiarThatABareQuorumCaughtIsSunk`, `FallsTest`, `RestartTest` |
+| [e1-few-clocks-at-a-start](bugs/e1-few-clocks-at-a-start.md) | `FewWrongClocksTest`, `SeatsThatCannotWriteTest.theSurvivorsOfACrashShowTheirBlocksWhetherOrNotTheyMayWrite`, `MeshClockTest` |
+| [e10-dated-files-read-twice](bugs/e10-dated-files-read-twice.md) | Outside the core: `FileTailTest` |
+| [e2-most-machines-frozen](bugs/e2-most-machines-frozen.md) | `FewWrongClocksTest`, `MeshClockTest` |
+| [e3-local-block-by-a-wrong-clock](bugs/e3-local-block-by-a-wrong-clock.md) | `FewWrongClocksTest.aLocalBlockFromBeforeTheTimeIsKnownLastsItsLife` |
+| [e4-commas-shift-the-cells](bugs/e4-commas-shift-the-cells.md) | Outside the core: `RotationTest` |
+| [e5-a-volume-that-cannot-be-opened](bugs/e5-a-volume-that-cannot-be-opened.md) | Outside the core: `UnreadableVolumeTest`. **Not ported:** a witness on such a disk |
+| [e6-a-hung-enforcer](bugs/e6-a-hung-enforcer.md) | Outside the core: `EnforcerTest` |
+| [e7-going-back-a-version](bugs/e7-going-back-a-version.md) | Outside the core: `EarlierFormatTest` |
+| [e8-stale-with-all-its-verdicts](bugs/e8-stale-with-all-its-verdicts.md) | `SlowMeshTest.aWipedNodeThatHasItsPagesBackIsFreshBeforeItMayWrite`. A part cannot arise. A heartbeat is no page |
+| [e9-a-receipt-before-its-list](bugs/e9-a-receipt-before-its-list.md) | `KeptCopiesTest.aKeeperGivesNoReceiptForAPageThatItCannotPutOnItsList`, `KeptPagesTest`. A part cannot arise. An author keeps no list of its keepers: seats volunteer |
+| [ea1-a-restart-after-a-long-outage](bugs/ea1-a-restart-after-a-long-outage.md) | Outside the core: `EnforcerTest` |
+| [ea2-a-backup-read-as-well](bugs/ea2-a-backup-read-as-well.md) | Outside the core: `RotationTest` |
+| [ea3-more-kinds-of-names](bugs/ea3-more-kinds-of-names.md) | Outside the core: `RotationTest` |
+| [ea4-the-rest-of-a-lost-line](bugs/ea4-the-rest-of-a-lost-line.md) | Outside the core: `RotationTest` |
+| [f1-a-log-seconded-after-a-cut](bugs/f1-a-log-seconded-after-a-cut.md) | `StalledCatchUpTest.norForOneThatIsNamedOnlyAfterTheCut`, `StalledCatchUpTest.norDoLiftsWaitForIt`, `RefillTest` |
+| [f2-a-stalled-log-spent-the-budget](bugs/f2-a-stalled-log-spent-the-budget.md) | `RefillTest.liarsWhoseLogsKeepGrowingHolesHoldUpNoSweep`, `StalledCatchUpTest` |
+| [f3-allow-on-a-hung-disk](bugs/f3-allow-on-a-hung-disk.md) | Outside the core: `LiveAllowlistTest`, `EnforcerTest`, `CidrListTest` |
+| [f4-two-volumes-that-cannot-be-opened](bugs/f4-two-volumes-that-cannot-be-opened.md) | Outside the core: `UnreadableVolumeTest` |
+| [f5-a-bookmark-at-a-header](bugs/f5-a-bookmark-at-a-header.md) | Outside the core: `FileTailTest` |
+| [f6-a-hold-ends-early-in-a-cut](bugs/f6-a-hold-ends-early-in-a-cut.md) | `SlowMeshTest.aNodeThatIsCutOffHoldsABlockByTheVerdictsFromBeforeItsCut` |
+| [five-of-seven](bugs/five-of-seven.md) | `DocumentedLimitsTest.aMajorityThatComesBackFromACrashOfAllWritesAgain`, `StartTest` |
+| [g1-a-shorter-branch](bugs/g1-a-shorter-branch.md) | `NewMembersTest.newSeatsThatAThiefReachesFirstLearnThePastBeforeTheyCount`, `NewMembersTest`. A part cannot arise. New seats count only once they are ready, and no read goes by a vote |
+| [g2-a-clock-ahead-at-a-start](bugs/g2-a-clock-ahead-at-a-start.md) | `SlowMeshTest.aNodeWhoseClockIsWrongIsNotFreshWithoutItsLocalBlocks` |
+| [g3-a-lift-from-a-time-that-has-come](bugs/g3-a-lift-from-a-time-that-has-come.md) | `LogsFromAheadTest`, `DecisionsFromAheadTest`, `MeshClockTest`. A part cannot arise. There are no set-backs |
+| [g4-a-set-back-settled-a-forgery](bugs/g4-a-set-back-settled-a-forgery.md) | Cannot arise. There are no set-backs |
+| [g5-a-late-line-in-a-rotated-file](bugs/g5-a-late-line-in-a-rotated-file.md) | Outside the core: `FileTailTest` |
+| [group-reads-tokens](bugs/group-reads-tokens.md) | Outside the core: `InstallScriptTest` |
+| [guests-share-a-ration](bugs/guests-share-a-ration.md) | `PeerRateLimiterTest.guestsShareABucketButCannotCutEachOtherOff` |
+| [h1-forgotten-answers](bugs/h1-forgotten-answers.md) | `SlowMeshTest.norAfterAnEarlierLiftAndARestartOfTheAccusers` |
+| [h10-liars-hold-up-a-lift](bugs/h10-liars-hold-up-a-lift.md) | `SilentReportersTest`, `LyingWitnessesTest.witnessesThatHideAPageThatAccusesLiftNothing`, `LyingWitnessesTest.ifThePageAccusesNothingTheLiftWaitsUntilTheyHaveReadIt` |
+| [h11-a-wait-outlived-its-lag](bugs/h11-a-wait-outlived-its-lag.md) | `LiftsTest.aLiftFollowsSoonAfterACutInWhichNoSideWasAMajority` |
+| [h2-spoken-for-and-quiet](bugs/h2-spoken-for-and-quiet.md) | Cannot arise. No verdict is held back, so there are no contests or answers |
+| [h3-clears-heard-first](bugs/h3-clears-heard-first.md) | `SlowMeshTest.norWhileTheAccusersAreSlowToHearThem`, `OverloadedMeshTest.butNotWhileItHasYetToHearSeatsThatCanOutdoTheClears` |
+| [h4-empty-bucket](bugs/h4-empty-bucket.md) | `SilentReportersTest.norIfOneOfThemAccusedAfterAFlood` |
+| [h5-forkers-counted-twice](bugs/h5-forkers-counted-twice.md) | Cannot arise. No verdict is held back, so there are no contests or answers |
+| [h6-fresh-without-the-last-seconds](bugs/h6-fresh-without-the-last-seconds.md) | `SilentReportersTest`, `RefillTest` |
+| [h7-contests-use-up-quotas](bugs/h7-contests-use-up-quotas.md) | Cannot arise. No verdict is held back, so there are no contests or answers |
+| [h8-answers-without-names](bugs/h8-answers-without-names.md) | Cannot arise. No seat speaks for another's log |
+| [h9-a-witness-that-never-answers](bugs/h9-a-witness-that-never-answers.md) | `SilentReportersTest.norDoPagesThatTheyHideAndShowInTurns` |
+| [i1-a-guest-that-few-saw-start](bugs/i1-a-guest-that-few-saw-start.md) | `LostTailTest.norIfTheOnlySeatInReachThatSawItStartIsWiped`, `LostTailTest.norIfTwoSuchSeatsAreWiped`, `StartTest` |
+| [i2-an-old-folder-and-no-record](bugs/i2-an-old-folder-and-no-record.md) | `LostTailTest.norIfThatHolderHasAnOldDataFolderAndNoRecord`, `StartTest` |
+| [i3-one-dead-and-one-wiped](bugs/i3-one-dead-and-one-wiped.md) | `LostDiskAndSilenceTest`, `LostTailTest`, `StartTest` |
+| [i4-stale-after-a-late-growth](bugs/i4-stale-after-a-late-growth.md) | `LateGrowthTest`, `RosterChangesTest` |
+| [j1-hidden-pages-held-up-a-recount](bugs/j1-hidden-pages-held-up-a-recount.md) | `HiddenPagesAfterAnOutageTest.pagesThatOnlyLiarsHoldKeepNobodyStale`, `RefillTest` |
+| [j2-slanderers-who-answer-first](bugs/j2-slanderers-who-answer-first.md) | `DiscreditedSeatsTest.slanderersWhoAnswerFirstKeepNoRestartedNodeFromCatchingUp` |
+| [j3-absent-liars-hold-up-a-recount](bugs/j3-absent-liars-hold-up-a-recount.md) | `OwedLiftsTest`, `HiddenPagesAfterAnOutageTest.norDoLiarsWhoStayAwayFromALargerMesh`, `IslandVerdictTest` |
+| [j4-a-top-up-after-a-short-cut](bugs/j4-a-top-up-after-a-short-cut.md) | `HiddenPagesAfterAnOutageTest.liarsLiftNothingAtNodesThatWereCutOffOnlyForSeconds`, `HiddenAccusationsTest.aTopUpAfterAShortCutLiftsNothing`, `IslandRenewalTest.liarsTopUpNoClearsThatAnIslandHasOutdone`, `IslandRenewalTest.trueClearsWaitAfterTheSameCutUntilTheyNeedNoLiar` |
+| [j5-a-header-that-all-forgot](bugs/j5-a-header-that-all-forgot.md) | `LyingWitnessesTest` |
+| [k1-second-entry-one](bugs/k1-second-entry-one.md) | `LostTailTest`, `DecisionsFromAheadTest`, `StartTest`. A part cannot arise. No roster takes effect that the founders have not heard of. Outside the core: `FileSideRecordTest`, `HiddenPageIT` |
+| [k2-wiped-witness-took-a-branch](bugs/k2-wiped-witness-took-a-branch.md) | `RewrittenHistoryTest.liarsWhoAreMostOfTheHoldersCannotHandAWipedWitnessAnotherBranch`, `ForgedPagesTest.aWipedKeeperTakesNoOtherBranch`, `StolenKeyTest` |
+| [k3-gap-in-a-mesh-of-three](bugs/k3-gap-in-a-mesh-of-three.md) | `StuckOrTwiceTest.aLogOfAMeshOfThreeGoesOnWithoutAGapAfterTwoDisksAreLost`, `ThreeSeatsTest`, `HoldersTest` |
+| [k4-retry-after-an-hour-down](bugs/k4-retry-after-an-hour-down.md) | `StuckOrTwiceTest.aRetryIsLoggedOnceThoughTheNodeWasDownForAnHour`, `StuckOrTwiceTest.norTwiceIfTheNodeThenStartsAgainOnABlankDisk`, `RetryTest` |
+| [l11-nodes-that-stay-apart](bugs/l11-nodes-that-stay-apart.md) | `RestartKeepsBlocksTest.althoughThePeersThatAnswerHaveLostTheirDisks` |
+| [l11-restarts](bugs/l11-restarts.md) | Cannot arise. There are no notices, and any node can prove a certificate to any other |
+| [l12-blocks-that-few-hold](bugs/l12-blocks-that-few-hold.md) | `DocumentedLimitsTest.anUncertifiedBlockOutlastsAPowerLossIfItsVotesAreOnADisk`, `DocumentedLimitsTest.aMeshThatGrowsOverFivefoldAtOnceHasItsBlocksEverywhere`, `RosterInForceTest`, `RosterChangeTest` |
+| [l16-steered-in-a-minority](bugs/l16-steered-in-a-minority.md) | `OneMisledNodeTest.aNodeThatIsCutOffInAMinorityListsNoBlockOfTheLiars`, `OneMisledNodeTest.soIsOneThatIsFreshByItsOldRoster`, `FreshAfterOldSeatsTest`, `RosterChangeTest` |
+| [l17-lies-that-cost-nothing](bugs/l17-lies-that-cost-nothing.md) | `DiscreditedSeatsTest.liarsWhoTipPrefixesWithVotesDatedALifeBackAreScored`, `UnpaidLiesTest`, `FooledFleetTest.baitThatIsAimedAtAFewHonestSeatsSinksThem`, `FooledFleetTest.liesThatAFooledSeatSharesCostNothing` |
+| [l18-start-while-cut-off](bugs/l18-start-while-cut-off.md) | `StartWhileCutOffTest` |
+| [l19-not-shown-at-scale](bugs/l19-not-shown-at-scale.md) | **No test.** It is missing evidence |
+| [l20-attacks-that-few-see](bugs/l20-attacks-that-few-see.md) | `DocumentedLimitsTest.anAttackThatThreeSitesSeeIsWatchedEverywhereAndBlockedWhereItIsSeen`, `DocumentedLimitsTest.aSlowAttackThatThreeSitesSeeIsWatchedInALargeMesh`, `LostReportersTest`, `SlowAttacksTest` |
+| [l5-entries-that-nobody-stores](bugs/l5-entries-that-nobody-stores.md) | `OldPagesTest.entriesThatNobodyStoresHideNoneBeforeThem`, `TwoFacedLogTest`, `StolenKeyTest`. Outside the core: `LogCommandTest` |
+| [l6-keepers-that-are-captured](bugs/l6-keepers-that-are-captured.md) | **Open, and not ported.** It needs an erasure code |
+| [l8-late-after-a-stall-or-a-start](bugs/l8-late-after-a-stall-or-a-start.md) | `DocumentedLimitsTest.aLiftWaitsAtABareMajorityAndComesWithinTenSecondsOfTheRest`, `ShortOfCpuTest` |
+| [l9-empty-buckets](bugs/l9-empty-buckets.md) | `SilentReportersTest`, `LostReportersTest` |
+| [la1-local-blocks-after-a-tentative-time](bugs/la1-local-blocks-after-a-tentative-time.md) | `FewWrongClocksTest.nodesThatGoBackFromATentativeTimeKeepTheirLocalBlocks` |
+| [la2-a-new-key-made-a-restore](bugs/la2-a-new-key-made-a-restore.md) | `LostTailTest.aNewKeyDoesNotMakeARestoreOfTwoLostDisks`, `StartTest` |
+| [la3-a-word-that-was-used-up](bugs/la3-a-word-that-was-used-up.md) | `DecisionsFromAheadTest.norIfAllThatHasHappenedOnceBefore`, `MeshClockTest` |
+| [lane-flood](bugs/lane-flood.md) | Cannot arise. There is no lane. Nearest: `SlowNodeTest.aFloodStopsNoSweep` |
+| [late-answers-at-a-start](bugs/late-answers-at-a-start.md) | `RestartKeepsBlocksTest` |
+| [lift-in-a-replay](bugs/lift-in-a-replay.md) | `RestartKeepsBlocksTest` |
+| [m1-a-set-back-unchecked-true-pages](bugs/m1-a-set-back-unchecked-true-pages.md) | Cannot arise. There are no set-backs |
+| [m2-invitations-that-kept-polls-going](bugs/m2-invitations-that-kept-polls-going.md) | Cannot arise. Each number of a key is a log of its own, and an id that could mean two is refused |
+| [m3-liars-whose-clocks-wander](bugs/m3-liars-whose-clocks-wander.md) | `FewWrongClocksTest`, `MeshClockTest` |
+| [m4-one-seat-that-notes-a-second-number](bugs/m4-one-seat-that-notes-a-second-number.md) | Cannot arise. Each number of a key is a log of its own, and an id that could mean two is refused |
+| [n1-expired-verdicts-gained-weight](bugs/n1-expired-verdicts-gained-weight.md) | `ExpiredVerdictsTest.norThoughOnlyOneHonestSeatRemembersTheFall`, `ExpiredVerdictsTest.norIfThatFallWasHoursBefore`, `FallsTest`, `RestartTest` |
+| [n2-a-draft-that-waited](bugs/n2-a-draft-that-waited.md) | `ThreeSeatsTest`, `WaitingPagesTest.aPageThatMostSeatsHoldIsLoggedHoweverOld`, `WaitingPagesTest.aVerdictInSuchAPageHasExpiredToo` |
+| [n3-a-fall-lost-in-a-crash](bugs/n3-a-fall-lost-in-a-crash.md) | `CrashAfterAFallTest.andWithOneSeatWipedAndOneDown`, `CrashAfterAFallTest.andIfAllCrashAgainBeforeTheyHaveScoredThem`, `CrashAfterAFallTest.soIsOneThatNobodyHadHeardBeforeALongOutage`, `FallsTest`, `RestartTest` |
+| [n5-a-recovered-confirmation](bugs/n5-a-recovered-confirmation.md) | `WaitingPagesTest.aStaleNodeTakesVerdictsThoughItsLastPageConfirmed`, `WaitingPagesTest.itNeedsNoOperatorIfAllHoldThatPage`, `StartTest` |
+| [n6-a-renewal-lost-to-a-fall](bugs/n6-a-renewal-lost-to-a-fall.md) | `PendingRenewalsTest`, `RosterChangesTest` |
+| [n7-stale-at-a-late-roster](bugs/n7-stale-at-a-late-roster.md) | `LateRosterTest`, `RosterChangesTest` |
+| [n8-holders-withdrew-in-turn](bugs/n8-holders-withdrew-in-turn.md) | `HalfHeardRenewalTest` |
+| [o1-a-guest-is-given-a-seat](bugs/o1-a-guest-is-given-a-seat.md) | Cannot arise. Each number of a key is a log of its own, and an id that could mean two is refused: `NewMembersTest.aGuestsLogStaysItsOwnWhenItsKeyIsGivenASeatAndWritesThere`, `LogIdTest` |
+| [o10-weak-verdicts-after-a-restart](bugs/o10-weak-verdicts-after-a-restart.md) | Outside the core: `OutboxAfterRestartTest` |
+| [o11-a-file-skipped-between-rotations](bugs/o11-a-file-skipped-between-rotations.md) | Outside the core: `RotationTest`, `LogrotateTest`, `FileTailTest` |
+| [o12-allow-on-a-full-disk](bugs/o12-allow-on-a-full-disk.md) | Outside the core: `LiveAllowlistTest`, `CidrListTest` |
+| [o13-a-bouncer-missed-a-lift](bugs/o13-a-bouncer-missed-a-lift.md) | Outside the core: `EnforcerTest`, `BouncerRoutesTest` |
+| [o14-leaving-shadow-mode](bugs/o14-leaving-shadow-mode.md) | Outside the core: `EnforcerTest`, `NftablesIT` |
+| [o15-a-compressed-file-read-twice](bugs/o15-a-compressed-file-read-twice.md) | Outside the core: `RotationTest` |
+| [o16-the-log-of-a-former-guest](bugs/o16-the-log-of-a-former-guest.md) | Outside the core: `OperatorTest` |
+| [o17-a-retired-node-said-writable](bugs/o17-a-retired-node-said-writable.md) | `StartTest.aRetiredNodeDoesNotSayThatItWrites` |
+| [o2-local-blocks-after-a-restart](bugs/o2-local-blocks-after-a-restart.md) | `LocalBlocksAfterRestartTest`, `SlowMeshTest`, `LostLastPageTest` |
+| [o3-copying-and-emptying-counted-twice](bugs/o3-copying-and-emptying-counted-twice.md) | Outside the core: `RotationTest`, `LogrotateTest` |
+| [o4-a-rotation-forgot-the-header](bugs/o4-a-rotation-forgot-the-header.md) | Outside the core: `RotationTest` |
+| [o5-a-saved-ruleset-loaded-again](bugs/o5-a-saved-ruleset-loaded-again.md) | Outside the core: `NftablesIT` |
+| [o6-allow-after-a-lost-disk](bugs/o6-allow-after-a-lost-disk.md) | Outside the core: `EnforcerTest`, `NftablesIT`, `BirdIT` |
+| [o7-why-forgot-retired-accusers](bugs/o7-why-forgot-retired-accusers.md) | `InquiriesTest.anAccuserThatIsRetiredSinceIsStillListedAfterARestart` |
+| [o8-local-block-ends-late](bugs/o8-local-block-ends-late.md) | `LocalBlocksAfterRestartTest.aLocalBlockEndsOnTimeThoughOthersAccuseLater` |
+| [o9-a-cell-taken-for-a-header](bugs/o9-a-cell-taken-for-a-header.md) | Outside the core: `RotationTest` |
+| [oa1-a-holder-with-a-new-key](bugs/oa1-a-holder-with-a-new-key.md) | `LostTailTest.norDoesOneThatIsRebuiltWithANewKey`, `RecoveryQuorumTest` |
+| [oa2-a-slice-of-the-list](bugs/oa2-a-slice-of-the-list.md) | Outside the core: `EnforcerTest` |
+| [oa4-a-name-that-stopped-the-sensor](bugs/oa4-a-name-that-stopped-the-sensor.md) | Outside the core: `FileTailTest` |
+| [oa5-files-skipped-with-no-note](bugs/oa5-files-skipped-with-no-note.md) | Outside the core: `RotationTest`, `FileTailTest` |
+| [oa6-stronger-evidence-held-back](bugs/oa6-stronger-evidence-held-back.md) | Outside the core: `DetectorsTest` |
+| [oa7-a-crash-as-the-session-begins](bugs/oa7-a-crash-as-the-session-begins.md) | Outside the core: `EnforcerTest`, `BirdIT` |
+| [out-of-file-descriptors](bugs/out-of-file-descriptors.md) | Outside the core: `FewDescriptorsIT` |
+| [p1-forgery-across-the-archive](bugs/p1-forgery-across-the-archive.md) | `ForgedPagesTest.aTruePageDoesNotBearOutAForgedOneAcrossArchivedPages`, `RepairTest` |
+| [p2-new-witnesses-vouched](bugs/p2-new-witnesses-vouched.md) | `ForgedPagesTest.newWitnessesDoNotVouchForWhatTheyWereGivenToKeep`, `ForgedPagesTest.aWipedWitnessShowsNoPageOfAForkerBeforeItHasCheckedIt`, `NewMembersTest` |
+| [p3-liars-say-archived](bugs/p3-liars-say-archived.md) | `RepairTest`. A part cannot arise. One holder's proof is enough, whatever the others say |
+| [p4-witnesses-that-missed-a-page](bugs/p4-witnesses-that-missed-a-page.md) | `MissedPagesTest.butTheEntryCannotBeRead`, `StolenKeyTest` |
+| [p5-news-that-leaps-a-gap](bugs/p5-news-that-leaps-a-gap.md) | `StolenKeyTest`. A part cannot arise. There are no set-backs |
+| [pa1-a-late-roster-during-a-lift](bugs/pa1-a-late-roster-during-a-lift.md) | `LateRosterInALiftTest.noBlockComesBackAtSomeNodesToStay`, `LateRosterInALiftTest.nodesAgreeWithinTenSeconds`, `RosterChangesTest` |
+| [pa2-fresh-on-the-larger-sides-word](bugs/pa2-fresh-on-the-larger-sides-word.md) | `FreshButWrongTest.norDoesTheSmallerSideOnTheWordOfTheLarger` |
+| [pages-far-apart](bugs/pages-far-apart.md) | `HoldersTest.pagesFarApartBeginFewVolumes`, `HoldersTest` |
+| [papers-outgrow-a-frame](bugs/papers-outgrow-a-frame.md) | `MemberRecordsTest.moreRecordsThanFitAFrameOrAValueSpreadAndAreSaved` |
+| [q1-requests-that-were-given-up](bugs/q1-requests-that-were-given-up.md) | Outside the core: `BouncersTest`, `BouncerRoutesTest` |
+| [q10-bird-after-a-wipe-and-a-restart](bugs/q10-bird-after-a-wipe-and-a-restart.md) | Outside the core: `EnforcerTest`, `BirdIT` |
+| [q2-an-old-copy-flushed-the-firewall](bugs/q2-an-old-copy-flushed-the-firewall.md) | Outside the core: `EnforcerTest`, `NftablesIT` |
+| [q3-a-ban-dated-before-a-hang](bugs/q3-a-ban-dated-before-a-hang.md) | Outside the core: `BouncersTest` |
+| [q4-half-a-line](bugs/q4-half-a-line.md) | Outside the core: `SensorPipelineTest` |
+| [q5-no-renewal-after-a-restart](bugs/q5-no-renewal-after-a-restart.md) | Outside the core: `SensorPipelineTest` |
+| [q6-an-empty-list-after-a-lost-disk](bugs/q6-an-empty-list-after-a-lost-disk.md) | Outside the core: `EnforcingApiTest`, `EnforcerTest` |
+| [q7-broken-json-from-log](bugs/q7-broken-json-from-log.md) | Outside the core: `LogCommandTest` |
+| [q8-a-quiet-rotation](bugs/q8-a-quiet-rotation.md) | Outside the core: `FileTailTest` |
+| [q9-no-ban-just-after-a-start](bugs/q9-no-ban-just-after-a-start.md) | Outside the core: `BouncerRoutesTest` |
+| [r1-a-recount-without-end](bugs/r1-a-recount-without-end.md) | `HiddenPagesAfterAnOutageTest`, `RefillTest` |
+| [r3-counted-without-counting](bugs/r3-counted-without-counting.md) | `HiddenPagesAfterAnOutageTest.nodesThatStoppedJustAfterTheirFirstStartDoNotTakeTheMeshForNew`. A part cannot arise. No node keeps a count of its own: progress is certified |
+| [r4-pages-that-liars-hid](bugs/r4-pages-that-liars-hid.md) | `HiddenPagesAfterAnOutageTest`, `RefillTest` |
+| [r5-decisions-from-ahead](bugs/r5-decisions-from-ahead.md) | `DecisionsFromAheadTest`, `OneMisledNodeTest.norDoesARenewalByAnOldRosterLast`, `OneMisledNodeTest.aRenewalThatIsDatedAheadCostsNoNodeItsBlock`, `MeshClockTest` |
+| [r6-what-a-recount-costs](bugs/r6-what-a-recount-costs.md) | `HiddenPagesAfterAnOutageTest.aBusyMeshIsFreshSoonAfterAShortStopOfAll`, `UncertifiedBeforeAnOutageTest.aQuorumWhoseOldestVerdictExpiresInAShortOutageBlocks`. A part cannot arise. There is no recount: every start refills the evidence |
+| [reads-ask-every-seat](bugs/reads-ask-every-seat.md) | `ManyReadsTest`, `FinalHeadTest` |
+| [s1-key-updates](bugs/s1-key-updates.md) | Outside the core: `HostilePeerTest`, `HostileTlsClientTest` |
+| [s2-stranger-freezes-api](bugs/s2-stranger-freezes-api.md) | Outside the core: `HostileTlsClientTest`, `ReadTokenTest` |
+| [s3-clocks-that-step](bugs/s3-clocks-that-step.md) | `MeshTimeTest`, `WrongClockTest`, `StuckOrTwiceTest.logsGoOnAfterTheClocksHaveBeenAheadForAMoment`, `TimeServiceTest`, `MeshClockTest` |
+| [s37-a-later-verdict-undid-a-block](bugs/s37-a-later-verdict-undid-a-block.md) | `LapsesTest.aVoteThatOneNodeSawAndThatIsThenForkedEndsNoBlock`. **Not ported:** the repeats that follow the fork |
+| [s3b-stamps-in-the-future](bugs/s3b-stamps-in-the-future.md) | `TimeServiceTest.aSeatWhoseStampsTheMeshHasNotReachedWritesAgain`, `LogsFromAheadTest`, `MeshClockTest` |
+| [s4-read-token-kills-node](bugs/s4-read-token-kills-node.md) | Outside the core: `ReadTokenTest` |
+| [s5-read-token-silences-sensor](bugs/s5-read-token-silences-sensor.md) | Outside the core: `ServerTest`, `ReadTokenTest` |
+| [s6-hello-in-tiny-records](bugs/s6-hello-in-tiny-records.md) | Outside the core: `HostilePeerTest`, `HostileTlsClientTest` |
+| [s7-hung-disk](bugs/s7-hung-disk.md) | Outside the core: `HungDiskTest`, `ServerTest`, `WatchedReadsTest`, `HungDiskOnFullCoresTest` |
+| [s8-verify-trusts-its-maker](bugs/s8-verify-trusts-its-maker.md) | Outside the core: `WhyTest`, `VerifyCommandTest` |
+| [seed-700456-repaired-too-soon](bugs/seed-700456-repaired-too-soon.md) | `OnceSeenTest.aNodeThatIsPutBackToBeforeAGuestJoinedIsNotRepairedWithoutItsLog` |
+| [slow-readers-of-events](bugs/slow-readers-of-events.md) | Outside the core: `EventStreamsTest` |
+| [t1-topped-up-clears](bugs/t1-topped-up-clears.md) | `SlowMeshTest.toppedUpClearsLiftNothingWhileTheAccusersArePaused`, `SlowMeshTest.norWhileTheAccusersAreSlowToHearThem`, `SilentReportersTest`, `LyingWitnessesTest`. A part cannot arise. No seat speaks for another's log |
+| [t2-fresh-while-a-lift-waits](bugs/t2-fresh-while-a-lift-waits.md) | `SlowMeshTest` |
+| [t3-rounded-ages](bugs/t3-rounded-ages.md) | `SlowMeshTest.clearsThatAllCameAfterTheLastAccusationLift` |
+| [t5-fresh-while-a-block-waits](bugs/t5-fresh-while-a-block-waits.md) | `SlowMeshTest.aNodeThatOwesABlockForTenSecondsIsNotFresh`, `SilentReportersTest` |
+| [t6-hold-ends-early](bugs/t6-hold-ends-early.md) | `SlowMeshTest.aHoldOutlastsAnOutageByAllTheVerdictsThatWereAcknowledged` |
+| [tf1-a-retired-holder](bugs/tf1-a-retired-holder.md) | `LostTailTest.aHolderThatWasRetiredHidesNone`, `RecoveryQuorumTest` |
+| [tf2-halves-of-two-lines](bugs/tf2-halves-of-two-lines.md) | Outside the core: `RotationTest` |
+| [tiny-tls-records](bugs/tiny-tls-records.md) | Outside the core: `HostilePeerTest` |
+| [tl2-a-forgotten-lift](bugs/tl2-a-forgotten-lift.md) | `HiddenAccusationsTest.theyKeepNobodyStaleAndNeverCountIfTheyWaitForAWholeLife` |
+| [torn-list-of-kept-pages](bugs/torn-list-of-kept-pages.md) | Outside the core: `FileSideRecordTest` |
+| [tw1-an-upgrade-voided-verdicts](bugs/tw1-an-upgrade-voided-verdicts.md) | Cannot arise. There are no set-backs |
+| [tw2-a-late-swap-of-seats](bugs/tw2-a-late-swap-of-seats.md) | `ExpiredVerdictsTest` |
+| [tw3-thrown-forward-again](bugs/tw3-thrown-forward-again.md) | `DecisionsFromAheadTest.andARestartOfMost`, `MeshClockTest` |
+| [u1-new-seats-after-archiving](bugs/u1-new-seats-after-archiving.md) | `OldPagesTest` |
+| [u2-going-back-within-a-version](bugs/u2-going-back-within-a-version.md) | Outside the core: `EarlierFormatTest` |
+| [v12-a-lift-as-seats-join](bugs/v12-a-lift-as-seats-join.md) | `SilentReportersTest.aLiftDoesNotWaitForSeatsThatJoinAsItsClearsCome` |
+| [v13-fresh-after-a-withdrawal](bugs/v13-fresh-after-a-withdrawal.md) | `UninformedSeatsTest.norIsAWipedFounderThatWasCutOffWithTheLiars` |
+| [v14-reads-at-a-stale-node](bugs/v14-reads-at-a-stale-node.md) | `UninformedSeatsTest.afterAFivefoldGrowthTheyHaveOldBlocksAndReadALogToItsEnd`, `ShortReadTest.butOneThatHasFoundItsEndReadsItsOwnLogThoughItIsStale`, `ReadTest`. Outside the core: `NothingIsLostIT` |
+| [v15-all-stale-after-one-pause](bugs/v15-all-stale-after-one-pause.md) | `OnceSeenTest.aPauseSoonAfterAnothersDiskWasFullMakesNobodyElseStale` |
+| [v16-a-verdict-on-an-island](bugs/v16-a-verdict-on-an-island.md) | `IslandVerdictTest.itIsNotAcknowledgedAndTheRestAreFreshWithoutTheBlock` |
+| [v17-stale-for-a-lift-after-a-short-cut](bugs/v17-stale-for-a-lift-after-a-short-cut.md) | `LiftAfterAShortCutTest` |
+| [v18-a-true-lift-waits-for-absent-seats](bugs/v18-a-true-lift-waits-for-absent-seats.md) | `OwedLiftsTest`, `HiddenPagesAfterAnOutageTest.andTheSevenAreFreshMeanwhile`, `HiddenPagesAfterAnOutageTest.aTrueLiftWaitsAtFreshNodesWhileItsHoldersStayAway` |
+| [v18b-a-block-after-the-recount](bugs/v18b-a-block-after-the-recount.md) | `OwedLiftsTest.clearsThatLiarsWithholdForALifeKeepNobodyStaleAndMustBeRepeated` |
+| [v19-sigterm-during-a-start](bugs/v19-sigterm-during-a-start.md) | Outside the core: `StopDuringStartIT` |
+| [v2-healthy-nodes-turn-stale](bugs/v2-healthy-nodes-turn-stale.md) | `SilentReportersTest.seatsThatStopMakeNoHealthyNodeStale`, `SlowMeshTest`, `KeepingUpTest.aBareMajorityKeepsUpThoughPrefixesWarmAsItsCutEnds`, `KeepingUpTest.seatsThatDieOneAfterAnotherMakeNoHealthyNodeStale`, `LiftsTest.aClearThatWasOutOfReachForAWholeLifeNeverCounts` |
+| [v6-verdict-withdrawn-with-a-confirmation](bugs/v6-verdict-withdrawn-with-a-confirmation.md) | `StaleConfirmationTest.aVerdictBesideAConfirmationIsLoggedOnceAsTheNodeTurnsStale`, `PostingTest` |
+| [v7-archived-keys](bugs/v7-archived-keys.md) | `RewrittenHistoryTest`, `OldPagesTest`, `RetryTest`. Outside the core: `ArchiveLeavesTheKeysTest`, `ArchiveCommandIT` |
+| [v8-new-seats-fresh-on-their-own-word](bugs/v8-new-seats-fresh-on-their-own-word.md) | `UninformedSeatsTest`, `RosterInForceTest.seatsThatStartLateTakeOldBlocksHoweverFewTheFoundersAre`, `RosterChangeTest` |
+| [v9-stack-trace-at-a-stop](bugs/v9-stack-trace-at-a-stop.md) | Outside the core: `ServerTest` |
+| [w1-block-under-a-lift](bugs/w1-block-under-a-lift.md) | Cannot arise. No lift is withdrawn |
+| [w2-heads-by-the-head](bugs/w2-heads-by-the-head.md) | `DiscreditedSeatsTest.norCanTheyKeepRestartedNodesFromTallying` |
+| [w3-copied-lone-block](bugs/w3-copied-lone-block.md) | `OneMisledNodeTest.alsoAtANodeThatTookItFromTheVictimAndTheLiars` |
+| [w4-lone-vote-in-an-outage](bugs/w4-lone-vote-in-an-outage.md) | `OneMisledNodeTest.alsoInAnOutage`, `GossipedVotesTest`, `SweepsTest` |
+| [w5-stranded-inheritance](bugs/w5-stranded-inheritance.md) | `OneMisledNodeTest.aBlockThatANodeTookByAnOldRosterDoesNotSpreadToTheMesh` |
+| [w6-true-block-refused](bugs/w6-true-block-refused.md) | `InheritedBlocksTest` |
+| [w7-right-votes-scored-wrong](bugs/w7-right-votes-scored-wrong.md) | `UnpaidLiesTest.anOldVoteThatAQuorumBoreOutIsNotWrongOnceThatQuorumIsForgotten` |
+| [w8-dated-back-by-liars](bugs/w8-dated-back-by-liars.md) | Cannot arise. Findings merge by maximum |
+| [x1-stale-but-not-partial](bugs/x1-stale-but-not-partial.md) | `StaleIsPartialTest`. Outside the core: `CutOffIT` |
+| [x2-early-excerpts](bugs/x2-early-excerpts.md) | `SilentReportersTest.whatSpreadWhileNobodyCouldWriteIsRefilledAfterwards`. A part cannot arise. There are no excerpts: every node hears whole pages |
+| [x3-throttle-overrun](bugs/x3-throttle-overrun.md) | Outside the core: `RigIT` |
+| [x4-scaled-seeds](bugs/x4-scaled-seeds.md) | `StalledCatchUpTest.afterACutNobodyWaitsAgainForALogThatItCouldNeverGet`, `LiftsTest.aClearThatWasOutOfReachForAWholeLifeNeverCounts` |
+| [x5-rig-sealed-out-of-order](bugs/x5-rig-sealed-out-of-order.md) | Cannot arise. There are no seals |
+| [x6-no-warning-out-of-touch](bugs/x6-no-warning-out-of-touch.md) | `TooFewDisksTest`. Outside the core: `DiskStateTest` |
+| [y1-expired-untallied](bugs/y1-expired-untallied.md) | `FreshButWrongTest.aQuorumThatWasAcknowledgedInALongOutageBlocksOnceThatIsOver`, `UncertifiedBeforeAnOutageTest` |
+| [y2-too-few-holders](bugs/y2-too-few-holders.md) | `FreshButWrongTest.afterTwoOutagesInARowConnectedNodesGetTheBlocksOfTheFirst` |
+| [y3-fresh-as-a-bridge-ends](bugs/y3-fresh-as-a-bridge-ends.md) | `FreshButWrongTest.whenABridgedCutEndsNobodyTurnsFreshWithoutALiftThatTookBothSides`, `FreshButWrongTest.suchALiftComesWithinTenSecondsOfABridgedCutOfEight`, `RefillTest` |
+| [y4-retry-in-a-doubt](bugs/y4-retry-in-a-doubt.md) | `RetryInADoubtTest`, `RetryTest` |
+| [y5-room-taken-twice](bugs/y5-room-taken-twice.md) | `SlowMeshTest.aNodeThatStartsWhileALiftWaitsIsNotFreshOnItsPeersWord`, `SlowMeshTest.aPauseAndTheWaitOfALiftDoNotAddUp` |
+| [y6-pulls-that-never-got-out](bugs/y6-pulls-that-never-got-out.md) | `FreshButWrongTest.aNodeThatCannotSendAsABridgedCutEndsIsNotFreshWithoutABlock`, `SweepsTest.aNodeThatCannotSendSweepsNothing` |
+| [z1-an-allowed-stray](bugs/z1-an-allowed-stray.md) | Outside the core: `EnforcerTest` |
+| [z2-no-renewal-without-the-saved-times](bugs/z2-no-renewal-without-the-saved-times.md) | Outside the core: `SensorPipelineTest` |
+| [z3-a-line-cut-by-a-rotation](bugs/z3-a-line-cut-by-a-rotation.md) | Outside the core: `RotationTest` |
+| [z4-rotated-files-in-two-folders](bugs/z4-rotated-files-in-two-folders.md) | Outside the core: `FileTailTest`, `RotationTest` |
+| [z5-an-edit-behind-a-large-one](bugs/z5-an-edit-behind-a-large-one.md) | Outside the core: `NftablesIT` |
 
 ## The old tests
 

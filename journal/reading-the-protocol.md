@@ -29,8 +29,8 @@ The page's table names `FoundLifts`, and the page's two conditions are two lines
 So no case of `LiftsTest` notices if one liar can hold up a lift. The lab's scenarios were not run. The change was then undone.
 
 ```diff
---- a/mesh/src/main/java/repmesh/mesh/certification/FoundLifts.java
-+++ b/mesh/src/main/java/repmesh/mesh/certification/FoundLifts.java
+--- a/core/src/main/java/repmesh/core/certification/FoundLifts.java
++++ b/core/src/main/java/repmesh/core/certification/FoundLifts.java
 @@ -154,7 +154,7 @@ public final class FoundLifts {
      }
      long bar = tallies.weights().findBar();
@@ -41,14 +41,14 @@ So no case of `LiftsTest` notices if one liar can hold up a lift. The lab's scen
          Math.max(mayBeOutdone ? NEVER : lift.quorumMillis, tallies.clearWithoutLiarsMillis(prefix));
      if (provenMillis > toBeatMillis) {
 --- /dev/null
-+++ b/mesh/src/test/java/repmesh/mesh/certification/VetoTest.java
++++ b/core/src/test/java/repmesh/core/certification/VetoTest.java
 @@ -0,0 +1,24 @@
-+package repmesh.mesh.certification;
++package repmesh.core.certification;
 +
-+import static repmesh.mesh.certification.Story.TARGET;
++import static repmesh.core.certification.Story.TARGET;
 +
 +import org.junit.jupiter.api.Test;
-+import repmesh.core.log.Kind;
++import repmesh.core.log.entry.Kind;
 +
 +class VetoTest {
 +  @Test

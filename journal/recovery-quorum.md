@@ -65,7 +65,7 @@ carry it.
 
 ## A mesh of 3
 
-*It now [seals only with all three](bug-k3-gap-in-a-mesh-of-three.md).* Only there is a majority fewer than three copies. Sealing only with all three would stop all blocks while one is down. So the third
+*It now [seals only with all three](bugs/k3-gap-in-a-mesh-of-three.md).* Only there is a majority fewer than three copies. Sealing only with all three would stop all blocks while one is down. So the third
 takes the pages that it missed in order, and its receipt then covers them. Two guesses were wrong:
 
 - One page for each round trip was too slow: seed 133 at 3 nodes did not converge. They are now fetched in runs.
@@ -76,4 +76,4 @@ Letting a post with a key pass over a page that every seat denies was rejected: 
 
 ## What is left
 
-Since the [last seal is kept beside the key](bug-k1-second-entry-one.md), all this guards only a machine that is put back whole. For that, above 16 seats, several [liars among an island's witnesses](lying-witnesses.md).
+Since the [last seal is kept beside the key](bugs/k1-second-entry-one.md), all this guards only a machine that is put back whole. For that, above 16 seats, several [liars among an island's witnesses](lying-witnesses.md).

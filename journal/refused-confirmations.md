@@ -14,7 +14,7 @@ excused any draft from before a restart, and held a refusal only against its own
 | Forget the draft on turning stale | It is still on the disk, and the next recovery finds it |
 | Only change the answer to "unknown" | True, but the confirmation still appears after the node refused it |
 | **Replace the draft on turning stale** | The empty page outranks it in any recovery that hears from this disk. The model already allowed a withdrawal at any step |
-| **Seal a recovered confirmation only when fresh** | Now possible, since [turning fresh needs no writing](silent-seats.md). The node's verdicts wait behind it, [unless it cannot have been sealed](bug-n5-a-recovered-confirmation.md) |
+| **Seal a recovered confirmation only when fresh** | Now possible, since [turning fresh needs no writing](silent-seats.md). The node's verdicts wait behind it, [unless it cannot have been sealed](bugs/n5-a-recovered-confirmation.md) |
 
 A peer may hold the withdrawn draft while this disk is lost, so a draft is dead only once another page is sealed in its place.
 Until then the refusal of a retry says that the outcome is unknown. So does any refusal with a key from a start until the node has

@@ -7,7 +7,7 @@ New tests were only skimmed. The planted bugs are in [promises.md](second-core/p
 
 | change | verdict |
 |---|---|
-| `RotationTest`: three tests no longer demand a join after a copying ([TF2](bug-tf2-halves-of-two-lines.md)) | The old ones were wrong: the same two files come from two lines with lost bytes between. The new ones were weaker twice. One passed if the sensor lost every record, and none replayed a joined line. Mended: `butEveryOtherRecordDoes` and `aLineThatARenamingCutIsReplayedWhole`. Of this class, only the second fails if a replay does not join |
+| `RotationTest`: three tests no longer demand a join after a copying ([TF2](bugs/tf2-halves-of-two-lines.md)) | The old ones were wrong: the same two files come from two lines with lost bytes between. The new ones were weaker twice. One passed if the sensor lost every record, and none replayed a joined line. Mended: `butEveryOtherRecordDoes` and `aLineThatARenamingCutIsReplayedWhole`. Of this class, only the second fails if a replay does not join |
 | `LastSealTest`: a wiped holder also loses its notes | As strict. The old test demanded the wait that is I3, which no promise asks for. Its set-up is kept and now demands the write. Two new tests demand a refusal if the notes are lost or old |
 | The simulator loses and puts back the notes with the last seal | Right: they lie in one folder |
 | `LostDiskAndSilenceTest` | Stricter: all four seats must write |

@@ -17,16 +17,16 @@ By someone who wrote none of them. All of it ran in the simulator or was read; n
 
 | tried | result |
 |---|---|
-| A forged page and a true one around an archive | Broke a read: [P1](bug-p1-forgery-across-the-archive.md), fixed |
-| Keepers of a forged branch that become witnesses | Broke a read: [P2](bug-p2-new-witnesses-vouched.md), fixed |
-| Witnesses that say falsely that they have archived | Stops the reads of an honest log: [P3](bug-p3-liars-say-archived.md), fixed later |
-| A roster that seats a guest, published at a wiped node | A second log: [O1](bug-o1-a-guest-is-given-a-seat.md), fixed unless the key is stolen too |
+| A forged page and a true one around an archive | Broke a read: [P1](bugs/p1-forgery-across-the-archive.md), fixed |
+| Keepers of a forged branch that become witnesses | Broke a read: [P2](bugs/p2-new-witnesses-vouched.md), fixed |
+| Witnesses that say falsely that they have archived | Stops the reads of an honest log: [P3](bugs/p3-liars-say-archived.md), fixed later |
+| A roster that seats a guest, published at a wiped node | A second log: [O1](bugs/o1-a-guest-is-given-a-seat.md), fixed unless the key is stolen too |
 | Branding an honest key by entry numbers (read) | Held. Both headers need its seal, and its numbers never fall |
 | Making an honest node erase its last seal (read) | Held. It takes a later seal or draft of its own key, and neither exists before the record is synced |
 | A power cut between the record and the vault, or in an upgrade; a full disk (read) | Held. A majority has the draft by then, the disk is marked after the record, and a failed write is repeated |
 | Padded or foreign pages in a poll (read) | Held. A page is checked against its header as it is decoded |
 
-From reading: a power cut could [spoil the list of kept pages](bug-torn-list-of-kept-pages.md), fixed.
+From reading: a power cut could [spoil the list of kept pages](bugs/torn-list-of-kept-pages.md), fixed.
 
 # Second review: reads, local reads, volunteers and set-backs
 
@@ -46,9 +46,9 @@ Again by someone who wrote none of them. The fixes that came of it have had no r
 
 | tried | result |
 |---|---|
-| A thief who gives another page to witnesses that were cut off | Altered an acknowledged entry in every read, and on a replaced disk: [P4](bug-p4-witnesses-that-missed-a-page.md), fixed but for a 503 |
-| A set-back that hides the true news from a wiped witness | Broke a local read: [P5](bug-p5-news-that-leaps-a-gap.md), fixed |
-| [C1-moment](bug-c1-pages-beyond-the-end.md#the-newest-pages-c1-moment), [C3-silenced](bug-c3-read-believed-the-author.md#what-is-left) | Each was said to have no fix, and the case in its test had one. Narrower cases are left |
+| A thief who gives another page to witnesses that were cut off | Altered an acknowledged entry in every read, and on a replaced disk: [P4](bugs/p4-witnesses-that-missed-a-page.md), fixed but for a 503 |
+| A set-back that hides the true news from a wiped witness | Broke a local read: [P5](bugs/p5-news-that-leaps-a-gap.md), fixed |
+| [C1-moment](bugs/c1-pages-beyond-the-end.md#the-newest-pages-c1-moment), [C3-silenced](bugs/c3-read-believed-the-author.md#what-is-left) | Each was said to have no fix, and the case in its test had one. Narrower cases are left |
 | An upgrade in place of 7 real nodes, killed with 105 entries on their disks | Held. One node alone showed all 7 logs, and then every node read them, locally and not |
 | Copies that `local=true` shows at the 200, on those nodes | Held for 326 posts: 7 from the first post after the start on, and 4 with three dead. A wiped node that had said `repaired` showed every log alone |
 | A set-back to vote twice, to fork, or for a new allowance (read) | Held. A reporter counts once, entry numbers and hashes go on across it, and the allowance is forgiven once for each key |
@@ -61,5 +61,5 @@ Again by someone who wrote none of them. The fixes that came of it have had no r
 
 By arithmetic, for 3,000 seats. None of it has been run.
 
-- A read at a node that is no witness sends 3,000 questions for each 256 pages, and gets up to 60 copies. So does a local read at a keeper. The API bounds the entries that are being read and not the questions, so a read token could keep a node busy with reads of one entry each. That was [shown and bounded](bug-reads-ask-every-seat.md) later.
+- A read at a node that is no witness sends 3,000 questions for each 256 pages, and gets up to 60 copies. So does a local read at a keeper. The API bounds the entries that are being read and not the questions, so a read token could keep a node busy with reads of one entry each. That was [shown and bounded](bugs/reads-ask-every-seat.md) later.
 - A wiped node asks every seat about each log that it keeps, all at once: 54,000 questions for 18 logs, and again every second or two until half the seats answer, which takes the 30 s of dialling. Each liar can add its own log to those.

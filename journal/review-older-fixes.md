@@ -7,13 +7,13 @@ By someone who wrote none of these fixes.
 | fix | attempt | result |
 |---|---|---|
 | X4 | 54 simulated cuts, on quick and slow links, after which two accusers are dead and a liar's log has stood | No node was `fresh` without the block, and none began to tally without an honest log |
-| | a poll that lacks only the liar's log, and then one that lacks an honest log | [F2](bug-f2-a-stalled-log-spent-the-budget.md), fixed |
-| | liars who second their log only after the cut | [F1](bug-f1-a-log-seconded-after-a-cut.md), open for lifts |
-| O12 | a disk that hangs | [F3](bug-f3-allow-on-a-hung-disk.md), fixed, and seen fixed on real nodes |
-| E5 | two volumes | [F4](bug-f4-two-volumes-that-cannot-be-opened.md), fixed |
-| O11, O15 | a bookmark at a header | [F5](bug-f5-a-bookmark-at-a-header.md), fixed. From reading: one `--state` for several dated files can have a later one read twice: [E10](bug-e10-dated-files-read-twice.md), fixed |
+| | a poll that lacks only the liar's log, and then one that lacks an honest log | [F2](bugs/f2-a-stalled-log-spent-the-budget.md), fixed |
+| | liars who second their log only after the cut | [F1](bugs/f1-a-log-seconded-after-a-cut.md), open for lifts |
+| O12 | a disk that hangs | [F3](bugs/f3-allow-on-a-hung-disk.md), fixed, and seen fixed on real nodes |
+| E5 | two volumes | [F4](bugs/f4-two-volumes-that-cannot-be-opened.md), fixed |
+| O11, O15 | a bookmark at a header | [F5](bugs/f5-a-bookmark-at-a-header.md), fixed. From reading: one `--state` for several dated files can have a later one read twice: [E10](bugs/e10-dated-files-read-twice.md), fixed |
 | D6 | 40 random runs of an engine of 100 seats, with liars who repeat and clear, old stamps and changing weights | Each of about 15,000 quorums blocked within 2 s, and nothing else did |
-| O5 | only read | A table that is made dormant keeps its handles, so that would go unnoticed. [Fixed](bug-o5-a-saved-ruleset-loaded-again.md) |
+| O5 | only read | A table that is made dormant keeps its handles, so that would go unnoticed. [Fixed](bugs/o5-a-saved-ruleset-loaded-again.md) |
 | O7, O10, O13, O14, O16, O17, E4, E6, S8, V6, V7, X1, X2, D10, D15, D16 | only read | Nothing beyond what their pages list |
 
 With the fixes of O7, O12, O15, O16, O17, H2 and X4 undone, the tests that their pages name fail.

@@ -6,12 +6,12 @@ By someone who wrote none of it. All runs are simulated, at 16 seats or fewer, u
 
 | id | what | state |
 |---|---|---|
-| [R1](bug-r1-a-recount-without-end.md) | One liar kept all nodes stale for good | fixed |
-| [R2](bug-r1-a-recount-without-end.md) | Busy holders were taken to lack their pages | fixed |
-| [R3](bug-r3-counted-without-counting.md) | A node claimed a count that it had not made | fixed |
-| [R4](bug-r4-pages-that-liars-hid.md) | Liars who are the only holders in reach pick the pages, and so lift a block | fixed |
-| [R5](bug-r5-decisions-from-ahead.md) | A block from a year ahead came back | fixed |
-| [R6](bug-r6-what-a-recount-costs.md) | The cost at 3,000 seats | open above 300 seats |
+| [R1](bugs/r1-a-recount-without-end.md) | One liar kept all nodes stale for good | fixed |
+| [R2](bugs/r1-a-recount-without-end.md) | Busy holders were taken to lack their pages | fixed |
+| [R3](bugs/r3-counted-without-counting.md) | A node claimed a count that it had not made | fixed |
+| [R4](bugs/r4-pages-that-liars-hid.md) | Liars who are the only holders in reach pick the pages, and so lift a block | fixed |
+| [R5](bugs/r5-decisions-from-ahead.md) | A block from a year ahead came back | fixed |
+| [R6](bugs/r6-what-a-recount-costs.md) | The cost at 3,000 seats | open above 300 seats |
 
 ## What held
 

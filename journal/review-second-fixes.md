@@ -6,7 +6,7 @@ By someone who wrote none of them, in a short time. Only the late notices were a
 
 | fix | attempt | result |
 |---|---|---|
-| late notices | given to a few nodes, after most have restarted | **broken**: [L11-restarts](bug-l11-restarts.md). The fix should stay |
+| late notices | given to a few nodes, after most have restarted | **broken**: [L11-restarts](bugs/l11-restarts.md). The fix should stay |
 | | the same with no restart; the old case, with liars who attest the block | held (run) |
 | | to block what a quorum has cleared since | held (run) |
 | | to lift over newer, quiet accusations | held, by reading: accusers rest only on a quorum under a life old |
@@ -42,4 +42,4 @@ Read by someone who wrote none of these changes.
 | `HiddenPageIT` | Waits until the wiped author shows a block made after its start, and no longer until it says `fresh` | Sound. A node that lacks acknowledged verdicts of its own may lack local blocks, so the old wait demanded O2. The refusals, numbers and reads are asserted as before |
 | `HeldBackPromisesTest.aWaitForPausedAccusers*` | Four slower runs after its own | Stricter |
 | `ForgedPagesTest.aReadGivesNoForgeryWhile*` | Its body is shared with a new test | As strict |
-| `MissedPagesTest`, the case of 10 s | The author lives 10 s longer before the theft | Weaker on availability: a holder's local read of the last seconds before a proved fork is now a 503. That is [C1-moment's cost](bug-c1-pages-beyond-the-end.md). As strict on forgeries |
+| `MissedPagesTest`, the case of 10 s | The author lives 10 s longer before the theft | Weaker on availability: a holder's local read of the last seconds before a proved fork is now a 503. That is [C1-moment's cost](bugs/c1-pages-beyond-the-end.md). As strict on forgeries |

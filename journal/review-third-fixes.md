@@ -6,11 +6,11 @@ By someone who wrote none of them. All runs are simulated, or tests of one class
 
 | fix | attack | state |
 |---|---|---|
-| P5, P4 | A branch that is shorter than the true one, or all new. After a growth it was read everywhere, and replaced true pages | [G1](bug-g1-a-shorter-branch.md), fixed |
-| E8 | A start with a clock that is ahead | [G2](bug-g2-a-clock-ahead-at-a-start.md), fixed |
-| R5 | Nodes that return once the time that was ahead has come | [G3](bug-g3-a-lift-from-a-time-that-has-come.md), partly open |
-| C1-moment | A set-back over the thief's page | [G4](bug-g4-a-set-back-settled-a-forgery.md), fixed |
-| F5 | A late line in a small rotated file | [G5](bug-g5-a-late-line-in-a-rotated-file.md), fixed |
+| P5, P4 | A branch that is shorter than the true one, or all new. After a growth it was read everywhere, and replaced true pages | [G1](bugs/g1-a-shorter-branch.md), fixed |
+| E8 | A start with a clock that is ahead | [G2](bugs/g2-a-clock-ahead-at-a-start.md), fixed |
+| R5 | Nodes that return once the time that was ahead has come | [G3](bugs/g3-a-lift-from-a-time-that-has-come.md), partly open |
+| C1-moment | A set-back over the thief's page | [G4](bugs/g4-a-set-back-settled-a-forgery.md), fixed |
+| F5 | A late line in a small rotated file | [G5](bugs/g5-a-late-line-in-a-rotated-file.md), fixed |
 
 ## What held in a run
 
@@ -45,11 +45,11 @@ By another who wrote none of them. The fixes of J1 and J2 have had no review of 
 
 | fix | attack | state |
 |---|---|---|
-| R4 | Liars hide pages of their own from a recount, with every seat back | [J1](bug-j1-hidden-pages-held-up-a-recount.md), new with the fix, fixed |
-| D3 | Slanderers are among the first to answer | [J2](bug-j2-slanderers-who-answer-first.md), new with the fix, fixed |
-| R4 | Above 32 seats, liars stay away from a recount | [J3](bug-j3-absent-liars-hold-up-a-recount.md), new with the fix, open |
-| R4 | A cut of 5 or 20 s in place of an outage | [J4](bug-j4-a-top-up-after-a-short-cut.md), older, fixed |
-| T1 | All honest nodes in reach restart before the top-up | [J5](bug-j5-a-header-that-all-forgot.md), older, partly open |
+| R4 | Liars hide pages of their own from a recount, with every seat back | [J1](bugs/j1-hidden-pages-held-up-a-recount.md), new with the fix, fixed |
+| D3 | Slanderers are among the first to answer | [J2](bugs/j2-slanderers-who-answer-first.md), new with the fix, fixed |
+| R4 | Above 32 seats, liars stay away from a recount | [J3](bugs/j3-absent-liars-hold-up-a-recount.md), new with the fix, open |
+| R4 | A cut of 5 or 20 s in place of an outage | [J4](bugs/j4-a-top-up-after-a-short-cut.md), older, fixed |
+| T1 | All honest nodes in reach restart before the top-up | [J5](bugs/j5-a-header-that-all-forgot.md), older, partly open |
 
 **Held in a run.** R4: the one holder that returns dies again after 0.3 to 4 s, or the links are up to 550 ms slower.
 T1: three nodes restart, are wiped, or are cut off for 35 s before the top-up.
@@ -71,5 +71,5 @@ T1: three nodes restart, are wiped, or are cut off for 35 s before the top-up.
   It sits exactly on the new bar, so a bar that is one seat too high fails it.
 - `ContestsTest`: the two set-ups now differ in whether the pages can be had, which they had to. The second no longer demands a lift without them: that is H10's open case. The reader is a stub there, and `LyingWitnessesTest` has the real one.
 - `SteeredRecountTest` asks for `keepsUp()` in a set-up that asked for `fresh`. That still shows that the recount is over, and `liarsLiftNothingWhile*` still fails without R4's fix, at its own assertion.
-- `ManyAgreementsTest.aSeatBacks2500*` is unchanged, but passes by a larger constant alone, as [its page](bug-d10-many-agreements.md) says.
+- `ManyAgreementsTest.aSeatBacks2500*` is unchanged, but passes by a larger constant alone, as [its page](bugs/d10-many-agreements.md) says.
 - The other changes move code, or add cases.

@@ -4,10 +4,10 @@ By someone who wrote none of them. Nobody has yet tried to break the fixes of M1
 
 | fix | tried | result |
 |---|---|---|
-| G4 | A thief sets the log back over a true page, and then forks | [M1](bug-m1-a-set-back-unchecked-true-pages.md), a regression, fixed |
-| O1-thief | Invitations by a liar that does not answer | [M2](bug-m2-invitations-that-kept-polls-going.md), a regression, fixed |
-| | A wiped or a new seat gets the invitations in the wrong order | [M4](bug-m4-one-seat-that-notes-a-second-number.md), fixed for a wiped one |
-| E1-most | Liars whose clocks wander, beside 3, 4 and 5 slow ones | [M3](bug-m3-liars-whose-clocks-wander.md). Four is a regression, fixed if they agree. Five is older, and open |
+| G4 | A thief sets the log back over a true page, and then forks | [M1](bugs/m1-a-set-back-unchecked-true-pages.md), a regression, fixed |
+| O1-thief | Invitations by a liar that does not answer | [M2](bugs/m2-invitations-that-kept-polls-going.md), a regression, fixed |
+| | A wiped or a new seat gets the invitations in the wrong order | [M4](bugs/m4-one-seat-that-notes-a-second-number.md), fixed for a wiped one |
+| E1-most | Liars whose clocks wander, beside 3, 4 and 5 slow ones | [M3](bugs/m3-liars-whose-clocks-wander.md). Four is a regression, fixed if they agree. Five is older, and open |
 | C7, and old folders | Five real nodes of 7c3ba752 are killed and started as this version | Held. All were fresh, an old key's retry got its old number, and reads gave every entry |
 | | Then 200 keyed posts at once, so that the last seal has 2 KiB. All are killed, and the author loses its disk | Held. Each retry got its first answer, and the log had no entry twice |
 | | Read | An older version takes a last seal with keys for no record. If the folder beside the key is full, a seal with many keys cannot be written, where one in place could |

@@ -17,16 +17,16 @@ The outside script for S1 names protocol 13, so it gets no link and passes on an
 
 | attack | on | result |
 |---|---|---|
-| Few wrong clocks, with and without liars, as all start | simulator | [E1](bug-e1-few-clocks-at-a-start.md), fixed |
-| Most machines frozen | simulator | [E2](bug-e2-most-machines-frozen.md), fixed |
-| A verdict before the time is known | simulator | [E3](bug-e3-local-block-by-a-wrong-clock.md), fixed |
+| Few wrong clocks, with and without liars, as all start | simulator | [E1](bugs/e1-few-clocks-at-a-start.md), fixed |
+| Most machines frozen | simulator | [E2](bugs/e2-most-machines-frozen.md), fixed |
+| A verdict before the time is known | simulator | [E3](bugs/e3-local-block-by-a-wrong-clock.md), fixed |
 | All clocks jump back and forth by 5 s, every 0.3 to 4 s; liars who change their time in each answer at a start | simulator | Held |
-| Six seats restart on wrong clocks in a cut that three liars bridge | simulator | After the cut all have their time and blocks back, but two cannot write: [S3b](bug-s3b-stamps-in-the-future.md), with no lost disk |
+| Six seats restart on wrong clocks in a cut that three liars bridge | simulator | After the cut all have their time and blocks back, but two cannot write: [S3b](bugs/s3b-stamps-in-the-future.md), with no lost disk |
 | Ten of 16 restart on wrong clocks, and three of the other six lie | simulator | The mesh goes ahead and its blocks end, as when all start |
-| Three guests send key updates; records of padding; records of one byte | 3 real nodes | Acknowledged in 0.1, 0.1 and at most 0.5 s. The last two are charged to no ration, and take 0.9 of the victim's core. With 24 guests and records of one byte: all of it, and 0.3 s. [Fixed](bug-tiny-tls-records.md) |
-| Commas in a cell; a volume that cannot be opened; a hung enforcer | tests | [E4](bug-e4-commas-shift-the-cells.md), [E5](bug-e5-a-volume-that-cannot-be-opened.md), [E6](bug-e6-a-hung-enforcer.md), fixed |
+| Three guests send key updates; records of padding; records of one byte | 3 real nodes | Acknowledged in 0.1, 0.1 and at most 0.5 s. The last two are charged to no ration, and take 0.9 of the victim's core. With 24 guests and records of one byte: all of it, and 0.3 s. [Fixed](bugs/tiny-tls-records.md) |
+| Commas in a cell; a volume that cannot be opened; a hung enforcer | tests | [E4](bugs/e4-commas-shift-the-cells.md), [E5](bugs/e5-a-volume-that-cannot-be-opened.md), [E6](bugs/e6-a-hung-enforcer.md), fixed |
 | The package under its units and sandbox, with systemd 252 in a container; an upgrade from the last release | 4 real nodes | Held: logs, blocks, the allowlist, nftables and the sensor's unsent verdict all came through, and the config was closed |
-| Back to the old package, and forth | the same | [E7](bug-e7-going-back-a-version.md), fixed |
+| Back to the old package, and forth | the same | [E7](bugs/e7-going-back-a-version.md), fixed |
 | The shipped alerts in Prometheus 2.42 | the same | Every metric that they name has a series. None fired at rest. With two nodes stopped `NodeDown` and `NodeStale` fired, and then ended |
 | A sensor that gets 429 for a minute, and is killed meanwhile | the same, behind a proxy | It kept to `Retry-After`, and each verdict was logged once |
 
@@ -36,20 +36,20 @@ By someone else who wrote none of them. Nobody has yet tried to break the fixes 
 
 | fix | attempt | result |
 |---|---|---|
-| O2 | A wiped node with a bare majority in reach; a lost page with no entries, which liars can withhold | It stayed `stale`: [E8](bug-e8-stale-with-all-its-verdicts.md), fixed. Pages with entries have honest holders, and the wait ends after a life |
-| | A disk that lacks only its last page | `fresh` without the local block. [Fixed](bug-o2-local-blocks-after-a-restart.md) |
-| O6b | An old data folder, copied back with a new date | Its ledger won. [Fixed](bug-o6-allow-after-a-lost-disk.md) |
-| O5 | A dormant table, and a replaced rule | [Fixed](bug-o5-a-saved-ruleset-loaded-again.md) |
-| F5 | Two rotations, or copying and emptying, after a bookmark at a header | [Fixed](bug-f5-a-bookmark-at-a-header.md) |
-| O11 | One state for dated files | [E10](bug-e10-dated-files-read-twice.md), fixed |
-| C6 | A keeper whose list cannot be written | [E9](bug-e9-a-receipt-before-its-list.md), fixed |
+| O2 | A wiped node with a bare majority in reach; a lost page with no entries, which liars can withhold | It stayed `stale`: [E8](bugs/e8-stale-with-all-its-verdicts.md), fixed. Pages with entries have honest holders, and the wait ends after a life |
+| | A disk that lacks only its last page | `fresh` without the local block. [Fixed](bugs/o2-local-blocks-after-a-restart.md) |
+| O6b | An old data folder, copied back with a new date | Its ledger won. [Fixed](bugs/o6-allow-after-a-lost-disk.md) |
+| O5 | A dormant table, and a replaced rule | [Fixed](bugs/o5-a-saved-ruleset-loaded-again.md) |
+| F5 | Two rotations, or copying and emptying, after a bookmark at a header | [Fixed](bugs/f5-a-bookmark-at-a-header.md) |
+| O11 | One state for dated files | [E10](bugs/e10-dated-files-read-twice.md), fixed |
+| C6 | A keeper whose list cannot be written | [E9](bugs/e9-a-receipt-before-its-list.md), fixed |
 | S7 | Every read of a real node's store hangs for 25 s | Held. It was unready and said why, blocked in 0.2 s, gave whole logs from its peers, and went on by itself. With a read hung it stopped in 0.4 s |
-| | A rename that hangs | [Fixed](bug-s7-hung-disk.md). So is a read that hangs on full cores, S7-busy |
+| | A rename that hangs | [Fixed](bugs/s7-hung-disk.md). So is a read that hangs on full cores, S7-busy |
 | Tiny records | Five real nodes that post as fast as they may, in batches of 1 to 5,000, and then a wipe | Held. All 396 posts got 200, no message was ignored, and no link was closed |
 | V9 | Four stops of a real node under a flood of connections | No stack trace |
 | Papers | All saved in one value again | `ManyPapersTest.noSavedValueGrows...` fails, as it should |
 | F3, F4 | Only read | Nothing beyond what their pages list |
-| E1-most | Its proof | Sound while the other seats stay down for a minute. Its test's case was not covered, and [has been fixed since](bug-e1-few-clocks-at-a-start.md) |
+| E1-most | Its proof | Sound while the other seats stay down for a minute. Its test's case was not covered, and [has been fixed since](bugs/e1-few-clocks-at-a-start.md) |
 
 | changed test | was the old one wrong? | is the new one as strict? |
 |---|---|---|

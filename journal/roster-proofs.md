@@ -2,7 +2,7 @@
 
 ## The problem, and how we knew
 
-In the second core a roster counted as soon as it was known. Seats that counted before they ran stopped the mesh, or were [fresh on each other's word](bug-v8-new-seats-fresh-on-their-own-word.md).
+In the second core a roster counted as soon as it was known. Seats that counted before they ran stopped the mesh, or were [fresh on each other's word](bugs/v8-new-seats-fresh-on-their-own-word.md).
 The third waits until W of the new seats are ready. But liars can be ready in one heartbeat and not in the next, and only the newest spreads. So "I have seen W" is not the same at all nodes.
 
 ## Options

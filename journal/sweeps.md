@@ -3,7 +3,7 @@
 ## The problem
 
 The third core assumes that whatever one honest node has tallied, all have within 2 s. Witnesses may withhold, partners may offer what they
-never serve, and a node keeps only seconds of pages. The second core failed at just this ([D7](bug-d7-vote-at-one-node.md)): it followed each
+never serve, and a node keeps only seconds of pages. The second core failed at just this ([D7](bugs/d7-vote-at-one-node.md)): it followed each
 log in order, so a liar could make a page count at one node and be unusable at the rest.
 
 ## What was chosen
@@ -27,7 +27,7 @@ for CPU, bandwidth or dialling. Honest seats write 150 entries a second. f seats
 nothing. Twenty times a second they hand a page to one honest node. *Spread* runs from that node hearing it until the last honest one has.
 Bytes are frames into the mean honest node. The mesh's clock was still a stub that read the simulator's.
 
-    java -cp TEST_CLASSPATH repmesh.mesh.gossip.SpreadTrial SEATS SITES LIAR_PERCENT SECONDS SEED
+    java -cp TEST_CLASSPATH repmesh.core.gossip.SpreadTrial SEATS SITES LIAR_PERCENT SECONDS SEED
 
 ## Results, at `f7134e74`
 

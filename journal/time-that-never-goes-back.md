@@ -2,7 +2,7 @@
 
 ## The problem, and how we knew
 
-The second core's time could step back. Logs then had to be set back, and clears from the time that was given up could lift later blocks ([G3](bug-g3-a-lift-from-a-time-that-has-come.md), [LA3](bug-la3-a-word-that-was-used-up.md)).
+The second core's time could step back. Logs then had to be set back, and clears from the time that was given up could lift later blocks ([G3](bugs/g3-a-lift-from-a-time-that-has-come.md), [LA3](bugs/la3-a-word-that-was-used-up.md)).
 
 ## The rules
 
@@ -23,7 +23,7 @@ An idle node probes up to 64 seats, each at most every 2 s, and about four a sec
 **Keeping the first time at once.** With 5 slow clocks of 16, and 3 liars who name another time in each answer, the mesh was not ready after 20 s (simulated).
 By our reading, liars had started a few nodes ahead of the rest, too few to draw them, and those stood still. With the round of proposals the same run passes.
 
-**Wrong guess.** We took over from [E2](bug-e2-most-machines-frozen.md) that a frozen majority cannot step forward, since restarted nodes on bad clocks look the same.
+**Wrong guess.** We took over from [E2](bugs/e2-most-machines-frozen.md) that a frozen majority cannot step forward, since restarted nodes on bad clocks look the same.
 They do not, once a running seat votes with the time that it keeps and not with its clock. So the freeze now counts, if over f seats stayed awake.
 
 ## An island that has restarted

@@ -122,7 +122,7 @@ Liars can fill the queue. A node does not count what it has no room to send on, 
   The hold is then short by up to a life, at all nodes alike. A reporter could tell its quiet verdicts whenever its own table's hold is due for renewal, current or not. But an overloaded mesh
   tallies no renewal, and would then be told every quiet verdict. That needs measuring on the rig first.
 - **Colluders can make prefixes warm** while many seats are away, and so empty the buckets of honest logs. A real
-  attack that needs those logs' verdicts then waits its turn, possibly for more than 10 s ([L9](bug-l9-empty-buckets.md)).
+  attack that needs those logs' verdicts then waits its turn, possibly for more than 10 s ([L9](bugs/l9-empty-buckets.md)).
 - **A carrier that forks** may have shown its excerpts to one node only, and the fork does not cost the quoted seats
   their weight. So a node keeps the last 10 s of excerpts, and carries a forker's again. That memory is 8 MB, and
   liars that flood it can push their own out. The quorum that one node then sees alone is a real one.

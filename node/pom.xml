@@ -18,10 +18,6 @@
       <artifactId>repmesh-core</artifactId>
     </dependency>
     <dependency>
-      <groupId>repmesh</groupId>
-      <artifactId>repmesh-mesh</artifactId>
-    </dependency>
-    <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-handler</artifactId>
     </dependency>

@@ -85,7 +85,7 @@ to find gaps. When a read or the scrub finds otherwise, it is renamed.
 
 ## The old formats
 
-`repmesh.mesh.legacy` reads them, and nothing writes them.
+`repmesh.core.legacy` reads them, and nothing writes them.
 
 | where | what |
 |---|---|

@@ -242,7 +242,7 @@ Test: `StolenKeyTest.soDoThoseBeforeAPageThatAllHaveMarkedAndAPowerCutHasTaken`.
 
 ## Limits of logs
 
-The tests are in `repmesh.mesh.replication`, and the searches in the model.
+The tests are in `repmesh.core.replication`, and the searches in the model.
 
 **After a reboot, a bare majority does not write.** A machine that is put back from a snapshot has the same bytes as one that lost power. Take 7 seats of which 2 are silent:
 they, the author and a liar may have stored a page since the snapshot. So the node waits until the silent seats are too few for that, fails `/readyz`, and names them.

@@ -56,7 +56,7 @@ A new table of weights is published at most twice a second.
 
 **What tallies use.** A fall counts at once. A rise counts once it has lasted 7 s, and only as far as peers **attest** it:
 whenever a node [compares credibility](#how-far-nodes-differ), each peer shows the lowest weights it has had in the last 7 s, and
-their median is the ceiling until the next comparison, or less if no more attest it than [can be liars of any weight](../bug-d3-heads-not-credibility.md). Peers that do not tally may have missed a fall, so they attest only as part of a majority. So a node finds no quorum on weights that only it has, whatever made
+their median is the ceiling until the next comparison, or less if no more attest it than [can be liars of any weight](../bugs/d3-heads-not-credibility.md). Peers that do not tally may have missed a fall, so they attest only as part of a majority. So a node finds no quorum on weights that only it has, whatever made
 them so. It still judges others' claims by its own weights. `support` is after the ceiling, and `/v1/reporters` before it
 ([why](../attested-weights.md)).
 
@@ -364,8 +364,8 @@ of its sample for all but the last 11 minutes: every 4 s up to 32 seats, every m
 every 20 to 30 minutes at 3,000 ([measured](../edge-of-the-threshold.md#weights-that-drift)).
 Up to 32 seats it also takes the median for those 11 minutes, except the one under way, wherever the same
 difference shows twice running. Likewise it discounts its own opinions by as much as they stay harsher than that median.
-After a restart of most nodes it [charges what it replays](../bug-n3-a-fall-lost-in-a-crash.md), since its peers may not have saved that either.
-Up to 300 seats, it first scores up to two hours of older confirmations from their pages, if too few peers can speak for them, or if a few show a fall that the others do not. That brings back [charges, but no debts](../bug-da2-a-rescoring-takes-no-debts.md).
+After a restart of most nodes it [charges what it replays](../bugs/n3-a-fall-lost-in-a-crash.md), since its peers may not have saved that either.
+Up to 300 seats, it first scores up to two hours of older confirmations from their pages, if too few peers can speak for them, or if a few show a fall that the others do not. That brings back [charges, but no debts](../bugs/da2-a-rescoring-takes-no-debts.md).
 
 A node that comes back agrees at once. The gaps that are left come from the 0.8 s: 300 seats fall
 together, and one node publishes a table before the other. They exceed the one point

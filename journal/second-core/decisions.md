@@ -25,7 +25,7 @@ All that a node has decided of a prefix is two times: of its newest attack quoru
 A quorum's **time** is the latest moment such that the verdicts stamped within one life from then make a quorum, so the order
 in which logs arrive makes no difference. The newer quorum wins, and a tie blocks. A block ends a life and a hold after its time.
 
-A quorum that is counted after its oldest verdict has expired gains nothing from a weight that has risen since, a seat that has joined or a roster that has shrunk ([how](../bug-n1-expired-verdicts-gained-weight.md)).
+A quorum that is counted after its oldest verdict has expired gains nothing from a weight that has risen since, a seat that has joined or a roster that has shrunk ([how](../bugs/n1-expired-verdicts-gained-weight.md)).
 
 The times rise in three ways, which `DecisionEngine` lists:
 
@@ -34,8 +34,8 @@ The times rise in three ways, which `DecisionEngine` lists:
 3. **[The edge of the threshold](#the-edge-of-the-threshold):** enough seats back it with notices.
 
 A renewed block's `until` moves on without an event, and may trail the verdicts by [up to a life](telling.md#quiet-once-blocked).
-Renewals that have been told are [counted before](../bug-n6-a-renewal-lost-to-a-fall.md) the seats change or weights fall.
-One that no node could count in time [is lost](../bug-n6-a-renewal-lost-to-a-fall.md#left-n6-quiet): if it was held back, or [all nodes crashed first](../bug-n6-a-renewal-lost-to-a-fall.md#left-da3).
+Renewals that have been told are [counted before](../bugs/n6-a-renewal-lost-to-a-fall.md) the seats change or weights fall.
+One that no node could count in time [is lost](../bugs/n6-a-renewal-lost-to-a-fall.md#left-n6-quiet): if it was held back, or [all nodes crashed first](../bugs/n6-a-renewal-lost-to-a-fall.md#left-da3).
 
 ## Lifting
 
@@ -81,7 +81,7 @@ in a sample of every seat. A node that was away reads no member until it has its
   It waits 1.5 s of its own running time before each doubling, and during a catch-up a second more for each answer that its table fills.
   Silence doubles it no further once more than 2*b* members have answered of late.
 - **It spares a mesh that is short of CPU.** While most members say that they are late, each is asked no more often than twice the queueing delay, which is at most every 4 s.
-  A node whose own ticks are late, in a mesh that queues, also [backs off](../bug-b1-short-of-cpu.md): it asks each member every 3 s, or about every second if it hurries.
+  A node whose own ticks are late, in a mesh that queues, also [backs off](../bugs/b1-short-of-cpu.md): it asks each member every 3 s, or about every second if it hurries.
 - **A member that is far ahead waits** until others bear it out. If several wait in vain, they are read again from the lowest prefix.
 
 ## Fresh, stale and partial
@@ -97,14 +97,14 @@ Such a wait counts from when the node was last current without knowing of it, an
 
 A **wide majority** is more than (*N* + *f*) / 2 of *N* seats, where *f* can be liars: 60% at most. Two of them have an honest seat in common, so liars cannot give one to each side of a cut.
 A node is **assured** while a wide majority has answered it within 9.5 s, and it has been current within 30 s. After a start or a break it must also hold all that is held by more than *b* assured
-members, or else by a wide majority, whose pages it must then have counted too. If it had kept up without a wide majority, assured members [count only from 5 s after that ended](../bug-pa2-fresh-on-the-larger-sides-word.md). It gives up on as few logs as can be liars', but only while the member that claims them answers it. With only a bare majority in reach a node decides, blocks and repairs as ever, but says `stale` and takes no confirmations.
+members, or else by a wide majority, whose pages it must then have counted too. If it had kept up without a wide majority, assured members [count only from 5 s after that ended](../bugs/pa2-fresh-on-the-larger-sides-word.md). It gives up on as few logs as can be liars', but only while the member that claims them answers it. With only a bare majority in reach a node decides, blocks and repairs as ever, but says `stale` and takes no confirmations.
 
 Apart from that, its evidence is **partial** from its start, and from when it has not held most logs whole for 8 s, until it and its weights
 have caught up. Meanwhile it finds no quorum by itself, and [says so beside `support`](../../docs/runbook.md#partial-evidence). So does every node that is not fresh. After a restart of the whole mesh
 nobody is current, so nodes must take in the evidence, and [tell what was held back](telling.md#after-a-restart), before any is fresh.
 If most of its sample are as late as it is, a node is `stale` from 8 s but goes on blocking for up to 30 s of lag. Meanwhile its own tally lifts only once all but a harmless few seats have answered for themselves, and their logs are here ([why](../late-mesh.md)).
 One that has given up, or has just started, begins to tally among such peers at up to 22 s of lag, once it has been in touch for 10 s and has all their pages.
-A stale node shows its peers' blocks as soon as it has read them, even if it has never been fresh ([B1](../bug-b1-short-of-cpu.md)).
+A stale node shows its peers' blocks as soon as it has read them, even if it has never been fresh ([B1](../bugs/b1-short-of-cpu.md)).
 
 ## Recounts
 
@@ -114,10 +114,10 @@ If it is over 25 s old (longer with a shorter life), the node has a **gap**, and
 
 Otherwise, once it is tallying again, it **recounts** (`core.recount`). It reads every seat's sealed pages from a life before the gap, as one chain, held-back verdicts included. Up to 300 seats it takes the last 10 minutes from its evidence where it can. It weighs them at 21%
 on the weights of the present, or those that they have since risen from, and the roster in force, or a larger one if they expired under that. What it finds it only backs with a [notice](#the-edge-of-the-threshold), so all connected nodes take it or none does, unless more than 2*b* members hold it and some have [inherited](#when-the-roster-changes) it.
-A holder has 3 s for each log. If many logs are given up it begins again, and if many seats were absent it [counts again](../bug-r4-pages-that-liars-hid.md) as they return.
+A holder has 3 s for each log. If many logs are given up it begins again, and if many seats were absent it [counts again](../bugs/r4-pages-that-liars-hid.md) as they return.
 It withholds a lift, and says `stale`, while absent seats may be the only honest holders of accusations that outdo it, also if the block comes here only later. So does [the tally](#lifting).
-But a recount makes a lift that [was owed](../bug-v18-a-true-lift-waits-for-absent-seats.md): clears that need no liar had led for 10 s, in the pages that it has read.
-Otherwise it blocks and lifts as ever meanwhile. [The journal](../bug-y1-expired-untallied.md) has the cost and the limits.
+But a recount makes a lift that [was owed](../bugs/v18-a-true-lift-waits-for-absent-seats.md): clears that need no liar had led for 10 s, in the pages that it has read.
+Otherwise it blocks and lifts as ever meanwhile. [The journal](../bugs/y1-expired-untallied.md) has the cost and the limits.
 
 ## The edge of the threshold
 
@@ -149,7 +149,7 @@ A node that was away when such a row began takes it from more than 2*b* holders 
 A node also notes how many more seats the verdicts of each block or lift would have borne at 21%. If no more have joined, and all the keys still counted then, it vouches for that row again once it is denied or has waited 4 s, with the time that it noted.
 An inherited row is withdrawn whole, with the quorum that it has overtaken, and the members' rows take its place. If it began after the change, more than *b* current members that lack it suffice, leaving out those that are still recounting. Otherwise more than *b* that hold the other stance do.
 If a member still holds it, and it is dated well before the change, the node must then be assured anew.
-A node that was over 1 s late says `stale` while it holds such a row that neither its evidence nor its members bear out, and those who lack it or have yet to answer are enough to have it withdrawn. It does not for a row that it made while [nearly all seats were as late](../bug-n7-stale-at-a-late-roster.md), nor for the first 2 s if a wide majority were.
+A node that was over 1 s late says `stale` while it holds such a row that neither its evidence nor its members bear out, and those who lack it or have yet to answer are enough to have it withdrawn. It does not for a row that it made while [nearly all seats were as late](../bugs/n7-stale-at-a-late-roster.md), nor for the first 2 s if a wide majority were.
 If members bear out its stance but most of them not its time, it takes theirs, though none so early that only liars may hold it.
 
 Nodes change within a moment of each other, so a few may find a quorum of the old roster that nobody else can back. A node **withdraws** a block or
@@ -164,7 +164,7 @@ It is marked as inherited if those who vouched for it cease to, or turn out to w
 A row that was borne out is doubted again while more than *b* members hold the other stance, as after a renewal that one node alone has found. Only members that are current and hold that stance deny it.
 So it is while most members do. The lane takes in more members while a row is opposed, cannot be carried, and too few deny it.
 
-Members that have been away, and have not been `fresh` since, lack a row whether it is true or not. So one that was borne out, or came from the disk, [stays](../bug-ca4-denied-by-those-who-were-away.md) while no more than *b* others lack it
+Members that have been away, and have not been `fresh` since, lack a row whether it is true or not. So one that was borne out, or came from the disk, [stays](../bugs/ca4-denied-by-those-who-were-away.md) while no more than *b* others lack it
 and those out of reach could make its holders enough to pass it on. Its holder says `stale` meanwhile.
 
 What is left: a quorum stays with its holders alone until it expires, if half the seats are down or have lost their disks since its
@@ -178,16 +178,16 @@ A node that is cut off takes rows from the sample of the roster that it has for 
   follows by the lane. One that has missed a fall [can block alone](credibility.md#limits).
 - A liar's pages that it gave to no witness can be lost to a node. That node gives the log up after 8 s without a page or 24 s in all, which is one budget for all logs of a catch-up, and leaves it out of its own tally and its `support`
   until it has got as far as its sample had. Both the claims of pages and the logs that may be given up are weighed by credibility.
-  While it waits it makes [the blocks that the log could not undo](../bug-f1-a-log-seconded-after-a-cut.md), and no lift.
-- At the edge, a seat that has just fallen or forked keeps its weight for 20 s on prefixes that have had no verdict since, for the sake of nodes that counted it a moment before. A later verdict gains nothing from that weight, and [takes nothing away](../bug-s37-a-later-verdict-undid-a-block.md) for 10 s. A node that alone counted it with a later verdict withdraws.
-- A node takes no weight beyond what more peers attest than can be liars, sunk ones included. If only a bare majority answers and they disagree, a node that was away [decides nothing](../bug-d3-heads-not-credibility.md) until more do.
+  While it waits it makes [the blocks that the log could not undo](../bugs/f1-a-log-seconded-after-a-cut.md), and no lift.
+- At the edge, a seat that has just fallen or forked keeps its weight for 20 s on prefixes that have had no verdict since, for the sake of nodes that counted it a moment before. A later verdict gains nothing from that weight, and [takes nothing away](../bugs/s37-a-later-verdict-undid-a-block.md) for 10 s. A node that alone counted it with a later verdict withdraws.
+- A node takes no weight beyond what more peers attest than can be liars, sunk ones included. If only a bare majority answers and they disagree, a node that was away [decides nothing](../bugs/d3-heads-not-credibility.md) until more do.
 - A node also leaves out a log that it has followed further than most of its sample that answer, and cannot pass on. A vote in it can decide at that node alone until its next poll of heads, and is then withdrawn in seconds.
-  More than *b* denials suffice for that. So do nodes that liars have had take it by the lane meanwhile ([W3](../bug-w3-copied-lone-block.md)), once most deny it.
+  More than *b* denials suffice for that. So do nodes that liars have had take it by the lane meanwhile ([W3](../bugs/w3-copied-lone-block.md)), once most deny it.
 - The lane only spreads what others have found. A mesh in which too few nodes have whole evidence finds no new block.
 - Opposite quorums within seconds of each other can part the nodes for as long as a lift waits.
 - A node holds at least 2,048 notices of each seat, and a seat has no more open. Further agreements wait until earlier ones are carried, or are 10 s old.
 - Unless a [recount](#recounts) begins it, an agreement must begin within 11 minutes of its quorum. It may end for as long as the hold lasts. So liars who hold back their notices can have a prefix that
-  reached 20% blocked or lifted that late. If most nodes have restarted since, the few that hold it withdraw ([L11-restarts](../bug-l11-restarts.md)). A lone decision that a node found by itself is no longer checked after 11 minutes.
+  reached 20% blocked or lifted that late. If most nodes have restarted since, the few that hold it withdraw ([L11-restarts](../bugs/l11-restarts.md)). A lone decision that a node found by itself is no longer checked after 11 minutes.
 - Liars can make every seat back a prefix that is between 20% and 22%, or whose support is ending. That costs one notice for each seat, of 6 to 11
   bytes for a /24, and blocks nothing under 20%.
 

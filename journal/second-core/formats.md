@@ -93,7 +93,7 @@ within `::ffff:0:0/96`).
   than the first's stamp, or its first entry's number is below the one that comes after the first's.
 - A log may be set back once. The first page after those that are passed over has the stamp of the kept page as its previous stamp, and a full allowance. It and all later
   pages carry the same `set-back`, and two pages that differ on it conflict. A page that is passed over keeps its entries, but its news is not followed, and its stamp is not compared with those of pages that carry the `set-back`.
-  Nor does news count that [had missed too many set-backs](../bug-g3-a-lift-from-a-time-that-has-come.md) of other logs.
+  Nor does news count that [had missed too many set-backs](../bugs/g3-a-lift-from-a-time-that-has-come.md) of other logs.
 
 ## Papers
 

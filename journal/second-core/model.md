@@ -33,7 +33,7 @@ node that has its last page or draft. It waits for at least two witnesses of eve
 
 The script also breaks each rule in turn, and expects a counterexample: no claims, one answer too
 few, a seal without a majority or without the author's own receipt, a draft held without the page
-before it, a found draft dropped, or [replaced](../bug-n2-a-draft-that-waited.md) with one seat too few lacking it, an early acknowledgement, a seal on stand-ins without copies, and no wait for the page
+before it, a found draft dropped, or [replaced](../bugs/n2-a-draft-that-waited.md) with one seat too few lacking it, an early acknowledgement, a seal on stand-ins without copies, and no wait for the page
 before a copy. One more is a rule that the code once had: wait for the witnesses only if the disk looks behind. That holds while
 every loss shows and the waiting node does not restart, and forks as soon as it does.
 

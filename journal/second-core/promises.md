@@ -119,9 +119,9 @@ V16, L16 and PB1 were followed through the record. The other causes are from the
 
 | id | promise | scenario | what happened | likely cause |
 |---|---|---|---|---|
-| [V16](../bug-v16-a-verdict-on-an-island.md) | 5 | `lost-disk-among-liars` | 21 nodes were **fresh** without a block for 40 s after it was due. They had it as the cut ended | An island had acknowledged the verdict that took it from 18% to 21%. Its author's disk was put back, and the honest holders stayed cut off |
-| [L16](../bug-l16-steered-in-a-minority.md) | 6 | `old-roster-file` | The rebuilt founder blocked three prefixes, marked stale | Liars made up two. The third had 22% of its old roster, and 10% of the real one |
-| [V2](../bug-v2-healthy-nodes-turn-stale.md), [B1](../bug-b1-short-of-cpu.md) | 38 | scaled `starved`, `top-up-restarts`, `partial-cuts`, `hostile`, `restarts`, `cuts`, `top-up` | Connected nodes were stale 52 times. At worst all 14 that stayed up were, for 12 to 16 s, after six accusers were restarted | Seats were lost or slow, on busy cores |
+| [V16](../bugs/v16-a-verdict-on-an-island.md) | 5 | `lost-disk-among-liars` | 21 nodes were **fresh** without a block for 40 s after it was due. They had it as the cut ended | An island had acknowledged the verdict that took it from 18% to 21%. Its author's disk was put back, and the honest holders stayed cut off |
+| [L16](../bugs/l16-steered-in-a-minority.md) | 6 | `old-roster-file` | The rebuilt founder blocked three prefixes, marked stale | Liars made up two. The third had 22% of its old roster, and 10% of the real one |
+| [V2](../bugs/v2-healthy-nodes-turn-stale.md), [B1](../bugs/b1-short-of-cpu.md) | 38 | scaled `starved`, `top-up-restarts`, `partial-cuts`, `hostile`, `restarts`, `cuts`, `top-up` | Connected nodes were stale 52 times. At worst all 14 that stayed up were, for 12 to 16 s, after six accusers were restarted | Seats were lost or slow, on busy cores |
 | B1 | 27 | scaled `starved`, `top-up-restarts`, `stalls` | 26 posts got 503, all in a run's first minute; 17 of them as six seats began to starve | Busy cores |
 | PB1 | none | `lost-disk-among-liars` | The judge missed 12 entries in a last read. They were first posted after that read had ended | A fault of the checker, not mended: a cut's probe (`decide_alone`) outlived its cancelling, and went on posting |
 
@@ -130,7 +130,7 @@ V16, L16 and PB1 were followed through the record. The other causes are from the
 **The first judge,** as written for `237feff`, was given the same records. It counts all of the above, and also:
 
 - `returns` 58 more times (52 in the suite, 6 in `two-outages`): `stale` with (*N* + *f*) / 2 seats or fewer in touch.
-- `block_arrives` 25 times in `liars-bridge`. The larger side was **fresh** for up to 50 s without blocks that needed the smaller side's verdicts ([D9](../bug-d9-both-sides-fresh.md)). The smaller side no longer turned fresh too early.
+- `block_arrives` 25 times in `liars-bridge`. The larger side was **fresh** for up to 50 s without blocks that needed the smaller side's verdicts ([D9](../bugs/d9-both-sides-fresh.md)). The smaller side no longer turned fresh too early.
 - `not_branded` 6 times, all for captured seats.
 
 Seen and not counted, since the answers were marked stale: after a pause of all, blocks were dropped 60 times in the scaled `expiry`, for up to 2.7 s, and twice in the unpatched one.
@@ -178,17 +178,17 @@ PA1 is new. It, L16, L18 and D9 were followed through the record. The other caus
 | id | promise | scenario | what happened | likely cause |
 |---|---|---|---|---|
 | PA1 | 35, 38 | scaled `roster` | A roster came 24 s after its date, just as a lift of the old seats was made. Three nodes kept the block for 8 to 15 s more, marked stale | They had the roster first, by which the clears are no quorum, and had to withdraw the block. Three aimed runs, one unpatched, gave splits of 6 to 7 s, and a control none |
-| [L16](../bug-l16-steered-in-a-minority.md) | 6 | `old-roster-file` | The rebuilt founder blocked two made-up prefixes for 36 s, marked stale | As before |
-| [B1](../bug-b1-short-of-cpu.md) | 27, 33, 38 | scaled `cuts`, `stalls`, `lost-accusers` | 740 posts got 503, and 4 lifts took up to 11.4 s at stale nodes. `returns` was broken 119 times, for up to 56 s | The shared cores were full |
-| [L18](../bug-l18-start-while-cut-off.md), B1 | 9 | scaled `cuts` | A node that restarted in a cut answered 503 twice, 38 and 41 s after its start | It took over 30 s to listen, and then needs 10 s to find that it is cut off |
-| [N7-growth](../bug-n7-stale-at-a-late-roster.md#n7-growth-the-old-seats-were-too-few-for-that) | 38 | scaled `roster` | 19 nodes were stale as that roster came, most for under a second, and those of PA1 for longer | It added a quarter |
-| [V2](../bug-v2-healthy-nodes-turn-stale.md), B1 | 38 | scaled `restarts`, `mixed` of 20, `top-up-restarts`, `partial-cuts`, `roster`, `starved`, `disks` | Connected nodes were stale or syncing 86 times, for up to 10 s, most of them after restarts and cuts | Cores that were about 90% busy or more |
+| [L16](../bugs/l16-steered-in-a-minority.md) | 6 | `old-roster-file` | The rebuilt founder blocked two made-up prefixes for 36 s, marked stale | As before |
+| [B1](../bugs/b1-short-of-cpu.md) | 27, 33, 38 | scaled `cuts`, `stalls`, `lost-accusers` | 740 posts got 503, and 4 lifts took up to 11.4 s at stale nodes. `returns` was broken 119 times, for up to 56 s | The shared cores were full |
+| [L18](../bugs/l18-start-while-cut-off.md), B1 | 9 | scaled `cuts` | A node that restarted in a cut answered 503 twice, 38 and 41 s after its start | It took over 30 s to listen, and then needs 10 s to find that it is cut off |
+| [N7-growth](../bugs/n7-stale-at-a-late-roster.md#n7-growth-the-old-seats-were-too-few-for-that) | 38 | scaled `roster` | 19 nodes were stale as that roster came, most for under a second, and those of PA1 for longer | It added a quarter |
+| [V2](../bugs/v2-healthy-nodes-turn-stale.md), B1 | 38 | scaled `restarts`, `mixed` of 20, `top-up-restarts`, `partial-cuts`, `roster`, `starved`, `disks` | Connected nodes were stale or syncing 86 times, for up to 10 s, most of them after restarts and cuts | Cores that were about 90% busy or more |
 | B1 | 27 | scaled `mixed` of 20; `rewritten-log` | One post in each got 503, just after the first start | The same |
 
 **The first judge,** as written for `237feff`, was given the same records. It finds all of the above but PA1's `agreement`, since it compares only `fresh` answers. It also counts:
 
 - `returns` 71 more times (65 in the suite, 6 in `two-outages`): `stale` with (*N* + *f*) / 2 seats or fewer in touch.
-- `block_arrives` 25, `lift_arrives` 5 and `catches_up` 4 times in `liars-bridge`. The larger side was **fresh** for up to 50 s without what the smaller side's verdicts decided ([D9](../bug-d9-both-sides-fresh.md)).
+- `block_arrives` 25, `lift_arrives` 5 and `catches_up` 4 times in `liars-bridge`. The larger side was **fresh** for up to 50 s without what the smaller side's verdicts decided ([D9](../bugs/d9-both-sides-fresh.md)).
   The smaller side then turned fresh up to 1 s before it had a block that needed both sides. The present judge takes such verdicts as due from the cut's end.
 - `not_branded` 6 times, for captured seats that did fork.
 
@@ -246,7 +246,7 @@ N6 and N7 are new, and were followed through the record and the code. The other 
 |---|---|---|---|---|
 | N6 | 35 | scaled `roster` | Liars topped up old clears, and 3 s later two accusers who had renewed the block were retired. Most nodes lifted at once. Six stayed **fresh** with the block for 12 to 27 s more | Only some had counted the renewal while those keys had seats. They let go about 5 s apart, as lone decisions are withdrawn. That was not proved |
 | L16 | 6 | `old-roster`, `old-roster-file` | The node with the old roster blocked two made-up prefixes, marked stale | As before |
-| [V18](../bug-v18-a-true-lift-waits-for-absent-seats.md) | 33, 38 | `two-outages` | 5 nodes kept 2 lifted blocks, marked stale, until the others had returned | As on `dff8de2e` |
+| [V18](../bugs/v18-a-true-lift-waits-for-absent-seats.md) | 33, 38 | `two-outages` | 5 nodes kept 2 lifted blocks, marked stale, until the others had returned | As on `dff8de2e` |
 | N7 | 38 | unpatched `roster` | A roster was published 6 s after its date. Connected nodes were stale 18 times, for about a second | All were late, so each held decisions of the old seats that were unchecked |
 | V2, B1 | 38 | `mixed` of 20 and 25, `starved`, `roster`, `hostile`, `restarts`, `top-up`, `top-up-restarts`, `cuts`, `partial-cuts`, `disks`, `cut-in-a-lift`, all scaled | Connected nodes were stale 215 times, for up to 19 s, mostly after others were lost or slowed. The scaled `roster` was late too, so some of its 32 may be N7 | As below, on cores that were about 90% busy or more |
 | B1 | 27 | unpatched `bridged`; scaled `stalls`, `starved`, `top-up-restarts` | 8 posts got 503: 2 just after the first start, and 6 as others were killed or slowed | Full cores |
@@ -311,9 +311,9 @@ V18 and V19 are new. They and L16 were followed through the record and the code.
 
 | id | promise | scenario | what happened | likely cause |
 |---|---|---|---|---|
-| [V18](../bug-v18-a-true-lift-waits-for-absent-seats.md) | 33, 38 | `two-outages` | 5 nodes of 11 came back as 4 others left. They kept 2 lifted blocks, marked stale, until those had returned 80 s later | R4's fix withholds a lift while absent seats may hold newer accusations |
+| [V18](../bugs/v18-a-true-lift-waits-for-absent-seats.md) | 33, 38 | `two-outages` | 5 nodes of 11 came back as 4 others left. They kept 2 lifted blocks, marked stale, until those had returned 80 s later | R4's fix withholds a lift while absent seats may hold newer accusations |
 | L16 | 6 | `old-roster-file` | The wiped founder blocked two made-up prefixes for 35 s, and said **fresh** for the last 4.3 s | As on `b72dba15` |
-| [V19](../bug-v19-sigterm-during-a-start.md) | 53 | scaled `hostile` | A node that got SIGTERM as it started exited with 143 | It handles the signal only once it has started |
+| [V19](../bugs/v19-sigterm-during-a-start.md) | 53 | scaled `hostile` | A node that got SIGTERM as it started exited with 143 | It handles the signal only once it has started |
 | B1 | 38 | scaled `restarts` | The whole mesh was restarted, and paused for 12 s while still syncing. All 20 were fresh 22.5 to 24 s after that, where 20 s are promised. On `b72dba15` it took 17 to 19 s | Full cores. One run of each does not show whether the code is slower |
 | B1 | 38 | scaled `disks` | Two nodes were fresh up to 0.8 s late after a cut of 9 seats | Cores 91% busy |
 | V2 | 38 | `lost-accusers`, `cuts`, `hostile`, `mixed`, `partial-cuts`, all scaled | Connected nodes were stale 13 times, for up to 5.4 s, from 3 to 9 s after others were lost or slowed | As below |
@@ -362,13 +362,13 @@ V16 is new. It, L16 and D9 were followed through the record. The other causes ar
 | id | promise | scenario | what happened | likely cause |
 |---|---|---|---|---|
 | L16 | 6 | `old-roster-file` | The wiped founder blocked two made-up prefixes for 36 s, and for 5.6 s one that honest seats had accused to just under 20%. It said **fresh** for the last 4.3 s, from 0.5 s after the cut | Each was a quorum by its old roster. It turns fresh before what it took under that has been checked |
-| [V16](../bug-v16-a-verdict-on-an-island.md) | 5 | `lost-disk-among-liars` | 22 nodes were **fresh** without a block for 40 s after it was due | An island had acknowledged the deciding verdict. Its author lost its disk, and the other holders stayed cut off |
+| [V16](../bugs/v16-a-verdict-on-an-island.md) | 5 | `lost-disk-among-liars` | 22 nodes were **fresh** without a block for 40 s after it was due | An island had acknowledged the deciding verdict. Its author lost its disk, and the other holders stayed cut off |
 | V2, V3 | 38 | `mixed` of 20 and 25, `top-up-restarts`, `starved`, `lost-accusers`, `hostile`, all scaled | Connected nodes were stale 58 times, for up to 6.7 s. Most spells began 4 to 9 s after others were lost or slowed | As below |
-| [D9](../bug-d9-both-sides-fresh.md#seen-on-real-processes) | 33 | `bridged` | Three nodes of the larger side were **fresh** with a block for up to 11.4 s after its deciding clear | That clear was on the smaller side, and could cross only through the liars, on full cores |
+| [D9](../bugs/d9-both-sides-fresh.md#seen-on-real-processes) | 33 | `bridged` | Three nodes of the larger side were **fresh** with a block for up to 11.4 s after its deciding clear | That clear was on the smaller side, and could cross only through the liars, on full cores |
 | B1 | 27 | scaled `mixed` of 25; unpatched `disks`, `slow-start`, `bridged`, `calm` | 26 posts got 503: 11 just after the first start, 9 in the burst, 3 as the links turned slow, and 3 others | Full cores |
 
 `returns` lets a connected node say `stale` with (*N* + *f*) / 2 seats or fewer in touch, which promise 38 does not. By the rule of `237feff` the records of the first 36 runs break it 57 times more, in `stalls`, `disks`, `cuts`, `two-outages` and `mixed` of 25.
-That is [the cost of D9's fix](../bug-d9-both-sides-fresh.md). Seen and not counted, since the answers were marked stale: in the scaled `expiry`, renewed blocks were dropped 69 times, and twice in the unpatched one.
+That is [the cost of D9's fix](../bugs/d9-both-sides-fresh.md). Seen and not counted, since the answers were marked stale: in the scaled `expiry`, renewed blocks were dropped 69 times, and twice in the unpatched one.
 
 ### On `0931e2ed`, seed 202
 
@@ -478,7 +478,7 @@ Twelve scenarios, each once, on three cores of a machine that was busy with othe
 | scenario | result |
 |---|---|
 | `old-roster`, `rewritten-log`, `clocks-and-a-start`, `forkers`, `two-disks`, `disks`, `mixed`, `hostile`, `restarts`, `top-up --scaled --nodes 11 --load 1` | no violation |
-| `archiving` | `whole_and_once` **broken** 4 times: V7, as below. With [its fix](../bug-v7-archived-keys.md) one run of seed 101 had no violation, and archived nothing |
+| `archiving` | `whole_and_once` **broken** 4 times: V7, as below. With [its fix](../bugs/v7-archived-keys.md) one run of seed 101 had no violation, and archived nothing |
 | `roster` | `available` **broken** 7 times: new seats answered 503 while one node was cut off, with 27 nodes on three full cores. Not traced. The run was stopped before its last reads |
 
 ### On `7a3084f8`, seed 101
@@ -526,11 +526,11 @@ Each finding was read in the record. The causes are from the times and from read
 |---|---|---|---|---|
 | V1 | 6 | `old-roster` | A node that was cut off with 3 captured founders while the mesh grew from 10 to 16 blocked two made-up prefixes for 32 s, marked stale, until 7.5 s after the cut. No other node took them | They are more than *f* of its old roster, and it reads the lane for 30 s into a cut (what is left of D2) |
 | V5 | 5, 33, 38 | `two-outages` | 5 nodes of 11 came back from 12 minutes away as 4 others left. They lacked 4 blocks and kept 2 lifted ones, marked stale, until those returned | Two holders look like two liars (what is left of D8) |
-| V7 | 19 | `archiving` | After archiving and a restart, retries of two requests that were 5 minutes old were logged again | Keys are not read back from archived pages, and the hour that is never archived goes by the files' times. The scenario sets those back, as a clock that is ahead would seem to. [Fixed since](../bug-v7-archived-keys.md), so the scenario now archives nothing |
+| V7 | 19 | `archiving` | After archiving and a restart, retries of two requests that were 5 minutes old were logged again | Keys are not read back from archived pages, and the hour that is never archived goes by the files' times. The scenario sets those back, as a clock that is ahead would seem to. [Fixed since](../bugs/v7-archived-keys.md), so the scenario now archives nothing |
 | V2 | 38 | `top-up`, `top-up-restarts`, scaled | 7 healthy nodes were stale for 3 to 6 s, 8 s after liars topped up old clears while the accusers stuttered or restarted | A lift that waits keeps a node from being current |
 | V3 | 38 | `lost-accusers`, `mixed` of 25, `hostile`, `roster`, scaled | 11 healthy nodes were stale for 2 to 6 s, most of them 8 to 10 s after others were lost. The cores were 90 to 100% busy | So does a silent log that nobody has spoken for yet |
 | V4 | 27 | `hostile`, scaled | 6 posts at two nodes got 503, 5 s after the first start, with the cores full | Too little CPU |
-| V6 | 27 | `disks` | A verdict got 503 at a node that could write, as it turned stale with 9 of 20 cut away | It shared a draft with a confirmation, and the whole draft is withdrawn. [Fixed since](../bug-v6-verdict-withdrawn-with-a-confirmation.md) |
+| V6 | 27 | `disks` | A verdict got 503 at a node that could write, as it turned stale with 9 of 20 cut away | It shared a draft with a confirmation, and the whole draft is withdrawn. [Fixed since](../bugs/v6-verdict-withdrawn-with-a-confirmation.md) |
 
 Seen and not counted, since the answers were marked stale: in the scaled `expiry`, 4 renewed blocks were dropped. The one that was read was at a node in a cut, and came back after 13 s (L13).
 
@@ -657,7 +657,7 @@ It now [notices that it is not being run](../freshness.md#a-starved-node), and s
 **A gap** took more lost disks than [the model](model.md) allows. In a mesh of 3, a page that is written while one
 node is cut off is sealed on two disks, and answered with 503. Later pages used to be acknowledged some 7 s before that
 one reached the third disk. Now the third takes them in order, so an acknowledgement covers all that came before it
-(`ThreeSeatsTest`). A mesh of 3 now also [seals only on all three disks](../bug-k3-gap-in-a-mesh-of-three.md), so two lost disks cannot end a log.
+(`ThreeSeatsTest`). A mesh of 3 now also [seals only on all three disks](../bugs/k3-gap-in-a-mesh-of-three.md), so two lost disks cannot end a log.
 
 The last audit also read each change to a test or a judge since `edd62c9`. **No fault test is weaker**, though
 [two tests of the pace are looser](../bugs-found.md#by-the-last-audit).
@@ -678,8 +678,8 @@ The script does not check that a seed passes without its patch, and for the 35 n
 
 | `simulate` | on `9704369d` | on `36d8b744` |
 |---|---|---|
-| `--nodes 8 --seeds 10` | After a long outage, a connected node that says `stale` still holds a lifted block | the same ([traced](../bug-v18-a-true-lift-waits-for-absent-seats.md)) |
-| `--nodes 6 --seeds 84` | A connected node is `stale` after 35 s | the same ([traced](../bug-v2-healthy-nodes-turn-stale.md)) |
+| `--nodes 8 --seeds 10` | After a long outage, a connected node that says `stale` still holds a lifted block | the same ([traced](../bugs/v18-a-true-lift-waits-for-absent-seats.md)) |
+| `--nodes 6 --seeds 84` | A connected node is `stale` after 35 s | the same ([traced](../bugs/v2-healthy-nodes-turn-stale.md)) |
 | `--nodes 8 --seeds 49` | A connected node is `stale` after 35 s | passes, which may be only a reshuffle |
 
 ### The checker can fail

@@ -36,12 +36,12 @@ takes it from them. The clocks only slew it, by a thousandth at most: 3.6 s an h
 | A machine was suspended | It is `stale` from its first answer, and catches up as after a pause. If its clock stood still too, it finds out from its next probes |
 | All nodes start on clocks that are behind | The time goes on from their newest stamps. Blocks last longer by the time for which all were down |
 | Those who start first disagree by over a minute | They take no time that is ahead unless most clocks of the whole mesh have reached it. They wait for more seats |
-| The seats that are still down could overturn the time | Those who start first wait 10 s for them, and after a short outage may catch up meanwhile. [After that](../bug-e1-few-clocks-at-a-start.md) they go by their own clocks |
+| The seats that are still down could overturn the time | Those who start first wait 10 s for them, and after a short outage may catch up meanwhile. [After that](../bugs/e1-few-clocks-at-a-start.md) they go by their own clocks |
 | All start, and most clocks are ahead of the rest, but outnumber them by no more than can be liars | The mesh takes the earlier time. If that is the wrong one, blocks last longer by the time for which all were down |
-| All start, a quarter or more on wrong clocks, and liars name other times to each node or in each answer | The mesh starts within the range of the honest clocks. Liars can [hold its nodes to two such times for some seconds](../bug-m3-liars-whose-clocks-wander.md) |
-| Most machines are frozen, and cannot tell for how long | The time goes on from where they stopped. The others [go back to it](../bug-e2-most-machines-frozen.md), and are `stale` until they have caught up |
+| All start, a quarter or more on wrong clocks, and liars name other times to each node or in each answer | The mesh starts within the range of the honest clocks. Liars can [hold its nodes to two such times for some seconds](../bugs/m3-liars-whose-clocks-wander.md) |
+| Most machines are frozen, and cannot tell for how long | The time goes on from where they stopped. The others [go back to it](../bugs/e2-most-machines-frozen.md), and are `stale` until they have caught up |
 | All nodes start on clocks that are ahead | No node can tell that from a long outage, so blocks end as they would have. The mesh works, but its time stays ahead, since it goes on from the stamps |
-| A seat returns with stamps that the mesh has not reached | It waits for up to a minute. Beyond that it [sets its log back](../bug-s3b-stamps-in-the-future.md), which a key can do once. No entry is lost. If it lacks those pages, it tells the mesh that the time went back, and waits for their holders |
+| A seat returns with stamps that the mesh has not reached | It waits for up to a minute. Beyond that it [sets its log back](../bugs/s3b-stamps-in-the-future.md), which a key can do once. No entry is lost. If it lacks those pages, it tells the mesh that the time went back, and waits for their holders |
 
 While the mesh's time is off, so are the times that it shows, and a roster's times must be given in it. To step it forward, stop all nodes and start them on right clocks.
 
@@ -58,7 +58,7 @@ The attacker picks any seats under 20%, has their keys, and runs any code on the
 | get an honest seat retired, by giving its name to a guest that then forks | A guest with a seat's name is shown as `guest-of-SPONSOR` | Names that only look alike. Go by the id |
 | raise its credibility, or sink another's | The harshest and the kindest 20% of opinions are dropped. Under 20% of the seats can be under full credibility at a time | Bait can sink that many honest sensors, which makes blocks harder. Baiting more [hides the liars among them](credibility.md#limits), and raises an alert |
 | keep honest verdicts untold, by lying to its cell | A reporter counts [heads](telling.md), and takes a cellmate that it cannot hear for an accuser. So a lie can only get more told | Traffic: where liars are 12% of a cell, it tells all its cold verdicts |
-| lift a block, by saying as witnesses that dead accusers have left nothing untold | A node [reads the pages itself](telling.md#answering-clears) if the lift hangs on them | By hiding pages it can [hold up a lift](../bug-h10-liars-hold-up-a-lift.md) that it could have outdone by accusing |
+| lift a block, by saying as witnesses that dead accusers have left nothing untold | A node [reads the pages itself](telling.md#answering-clears) if the lift hangs on them | By hiding pages it can [hold up a lift](../bugs/h10-liars-hold-up-a-lift.md) that it could have outdone by accusing |
 | forge or alter a verdict | Pages are signed and chained | |
 | tell nodes different things | Two pages at one position, or two in a row that do not chain, are a proof, which spreads and takes the key's weight. Every whole page is compared with the news and with the pages stored beside it | [Some seconds](decisions.md#limits) of disagreement. Nodes can hold different old pages of a liar, if none of them can chain its page to the news. A read that is not local compares the holders' copies, and so proves the fork. So does a local one, of pages that its disk has on another's word |
 | withhold or delay news, as a witness | Nodes compare heads with private partners, and pull | A little time |
@@ -69,11 +69,11 @@ The attacker picks any seats under 20%, has their keys, and runs any code on the
 | keep a node `fresh` that lacks a block, by saying that nothing is new | More members than can be liars must be current, and have nothing that it lacks | |
 | stall a node that is catching up, with a log that nobody can serve | A catch-up has one budget for as few logs as can be liars': 8 s without a page, or 24 s in all. Then it goes on without them | That time. Until the gap has aged out, it takes blocks that rest on that log from its peers |
 | flood | Each seat has an allowance and a [quota](../packed-evidence.md#the-quota), and each peer a ration | CPU, memory up to its quota, and disks until it is [retired](../../docs/runbook.md#a-captured-sensor). Any node that it sends pages to takes 1.25 times its allowance, since an honest author may choose any seat as a keeper. Its witnesses, and stand-ins that it has used for a minute, take 4 times more if it makes up gaps for them to repair. An entry is up to about 70 bytes |
-| make TLS work without sending a frame, as a guest can too | [A link is closed](../bug-s1-key-updates.md) after a few records that carry no data, and in the middle of a record that is full of key updates. Padding and tiny records are [charged to its ration](../bug-tiny-tls-records.md) | It can dial again, at the price of a handshake |
+| make TLS work without sending a frame, as a guest can too | [A link is closed](../bugs/s1-key-updates.md) after a few records that carry no data, and in the middle of a record that is full of key updates. Padding and tiny records are [charged to its ration](../bugs/tiny-tls-records.md) | It can dial again, at the price of a handshake |
 | make every seat send a notice, by claiming a quorum at the edge of the threshold | It takes honest votes, since no node answers under 20%, and none at 22%. Notices come out of the allowance | Traffic: 18 to 33 kB at each of 3,000 nodes for each such block (extrapolated). It [looks exactly like an honest claim](../edge-of-the-threshold.md#what-an-agreement-costs), which promise 2 needs answered |
 | keep both sides of a cut `fresh`, by talking to both and passing nothing across | A node is fresh only with a [wide majority](decisions.md#fresh-stale-and-partial), which two sides cannot both have | The smaller side is `stale` within 10 s. A side that is wide only with the liars stays fresh without what the other side decides, until the cut ends |
 | tip a prefix with a vote that is dated almost a verdict life back | Nothing more than for any vote | The vote is kept, so that confirmations of the next five minutes still judge it |
-| replace a captured seat's history, by forking it from before the capture | The fork is proved and the key loses its weight. No node stores a page that contradicts one that it holds, or in place of one that it has archived. Where holders differ, a read or a wiped node takes a branch only from most of the witnesses, and more than can be liars, if the rest are too few to have acknowledged another | Without so many, as always above 80 seats, a node that is no witness answers the read with 503, and the wiped node warns. A read can give the other branch if every honest holder is out of reach and the fork is not known. [More](../bug-c3-read-believed-the-author.md#what-is-left) |
+| replace a captured seat's history, by forking it from before the capture | The fork is proved and the key loses its weight. No node stores a page that contradicts one that it holds, or in place of one that it has archived. Where holders differ, a read or a wiped node takes a branch only from most of the witnesses, and more than can be liars, if the rest are too few to have acknowledged another | Without so many, as always above 80 seats, a node that is no witness answers the read with 503, and the wiped node warns. A read can give the other branch if every honest holder is out of reach and the fork is not known. [More](../bugs/c3-read-believed-the-author.md#what-is-left) |
 | seal entries that nobody stores | A read that runs into them is answered 503, since a short answer would pass for the end of the log | Its acknowledged entries are read with a `limit` that ends before the entry which the 503 names. `repmesh log` does that itself, and then exits 1 |
 | spy | Nothing | Every seat and guest can read every log, and so learns what each sensor detects |
 
@@ -90,7 +90,7 @@ What is left is a record that is old and does not look it, as on **a machine tha
 differs from a restart. So after every start a node also waits for [enough seats](README.md#their-limits), counted in each roster under
 which it may have sealed, and above 16 seats for so many of its witnesses that the others and a liar could not have sealed. It forks only if none of
 them knows any page since the snapshot: all those pages were sealed on an island, whose honest members are
-[silent, retired or put back too](../lying-witnesses.md). One that was wiped says so, and its answer does not count while any seat is silent, unless [its notes](../bug-i3-one-dead-and-one-wiped.md#meshes-of-up-to-7) show that it lost no later draft. The same holds for the first start after an upgrade from a version without the record, and for a
+[silent, retired or put back too](../lying-witnesses.md). One that was wiped says so, and its answer does not count while any seat is silent, unless [its notes](../bugs/i3-one-dead-and-one-wiped.md#meshes-of-up-to-7) show that it lost no later draft. The same holds for the first start after an upgrade from a version without the record, and for a
 false word of an operator about a key that has lost it. **Give a machine that is restored a new key.**
 
 The waiting has a price. Liars who are nearly half of a log's witnesses (over a quarter, if its disk is behind), or over 30% of an earlier roster that counts for it, can keep its author from

@@ -13,8 +13,8 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 import repmesh.core.bytes.MalformedException;
-import repmesh.core.decision.Allowlist;
-import repmesh.core.log.Prefix;
+import repmesh.core.decision.state.Allowlist;
+import repmesh.core.log.entry.Prefix;
 import repmesh.sensor.listen.Receiver;
 
 /** Where a sensor takes flows from routers, and from which. */

@@ -22,7 +22,7 @@ import repmesh.cli.operate.AllowCommand;
 import repmesh.cli.operate.TimeSpanOptions;
 import repmesh.cli.print.Result;
 import repmesh.cli.print.Table;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 import repmesh.node.config.TextFile;
 import repmesh.sensor.SourceLog;
 import tools.jackson.databind.JsonNode;

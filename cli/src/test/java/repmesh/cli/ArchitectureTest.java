@@ -81,7 +81,7 @@ class ArchitectureTest {
     layeredArchitecture()
         .consideringOnlyDependenciesInLayers()
         .layer("core")
-        .definedBy("repmesh.core..", "repmesh.mesh..")
+        .definedBy("repmesh.core..")
         .layer("node")
         .definedBy("repmesh.node..")
         .layer("sensor")
@@ -108,8 +108,7 @@ class ArchitectureTest {
 
   @Test
   void coreTouchesNoThreadSocketFileClockOrUnseededRandomness() {
-    noWorld(noClasses().that().resideInAnyPackage("repmesh.core..", "repmesh.mesh..").should())
-        .check(PROJECT);
+    noWorld(noClasses().that().resideInAPackage("repmesh.core..").should()).check(PROJECT);
   }
 
   @Test
@@ -151,7 +150,6 @@ class ArchitectureTest {
   @Test
   void coreHasNoMutableStaticField() {
     noGlobalState("repmesh.core..").check(PROJECT);
-    noGlobalState("repmesh.mesh..").check(PROJECT);
   }
 
   @ParameterizedTest

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 
 /**
  * Nothing that an attacker chooses may be a key in an unsalted hash table. So a class that makes
@@ -44,11 +44,11 @@ class HashTablesTest {
       Map.of(
           "its keys are salted numbers",
           """
-          mesh.replication.PostQueue mesh.replication.RequestIndex
+          core.replication.PostQueue core.replication.RequestIndex
           """,
           "its keys are this process's own: names in the code, objects, positions and nonces",
           """
-          mesh.certification.Ballots mesh.host.Diagnostics mesh.replication.Acknowledgements
+          core.certification.Ballots core.host.Diagnostics core.replication.Acknowledgements
           node.Node node.api.EventStreams node.api.Exposition node.api.MetricsRoute
           node.api.StaticRoutes node.enforce.device.Nftables node.http.Json node.http.Problem
           node.http.Server node.logbook.Logbook node.net.PendingHandshakes
@@ -56,10 +56,10 @@ class HashTablesTest {
           """,
           "its keys are from the roster, or are numbers of reporters that the directory knows",
           """
-          core.roster.Directory mesh.certification.ClaimFetcher
-          mesh.certification.Turns mesh.explain.EntrySearch mesh.explain.Exhibit
-          mesh.gossip.PageSearch
-          mesh.gossip.Partners mesh.gossip.Refill mesh.replication.read.Repair
+          core.roster.Directory core.certification.ClaimFetcher
+          core.certification.Turns core.explain.EntrySearch core.explain.Exhibit
+          core.gossip.PageSearch
+          core.gossip.Partners core.gossip.Refill core.replication.read.Repair
           node.api.StatusRoutes node.monitor.Chronicle node.monitor.Survey
           node.monitor.BlockOutlook node.proof.ProofCheck
           """,
@@ -70,7 +70,7 @@ class HashTablesTest {
           """,
           "its keys are boxed numbers, which the JDK keeps in a tree if they collide",
           """
-          mesh.gossip.Sweeps mesh.membership.Membership
+          core.gossip.Sweeps core.membership.Membership
           """,
           "its keys are lengths of prefixes",
           "sensor.detect.Vouching");
@@ -80,7 +80,7 @@ class HashTablesTest {
     JavaClasses shipped =
         new ClassFileImporter()
             .withImportOption(new ImportOption.DoNotIncludeTests())
-            .importPackages("repmesh.core", "repmesh.mesh", "repmesh.node", "repmesh.sensor");
+            .importPackages("repmesh.core", "repmesh.node", "repmesh.sensor");
     List<String> listed =
         REASONS.values().stream()
             .flatMap(Pattern.compile("\\s+")::splitAsStream)

@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import repmesh.mesh.policy.PolicyKeys;
+import repmesh.core.policy.PolicyKeys;
 import repmesh.node.Node;
 import repmesh.node.config.Config;
 import repmesh.node.config.RosterFile;

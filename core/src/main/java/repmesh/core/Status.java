@@ -3,10 +3,10 @@ package repmesh.core;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.custody.RepairStatus;
+import repmesh.core.replication.read.RepairStatus;
 import repmesh.core.roster.Reporter;
-import repmesh.core.sync.Condition;
-import repmesh.core.sync.SyncStatus;
+import repmesh.core.status.Condition;
+import repmesh.core.status.SyncStatus;
 
 /**
  * A node at a glance.

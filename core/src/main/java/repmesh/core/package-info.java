@@ -1,2 +1,5 @@
-/** What a node says of itself. The packages below hold the values and ports that the rules use. */
+/**
+ * The rules, as docs/protocol.md states them. They touch no thread, socket, file, clock or unseeded
+ * randomness. This package only joins the others up.
+ */
 package repmesh.core;

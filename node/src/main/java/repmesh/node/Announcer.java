@@ -1,11 +1,11 @@
 package repmesh.node;
 
 import java.util.List;
-import repmesh.core.decision.State;
-import repmesh.core.log.Prefix;
+import repmesh.core.MeshCore;
+import repmesh.core.decision.state.State;
+import repmesh.core.log.entry.Prefix;
 import repmesh.core.roster.SignedRoster;
-import repmesh.core.sync.Condition;
-import repmesh.mesh.MeshCore;
+import repmesh.core.status.Condition;
 import repmesh.node.api.Events;
 import repmesh.node.enforce.Enforcement;
 import repmesh.node.history.DecisionHistory;

@@ -3,10 +3,10 @@ package repmesh.node;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import repmesh.core.custody.Outcome;
-import repmesh.core.log.Entry;
-import repmesh.mesh.MeshCore;
-import repmesh.mesh.host.Machine;
+import repmesh.core.MeshCore;
+import repmesh.core.host.Machine;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.replication.Outcome;
 
 /** Stands between the core and its machine, for tests and experiments. All on the core's thread. */
 public interface Tap {

@@ -7,7 +7,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import repmesh.mesh.host.Worker;
+import repmesh.core.host.Worker;
 
 /** Runs a busy core's tasks on a second thread. Those of a quiet one are left to its own. */
 public final class ThreadWorker implements Worker {

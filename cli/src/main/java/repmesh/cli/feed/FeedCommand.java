@@ -24,7 +24,7 @@ import picocli.CommandLine.Spec;
 import repmesh.cli.client.NodeClient;
 import repmesh.cli.client.RunningNode;
 import repmesh.core.bytes.ByteReader;
-import repmesh.core.decision.State;
+import repmesh.core.decision.state.State;
 import repmesh.node.config.TextFile;
 import repmesh.node.http.Json;
 import tools.jackson.databind.JsonNode;

@@ -12,7 +12,7 @@ import repmesh.cli.client.RunningNode;
 import repmesh.cli.print.Result;
 import repmesh.cli.print.Table;
 import repmesh.core.bytes.MalformedException;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 

@@ -19,7 +19,7 @@ import repmesh.cli.print.Result;
 import repmesh.cli.print.Show;
 import repmesh.cli.print.Table;
 import repmesh.core.bytes.MalformedException;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -69,7 +69,7 @@ public final class BlocksCommand implements Callable<Integer> {
 
   // Shows what the allowlist hides. Off, so that the list is what is in force. Use it to see
   // whether liars aim at a partner. The gain was not measured:
-  // journal/bug-o7-why-forgot-retired-accusers.md.
+  // journal/bugs/o7-why-forgot-retired-accusers.md.
   @Option(names = "--allowed", description = "Also pooled blocks that the allowlist overrides.")
   private boolean allowed;
 

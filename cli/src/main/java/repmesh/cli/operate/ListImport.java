@@ -7,9 +7,9 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import repmesh.core.decision.Allowlist;
-import repmesh.core.log.Prefix;
-import repmesh.mesh.policy.PolicyChange;
+import repmesh.core.decision.state.Allowlist;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.policy.PolicyChange;
 import repmesh.sensor.detect.Networks;
 import tools.jackson.databind.JsonNode;
 

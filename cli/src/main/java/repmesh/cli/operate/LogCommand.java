@@ -19,7 +19,7 @@ import repmesh.cli.client.RunningNode;
 import repmesh.cli.print.Progress;
 import repmesh.cli.print.Result;
 import repmesh.cli.print.Show;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 import repmesh.node.config.RosterFile;
 import tools.jackson.databind.JsonNode;
 
@@ -69,7 +69,7 @@ public final class LogCommand implements Callable<Integer> {
 
   // Answers with no peer in reach. Off, since one disk may hold only part of a log, and no peer
   // bears it out. Use it in a cut, or to count copies. The gain was not measured:
-  // journal/bug-c4-short-reads.md.
+  // journal/bugs/c4-short-reads.md.
   @Option(names = "--local", description = "Only what the node's own disk holds.")
   private boolean local;
 

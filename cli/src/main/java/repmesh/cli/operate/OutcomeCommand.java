@@ -20,9 +20,9 @@ import repmesh.cli.client.RunningNode;
 import repmesh.cli.print.Result;
 import repmesh.cli.print.Show;
 import repmesh.cli.print.Table;
-import repmesh.core.log.Prefix;
-import repmesh.mesh.policy.PolicyChange;
-import repmesh.mesh.policy.SignedChange;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.policy.PolicyChange;
+import repmesh.core.policy.SignedChange;
 import repmesh.node.config.PolicyFile;
 import tools.jackson.databind.JsonNode;
 

@@ -21,7 +21,7 @@ import repmesh.cli.client.NodeClient;
 import repmesh.cli.client.RunningNode;
 import repmesh.cli.print.Progress;
 import repmesh.cli.print.Result;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 import repmesh.node.config.ConfigException;
 import repmesh.node.config.NetworkList;
 import tools.jackson.databind.JsonNode;

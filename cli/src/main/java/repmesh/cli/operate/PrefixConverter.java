@@ -3,7 +3,7 @@ package repmesh.cli.operate;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 import repmesh.core.bytes.MalformedException;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 
 /** Reads a prefix that a verdict may name, or an address, as an operator typed it. */
 final class PrefixConverter implements ITypeConverter<Prefix> {

@@ -15,7 +15,7 @@ import picocli.CommandLine.Spec;
 import repmesh.cli.client.RunningNode;
 import repmesh.cli.print.Progress;
 import repmesh.cli.print.Result;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 import repmesh.node.proof.ProofFile;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;

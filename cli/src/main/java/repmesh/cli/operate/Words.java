@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
-import repmesh.core.log.Category;
+import repmesh.core.log.entry.Category;
 
 /** The words that an option takes, spelled as in the API: for help, for Tab and for checking. */
 abstract class Words implements Iterable<String>, ITypeConverter<String> {

@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 
 final class ListedPrefixesTest {
   private final List<String> warnings = new ArrayList<>();

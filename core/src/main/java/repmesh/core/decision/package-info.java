@@ -1,2 +1,2 @@
-/** What a node decides of a prefix. Pure values. */
+/** Decides what this node does about each prefix, and announces each change. It sends nothing. */
 package repmesh.core.decision;

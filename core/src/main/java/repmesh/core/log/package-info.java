@@ -1,2 +1,2 @@
-/** What a reporter writes. Pure values. */
+/** What a reporter signs: pages and heartbeats, their bytes, and how much of them it may write. */
 package repmesh.core.log;

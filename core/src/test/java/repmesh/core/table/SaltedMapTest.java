@@ -10,7 +10,7 @@ import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 
 class SaltedMapTest {
   @Property(tries = 50)

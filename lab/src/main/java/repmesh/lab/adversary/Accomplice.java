@@ -9,13 +9,13 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.log.Prefix;
+import repmesh.core.MeshCore;
+import repmesh.core.host.PeerLinks;
+import repmesh.core.host.Signatures;
+import repmesh.core.log.entry.Prefix;
 import repmesh.core.roster.Reporter;
-import repmesh.mesh.MeshCore;
-import repmesh.mesh.host.PeerLinks;
-import repmesh.mesh.host.Signatures;
-import repmesh.mesh.wire.Message;
-import repmesh.mesh.wire.MessageType;
+import repmesh.core.wire.Message;
+import repmesh.core.wire.MessageType;
 
 /** What each move of one liar has: the key, the real links, timers, and the honest core inside. */
 final class Accomplice {

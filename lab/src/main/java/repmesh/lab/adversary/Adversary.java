@@ -12,18 +12,18 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import repmesh.core.MeshCore;
 import repmesh.core.bytes.ByteWriter;
+import repmesh.core.certification.Claim;
+import repmesh.core.certification.Vote;
+import repmesh.core.host.Signatures;
+import repmesh.core.host.Timing;
+import repmesh.core.log.Head;
+import repmesh.core.log.Heartbeat;
+import repmesh.core.log.PageHeader;
+import repmesh.core.log.Sections;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
-import repmesh.mesh.MeshCore;
-import repmesh.mesh.certification.Claim;
-import repmesh.mesh.certification.Vote;
-import repmesh.mesh.host.Signatures;
-import repmesh.mesh.host.Timing;
-import repmesh.mesh.log.Head;
-import repmesh.mesh.log.Heartbeat;
-import repmesh.mesh.log.PageHeader;
-import repmesh.mesh.log.Sections;
 
 /**
  * All the liars of a mesh, retired ones too: their keys, their plan, and what any has overheard.

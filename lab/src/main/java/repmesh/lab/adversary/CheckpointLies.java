@@ -6,11 +6,11 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import repmesh.core.bytes.ByteWriter;
+import repmesh.core.log.Head;
+import repmesh.core.replication.finality.Checkpoint;
+import repmesh.core.replication.finality.Checkpoints;
+import repmesh.core.replication.finality.HeadEndorsement;
 import repmesh.core.roster.Reporter;
-import repmesh.mesh.log.Head;
-import repmesh.mesh.replication.finality.Checkpoint;
-import repmesh.mesh.replication.finality.Checkpoints;
-import repmesh.mesh.replication.finality.HeadEndorsement;
 
 /** In each of their turns the liars show two checkpoints of false heads, and endorse both. */
 final class CheckpointLies {

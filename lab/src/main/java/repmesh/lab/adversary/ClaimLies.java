@@ -5,18 +5,18 @@ import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
-import repmesh.core.log.Prefix;
-import repmesh.mesh.certification.Claim;
-import repmesh.mesh.certification.ClaimId;
-import repmesh.mesh.certification.ClaimMessage;
-import repmesh.mesh.certification.ClaimRef;
-import repmesh.mesh.certification.Finding;
-import repmesh.mesh.certification.Turns;
-import repmesh.mesh.credibility.Account;
-import repmesh.mesh.evidence.Stance;
-import repmesh.mesh.host.Timing;
-import repmesh.mesh.log.Heartbeat;
-import repmesh.mesh.membership.TurnOrder;
+import repmesh.core.certification.Claim;
+import repmesh.core.certification.ClaimId;
+import repmesh.core.certification.ClaimMessage;
+import repmesh.core.certification.ClaimRef;
+import repmesh.core.certification.Finding;
+import repmesh.core.certification.Turns;
+import repmesh.core.credibility.Account;
+import repmesh.core.evidence.Stance;
+import repmesh.core.host.Timing;
+import repmesh.core.log.Heartbeat;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.membership.TurnOrder;
 
 /** A liar's claims, and the certificates that it puts together. */
 final class ClaimLies {

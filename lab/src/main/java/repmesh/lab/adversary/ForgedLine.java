@@ -2,16 +2,16 @@ package repmesh.lab.adversary;
 
 import java.util.List;
 import repmesh.core.bytes.Hash;
-import repmesh.core.log.Entry;
+import repmesh.core.host.Signatures;
+import repmesh.core.log.Allowance;
+import repmesh.core.log.Ancestry;
+import repmesh.core.log.Page;
+import repmesh.core.log.PageHeader;
+import repmesh.core.log.Sections;
+import repmesh.core.log.SignedHead;
+import repmesh.core.log.StoredPage;
+import repmesh.core.log.entry.Entry;
 import repmesh.core.roster.Roster;
-import repmesh.mesh.host.Signatures;
-import repmesh.mesh.log.Allowance;
-import repmesh.mesh.log.Ancestry;
-import repmesh.mesh.log.Page;
-import repmesh.mesh.log.PageHeader;
-import repmesh.mesh.log.Sections;
-import repmesh.mesh.log.SignedHead;
-import repmesh.mesh.log.StoredPage;
 
 /** The end of one line of a log, from which a thief can sign on as often as it likes. */
 public record ForgedLine(PageHeader last, Ancestry ancestry) {

@@ -3,14 +3,14 @@ package repmesh.lab.adversary;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteWriter;
-import repmesh.mesh.certification.ClaimRef;
-import repmesh.mesh.certification.Vote;
-import repmesh.mesh.gossip.GossipMessage;
-import repmesh.mesh.gossip.Item;
-import repmesh.mesh.host.Timing;
-import repmesh.mesh.log.Head;
-import repmesh.mesh.log.Heartbeat;
-import repmesh.mesh.log.Sections;
+import repmesh.core.certification.ClaimRef;
+import repmesh.core.certification.Vote;
+import repmesh.core.gossip.GossipMessage;
+import repmesh.core.gossip.Item;
+import repmesh.core.host.Timing;
+import repmesh.core.log.Head;
+import repmesh.core.log.Heartbeat;
+import repmesh.core.log.Sections;
 
 /** Signs a liar's heartbeats, another for each peer, in place of those of the core inside. */
 final class HeartbeatLies {

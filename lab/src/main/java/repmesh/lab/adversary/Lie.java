@@ -1,7 +1,7 @@
 package repmesh.lab.adversary;
 
-import repmesh.core.log.Kind;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Kind;
+import repmesh.core.log.entry.Prefix;
 
 /**
  * Something that a liar has said of a prefix. A notice is no evidence, so it has no confidence.

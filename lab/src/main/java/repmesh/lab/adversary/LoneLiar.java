@@ -8,17 +8,17 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.MeshCore;
 import repmesh.core.bytes.MalformedException;
-import repmesh.core.custody.Outcome;
-import repmesh.core.log.Entry;
+import repmesh.core.host.Machine;
+import repmesh.core.host.PeerLinks;
+import repmesh.core.host.Signatures;
+import repmesh.core.log.PageHeader;
+import repmesh.core.log.PageStore;
+import repmesh.core.log.StoredPage;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.replication.Outcome;
 import repmesh.core.roster.Directory;
-import repmesh.mesh.MeshCore;
-import repmesh.mesh.host.Machine;
-import repmesh.mesh.host.PeerLinks;
-import repmesh.mesh.host.Signatures;
-import repmesh.mesh.log.PageHeader;
-import repmesh.mesh.log.PageStore;
-import repmesh.mesh.log.StoredPage;
 
 /**
  * A liar in a process of its own, so with one key and only the moves that it is given. Without

@@ -7,13 +7,13 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import repmesh.core.bytes.Hash;
-import repmesh.mesh.certification.ClaimId;
-import repmesh.mesh.certification.ClaimMessage;
-import repmesh.mesh.certification.ClaimRef;
-import repmesh.mesh.gossip.GossipMessage;
-import repmesh.mesh.gossip.PageGap;
-import repmesh.mesh.log.PageHeader;
-import repmesh.mesh.wire.Message;
+import repmesh.core.certification.ClaimId;
+import repmesh.core.certification.ClaimMessage;
+import repmesh.core.certification.ClaimRef;
+import repmesh.core.gossip.GossipMessage;
+import repmesh.core.gossip.PageGap;
+import repmesh.core.log.PageHeader;
+import repmesh.core.wire.Message;
 
 /** Attacks on others' decoders, queues and time. */
 final class Noise {

@@ -7,18 +7,18 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.log.Entry;
-import repmesh.core.log.Kind;
-import repmesh.mesh.certification.Claim;
-import repmesh.mesh.certification.ClaimId;
-import repmesh.mesh.certification.ClaimRef;
-import repmesh.mesh.certification.Finding;
-import repmesh.mesh.certification.Vote;
-import repmesh.mesh.evidence.Stance;
-import repmesh.mesh.host.Timing;
-import repmesh.mesh.log.Heartbeat;
-import repmesh.mesh.log.Page;
-import repmesh.mesh.log.Sections;
+import repmesh.core.certification.Claim;
+import repmesh.core.certification.ClaimId;
+import repmesh.core.certification.ClaimRef;
+import repmesh.core.certification.Finding;
+import repmesh.core.certification.Vote;
+import repmesh.core.evidence.Stance;
+import repmesh.core.host.Timing;
+import repmesh.core.log.Heartbeat;
+import repmesh.core.log.Page;
+import repmesh.core.log.Sections;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.Kind;
 
 /** What any of the liars has heard lately. */
 final class Overheard {

@@ -8,17 +8,17 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
-import repmesh.core.log.Category;
-import repmesh.core.log.Entry;
-import repmesh.core.log.Kind;
-import repmesh.core.log.Prefix;
-import repmesh.mesh.gossip.GossipMessage;
-import repmesh.mesh.gossip.Item;
-import repmesh.mesh.log.Head;
-import repmesh.mesh.log.Page;
-import repmesh.mesh.log.PageHeader;
-import repmesh.mesh.log.StoredPage;
-import repmesh.mesh.replication.Store;
+import repmesh.core.gossip.GossipMessage;
+import repmesh.core.gossip.Item;
+import repmesh.core.log.Head;
+import repmesh.core.log.Page;
+import repmesh.core.log.PageHeader;
+import repmesh.core.log.StoredPage;
+import repmesh.core.log.entry.Category;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.Kind;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.replication.Store;
 
 /** What a liar writes in its log, and who gets to see it. The core inside writes nothing. */
 final class PageLies {

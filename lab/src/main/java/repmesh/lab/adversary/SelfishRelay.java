@@ -6,16 +6,16 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.MeshCore;
 import repmesh.core.bytes.ByteReader;
+import repmesh.core.certification.ClaimMessage;
+import repmesh.core.gossip.GossipMessage;
+import repmesh.core.gossip.Item;
+import repmesh.core.host.Machine;
+import repmesh.core.host.PeerLinks;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Key;
-import repmesh.mesh.MeshCore;
-import repmesh.mesh.certification.ClaimMessage;
-import repmesh.mesh.gossip.GossipMessage;
-import repmesh.mesh.gossip.Item;
-import repmesh.mesh.host.Machine;
-import repmesh.mesh.host.PeerLinks;
-import repmesh.mesh.wire.MessageType;
+import repmesh.core.wire.MessageType;
 import repmesh.node.Tap;
 
 /**

@@ -4,20 +4,20 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.Hash;
-import repmesh.core.log.Kind;
-import repmesh.mesh.certification.ClaimMessage;
-import repmesh.mesh.gossip.GossipMessage;
-import repmesh.mesh.gossip.Item;
-import repmesh.mesh.log.Head;
-import repmesh.mesh.log.Heartbeat;
-import repmesh.mesh.log.Page;
-import repmesh.mesh.log.Sections;
-import repmesh.mesh.log.StoredPage;
-import repmesh.mesh.replication.LogEnd;
-import repmesh.mesh.replication.read.MarkReport;
-import repmesh.mesh.time.Certainty;
-import repmesh.mesh.time.Echo;
-import repmesh.mesh.wire.MessageType;
+import repmesh.core.certification.ClaimMessage;
+import repmesh.core.gossip.GossipMessage;
+import repmesh.core.gossip.Item;
+import repmesh.core.log.Head;
+import repmesh.core.log.Heartbeat;
+import repmesh.core.log.Page;
+import repmesh.core.log.Sections;
+import repmesh.core.log.StoredPage;
+import repmesh.core.log.entry.Kind;
+import repmesh.core.replication.LogEnd;
+import repmesh.core.replication.read.MarkReport;
+import repmesh.core.time.Certainty;
+import repmesh.core.time.Echo;
+import repmesh.core.wire.MessageType;
 
 /** Changes or drops what the honest core inside a liar sends. */
 final class WitnessLies {

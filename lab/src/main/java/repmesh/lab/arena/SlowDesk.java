@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.Stream;
-import repmesh.core.log.Kind;
+import repmesh.core.log.entry.Kind;
 import repmesh.lab.arena.play.ArenaSeats;
 import repmesh.lab.arena.play.DeskWeek;
 import repmesh.lab.arena.play.HeardPage;

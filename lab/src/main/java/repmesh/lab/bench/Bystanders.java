@@ -3,7 +3,7 @@ package repmesh.lab.bench;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Set;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 import repmesh.lab.cluster.Api;
 import repmesh.lab.cluster.Cluster;
 import repmesh.lab.traffic.Sensor;

@@ -5,7 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 import repmesh.lab.bench.drive.Driver;
 import repmesh.lab.bench.judge.Report;
 import repmesh.lab.bench.recording.Recording;

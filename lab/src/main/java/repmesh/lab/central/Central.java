@@ -3,7 +3,7 @@ package repmesh.lab.central;
 import java.io.IOException;
 import java.net.URI;
 import java.util.List;
-import repmesh.core.log.Entry;
+import repmesh.core.log.entry.Entry;
 
 /** A running central service. Closing it leaves nothing behind. */
 public interface Central extends AutoCloseable {

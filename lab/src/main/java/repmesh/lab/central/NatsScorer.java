@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.StringJoiner;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
-import repmesh.core.log.Entry;
+import repmesh.core.log.entry.Entry;
 
 /**
  * The process that reads all verdicts from a NATS server and publishes the blocks. A message of

@@ -15,7 +15,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import repmesh.core.log.Prefix;
+import repmesh.core.MeshCore;
+import repmesh.core.log.entry.Prefix;
 import repmesh.lab.cluster.Api;
 import repmesh.lab.cluster.BlockFeed;
 import repmesh.lab.cluster.Cluster;
@@ -23,7 +24,6 @@ import repmesh.lab.cluster.ClusterException;
 import repmesh.lab.cluster.Layout;
 import repmesh.lab.cluster.Namespace;
 import repmesh.lab.cluster.Wait;
-import repmesh.mesh.MeshCore;
 
 /**
  * Three nodes, of which any one is a quorum: one accuses, one enforces, and one does neither, to

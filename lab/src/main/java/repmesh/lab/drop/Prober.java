@@ -5,7 +5,7 @@ import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 
 /** Tells whether the firewall drops a source's packets, by sending one. */
 final class Prober implements AutoCloseable {

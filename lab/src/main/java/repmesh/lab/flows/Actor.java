@@ -2,7 +2,7 @@ package repmesh.lab.flows;
 
 import java.util.List;
 import java.util.Locale;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 
 /** A prefix, the truth about it, and all that the sensors see of it, in order of time. */
 record Actor(Prefix prefix, Role role, List<Visit> visits) {

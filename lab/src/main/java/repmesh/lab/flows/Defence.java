@@ -1,6 +1,6 @@
 package repmesh.lab.flows;
 
-import repmesh.core.decision.State;
+import repmesh.core.decision.state.State;
 
 /** What a site might do about the traffic that it sees. Each is played on the same run. */
 public enum Defence {

@@ -14,7 +14,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 import repmesh.lab.cluster.Api;
 import repmesh.lab.cluster.BlockFeed;
 import repmesh.lab.cluster.Cluster;

@@ -13,7 +13,7 @@ import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 import repmesh.lab.flows.Actor.Role;
 import repmesh.lab.flows.Visit.Act;
 import repmesh.sensor.read.Format;

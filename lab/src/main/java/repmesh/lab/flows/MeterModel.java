@@ -2,7 +2,7 @@ package repmesh.lab.flows;
 
 import java.util.List;
 import java.util.stream.Stream;
-import repmesh.core.decision.State;
+import repmesh.core.decision.state.State;
 import repmesh.node.config.Limiting;
 
 /**

@@ -5,17 +5,17 @@ import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import repmesh.core.decision.State;
-import repmesh.core.log.Category;
-import repmesh.core.log.Entry;
-import repmesh.core.log.Kind;
-import repmesh.core.log.Prefix;
-import repmesh.core.quorum.Rules;
+import repmesh.core.decision.EarlyRule;
+import repmesh.core.decision.state.State;
+import repmesh.core.log.entry.Category;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.Kind;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.roster.Rules;
 import repmesh.lab.sim.world.EventLog;
 import repmesh.lab.sim.world.Physics;
 import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.lab.sim.world.World;
-import repmesh.mesh.decision.EarlyRule;
 import repmesh.node.seam.Core;
 
 /**

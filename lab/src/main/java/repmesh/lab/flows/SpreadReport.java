@@ -11,7 +11,7 @@ import java.util.TreeSet;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import repmesh.core.decision.State;
+import repmesh.core.decision.state.State;
 
 /**
  * What came of a {@link Spread}.

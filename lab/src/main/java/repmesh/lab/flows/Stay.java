@@ -6,8 +6,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
-import repmesh.core.decision.State;
-import repmesh.core.log.Prefix;
+import repmesh.core.decision.state.State;
+import repmesh.core.log.entry.Prefix;
 
 /** One prefix's traffic at one site, and how much of it each defence lets through. */
 final class Stay {

@@ -2,7 +2,7 @@ package repmesh.lab.flows;
 
 import java.util.List;
 import java.util.stream.IntStream;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 import repmesh.sensor.read.Flow;
 import repmesh.sensor.read.Flow.Fate;
 

@@ -3,7 +3,7 @@ package repmesh.lab.reference;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.log.Kind;
+import repmesh.core.log.entry.Kind;
 import repmesh.lab.reference.Phase.Block;
 import repmesh.lab.traffic.Event;
 import repmesh.lab.traffic.Label;

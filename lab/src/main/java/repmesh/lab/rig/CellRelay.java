@@ -5,9 +5,9 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
-import repmesh.mesh.gossip.GossipMessage;
-import repmesh.mesh.gossip.Item;
-import repmesh.mesh.host.Timing;
+import repmesh.core.gossip.GossipMessage;
+import repmesh.core.gossip.Item;
+import repmesh.core.host.Timing;
 
 /**
  * Brings the real node what others sign, through the witnesses of its cell. Any thread may call.

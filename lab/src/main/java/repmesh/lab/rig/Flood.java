@@ -1,10 +1,10 @@
 package repmesh.lab.rig;
 
 import java.util.random.RandomGenerator;
-import repmesh.core.log.Category;
-import repmesh.core.log.Entry;
-import repmesh.core.log.Kind;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Category;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.Kind;
+import repmesh.core.log.entry.Prefix;
 
 /**
  * Accusations of prefixes that are named once. They are no part of the trace, so a block of one is

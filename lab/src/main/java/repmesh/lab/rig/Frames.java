@@ -3,9 +3,9 @@ package repmesh.lab.rig;
 import java.util.function.Function;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.host.Clock;
-import repmesh.mesh.time.Certainty;
-import repmesh.mesh.time.Echo;
-import repmesh.mesh.time.Probe;
+import repmesh.core.time.Certainty;
+import repmesh.core.time.Echo;
+import repmesh.core.time.Probe;
 
 /** Frames for seats that have no core of their own. */
 final class Frames {

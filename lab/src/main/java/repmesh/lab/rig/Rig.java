@@ -49,7 +49,7 @@ public final class Rig implements AutoCloseable {
   private final Trace trace;
   private final RigHealth pulse = new RigHealth();
   private final RigSeats cast;
-  private final ThirdCoreSeats seats;
+  private final SimulatedSeats seats;
   private final List<TracePlayer> players = new ArrayList<>();
   private final BitSet[] refused;
 
@@ -76,7 +76,7 @@ public final class Rig implements AutoCloseable {
             trace.sensors().stream().map(seat -> KeyFile.read(folder.key(seat.name()))).toList(),
             node,
             collusion);
-    seats = new ThirdCoreSeats(cast, roster, pulse);
+    seats = new SimulatedSeats(cast, roster, pulse);
     refused = new BitSet[cast.seats()];
     refused[node] = new BitSet();
     int count =

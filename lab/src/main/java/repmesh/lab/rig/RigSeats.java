@@ -9,11 +9,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import repmesh.core.bytes.Hash;
+import repmesh.core.host.Signatures;
 import repmesh.core.roster.Cells;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Verifier;
 import repmesh.lab.traffic.Sensor;
-import repmesh.mesh.host.Signatures;
 import repmesh.node.crypto.Ed25519;
 
 /** Who the seats are, and how long things take between them. Any thread may ask. */

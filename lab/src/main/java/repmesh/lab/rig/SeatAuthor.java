@@ -1,6 +1,6 @@
 package repmesh.lab.rig;
 
-import static repmesh.mesh.host.Timing.NEVER;
+import static repmesh.core.host.Timing.NEVER;
 
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -8,19 +8,19 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.Hash;
-import repmesh.core.log.Entry;
-import repmesh.core.log.RequestKey;
-import repmesh.mesh.gossip.Item;
-import repmesh.mesh.host.Signatures;
-import repmesh.mesh.host.Timing;
-import repmesh.mesh.log.Allowance;
-import repmesh.mesh.log.Ancestry;
-import repmesh.mesh.log.Head;
-import repmesh.mesh.log.Heartbeat;
-import repmesh.mesh.log.Page;
-import repmesh.mesh.log.PageHeader;
-import repmesh.mesh.log.Sections;
-import repmesh.mesh.log.StoredPage;
+import repmesh.core.gossip.Item;
+import repmesh.core.host.Signatures;
+import repmesh.core.host.Timing;
+import repmesh.core.log.Allowance;
+import repmesh.core.log.Ancestry;
+import repmesh.core.log.Head;
+import repmesh.core.log.Heartbeat;
+import repmesh.core.log.Page;
+import repmesh.core.log.PageHeader;
+import repmesh.core.log.Sections;
+import repmesh.core.log.StoredPage;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.RequestKey;
 
 /**
  * Signs one simulated seat's pages and heartbeats, at the pace and within the allowance of a real

@@ -8,7 +8,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.handler.timeout.IdleState;
 import io.netty.handler.timeout.IdleStateEvent;
-import repmesh.mesh.wire.MessageType;
+import repmesh.core.wire.MessageType;
 
 /** A simulated seat's end of one connection to the real node. Messages are delayed both ways. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the connection.

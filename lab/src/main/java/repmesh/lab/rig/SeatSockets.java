@@ -27,7 +27,7 @@ import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.roster.Key;
-import repmesh.mesh.wire.MessageType;
+import repmesh.core.wire.MessageType;
 import repmesh.node.config.Address;
 import repmesh.node.net.Tls;
 

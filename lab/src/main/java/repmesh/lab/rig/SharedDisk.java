@@ -7,14 +7,14 @@ import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.credibility.CertifiedDebts;
 import repmesh.core.host.Disk;
+import repmesh.core.host.SegmentLog;
 import repmesh.core.host.Shelf;
 import repmesh.core.host.SideRecord;
-import repmesh.core.quorum.Rules;
-import repmesh.mesh.credibility.CertifiedDebts;
-import repmesh.mesh.host.SegmentLog;
-import repmesh.mesh.host.Timing;
-import repmesh.mesh.log.PageIndex;
+import repmesh.core.host.Timing;
+import repmesh.core.log.PageIndex;
+import repmesh.core.roster.Rules;
 
 /** The disks of all simulated seats as one, in memory. */
 final class SharedDisk implements Disk, Shelf, SegmentLog {

@@ -3,8 +3,8 @@ package repmesh.lab.rig;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
-import repmesh.mesh.gossip.GossipMessage;
-import repmesh.mesh.host.Timing;
+import repmesh.core.gossip.GossipMessage;
+import repmesh.core.host.Timing;
 
 /** The seats that sweep the real node: as many as it draws itself, and those that it has drawn. */
 final class SweepingSeats {

@@ -5,7 +5,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import repmesh.core.host.Clock;
-import repmesh.core.log.Entry;
+import repmesh.core.log.entry.Entry;
 
 /** One thread that plays the trace to the authors of some logs. */
 final class TracePlayer implements AutoCloseable {

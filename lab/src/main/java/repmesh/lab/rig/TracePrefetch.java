@@ -7,7 +7,7 @@ import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
-import repmesh.core.log.Entry;
+import repmesh.core.log.entry.Entry;
 import repmesh.lab.traffic.Event;
 
 /** Generates a trace a little ahead on a thread of its own, since that comes in lumps. */

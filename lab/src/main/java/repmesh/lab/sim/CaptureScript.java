@@ -3,7 +3,7 @@ package repmesh.lab.sim;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 import repmesh.lab.reference.Promises;
 import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.lab.sim.world.SimulatedNetwork.Way;

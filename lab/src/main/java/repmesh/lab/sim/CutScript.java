@@ -4,9 +4,9 @@ import static repmesh.lab.sim.check.Invariant.ONLY_EXPIRY_OR_A_QUORUM_LIFTS;
 
 import java.util.List;
 import java.util.stream.Collectors;
-import repmesh.core.decision.State;
-import repmesh.core.log.Kind;
-import repmesh.core.log.Prefix;
+import repmesh.core.decision.state.State;
+import repmesh.core.log.entry.Kind;
+import repmesh.core.log.entry.Prefix;
 import repmesh.lab.adversary.Bridge;
 import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.lab.sim.world.World;

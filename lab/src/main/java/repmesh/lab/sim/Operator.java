@@ -5,7 +5,7 @@ import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.SignedRoster;
-import repmesh.core.sync.Condition;
+import repmesh.core.status.Condition;
 import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.lab.sim.world.World;
 import repmesh.node.seam.Core;

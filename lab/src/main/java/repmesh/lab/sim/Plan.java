@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import repmesh.core.quorum.Rules;
+import repmesh.core.roster.Rules;
 import repmesh.lab.sim.world.Physics;
 
 /** The mesh of one run, with the site of each founding seat. */

@@ -4,18 +4,18 @@ import static repmesh.lab.sim.check.Invariant.RECOVERY_IS_IN_TIME;
 
 import java.util.List;
 import repmesh.core.bytes.ByteReader;
-import repmesh.core.log.Kind;
-import repmesh.core.log.Prefix;
+import repmesh.core.certification.Claim;
+import repmesh.core.certification.ClaimMessage;
+import repmesh.core.certification.Finding;
+import repmesh.core.certification.Turns;
+import repmesh.core.evidence.Stance;
+import repmesh.core.host.Timing;
+import repmesh.core.log.entry.Kind;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.membership.TurnOrder;
+import repmesh.core.wire.MessageType;
 import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.lab.sim.world.World;
-import repmesh.mesh.certification.Claim;
-import repmesh.mesh.certification.ClaimMessage;
-import repmesh.mesh.certification.Finding;
-import repmesh.mesh.certification.Turns;
-import repmesh.mesh.evidence.Stance;
-import repmesh.mesh.host.Timing;
-import repmesh.mesh.membership.TurnOrder;
-import repmesh.mesh.wire.MessageType;
 
 /** The scenarios that are aimed at the turns, and at what is certified by whom. */
 final class TurnScript {

@@ -2,7 +2,7 @@ package repmesh.lab.traffic;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.SplittableRandom;
-import repmesh.core.log.Kind;
+import repmesh.core.log.entry.Kind;
 
 /**
  * The everyday traffic: Zipf over two million attackers, so that some are seen by every sensor

@@ -1,6 +1,6 @@
 package repmesh.lab.traffic;
 
-import repmesh.core.log.Entry;
+import repmesh.core.log.entry.Entry;
 
 /**
  * An entry that a sensor is due to post.

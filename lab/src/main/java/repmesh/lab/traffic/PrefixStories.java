@@ -5,8 +5,8 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
-import repmesh.core.log.Entry;
-import repmesh.core.log.Kind;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.Kind;
 import repmesh.lab.traffic.PlannedEvents.Subject;
 
 /**

@@ -5,7 +5,7 @@ import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 
 /**
  * Gives each number a prefix of its own, scattered over public address space so that neighbours in

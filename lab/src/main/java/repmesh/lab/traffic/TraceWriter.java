@@ -13,8 +13,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import repmesh.core.log.Entry;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.Prefix;
 
 /** Writes a trace as a folder of CSV files. */
 public final class TraceWriter {

@@ -1,8 +1,8 @@
 package repmesh.lab.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static repmesh.core.log.Kind.ATTACK;
-import static repmesh.core.log.Kind.CLEAR;
+import static repmesh.core.log.entry.Kind.ATTACK;
+import static repmesh.core.log.entry.Kind.CLEAR;
 import static repmesh.lab.bench.Staged.APART;
 import static repmesh.lab.bench.Staged.LIAR;
 

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import repmesh.core.decision.State;
+import repmesh.core.decision.state.State;
 
 /** The model against what the real kernel let through in 10 s. */
 class MeterModelTest {

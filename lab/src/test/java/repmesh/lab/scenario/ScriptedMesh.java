@@ -8,24 +8,24 @@ import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.custody.Outcome;
-import repmesh.core.custody.Reading;
-import repmesh.core.decision.Decision;
-import repmesh.core.log.Category;
-import repmesh.core.log.Entry;
-import repmesh.core.log.Kind;
-import repmesh.core.log.Prefix;
-import repmesh.core.quorum.Rules;
-import repmesh.core.sync.Condition;
-import repmesh.core.trust.Standing;
+import repmesh.core.credibility.Standing;
+import repmesh.core.decision.state.Decision;
+import repmesh.core.log.Page;
+import repmesh.core.log.PageStore;
+import repmesh.core.log.StoredPage;
+import repmesh.core.log.entry.Category;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.Kind;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.replication.Outcome;
+import repmesh.core.replication.read.Reading;
+import repmesh.core.roster.Rules;
+import repmesh.core.status.Condition;
 import repmesh.lab.sim.world.EventLog;
 import repmesh.lab.sim.world.Physics;
 import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.lab.sim.world.SimulatedNetwork.Way;
 import repmesh.lab.sim.world.World;
-import repmesh.mesh.log.Page;
-import repmesh.mesh.log.PageStore;
-import repmesh.mesh.log.StoredPage;
 
 /** A simulated mesh, and what its clients, its operators and its network can do to it. */
 public record ScriptedMesh(World world) {

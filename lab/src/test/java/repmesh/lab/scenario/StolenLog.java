@@ -6,20 +6,20 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
-import repmesh.core.log.Category;
-import repmesh.core.log.Entry;
-import repmesh.core.log.Kind;
-import repmesh.core.log.Prefix;
+import repmesh.core.gossip.GossipMessage;
+import repmesh.core.gossip.Item;
+import repmesh.core.log.Heartbeat;
+import repmesh.core.log.Page;
+import repmesh.core.log.PageStore;
+import repmesh.core.log.Sections;
+import repmesh.core.log.StoredPage;
+import repmesh.core.log.entry.Category;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.Kind;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.replication.Store;
 import repmesh.lab.adversary.ForgedLine;
 import repmesh.lab.sim.world.SimulatedMachine;
-import repmesh.mesh.gossip.GossipMessage;
-import repmesh.mesh.gossip.Item;
-import repmesh.mesh.log.Heartbeat;
-import repmesh.mesh.log.Page;
-import repmesh.mesh.log.PageStore;
-import repmesh.mesh.log.Sections;
-import repmesh.mesh.log.StoredPage;
-import repmesh.mesh.replication.Store;
 
 /** One line of a log, on which the thief of its key signs what it likes. */
 public final class StolenLog {

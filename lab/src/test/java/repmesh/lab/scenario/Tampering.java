@@ -10,15 +10,15 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
+import repmesh.core.certification.ClaimMessage;
+import repmesh.core.gossip.GossipMessage;
+import repmesh.core.gossip.Item;
+import repmesh.core.replication.LogEnd;
+import repmesh.core.replication.read.MarkReport;
+import repmesh.core.time.Echo;
+import repmesh.core.wire.Message;
+import repmesh.core.wire.MessageType;
 import repmesh.lab.sim.world.SimulatedMachine;
-import repmesh.mesh.certification.ClaimMessage;
-import repmesh.mesh.gossip.GossipMessage;
-import repmesh.mesh.gossip.Item;
-import repmesh.mesh.replication.LogEnd;
-import repmesh.mesh.replication.read.MarkReport;
-import repmesh.mesh.time.Echo;
-import repmesh.mesh.wire.Message;
-import repmesh.mesh.wire.MessageType;
 
 /** Changes what a node sends, as its captor or a faulty link could. Each call replaces the last. */
 public final class Tampering {

@@ -11,8 +11,8 @@ import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
-import repmesh.core.log.Entry;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.Prefix;
 
 class GeneratorTest {
   private static final Workload BURST = Workload.standard(BenchScenario.BURST, 20, 20, 1);

@@ -10,8 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import repmesh.core.log.Entry;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.Prefix;
 
 class TraceFolderTest {
   private static final String EVENTS = "at_ms,kind,prefix,category,confidence\n";

@@ -3,8 +3,8 @@ package repmesh.node.api;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
-import repmesh.core.decision.Block;
-import repmesh.core.log.Prefix;
+import repmesh.core.decision.state.Block;
+import repmesh.core.log.entry.Prefix;
 import repmesh.node.seam.Core;
 import tools.jackson.core.JsonGenerator;
 

@@ -1,8 +1,8 @@
 package repmesh.node.api;
 
 import java.util.Set;
-import repmesh.core.decision.State;
-import repmesh.core.log.Prefix;
+import repmesh.core.decision.state.State;
+import repmesh.core.log.entry.Prefix;
 
 /** A prefix's move from one state to another, and whether the node was stale at the time. */
 record Change(Prefix prefix, State from, State to, boolean stale, long atMillis) {

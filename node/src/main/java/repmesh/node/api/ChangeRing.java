@@ -2,8 +2,8 @@ package repmesh.node.api;
 
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.decision.State;
-import repmesh.core.log.Prefix;
+import repmesh.core.decision.state.State;
+import repmesh.core.log.entry.Prefix;
 
 /**
  * The latest changes, numbered from 0 and packed into 18 bytes each, or 26 among prefixes longer

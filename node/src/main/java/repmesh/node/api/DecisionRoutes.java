@@ -12,12 +12,12 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.decision.Block;
-import repmesh.core.decision.BlockList;
-import repmesh.core.decision.Decision;
-import repmesh.core.decision.State;
-import repmesh.core.log.Prefix;
-import repmesh.core.sync.Condition;
+import repmesh.core.decision.state.Block;
+import repmesh.core.decision.state.BlockList;
+import repmesh.core.decision.state.Decision;
+import repmesh.core.decision.state.State;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.status.Condition;
 import repmesh.node.http.Answer;
 import repmesh.node.http.Budget;
 import repmesh.node.http.Fields;
@@ -99,7 +99,7 @@ final class DecisionRoutes {
   private CompletableFuture<Answer> blocks(Request request) {
     // Off, so that the list is the mesh's blocks that are in force here. Ask for local to mirror a
     // firewall (journal/bugs-found-from-outside.md), and for allowed to see what the allowlist
-    // hides (journal/bug-o7-why-forgot-retired-accusers.md). The gains were not measured.
+    // hides (journal/bugs/o7-why-forgot-retired-accusers.md). The gains were not measured.
     boolean withLocal = request.flag("local");
     Function<Core, List<Block>> pooled =
         request.flag("allowed") ? Core::blocksAllowedOrNot : Core::blocks;

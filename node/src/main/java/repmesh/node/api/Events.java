@@ -7,9 +7,9 @@ import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.decision.State;
-import repmesh.core.log.Prefix;
-import repmesh.core.sync.Condition;
+import repmesh.core.decision.state.State;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.status.Condition;
 
 /**
  * The node's recent changes of state. The core's thread adds to them and never waits for a client;

@@ -6,7 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import repmesh.core.sync.Condition;
+import repmesh.core.status.Condition;
 import repmesh.node.http.Answer;
 import repmesh.node.http.Json;
 import repmesh.node.http.Problem;

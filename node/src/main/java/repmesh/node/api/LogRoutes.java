@@ -11,16 +11,16 @@ import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.custody.Outcome;
-import repmesh.core.custody.Reading;
-import repmesh.core.log.Entry;
-import repmesh.core.log.Prefix;
+import repmesh.core.explain.EntryQuery;
+import repmesh.core.log.PageHeader;
+import repmesh.core.log.StampedEntries;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.replication.Outcome;
+import repmesh.core.replication.read.Reading;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Key;
 import repmesh.core.roster.Reporter;
-import repmesh.mesh.explain.EntryQuery;
-import repmesh.mesh.log.PageHeader;
-import repmesh.mesh.log.StampedEntries;
 import repmesh.node.http.Answer;
 import repmesh.node.http.Budget;
 import repmesh.node.http.Fields;
@@ -154,7 +154,7 @@ final class LogRoutes {
     long fromSeq = request.positiveNumber("from", 1);
     int limit = (int) Math.min(MAX_LIMIT, request.positiveNumber("limit", DEFAULT_LIMIT));
     // Answers with no peer in reach. Off, since no peer bears the answer out. Ask for it in a cut,
-    // or to count copies. The gain was not measured: journal/bug-c4-short-reads.md.
+    // or to count copies. The gain was not measured: journal/bugs/c4-short-reads.md.
     boolean local = request.flag("local");
     if (SEARCH_PARAMETERS.stream().anyMatch(request.query()::containsKey)) {
       return search(request, named, Math.min(limit, MAX_FOUND));

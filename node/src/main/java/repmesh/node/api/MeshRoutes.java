@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
-import repmesh.core.decision.State;
+import repmesh.core.decision.state.State;
 import repmesh.node.http.Answer;
 import repmesh.node.http.Fields;
 import repmesh.node.http.Json;

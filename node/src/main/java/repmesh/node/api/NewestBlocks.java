@@ -4,7 +4,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 
 /** Keeps the newest few of the blocks that touch a network, and counts them all. */
 final class NewestBlocks {

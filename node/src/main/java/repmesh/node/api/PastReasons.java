@@ -1,10 +1,10 @@
 package repmesh.node.api;
 
 import java.util.StringJoiner;
-import repmesh.core.decision.State;
-import repmesh.core.sync.Condition;
-import repmesh.mesh.explain.Explanation;
-import repmesh.mesh.explain.PastState;
+import repmesh.core.decision.state.State;
+import repmesh.core.explain.Explanation;
+import repmesh.core.explain.PastState;
+import repmesh.core.status.Condition;
 import repmesh.node.http.Json;
 import tools.jackson.core.JsonGenerator;
 

@@ -6,14 +6,14 @@ import java.util.List;
 import java.util.Locale;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.decision.Block;
-import repmesh.core.decision.Decision;
-import repmesh.core.decision.State;
-import repmesh.core.trust.Conduct;
-import repmesh.core.trust.Standing;
-import repmesh.mesh.explain.Explanation;
-import repmesh.mesh.explain.Subject;
-import repmesh.mesh.policy.PolicyView;
+import repmesh.core.credibility.Conduct;
+import repmesh.core.credibility.Standing;
+import repmesh.core.decision.state.Block;
+import repmesh.core.decision.state.Decision;
+import repmesh.core.decision.state.State;
+import repmesh.core.explain.Explanation;
+import repmesh.core.explain.Subject;
+import repmesh.core.policy.PolicyView;
 import repmesh.node.http.Json;
 
 /** Puts a decision or a credibility into words, the same for the console and the command line. */

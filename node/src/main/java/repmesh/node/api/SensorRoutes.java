@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import repmesh.mesh.status.HostHealth;
+import repmesh.core.status.HostHealth;
 import repmesh.node.http.Answer;
 import repmesh.node.http.Fields;
 import repmesh.node.http.Json;

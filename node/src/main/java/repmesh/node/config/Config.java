@@ -6,9 +6,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.log.Prefix;
-import repmesh.core.quorum.Rules;
+import repmesh.core.log.entry.Prefix;
 import repmesh.core.roster.Roster;
+import repmesh.core.roster.Rules;
 
 /**
  * How one node is set up. {@code deploy/repmesh.toml} explains each key.

@@ -2,7 +2,7 @@ package repmesh.node.config;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import repmesh.mesh.decision.EarlyRule;
+import repmesh.core.decision.EarlyRule;
 
 /** Reads the config's {@code [early]}. */
 final class EarlyTable {

@@ -12,8 +12,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.MalformedException;
-import repmesh.core.decision.State;
-import repmesh.mesh.decision.EarlyRule;
+import repmesh.core.decision.EarlyRule;
+import repmesh.core.decision.state.State;
 
 /**
  * The enforcers that are switched on.

@@ -10,11 +10,11 @@ import java.util.stream.Collectors;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.Hash;
 import repmesh.core.bytes.MalformedException;
+import repmesh.core.policy.PolicyChange;
+import repmesh.core.policy.SignedChange;
 import repmesh.core.roster.Key;
 import repmesh.core.roster.SignedRoster;
 import repmesh.core.roster.Signer;
-import repmesh.mesh.policy.PolicyChange;
-import repmesh.mesh.policy.SignedChange;
 import tools.jackson.core.JsonGenerator;
 
 /**

@@ -7,6 +7,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.MalformedException;
+import repmesh.core.policy.PolicyKeys;
 import repmesh.core.roster.Charter;
 import repmesh.core.roster.EnrolmentKeys;
 import repmesh.core.roster.Key;
@@ -15,7 +16,6 @@ import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.SignedRoster;
 import repmesh.core.roster.SignedRoster.Approval;
-import repmesh.mesh.policy.PolicyKeys;
 import tools.jackson.databind.JsonNode;
 
 /**

@@ -3,8 +3,8 @@ package repmesh.node.config;
 import java.util.List;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Roster;
+import repmesh.core.roster.Rules;
 
 /** The threshold, the life and the hold belong to the mesh: its roster sets them, or none does. */
 public final class RosterRules {

@@ -13,8 +13,8 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
+import repmesh.core.legacy.LegacyKeyFiles;
 import repmesh.core.roster.Key;
-import repmesh.mesh.legacy.LegacyKeyFiles;
 
 /**
  * A value of any length beside a key, replaced with one sync by shadow paging. The first sector is

@@ -1,6 +1,6 @@
 package repmesh.node.enforce;
 
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 
 /**
  * A network on the allowlist.

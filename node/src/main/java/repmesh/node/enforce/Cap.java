@@ -6,8 +6,8 @@ import java.util.Comparator;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
-import repmesh.core.decision.State;
-import repmesh.core.log.Prefix;
+import repmesh.core.decision.state.State;
+import repmesh.core.log.entry.Prefix;
 import repmesh.core.table.SaltedMap;
 
 /**

@@ -11,7 +11,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 import repmesh.node.enforce.device.Device;
 import repmesh.node.enforce.device.Uptime;
 import repmesh.node.logbook.Logbook;

@@ -5,8 +5,8 @@ import static repmesh.node.crypto.NodeSalt.SALT;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import repmesh.core.decision.State;
-import repmesh.core.log.Prefix;
+import repmesh.core.decision.state.State;
+import repmesh.core.log.entry.Prefix;
 import repmesh.core.table.SaltedMap;
 
 /**

@@ -9,7 +9,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.Locale;
 import java.util.UUID;
 import repmesh.core.bytes.Hash;
-import repmesh.core.decision.Block;
+import repmesh.core.decision.state.Block;
 
 /**
  * The newest version of what a feed says of one block.

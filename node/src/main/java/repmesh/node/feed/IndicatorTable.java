@@ -11,8 +11,8 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import repmesh.core.bytes.Hash;
-import repmesh.core.decision.Block;
-import repmesh.core.log.Prefix;
+import repmesh.core.decision.state.Block;
+import repmesh.core.log.entry.Prefix;
 import repmesh.core.table.SaltedMap;
 import repmesh.node.crypto.NodeSalt;
 

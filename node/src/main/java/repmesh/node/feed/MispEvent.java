@@ -1,7 +1,7 @@
 package repmesh.node.feed;
 
 import java.util.UUID;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 import repmesh.core.roster.Roster;
 import repmesh.node.http.Json;
 import tools.jackson.core.JsonGenerator;

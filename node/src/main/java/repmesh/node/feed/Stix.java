@@ -1,6 +1,6 @@
 package repmesh.node.feed;
 
-import repmesh.core.decision.Block;
+import repmesh.core.decision.state.Block;
 import repmesh.node.http.Json;
 import tools.jackson.core.JsonGenerator;
 

@@ -17,7 +17,7 @@ import java.util.zip.CRC32C;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.MalformedException;
-import repmesh.core.quorum.Rules;
+import repmesh.core.roster.Rules;
 
 /**
  * A stretch of one run of the node: the rules, all that was in force at its start, and each change

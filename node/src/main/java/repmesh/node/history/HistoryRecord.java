@@ -6,11 +6,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
-import repmesh.core.decision.Block;
-import repmesh.core.decision.State;
-import repmesh.core.log.Prefix;
-import repmesh.core.sync.Condition;
-import repmesh.mesh.explain.PastState;
+import repmesh.core.decision.state.Block;
+import repmesh.core.decision.state.State;
+import repmesh.core.explain.PastState;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.status.Condition;
 
 /** One change that this node went through, at a time of the mesh. */
 sealed interface HistoryRecord {

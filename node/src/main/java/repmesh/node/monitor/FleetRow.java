@@ -3,10 +3,10 @@ package repmesh.node.monitor;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.host.Timing;
+import repmesh.core.log.Sections;
 import repmesh.core.roster.Reporter;
-import repmesh.mesh.host.Timing;
-import repmesh.mesh.log.Sections;
-import repmesh.mesh.status.StatusSection;
+import repmesh.core.status.StatusSection;
 import repmesh.node.seam.Core;
 
 /**

@@ -1,7 +1,7 @@
 package repmesh.node.monitor;
 
 import java.util.List;
-import repmesh.core.trust.Standing;
+import repmesh.core.credibility.Standing;
 import repmesh.node.seam.Core;
 
 /** The seats as a node sees them at one moment. Summing them up is left to another thread. */

@@ -1,7 +1,7 @@
 package repmesh.node.monitor;
 
 import org.jspecify.annotations.Nullable;
-import repmesh.mesh.status.HostHealth;
+import repmesh.core.status.HostHealth;
 
 /** How a sensor is doing, or the worst of a node's. */
 public enum SensorState {

@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
-import repmesh.mesh.status.HostHealth;
+import repmesh.core.status.HostHealth;
 import repmesh.node.config.ConfigException;
 import repmesh.node.config.TextFile;
 import repmesh.node.logbook.Logbook;

@@ -5,7 +5,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.MalformedException;
-import repmesh.mesh.wire.MessageType;
+import repmesh.core.wire.MessageType;
 
 /**
  * Cuts one link's stream into frames, and holds them until it is their turn. Memory is spent only

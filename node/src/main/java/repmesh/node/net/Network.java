@@ -15,10 +15,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.host.PeerLinks;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Reporter;
-import repmesh.mesh.host.PeerLinks;
-import repmesh.mesh.wire.MessageType;
+import repmesh.core.wire.MessageType;
 import repmesh.node.crypto.Ed25519;
 
 /**

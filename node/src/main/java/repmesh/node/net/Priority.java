@@ -1,6 +1,6 @@
 package repmesh.node.net;
 
-import repmesh.mesh.wire.MessageType;
+import repmesh.core.wire.MessageType;
 
 /** Frames keep their order within a priority, and overtake those of a later one. */
 public enum Priority {

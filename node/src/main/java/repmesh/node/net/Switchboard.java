@@ -19,7 +19,7 @@ import repmesh.core.bytes.MalformedException;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Key;
 import repmesh.core.roster.Reporter;
-import repmesh.mesh.wire.MessageType;
+import repmesh.core.wire.MessageType;
 import repmesh.node.crypto.Ed25519;
 import repmesh.node.logbook.Logbook;
 import repmesh.node.net.Link.Stage;

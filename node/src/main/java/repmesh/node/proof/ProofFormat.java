@@ -5,14 +5,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import repmesh.core.bytes.ByteReader;
-import repmesh.core.log.Kind;
-import repmesh.core.log.Prefix;
+import repmesh.core.explain.Statement;
+import repmesh.core.legacy.LegacyNews;
+import repmesh.core.legacy.LegacyPage;
+import repmesh.core.log.Page;
+import repmesh.core.log.entry.Kind;
+import repmesh.core.log.entry.Prefix;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Verifier;
-import repmesh.mesh.explain.Statement;
-import repmesh.mesh.legacy.LegacyNews;
-import repmesh.mesh.legacy.LegacyPage;
-import repmesh.mesh.log.Page;
 
 /** How the pages in a proof are laid out and signed. */
 public enum ProofFormat {

@@ -3,8 +3,8 @@ package repmesh.node.seam;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Roster;
+import repmesh.core.roster.Rules;
 import repmesh.node.config.RosterRules;
 
 /** The rules of the roster with which the node started, held against each newer one. */

@@ -8,7 +8,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.MalformedException;
-import repmesh.mesh.log.Page;
+import repmesh.core.log.Page;
 import repmesh.node.store.Volumes.Volume;
 
 /** Reads an operator's folder of old pages. Any number of nodes may have archived into it. */

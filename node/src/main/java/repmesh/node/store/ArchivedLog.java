@@ -6,10 +6,10 @@ import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.MalformedException;
-import repmesh.core.log.Entry;
+import repmesh.core.log.Page;
+import repmesh.core.log.entry.Entry;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Verifier;
-import repmesh.mesh.log.Page;
 
 /**
  * One reporter's entries in an archive. It has been out of our hands, so seals and the chain are

@@ -17,8 +17,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.ToLongBiFunction;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Disk;
+import repmesh.core.host.SegmentLog;
 import repmesh.core.host.Shelf;
-import repmesh.mesh.host.SegmentLog;
 import repmesh.node.logbook.Logbook;
 import repmesh.node.store.WatchedReads.HungException;
 
@@ -157,7 +157,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   /**
    * Moves the vault's volumes that have not changed for {@code age} to {@code folder}, where {@link
-   * Archive} reads them. Each log's {@link repmesh.mesh.log.KeyRetention} stays. It may take long,
+   * Archive} reads them. Each log's {@link repmesh.core.log.KeyRetention} stays. It may take long,
    * so call it on any thread but the core's.
    */
   public Archive.Moved archive(Path folder, Duration age) throws IOException {

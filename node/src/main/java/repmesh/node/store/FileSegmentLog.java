@@ -18,7 +18,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import repmesh.mesh.host.SegmentLog;
+import repmesh.core.host.SegmentLog;
 import repmesh.node.logbook.Logbook;
 
 /** A file for each segment. What comes during one sync shares the next. */

@@ -2,7 +2,7 @@ package repmesh.node.store;
 
 import java.util.ArrayList;
 import repmesh.core.bytes.MalformedException;
-import repmesh.mesh.log.KeyRetention;
+import repmesh.core.log.KeyRetention;
 import repmesh.node.store.Volumes.Volume;
 
 /**

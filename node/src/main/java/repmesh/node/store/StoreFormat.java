@@ -4,8 +4,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import repmesh.core.bytes.ByteReader;
-import repmesh.mesh.log.Page;
-import repmesh.mesh.log.StoredPage;
+import repmesh.core.log.Page;
+import repmesh.core.log.StoredPage;
 
 /** The version of the files. The earlier ones differ in what a page and a value hold. */
 final class StoreFormat {

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
-import repmesh.mesh.legacy.LegacyValues;
+import repmesh.core.legacy.LegacyValues;
 
 /**
  * One record of a file, and its encoding. A record starts with the store's mark, which no peer ever

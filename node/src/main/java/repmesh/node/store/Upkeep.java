@@ -13,7 +13,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.ToLongBiFunction;
-import repmesh.mesh.log.PageIndex;
+import repmesh.core.log.PageIndex;
 import repmesh.node.logbook.Logbook;
 import repmesh.node.store.Archive.Moved;
 import repmesh.node.store.Volumes.Volume;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import repmesh.core.decision.State;
-import repmesh.core.log.Prefix;
+import repmesh.core.decision.state.State;
+import repmesh.core.log.entry.Prefix;
 
 final class ChangeRingTest {
   @Test

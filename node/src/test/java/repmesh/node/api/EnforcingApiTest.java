@@ -11,7 +11,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import repmesh.core.decision.State;
+import repmesh.core.decision.state.State;
 import repmesh.node.config.Enforcing;
 import repmesh.node.http.RawClient;
 import repmesh.node.http.RawClient.Reply;

@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.util.Optional;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import repmesh.core.sync.Condition;
+import repmesh.core.status.Condition;
 import repmesh.node.http.Limits;
 import repmesh.node.http.Served;
 import repmesh.node.http.Server;

@@ -69,7 +69,7 @@ final class MonitoringTest {
   @Test
   void everyCounterThatIsShownAsZeroIsOneThatTheCodeCounts() throws IOException {
     var code = new StringBuilder();
-    for (String module : List.of("../mesh/src/main/java", "src/main/java")) {
+    for (String module : List.of("../core/src/main/java", "src/main/java")) {
       try (Stream<Path> files = Files.walk(Path.of(module))) {
         for (Path file : files.filter(Files::isRegularFile).toList()) {
           code.append(Files.readString(file));

@@ -13,8 +13,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import repmesh.core.log.Prefix;
-import repmesh.core.quorum.Rules;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.roster.Rules;
 
 class ConfigTest {
   private static final Path EXAMPLE = Path.of("../deploy/repmesh.toml");

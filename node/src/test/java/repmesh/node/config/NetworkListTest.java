@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 
 final class NetworkListTest {
   @ParameterizedTest

@@ -1,10 +1,10 @@
 package repmesh.node.enforce;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static repmesh.core.decision.State.BLOCK;
-import static repmesh.core.decision.State.LOCAL;
-import static repmesh.core.decision.State.NONE;
-import static repmesh.core.decision.State.WATCH;
+import static repmesh.core.decision.state.State.BLOCK;
+import static repmesh.core.decision.state.State.LOCAL;
+import static repmesh.core.decision.state.State.NONE;
+import static repmesh.core.decision.state.State.WATCH;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -28,9 +28,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import repmesh.core.decision.Allowlist;
-import repmesh.core.decision.State;
-import repmesh.core.log.Prefix;
+import repmesh.core.decision.state.Allowlist;
+import repmesh.core.decision.state.State;
+import repmesh.core.log.entry.Prefix;
 import repmesh.node.config.Enforcing;
 import repmesh.node.config.Limiting;
 import repmesh.node.enforce.device.BouncerLimits;

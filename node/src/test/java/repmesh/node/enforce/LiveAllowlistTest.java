@@ -15,7 +15,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 
 final class LiveAllowlistTest {
   private static final Prefix OWN = Prefix.parse("192.0.2.0/24");

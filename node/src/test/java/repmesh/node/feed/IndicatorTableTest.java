@@ -7,8 +7,8 @@ import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import repmesh.core.bytes.Hash;
-import repmesh.core.decision.Block;
-import repmesh.core.log.Prefix;
+import repmesh.core.decision.state.Block;
+import repmesh.core.log.entry.Prefix;
 
 final class IndicatorTableTest {
   private static final Block BLOCK = new Block(Prefix.parse("198.51.100.0/24"), 1_000, 9_000);

@@ -3,7 +3,7 @@ package repmesh.node.fuzz;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Comparator;
 import java.util.stream.IntStream;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 import repmesh.core.roster.Key;
 import repmesh.core.roster.Reporter;
 

@@ -12,14 +12,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import repmesh.core.log.Category;
-import repmesh.core.log.Entry;
-import repmesh.core.log.Kind;
-import repmesh.core.log.Prefix;
-import repmesh.mesh.MeshCore;
-import repmesh.mesh.gossip.GossipMessage;
-import repmesh.mesh.gossip.PageGap;
-import repmesh.mesh.wire.MessageType;
+import repmesh.core.MeshCore;
+import repmesh.core.gossip.GossipMessage;
+import repmesh.core.gossip.PageGap;
+import repmesh.core.log.entry.Category;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.Kind;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.wire.MessageType;
 
 /** The everyday slice of the search for cost. It counts steps and bytes, and never time. */
 class CostRegressionTest {

@@ -67,10 +67,7 @@ final class CountingLoader extends ClassLoader {
 
   @Override
   protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
-    boolean isCounted =
-        name.startsWith("repmesh.core.")
-            || name.startsWith("repmesh.mesh.")
-            || name.startsWith("it.unimi.");
+    boolean isCounted = name.startsWith("repmesh.core.") || name.startsWith("it.unimi.");
     boolean isShared = name.startsWith(Steps.class.getName()) || name.equals(Bill.class.getName());
     if (isShared || !(isCounted || name.startsWith("repmesh."))) {
       return super.loadClass(name, resolve);

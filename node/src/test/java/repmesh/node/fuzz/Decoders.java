@@ -16,14 +16,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.MeshCore;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.MalformedException;
 import repmesh.core.roster.Charter;
 import repmesh.core.roster.Roster;
-import repmesh.mesh.MeshCore;
-import repmesh.mesh.wire.Message;
-import repmesh.mesh.wire.MessageType;
+import repmesh.core.wire.Message;
+import repmesh.core.wire.MessageType;
 
 /** Finds every record of the core that has a {@code read} and a {@code write}, new ones too. */
 final class Decoders {

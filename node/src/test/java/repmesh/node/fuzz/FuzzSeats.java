@@ -4,10 +4,10 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.IntStream;
 import repmesh.core.bytes.ByteWriter;
-import repmesh.core.log.Category;
-import repmesh.core.log.Entry;
-import repmesh.core.log.Kind;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Category;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.Kind;
+import repmesh.core.log.entry.Prefix;
 import repmesh.core.roster.Charter;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Invitation;
@@ -15,7 +15,7 @@ import repmesh.core.roster.Key;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.SignedRoster;
 import repmesh.core.roster.Signer;
-import repmesh.mesh.wire.MessageType;
+import repmesh.core.wire.MessageType;
 
 /** Six seats, of which one lies. */
 final class FuzzSeats {

@@ -16,39 +16,39 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.Hash;
+import repmesh.core.certification.Claim;
+import repmesh.core.certification.ClaimId;
+import repmesh.core.certification.ClaimRef;
+import repmesh.core.certification.Finding;
+import repmesh.core.certification.Turns;
+import repmesh.core.certification.Vote;
+import repmesh.core.evidence.Stance;
+import repmesh.core.gossip.Item;
+import repmesh.core.legacy.LegacyHeader;
+import repmesh.core.legacy.LegacyPage;
+import repmesh.core.log.Ancestry;
+import repmesh.core.log.ForkProof;
+import repmesh.core.log.Head;
+import repmesh.core.log.Heartbeat;
+import repmesh.core.log.Page;
+import repmesh.core.log.PageHeader;
+import repmesh.core.log.Sections;
+import repmesh.core.log.SignedHead;
+import repmesh.core.log.StoredPage;
+import repmesh.core.membership.TurnOrder;
+import repmesh.core.policy.PolicyChange;
+import repmesh.core.policy.SignedChange;
+import repmesh.core.replication.Store;
+import repmesh.core.replication.finality.Checkpoint;
+import repmesh.core.replication.finality.Checkpoints;
 import repmesh.core.roster.Invitation;
 import repmesh.core.roster.Key;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.SignedRoster;
 import repmesh.core.roster.Signer;
-import repmesh.mesh.certification.Claim;
-import repmesh.mesh.certification.ClaimId;
-import repmesh.mesh.certification.ClaimRef;
-import repmesh.mesh.certification.Finding;
-import repmesh.mesh.certification.Turns;
-import repmesh.mesh.certification.Vote;
-import repmesh.mesh.evidence.Stance;
-import repmesh.mesh.gossip.Item;
-import repmesh.mesh.legacy.LegacyHeader;
-import repmesh.mesh.legacy.LegacyPage;
-import repmesh.mesh.log.Ancestry;
-import repmesh.mesh.log.ForkProof;
-import repmesh.mesh.log.Head;
-import repmesh.mesh.log.Heartbeat;
-import repmesh.mesh.log.Page;
-import repmesh.mesh.log.PageHeader;
-import repmesh.mesh.log.Sections;
-import repmesh.mesh.log.SignedHead;
-import repmesh.mesh.log.StoredPage;
-import repmesh.mesh.membership.TurnOrder;
-import repmesh.mesh.policy.PolicyChange;
-import repmesh.mesh.policy.SignedChange;
-import repmesh.mesh.replication.Store;
-import repmesh.mesh.replication.finality.Checkpoint;
-import repmesh.mesh.replication.finality.Checkpoints;
-import repmesh.mesh.wire.Message;
-import repmesh.mesh.wire.MessageType;
+import repmesh.core.wire.Message;
+import repmesh.core.wire.MessageType;
 import repmesh.node.fuzz.Recipe.Trait;
 
 /**
@@ -331,7 +331,7 @@ final class HostileFrames {
 
   private Checkpoint checkpoint() {
     var signatures =
-        new repmesh.mesh.host.Signatures(
+        new repmesh.core.host.Signatures(
             FuzzSeats.SIGNED.roster().meshId(),
             new FuzzSignatures().signer(FuzzSeats.key(FuzzSeats.LIAR)),
             FuzzSignatures.OFFLINE);

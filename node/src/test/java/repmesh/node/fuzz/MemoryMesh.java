@@ -10,23 +10,23 @@ import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.MeshCore;
 import repmesh.core.bytes.ByteReader;
-import repmesh.core.decision.State;
+import repmesh.core.certification.ClaimMessage;
+import repmesh.core.decision.state.State;
 import repmesh.core.host.Clock;
+import repmesh.core.host.KeyFolder;
+import repmesh.core.host.Machine;
+import repmesh.core.host.PeerLinks;
+import repmesh.core.host.SegmentLog;
 import repmesh.core.host.SideRecord;
-import repmesh.core.log.Prefix;
-import repmesh.core.quorum.Rules;
+import repmesh.core.host.Timing;
+import repmesh.core.log.entry.Prefix;
 import repmesh.core.roster.Directory;
+import repmesh.core.roster.Rules;
 import repmesh.core.roster.SignedRoster;
-import repmesh.core.sync.Condition;
-import repmesh.mesh.MeshCore;
-import repmesh.mesh.certification.ClaimMessage;
-import repmesh.mesh.host.KeyFolder;
-import repmesh.mesh.host.Machine;
-import repmesh.mesh.host.PeerLinks;
-import repmesh.mesh.host.SegmentLog;
-import repmesh.mesh.host.Timing;
-import repmesh.mesh.wire.MessageType;
+import repmesh.core.status.Condition;
+import repmesh.core.wire.MessageType;
 
 /** The {@link FuzzSeats} as real nodes on one thread. It runs the same way every time. */
 final class MemoryMesh implements Clock, MeshCore.Listener {

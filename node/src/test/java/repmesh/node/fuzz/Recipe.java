@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import repmesh.mesh.wire.MessageType;
+import repmesh.core.wire.MessageType;
 
 /**
  * The shape of an attack: one choice for each trait. As text, such as {@code count=100 from=guest}.

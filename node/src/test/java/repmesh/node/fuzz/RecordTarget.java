@@ -7,9 +7,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import repmesh.core.bytes.MalformedException;
-import repmesh.core.log.Prefix;
-import repmesh.mesh.certification.Claim;
-import repmesh.mesh.log.Page;
+import repmesh.core.certification.Claim;
+import repmesh.core.log.Page;
+import repmesh.core.log.entry.Prefix;
 
 /** Every record that a peer or a disk can hold. What is read can be written and read again. */
 final class RecordTarget implements Target {

@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import repmesh.mesh.wire.Message;
+import repmesh.core.wire.Message;
 import repmesh.node.fuzz.MemoryMesh.Said;
 
 /** A frame is malformed, or else a message that can be passed on unchanged. */

@@ -12,12 +12,12 @@ import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import repmesh.core.decision.Block;
-import repmesh.core.decision.State;
-import repmesh.core.log.Prefix;
-import repmesh.core.quorum.Rules;
-import repmesh.core.sync.Condition;
-import repmesh.mesh.explain.PastState;
+import repmesh.core.decision.state.Block;
+import repmesh.core.decision.state.State;
+import repmesh.core.explain.PastState;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.roster.Rules;
+import repmesh.core.status.Condition;
 
 final class HistoryFilesTest {
   private static final Rules RULES = new Rules(0.21, 20_000, 40_000);

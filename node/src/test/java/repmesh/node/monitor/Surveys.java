@@ -1,9 +1,9 @@
 package repmesh.node.monitor;
 
 import java.util.List;
+import repmesh.core.credibility.Standing;
 import repmesh.core.roster.Key;
 import repmesh.core.roster.Reporter;
-import repmesh.core.trust.Standing;
 
 /** Made-up surveys. */
 final class Surveys {

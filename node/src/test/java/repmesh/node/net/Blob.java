@@ -2,9 +2,9 @@ package repmesh.node.net;
 
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
-import repmesh.mesh.time.Probe;
-import repmesh.mesh.wire.Message;
-import repmesh.mesh.wire.MessageType;
+import repmesh.core.time.Probe;
+import repmesh.core.wire.Message;
+import repmesh.core.wire.MessageType;
 
 /** A message of any size. Links read only its type. */
 record Blob(MessageType type, byte[] content) implements Message {

@@ -21,8 +21,8 @@ import org.junit.jupiter.api.Test;
 import repmesh.core.roster.Charter;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Roster;
-import repmesh.mesh.time.Probe;
-import repmesh.mesh.wire.MessageType;
+import repmesh.core.time.Probe;
+import repmesh.core.wire.MessageType;
 import repmesh.node.crypto.Ed25519;
 
 /**

@@ -22,8 +22,8 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import repmesh.mesh.time.Probe;
-import repmesh.mesh.wire.MessageType;
+import repmesh.core.time.Probe;
+import repmesh.core.wire.MessageType;
 import repmesh.node.crypto.Ed25519;
 
 /** Seat 0 is the victim, seat 1 its honest peer, and anyone else may be hostile. */

@@ -12,9 +12,9 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.Size;
-import repmesh.mesh.gossip.GossipMessage;
-import repmesh.mesh.time.Probe;
-import repmesh.mesh.wire.MessageType;
+import repmesh.core.gossip.GossipMessage;
+import repmesh.core.time.Probe;
+import repmesh.core.wire.MessageType;
 
 class IntakeTest {
   @Property(tries = 200)

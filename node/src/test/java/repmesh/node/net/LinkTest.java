@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import repmesh.mesh.wire.MessageType;
+import repmesh.core.wire.MessageType;
 
 /** The timeouts that are too long to wait for, counted in ticks. */
 class LinkTest implements Link.Owner {

@@ -24,9 +24,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import repmesh.core.roster.Invitation;
-import repmesh.mesh.time.Probe;
-import repmesh.mesh.wire.Message;
-import repmesh.mesh.wire.MessageType;
+import repmesh.core.time.Probe;
+import repmesh.core.wire.Message;
+import repmesh.core.wire.MessageType;
 import repmesh.node.crypto.Ed25519;
 
 /** Links between peers that mean well. */

@@ -13,8 +13,8 @@ import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
 import repmesh.core.roster.Roster;
-import repmesh.mesh.wire.Message;
-import repmesh.mesh.wire.MessageType;
+import repmesh.core.wire.Message;
+import repmesh.core.wire.MessageType;
 import repmesh.node.crypto.Ed25519;
 
 /** The far end of a link on a blocking socket, which does only what the test does with it. */

@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import repmesh.core.roster.Directory;
-import repmesh.mesh.wire.Message;
+import repmesh.core.wire.Message;
 import repmesh.node.crypto.Ed25519;
 
 /** A real network on its own thread, with a record of what it tells its core. */

@@ -11,9 +11,9 @@ import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import repmesh.core.bytes.ByteWriter;
-import repmesh.core.log.Kind;
-import repmesh.mesh.log.PageHeader;
-import repmesh.mesh.log.StoredPage;
+import repmesh.core.log.PageHeader;
+import repmesh.core.log.StoredPage;
+import repmesh.core.log.entry.Kind;
 
 /** All the files look old, as they do after an outage or to a clock that is ahead. */
 class ArchiveLeavesTheKeysTest {

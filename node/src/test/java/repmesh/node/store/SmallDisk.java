@@ -12,17 +12,17 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import repmesh.core.bytes.Hash;
-import repmesh.core.log.Category;
-import repmesh.core.log.Entry;
-import repmesh.core.log.Kind;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.Allowance;
+import repmesh.core.log.Page;
+import repmesh.core.log.PageHeader;
+import repmesh.core.log.SignedHead;
+import repmesh.core.log.SkipLink;
+import repmesh.core.log.StoredPage;
+import repmesh.core.log.entry.Category;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.Kind;
+import repmesh.core.log.entry.Prefix;
 import repmesh.core.roster.Signer;
-import repmesh.mesh.log.Allowance;
-import repmesh.mesh.log.Page;
-import repmesh.mesh.log.PageHeader;
-import repmesh.mesh.log.SignedHead;
-import repmesh.mesh.log.SkipLink;
-import repmesh.mesh.log.StoredPage;
 
 /** A disk with tiny files. The test's thread is its core thread. */
 final class SmallDisk implements AutoCloseable {

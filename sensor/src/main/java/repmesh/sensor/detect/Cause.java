@@ -2,7 +2,7 @@ package repmesh.sensor.detect;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.log.Entry;
+import repmesh.core.log.entry.Entry;
 import repmesh.sensor.read.Flow;
 import repmesh.sensor.read.Sighting;
 

@@ -1,7 +1,7 @@
 package repmesh.sensor.detect;
 
 import org.jspecify.annotations.Nullable;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 import repmesh.sensor.read.Flow;
 import repmesh.sensor.read.Ports;
 

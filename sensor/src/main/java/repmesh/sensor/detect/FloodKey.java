@@ -1,7 +1,7 @@
 package repmesh.sensor.detect;
 
-import repmesh.core.log.Category;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Category;
+import repmesh.core.log.entry.Prefix;
 import repmesh.core.table.Salt;
 import repmesh.core.table.Salted;
 import repmesh.sensor.detect.Detection.Strength;

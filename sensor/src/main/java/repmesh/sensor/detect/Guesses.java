@@ -1,8 +1,8 @@
 package repmesh.sensor.detect;
 
 import java.util.Set;
-import repmesh.core.log.Category;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Category;
+import repmesh.core.log.entry.Prefix;
 import repmesh.sensor.detect.Detection.Strength;
 import repmesh.sensor.read.Flow;
 

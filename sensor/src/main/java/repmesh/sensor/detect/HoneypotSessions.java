@@ -4,8 +4,8 @@ import static repmesh.sensor.detect.SensorSalt.SALT;
 
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.decision.Allowlist;
-import repmesh.core.log.Prefix;
+import repmesh.core.decision.state.Allowlist;
+import repmesh.core.log.entry.Prefix;
 import repmesh.core.table.Salt;
 import repmesh.core.table.Salted;
 import repmesh.core.table.SaltedMap;

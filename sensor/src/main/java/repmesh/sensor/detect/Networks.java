@@ -3,8 +3,8 @@ package repmesh.sensor.detect;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.decision.Allowlist;
-import repmesh.core.log.Prefix;
+import repmesh.core.decision.state.Allowlist;
+import repmesh.core.log.entry.Prefix;
 
 /**
  * What the operator knows of addresses.

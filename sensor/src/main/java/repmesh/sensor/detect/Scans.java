@@ -3,8 +3,8 @@ package repmesh.sensor.detect;
 import static repmesh.sensor.detect.SensorSalt.SALT;
 
 import org.jspecify.annotations.Nullable;
-import repmesh.core.log.Category;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Category;
+import repmesh.core.log.entry.Prefix;
 import repmesh.sensor.detect.Detection.Strength;
 import repmesh.sensor.read.Flow;
 import repmesh.sensor.read.Flow.Fate;

@@ -5,7 +5,7 @@ import static repmesh.sensor.detect.SensorSalt.SALT;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 import repmesh.core.table.SaltedMap;
 import repmesh.core.table.SaltedSet;
 

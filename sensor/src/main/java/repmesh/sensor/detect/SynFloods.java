@@ -3,7 +3,7 @@ package repmesh.sensor.detect;
 import static repmesh.sensor.detect.SensorSalt.SALT;
 
 import org.jspecify.annotations.Nullable;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 import repmesh.sensor.read.Flow;
 
 /** Finds prefixes that pour tries on one TCP service, and do not go on with them. */

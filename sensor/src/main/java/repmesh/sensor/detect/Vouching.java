@@ -7,9 +7,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
-import repmesh.core.decision.Allowlist;
-import repmesh.core.log.Entry;
-import repmesh.core.log.Prefix;
+import repmesh.core.decision.state.Allowlist;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.Prefix;
 import repmesh.core.table.SaltedSet;
 import repmesh.sensor.detect.Detection.Strength;
 

@@ -6,7 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.EnumSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 import repmesh.sensor.read.RouterRecord;
 import repmesh.sensor.read.Sampling;
 

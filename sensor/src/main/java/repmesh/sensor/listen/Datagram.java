@@ -1,7 +1,7 @@
 package repmesh.sensor.listen;
 
 import java.nio.ByteBuffer;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 
 /** What an exporter sent, and when it arrived by the sensor's clock. */
 public record Datagram(Prefix exporter, ByteBuffer bytes, long atMillis) {

@@ -7,7 +7,7 @@ import static repmesh.sensor.listen.Octets.u8;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 import repmesh.sensor.read.RouterRecord;
 
 /** NetFlow version 5, whose records have one layout. */

@@ -2,7 +2,7 @@ package repmesh.sensor.listen;
 
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 import repmesh.sensor.read.AddressParser;
 
 /** Reads in network order. Running out of bytes is always a {@link BufferUnderflowException}. */

@@ -7,7 +7,7 @@ import static repmesh.sensor.listen.Octets.u8;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 import repmesh.sensor.read.RouterRecord;
 
 /** The outer IP and transport headers of one packet. */

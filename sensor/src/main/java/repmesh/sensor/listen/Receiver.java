@@ -17,8 +17,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.decision.Allowlist;
-import repmesh.core.log.Prefix;
+import repmesh.core.decision.state.Allowlist;
+import repmesh.core.log.entry.Prefix;
 import repmesh.sensor.read.AddressParser;
 
 /**

@@ -1,6 +1,6 @@
 package repmesh.sensor.listen;
 
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 import repmesh.core.table.Salt;
 import repmesh.core.table.Salted;
 

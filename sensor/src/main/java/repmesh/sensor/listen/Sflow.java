@@ -8,7 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 import repmesh.sensor.read.RouterRecord;
 import repmesh.sensor.read.Sampling;
 

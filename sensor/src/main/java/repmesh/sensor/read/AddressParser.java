@@ -3,7 +3,7 @@ package repmesh.sensor.read;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 
 /** Parses IP addresses, and never looks a name up. */
 public final class AddressParser {

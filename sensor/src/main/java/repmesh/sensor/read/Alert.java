@@ -1,8 +1,8 @@
 package repmesh.sensor.read;
 
 import org.jspecify.annotations.Nullable;
-import repmesh.core.log.Category;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Category;
+import repmesh.core.log.entry.Prefix;
 
 /**
  * An IDS's own finding, against {@code attacker}.

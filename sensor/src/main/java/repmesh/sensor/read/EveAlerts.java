@@ -6,8 +6,8 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.log.Category;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Category;
+import repmesh.core.log.entry.Prefix;
 
 /**
  * Finds whom one of Suricata's alerts accuses, if anyone. {@code src_ip} only sent the packet that

@@ -2,7 +2,7 @@ package repmesh.sensor.read;
 
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 import repmesh.sensor.read.Flow.Fate;
 
 /** What Suricata's flow events mean. */

@@ -3,7 +3,7 @@ package repmesh.sensor.read;
 import java.time.ZoneOffset;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 
 /** Suricata's EVE: its alerts and its flows. Other events say nothing. */
 final class EveReader implements LogReader {

@@ -1,6 +1,6 @@
 package repmesh.sensor.read;
 
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 
 /**
  * What {@code source} sent in one connection, or in one try at a connection.

@@ -1,6 +1,6 @@
 package repmesh.sensor.read;
 
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 
 /**
  * One direction of a TCP connection whose sender took part in a handshake, by its own flags. Alone

@@ -2,7 +2,7 @@ package repmesh.sensor.read;
 
 import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 
 /** The fields of one record, by name. */
 interface Row {

@@ -5,7 +5,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
-import repmesh.core.log.Category;
+import repmesh.core.log.entry.Category;
 
 /**
  * What an IDS rule means, as far as its class and its name tell. The words are those that the

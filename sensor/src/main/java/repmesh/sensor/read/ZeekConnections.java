@@ -3,7 +3,7 @@ package repmesh.sensor.read;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 import repmesh.sensor.read.Flow.Fate;
 
 /** What the records of Zeek's conn log mean. */

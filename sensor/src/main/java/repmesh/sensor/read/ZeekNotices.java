@@ -2,8 +2,8 @@ package repmesh.sensor.read;
 
 import java.util.Set;
 import java.util.function.Consumer;
-import repmesh.core.log.Category;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Category;
+import repmesh.core.log.entry.Prefix;
 
 /**
  * Finds whom one of Zeek's notices accuses, if anyone. Unless its script says otherwise, {@code

@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.log.Entry;
+import repmesh.core.log.entry.Entry;
 import repmesh.sensor.detect.Detectors;
 import repmesh.sensor.follow.Bookmark;
 import repmesh.sensor.report.Delivery.Answer;

@@ -16,7 +16,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.MalformedException;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 import repmesh.sensor.detect.SecondLook;
 import repmesh.sensor.detect.Suspicions;
 import repmesh.sensor.detect.Vouching;

@@ -5,8 +5,8 @@ import java.util.Locale;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.log.Entry;
-import repmesh.core.log.Kind;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.Kind;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 

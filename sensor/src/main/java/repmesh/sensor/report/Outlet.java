@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.log.Entry;
+import repmesh.core.log.entry.Entry;
 import repmesh.sensor.follow.Bookmark;
 
 /** Where entries go. For one thread. */

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.log.Entry;
+import repmesh.core.log.entry.Entry;
 import repmesh.sensor.follow.Bookmark;
 
 /** The outlet of a dry run: a line of JSON for each entry, just as it would be posted. */

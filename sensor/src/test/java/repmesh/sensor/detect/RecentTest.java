@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.LinkedHashMap;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 
 class RecentTest {
   private static final class Uses implements Recent.Reusable {

@@ -11,8 +11,8 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import repmesh.core.decision.Allowlist;
-import repmesh.core.log.Prefix;
+import repmesh.core.decision.state.Allowlist;
+import repmesh.core.log.entry.Prefix;
 
 @Timeout(60)
 class ReceiverTest {

@@ -7,8 +7,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import repmesh.core.log.Category;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Category;
+import repmesh.core.log.entry.Prefix;
 import repmesh.sensor.read.Flow.Fate;
 
 class EveReaderTest {

@@ -6,7 +6,7 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 
 /** What a reader makes of a text. */
 record Read(List<Sighting> sightings, List<String> faults) {

@@ -6,7 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import repmesh.core.log.Category;
+import repmesh.core.log.entry.Category;
 import repmesh.sensor.read.Flow.Fate;
 
 class ZeekReaderTest {

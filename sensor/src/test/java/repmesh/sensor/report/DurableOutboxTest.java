@@ -17,10 +17,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import repmesh.core.log.Category;
-import repmesh.core.log.Entry;
-import repmesh.core.log.Kind;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Category;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.Kind;
+import repmesh.core.log.entry.Prefix;
 import repmesh.sensor.StandInNode;
 import repmesh.sensor.follow.Bookmark;
 

@@ -1,8 +1,8 @@
 package repmesh.lab.arena.play;
 
-import static repmesh.core.log.Kind.ATTACK;
-import static repmesh.core.log.Kind.CONFIRM_ATTACK;
-import static repmesh.core.log.Kind.CONFIRM_BENIGN;
+import static repmesh.core.log.entry.Kind.ATTACK;
+import static repmesh.core.log.entry.Kind.CONFIRM_ATTACK;
+import static repmesh.core.log.entry.Kind.CONFIRM_BENIGN;
 
 import java.util.Arrays;
 import java.util.HashSet;
@@ -12,8 +12,8 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
-import repmesh.core.log.Kind;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Kind;
+import repmesh.core.log.entry.Prefix;
 import repmesh.lab.reference.Promises;
 
 /**

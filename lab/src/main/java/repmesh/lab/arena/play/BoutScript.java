@@ -1,9 +1,9 @@
 package repmesh.lab.arena.play;
 
-import static repmesh.core.log.Kind.ATTACK;
-import static repmesh.core.log.Kind.CLEAR;
-import static repmesh.core.log.Kind.CONFIRM_ATTACK;
-import static repmesh.core.log.Kind.CONFIRM_BENIGN;
+import static repmesh.core.log.entry.Kind.ATTACK;
+import static repmesh.core.log.entry.Kind.CLEAR;
+import static repmesh.core.log.entry.Kind.CONFIRM_ATTACK;
+import static repmesh.core.log.entry.Kind.CONFIRM_BENIGN;
 
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
-import repmesh.core.log.Kind;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Kind;
+import repmesh.core.log.entry.Prefix;
 import repmesh.lab.arena.play.Tactics.Move;
 
 /**

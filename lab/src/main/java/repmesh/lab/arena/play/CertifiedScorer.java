@@ -1,6 +1,6 @@
 package repmesh.lab.arena.play;
 
-import static repmesh.mesh.host.Timing.NEVER;
+import static repmesh.core.host.Timing.NEVER;
 
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import java.util.ArrayDeque;
@@ -9,18 +9,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.BiConsumer;
-import repmesh.core.log.Entry;
-import repmesh.core.log.Prefix;
-import repmesh.core.quorum.Rules;
+import repmesh.core.credibility.CertifiedDebts;
+import repmesh.core.credibility.Credibility;
+import repmesh.core.credibility.DebtWeights;
+import repmesh.core.credibility.Standing;
+import repmesh.core.evidence.EvidenceStore;
+import repmesh.core.evidence.Stance;
+import repmesh.core.evidence.Weights;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.Prefix;
 import repmesh.core.roster.Directory;
+import repmesh.core.roster.Rules;
 import repmesh.core.table.Salt;
-import repmesh.core.trust.Standing;
-import repmesh.mesh.credibility.CertifiedDebts;
-import repmesh.mesh.credibility.Credibility;
-import repmesh.mesh.credibility.DebtWeights;
-import repmesh.mesh.evidence.EvidenceStore;
-import repmesh.mesh.evidence.Stance;
-import repmesh.mesh.evidence.Weights;
 
 /**
  * One honest node's evidence and credibility. There is no mesh to certify anything, so the node's

@@ -6,22 +6,22 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
-import repmesh.core.log.Kind;
-import repmesh.core.log.Prefix;
-import repmesh.core.quorum.Rules;
+import repmesh.core.credibility.CertifiedDebts;
+import repmesh.core.credibility.Credibility;
+import repmesh.core.credibility.DebtWeights;
+import repmesh.core.credibility.JudgedVerdict;
+import repmesh.core.credibility.LateOutcome;
+import repmesh.core.credibility.LateScores;
+import repmesh.core.credibility.Period;
+import repmesh.core.credibility.RightVerdicts;
+import repmesh.core.evidence.EvidenceStore;
+import repmesh.core.evidence.Stance;
+import repmesh.core.evidence.Weights;
+import repmesh.core.log.entry.Kind;
+import repmesh.core.log.entry.Prefix;
 import repmesh.core.roster.Directory;
+import repmesh.core.roster.Rules;
 import repmesh.core.table.Salt;
-import repmesh.mesh.credibility.CertifiedDebts;
-import repmesh.mesh.credibility.Credibility;
-import repmesh.mesh.credibility.DebtWeights;
-import repmesh.mesh.credibility.JudgedVerdict;
-import repmesh.mesh.credibility.LateOutcome;
-import repmesh.mesh.credibility.LateScores;
-import repmesh.mesh.credibility.Period;
-import repmesh.mesh.credibility.RightVerdicts;
-import repmesh.mesh.evidence.EvidenceStore;
-import repmesh.mesh.evidence.Stance;
-import repmesh.mesh.evidence.Weights;
 
 /**
  * A mesh whose only outcomes come from a desk. That looks into one verdict in a hundred, a shift

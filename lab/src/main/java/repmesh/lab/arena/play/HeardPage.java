@@ -1,10 +1,10 @@
 package repmesh.lab.arena.play;
 
 import java.util.List;
-import repmesh.core.log.Category;
-import repmesh.core.log.Entry;
-import repmesh.core.log.Kind;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Category;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.Kind;
+import repmesh.core.log.entry.Prefix;
 
 /** One page's entries, with the time that it claims and the time at which it is heard. */
 public record HeardPage(int seat, long stampMillis, long heardMillis, List<Entry> entries) {

@@ -4,10 +4,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import repmesh.core.log.Category;
-import repmesh.core.log.Entry;
-import repmesh.core.log.Kind;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Category;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.Kind;
+import repmesh.core.log.entry.Prefix;
 
 /** Gathers what reporters say at one moment into a page for each. */
 public final class Pages {

@@ -2,7 +2,7 @@ package repmesh.lab.arena.play;
 
 import java.util.List;
 import java.util.stream.Stream;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 
 /** Hands out prefixes, each once. */
 public final class Prefixes {

@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
-import repmesh.core.log.Prefix;
+import repmesh.core.credibility.Standing;
+import repmesh.core.log.entry.Prefix;
 import repmesh.core.roster.Directory;
-import repmesh.core.trust.Standing;
 
 /** An honest node's real evidence and credibility. */
 public final class Viewer {

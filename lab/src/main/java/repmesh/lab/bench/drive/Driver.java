@@ -21,7 +21,7 @@ import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 import repmesh.lab.bench.recording.Course;
 import repmesh.lab.bench.recording.Problems;
 import repmesh.lab.bench.recording.Recording;

@@ -12,7 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 import repmesh.lab.bench.judge.Findings.Breach;
 import repmesh.lab.bench.judge.PrefixJudge.Context;
 import repmesh.lab.bench.judge.PrefixJudge.PrefixView;

@@ -3,7 +3,7 @@ package repmesh.lab.bench.judge;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
-import repmesh.core.log.Kind;
+import repmesh.core.log.entry.Kind;
 import repmesh.lab.bench.recording.Recording.Opinion;
 import repmesh.lab.bench.recording.RunTerms;
 import repmesh.lab.traffic.Event;

@@ -1,7 +1,7 @@
 package repmesh.lab.bench.recording;
 
 import java.util.function.Predicate;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 import repmesh.lab.reference.Promises;
 import repmesh.lab.traffic.Workload;
 

@@ -2,7 +2,7 @@ package repmesh.lab.sim.check;
 
 import java.util.HashSet;
 import java.util.Set;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.lab.sim.world.World;
 

@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import repmesh.core.custody.RepairStatus;
+import repmesh.core.replication.read.RepairStatus;
 import repmesh.core.roster.Directory;
 import repmesh.lab.sim.check.CustodyCheck.AcknowledgedPage;
 import repmesh.lab.sim.world.SimulatedMachine;

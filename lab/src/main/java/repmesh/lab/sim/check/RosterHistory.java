@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
-import repmesh.core.sync.Condition;
+import repmesh.core.status.Condition;
 import repmesh.lab.reference.Promises;
 import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.lab.sim.world.World;

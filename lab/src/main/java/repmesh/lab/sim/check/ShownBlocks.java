@@ -4,7 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 
 /** Since when a connected node has shown each prefix as it does now, blocked or not. */
 final class ShownBlocks {

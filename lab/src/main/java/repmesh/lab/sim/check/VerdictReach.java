@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
-import repmesh.core.custody.Outcome;
+import repmesh.core.replication.Outcome;
 import repmesh.lab.reference.Promises;
 import repmesh.lab.sim.client.ClientRequest;
 import repmesh.lab.sim.client.Clients;

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import repmesh.core.trust.Standing;
+import repmesh.core.credibility.Standing;
 
 /** The highest and the lowest credibility that honest nodes have shown for each key, over time. */
 final class WeightHistory {

@@ -2,7 +2,7 @@ package repmesh.lab.sim.check;
 
 import static repmesh.lab.sim.check.Invariant.A_STEADY_MAJORITY_ACKNOWLEDGES;
 
-import repmesh.core.custody.Outcome;
+import repmesh.core.replication.Outcome;
 import repmesh.lab.sim.client.ClientRequest;
 import repmesh.lab.sim.client.Clients;
 import repmesh.lab.sim.world.SimulatedMachine;

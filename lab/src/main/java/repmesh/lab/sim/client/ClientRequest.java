@@ -2,8 +2,8 @@ package repmesh.lab.sim.client;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.custody.Outcome.Acknowledged;
-import repmesh.core.log.Entry;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.replication.Outcome.Acknowledged;
 import repmesh.lab.sim.world.SimulatedMachine;
 
 /** Entries posted together. The first is unlike any other, so a log shows where a request went. */

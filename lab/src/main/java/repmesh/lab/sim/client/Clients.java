@@ -3,11 +3,11 @@ package repmesh.lab.sim.client;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
-import repmesh.core.custody.Outcome;
-import repmesh.core.log.Category;
-import repmesh.core.log.Entry;
-import repmesh.core.log.Kind;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Category;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.Kind;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.replication.Outcome;
 import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.lab.sim.world.World;
 

@@ -3,20 +3,20 @@ package repmesh.lab.sim.world;
 import java.util.List;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.MalformedException;
-import repmesh.mesh.certification.Claim;
-import repmesh.mesh.certification.ClaimId;
-import repmesh.mesh.certification.ClaimMessage;
-import repmesh.mesh.certification.ClaimRef;
-import repmesh.mesh.certification.Vote;
-import repmesh.mesh.gossip.GossipMessage;
-import repmesh.mesh.gossip.Item;
-import repmesh.mesh.host.Timing;
-import repmesh.mesh.log.Sections;
-import repmesh.mesh.log.SignedHead;
-import repmesh.mesh.replication.Store;
-import repmesh.mesh.replication.read.MarkReport;
-import repmesh.mesh.time.Echo;
-import repmesh.mesh.wire.MessageType;
+import repmesh.core.certification.Claim;
+import repmesh.core.certification.ClaimId;
+import repmesh.core.certification.ClaimMessage;
+import repmesh.core.certification.ClaimRef;
+import repmesh.core.certification.Vote;
+import repmesh.core.gossip.GossipMessage;
+import repmesh.core.gossip.Item;
+import repmesh.core.host.Timing;
+import repmesh.core.log.Sections;
+import repmesh.core.log.SignedHead;
+import repmesh.core.replication.Store;
+import repmesh.core.replication.read.MarkReport;
+import repmesh.core.time.Echo;
+import repmesh.core.wire.MessageType;
 
 /** Tells a frame in a line. Times are those of the trace. */
 final class FrameText {

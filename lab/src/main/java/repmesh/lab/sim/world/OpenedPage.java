@@ -3,8 +3,8 @@ package repmesh.lab.sim.world;
 import java.util.List;
 import java.util.function.Supplier;
 import repmesh.core.bytes.ByteReader;
-import repmesh.core.log.Entry;
-import repmesh.mesh.log.Page;
+import repmesh.core.log.Page;
+import repmesh.core.log.entry.Entry;
 
 /** A page , as the judges read it from a disk. */
 public record OpenedPage(PagePlace place, Supplier<List<Entry>> entries) {

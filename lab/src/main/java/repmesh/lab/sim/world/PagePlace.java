@@ -1,8 +1,8 @@
 package repmesh.lab.sim.world;
 
 import repmesh.core.bytes.Hash;
-import repmesh.mesh.log.Page;
-import repmesh.mesh.log.PageHeader;
+import repmesh.core.log.Page;
+import repmesh.core.log.PageHeader;
 
 /** Where a page is in its log. The hash covers all of the page. */
 public record PagePlace(

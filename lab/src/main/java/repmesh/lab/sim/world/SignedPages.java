@@ -8,13 +8,13 @@ import java.util.Map;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.Hash;
+import repmesh.core.host.Signatures;
+import repmesh.core.log.Head;
+import repmesh.core.log.Page;
+import repmesh.core.log.PageHeader;
 import repmesh.core.roster.Key;
 import repmesh.core.roster.Signer;
-import repmesh.mesh.host.Signatures;
-import repmesh.mesh.log.Head;
-import repmesh.mesh.log.Page;
-import repmesh.mesh.log.PageHeader;
-import repmesh.mesh.wire.MessageType;
+import repmesh.core.wire.MessageType;
 
 /**
  * Finds the pages that a core signs. It signs before it syncs, so a signature that dies in its

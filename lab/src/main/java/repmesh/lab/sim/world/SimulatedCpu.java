@@ -2,7 +2,7 @@ package repmesh.lab.sim.world;
 
 import java.util.ArrayDeque;
 import java.util.Queue;
-import repmesh.mesh.wire.MessageType;
+import repmesh.core.wire.MessageType;
 
 /**
  * A processor that takes a fixed time for each message, sent or received. What comes meanwhile

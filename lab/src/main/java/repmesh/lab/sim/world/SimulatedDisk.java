@@ -13,11 +13,11 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.host.Disk;
+import repmesh.core.host.SegmentLog;
 import repmesh.core.host.Shelf;
-import repmesh.mesh.host.SegmentLog;
-import repmesh.mesh.log.Page;
-import repmesh.mesh.log.PageIndex;
-import repmesh.mesh.log.StoredPage;
+import repmesh.core.log.Page;
+import repmesh.core.log.PageIndex;
+import repmesh.core.log.StoredPage;
 
 /** A disk as a cache over a medium. Only a sync moves writes to the medium for certain. */
 public final class SimulatedDisk implements Disk, SegmentLog {

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
-import repmesh.mesh.host.KeyFolder;
+import repmesh.core.host.KeyFolder;
 
 /** What a node keeps beside its key, and its boot marker. A new key has only an empty tail. */
 public final class SimulatedKeyFolder {

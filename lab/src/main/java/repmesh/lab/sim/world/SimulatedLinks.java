@@ -7,11 +7,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.gossip.GossipMessage;
+import repmesh.core.host.PeerLinks;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Reporter;
-import repmesh.mesh.gossip.GossipMessage;
-import repmesh.mesh.host.PeerLinks;
-import repmesh.mesh.wire.MessageType;
+import repmesh.core.wire.MessageType;
 
 /**
  * One process's links, which behave as TCP does. A cut stalls what is in flight. If it heals in

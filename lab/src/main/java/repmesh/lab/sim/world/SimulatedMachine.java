@@ -9,21 +9,21 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.decision.State;
+import repmesh.core.MeshCore;
+import repmesh.core.decision.state.State;
 import repmesh.core.host.Clock;
-import repmesh.core.log.Prefix;
+import repmesh.core.host.Signatures;
+import repmesh.core.log.entry.Prefix;
 import repmesh.core.roster.Invitation;
 import repmesh.core.roster.Key;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.SignedRoster;
 import repmesh.core.roster.Signer;
-import repmesh.core.sync.Condition;
+import repmesh.core.status.Condition;
 import repmesh.lab.adversary.HostileSockets;
 import repmesh.lab.adversary.LyingSeat;
 import repmesh.lab.adversary.Pact;
 import repmesh.lab.adversary.Trick;
-import repmesh.mesh.MeshCore;
-import repmesh.mesh.host.Signatures;
 import repmesh.node.seam.Core;
 
 /** One reporter's machine: its key, disk and clock, and the process that runs the real core. */
@@ -49,7 +49,7 @@ public final class SimulatedMachine {
   /** The newest roster that it has learned. It is beside the key, so a wipe leaves it. */
   private SignedRoster rosterCopy;
 
-  private @Nullable ThirdProgram program;
+  private @Nullable SimulatedProcess program;
   private @Nullable LyingSeat liar;
   private BiFunction<SimulatedMachine, byte[], byte @Nullable []> interception =
       (_, frame) -> frame;
@@ -184,7 +184,7 @@ public final class SimulatedMachine {
 
   private void startCore() {
     var host =
-        new repmesh.mesh.host.Machine(
+        new repmesh.core.host.Machine(
             new Clocks(),
             liar == null ? links : liar.tap(links, disk, new Wires()),
             disk,
@@ -195,7 +195,7 @@ public final class SimulatedMachine {
             random.split());
     var node =
         new MeshCore(host, world.rules(), rosterAtStart(), config.invitation, new Onlooker());
-    program = new ThirdProgram(node, liar);
+    program = new SimulatedProcess(node, liar);
     if (liar != null) {
       liar.attach(node, this::isRunning);
     }
@@ -288,7 +288,7 @@ public final class SimulatedMachine {
     run(running -> call.accept(running.core()));
   }
 
-  void run(Consumer<ThirdProgram> call) {
+  void run(Consumer<SimulatedProcess> call) {
     if (paused) {
       backlog.add(() -> run(call));
     } else if (program != null) {

@@ -1,7 +1,7 @@
 package repmesh.lab.sim.world;
 
-import repmesh.core.log.Prefix;
-import repmesh.core.sync.Condition;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.status.Condition;
 import repmesh.lab.adversary.Lie;
 
 /** Sees what happens in a world, as it happens. It must not call a node back. */

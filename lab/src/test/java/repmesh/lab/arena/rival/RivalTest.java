@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import repmesh.core.log.Kind;
+import repmesh.core.log.entry.Kind;
 import repmesh.lab.arena.play.HeardPage;
 import repmesh.lab.arena.play.Prefixes;
 

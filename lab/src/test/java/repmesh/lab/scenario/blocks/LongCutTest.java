@@ -5,8 +5,8 @@ import static repmesh.lab.scenario.ScriptedMesh.isFresh;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import repmesh.core.log.Prefix;
-import repmesh.core.quorum.Rules;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.roster.Rules;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.sim.world.SimulatedMachine;
 

@@ -9,17 +9,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import repmesh.core.custody.Outcome;
-import repmesh.core.log.Category;
-import repmesh.core.log.Entry;
-import repmesh.core.log.Kind;
-import repmesh.core.log.Prefix;
-import repmesh.core.quorum.Rules;
+import repmesh.core.explain.Exhibit;
+import repmesh.core.explain.Explanation;
+import repmesh.core.explain.Question;
+import repmesh.core.log.entry.Category;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.Kind;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.replication.Outcome;
+import repmesh.core.roster.Rules;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.sim.world.SimulatedMachine;
-import repmesh.mesh.explain.Exhibit;
-import repmesh.mesh.explain.Explanation;
-import repmesh.mesh.explain.Question;
 
 /** Accusers are lost before their quorum is complete. Of 34 seats, a block takes eight. */
 class LostReportersTest {

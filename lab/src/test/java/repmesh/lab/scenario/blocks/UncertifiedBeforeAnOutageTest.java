@@ -8,9 +8,9 @@ import static repmesh.lab.scenario.ScriptedMesh.post;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import repmesh.core.custody.Outcome;
-import repmesh.core.log.Kind;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Kind;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.replication.Outcome;
 import repmesh.lab.scenario.Colluders;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.Tampering;

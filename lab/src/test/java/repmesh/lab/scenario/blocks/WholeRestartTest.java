@@ -7,10 +7,10 @@ import static repmesh.lab.scenario.Tampering.withhold;
 
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.wire.MessageType;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.sim.world.SimulatedMachine;
-import repmesh.mesh.wire.MessageType;
 
 /** Once every node has stopped, verdicts are only on the disks of a log's holders. */
 class WholeRestartTest {

@@ -16,20 +16,20 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import repmesh.core.log.Category;
-import repmesh.core.log.Entry;
-import repmesh.core.log.Kind;
-import repmesh.core.log.Prefix;
+import repmesh.core.certification.Finding;
+import repmesh.core.credibility.Account;
+import repmesh.core.evidence.Stance;
+import repmesh.core.gossip.GossipMessage;
+import repmesh.core.gossip.ItemRef;
+import repmesh.core.log.entry.Category;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.Kind;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.wire.MessageType;
 import repmesh.lab.scenario.Colluders;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.StolenLog;
 import repmesh.lab.sim.world.SimulatedMachine;
-import repmesh.mesh.certification.Finding;
-import repmesh.mesh.credibility.Account;
-import repmesh.mesh.evidence.Stance;
-import repmesh.mesh.gossip.GossipMessage;
-import repmesh.mesh.gossip.ItemRef;
-import repmesh.mesh.wire.MessageType;
 
 /** Promise 3 is about credibility. Of 16 seats, 3 may lie. */
 class DiscreditedSeatsTest {

@@ -14,16 +14,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import repmesh.core.custody.Outcome;
-import repmesh.core.log.Kind;
-import repmesh.core.log.Prefix;
-import repmesh.core.quorum.Rules;
+import repmesh.core.gossip.GossipMessage;
+import repmesh.core.log.entry.Kind;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.replication.Outcome;
+import repmesh.core.roster.Rules;
+import repmesh.core.time.Echo;
 import repmesh.lab.scenario.Colluders;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.StolenLog;
 import repmesh.lab.sim.world.SimulatedMachine;
-import repmesh.mesh.gossip.GossipMessage;
-import repmesh.mesh.time.Echo;
 
 /**
  * Clears that are completed while seats are out of reach. Of 16 seats, 0 to 2 may lie, the next six

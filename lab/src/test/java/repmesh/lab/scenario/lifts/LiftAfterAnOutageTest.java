@@ -7,9 +7,9 @@ import static repmesh.lab.scenario.ScriptedMesh.post;
 
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import repmesh.core.log.Kind;
-import repmesh.core.log.Prefix;
-import repmesh.core.quorum.Rules;
+import repmesh.core.log.entry.Kind;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.roster.Rules;
 import repmesh.lab.scenario.ScriptedMesh;
 
 /** Clears are followed by two cuts in a row. No seat lies. */

@@ -15,20 +15,20 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import repmesh.core.custody.Outcome;
-import repmesh.core.decision.State;
-import repmesh.core.log.Category;
-import repmesh.core.log.Entry;
-import repmesh.core.log.Kind;
-import repmesh.core.log.Prefix;
-import repmesh.core.quorum.Rules;
+import repmesh.core.decision.state.State;
+import repmesh.core.log.Page;
+import repmesh.core.log.entry.Category;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.Kind;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.replication.Outcome;
+import repmesh.core.roster.Rules;
+import repmesh.core.wire.MessageType;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.StolenLog;
 import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.lab.sim.world.SimulatedNetwork.Way;
 import repmesh.lab.sim.world.Timeline;
-import repmesh.mesh.log.Page;
-import repmesh.mesh.wire.MessageType;
 
 /**
  * The promises on slow links, and with seats that are paused. Of 26 seats, five can lie, and a

@@ -7,17 +7,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
-import repmesh.core.custody.Outcome;
-import repmesh.core.custody.Reading;
-import repmesh.core.log.Category;
-import repmesh.core.log.Entry;
-import repmesh.core.log.Kind;
-import repmesh.core.log.Prefix;
-import repmesh.core.quorum.Rules;
+import repmesh.core.log.entry.Category;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.Kind;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.replication.Outcome;
+import repmesh.core.replication.read.Reading;
+import repmesh.core.roster.Rules;
+import repmesh.core.wire.MessageType;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.Tampering;
 import repmesh.lab.sim.world.SimulatedMachine;
-import repmesh.mesh.wire.MessageType;
 
 /** A mesh of 40 whose nodes are charged for their messages. */
 class ShortOfCpuTest {

@@ -5,8 +5,8 @@ import static repmesh.lab.scenario.ScriptedMesh.accuse;
 
 import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
-import repmesh.core.custody.Reading;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.replication.read.Reading;
 import repmesh.lab.scenario.ScriptedMesh;
 
 /** The simulator charges nothing for work, so slow links stand for the queues of busy nodes. */

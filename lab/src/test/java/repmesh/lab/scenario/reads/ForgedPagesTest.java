@@ -15,16 +15,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import repmesh.core.custody.Reading;
-import repmesh.core.quorum.Rules;
+import repmesh.core.log.Head;
+import repmesh.core.log.Page;
+import repmesh.core.replication.read.MarkReport;
+import repmesh.core.replication.read.Reading;
+import repmesh.core.roster.Rules;
+import repmesh.core.wire.MessageType;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.StolenLog;
 import repmesh.lab.scenario.Tampering;
 import repmesh.lab.sim.world.SimulatedMachine;
-import repmesh.mesh.log.Head;
-import repmesh.mesh.log.Page;
-import repmesh.mesh.replication.read.MarkReport;
-import repmesh.mesh.wire.MessageType;
 
 /** An honest disk can come to hold a captured seat's other branch. No read may give it. */
 class ForgedPagesTest {

@@ -7,11 +7,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
-import repmesh.core.custody.Reading;
+import repmesh.core.replication.read.Reading;
+import repmesh.core.wire.MessageType;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.Tampering;
 import repmesh.lab.sim.world.SimulatedMachine;
-import repmesh.mesh.wire.MessageType;
 
 /** A client with a read token asks 300 times at once. */
 class ManyReadsTest {

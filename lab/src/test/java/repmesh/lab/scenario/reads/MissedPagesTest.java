@@ -13,14 +13,14 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import repmesh.core.custody.Reading;
-import repmesh.core.custody.RepairStatus;
+import repmesh.core.log.Page;
+import repmesh.core.log.PageStore;
+import repmesh.core.replication.read.Reading;
+import repmesh.core.replication.read.RepairStatus;
+import repmesh.core.wire.MessageType;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.StolenLog;
 import repmesh.lab.sim.world.SimulatedMachine;
-import repmesh.mesh.log.Page;
-import repmesh.mesh.log.PageStore;
-import repmesh.mesh.wire.MessageType;
 
 /**
  * An entry is acknowledged while many witnesses are cut off. Its key is then stolen, and the thief

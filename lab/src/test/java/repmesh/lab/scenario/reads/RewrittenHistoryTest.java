@@ -18,13 +18,13 @@ import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import repmesh.core.custody.Reading;
-import repmesh.core.log.Entry;
+import repmesh.core.log.Page;
+import repmesh.core.log.PageStore;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.replication.read.Reading;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.StolenLog;
 import repmesh.lab.sim.world.SimulatedMachine;
-import repmesh.mesh.log.Page;
-import repmesh.mesh.log.PageStore;
 
 /** An honest seat has entries acknowledged, and is then captured. They must stay as they were. */
 class RewrittenHistoryTest {

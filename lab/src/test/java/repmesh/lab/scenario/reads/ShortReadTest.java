@@ -6,7 +6,7 @@ import static repmesh.lab.scenario.ScriptedMesh.wipe;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import repmesh.core.custody.Reading;
+import repmesh.core.replication.read.Reading;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.sim.world.SimulatedMachine;
 

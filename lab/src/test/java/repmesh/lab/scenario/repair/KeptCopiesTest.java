@@ -9,14 +9,14 @@ import static repmesh.lab.scenario.Tampering.tamper;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
-import repmesh.core.custody.Outcome;
-import repmesh.core.custody.Reading;
-import repmesh.core.custody.RepairStatus;
+import repmesh.core.replication.Outcome;
+import repmesh.core.replication.read.Reading;
+import repmesh.core.replication.read.RepairStatus;
+import repmesh.core.wire.MessageType;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.Tampering;
 import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.lab.sim.world.SimulatedSideRecord;
-import repmesh.mesh.wire.MessageType;
 
 /** Liars can be all of a log's witnesses. Only its author and its keepers then have it for sure. */
 class KeptCopiesTest {

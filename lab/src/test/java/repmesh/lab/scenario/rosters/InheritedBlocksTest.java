@@ -9,15 +9,15 @@ import static repmesh.lab.scenario.Tampering.tamper;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import repmesh.core.log.Kind;
-import repmesh.core.log.Prefix;
-import repmesh.core.quorum.Rules;
+import repmesh.core.log.entry.Kind;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.roster.Rules;
+import repmesh.core.wire.MessageType;
 import repmesh.lab.scenario.Colluders;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.StolenLog;
 import repmesh.lab.scenario.Tampering;
 import repmesh.lab.sim.world.SimulatedMachine;
-import repmesh.mesh.wire.MessageType;
 
 /**
  * A roster with a seventeenth seat is published 11 minutes after its date. In between, every honest

@@ -7,12 +7,12 @@ import static repmesh.lab.scenario.ScriptedMesh.post;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import repmesh.core.log.Kind;
-import repmesh.core.log.Prefix;
+import repmesh.core.evidence.Stance;
+import repmesh.core.log.entry.Kind;
+import repmesh.core.log.entry.Prefix;
 import repmesh.lab.scenario.Colluders;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.sim.world.SimulatedMachine;
-import repmesh.mesh.evidence.Stance;
 
 /** A mesh of 7 grows to 16, and its new seats start 12 s after they count. */
 class LateGrowthTest {

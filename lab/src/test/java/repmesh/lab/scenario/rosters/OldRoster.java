@@ -6,16 +6,16 @@ import static repmesh.lab.scenario.Tampering.tamper;
 
 import java.util.List;
 import java.util.stream.Stream;
-import repmesh.core.log.Category;
-import repmesh.core.log.Entry;
-import repmesh.core.log.Kind;
-import repmesh.core.log.Prefix;
+import repmesh.core.evidence.Stance;
+import repmesh.core.log.entry.Category;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.Kind;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.wire.MessageType;
 import repmesh.lab.scenario.Colluders;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.StolenLog;
 import repmesh.lab.sim.world.SimulatedMachine;
-import repmesh.mesh.evidence.Stance;
-import repmesh.mesh.wire.MessageType;
 
 /** A mesh of 10 grows to 16, while three captured founders keep some others on the old roster. */
 final class OldRoster {

@@ -20,20 +20,20 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import repmesh.core.decision.State;
-import repmesh.core.log.Category;
-import repmesh.core.log.Entry;
-import repmesh.core.log.Kind;
-import repmesh.core.log.Prefix;
+import repmesh.core.decision.state.State;
+import repmesh.core.evidence.Stance;
+import repmesh.core.log.entry.Category;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.Kind;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.time.Certainty;
+import repmesh.core.time.Echo;
+import repmesh.core.wire.MessageType;
 import repmesh.lab.scenario.Colluders;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.StolenLog;
 import repmesh.lab.scenario.Tampering;
 import repmesh.lab.sim.world.SimulatedMachine;
-import repmesh.mesh.evidence.Stance;
-import repmesh.mesh.time.Certainty;
-import repmesh.mesh.time.Echo;
-import repmesh.mesh.wire.MessageType;
 
 /** Liars under 20% of the seats get one honest node to decide what no other does. */
 class OneMisledNodeTest {

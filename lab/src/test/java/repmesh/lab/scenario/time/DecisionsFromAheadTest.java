@@ -9,16 +9,16 @@ import static repmesh.lab.scenario.Tampering.tamper;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import repmesh.core.custody.Outcome;
-import repmesh.core.log.Kind;
-import repmesh.core.log.Prefix;
-import repmesh.core.quorum.Rules;
+import repmesh.core.evidence.Stance;
+import repmesh.core.log.entry.Kind;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.replication.Outcome;
+import repmesh.core.roster.Rules;
+import repmesh.core.time.Certainty;
+import repmesh.core.time.Echo;
 import repmesh.lab.scenario.Colluders;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.sim.world.SimulatedMachine;
-import repmesh.mesh.evidence.Stance;
-import repmesh.mesh.time.Certainty;
-import repmesh.mesh.time.Echo;
 
 /**
  * Twelve seats decide on clocks that are ahead. Then most get older disks back, and all the right

@@ -17,16 +17,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import repmesh.core.custody.Outcome;
-import repmesh.core.decision.Block;
-import repmesh.core.decision.State;
-import repmesh.core.log.Kind;
-import repmesh.core.log.Prefix;
-import repmesh.core.quorum.Rules;
+import repmesh.core.decision.state.Block;
+import repmesh.core.decision.state.State;
+import repmesh.core.log.entry.Kind;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.replication.Outcome;
+import repmesh.core.roster.Rules;
+import repmesh.core.time.Certainty;
+import repmesh.core.time.Echo;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.sim.world.SimulatedMachine;
-import repmesh.mesh.time.Certainty;
-import repmesh.mesh.time.Echo;
 
 /** Most clocks are right, but the nodes that set the time cannot see that. */
 class FewWrongClocksTest {

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import repmesh.core.custody.Outcome;
-import repmesh.core.log.Entry;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.replication.Outcome;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.sim.world.SimulatedMachine;
 

@@ -6,7 +6,7 @@ import static repmesh.lab.scenario.ScriptedMesh.SAID;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import repmesh.core.custody.Outcome;
+import repmesh.core.replication.Outcome;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.sim.world.SimulatedMachine;
 

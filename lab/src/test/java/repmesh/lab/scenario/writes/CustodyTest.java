@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import repmesh.core.custody.Outcome;
+import repmesh.core.replication.Outcome;
 import repmesh.core.roster.Cells;
 import repmesh.core.roster.Directory;
 import repmesh.lab.scenario.ScriptedMesh;

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import repmesh.core.custody.Outcome;
+import repmesh.core.replication.Outcome;
 import repmesh.core.roster.Cells;
 import repmesh.core.roster.Roster;
 import repmesh.lab.scenario.ScriptedMesh;

@@ -12,10 +12,10 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import repmesh.core.custody.Outcome;
+import repmesh.core.replication.Outcome;
+import repmesh.core.wire.MessageType;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.sim.world.SimulatedMachine;
-import repmesh.mesh.wire.MessageType;
 
 /** A node starts while some seats say nothing, and another has lost its disk since it stopped. */
 class LostDiskAndSilenceTest {

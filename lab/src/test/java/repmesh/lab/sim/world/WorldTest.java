@@ -7,7 +7,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import repmesh.core.quorum.Rules;
+import repmesh.core.roster.Rules;
 import repmesh.core.roster.Signer;
 import repmesh.lab.sim.world.SimulatedNetwork.Way;
 

@@ -2,7 +2,7 @@ package repmesh.node.enforce.device;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 
 /** Prefixes as devices see them. */
 final class Addresses {

@@ -1,6 +1,6 @@
 package repmesh.node.enforce.device;
 
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 
 /**
  * One of CrowdSec's decisions, or its lifting.

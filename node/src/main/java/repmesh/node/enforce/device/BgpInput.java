@@ -3,7 +3,7 @@ package repmesh.node.enforce.device;
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 
 /** Reads the routes in a peer's updates. A bad length throws {@link IndexOutOfBoundsException}. */
 final class BgpInput {

@@ -8,7 +8,7 @@ import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 import repmesh.node.config.Enforcing;
 
 /**

@@ -5,7 +5,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 
 /**
  * Something that keeps prefixes out. After any failure it is closed, opened again and given

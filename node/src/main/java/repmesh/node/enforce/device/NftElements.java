@@ -10,7 +10,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 
 /**
  * Changes the elements of one table's sets over netlink. The numbers are those of {@code

@@ -3,7 +3,7 @@ package repmesh.node.enforce.device;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 
 /**
  * The hash set for the prefixes of one family and length. An interval set would hold them all, but

@@ -12,7 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 import repmesh.node.config.Limiting;
 import repmesh.node.enforce.device.NftElements.Edit;
 import tools.jackson.core.JacksonException;

@@ -6,7 +6,7 @@ import java.util.Comparator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 import repmesh.core.table.SaltedSet;
 
 /**

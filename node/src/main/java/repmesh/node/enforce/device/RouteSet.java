@@ -5,7 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 
 /** The prefixes of a routing table. IPv4 up to /24, which is most of a full one, takes 4 MiB. */
 final class RouteSet {

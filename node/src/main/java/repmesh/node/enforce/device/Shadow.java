@@ -7,7 +7,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 import repmesh.core.table.SaltedSet;
 
 /** Keeps a device in contact and empty, so that it can be tried out without blocking anything. */

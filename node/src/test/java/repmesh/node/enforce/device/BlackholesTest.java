@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import repmesh.core.log.Prefix;
+import repmesh.core.log.entry.Prefix;
 
 final class BlackholesTest {
   private final Random random = new Random(1);

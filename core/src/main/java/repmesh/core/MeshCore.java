@@ -1,0 +1,575 @@
+package repmesh.core;
+
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.Hash;
+import repmesh.core.certification.Certification;
+import repmesh.core.certification.Claim;
+import repmesh.core.credibility.Credibility;
+import repmesh.core.decision.Decisions;
+import repmesh.core.decision.state.State;
+import repmesh.core.evidence.Stance;
+import repmesh.core.explain.EntryQuery;
+import repmesh.core.explain.Explanation;
+import repmesh.core.explain.Inquiries;
+import repmesh.core.explain.Question;
+import repmesh.core.gossip.Gossip;
+import repmesh.core.host.Diagnostics;
+import repmesh.core.host.Machine;
+import repmesh.core.host.PeerLinks;
+import repmesh.core.host.Peers;
+import repmesh.core.host.Signatures;
+import repmesh.core.host.Timing;
+import repmesh.core.log.Head;
+import repmesh.core.log.Heartbeat;
+import repmesh.core.log.Page;
+import repmesh.core.log.PageHeader;
+import repmesh.core.log.PageIndex;
+import repmesh.core.log.PageStore;
+import repmesh.core.log.Sections;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.Kind;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.membership.Membership;
+import repmesh.core.membership.SavedMembership;
+import repmesh.core.outcome.LateOutcomes;
+import repmesh.core.policy.Policy;
+import repmesh.core.replication.Outcome;
+import repmesh.core.replication.Replication;
+import repmesh.core.replication.finality.Checkpoint;
+import repmesh.core.replication.finality.Finality;
+import repmesh.core.replication.read.Reading;
+import repmesh.core.replication.read.StoredLogs;
+import repmesh.core.roster.Directory;
+import repmesh.core.roster.Domain;
+import repmesh.core.roster.Invitation;
+import repmesh.core.roster.Key;
+import repmesh.core.roster.RefusedException;
+import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Roster;
+import repmesh.core.roster.Rules;
+import repmesh.core.roster.SignedRoster;
+import repmesh.core.status.Condition;
+import repmesh.core.status.HostHealth;
+import repmesh.core.status.StatusSection;
+import repmesh.core.status.SyncStatus;
+import repmesh.core.table.Salt;
+import repmesh.core.time.MeshClock;
+
+/**
+ * One node's rules, joined up. One thread makes every call. After each batch of calls, and again
+ * when the time that it returned has come, that thread calls {@link #poll}.
+ */
+public final class MeshCore {
+  /** The most entries in one request. */
+  public static final int MAX_REQUEST = 5_000;
+
+  /** Hears what the node decides, on the node's thread. */
+  public interface Listener {
+    void changed(Prefix prefix, State from, State to);
+
+    void conditionChanged(Condition condition);
+
+    /** Once, when {@link #hasCaughtUp} turns true. */
+    void caughtUp();
+
+    /** The node has taken a newer roster, from which it should start even if it loses its disk. */
+    void enrolled(SignedRoster roster);
+
+    /** The networks that the policy allows from now on. It comes before the changes of state. */
+    default void allowedByPolicy(List<Prefix> networks) {}
+
+    /** Something that an operator should know, in a sentence. Rare. */
+    void warn(String message);
+  }
+
+  private final Listener listener;
+  private final PeerLinks links;
+  private final Diagnostics diagnostics;
+  private final Peers peers;
+  private final Signatures signatures;
+  private final Membership membership;
+  private final MeshClock clock;
+  private final PageIndex pageIndex;
+  private final Gossip gossip;
+  private final Finality finality;
+  private final Replication replication;
+  private final StoredLogs storedLogs;
+  private final Policy policy;
+  private final Pool pool;
+  private final Certification certification;
+  private final Inquiries inquiries;
+  private final LateOutcomes lateOutcomes;
+  private long tickDueMillis;
+  private boolean hasMore;
+  private long announcedVersion;
+  private @Nullable HostHealth health;
+
+  /**
+   * Reads the disk and starts out syncing. Throws {@code RefusedException} if the roster is not
+   * properly signed, or neither it nor the invitation knows the machine's key.
+   */
+  public MeshCore(
+      Machine machine,
+      Rules rules,
+      SignedRoster roster,
+      @Nullable Invitation invitation,
+      Listener listener) {
+    this.listener = listener;
+    links = machine.links();
+    diagnostics = new Diagnostics(listener::warn);
+    SavedMembership saved = SavedMembership.load(machine, roster, invitation);
+    int self = saved.directory().placeOf(machine.signer().key()).number();
+    peers = new Peers(self, links, machine.clock(), diagnostics);
+    signatures = new Signatures(roster.roster().meshId(), machine.signer(), machine.verifier());
+    // Secret, and the same after each start.
+    byte[] secret =
+        machine.signer().sign(Domain.SAMPLE.message(signatures.mesh(), out -> out.text("index")));
+    var salt = new Salt(Hash.of(secret).a());
+    pageIndex = new PageIndex(machine.disk().vault(), salt);
+    var pages = new PageStore(machine.disk().vault(), this::stored);
+
+    membership =
+        new Membership(
+            saved,
+            machine,
+            peers,
+            signatures,
+            diagnostics,
+            this::isReadyFor,
+            this::membershipChanged);
+
+    clock = new MeshClock(machine, peers, membership, diagnostics);
+
+    gossip =
+        new Gossip(
+            peers,
+            signatures,
+            membership,
+            clock,
+            pages,
+            machine.random(),
+            diagnostics,
+            rules,
+            this::horizonMillis,
+            this::legacyEndMillis,
+            log -> finalHead(log).number(),
+            new Heard());
+
+    finality =
+        new Finality(machine, peers, signatures, membership, clock, pages, gossip, diagnostics);
+
+    replication =
+        new Replication(
+            machine,
+            peers,
+            signatures,
+            membership,
+            clock,
+            pages,
+            gossip,
+            finality,
+            diagnostics,
+            this::sections,
+            () -> condition() == Condition.FRESH,
+            this::isOverloaded);
+
+    storedLogs =
+        new StoredLogs(
+            machine,
+            peers,
+            signatures,
+            membership,
+            clock,
+            pages,
+            gossip,
+            finality,
+            replication,
+            diagnostics,
+            () -> condition() == Condition.FRESH);
+
+    policy = new Policy(machine, peers, signatures, membership, clock, diagnostics);
+
+    pool =
+        new Pool(
+            machine,
+            rules,
+            peers,
+            signatures,
+            membership,
+            clock,
+            gossip,
+            policy::metMillis,
+            listener);
+    certification = pool.certification();
+    lateOutcomes =
+        new LateOutcomes(
+            machine,
+            peers,
+            signatures,
+            membership,
+            clock,
+            storedLogs,
+            pageIndex,
+            salt,
+            policy,
+            certification);
+    inquiries =
+        new Inquiries(
+            machine,
+            rules,
+            peers,
+            signatures,
+            membership,
+            clock,
+            storedLogs,
+            pageIndex,
+            certification,
+            pool.decisions());
+
+    announcedVersion = membership.newest().roster().version();
+    links.admit(membership.directory());
+  }
+
+  /** Does what is due, and returns the uptime at which to call again at the latest. */
+  public long poll() {
+    long uptimeMillis = clock.uptimeMillis();
+    if (uptimeMillis >= tickDueMillis) {
+      tickDueMillis = (uptimeMillis / Timing.TICK_MILLIS + 1) * Timing.TICK_MILLIS;
+      tick();
+      hasMore = true;
+    }
+    long dueMillis = Math.min(replication.poll(), Math.min(gossip.poll(), tickDueMillis));
+    // A step first waits for the filing, which a late node had better overlap with its reading.
+    if (hasMore || peers.backlogMillis() <= Timing.TICK_MILLIS) {
+      hasMore = pool.step();
+    }
+    return peers.deliverOwn() || hasMore ? uptimeMillis : dueMillis;
+  }
+
+  /** A link came up. If it replaces another, {@link #linkDown} comes first. */
+  public void linkUp(int peer) {
+    membership.linkUp(peer);
+    clock.linkUp(peer);
+    gossip.linkUp(peer);
+    replication.linkUp(peer);
+    policy.linkUp(peer);
+  }
+
+  public void linkDown(int peer) {
+    gossip.linkDown(peer);
+  }
+
+  /** Charges the peer for a frame before it is read. If this says false, the frame is dropped. */
+  public boolean admit(int peer, int frameBytes) {
+    Reporter sender = directory().find(peer);
+    return sender != null
+        && !sender.retired()
+        && peer != peers.self()
+        && peers.admit(peer, frameBytes);
+  }
+
+  /** A frame that has just been admitted. */
+  public void receive(int peer, byte[] frame) {
+    peers.receive(peer, frame);
+  }
+
+  /** Logs 1 to {@link #MAX_REQUEST} entries, whole or not at all. Answers once, within 5 s. */
+  public void post(List<Entry> entries, @Nullable String idempotencyKey, Consumer<Outcome> done) {
+    if (entries.isEmpty() || entries.size() > MAX_REQUEST) {
+      throw new IllegalArgumentException("a request holds 1 to " + MAX_REQUEST + " entries");
+    }
+    boolean isLogged = idempotencyKey != null && replication.hasLogged(idempotencyKey);
+    var atOnce = new ArrayList<Outcome>(1);
+    replication.post(List.copyOf(entries), idempotencyKey, done.andThen(atOnce::add));
+    // What is refused counts for nothing, and a retry that is in the log has been counted.
+    if (!isLogged && (atOnce.isEmpty() || atOnce.getFirst() instanceof Outcome.NotDurable)) {
+      pool.posted(entries, idempotencyKey);
+    }
+  }
+
+  /** Reads up to {@code limit} entries of a known reporter's log. Answers once. */
+  public void read(int reporter, long fromSeq, int limit, boolean local, Consumer<Reading> done) {
+    storedLogs.read(reporter, fromSeq, limit, local, done);
+  }
+
+  /** The page up to which this node knows that a log can no longer change. */
+  public Head finalHead(int reporter) {
+    return finality.finalHead(reporter);
+  }
+
+  /** The header of the last page of a log that this node has heard. */
+  public PageHeader lastPage(int reporter) {
+    return gossip.last(reporter);
+  }
+
+  /** Whether the log is known to have a page, even if this node no longer follows it. */
+  public boolean hasBegun(int reporter) {
+    return storedLogs.lastKnownPage(reporter) > 0;
+  }
+
+  /** The age of the reporter's last heartbeat here, or {@link Long#MAX_VALUE} if there is none. */
+  public long silenceMillis(int reporter) {
+    Heartbeat newest = gossip.newest(reporter);
+    return newest == null ? Long.MAX_VALUE : Math.max(0, clock.nowMillis() - newest.stampMillis());
+  }
+
+  /** Answers once, within a second. Throws {@code RefusedException} if too many are open. */
+  public void explain(Question question, Consumer<Explanation> done) {
+    inquiries.ask(question, condition() != Condition.FRESH, done);
+  }
+
+  /** Answers once, within 8 s. Throws {@code RefusedException} if too many are open. */
+  public void search(EntryQuery query, Consumer<EntryQuery.Matches> done) {
+    inquiries.search(query, done);
+  }
+
+  public long meshMillis() {
+    return clock.nowMillis();
+  }
+
+  /** This node's signature on a proof that it has made, given the proof's hash. */
+  public byte[] attest(Hash proof) {
+    return signatures.signer().sign(Domain.PROOF.message(signatures.mesh(), proof::write));
+  }
+
+  /** Not to be shown to anyone while syncing. */
+  public Decisions decisions() {
+    return pool.decisions();
+  }
+
+  public Policy policy() {
+    return policy;
+  }
+
+  public LateOutcomes.Reports outcomes() {
+    return lateOutcomes.reports();
+  }
+
+  /** Whether the evidence has a verdict for a confirmation to judge. Other benign ones are none. */
+  public boolean hasVerdictFor(Entry confirmation) {
+    var stances = EnumSet.noneOf(Stance.class);
+    certification
+        .evidence()
+        .forEachVerdict(confirmation.prefix(), (_, stance, _, _) -> stances.add(stance));
+    return confirmation.kind() == Kind.CONFIRM_ATTACK
+        ? !stances.isEmpty()
+        : stances.contains(Stance.ATTACK);
+  }
+
+  public Credibility credibility() {
+    return certification.credibility();
+  }
+
+  public Condition condition() {
+    return pool.condition();
+  }
+
+  /** Whether it has been fresh, and has its local decisions back, which are in its log. */
+  public boolean hasCaughtUp() {
+    return pool.hasCaughtUp();
+  }
+
+  /** A node can be fresh on the others' certificates, and still lack evidence. */
+  public boolean hasWholeEvidence() {
+    return certification.freshness().isWhole();
+  }
+
+  /** Whether its tallies may be too low. It turns stale a moment before it is out of touch. */
+  public boolean isPartial() {
+    return certification.freshness().isPartial() || condition() != Condition.FRESH;
+  }
+
+  /** What a rolling restart must wait for, in words for an operator, or null if nothing. */
+  public @Nullable String unreadyReason() {
+    String reason = pool.unreadyReason();
+    return reason != null ? reason : replication.obstacle();
+  }
+
+  /** Takes an operator's word that the disk is current, and tells whether it waited for that. */
+  public boolean attestDisk() {
+    return replication.attestDisk();
+  }
+
+  public Status status() {
+    return new Status(
+        directory().get(peers.self()),
+        condition(),
+        new SyncStatus(isPartial(), pool.lagMillis()),
+        replication.obstacle() == null,
+        clock.nowMillis(),
+        replication.logAheadMillis(),
+        clock.errorMillis(),
+        membership.forkers(),
+        replication.diskFailure(),
+        storedLogs.repairStatus(),
+        diagnostics.counts());
+  }
+
+  public Directory directory() {
+    return membership.directory();
+  }
+
+  public SignedRoster roster() {
+    return membership.newest();
+  }
+
+  public Roster rosterInForce() {
+    return membership.inForce();
+  }
+
+  /** Why this node cannot write now, in words for an operator, or null if it can. */
+  public @Nullable String writeObstacle() {
+    return replication.obstacle();
+  }
+
+  /** Why the newest roster is not in force yet, in words for an operator, or null if it is. */
+  public @Nullable String rosterWaitsFor() {
+    return membership.waitsFor();
+  }
+
+  /** Takes a newer roster, or throws {@code RefusedException}. Answers once it is on the disk. */
+  public void enrol(SignedRoster next, Consumer<SignedRoster> done) {
+    membership.enrol(next, clock.nowMillis(), done);
+  }
+
+  /** Sponsors a guest, or throws {@code RefusedException}. Answers once that is on the disk. */
+  public void invite(Key guest, String name, Consumer<Invitation> done) {
+    RefusedException.unless(
+        condition() == Condition.FRESH,
+        "this node is not fresh, so it may not know all its guests yet");
+    membership.invite(guest, name, done);
+  }
+
+  /** Saves what is not saved yet, as before a clean stop. */
+  public void checkpoint() {
+    certification.save();
+  }
+
+  /** What a heartbeat of this node would say now. */
+  public Sections sections() {
+    boolean votes = !Reporter.isGuest(peers.self());
+    return Sections.NONE
+        .with(Sections.Tag.MEMBERSHIP, membership.section())
+        .with(Sections.Tag.GOSSIP, gossip.section())
+        .with(Sections.Tag.CERTIFICATION, votes ? certification.section() : new byte[0])
+        .with(Sections.Tag.FINALITY, votes ? finality.section() : new byte[0])
+        .with(Sections.Tag.OUTCOMES, votes ? lateOutcomes.section() : new byte[0])
+        .with(Sections.Tag.POLICY, policy.section())
+        .with(Sections.Tag.STATUS, statusSection());
+  }
+
+  /** From now on this node's heartbeats state that, and its condition. */
+  public void report(HostHealth health) {
+    this.health = health;
+  }
+
+  /** Those of the reporter's last heartbeat here, not yet decoded. */
+  public Sections sectionsOf(int reporter) {
+    Heartbeat newest = gossip.newest(reporter);
+    return newest == null ? Sections.NONE : newest.sections();
+  }
+
+  /** What that seat would claim in the turn, if it knew what this node knows. Nothing is sent. */
+  public @Nullable Claim claimOf(int seat, long turnMillis) {
+    return certification.claimOf(seat, turnMillis);
+  }
+
+  /** The heads that this node would list if it had the turn, or none if no checkpoint is due. */
+  public List<Checkpoint.Row> dueCheckpointRows() {
+    return finality.dueRows();
+  }
+
+  private void tick() {
+    clock.tick();
+    membership.tick(clock.nowMillis(), clock.isKnown());
+    gossip.tick();
+    if (policy.tick()) {
+      listener.allowedByPolicy(policy.view().allowed());
+      decisions().follow(policy.view());
+    }
+    pool.tick();
+    finality.tick();
+    if (policy.vouchesForDisk()) {
+      replication.attestDiskIfIntact();
+    }
+    replication.tick(storedLogs.hasLostOwnPages());
+    storedLogs.tick();
+    pageIndex.tick();
+    lateOutcomes.tick(condition() == Condition.FRESH, gossip.isBehind());
+    inquiries.tick();
+    if (clock.isKnown()
+        && silenceMillis(peers.self()) > Timing.HEARTBEAT_MILLIS - Timing.TICK_MILLIS / 2) {
+      gossip.publish(
+          Heartbeat.sign(
+              signatures, peers.self(), clock.nowMillis(), replication.head(), sections()));
+    }
+  }
+
+  private byte[] statusSection() {
+    return health == null
+        ? new byte[0]
+        : new StatusSection(condition(), writeObstacle() == null, pool.lagMillis(), health)
+            .toBytes();
+  }
+
+  private void stored(Page page) {
+    pageIndex.stored(page);
+    // The tail may be stored while this is still being built, and the first search covers that.
+    if (lateOutcomes != null) {
+      lateOutcomes.stored(page);
+    }
+  }
+
+  private boolean isOverloaded() {
+    return gossip.isBehind()
+        || (hasWholeEvidence()
+            && (pool.lagMillis() > Timing.PROMISE_MILLIS / 2
+                || certification.blockWaitMillis() > Timing.SPREAD_MILLIS));
+  }
+
+  private long horizonMillis() {
+    return certification.horizonMillis();
+  }
+
+  private long legacyEndMillis() {
+    return certification.legacyEndMillis();
+  }
+
+  private boolean isReadyFor(Roster next) {
+    return certification.freshness().isReadyFor(next) && finality.isReady();
+  }
+
+  private void membershipChanged() {
+    links.admit(membership.directory());
+    certification.membershipChanged();
+    storedLogs.membershipChanged();
+    if (roster().roster().version() > announcedVersion) {
+      announcedVersion = roster().roster().version();
+      listener.enrolled(roster());
+    }
+  }
+
+  private final class Heard implements Gossip.Listener {
+    @Override
+    public void page(Page page, List<Entry> entries) {
+      diagnostics.count("news_items", entries.size());
+      pool.heard(page, entries);
+      finality.heard(page);
+      replication.heard(page);
+      storedLogs.heard(page);
+    }
+
+    @Override
+    public void heartbeat(Heartbeat heartbeat) {
+      membership.heard(heartbeat);
+      certification.heard(heartbeat);
+      finality.heard(heartbeat);
+      policy.heard(heartbeat);
+      lateOutcomes.heard(heartbeat);
+    }
+  }
+}

@@ -1,0 +1,290 @@
+package repmesh.core.certification;
+
+import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.host.Timing;
+import repmesh.core.log.Heartbeat;
+import repmesh.core.log.Sections;
+import repmesh.core.membership.Membership;
+import repmesh.core.roster.Roster;
+import repmesh.core.time.MeshClock;
+
+/** Counts the votes on claims. A certified claim enters the history once its ancestors are here. */
+final class Ballots {
+  /** A claim is endorsed for half of this, and a slow node counts the votes in the rest. */
+  private static final long OPEN_MILLIS = 2 * Timing.PROMISE_MILLIS;
+
+  private final CertifiedHistory history;
+  private final SeatVotes votes;
+  private final ClaimLog log;
+  private final Membership membership;
+  private final MeshClock clock;
+  private final NavigableMap<ClaimId, Ballot> open = new TreeMap<>();
+
+  /** Those that may certify more than the history holds, as when they lack an ancestor. */
+  private final NavigableSet<ClaimId> unsettled = new TreeSet<>();
+
+  /** Claims that are not certified here yet: fetched as ancestors, or read from the disk. */
+  private final Map<ClaimId, Staged> staged = new TreeMap<>();
+
+  /** The ancestors that certified claims lack, each with one of the ballots that wait for it. */
+  private final NavigableMap<ClaimId, Ballot> missing = new TreeMap<>();
+
+  private Roster countedBy;
+
+  private record Staged(Claim claim, boolean isOnDisk) {}
+
+  Ballots(
+      CertifiedHistory history,
+      SeatVotes votes,
+      ClaimLog log,
+      Membership membership,
+      MeshClock clock) {
+    this.history = history;
+    this.votes = votes;
+    this.log = log;
+    this.membership = membership;
+    this.clock = clock;
+    countedBy = membership.inForce();
+  }
+
+  /** Counts the votes on the claim from now on, beginning with each seat's newest. */
+  Ballot open(Claim claim) {
+    return open.computeIfAbsent(
+        claim.id(),
+        id -> {
+          var ballot = new Ballot(claim, clock.uptimeMillis());
+          votes.forEachNewest(signed -> {
+            if (signed.vote().maskFor(id) != null) {
+              add(signed, ballot);
+            }
+          });
+          if (!certified(ballot).isEmpty()) {
+            unsettled.add(id);
+          }
+          return ballot;
+        });
+  }
+
+  boolean isOpen(ClaimId id) {
+    return open.containsKey(id);
+  }
+
+  /** Whether a certificate for those findings would add nothing. */
+  boolean proves(ClaimRef ref) {
+    Ballot ballot = open.get(ref.id());
+    return history.holds(ref) || (ballot != null && ref.isWithin(certified(ballot)));
+  }
+
+  /** Tells whether the vote has completed a certificate. */
+  boolean count(SeatVotes.Signed signed) {
+    boolean completes = false;
+    for (ClaimRef ref : signed.vote().vouchedFor()) {
+      Ballot ballot = open.get(ref.id());
+      // A tip goes on gathering votes, since a new roster will need other signers.
+      if (ballot != null
+          && (history.isTip(ref.id()) || !history.holds(ref))
+          && add(signed, ballot)) {
+        unsettled.add(ref.id());
+        if (history.holdsAll(ballot.claim().parents())) {
+          settle(ref.id(), new TreeMap<>());
+          completes = true;
+        }
+      }
+    }
+    return completes;
+  }
+
+  /** Takes a certificate that proves something new. Only then are its signatures checked. */
+  boolean take(ClaimMessage.Certificate certificate, Predicate<Heartbeat> isGenuine) {
+    var ballot = new Ballot(certificate.claim(), clock.uptimeMillis());
+    for (Heartbeat heartbeat : certificate.heartbeats()) {
+      Vote vote = heartbeat.sections().get(Sections.Tag.CERTIFICATION, Vote::read);
+      if (vote != null && membership.countsVoteOf(heartbeat)) {
+        ballot.add(heartbeat, vote, Integer.MAX_VALUE);
+      }
+    }
+    var proved = new ClaimRef(certificate.claim().id(), certified(ballot));
+    if (proved.mask().isEmpty()
+        || proves(proved)
+        || !certificate.heartbeats().stream().allMatch(isGenuine)) {
+      return false;
+    }
+    open(certificate.claim()).addAll(ballot);
+    unsettled.add(proved.id());
+    return true;
+  }
+
+  void stage(Claim claim, boolean isOnDisk) {
+    staged.putIfAbsent(claim.id(), new Staged(claim, isOnDisk));
+  }
+
+  /** For a node that holds what the mesh names: nothing that is left over will be needed. */
+  void dropStaged() {
+    if (missing.isEmpty()) {
+      staged.clear();
+    }
+  }
+
+  @Nullable Claim find(ClaimId id) {
+    Ballot ballot = open.get(id);
+    if (ballot != null) {
+      return ballot.claim();
+    }
+    Staged waiting = staged.get(id);
+    return waiting != null ? waiting.claim : history.find(id);
+  }
+
+  /** As of the last {@link #settle}. */
+  NavigableMap<ClaimId, Ballot> missing() {
+    return missing;
+  }
+
+  /** Moves into the history whatever is certified and has its ancestors. */
+  void settle() {
+    missing.clear();
+    followRoster();
+    var lacking = new TreeMap<ClaimId, Long>();
+    List.copyOf(unsettled).forEach(id -> settle(id, lacking));
+    long oldestMillis = clock.uptimeMillis() - OPEN_MILLIS;
+    open.values()
+        .removeIf(ballot ->
+            ballot.openedUptimeMillis() < oldestMillis && !history.isTip(ballot.claim().id()));
+  }
+
+  /** A tip keeps its ballot, so whoever names a claim can prove it. */
+  Ballot ofTip(ClaimId tip) {
+    return Objects.requireNonNull(open.get(tip));
+  }
+
+  ClaimMessage.Certificate certificateOf(ClaimId tip) {
+    Ballot ballot = ofTip(tip);
+    var heartbeats = new LinkedHashSet<>(ballot.certificate(membership.inForce()));
+    Roster outgoing = membership.outgoingFor(ballot.claim().turnMillis());
+    if (outgoing != null) {
+      heartbeats.addAll(ballot.certificate(outgoing));
+    }
+    return new ClaimMessage.Certificate(ballot.claim(), List.copyOf(heartbeats));
+  }
+
+  /** Whether the seats that count now vouch for the whole history. */
+  boolean certifyEveryTip() {
+    return history.uncovered().stream().allMatch(tip -> tip.isWithin(certified(ofTip(tip.id()))));
+  }
+
+  /** On this node's own word that the claim was certified, so the history must be emptied next. */
+  void holdAncestorsOf(Claim claim) {
+    hold(new Ballot(claim, clock.uptimeMillis()), new BitSet(), new TreeMap<>());
+  }
+
+  /** Empties the history. What the seats that count now vouch for comes back as it is settled. */
+  void emptyHistory() {
+    history.clear().forEach(claim -> stage(claim, true));
+  }
+
+  /** Other seats count now. */
+  void countAgain() {
+    unsettled.addAll(open.keySet());
+  }
+
+  private boolean add(SeatVotes.Signed signed, Ballot ballot) {
+    return membership.countsVoteOf(signed.heartbeat())
+        && ballot.add(
+            signed.heartbeat(), signed.vote(), Ballot.mostBytesPerSeat(membership.inForce()));
+  }
+
+  private void settle(ClaimId id, Map<ClaimId, Long> lacking) {
+    Ballot ballot = open.get(id);
+    BitSet certified = ballot == null ? new BitSet() : certified(ballot);
+    if (ballot == null
+        || certified.isEmpty()
+        || history.holds(new ClaimRef(id, certified))
+        || hold(ballot, certified, lacking)) {
+      unsettled.remove(id);
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void followRoster() {
+    if (countedBy != membership.inForce()) {
+      countedBy = membership.inForce();
+      open.values().forEach(ballot -> ballot.retain(membership::countsVoteOf));
+      countAgain();
+    }
+  }
+
+  private BitSet certified(Ballot ballot) {
+    followRoster();
+    BitSet certified = ballot.certifiedBy(membership.inForce());
+    Roster outgoing = membership.outgoingFor(ballot.claim().turnMillis());
+    if (outgoing != null) {
+      certified.or(ballot.certifiedBy(outgoing));
+    }
+    return certified;
+  }
+
+  /**
+   * All or nothing, so that a certificate whose ancestors nobody has can hold nothing up.
+   *
+   * @param lacking the claims found to lack an ancestor, each with that one's turn. Hundreds of
+   *     ballots wait while a node catches up, and must not each walk all that it has fetched
+   */
+  private boolean hold(Ballot ballot, BitSet certified, Map<ClaimId, Long> lacking) {
+    long floorMillis = Math.max(history.floorMillis(), ballot.claim().floorMillis());
+    var wanted = new TreeMap<ClaimId, BitSet>(Map.of(ballot.claim().id(), certified));
+    boolean isComplete = true;
+    for (ClaimId id = wanted.lastKey(); id != null; id = wanted.lowerKey(id)) {
+      Claim claim = find(id);
+      if (id.turnMillis() < floorMillis) {
+        wanted.remove(id);
+      } else if (claim == null) {
+        missing.put(id, ballot);
+        lacking.put(id, id.turnMillis());
+        isComplete = false;
+      } else if (lacking.getOrDefault(id, Long.MIN_VALUE) >= floorMillis) {
+        isComplete = false;
+      } else {
+        floorMillis = Math.max(floorMillis, claim.floorMillis());
+        claim.parents().stream()
+            .filter(parent -> !history.holds(parent))
+            .forEach(
+                parent -> wanted.computeIfAbsent(parent.id(), _ -> new BitSet()).or(parent.mask()));
+      }
+    }
+    if (isComplete) {
+      history.raiseFloor(floorMillis);
+      wanted.forEach(this::add);
+    } else {
+      wanted.keySet().forEach(id -> inheritLack(id, lacking));
+    }
+    return isComplete;
+  }
+
+  private void inheritLack(ClaimId id, Map<ClaimId, Long> lacking) {
+    Claim claim = find(id);
+    for (ClaimRef parent : claim == null ? List.<ClaimRef>of() : claim.parents()) {
+      Long turnMillis = lacking.get(parent.id());
+      if (turnMillis != null && !history.holds(parent)) {
+        lacking.merge(id, turnMillis, Math::max);
+      }
+    }
+  }
+
+  private void add(ClaimId id, BitSet certified) {
+    Claim claim = Objects.requireNonNull(find(id));
+    Staged waiting = staged.remove(id);
+    if (history.find(id) == null && (waiting == null || !waiting.isOnDisk)) {
+      log.append(claim);
+    }
+    history.add(claim, certified);
+  }
+}

@@ -1,0 +1,356 @@
+package repmesh.core.certification;
+
+import static repmesh.core.host.Timing.NEVER;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.credibility.CertifiedDebts;
+import repmesh.core.credibility.Credibility;
+import repmesh.core.credibility.DebtWeights;
+import repmesh.core.credibility.InheritedDebts;
+import repmesh.core.credibility.LateOutcome;
+import repmesh.core.evidence.EvidenceStore;
+import repmesh.core.evidence.Stance;
+import repmesh.core.evidence.Weights;
+import repmesh.core.gossip.Gossip;
+import repmesh.core.host.Machine;
+import repmesh.core.host.Peers;
+import repmesh.core.host.Signatures;
+import repmesh.core.host.Timing;
+import repmesh.core.legacy.LegacyDebts;
+import repmesh.core.legacy.LegacyQuorums;
+import repmesh.core.legacy.LegacyValues;
+import repmesh.core.log.Heartbeat;
+import repmesh.core.log.Page;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.membership.Membership;
+import repmesh.core.roster.Roster;
+import repmesh.core.roster.Rules;
+import repmesh.core.table.Salt;
+import repmesh.core.time.MeshClock;
+
+/** Turns this node's evidence into findings and votes, and the seats' votes into certificates. */
+public final class Certification {
+  /** Hears what may change a decision. */
+  public interface Listener {
+    /** What is found or certified of the prefix has changed. */
+    void changed(Prefix prefix);
+
+    void watched(Prefix prefix, boolean isWatched);
+  }
+
+  private final Rules rules;
+  private final Membership membership;
+  private final MeshClock clock;
+  private final Gossip gossip;
+  private final Listener listener;
+  private final CertifiedDebts debts = new CertifiedDebts();
+
+  private final EvidenceStore evidence;
+  private final Credibility credibility;
+  private final CertifiedFindings certified;
+  private final CertifiedHistory history;
+  private final HistoryReplica replica;
+  private final Freshness freshness;
+  private final Tallies tallies;
+  private final FoundAttacks attacks;
+  private final FoundLifts lifts;
+  private final InheritedFindings inherited;
+  private final InheritedDebts inheritedDebts;
+  private final OwnFindings findings;
+  private final Endorsements endorsements;
+  private final Turns turns;
+  private final boolean startedIntact;
+  private final Alerts alerts = new Alerts();
+  private long weighedVersion = -1;
+
+  /**
+   * Until then the roster that this node last left was the mesh's. Later it may have been misled.
+   */
+  private long inStepUntilMillis = NEVER;
+
+  /** New seats need time to vouch for the last claims, or all would empty their histories. */
+  private long recountDueMillis = NEVER;
+
+  /** Reads the saved history, and tells the listener of its prefixes. */
+  public Certification(
+      Machine machine,
+      Rules rules,
+      Peers peers,
+      Signatures signatures,
+      Membership membership,
+      MeshClock clock,
+      Gossip gossip,
+      Listener listener) {
+    this.rules = rules;
+    this.membership = membership;
+    this.clock = clock;
+    this.gossip = gossip;
+    this.listener = listener;
+    Salt salt = Salt.draw(machine.random());
+    Weights first = dueWeights();
+    evidence = new EvidenceStore(rules, first, salt, machine.worker());
+    LegacyValues legacy = machine.disk()::load;
+    inheritedDebts =
+        new InheritedDebts(
+            LegacyDebts.in(legacy), membership.directory().roster(), first, membership::hasForked);
+    credibility =
+        new Credibility(
+            evidence, debts, membership::directory, this::weights, membership::hasForked, salt);
+    certified = new CertifiedFindings(rules, debts, credibility, inheritedDebts, salt);
+    history = new CertifiedHistory(rules, this::onCertified);
+    var votes = new SeatVotes(history, membership::holdsRosterOf);
+    replica = new HistoryReplica(machine, peers, signatures, membership, clock, history, votes);
+    freshness = new Freshness(peers, votes, gossip, membership, clock);
+    tallies = new Tallies(rules, evidence, first, freshness, certified);
+
+    inherited = new InheritedFindings(rules, certified, history, clock, salt, listener::changed);
+    inherited.load(LegacyQuorums.in(legacy));
+    attacks =
+        new FoundAttacks(rules, tallies, certified, inherited, clock, salt, listener::changed);
+    lifts = new FoundLifts(tallies, certified, gossip, clock, salt);
+    findings =
+        new OwnFindings(
+            attacks, lifts, inherited, credibility, certified, history, freshness, membership);
+    endorsements = new Endorsements(history, findings);
+    turns =
+        new Turns(
+            peers,
+            signatures,
+            membership,
+            clock,
+            gossip,
+            machine.random(),
+            history,
+            freshness,
+            findings,
+            this::onClaim);
+    if (replica.load(signatures)) {
+      startOver();
+    }
+    startedIntact =
+        clock.savedMillis() != NEVER
+            && clock.savedMillis() - history.newestTurnMillis()
+                <= HistoryReplica.MOST_UNSAVED_MILLIS;
+    clock.atLeast(history.newestTurnMillis());
+    weigh();
+  }
+
+  /** A node with a wiped or old disk may lack any debt or fork, however old, until it is fresh. */
+  public boolean mayHaveForgotten() {
+    return !startedIntact && freshness.meshWatermarkMillis() == NEVER;
+  }
+
+  public QuorumTimes certified(Prefix prefix) {
+    return certified.of(prefix);
+  }
+
+  public Set<Prefix> certifiedPrefixes() {
+    return certified.prefixes();
+  }
+
+  /** Whether an earlier version listed it as a block, and the mesh has yet to speak on that. */
+  public boolean isDueSinceTheUpgrade(Prefix prefix) {
+    return inherited.isDueSinceTheUpgrade(prefix);
+  }
+
+  public FoundAttacks attacks() {
+    return attacks;
+  }
+
+  public FoundLifts lifts() {
+    return lifts;
+  }
+
+  public Freshness freshness() {
+    return freshness;
+  }
+
+  public Weights weights() {
+    return tallies.weights();
+  }
+
+  public EvidenceStore evidence() {
+    return evidence;
+  }
+
+  public Credibility credibility() {
+    return credibility;
+  }
+
+  /** What quorums of confirmers say of verdicts that are older than the evidence. */
+  public Stream<LateOutcome> outcomes() {
+    return certified.outcomes().outcomes();
+  }
+
+  public long outcomesVersion() {
+    return certified.outcomes().version();
+  }
+
+  /** Evidence expires behind the mesh's progress, so an outage of all loses nothing uncounted. */
+  public long horizonMillis() {
+    return Math.max(NEVER, certified.countedMillis() - rules.memoryMillis());
+  }
+
+  /** An earlier version had stopped by the time of the oldest certified claim. */
+  public long legacyEndMillis() {
+    long oldestMillis = history.oldestTurnMillis();
+    return oldestMillis == NEVER ? Long.MAX_VALUE : oldestMillis;
+  }
+
+  /** For how long the oldest block that this node has found has waited for its certificate. */
+  public long blockWaitMillis() {
+    FoundAttacks.Found oldest = attacks.oldestDue();
+    return oldest == null ? 0 : clock.nowMillis() - oldest.foundMillis();
+  }
+
+  public void heard(Page page, List<Entry> entries) {
+    evidence.file(page.reporter(), page.stampMillis(), entries);
+    credibility.heard(page.reporter(), page.stampMillis(), entries, clock.nowMillis());
+  }
+
+  public void heard(Heartbeat heartbeat) {
+    replica.heard(heartbeat);
+  }
+
+  public void membershipChanged() {
+    Roster next = membership.inForce();
+    if (!next.hasTheSeatsOf(weights().roster())) {
+      inStepUntilMillis =
+          freshness.hasMet(next) ? membership.changedMillis() + Timing.SPREAD_MILLIS : NEVER;
+      recountDueMillis =
+          clock.nowMillis() < inStepUntilMillis ? inStepUntilMillis + Timing.SPREAD_MILLIS : NEVER;
+    }
+    if (clock.isKnown()) {
+      recountIfDue();
+    }
+    weighedVersion = -1;
+    weigh();
+  }
+
+  /** This seat's vote. */
+  public byte[] section() {
+    Vote vote =
+        Vote.within(
+            Vote.mostBytes(membership.inForce()),
+            freshness.watermarkMillis(),
+            history.tips().reversed(),
+            endorsements.outstanding());
+    return ByteWriter.encode(vote::write);
+  }
+
+  public @Nullable Claim claimOf(int seat, long turnMillis) {
+    return turns.claimOf(seat, turnMillis);
+  }
+
+  public void save() {
+    replica.save();
+  }
+
+  /** Only while the time is known. */
+  public void tick() {
+    recountIfDue();
+    freshness.review(replica.tick(freshness.isFresh(), gossip.isBehind() || !gossip.mayAsk()));
+    clock.atLeast(history.newestTurnMillis());
+    weigh();
+    evidence.expire(horizonMillis());
+    attacks.tick(freshness.isWhole());
+    lifts.tick();
+    certified.outcomes().review(history.floorMillis(), clock.nowMillis());
+    certified.rights().review(history.floorMillis(), clock.nowMillis());
+    inherited.tick(freshness.isFresh());
+    freshness.advanceWatermark(Math.min(tallies.talliedMillis(), findings.certifiedUntilMillis()));
+    turns.tick();
+    endorsements.tick(clock.nowMillis(), freshness.isWhole());
+  }
+
+  /**
+   * Does a few milliseconds of tallying, and tells whether there is more. Only while the time is
+   * known.
+   */
+  public boolean tally() {
+    weigh();
+    return tallies.step(clock.nowMillis(), alerts);
+  }
+
+  private void weigh() {
+    if (debts.version() == weighedVersion) {
+      return;
+    }
+    debts.dropBefore(
+        Math.max(history.floorMillis(), inherited.isOver() ? inheritedDebts.savedMillis() : NEVER));
+    weighedVersion = debts.version();
+    Weights next = dueWeights();
+    if (!next.tallyAs(weights())) {
+      long outdatedMillis =
+          next.roster().hasTheSeatsOf(weights().roster()) ? Long.MAX_VALUE : inStepUntilMillis;
+      attacks.weightsWillBe(next, freshness.isWhole() && freshness.isFresh(), outdatedMillis);
+      tallies.weigh(next, clock.nowMillis());
+    }
+  }
+
+  private Weights dueWeights() {
+    return DebtWeights.of(
+        debts,
+        membership.inForce(),
+        rules,
+        membership::hasForked,
+        key -> membership.directory().get(key).retired());
+  }
+
+  private void recountIfDue() {
+    if (clock.nowMillis() >= recountDueMillis && replica.recountIfNeeded()) {
+      startOver();
+    }
+  }
+
+  private void startOver() {
+    List<Prefix> prefixes = List.copyOf(certified.prefixes());
+    inherited.takeCertified();
+    certified.clear();
+    endorsements.clear();
+    freshness.startOver();
+    for (Prefix prefix : prefixes) {
+      evidence.alertAfter(prefix, Stance.ATTACK, NEVER);
+      evidence.alertAfter(prefix, Stance.CLEAR, NEVER);
+      listener.changed(prefix);
+    }
+  }
+
+  private void onClaim(Claim claim) {
+    replica.countVotesOn(claim);
+    endorsements.consider(claim, clock.nowMillis(), freshness.isWhole());
+  }
+
+  private void onCertified(Finding finding, long turnMillis) {
+    boolean isNew = certified.isNew(finding, turnMillis);
+    certified.merge(finding, turnMillis);
+    if (isNew && finding instanceof Finding.Quorum quorum) {
+      attacks.certified(quorum.prefix(), quorum.stance());
+      lifts.certified(quorum.prefix());
+      inherited.certified(quorum.prefix());
+      listener.changed(quorum.prefix());
+    }
+  }
+
+  private final class Alerts implements EvidenceStore.Listener {
+    @Override
+    public void quorum(Prefix prefix, Stance stance, long quorumMillis) {
+      if (stance == Stance.ATTACK) {
+        attacks.alerted(prefix, quorumMillis);
+      } else {
+        attacks.refresh(prefix);
+        lifts.alerted(prefix, quorumMillis);
+      }
+    }
+
+    @Override
+    public void watched(Prefix prefix, boolean isWatched) {
+      listener.watched(prefix, isWatched);
+    }
+  }
+}

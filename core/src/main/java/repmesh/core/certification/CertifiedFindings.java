@@ -1,0 +1,143 @@
+package repmesh.core.certification;
+
+import static repmesh.core.host.Timing.NEVER;
+
+import java.util.Iterator;
+import java.util.Set;
+import repmesh.core.credibility.CertifiedDebts;
+import repmesh.core.credibility.Credibility;
+import repmesh.core.credibility.InheritedDebts;
+import repmesh.core.evidence.Stance;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.roster.Rules;
+import repmesh.core.table.Salt;
+import repmesh.core.table.SaltedMap;
+
+/** The maximum of all certified findings, by subject. */
+final class CertifiedFindings {
+  private final Rules rules;
+  private final CertifiedDebts debts;
+  private final CertifiedOutcomes outcomes;
+  private final CertifiedRights rights;
+  private final InheritedDebts inheritedDebts;
+
+  /** In the order of their last change, which is nearly that in which they end. */
+  private final SaltedMap<Prefix, QuorumTimes> quorums;
+
+  private long progressMillis = NEVER;
+  private long progressTurnMillis = NEVER;
+
+  CertifiedFindings(
+      Rules rules,
+      CertifiedDebts debts,
+      Credibility credibility,
+      InheritedDebts inheritedDebts,
+      Salt salt) {
+    this.inheritedDebts = inheritedDebts;
+    this.rules = rules;
+    this.debts = debts;
+    outcomes = new CertifiedOutcomes(rules, credibility);
+    rights = new CertifiedRights(rules, credibility.rights());
+    this.quorums = new SaltedMap<>(salt);
+    inheritedDebts.stateIn(debts);
+  }
+
+  QuorumTimes of(Prefix prefix) {
+    return quorums.getOrDefault(prefix, QuorumTimes.NONE);
+  }
+
+  Set<Prefix> prefixes() {
+    return quorums.keySet();
+  }
+
+  CertifiedOutcomes outcomes() {
+    return outcomes;
+  }
+
+  CertifiedRights rights() {
+    return rights;
+  }
+
+  long progressMillis() {
+    return progressMillis;
+  }
+
+  long progressTurnMillis() {
+    return progressTurnMillis;
+  }
+
+  /** The progress, or how far this node had counted before an upgrade. */
+  long countedMillis() {
+    return Math.max(progressMillis, inheritedDebts.savedMillis());
+  }
+
+  boolean hasProgressInMinuteOf(long millis) {
+    return progressTurnMillis / CertifiedDebts.MINUTE_MILLIS
+        >= millis / CertifiedDebts.MINUTE_MILLIS;
+  }
+
+  /** Whether a certificate for the finding, in a claim of that turn, would change anything. */
+  boolean isNew(Finding finding, long turnMillis) {
+    return switch (finding) {
+      case Finding.Quorum(Stance stance, Prefix prefix, long millis) ->
+          millis > (stance == Stance.ATTACK ? of(prefix).attackMillis() : of(prefix).clearMillis());
+      case Finding.Debt(int account, int level) -> level > debts.statedAt(turnMillis, account);
+      case Finding.Progress(long millis) -> millis > progressMillis;
+      case Finding.Confirmed confirmed -> outcomes.isNew(confirmed, turnMillis);
+      case Finding.Rights counts -> rights.isNew(counts, turnMillis);
+      case Finding.Unknown() -> false;
+    };
+  }
+
+  void merge(Finding finding, long turnMillis) {
+    debts.noteClaim(turnMillis);
+    // Two quorums of confirmers that are certified at once are both kept, whichever comes first.
+    if (!isNew(finding, turnMillis) && !(finding instanceof Finding.Confirmed)) {
+      return;
+    }
+    switch (finding) {
+      case Finding.Quorum quorum ->
+          quorums.putAndMoveToLast(quorum.prefix(), raised(quorum, turnMillis));
+      case Finding.Debt(int account, int level) -> debts.add(turnMillis, account, level);
+      case Finding.Progress(long millis) -> {
+        progressMillis = millis;
+        progressTurnMillis = Math.max(progressTurnMillis, turnMillis);
+        forgetEnded();
+      }
+      case Finding.Confirmed confirmed -> outcomes.certified(confirmed, turnMillis);
+      case Finding.Rights counts -> rights.certified(counts, turnMillis);
+      case Finding.Unknown() -> {}
+    }
+  }
+
+  void clear() {
+    quorums.clear();
+    outcomes.clear();
+    rights.clear();
+    debts.dropBefore(Long.MAX_VALUE);
+    inheritedDebts.stateIn(debts);
+    progressMillis = NEVER;
+    progressTurnMillis = NEVER;
+  }
+
+  private QuorumTimes raised(Finding.Quorum quorum, long turnMillis) {
+    QuorumTimes before = of(quorum.prefix());
+    if (quorum.stance() == Stance.CLEAR) {
+      return new QuorumTimes(before.attackMillis(), quorum.millis(), before.sinceMillis());
+    }
+    long sinceMillis = before.blocks(rules, turnMillis) ? before.sinceMillis() : turnMillis;
+    return new QuorumTimes(quorum.millis(), before.clearMillis(), sinceMillis);
+  }
+
+  private void forgetEnded() {
+    Iterator<QuorumTimes> oldestFirst = quorums.values().iterator();
+    while (oldestFirst.hasNext()) {
+      QuorumTimes times = oldestFirst.next();
+      if (QuorumTimes.endOf(Math.max(times.attackMillis(), times.clearMillis()), rules)
+          > progressMillis) {
+        return;
+      }
+      oldestFirst.remove();
+    }
+  }
+}

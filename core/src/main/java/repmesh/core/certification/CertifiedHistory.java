@@ -1,0 +1,163 @@
+package repmesh.core.certification;
+
+import static repmesh.core.host.Timing.NEVER;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.credibility.CertifiedDebts;
+import repmesh.core.roster.Rules;
+
+/**
+ * The certified claims that this node holds. With each it holds all its ancestors since the floor.
+ */
+final class CertifiedHistory {
+  /** Hears each finding once, as it is certified. */
+  interface Listener {
+    void certified(Finding finding, long turnMillis);
+  }
+
+  /** {@code covered} is what of the certified findings a certified child names. */
+  private record Held(Claim claim, BitSet certified, BitSet covered) {}
+
+  private final NavigableMap<ClaimId, Held> held = new TreeMap<>();
+  private final NavigableSet<ClaimId> tips = new TreeSet<>();
+  private final NavigableSet<Long> minutes = new TreeSet<>();
+  private final long minutesKept;
+  private final Listener listener;
+  private long floorMillis = NEVER;
+
+  CertifiedHistory(Rules rules, Listener listener) {
+    long neededMillis = Math.max(rules.lifeMillis() + rules.holdMillis(), rules.memoryMillis());
+    // The first and the last minute are partial, and evidence expires up to a minute late.
+    this.minutesKept = Math.ceilDiv(neededMillis, CertifiedDebts.MINUTE_MILLIS) + 3;
+    this.listener = listener;
+  }
+
+  boolean holds(ClaimRef ref) {
+    if (ref.id().turnMillis() < floorMillis) {
+      return true;
+    }
+    Held known = held.get(ref.id());
+    return known != null && ref.isWithin(known.certified);
+  }
+
+  boolean holdsAll(List<ClaimRef> refs) {
+    for (ClaimRef ref : refs) {
+      if (!holds(ref)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  @Nullable Claim find(ClaimId id) {
+    Held known = held.get(id);
+    return known == null ? null : known.claim;
+  }
+
+  /** Newest first. */
+  Stream<Claim> before(ClaimId id) {
+    return held.headMap(id, false).descendingMap().values().stream().map(Held::claim);
+  }
+
+  /** The claims with certified findings that no certified claim names, oldest first. */
+  List<ClaimRef> tips() {
+    return tips.stream().map(id -> new ClaimRef(id, (BitSet) get(id).certified.clone())).toList();
+  }
+
+  /** Of each tip, the findings that only its own certificate proves. */
+  List<ClaimRef> uncovered() {
+    List<ClaimRef> refs = tips();
+    refs.forEach(ref -> ref.mask().andNot(get(ref.id()).covered));
+    return refs;
+  }
+
+  boolean isTip(ClaimId id) {
+    return tips.contains(id);
+  }
+
+  long oldestTurnMillis() {
+    return held.isEmpty() ? NEVER : held.firstKey().turnMillis();
+  }
+
+  long newestTurnMillis() {
+    return held.isEmpty() ? NEVER : held.lastKey().turnMillis();
+  }
+
+  long floorMillis() {
+    return floorMillis;
+  }
+
+  /** The highest floor that a claim may state. Only minutes with a certificate count toward it. */
+  long dueFloorMillis() {
+    return minutes.descendingSet().stream()
+        .skip(minutesKept - 1)
+        .findFirst()
+        .map(minute -> minute * CertifiedDebts.MINUTE_MILLIS)
+        .orElse(floorMillis);
+  }
+
+  /** Drops what is older. The floor is that of a certified claim. */
+  void raiseFloor(long millis) {
+    floorMillis = Math.max(floorMillis, millis);
+    while (!held.isEmpty() && held.firstKey().turnMillis() < floorMillis) {
+      tips.remove(held.pollFirstEntry().getKey());
+    }
+    minutes.headSet(floorMillis / CertifiedDebts.MINUTE_MILLIS).clear();
+  }
+
+  /** Takes certified findings of a claim whose parents are held. */
+  void add(Claim claim, BitSet mask) {
+    if (held.putIfAbsent(claim.id(), new Held(claim, new BitSet(), new BitSet())) == null) {
+      minutes.add(claim.turnMillis() / CertifiedDebts.MINUTE_MILLIS);
+      claim.parents().forEach(this::cover);
+    }
+    Held entry = get(claim.id());
+    var added = (BitSet) mask.clone();
+    added.andNot(entry.certified);
+    entry.certified.or(added);
+    updateTip(entry);
+    List<Finding> findings = claim.findings();
+    added.stream()
+        .filter(i -> i < findings.size())
+        .forEach(i -> listener.certified(findings.get(i), claim.turnMillis()));
+  }
+
+  /** Forgets all, and returns the claims that were held. */
+  List<Claim> clear() {
+    List<Claim> claims = held.values().stream().map(Held::claim).toList();
+    held.clear();
+    tips.clear();
+    minutes.clear();
+    floorMillis = NEVER;
+    return claims;
+  }
+
+  private void cover(ClaimRef parent) {
+    Held entry = held.get(parent.id());
+    if (entry != null) {
+      entry.covered.or(parent.mask());
+      updateTip(entry);
+    }
+  }
+
+  private void updateTip(Held entry) {
+    ClaimId id = entry.claim.id();
+    if (new ClaimRef(id, entry.certified).isWithin(entry.covered)) {
+      tips.remove(id);
+    } else {
+      tips.add(id);
+    }
+  }
+
+  private Held get(ClaimId id) {
+    return Objects.requireNonNull(held.get(id));
+  }
+}

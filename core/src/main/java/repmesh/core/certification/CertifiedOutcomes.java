@@ -1,0 +1,176 @@
+package repmesh.core.certification;
+
+import static repmesh.core.host.Timing.NEVER;
+
+import java.util.Comparator;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import repmesh.core.credibility.CertifiedDebts;
+import repmesh.core.credibility.ConfirmedQuorums;
+import repmesh.core.credibility.Credibility;
+import repmesh.core.credibility.LateOutcome;
+import repmesh.core.credibility.LateScores;
+import repmesh.core.evidence.Stance;
+import repmesh.core.host.Timing;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.roster.Rules;
+
+/**
+ * The certified quorums of confirmers. They must outlast the history, so those that still matter
+ * are stated again, and then their own certificate bears them out.
+ */
+final class CertifiedOutcomes {
+  /** So many of the last day are kept only to tell where the next on their prefix begins. */
+  private static final int MOST_RECENT = 8_192;
+
+  private static final int MOST_THAT_JUDGE = 4_096;
+
+  /** With those that are left to lapse. */
+  private static final int MOST_HELD = 32_768;
+
+  private static final Comparator<Finding.Confirmed> BY_PREFIX =
+      Comparator.comparing(Finding.Confirmed::prefix)
+          .thenComparingLong(Finding.Confirmed::millis)
+          .thenComparingLong(Finding.Confirmed::fromMillis)
+          .thenComparing(Finding.Confirmed::truth);
+
+  private final NavigableMap<Finding.Confirmed, Long> statedMillis = new TreeMap<>(BY_PREFIX);
+  private final NavigableSet<Finding.Confirmed> newestFirst =
+      new TreeSet<>(
+          Comparator.comparingLong(Finding.Confirmed::millis).reversed().thenComparing(BY_PREFIX));
+  private final Set<Finding.Confirmed> toRestate = new TreeSet<>(BY_PREFIX);
+  private final ConfirmedQuorums seen;
+  private final LateScores scores;
+
+  private final long restateMillis;
+
+  /** Quorums before this time may be forgotten, and with them what they have scored. */
+  private long rememberedMillis = NEVER;
+
+  private long reviewedMinute;
+  private long version;
+
+  CertifiedOutcomes(Rules rules, Credibility credibility) {
+    seen = credibility.quorums();
+    scores = credibility.lateScores();
+    restateMillis = restateMillis(rules);
+  }
+
+  /** Half of the history. */
+  static long restateMillis(Rules rules) {
+    return Math.max(rules.lifeMillis() + rules.holdMillis(), rules.memoryMillis()) / 2;
+  }
+
+  /** Changes whenever {@link #outcomes} do. */
+  long version() {
+    return version;
+  }
+
+  Stream<LateOutcome> outcomes() {
+    return statedMillis.keySet().stream()
+        .map(it ->
+            new LateOutcome(
+                it.prefix(),
+                it.truth(),
+                it.fromMillis(),
+                it.millis() - ConfirmedQuorums.PROMPT_MILLIS,
+                it.millis(),
+                false))
+        .filter(outcome -> outcome.fromMillis() <= outcome.toMillis());
+  }
+
+  void certified(Finding.Confirmed finding, long turnMillis) {
+    statedMillis.merge(finding, turnMillis, Math::max);
+    toRestate.remove(finding);
+    version += newestFirst.add(finding) ? 1 : 0;
+  }
+
+  boolean isNew(Finding.Confirmed finding, long turnMillis) {
+    Long stated = statedMillis.get(finding);
+    return stated != null
+        ? turnMillis - stated >= restateMillis
+        : statedMillis.size() < MOST_HELD
+            && finding.millis() > lastMillis(finding.prefix()) + Timing.PROMISE_MILLIS;
+  }
+
+  Stream<Finding> toClaim(long turnMillis) {
+    return Stream.concat(
+        toRestate.stream(), seen.due(turnMillis).map(own -> finding(own, own.millis())));
+  }
+
+  /**
+   * Hardly less than this node has seen, since a shorter stretch would take the right one's place.
+   */
+  boolean bearsOut(Finding.Confirmed finding, long turnMillis) {
+    if (statedMillis.containsKey(finding)) {
+      return toRestate.contains(finding);
+    }
+    ConfirmedQuorums.Seen own = seen.dueOn(finding.prefix(), turnMillis);
+    return own != null
+        && finding.millis() <= own.millis()
+        && finding.millis() >= own.millis() - Timing.PROMISE_MILLIS
+        && finding.equals(finding(own, finding.millis()));
+  }
+
+  /** Works once a minute, and so at the same time as other nodes. */
+  void review(long floorMillis, long nowMillis) {
+    if (nowMillis / CertifiedDebts.MINUTE_MILLIS == reviewedMinute) {
+      return;
+    }
+    reviewedMinute = nowMillis / CertifiedDebts.MINUTE_MILLIS;
+    if (statedMillis.values().removeIf(stated -> stated < floorMillis)) {
+      newestFirst.retainAll(statedMillis.keySet());
+      version++;
+    }
+    toRestate.clear();
+    rememberedMillis = NEVER;
+    int recent = 0;
+    int judging = 0;
+    for (Finding.Confirmed held : newestFirst) {
+      long ageMillis = nowMillis - held.millis();
+      boolean matters;
+      if (ageMillis < LateOutcome.DAY_MILLIS && recent < MOST_RECENT) {
+        rememberedMillis = ++recent == MOST_RECENT ? held.millis() : NEVER;
+        matters = true;
+      } else {
+        matters =
+            ageMillis < LateOutcome.LIFE_MILLIS && mayJudge(held) && judging++ < MOST_THAT_JUDGE;
+      }
+      if (matters && isNew(held, nowMillis)) {
+        toRestate.add(held);
+      }
+    }
+  }
+
+  void clear() {
+    statedMillis.clear();
+    newestFirst.clear();
+    toRestate.clear();
+    version++;
+  }
+
+  private boolean mayJudge(Finding.Confirmed held) {
+    return !scores.isSettled()
+        || scores
+            .on(held.prefix())
+            .anyMatch(
+                it -> it.outcome().datedMillis() == held.millis() && it.wrong() + it.right() > 0);
+  }
+
+  private Finding.Confirmed finding(ConfirmedQuorums.Seen own, long millis) {
+    long afterMillis =
+        Math.max(
+            Math.max(millis - LateOutcome.DAY_MILLIS, rememberedMillis), lastMillis(own.prefix()));
+    return new Finding.Confirmed(own.truth(), own.prefix(), afterMillis + 1, millis);
+  }
+
+  private long lastMillis(Prefix prefix) {
+    Finding.Confirmed last =
+        statedMillis.floorKey(new Finding.Confirmed(Stance.ATTACK, prefix, 0, Long.MAX_VALUE));
+    return last != null && last.prefix().equals(prefix) ? last.millis() : NEVER;
+  }
+}

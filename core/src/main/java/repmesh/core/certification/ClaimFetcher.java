@@ -1,0 +1,294 @@
+package repmesh.core.certification;
+
+import static repmesh.core.host.Timing.NEVER;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import repmesh.core.host.Peers;
+import repmesh.core.host.Signatures;
+import repmesh.core.host.Timing;
+import repmesh.core.log.Heartbeat;
+import repmesh.core.log.SignedHead;
+import repmesh.core.membership.Membership;
+import repmesh.core.roster.Roster;
+import repmesh.core.time.MeshClock;
+import repmesh.core.wire.MessageType;
+
+/**
+ * Catches up: fetches the claims, certificates and ancestors that other seats' votes show to exist.
+ */
+final class ClaimFetcher {
+  /**
+   * The votes that a peer has counted are on their way here too, and cost far less than its
+   * certificate.
+   */
+  private static final long PATIENCE_MILLIS = Timing.SPREAD_MILLIS / 4;
+
+  private static final int CERTIFICATE_ASKS_PER_TICK = 4;
+
+  private final Peers peers;
+  private final Signatures signatures;
+  private final Membership membership;
+  private final MeshClock clock;
+  private final RandomGenerator random;
+  private final CertifiedHistory history;
+  private final SeatVotes votes;
+  private final Ballots ballots;
+
+  /** By the uptime of the request. */
+  private final Map<ClaimId, Long> askedFor = new TreeMap<>();
+
+  private final Map<Integer, Long> askedForCertificates = new TreeMap<>();
+
+  /** Claims without a ballot here, for which more seats vouch than can be liars. */
+  private final Set<ClaimId> vouchedFor = new TreeSet<>();
+
+  /** Seats whose newest vote may be for such a claim. */
+  private final BitSet vouchersOfLacking = new BitSet();
+
+  private long lastAncestorMillis = NEVER;
+  private long lastAskMillis = NEVER;
+
+  /** The first question since a certificate last brought anything. */
+  private long firstAskMillis = NEVER;
+
+  private long sweptMillis = NEVER;
+
+  ClaimFetcher(
+      Peers peers,
+      Signatures signatures,
+      Membership membership,
+      MeshClock clock,
+      RandomGenerator random,
+      CertifiedHistory history,
+      SeatVotes votes,
+      Ballots ballots) {
+    this.peers = peers;
+    this.signatures = signatures;
+    this.membership = membership;
+    this.clock = clock;
+    this.random = random;
+    this.history = history;
+    this.votes = votes;
+    this.ballots = ballots;
+    peers.on(MessageType.CLAIMS, ClaimMessage.Claims::read, this::onClaims);
+    peers.on(MessageType.CERTIFICATE, ClaimMessage.Certificate::read, this::onCertificate);
+  }
+
+  /** Every neighbour that was ahead by this time has had its chance to prove it. */
+  long sweptMillis() {
+    return sweptMillis;
+  }
+
+  void heard(SeatVotes.Signed signed) {
+    boolean lacksAny = false;
+    for (ClaimRef ref : signed.vote().vouchedFor()) {
+      lacksAny |= lacks(ref);
+    }
+    vouchersOfLacking.set(signed.heartbeat().reporter(), lacksAny);
+  }
+
+  void tick(boolean isBehind) {
+    long patienceMillis = isBehind ? Timing.SPREAD_MILLIS : PATIENCE_MILLIS;
+    askedFor.values().removeIf(askedMillis -> clock.uptimeMillis() - askedMillis >= patienceMillis);
+    fetchVouchedClaims();
+    fetchAncestors();
+    fetchCertificates(clock.nowMillis(), isBehind);
+  }
+
+  private void fetchVouchedClaims() {
+    Roster roster = membership.inForce();
+    vouchedFor.clear();
+    if (vouchersOfLacking.cardinality() <= roster.liarsAtMost()) {
+      return;
+    }
+    vouchersOfLacking.clear();
+    var vouchers = new TreeMap<ClaimId, BitSet>();
+    long nowMillis = clock.nowMillis();
+    votes.forEachNewest(signed -> {
+      for (ClaimRef ref : signed.vote().vouchedFor()) {
+        if (lacks(ref) && isRecent(signed, nowMillis) && Ballot.counts(roster, signed.reporter())) {
+          vouchersOfLacking.set(signed.reporter());
+          vouchers.computeIfAbsent(ref.id(), _ -> new BitSet()).set(signed.reporter());
+        }
+      }
+    });
+    vouchers.values().removeIf(seats -> seats.cardinality() <= roster.liarsAtMost());
+    vouchers.forEach((id, seats) -> {
+      Claim known = ballots.find(id);
+      if (known != null) {
+        ballots.open(known);
+      } else {
+        vouchedFor.add(id);
+        ask(id, id.turnMillis(), seats.stream().boxed());
+      }
+    });
+  }
+
+  private boolean lacks(ClaimRef ref) {
+    return !ballots.isOpen(ref.id()) && !history.holds(ref);
+  }
+
+  /** One range at a time for each waiting claim, since the newest one's answer has the others. */
+  private void fetchAncestors() {
+    var served = new TreeSet<ClaimId>();
+    ballots
+        .missing()
+        .descendingMap()
+        .forEach((id, waiting) -> {
+          if (served.add(waiting.claim().id())) {
+            long heldMillis = history.before(id).findFirst().map(Claim::turnMillis).orElse(NEVER);
+            ask(id, heldMillis, waiting.voters().stream());
+          }
+        });
+  }
+
+  private void ask(ClaimId id, long afterMillis, Stream<Integer> holders) {
+    if (askedFor.containsKey(id)) {
+      return;
+    }
+    List<Integer> others = holders.filter(seat -> seat != peers.self()).toList();
+    List<Integer> linked = others.stream().filter(peers::isUp).toList();
+    List<Integer> ahead = aheadNeighbours();
+    List<Integer> choice = Stream.concat(linked.stream(), ahead.stream()).distinct().toList();
+    choice = choice.isEmpty() ? others : choice;
+    if (!choice.isEmpty()) {
+      askedFor.put(id, clock.uptimeMillis());
+      peers.send(
+          choice.get(random.nextInt(choice.size())), new ClaimMessage.AskClaims(id, afterMillis));
+    }
+  }
+
+  private void fetchCertificates(long nowMillis, boolean isBehind) {
+    List<Integer> ahead = aheadNeighbours();
+    long chanceMillis = nowMillis - Timing.SPREAD_MILLIS;
+    if (lastAncestorMillis > nowMillis - PATIENCE_MILLIS && !ballots.missing().isEmpty()) {
+      return;
+    }
+    if (lastAncestorMillis < chanceMillis || ballots.missing().isEmpty()) {
+      sweptMillis =
+          ahead.stream()
+              .mapToLong(votes::aheadSinceMillis)
+              .filter(sinceMillis -> sinceMillis > chanceMillis)
+              .min()
+              .orElse(nowMillis);
+    }
+
+    // A late node counts the votes itself soon enough, but one that starts needs the history now.
+    long patienceMillis =
+        isBehind && lastAskMillis != NEVER ? Timing.SPREAD_MILLIS : PATIENCE_MILLIS;
+    List<Integer> unasked =
+        ahead.stream()
+            .filter(seat ->
+                nowMillis - votes.aheadSinceMillis(seat) >= patienceMillis
+                    && lastAskedMillis(seat) < chanceMillis)
+            .sorted(Comparator.comparingLong(this::lastAskedMillis))
+            .toList();
+    // One neighbour's answer is large, and usually has what the others would send.
+    int most =
+        isFirstAsk()
+            ? 1
+            : nowMillis - firstAskMillis < PATIENCE_MILLIS / 2 + peers.readingMillis()
+                ? 0
+                : CERTIFICATE_ASKS_PER_TICK;
+    unasked.stream()
+        .filter(seat -> !votes.stillNamedBy(seat).stream().allMatch(ballots::proves))
+        .limit(isBehind ? 0 : most)
+        .forEach(this::askForCertificates);
+    // The others' tips move on, so this node is merely late. More answers would make it later.
+    if (lastAskMillis < chanceMillis && !unasked.isEmpty()) {
+      askForCertificates(unasked.getFirst());
+    }
+  }
+
+  private boolean isFirstAsk() {
+    return firstAskMillis < lastAncestorMillis
+        || clock.nowMillis() - lastAskMillis > Timing.SPREAD_MILLIS;
+  }
+
+  private void askForCertificates(int seat) {
+    firstAskMillis = isFirstAsk() ? clock.nowMillis() : firstAskMillis;
+    lastAskMillis = clock.nowMillis();
+    askedForCertificates.put(seat, lastAskMillis);
+    peers.send(
+        seat,
+        new ClaimMessage.AskCertificates(history.tips().stream().limit(Vote.MAX_REFS).toList()));
+  }
+
+  private long lastAskedMillis(int seat) {
+    return askedForCertificates.getOrDefault(seat, NEVER);
+  }
+
+  private List<Integer> aheadNeighbours() {
+    var ahead = new ArrayList<Integer>();
+    long nowMillis = clock.nowMillis();
+    votes.forEachAhead(signed -> {
+      int seat = signed.reporter();
+      if (seat != peers.self() && isRecent(signed, nowMillis) && peers.isUp(seat)) {
+        ahead.add(seat);
+      }
+    });
+    return ahead;
+  }
+
+  private static boolean isRecent(SeatVotes.Signed signed, long nowMillis) {
+    return nowMillis - signed.stampMillis() < Timing.PROMISE_MILLIS;
+  }
+
+  private void onClaims(int peer, ClaimMessage.Claims answer) {
+    var ancestors = new TreeSet<>(ballots.missing().keySet());
+    boolean hasGained = false;
+    for (Claim claim : answer.claims()) {
+      if (vouchedFor.remove(claim.id())) {
+        ballots.open(claim);
+        hasGained = true;
+      }
+      if (ancestors.remove(claim.id())) {
+        claim.parents().stream()
+            .filter(parent -> !history.holds(parent))
+            .forEach(parent -> ancestors.add(parent.id()));
+        ballots.stage(claim, false);
+        peers.refund(peer, claim.bytes().length);
+        lastAncestorMillis = clock.nowMillis();
+        hasGained = true;
+      }
+    }
+    if (hasGained) {
+      ballots.settle();
+      fetchAncestors();
+    }
+  }
+
+  private void onCertificate(int peer, ClaimMessage.Certificate certificate) {
+    SignedHead.checkingAhead(
+        () -> certificate.heartbeats().stream().map(Heartbeat::signed),
+        membership.directory(),
+        signatures,
+        () -> take(peer, certificate));
+  }
+
+  private void take(int peer, ClaimMessage.Certificate certificate) {
+    if (ballots.take(certificate, heartbeat -> isGenuine(heartbeat, peer))) {
+      lastAncestorMillis = clock.nowMillis();
+      ballots.settle();
+      fetchAncestors();
+    }
+  }
+
+  private boolean isGenuine(Heartbeat heartbeat, int peer) {
+    peers.chargeSignatures(peer, 1);
+    boolean isGenuine = heartbeat.signed().isGenuine(membership.directory(), signatures);
+    if (!isGenuine && membership.directory().find(heartbeat.reporter()) != null) {
+      peers.penalize(peer);
+    }
+    return isGenuine;
+  }
+}

@@ -1,0 +1,115 @@
+package repmesh.core.certification;
+
+import java.util.List;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.host.Signatures;
+import repmesh.core.log.Heartbeat;
+import repmesh.core.roster.Key;
+import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Signer;
+import repmesh.core.wire.Message;
+import repmesh.core.wire.MessageType;
+
+/** What nodes send each other about claims. Votes go in heartbeats. */
+public sealed interface ClaimMessage extends Message {
+  /** A new claim, on its way from its maker to every node. */
+  record SignedClaim(Claim claim, byte[] signature) implements ClaimMessage {
+    public static SignedClaim sign(Claim claim, Signatures signatures) {
+      return new SignedClaim(claim, signatures.sign(Signatures.Use.CLAIM, claim.id()::write));
+    }
+
+    boolean isSignedBy(Key maker, Signatures signatures) {
+      return signatures.verify(maker, Signatures.Use.CLAIM, claim.id()::write, signature);
+    }
+
+    public static SignedClaim read(ByteReader in) {
+      return new SignedClaim(Claim.read(in), in.raw(Signer.SIGNATURE_BYTES));
+    }
+
+    @Override
+    public MessageType type() {
+      return MessageType.CLAIM;
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+      claim.write(out);
+      out.raw(signature);
+    }
+  }
+
+  /** Asks for a claim, and for the certified ones before it whose turns are after that time. */
+  record AskClaims(ClaimId newest, long afterMillis) implements ClaimMessage {
+    public static AskClaims read(ByteReader in) {
+      return new AskClaims(ClaimId.read(in), in.number());
+    }
+
+    @Override
+    public MessageType type() {
+      return MessageType.ASK_CLAIMS;
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+      newest.write(out);
+      out.number(afterMillis);
+    }
+  }
+
+  /** Newest first. They need no signatures, since the asker takes only hashes that it knows. */
+  record Claims(List<Claim> claims) implements ClaimMessage {
+    static final int MAX_CLAIMS = 4_096;
+
+    public static Claims read(ByteReader in) {
+      return new Claims(in.list(MAX_CLAIMS, Claim::read));
+    }
+
+    @Override
+    public MessageType type() {
+      return MessageType.CLAIMS;
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+      out.list(claims, Claim::write);
+    }
+  }
+
+  /**
+   * Asks a seat for the certificates of what it names, but for those claims that the asker names.
+   */
+  record AskCertificates(List<ClaimRef> held) implements ClaimMessage {
+    public static AskCertificates read(ByteReader in) {
+      return new AskCertificates(in.list(Vote.MAX_REFS, ClaimRef::read));
+    }
+
+    @Override
+    public MessageType type() {
+      return MessageType.ASK_CERTIFICATES;
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+      out.list(held, ClaimRef::write);
+    }
+  }
+
+  /** A claim, and the heartbeats that vouch for findings of it. Anyone can count them. */
+  record Certificate(Claim claim, List<Heartbeat> heartbeats) implements ClaimMessage {
+    public static Certificate read(ByteReader in) {
+      return new Certificate(Claim.read(in), in.list(Reporter.FIRST_GUEST, Heartbeat::read));
+    }
+
+    @Override
+    public MessageType type() {
+      return MessageType.CERTIFICATE;
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+      claim.write(out);
+      out.list(heartbeats, Heartbeat::write);
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package repmesh.core.certification;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+
+/** Some findings of a claim: a bit for each. The mask is never changed. */
+public record ClaimRef(ClaimId id, BitSet mask) {
+  /** Most masks lie within one run of the other, and then nothing is copied. */
+  boolean isWithin(BitSet findings) {
+    if (mask.isEmpty() || findings.nextClearBit(mask.nextSetBit(0)) >= mask.length()) {
+      return true;
+    }
+    var beyond = (BitSet) mask.clone();
+    beyond.andNot(findings);
+    return beyond.isEmpty();
+  }
+
+  /** A mask is one run of ones, which is all of most masks, and then the bits that follow it. */
+  static ClaimRef read(ByteReader in) {
+    ClaimId id = ClaimId.read(in);
+    int from = in.upTo(Claim.MAX_FINDINGS);
+    int to = from + in.upTo(Claim.MAX_FINDINGS - from);
+    byte[] rest = in.raw(in.upTo(Claim.MAX_FINDINGS / Byte.SIZE - to / Byte.SIZE));
+    byte[] aligned = new byte[to / Byte.SIZE + rest.length];
+    System.arraycopy(rest, 0, aligned, to / Byte.SIZE, rest.length);
+    BitSet mask = BitSet.valueOf(aligned);
+    mask.set(from, to);
+    ByteReader.require(!mask.isEmpty(), "a reference names a finding");
+    return new ClaimRef(id, mask);
+  }
+
+  static List<ClaimRef> firstWithin(int mostBytes, int mostRefs, List<ClaimRef> refs) {
+    var out = new ByteWriter();
+    var first = new ArrayList<ClaimRef>();
+    for (ClaimRef ref : refs) {
+      ref.write(out);
+      if (out.size() > mostBytes || first.size() == mostRefs) {
+        break;
+      }
+      first.add(ref);
+    }
+    return first;
+  }
+
+  static int bytesOf(List<ClaimRef> refs) {
+    return ByteWriter.encode(out -> out.list(refs, ClaimRef::write)).length;
+  }
+
+  void write(ByteWriter out) {
+    id.write(out);
+    int from = mask.nextSetBit(0);
+    int to = mask.nextClearBit(from);
+    out.number(from);
+    out.number(to - from);
+    out.bytes(
+        to == mask.length()
+            ? new byte[0]
+            : mask.get(to - to % Byte.SIZE, mask.length()).toByteArray());
+  }
+}

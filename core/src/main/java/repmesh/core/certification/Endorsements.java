@@ -1,0 +1,143 @@
+package repmesh.core.certification;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import repmesh.core.host.Timing;
+
+/**
+ * What this seat endorses of the open claims. An endorsement is only a yes, and is never taken
+ * back.
+ */
+final class Endorsements {
+  /**
+   * Each quorum can cost a tally, so a claim that is full of false ones is read only slowly. Debts
+   * cost nothing, and honest seats differ on many.
+   */
+  private static final int REFUSALS_PER_TICK = 16;
+
+  private static final class Open {
+    final Claim claim;
+    final List<Finding> findings;
+    final BitSet endorsed = new BitSet();
+    final BitSet undecided = new BitSet();
+    int cursor;
+
+    /** Those of the endorsed that had no certificate. They pay for keeping the claim. */
+    int news;
+
+    /** Those of the news that may still have none. */
+    final BitSet unsettled = new BitSet();
+
+    /** As of the last news. To vouch for more would make an old claim a tip again, for nothing. */
+    BitSet said = new BitSet();
+
+    Open(Claim claim) {
+      this.claim = claim;
+      this.findings = claim.findings();
+      undecided.set(0, findings.size());
+    }
+
+    void endorse(int index) {
+      undecided.clear(index);
+      endorsed.set(index);
+    }
+  }
+
+  private final CertifiedHistory history;
+  private final OwnFindings own;
+  private final NavigableMap<ClaimId, Open> open = new TreeMap<>();
+
+  Endorsements(CertifiedHistory history, OwnFindings own) {
+    this.history = history;
+    this.own = own;
+  }
+
+  void consider(Claim claim, long nowMillis, boolean isWhole) {
+    var fresh = new Open(claim);
+    if (open.putIfAbsent(claim.id(), fresh) == null && isWhole) {
+      read(fresh, nowMillis);
+    }
+  }
+
+  void tick(long nowMillis, boolean isWhole) {
+    open.keySet().removeIf(id -> nowMillis - id.turnMillis() > Timing.PROMISE_MILLIS);
+    open.values().forEach(each -> settle(each, nowMillis));
+    if (isWhole) {
+      open.values().forEach(each -> read(each, nowMillis));
+    }
+  }
+
+  /** What has no certificate here yet, newest first. */
+  List<ClaimRef> outstanding() {
+    return open.descendingMap().values().stream()
+        .filter(each -> !each.unsettled.isEmpty() && each.claim.isWorthKeepingFor(each.news))
+        .map(each -> new ClaimRef(each.claim.id(), each.said))
+        .filter(ref -> !history.holds(ref))
+        .toList();
+  }
+
+  /** The parents that these vouch for are no longer held. */
+  void clear() {
+    open.clear();
+  }
+
+  /** A claim that another has overtaken may never be certified, and would fill every heartbeat. */
+  private void settle(Open each, long nowMillis) {
+    long turnMillis = each.claim.turnMillis();
+    if (nowMillis - turnMillis <= Timing.SPREAD_MILLIS) {
+      return;
+    }
+    for (int i = each.unsettled.nextSetBit(0);
+        i >= 0 && own.isCertified(each.findings.get(i), turnMillis);
+        i = each.unsettled.nextSetBit(i)) {
+      each.unsettled.clear(i);
+    }
+  }
+
+  /** A higher floor would drop blocks, and a parent below the real one is kept by nobody. */
+  private boolean hasRightFloor(Claim claim) {
+    return claim.floorMillis() <= history.dueFloorMillis()
+        && claim.floorMillis() >= history.floorMillis();
+  }
+
+  private void read(Open each, long nowMillis) {
+    long turnMillis = each.claim.turnMillis();
+    // A turn that has yet to come is left alone, since its certificate would move the time.
+    if (each.undecided.isEmpty()
+        || turnMillis > nowMillis
+        || !history.holdsAll(each.claim.parents())
+        || !hasRightFloor(each.claim)) {
+      return;
+    }
+    int refusals = 0;
+    int newsBefore = each.news;
+    for (int left = each.undecided.cardinality();
+        left > 0 && refusals < REFUSALS_PER_TICK;
+        left--) {
+      int next = each.undecided.nextSetBit(each.cursor);
+      int index = next < 0 ? each.undecided.nextSetBit(0) : next;
+      each.cursor = index + 1;
+      Finding finding = each.findings.get(index);
+      if (own.isHopeless(finding)) {
+        each.undecided.clear(index);
+      } else if (own.isCertified(finding, turnMillis)) {
+        // Claims repeat those in flight. To leave these out would make every mask ragged, and long.
+        each.endorse(index);
+      } else if (own.bearsOut(finding, turnMillis)) {
+        each.endorse(index);
+        each.news++;
+        each.unsettled.set(index);
+      } else if (finding instanceof Finding.Quorum) {
+        refusals++;
+      } else if (!(finding instanceof Finding.Debt)) {
+        // Nothing waits for the other kinds, and a later turn claims them again.
+        each.undecided.clear(index);
+      }
+    }
+    if (each.news > newsBefore) {
+      each.said = (BitSet) each.endorsed.clone();
+    }
+  }
+}

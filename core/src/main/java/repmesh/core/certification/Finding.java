@@ -1,0 +1,100 @@
+package repmesh.core.certification;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.credibility.Period;
+import repmesh.core.evidence.Stance;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.roster.Reporter;
+
+/** Something that a seat's own evidence shows. Two findings on one subject merge by maximum. */
+public sealed interface Finding {
+  /** The prefix has had a quorum of this time. */
+  record Quorum(Stance stance, Prefix prefix, long millis) implements Finding {}
+
+  record Debt(int account, int level) implements Finding {}
+
+  /** W seats have counted all that was in their reach by this time, so older evidence may go. */
+  record Progress(long millis) implements Finding {}
+
+  /**
+   * A quorum confirmed the prefix at this time, and no earlier one judges verdicts since {@code
+   * fromMillis}.
+   */
+  record Confirmed(Stance truth, Prefix prefix, long fromMillis, long millis) implements Finding {}
+
+  /** Quorums promptly confirmed so many verdicts of that period, of each seat from the first. */
+  record Rights(Period period, int firstSeat, List<Integer> counts) implements Finding {
+    IntStream seats() {
+      return IntStream.range(firstSeat, firstSeat + counts.size());
+    }
+
+    int of(int seat) {
+      return seat >= firstSeat && seat - firstSeat < counts.size()
+          ? counts.get(seat - firstSeat)
+          : 0;
+    }
+  }
+
+  /** Of a later version. This one neither endorses nor applies it. */
+  record Unknown() implements Finding {}
+
+  /** A kind and then its fields as bytes, so that unknown kinds and fields can be skipped. */
+  static Finding read(ByteReader from) {
+    int kind = from.u8();
+    ByteReader in = from.section();
+    return switch (kind) {
+      case 0 -> new Quorum(Stance.ATTACK, Prefix.read(in), in.number());
+      case 1 -> new Quorum(Stance.CLEAR, Prefix.read(in), in.number());
+      case 2 -> new Debt(in.integer(), in.integer());
+      case 3 -> new Progress(in.number());
+      case 4 ->
+          new Confirmed(
+              in.flag() ? Stance.ATTACK : Stance.CLEAR, Prefix.read(in), in.number(), in.number());
+      case 5 ->
+          new Rights(
+              new Period(in.integer(), in.flag()),
+              in.upTo(Reporter.FIRST_GUEST),
+              in.list(Reporter.FIRST_GUEST, ByteReader::integer));
+      default -> new Unknown();
+    };
+  }
+
+  default void write(ByteWriter to) {
+    var out = new ByteWriter();
+    switch (this) {
+      case Quorum(Stance stance, Prefix prefix, long millis) -> {
+        to.u8(stance.ordinal());
+        prefix.write(out);
+        out.number(millis);
+      }
+      case Debt(int account, int level) -> {
+        to.u8(2);
+        out.number(account);
+        out.number(level);
+      }
+      case Progress(long millis) -> {
+        to.u8(3);
+        out.number(millis);
+      }
+      case Confirmed(Stance truth, Prefix prefix, long fromMillis, long millis) -> {
+        to.u8(4);
+        out.flag(truth == Stance.ATTACK);
+        prefix.write(out);
+        out.number(fromMillis);
+        out.number(millis);
+      }
+      case Rights(Period period, int firstSeat, List<Integer> counts) -> {
+        to.u8(5);
+        out.number(period.hour());
+        out.flag(period.isDay());
+        out.number(firstSeat);
+        out.list(counts, (count, each) -> each.number(count));
+      }
+      case Unknown() -> to.u8(255);
+    }
+    to.bytes(out.toBytes());
+  }
+}

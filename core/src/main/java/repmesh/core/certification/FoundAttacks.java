@@ -1,0 +1,296 @@
+package repmesh.core.certification;
+
+import static repmesh.core.host.Timing.NEVER;
+
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.evidence.Stance;
+import repmesh.core.evidence.Weights;
+import repmesh.core.host.Timing;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.roster.Rules;
+import repmesh.core.table.Salt;
+import repmesh.core.table.SaltedMap;
+import repmesh.core.table.SaltedSet;
+import repmesh.core.time.MeshClock;
+
+/**
+ * The attack quorums that this node's evidence shows and no certificate does. A prefix is in one of
+ * three states, and its alert in the evidence is on only in the first:
+ *
+ * <pre>
+ * nothing new   --a quorum that makes a block-->             due
+ * nothing new   --a newer quorum of a certified block-->     renewal
+ * renewal       --clears, a fall or the block's end near-->  due
+ * due           --an older quorum is certified-->            renewal
+ * due, renewal  --certified, outdone, or no longer there-->  nothing new
+ * </pre>
+ */
+public final class FoundAttacks {
+
+  /** Time enough to certify what was found before the weights changed. */
+  private static final long STAND_BY_MILLIS = 2 * Timing.SPREAD_MILLIS;
+
+  /**
+   * A quorum that awaits its certificate.
+   *
+   * @param sinceMillis it was not yet in this node's reach then
+   * @param lapsesAtMillis when the node stops standing by it, now that the weights have changed
+   */
+  public record Found(long quorumMillis, long foundMillis, long sinceMillis, long lapsesAtMillis) {
+    Found withQuorum(long millis) {
+      return new Found(millis, foundMillis, sinceMillis, lapsesAtMillis);
+    }
+
+    Found lapsingBy(long millis) {
+      return new Found(quorumMillis, foundMillis, sinceMillis, Math.min(lapsesAtMillis, millis));
+    }
+  }
+
+  private final Rules rules;
+  private final Tallies tallies;
+  private final CertifiedFindings certified;
+  private final InheritedFindings inherited;
+  private final MeshClock clock;
+  private final Consumer<Prefix> changed;
+  private final SaltedMap<Prefix, Found> due;
+  private final SaltedMap<Prefix, Found> renewals;
+  private final FormerWeights former;
+
+  /** Those of the due that clients have been shown as blocks. */
+  private final SaltedSet<Prefix> announced;
+
+  private long weighedMillis = NEVER;
+
+  /** The last moment at which the node was not whole. */
+  private long partialMillis = NEVER;
+
+  FoundAttacks(
+      Rules rules,
+      Tallies tallies,
+      CertifiedFindings certified,
+      InheritedFindings inherited,
+      MeshClock clock,
+      Salt salt,
+      Consumer<Prefix> changed) {
+    this.rules = rules;
+    this.tallies = tallies;
+    this.certified = certified;
+    this.inherited = inherited;
+    this.clock = clock;
+    this.changed = changed;
+    this.due = new SaltedMap<>(salt);
+    this.renewals = new SaltedMap<>(salt);
+    this.announced = new SaltedSet<>(salt);
+    this.former = new FormerWeights(tallies);
+  }
+
+  public @Nullable Found of(Prefix prefix) {
+    Found found = inEvidence(prefix);
+    return found != null ? found : inherited.dueBlock(prefix);
+  }
+
+  private @Nullable Found inEvidence(Prefix prefix) {
+    Found found = due.get(prefix);
+    return found != null ? found : renewals.get(prefix);
+  }
+
+  /** Tallies again what waits for a certificate, since newer verdicts raise no alert meanwhile. */
+  public void refresh(Prefix prefix) {
+    Found found = inEvidence(prefix);
+    if (found != null) {
+      long quorumMillis = tallies.quorumMillis(prefix, Stance.ATTACK);
+      file(
+          prefix,
+          due.containsKey(prefix)
+              ? Math.max(quorumMillis, found.quorumMillis)
+              : former.raise(prefix, quorumMillis, found.foundMillis));
+    }
+  }
+
+  /** Its block is shown without a certificate, which may have to wait for W seats. */
+  public void announced(Prefix prefix) {
+    if (due.containsKey(prefix)) {
+      announced.add(prefix);
+    }
+  }
+
+  /** The evidence has raised its alert. */
+  void alerted(Prefix prefix, long quorumMillis) {
+    if (tallies.isTooLateToFind(quorumMillis)) {
+      drop(prefix, quorumMillis);
+    } else {
+      file(prefix, quorumMillis);
+    }
+  }
+
+  /** A quorum of the prefix has been certified. */
+  void certified(Prefix prefix, Stance stance) {
+    Found found = inEvidence(prefix);
+    if (found != null && stance == Stance.ATTACK) {
+      file(prefix, found.quorumMillis);
+    } else {
+      refresh(prefix);
+    }
+  }
+
+  /**
+   * Comes just before the weights change. What the next ones do not show becomes due.
+   *
+   * @param isCurrent false for a node that may have learned of the change long after the others
+   * @param outdatedMillis what was found from then on went by a roster that the mesh had left
+   */
+  void weightsWillBe(Weights next, boolean isCurrent, long outdatedMillis) {
+    if (isCurrent) {
+      former.willBe(next, clock.nowMillis());
+    }
+    weighedMillis = clock.nowMillis();
+    List<Prefix> waiting =
+        Stream.concat(
+                due.keySet().stream(), renewals.keySet().stream().limit(tallies.reviewsPerTick()))
+            .toList();
+    for (Prefix prefix : waiting) {
+      Found found = due.getOrDefault(prefix, foundNow(NEVER));
+      long quorumMillis = Math.max(found.quorumMillis, tallies.quorumMillis(prefix, Stance.ATTACK));
+      if (quorumMillis
+          > Math.max(tallies.attackMillis(prefix, next), certified.of(prefix).attackMillis())) {
+        if (found.foundMillis >= outdatedMillis) {
+          announced.remove(prefix);
+        }
+        long lapsesAtMillis =
+            weighedMillis + (isCurrent || announced.contains(prefix) ? STAND_BY_MILLIS : 0);
+        renewals.remove(prefix);
+        due.put(prefix, found.withQuorum(quorumMillis).lapsingBy(lapsesAtMillis));
+      }
+    }
+  }
+
+  /** Only a whole seat can get a certificate, so until then an announced block does not lapse. */
+  void tick(boolean isWhole) {
+    partialMillis = isWhole ? partialMillis : clock.nowMillis();
+    former.forgetBefore(clock.nowMillis() - pace().certifiedWithinMillis());
+    due.entrySet().stream()
+        .filter(each -> hasLapsed(each.getKey(), each.getValue()))
+        .map(Map.Entry::getKey)
+        .toList()
+        .forEach(this::lookAgain);
+  }
+
+  /** All that is due, and then the renewals whose turn it is. */
+  Stream<Finding> toClaim() {
+    long longAgoMillis = clock.nowMillis() - pace().waitMillis();
+    long old =
+        renewals.values().stream().takeWhile(found -> found.foundMillis <= longAgoMillis).count();
+    long share = Math.clamp(old, pace().leastPerClaim(), Claim.MAX_FINDINGS / 2);
+    renewals.keySet().stream().limit(share).toList().forEach(this::refresh);
+    return Stream.concat(due.entrySet().stream(), renewals.entrySet().stream().limit(share))
+        .map(
+            each -> new Finding.Quorum(Stance.ATTACK, each.getKey(), each.getValue().quorumMillis));
+  }
+
+  /** A claim stays open so long after its maker found the quorum in time. */
+  boolean isTooLateToEndorse(long quorumMillis) {
+    return tallies.isTooLate(quorumMillis + Timing.PROMISE_MILLIS);
+  }
+
+  boolean bearsOut(Prefix prefix, long quorumMillis) {
+    if (isTooLateToEndorse(quorumMillis)
+        || quorumMillis < inherited.millisOf(prefix, Stance.CLEAR)) {
+      return false;
+    }
+    if (due.containsKey(prefix) && quorumMillis <= dueMillis(prefix)) {
+      return true;
+    }
+    if (tallies.isOfALaterRoster(prefix, Stance.ATTACK, quorumMillis, Timing.SPREAD_MILLIS)) {
+      return false;
+    }
+    Found renewal = renewals.get(prefix);
+    return tallies.bearsOutAttack(prefix, quorumMillis, clock.nowMillis())
+        || (renewal != null
+            && quorumMillis <= former.raise(prefix, quorumMillis - 1, renewal.foundMillis));
+  }
+
+  /** What has been due for longest. */
+  @Nullable Found oldestDue() {
+    return due.isEmpty() ? null : due.get(due.firstKey());
+  }
+
+  /** That quorum was found under its own roster, or has been borne out by it. */
+  private long dueMillis(Prefix prefix) {
+    Found found = due.get(prefix);
+    return found == null ? NEVER : found.quorumMillis;
+  }
+
+  private boolean hasLapsed(Prefix prefix, Found found) {
+    long lapsesAtMillis =
+        Math.max(
+            found.lapsesAtMillis,
+            announced.contains(prefix) ? partialMillis + STAND_BY_MILLIS : NEVER);
+    long endMillis = Math.min(lapsesAtMillis, QuorumTimes.endOf(found.quorumMillis, rules));
+    return clock.nowMillis() >= endMillis || tallies.isTooLateToFind(found.quorumMillis);
+  }
+
+  /** A quorum that is still there has been due all along, and keeps its place. */
+  private void lookAgain(Prefix prefix) {
+    long quorumMillis = tallies.quorumMillis(prefix, Stance.ATTACK);
+    due.computeIfPresent(
+        prefix,
+        (_, found) -> new Found(NEVER, found.foundMillis, found.sinceMillis, Long.MAX_VALUE));
+    alerted(prefix, quorumMillis);
+  }
+
+  private void file(Prefix prefix, long talliedMillis) {
+    // What is due holds the watermark back, so it must be what the seats will bear out.
+    long quorumMillis =
+        Math.max(
+            Math.min(talliedMillis, dueMillis(prefix)),
+            tallies.byItsOwnRoster(prefix, Stance.ATTACK, talliedMillis, 0));
+    QuorumTimes times = certified.of(prefix);
+    long nowMillis = clock.nowMillis();
+    if (quorumMillis <= times.attackMillis()
+        || quorumMillis < inherited.millisOf(prefix, Stance.CLEAR)
+        || !times.blocksWith(quorumMillis, rules, nowMillis)) {
+      drop(
+          prefix, Math.max(talliedMillis, Math.max(times.attackMillis(), times.clearMillis() - 1)));
+      return;
+    }
+    Found found = due.getOrDefault(prefix, foundNow(quorumMillis)).withQuorum(quorumMillis);
+    RenewalPace pace = pace();
+    boolean isRenewal =
+        found.lapsesAtMillis == Long.MAX_VALUE
+            && times.blocks(rules, nowMillis + 2 * pace.certifiedWithinMillis())
+            && tallies.quorumMillis(prefix, Stance.CLEAR) <= times.attackMillis();
+    long stepMillis = times.attackMillis() + pace.leastGainMillis();
+    if (isRenewal && !tallies.isTooLate(quorumMillis - pace.certifiedWithinMillis())) {
+      due.remove(prefix);
+      announced.remove(prefix);
+      renewals.put(prefix, renewals.getOrDefault(prefix, found).withQuorum(quorumMillis));
+    } else if (isRenewal && quorumMillis <= stepMillis) {
+      drop(prefix, Math.max(talliedMillis, stepMillis));
+    } else {
+      Found renewal = renewals.remove(prefix);
+      boolean mayLapse = renewal != null && renewal.foundMillis <= weighedMillis;
+      due.put(prefix, mayLapse ? found.lapsingBy(nowMillis + STAND_BY_MILLIS) : found);
+    }
+    changed.accept(prefix);
+  }
+
+  private RenewalPace pace() {
+    return RenewalPace.of(tallies.weights().roster().seatCount());
+  }
+
+  private Found foundNow(long quorumMillis) {
+    return new Found(quorumMillis, clock.nowMillis(), tallies.talliedMillis(), Long.MAX_VALUE);
+  }
+
+  private void drop(Prefix prefix, long alertAfterMillis) {
+    due.remove(prefix);
+    announced.remove(prefix);
+    renewals.remove(prefix);
+    tallies.alertAfter(prefix, Stance.ATTACK, alertAfterMillis);
+    changed.accept(prefix);
+  }
+}

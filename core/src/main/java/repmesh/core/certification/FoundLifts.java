@@ -1,0 +1,211 @@
+package repmesh.core.certification;
+
+import static repmesh.core.host.Timing.NEVER;
+
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.evidence.Stance;
+import repmesh.core.evidence.Weights;
+import repmesh.core.gossip.Gossip;
+import repmesh.core.host.Timing;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.roster.Reporter;
+import repmesh.core.table.Salt;
+import repmesh.core.table.SaltedMap;
+import repmesh.core.time.MeshClock;
+
+/**
+ * The clear quorums that this node's evidence shows and no certificate does, and which may lift.
+ */
+public final class FoundLifts {
+  /** A lift that takes longer is waiting for something, and must not make the mesh stale. */
+  private static final long USUAL_MILLIS = 2 * Timing.SPREAD_MILLIS;
+
+  /** Why a quorum of clears lifts nothing yet: these shares of the seats could have outdone it. */
+  public record Wait(long quorumMillis, double newerAccusers, double outOfReach) {}
+
+  private static final class Lift {
+    final long foundMillis;
+    final long sinceMillis;
+
+    /** The newest quorum under test, and when this node first saw it. */
+    long quorumMillis;
+
+    long seenMillis;
+
+    /** The newest quorum that may lift, and when there first was one. */
+    long provenMillis = NEVER;
+
+    long provenAtMillis = Long.MAX_VALUE;
+
+    Lift(long quorumMillis, long nowMillis, long sinceMillis) {
+      this.quorumMillis = quorumMillis;
+      this.seenMillis = nowMillis;
+      this.foundMillis = nowMillis;
+      this.sinceMillis = sinceMillis;
+    }
+  }
+
+  private record Against(long accusers, long outOfReach) {}
+
+  private final Tallies tallies;
+  private final CertifiedFindings certified;
+  private final Gossip gossip;
+  private final MeshClock clock;
+
+  /** In the order in which they are reviewed. */
+  private final SaltedMap<Prefix, Lift> lifts;
+
+  FoundLifts(
+      Tallies tallies, CertifiedFindings certified, Gossip gossip, MeshClock clock, Salt salt) {
+    this.tallies = tallies;
+    this.certified = certified;
+    this.gossip = gossip;
+    this.clock = clock;
+    this.lifts = new SaltedMap<>(salt);
+  }
+
+  /** What a quorum of clears on the prefix waits for, or null if none does. */
+  public @Nullable Wait waitOf(Prefix prefix) {
+    Lift lift = lifts.get(prefix);
+    if (lift == null || lift.provenMillis >= lift.quorumMillis) {
+      return null;
+    }
+    Against against = against(prefix, lift, Long.MAX_VALUE);
+    Weights weights = tallies.weights();
+    return new Wait(
+        lift.quorumMillis, weights.share(against.accusers), weights.share(against.outOfReach));
+  }
+
+  /** The evidence has raised its alert. */
+  void alerted(Prefix prefix, long quorumMillis) {
+    long certifiedMillis = certified.of(prefix).clearMillis();
+    if (quorumMillis <= certifiedMillis
+        || tallies.isTooLateToFind(quorumMillis)
+        || tallies.isOfALaterRoster(prefix, Stance.CLEAR, quorumMillis, 0)) {
+      drop(prefix, Math.max(quorumMillis, certifiedMillis));
+    } else {
+      lifts.putAndMoveToFirst(
+          prefix, new Lift(quorumMillis, clock.nowMillis(), tallies.talliedMillis()));
+    }
+  }
+
+  /** A clear quorum of the prefix has been certified. A newer one starts again from its alert. */
+  void certified(Prefix prefix) {
+    Lift lift = lifts.get(prefix);
+    long certifiedMillis = certified.of(prefix).clearMillis();
+    if (lift != null
+        && certifiedMillis
+            >= (lift.provenMillis == NEVER ? lift.quorumMillis : lift.provenMillis)) {
+      drop(prefix, certifiedMillis);
+    }
+  }
+
+  void tick() {
+    for (int left = Math.min(lifts.size(), tallies.reviewsPerTick()); left > 0; left--) {
+      Prefix prefix = lifts.firstKey();
+      review(prefix, lifts.getAndMoveToLast(prefix));
+    }
+  }
+
+  Stream<Finding> toClaim() {
+    return lifts.entrySet().stream()
+        .filter(each -> each.getValue().provenMillis != NEVER)
+        .map(each -> new Finding.Quorum(Stance.CLEAR, each.getKey(), each.getValue().provenMillis));
+  }
+
+  boolean bearsOut(Prefix prefix, long quorumMillis) {
+    Lift lift = lifts.get(prefix);
+    return lift != null && quorumMillis <= lift.provenMillis && attackMillis(prefix) < quorumMillis;
+  }
+
+  /** Since when some lift has been ready for a claim, or {@link Long#MAX_VALUE}. */
+  long oldestProvenMillis() {
+    return lifts.values().stream()
+        .mapToLong(lift -> lift.provenAtMillis)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /** Every lift that was in reach by this time is certified, or is waiting for something. */
+  long settledUntilMillis() {
+    long usualMillis = clock.nowMillis() - USUAL_MILLIS;
+    return lifts.entrySet().stream()
+        .filter(each -> each.getValue().foundMillis > usualMillis && !isLifted(each.getKey()))
+        .mapToLong(each -> each.getValue().sinceMillis)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /** Newer clears then change no answer, until a newer attack holds the watermark back itself. */
+  private boolean isLifted(Prefix prefix) {
+    QuorumTimes times = certified.of(prefix);
+    return times.clearMillis() > times.attackMillis();
+  }
+
+  private void review(Prefix prefix, Lift lift) {
+    long nowMillis = clock.nowMillis();
+    long newestMillis = tallies.quorumMillis(prefix, Stance.CLEAR);
+    long toBeatMillis = Math.max(attackMillis(prefix), certified.of(prefix).clearMillis());
+    if (newestMillis < lift.quorumMillis
+        || toBeatMillis >= (lift.provenMillis == NEVER ? lift.quorumMillis : lift.provenMillis)) {
+      drop(prefix, toBeatMillis);
+      return;
+    }
+    // Only its certificate is missing. Going through every log again would delay that.
+    if (lift.provenMillis >= newestMillis && lift.quorumMillis == newestMillis) {
+      return;
+    }
+    long bar = tallies.weights().findBar();
+    Against against = against(prefix, lift, bar);
+    boolean mayBeOutdone = against.accusers + against.outOfReach >= bar;
+    long provenMillis =
+        Math.max(mayBeOutdone ? NEVER : lift.quorumMillis, tallies.clearWithoutLiarsMillis(prefix));
+    if (provenMillis > toBeatMillis) {
+      lift.provenMillis = Math.max(lift.provenMillis, provenMillis);
+      lift.provenAtMillis = Math.min(lift.provenAtMillis, nowMillis);
+    }
+    if (newestMillis > lift.quorumMillis
+        && (!mayBeOutdone || nowMillis - lift.seenMillis > USUAL_MILLIS)) {
+      lift.quorumMillis = newestMillis;
+      lift.seenMillis = nowMillis;
+    }
+  }
+
+  /**
+   * A log must reach past the moment at which the clears were complete here. Merely recent would
+   * not do: liars could top up old clears in the first seconds of a cut that hides a renewal.
+   *
+   * @param enough the count stops there
+   */
+  private Against against(Prefix prefix, Lift lift, long enough) {
+    Weights weights = tallies.weights();
+    Int2IntMap accused = tallies.accusersSince(prefix, lift.quorumMillis);
+    long accusers = 0;
+    long outOfReach = 0;
+    for (Reporter seat : weights.roster().seats()) {
+      long weight = weights.of(seat.number());
+      if (gossip.completeUntilMillis(seat.number(), lift.quorumMillis) < lift.seenMillis) {
+        outOfReach += weight * Entry.CERTAIN;
+      } else {
+        accusers += weight * accused.get(seat.number());
+      }
+      if (accusers + outOfReach >= enough) {
+        break;
+      }
+    }
+    return new Against(accusers, outOfReach);
+  }
+
+  private long attackMillis(Prefix prefix) {
+    return Math.max(
+        certified.of(prefix).attackMillis(), tallies.quorumMillis(prefix, Stance.ATTACK));
+  }
+
+  private void drop(Prefix prefix, long alertAfterMillis) {
+    lifts.remove(prefix);
+    tallies.alertAfter(prefix, Stance.CLEAR, alertAfterMillis);
+  }
+}

@@ -1,0 +1,199 @@
+package repmesh.core.certification;
+
+import static repmesh.core.host.Timing.NEVER;
+
+import java.util.function.IntToLongFunction;
+import repmesh.core.gossip.Gossip;
+import repmesh.core.host.Peers;
+import repmesh.core.host.Timing;
+import repmesh.core.membership.Membership;
+import repmesh.core.membership.Quorums;
+import repmesh.core.roster.Roster;
+import repmesh.core.time.MeshClock;
+
+/** Tells from the seats' heartbeats whether this node is in touch, whole and fresh. */
+public final class Freshness {
+  /** An answer takes a moment to reach its client. */
+  public static final long FRESH_MILLIS = Timing.PROMISE_MILLIS - 500;
+
+  private final Peers peers;
+  private final SeatVotes votes;
+  private final Gossip gossip;
+  private final Membership membership;
+  private final MeshClock clock;
+
+  /** The last moment at which this node was out of touch. */
+  private long joinedMillis = Long.MAX_VALUE;
+
+  /** The last moment at which it had run for 10 s without hearing W seats. */
+  private long aloneMillis = NEVER;
+
+  private final long startedUptimeMillis;
+  private long touchMillis = NEVER;
+  private long sweptMillis = NEVER;
+  private long heardMillis = NEVER;
+  private long heardMostMillis = NEVER;
+  private long minorityMillis = NEVER;
+  private long watermarkMillis = NEVER;
+  private long meshWatermarkMillis = NEVER;
+  private boolean lacksHistory;
+
+  Freshness(Peers peers, SeatVotes votes, Gossip gossip, Membership membership, MeshClock clock) {
+    this.peers = peers;
+    this.votes = votes;
+    this.gossip = gossip;
+    this.membership = membership;
+    this.clock = clock;
+    startedUptimeMillis = clock.uptimeMillis();
+  }
+
+  /** It goes by the time of the call, so the first answer after a pause is right. */
+  public boolean isFresh() {
+    return clock.isKnown() && clock.nowMillis() - meshWatermarkMillis < FRESH_MILLIS;
+  }
+
+  /** Since it came in touch with W seats it has swept once, so it has the evidence in its reach. */
+  public boolean isWhole() {
+    return sweptMillis > joinedMillis && isRecent(touchMillis);
+  }
+
+  /** Whether it may lack a verdict that is 10 s old. Others' certificates can keep it fresh. */
+  public boolean isPartial() {
+    return !isWhole() || clock.nowMillis() - sweptMillis >= FRESH_MILLIS;
+  }
+
+  /** The last moment at which it had not heard most seats for 10 s, and had no links to them. */
+  public long minorityMillis() {
+    return minorityMillis;
+  }
+
+  /** This node has heartbeats of most seats that are as new as this. */
+  public long heardMostMillis() {
+    return Math.max(heardMillis, heardMostMillis);
+  }
+
+  /** Whether an honest seat in reach holds far newer claims, which may have other weights. */
+  public boolean lacksHistory() {
+    return lacksHistory;
+  }
+
+  /** Whether its own watermark helps to keep the others fresh. */
+  public boolean hasWatermark() {
+    return clock.nowMillis() - watermarkMillis < FRESH_MILLIS;
+  }
+
+  /** W seats have certified all that was in their reach by this time, and this node holds it. */
+  public long meshWatermarkMillis() {
+    return meshWatermarkMillis;
+  }
+
+  /**
+   * Whether this node holds the history, and so can carry it into that roster. Where retirements
+   * have left the present roster no wide majority, the next one's seats have to show it.
+   */
+  public boolean isReadyFor(Roster next) {
+    Roster present = membership.inForce();
+    long left =
+        present.seats().stream()
+            .filter(seat -> !membership.directory().get(seat.number()).retired())
+            .count();
+    return isFresh() || (left < present.seatCount() && hasMet(next));
+  }
+
+  /** Whether W seats of that roster have lately named no claim or roster that this node lacks. */
+  boolean hasMet(Roster roster) {
+    return isRecent(Quorums.reachedBy(Quorums.wide(roster), roster, votes::metMillis));
+  }
+
+  /** When the roster took effect, if that was before this node's start. Or else NEVER. */
+  long missedChangeMillis() {
+    long startedMillis = clock.nowMillis() - (clock.uptimeMillis() - startedUptimeMillis);
+    return membership.changedMillis() < startedMillis ? membership.changedMillis() : NEVER;
+  }
+
+  long watermarkMillis() {
+    return watermarkMillis;
+  }
+
+  long joinedMillis() {
+    return joinedMillis;
+  }
+
+  long sweptMillis() {
+    return sweptMillis;
+  }
+
+  /** How old the heartbeats of a wide majority are. */
+  long lagMillis() {
+    return Math.clamp(clock.nowMillis() - heardMillis, 0, Timing.PROMISE_MILLIS);
+  }
+
+  void review(long claimsSweptMillis) {
+    if (!isRecent(heardMostMillis()) && !isLinkedToMost()) {
+      minorityMillis = clock.nowMillis();
+    }
+    if (!isRecent(touchMillis)) {
+      joinedMillis = clock.nowMillis();
+    }
+    if (!isRecent(heardMillis)
+        && clock.uptimeMillis() - startedUptimeMillis > Timing.PROMISE_MILLIS) {
+      aloneMillis = clock.nowMillis();
+    }
+    touchMillis =
+        reachedByWide(seat -> Math.min(votes.metMillis(seat), gossip.heardUntilMillis(seat)));
+    heardMillis = reachedByWide(votes::stampMillis);
+    if (clock.nowMillis() - heardMillis > Timing.SPREAD_MILLIS) {
+      Roster roster = membership.inForce();
+      heardMostMillis = Quorums.reachedBy(Quorums.majority(roster), roster, votes::stampMillis);
+    }
+    sweptMillis = Math.max(sweptMillis, Math.min(gossip.sweptMillis(), claimsSweptMillis));
+    // Or a lone neighbour could end a cut with the last words of seats that have just left.
+    if (heardMillis > aloneMillis) {
+      meshWatermarkMillis = Math.max(meshWatermarkMillis, reachedByWide(votes::watermarkMillis));
+    }
+    lacksHistory = !isFresh() && honestLeadMillis() > Timing.PROMISE_MILLIS;
+  }
+
+  /**
+   * Every block that was in reach by that time is certified. It says nothing if it is from an
+   * island.
+   */
+  void advanceWatermark(long certifiedUntilMillis) {
+    if (isWhole() && certifiedUntilMillis > joinedMillis) {
+      watermarkMillis = Math.max(watermarkMillis, Math.min(certifiedUntilMillis, touchMillis));
+    }
+  }
+
+  /** The history has been emptied. */
+  void startOver() {
+    touchMillis = NEVER;
+    watermarkMillis = NEVER;
+    meshWatermarkMillis = NEVER;
+  }
+
+  private long honestLeadMillis() {
+    Roster roster = membership.inForce();
+    return Quorums.reachedBy(
+        roster.liarsAtMost() + 1,
+        roster,
+        seat -> isRecent(votes.stampMillis(seat)) ? votes.leadMillis(seat) : 0);
+  }
+
+  private boolean isRecent(long millis) {
+    return clock.nowMillis() - millis <= Timing.PROMISE_MILLIS;
+  }
+
+  private long reachedByWide(IntToLongFunction figure) {
+    Roster roster = membership.inForce();
+    return Math.min(clock.nowMillis(), Quorums.reachedBy(Quorums.wide(roster), roster, figure));
+  }
+
+  /** Seats that wait for the time sign nothing, but they do pass on rosters. */
+  private boolean isLinkedToMost() {
+    Roster roster = membership.inForce();
+    return roster.seats().stream()
+            .filter(seat -> seat.number() == peers.self() || peers.isUp(seat.number()))
+            .count()
+        >= Quorums.majority(roster);
+  }
+}

@@ -1,0 +1,185 @@
+package repmesh.core.certification;
+
+import static repmesh.core.host.Timing.NEVER;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.credibility.CertifiedDebts;
+import repmesh.core.evidence.Stance;
+import repmesh.core.host.Every;
+import repmesh.core.host.Timing;
+import repmesh.core.legacy.LegacyQuorums;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.roster.Rules;
+import repmesh.core.table.Salt;
+import repmesh.core.table.SaltedMap;
+import repmesh.core.table.SaltedSet;
+import repmesh.core.time.MeshClock;
+
+/**
+ * The quorums that this node had before an upgrade, or before a roster whose seats had no time to
+ * vouch for them. Their verdicts may have expired, so its own record is the evidence.
+ *
+ * <pre>
+ * a block  due      --a certificate covers it, or the mesh is fresh without--> offered
+ * a lift            offered from the start
+ * either   offered  --certified, or the mesh's progress is 3 minutes old-->    forgotten
+ * </pre>
+ *
+ * What is due is enforced, and holds the watermark back. What is offered is only claimed.
+ */
+final class InheritedFindings {
+  /** Long enough for every debt and every newer time to have been claimed. */
+  private static final long OFFERED_MILLIS = 3 * CertifiedDebts.MINUTE_MILLIS;
+
+  private final Rules rules;
+  private final CertifiedFindings certified;
+  private final CertifiedHistory history;
+  private final MeshClock clock;
+  private final Consumer<Prefix> changed;
+  private final Map<Prefix, Finding.Quorum> quorums;
+  private final Set<Prefix> due;
+  private final Every expiries = new Every(Timing.PROMISE_MILLIS);
+
+  /**
+   * Liars may own an earlier roster, so its quorums are never merely offered. A seat endorses only
+   * once it holds what W others name, which has some progress unless they too have lost all.
+   */
+  private boolean mayBeMisled;
+
+  InheritedFindings(
+      Rules rules,
+      CertifiedFindings certified,
+      CertifiedHistory history,
+      MeshClock clock,
+      Salt salt,
+      Consumer<Prefix> changed) {
+    this.rules = rules;
+    this.certified = certified;
+    this.history = history;
+    this.clock = clock;
+    this.changed = changed;
+    quorums = new SaltedMap<>(salt);
+    due = new SaltedSet<>(salt);
+  }
+
+  /** Comes before any certificate. */
+  void load(List<LegacyQuorums> rows) {
+    rows.forEach(
+        row -> take(row.prefix(), new QuorumTimes(row.attackMillis(), row.clearMillis(), NEVER)));
+  }
+
+  /** Comes just before the history is emptied. */
+  void takeCertified() {
+    certified.prefixes().forEach(prefix -> take(prefix, certified.of(prefix)));
+    mayBeMisled |= !certified.prefixes().isEmpty();
+  }
+
+  /** Takes the quorum that leads. */
+  private void take(Prefix prefix, QuorumTimes times) {
+    Stance stance = times.attackMillis() >= times.clearMillis() ? Stance.ATTACK : Stance.CLEAR;
+    long millis = Math.max(times.attackMillis(), times.clearMillis());
+    forget(prefix);
+    if (millis != NEVER) {
+      quorums.put(prefix, new Finding.Quorum(stance, prefix, millis));
+      if (stance == Stance.ATTACK) {
+        due.add(prefix);
+        changed.accept(prefix);
+      }
+    }
+  }
+
+  /** Whether the mesh has run for so long that only certificates count. */
+  boolean isOver() {
+    return certified.progressMillis() > history.oldestTurnMillis() + OFFERED_MILLIS;
+  }
+
+  boolean isEmpty() {
+    return quorums.isEmpty();
+  }
+
+  FoundAttacks.@Nullable Found dueBlock(Prefix prefix) {
+    return due.contains(prefix)
+        ? new FoundAttacks.Found(
+            millisOf(prefix, Stance.ATTACK), clock.nowMillis(), NEVER, Long.MAX_VALUE)
+        : null;
+  }
+
+  boolean isDueSinceTheUpgrade(Prefix prefix) {
+    return !mayBeMisled && due.contains(prefix);
+  }
+
+  /** Since when a block has been due, or {@link Long#MAX_VALUE}. */
+  long dueSinceMillis() {
+    return due.isEmpty() ? Long.MAX_VALUE : NEVER;
+  }
+
+  long millisOf(Prefix prefix, Stance stance) {
+    Finding.Quorum own = quorums.get(prefix);
+    return own != null && own.stance() == stance ? own.millis() : NEVER;
+  }
+
+  /** Seats saved different times, so some of these will never be certified. */
+  Stream<Finding> toClaim(long turnMillis) {
+    Stream<Prefix> offered = rotated(quorums.keySet(), turnMillis).filter(it -> !due.contains(it));
+    return Stream.concat(rotated(due, turnMillis), offered).map(quorums::get);
+  }
+
+  /** A liar may claim an older time first, so a block stays due while that leaves it a gap. */
+  void certified(Prefix prefix) {
+    Finding.Quorum own = quorums.get(prefix);
+    if (own == null) {
+      return;
+    }
+    QuorumTimes times = certified.of(prefix);
+    boolean isOutdone =
+        own.stance() == Stance.ATTACK
+            ? times.clearMillis() > own.millis()
+            : times.clearMillis() >= own.millis();
+    if (isOutdone || times.attackMillis() >= own.millis()) {
+      forget(prefix);
+    } else if (times.attackMillis() >= own.millis() - Timing.PROMISE_MILLIS
+        || times.blocks(rules, clock.nowMillis() + CertifiedDebts.MINUTE_MILLIS)) {
+      settle(prefix);
+    }
+  }
+
+  /** Once W seats have a watermark, whatever W − f honest disks had is certified. */
+  void tick(boolean isFresh) {
+    if (isFresh || certified.progressMillis() != NEVER) {
+      List.copyOf(due).forEach(this::settle);
+      if (mayBeMisled) {
+        quorums.clear();
+      }
+    }
+    if (!quorums.isEmpty() && expiries.isDue(clock.uptimeMillis())) {
+      long endMillis = isOver() ? Long.MAX_VALUE : clock.nowMillis();
+      quorums.values().stream()
+          .filter(own -> QuorumTimes.endOf(own.millis(), rules) <= endMillis)
+          .toList()
+          .forEach(own -> forget(own.prefix()));
+    }
+  }
+
+  private void forget(Prefix prefix) {
+    quorums.remove(prefix);
+    settle(prefix);
+  }
+
+  private void settle(Prefix prefix) {
+    if (due.remove(prefix)) {
+      changed.accept(prefix);
+    }
+  }
+
+  /** Each turn begins elsewhere, or all would claim the same few of a long list. */
+  private static Stream<Prefix> rotated(Set<Prefix> prefixes, long turnMillis) {
+    int start = Math.floorMod(HashCommon.mix(turnMillis), Math.max(1, prefixes.size()));
+    return Stream.concat(prefixes.stream().skip(start), prefixes.stream().limit(start));
+  }
+}

@@ -1,0 +1,163 @@
+package repmesh.core.certification;
+
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import repmesh.core.credibility.Credibility;
+import repmesh.core.evidence.Stance;
+import repmesh.core.host.Timing;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.membership.Membership;
+
+/** What this node would claim, and which of another's findings its own evidence bears out. */
+final class OwnFindings {
+  /** With more old tips than this, a claim is made only to join them. */
+  private static final int MOST_LOOSE_TIPS = 4;
+
+  private final FoundAttacks attacks;
+  private final FoundLifts lifts;
+  private final InheritedFindings inherited;
+  private final Credibility credibility;
+  private final CertifiedFindings certified;
+  private final CertifiedHistory history;
+  private final Freshness freshness;
+  private final Membership membership;
+
+  OwnFindings(
+      FoundAttacks attacks,
+      FoundLifts lifts,
+      InheritedFindings inherited,
+      Credibility credibility,
+      CertifiedFindings certified,
+      CertifiedHistory history,
+      Freshness freshness,
+      Membership membership) {
+    this.attacks = attacks;
+    this.lifts = lifts;
+    this.inherited = inherited;
+    this.credibility = credibility;
+    this.certified = certified;
+    this.history = history;
+    this.freshness = freshness;
+    this.membership = membership;
+  }
+
+  /** The few kinds come first, so that a burst of blocks cannot crowd them out. */
+  List<Finding> toClaim(long turnMillis) {
+    Stream<Finding> progress =
+        isProgressDue(turnMillis)
+            ? Stream.of(new Finding.Progress(progressMillis()))
+            : Stream.empty();
+    Predicate<Finding> isNew =
+        finding -> certified.isNew(finding, turnMillis) || joinsTips(finding, turnMillis);
+    Stream<Finding> few =
+        Stream.of(
+                progress,
+                lifts.toClaim(),
+                Stream.of(
+                        debts(),
+                        certified.outcomes().toClaim(turnMillis),
+                        certified.rights().toClaim(turnMillis))
+                    .flatMap(kind -> kind))
+            .flatMap(kind -> kind.filter(isNew).limit(Claim.MAX_FINDINGS / 4));
+    boolean awaitsWeights = awaitsWeights(turnMillis);
+    return Stream.concat(Stream.concat(few, attacks.toClaim()), inherited.toClaim(turnMillis))
+        .filter(finding -> !(awaitsWeights && finding instanceof Finding.Quorum))
+        .limit(Claim.MAX_FINDINGS)
+        .toList();
+  }
+
+  /** Whether a certificate bears it out, and another would serve no purpose. */
+  boolean isCertified(Finding finding, long turnMillis) {
+    return !certified.isNew(finding, turnMillis) && !joinsTips(finding, turnMillis);
+  }
+
+  /**
+   * Seats saved different times before an upgrade, and such refusals must not slow the reading of a
+   * claim.
+   */
+  boolean isHopeless(Finding finding) {
+    return finding instanceof Finding.Unknown
+        || (!inherited.isEmpty()
+            && finding instanceof Finding.Quorum(Stance stance, Prefix prefix, long millis)
+            && millis > inherited.millisOf(prefix, stance)
+            && attacks.isTooLateToEndorse(millis));
+  }
+
+  boolean bearsOut(Finding finding, long turnMillis) {
+    return switch (finding) {
+      case Finding.Quorum(Stance stance, Prefix prefix, long millis) ->
+          millis <= inherited.millisOf(prefix, stance)
+              || (!awaitsWeights(turnMillis)
+                  && (stance == Stance.ATTACK
+                      ? attacks.bearsOut(prefix, millis)
+                      : lifts.bearsOut(prefix, millis)));
+      case Finding.Debt(int account, int level) -> level <= credibility.estimates().get(account);
+      case Finding.Progress(long millis) ->
+          millis <= Math.max(progressMillis(), certified.progressMillis())
+              && isProgressDue(turnMillis);
+      case Finding.Confirmed confirmed -> certified.outcomes().bearsOut(confirmed, turnMillis);
+      case Finding.Rights counts -> certified.rights().bearsOut(counts);
+      case Finding.Unknown() -> false;
+    };
+  }
+
+  /** Since when a block or a lift has waited for its certificate, or {@link Long#MAX_VALUE}. */
+  long waitingSinceMillis() {
+    FoundAttacks.Found oldest = attacks.oldestDue();
+    long foundMillis =
+        Math.min(
+            oldest == null ? Long.MAX_VALUE : oldest.foundMillis(), lifts.oldestProvenMillis());
+    return Math.max(Math.min(foundMillis, inherited.dueSinceMillis()), freshness.joinedMillis());
+  }
+
+  /** Of all that has raised an alert, what was in reach by this time is certified. */
+  long certifiedUntilMillis() {
+    FoundAttacks.Found oldest = attacks.oldestDue();
+    return Math.min(
+        oldest == null ? Long.MAX_VALUE : oldest.sinceMillis(),
+        Math.min(lifts.settledUntilMillis(), inherited.dueSinceMillis()));
+  }
+
+  private Stream<Finding> debts() {
+    return credibility.estimates().int2IntEntrySet().stream()
+        .map(debt -> new Finding.Debt(debt.getIntKey(), debt.getIntValue()));
+  }
+
+  /** All may have stopped before a fall was certified, so after a start the debts go first. */
+  private boolean awaitsWeights(long turnMillis) {
+    return freshness.meshWatermarkMillis() == Timing.NEVER
+        && turnMillis - freshness.joinedMillis() < 2 * Timing.SPREAD_MILLIS
+        && (credibility.scoredUntilMillis() == Timing.NEVER
+            || debts().anyMatch(debt -> certified.isNew(debt, turnMillis)));
+  }
+
+  private long progressMillis() {
+    return Math.min(freshness.meshWatermarkMillis(), credibility.scoredUntilMillis());
+  }
+
+  private boolean isProgressDue(long turnMillis) {
+    return !certified.hasProgressInMinuteOf(turnMillis)
+        || hasStalled(turnMillis)
+        || havePiledUp(turnMillis);
+  }
+
+  /** A seat that has just started may hold the watermark back for a quorum that is too late. */
+  private boolean hasStalled(long turnMillis) {
+    return turnMillis - Math.max(freshness.meshWatermarkMillis(), certified.progressTurnMillis())
+        >= Timing.PROMISE_MILLIS / 2;
+  }
+
+  /** Even if it is not new: tips that fill the votes are just what stops the progress. */
+  private boolean joinsTips(Finding finding, long turnMillis) {
+    return finding instanceof Finding.Progress && havePiledUp(turnMillis);
+  }
+
+  private boolean havePiledUp(long turnMillis) {
+    long looseMillis = turnMillis - 2 * freshness.lagMillis();
+    List<ClaimRef> loose =
+        history.tips().stream().filter(tip -> tip.id().turnMillis() < looseMillis).toList();
+    return loose.size() > MOST_LOOSE_TIPS
+        || ClaimRef.bytesOf(loose) > Vote.mostBytes(membership.inForce()) / 4;
+  }
+}

@@ -1,0 +1,168 @@
+package repmesh.core.certification;
+
+import static repmesh.core.host.Timing.NEVER;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.host.Timing;
+import repmesh.core.log.Heartbeat;
+
+/** Each seat's newest vote, and up to when this node holds all that the seat has named. */
+final class SeatVotes {
+  /** A vote, with the heartbeat that proves it. */
+  record Signed(Heartbeat heartbeat, Vote vote, int reporter, long stampMillis) {
+    /** Copies what is asked most, since each step to the heartbeat would miss the cache. */
+    Signed(Heartbeat heartbeat, Vote vote) {
+      this(heartbeat, vote, heartbeat.reporter(), heartbeat.stampMillis());
+    }
+  }
+
+  private static final class Seat {
+    Signed newest;
+
+    /**
+     * An earlier vote that names something missing. A node that is always a step behind meets it.
+     */
+    @Nullable Signed unmet;
+
+    long aheadSinceMillis = NEVER;
+
+    Seat(Signed newest) {
+      this.newest = newest;
+    }
+  }
+
+  private final CertifiedHistory history;
+  private final Predicate<Heartbeat> holdsRosterOf;
+  private final Int2ObjectMap<Seat> seats = new Int2ObjectLinkedOpenHashMap<>();
+
+  /** Those whose newest vote is not met yet. Usually they are few. */
+  private final Int2ObjectMap<Seat> pending = new Int2ObjectLinkedOpenHashMap<>();
+
+  // By reporter. Each tick reads all of these.
+  private long[] stamps = {};
+  private long[] met = {};
+  private long[] watermarks = {};
+
+  SeatVotes(CertifiedHistory history, Predicate<Heartbeat> holdsRosterOf) {
+    this.history = history;
+    this.holdsRosterOf = holdsRosterOf;
+  }
+
+  void heard(Signed signed) {
+    Seat seat = seats.computeIfAbsent(signed.heartbeat.reporter(), _ -> new Seat(signed));
+    seat.newest = signed;
+    stamps = LongArrays.grow(stamps, signed.reporter + 1);
+    met = LongArrays.grow(met, stamps.length);
+    watermarks = LongArrays.grow(watermarks, stamps.length);
+    stamps[signed.reporter] = signed.stampMillis;
+    if (!meet(signed)) {
+      pending.put(signed.heartbeat.reporter(), seat);
+    }
+  }
+
+  /** Holds the votes against the history as it is now. */
+  void review(long nowMillis) {
+    for (Seat seat : pending.values()) {
+      if (seat.unmet != null && meet(seat.unmet)) {
+        seat.unmet = null;
+        seat.aheadSinceMillis = NEVER;
+      }
+      if (meet(seat.newest)) {
+        seat.unmet = null;
+        seat.aheadSinceMillis = NEVER;
+      } else if (seat.unmet == null) {
+        seat.unmet = seat.newest;
+        seat.aheadSinceMillis = nowMillis;
+      } else if (nowMillis - seat.unmet.stampMillis > Timing.PROMISE_MILLIS) {
+        seat.unmet = seat.newest;
+      }
+    }
+    pending.values().removeIf(seat -> seat.unmet == null);
+  }
+
+  /** The newest vote of each seat that has an {@link #aheadSinceMillis}. */
+  void forEachAhead(Consumer<Signed> visitor) {
+    for (Seat seat : pending.values()) {
+      if (seat.aheadSinceMillis != NEVER) {
+        visitor.accept(seat.newest);
+      }
+    }
+  }
+
+  void forEachNewest(Consumer<Signed> visitor) {
+    seats.values().forEach(seat -> visitor.accept(seat.newest));
+  }
+
+  long stampMillis(int reporter) {
+    return figure(reporter, stamps);
+  }
+
+  /** The stamp of the seat's newest heartbeat that names nothing which this node lacks. */
+  long metMillis(int reporter) {
+    return figure(reporter, met);
+  }
+
+  /** The highest watermark in such a heartbeat. */
+  long watermarkMillis(int reporter) {
+    return figure(reporter, watermarks);
+  }
+
+  /** Since when this node has lacked something that the seat names, or NEVER. */
+  long aheadSinceMillis(int reporter) {
+    Seat seat = seats.get(reporter);
+    return seat == null ? NEVER : seat.aheadSinceMillis;
+  }
+
+  /** By how much the newest claim that the seat names is newer than all in the history. */
+  long leadMillis(int reporter) {
+    Seat seat = pending.get(reporter);
+    long namedMillis = NEVER;
+    for (ClaimRef ref : seat == null ? List.<ClaimRef>of() : seat.newest.vote.named()) {
+      namedMillis = Math.max(namedMillis, ref.id().turnMillis());
+    }
+    return namedMillis - history.newestTurnMillis();
+  }
+
+  /** What the seat named when it was ahead, and has named again since. */
+  List<ClaimRef> stillNamedBy(int reporter) {
+    Seat seat = seats.get(reporter);
+    if (seat == null
+        || seat.unmet == null
+        || seat.unmet.heartbeat.stampMillis() == seat.newest.heartbeat.stampMillis()) {
+      return List.of();
+    }
+    return seat.unmet.vote.named().stream().filter(seat.newest.vote.named()::contains).toList();
+  }
+
+  /** The history has been emptied, so nothing is met any longer. */
+  void startOver() {
+    seats.replaceAll((_, seat) -> new Seat(seat.newest));
+    pending.putAll(seats);
+    Arrays.fill(met, NEVER);
+    Arrays.fill(watermarks, NEVER);
+  }
+
+  private boolean meet(Signed signed) {
+    int seat = signed.reporter;
+    long stampMillis = signed.stampMillis;
+    if (stampMillis > met[seat]
+        && history.holdsAll(signed.vote.named())
+        && holdsRosterOf.test(signed.heartbeat)) {
+      met[seat] = stampMillis;
+      watermarks[seat] =
+          Math.max(watermarks[seat], Math.min(stampMillis, signed.vote.watermarkMillis()));
+    }
+    return stampMillis <= met[seat];
+  }
+
+  private static long figure(int reporter, long[] figures) {
+    return reporter < figures.length ? figures[reporter] : NEVER;
+  }
+}

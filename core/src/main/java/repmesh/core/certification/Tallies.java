@@ -1,0 +1,168 @@
+package repmesh.core.certification;
+
+import static repmesh.core.host.Timing.NEVER;
+
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import repmesh.core.evidence.EvidenceStore;
+import repmesh.core.evidence.Stance;
+import repmesh.core.evidence.Weights;
+import repmesh.core.host.Timing;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.roster.Rules;
+
+/** The evidence, as the weights in force add it up, and how far that has come. */
+final class Tallies {
+  private static final int SEATS_REVIEWED_PER_TICK = 100_000;
+  private static final int LEAST_REVIEWS_PER_TICK = 64;
+
+  /** The last weights under a roster, and when this node saw the next take effect. */
+  private record PastTerm(Weights weights, long endMillis) {}
+
+  private final List<PastTerm> pastTerms = new ArrayList<>();
+  private final Rules rules;
+  private final EvidenceStore evidence;
+
+  private final Freshness freshness;
+  private final CertifiedFindings certified;
+  private Weights weights;
+  private long talliedMillis = NEVER;
+
+  /** A sweep is tallied once no alert is owed from when it was noted, whatever came since. */
+  private long notedSweptMillis = NEVER;
+
+  private long notedAtMillis = NEVER;
+
+  Tallies(
+      Rules rules,
+      EvidenceStore evidence,
+      Weights weights,
+      Freshness freshness,
+      CertifiedFindings certified) {
+    this.certified = certified;
+    this.rules = rules;
+    this.evidence = evidence;
+    this.weights = weights;
+    this.freshness = freshness;
+  }
+
+  /** Does a few milliseconds of tallying, and tells whether there is more. */
+  boolean step(long nowMillis, EvidenceStore.Listener alerts) {
+    boolean hasMore = evidence.step(nowMillis, alerts);
+    long owedSinceMillis = evidence.owedSinceMillis();
+    if (owedSinceMillis > notedAtMillis) {
+      long sweptMillis = freshness.sweptMillis();
+      boolean owesNothing = owedSinceMillis == Long.MAX_VALUE;
+      talliedMillis = owesNothing ? sweptMillis : Math.min(sweptMillis, notedSweptMillis);
+      notedSweptMillis = sweptMillis;
+      notedAtMillis = nowMillis;
+    }
+    return hasMore;
+  }
+
+  /** Every quorum that was in this node's reach by this time has raised its alert. */
+  long talliedMillis() {
+    return talliedMillis;
+  }
+
+  Weights weights() {
+    return weights;
+  }
+
+  void weigh(Weights next, long nowMillis) {
+    if (!next.roster().hasTheSeatsOf(weights.roster())) {
+      pastTerms.removeIf(past -> isTooLate(past.endMillis - rules.lifeMillis()));
+      pastTerms.add(new PastTerm(weights, nowMillis));
+    }
+    weights = next;
+    evidence.weigh(next);
+  }
+
+  long quorumMillis(Prefix prefix, Stance stance) {
+    return evidence.quorumMillis(prefix, stance, weights(), weights().findBar());
+  }
+
+  long attackMillis(Prefix prefix, Weights other) {
+    return evidence.quorumMillis(prefix, Stance.ATTACK, other, other.findBar());
+  }
+
+  long attackMillisBetween(Prefix prefix, long fromMillis, long untilMillis, Weights other) {
+    return evidence.attackMillisBetween(prefix, fromMillis, untilMillis, other, other.findBar());
+  }
+
+  /** Under how many former weights one prefix may be tallied. */
+  int mostPerPrefix() {
+    return reviewsPerTick() / LEAST_REVIEWS_PER_TICK;
+  }
+
+  /** A later quorum would not do: under 21% nobody renews it, so its block would end early. */
+  boolean bearsOutAttack(Prefix prefix, long quorumMillis, long nowMillis) {
+    long bar = weights().bearOutBar();
+    long endMillis = quorumMillis + rules.lifeMillis();
+    return nowMillis < endMillis
+        ? evidence.hasAttackSince(prefix, quorumMillis, weights(), bar)
+        : evidence.attackMillisBetween(prefix, quorumMillis, endMillis, weights(), bar) != NEVER;
+  }
+
+  long clearWithoutLiarsMillis(Prefix prefix) {
+    return evidence.quorumMillis(prefix, Stance.CLEAR, weights(), weights().withoutLiarsBar());
+  }
+
+  /** The highest confidence of each reporter that has accused the prefix since then. */
+  Int2IntMap accusersSince(Prefix prefix, long sinceMillis) {
+    var accusers = new Int2IntOpenHashMap();
+    evidence.forEachVerdict(
+        prefix,
+        (reporter, stance, confidence, stampMillis) -> {
+          if (stance == Stance.ATTACK && stampMillis >= sinceMillis) {
+            accusers.mergeInt(reporter, confidence, Math::max);
+          }
+        });
+    return accusers;
+  }
+
+  /** Whether the mesh ran on past the quorum's life before it came into this node's reach. */
+  boolean isTooLate(long quorumMillis) {
+    return quorumMillis + rules.lifeMillis() + Timing.PROMISE_MILLIS
+        < Math.max(freshness.meshWatermarkMillis(), certified.countedMillis());
+  }
+
+  /** The same, or it needs the word of an earlier roster, whose weights a start has lost. */
+  boolean isTooLateToFind(long quorumMillis) {
+    return isTooLate(quorumMillis)
+        || quorumMillis + rules.lifeMillis() < freshness.missedChangeMillis();
+  }
+
+  /** Whether it is a quorum only by a roster that took effect so long after its life, or later. */
+  boolean isOfALaterRoster(Prefix prefix, Stance stance, long quorumMillis, long afterMillis) {
+    return byItsOwnRoster(prefix, stance, quorumMillis, afterMillis) < quorumMillis;
+  }
+
+  /** That quorum, or if it is of a later roster, the newest before it that is not. */
+  long byItsOwnRoster(Prefix prefix, Stance stance, long quorumMillis, long afterMillis) {
+    for (PastTerm past : pastTerms) {
+      if (quorumMillis + rules.lifeMillis() + afterMillis < past.endMillis) {
+        long thenMillis =
+            evidence.quorumMillis(prefix, stance, past.weights, past.weights.bearOutBar());
+        return thenMillis < quorumMillis
+            ? byItsOwnRoster(prefix, stance, thenMillis, afterMillis)
+            : quorumMillis;
+      }
+    }
+    return quorumMillis;
+  }
+
+  void alertAfter(Prefix prefix, Stance stance, long quorumMillis) {
+    evidence.alertAfter(prefix, stance, quorumMillis);
+  }
+
+  /** How many waiting prefixes may be tallied again in a tick. A tally costs by the seat. */
+  int reviewsPerTick() {
+    return Math.clamp(
+        SEATS_REVIEWED_PER_TICK / weights().roster().seatCount(),
+        LEAST_REVIEWS_PER_TICK,
+        16 * LEAST_REVIEWS_PER_TICK);
+  }
+}

@@ -1,0 +1,153 @@
+package repmesh.core.certification;
+
+import static repmesh.core.host.Timing.NEVER;
+
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.gossip.Gossip;
+import repmesh.core.host.Peers;
+import repmesh.core.host.Signatures;
+import repmesh.core.host.Timing;
+import repmesh.core.membership.Membership;
+import repmesh.core.membership.TurnOrder;
+import repmesh.core.time.MeshClock;
+import repmesh.core.wire.MessageType;
+
+/** Says who may claim when, makes this node's claims, and takes and relays the others'. */
+public final class Turns {
+  public static final long TURN_MILLIS = 250;
+
+  public static final int MOST_SLOTS = 64;
+
+  /** How many seats besides the first are to claim in a turn with more slots. */
+  private static final int VOLUNTEERS = 2;
+
+  private record Slot(long turnMillis, int maker) {}
+
+  private final Peers peers;
+  private final Signatures signatures;
+  private final Membership membership;
+  private final MeshClock clock;
+  private final Gossip gossip;
+  private final RandomGenerator random;
+  private final CertifiedHistory history;
+  private final Freshness freshness;
+  private final OwnFindings findings;
+  private final Consumer<Claim> taken;
+  private final Set<Slot> filled = new HashSet<>();
+  private long lastTurnMillis = NEVER;
+
+  Turns(
+      Peers peers,
+      Signatures signatures,
+      Membership membership,
+      MeshClock clock,
+      Gossip gossip,
+      RandomGenerator random,
+      CertifiedHistory history,
+      Freshness freshness,
+      OwnFindings findings,
+      Consumer<Claim> taken) {
+    this.peers = peers;
+    this.signatures = signatures;
+    this.membership = membership;
+    this.clock = clock;
+    this.gossip = gossip;
+    this.random = random;
+    this.history = history;
+    this.freshness = freshness;
+    this.findings = findings;
+    this.taken = taken;
+    peers.on(MessageType.CLAIM, ClaimMessage.SignedClaim::read, this::onClaim);
+  }
+
+  void tick() {
+    long turnMillis = clock.nowMillis() - clock.nowMillis() % TURN_MILLIS;
+    if (turnMillis == lastTurnMillis) {
+      return;
+    }
+    lastTurnMillis = turnMillis;
+    filled.removeIf(slot -> !isOpen(slot.turnMillis));
+    Claim claim = claimOf(peers.self(), turnMillis);
+    if (claim != null) {
+      take(peers.self(), ClaimMessage.SignedClaim.sign(claim, signatures));
+    }
+  }
+
+  /** What that seat would claim in the turn, if it knew what this node knows. */
+  @Nullable Claim claimOf(int seat, long turnMillis) {
+    if (!freshness.isWhole() || !isTurnOf(seat, turnMillis)) {
+      return null;
+    }
+    List<Finding> found = findings.toClaim(turnMillis);
+    if (found.isEmpty()) {
+      return null;
+    }
+    List<ClaimRef> parents =
+        history.tips().stream()
+            .filter(tip -> tip.id().turnMillis() < turnMillis)
+            .limit(Claim.MAX_PARENTS)
+            .toList();
+    while (ClaimRef.bytesOf(parents) > Claim.FREE_BYTES / 2) {
+      parents = parents.subList(0, parents.size() / 2);
+    }
+    return Claim.of(seat, turnMillis, history.dueFloorMillis(), parents, found);
+  }
+
+  /** The lot is private, so liars cannot know whom to silence. */
+  private boolean isTurnOf(int seat, long turnMillis) {
+    IntList slots = slots(turnMillis);
+    int rank = slots.indexOf(seat);
+    return turnMillis % paceMillis() == 0
+        && (rank == 0 || (rank > 0 && random.nextInt(slots.size()) < VOLUNTEERS));
+  }
+
+  /** One slot, and four times as many for each turn by which something here is overdue. */
+  private IntList slots(long turnMillis) {
+    long waitedMillis = turnMillis - Math.min(turnMillis, findings.waitingSinceMillis());
+    int turnsOverdue = Math.clamp((waitedMillis - 2 * freshness.lagMillis()) / paceMillis(), 0, 8);
+    return TurnOrder.first(
+        Math.min(MOST_SLOTS, 1 << (2 * turnsOverdue)), membership.inForce(), turnMillis);
+  }
+
+  /** A slow mesh claims less often, or it would claim the same findings many times over. */
+  private long paceMillis() {
+    return TURN_MILLIS * Math.max(1, 2 * freshness.lagMillis() / Timing.HEARTBEAT_MILLIS);
+  }
+
+  private boolean isOpen(long turnMillis) {
+    long ageMillis = clock.nowMillis() - turnMillis;
+    return turnMillis % TURN_MILLIS == 0
+        && ageMillis >= -Timing.SPREAD_MILLIS
+        && ageMillis <= Timing.PROMISE_MILLIS;
+  }
+
+  private void onClaim(int peer, ClaimMessage.SignedClaim signed) {
+    Claim claim = signed.claim();
+    if (!clock.isKnown()
+        || !isOpen(claim.turnMillis())
+        || filled.contains(new Slot(claim.turnMillis(), claim.maker()))
+        || !slots(claim.turnMillis()).contains(claim.maker())) {
+      return;
+    }
+    peers.chargeSignatures(peer, 1);
+    if (signed.isSignedBy(membership.directory().get(claim.maker()).key(), signatures)) {
+      peers.refund(peer, claim.bytes().length);
+      take(peer, signed);
+    } else {
+      peers.penalize(peer);
+    }
+  }
+
+  private void take(int peer, ClaimMessage.SignedClaim signed) {
+    Claim claim = signed.claim();
+    filled.add(new Slot(claim.turnMillis(), claim.maker()));
+    peers.send(gossip.nextHops(claim.maker(), peer), signed);
+    taken.accept(claim);
+  }
+}

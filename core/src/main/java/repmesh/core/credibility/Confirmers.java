@@ -1,0 +1,104 @@
+package repmesh.core.credibility;
+
+import static repmesh.core.host.Timing.NEVER;
+
+import java.util.Arrays;
+import java.util.function.IntConsumer;
+import repmesh.core.evidence.Stance;
+
+/**
+ * Who confirmed one prefix, which way and when last. There may be a million of these, so a
+ * confirmation is a {@code long}, and they are sorted by outcome and seat.
+ */
+final class Confirmers {
+  private static final int SEAT_BITS = 16;
+  private static final int SEAT_MASK = (1 << SEAT_BITS) - 1;
+  private static final int STAMP_BITS = 46;
+  private static final long STAMP_MASK = (1L << STAMP_BITS) - 1;
+  private static final long ATTACK = 1L << (STAMP_BITS + SEAT_BITS);
+
+  /** Receives confirmations. */
+  interface Visitor {
+    void confirmation(int seat, Stance stance, long stampMillis);
+  }
+
+  private long[] packed = new long[1];
+  private int count;
+
+  int count() {
+    return count;
+  }
+
+  /** Tells whether it is new. A repeat only moves the stamp on. */
+  boolean add(int seat, Stance stance, long stampMillis) {
+    long claim = (stance == Stance.ATTACK ? ATTACK : 0) | (long) seat << STAMP_BITS;
+    long confirmation = claim | (stampMillis & STAMP_MASK);
+    int at = firstFrom(claim);
+    if (at < count && (packed[at] & ~STAMP_MASK) == claim) {
+      packed[at] = Math.max(packed[at], confirmation);
+      return false;
+    }
+    if (count == packed.length) {
+      packed = Arrays.copyOf(packed, count + 1 + count / 8);
+    }
+    System.arraycopy(packed, at, packed, at + 1, count++ - at);
+    packed[at] = confirmation;
+    return true;
+  }
+
+  void forEach(Visitor visitor) {
+    for (int i = 0; i < count; i++) {
+      Stance stance = packed[i] >= ATTACK ? Stance.ATTACK : Stance.CLEAR;
+      visitor.confirmation(seatAt(i), stance, packed[i] & STAMP_MASK);
+    }
+  }
+
+  void dropBefore(long millis, IntConsumer droppedSeat) {
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      if ((packed[i] & STAMP_MASK) >= millis) {
+        packed[kept++] = packed[i];
+      } else {
+        droppedSeat.accept(seatAt(i));
+      }
+    }
+    count = kept;
+    if (count < packed.length / 2) {
+      packed = Arrays.copyOf(packed, count);
+    }
+  }
+
+  long newestMillis() {
+    return Arrays.stream(packed, 0, count).map(each -> each & STAMP_MASK).max().orElse(NEVER);
+  }
+
+  /** The latest time from which confirmations of the outcome make a quorum, or NEVER. */
+  long quorumMillis(Stance stance, Seats seats) {
+    int firstAttack = firstFrom(ATTACK);
+    int from = stance == Stance.ATTACK ? firstAttack : 0;
+    int size = stance == Stance.ATTACK ? count - firstAttack : firstAttack;
+    if (size <= seats.liarsAtMost()) {
+      return NEVER;
+    }
+    long[] byStamp = new long[size];
+    Arrays.setAll(byStamp, i -> (packed[from + i] & STAMP_MASK) << SEAT_BITS | seatAt(from + i));
+    Arrays.sort(byStamp);
+    long say = 0;
+    for (int i = size - 1; i >= 0; i--) {
+      say += seats.say((int) byStamp[i] & SEAT_MASK);
+      if (seats.isQuorum(say)) {
+        return byStamp[i] >>> SEAT_BITS;
+      }
+    }
+    return NEVER;
+  }
+
+  private int seatAt(int index) {
+    return (int) (packed[index] >>> STAMP_BITS) & SEAT_MASK;
+  }
+
+  private int firstFrom(long least) {
+    int found = Arrays.binarySearch(packed, 0, count, least);
+    return found >= 0 ? found : -found - 1;
+  }
+}

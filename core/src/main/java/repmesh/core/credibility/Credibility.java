@@ -1,0 +1,241 @@
+package repmesh.core.credibility;
+
+import static repmesh.core.host.Timing.NEVER;
+
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntMaps;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.credibility.ConfirmationQueue.Confirmation;
+import repmesh.core.credibility.ConfirmationTable.Filing;
+import repmesh.core.evidence.EvidenceStore;
+import repmesh.core.evidence.Stance;
+import repmesh.core.evidence.Weights;
+import repmesh.core.log.PackedEntries;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.Kind;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.roster.Directory;
+import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Roster;
+import repmesh.core.table.Salt;
+
+/** This node's own estimate of each debt. It is never saved or sent, and moves no weight itself. */
+public final class Credibility {
+  private final EvidenceStore evidence;
+  private final CertifiedDebts certified;
+  private final Supplier<Directory> directory;
+  private final Supplier<Weights> weights;
+  private final IntPredicate hasForked;
+  private final Salt salt;
+  private final ConfirmationTable table = new ConfirmationTable();
+  private final OldVerdicts oldVerdicts;
+  private final ConfirmedQuorums quorums;
+  private final RightVerdicts rights = new RightVerdicts();
+  private final LateDebts lateDebts = new LateDebts(rights);
+  private final LateScores lateScores = new LateScores(lateDebts);
+
+  /** What the says follow from. */
+  private record Basis(Roster newest, Weights weights, long debtsVersion) {}
+
+  private @Nullable Basis basis;
+
+  /** The estimator's, and those of late debts. */
+  private Int2IntMap estimates = Int2IntMaps.EMPTY_MAP;
+
+  private long estimatedMillis = NEVER;
+
+  /** Null while the evidence is not whole. */
+  private @Nullable Estimator estimator;
+
+  /**
+   * @param weights those in force
+   */
+  public Credibility(
+      EvidenceStore evidence,
+      CertifiedDebts certified,
+      Supplier<Directory> directory,
+      Supplier<Weights> weights,
+      IntPredicate hasForked,
+      Salt salt) {
+    this.evidence = evidence;
+    this.certified = certified;
+    this.directory = directory;
+    this.weights = weights;
+    this.hasForked = hasForked;
+    this.salt = salt;
+    oldVerdicts = new OldVerdicts(evidence, salt);
+    quorums = new ConfirmedQuorums(evidence, salt);
+  }
+
+  /**
+   * Takes the confirmations of one page, after its verdicts were filed. Pages come in any order.
+   */
+  public void heard(int reporter, long stampMillis, List<Entry> entries, long nowMillis) {
+    Roster roster = directory.get().roster();
+    if (reporter >= roster.rows().size() || stampMillis < evidence.horizonMillis()) {
+      return;
+    }
+    int seat = roster.rows().get(reporter).seat();
+    PackedEntries packed = PackedEntries.of(entries);
+    evidence.worker().submit(() -> file(seat, stampMillis, packed, roster, nowMillis));
+  }
+
+  /** Runs on the worker, so only {@link #step} may read or change what this does. */
+  private void file(
+      int seat, long stampMillis, PackedEntries packed, Roster roster, long nowMillis) {
+    for (int i = 0; i < packed.size(); i++) {
+      if (!packed.kind(i).isVerdict()) {
+        Entry entry = packed.get(i);
+        Stance stance = entry.kind() == Kind.CONFIRM_ATTACK ? Stance.ATTACK : Stance.CLEAR;
+        Filing filing = table.add(entry.prefix(), seat, stance, stampMillis, roster.seatCount());
+        if (estimator != null && filing != Filing.NO_ROOM) {
+          estimator.confirmed(
+              new Confirmation(seat, entry.prefix(), stance, stampMillis),
+              filing == Filing.REPEAT,
+              nowMillis);
+        }
+      }
+    }
+  }
+
+  /** The prefix has just been blocked or lifted, so its verdicts must answer for that. */
+  public void tipped(Prefix prefix) {
+    oldVerdicts.tipped(prefix);
+  }
+
+  /**
+   * Does a few milliseconds of scoring, and tells whether there is more. Nothing is scored while
+   * the evidence is not whole, and then it starts again from the certified debts.
+   */
+  public boolean step(long nowMillis, boolean isWhole) {
+    evidence.worker().finish();
+    boolean isExpiring = table.expire(evidence.horizonMillis());
+    if (!isWhole) {
+      estimator = null;
+      return isExpiring;
+    }
+    var present = new Basis(directory.get().roster(), weights.get(), certified.version());
+    if (estimator == null) {
+      estimator =
+          new Estimator(
+              table, evidence, oldVerdicts, quorums, rights, certified, seats(), salt, nowMillis);
+    } else if (!present.equals(basis)) {
+      estimator.weigh(seats());
+    }
+    basis = present;
+    boolean hasMore = estimator.step(nowMillis);
+    quorums.review(estimator.seats(), nowMillis);
+    if (estimatedMillis != estimator.totalledMillis()) {
+      estimatedMillis = estimator.totalledMillis();
+      estimates = withLateDebts(estimator, nowMillis);
+    }
+    return hasMore || isExpiring;
+  }
+
+  /** Every confirmation heard by this time has been scored, or NEVER. Evidence waits for it. */
+  public long scoredUntilMillis() {
+    return estimator == null ? NEVER : estimator.scoredUntilMillis();
+  }
+
+  /** The level of each account whose debt is worth certifying. Not to be changed. */
+  public Int2IntMap estimates() {
+    return estimator == null ? Int2IntMaps.EMPTY_MAP : estimates;
+  }
+
+  public ConfirmedQuorums quorums() {
+    return quorums;
+  }
+
+  public RightVerdicts rights() {
+    return rights;
+  }
+
+  public LateScores lateScores() {
+    return lateScores;
+  }
+
+  /** Every seat and guest that is not retired. A seat's credibility is its weight in force. */
+  public List<Standing> standings() {
+    Weights inForce = weights.get();
+    IntUnaryOperator bySeat = DebtWeights.bySeat(certified, inForce.roster(), hasForked);
+    double total =
+        Math.max(
+            1,
+            inForce.roster().seats().stream().mapToLong(seat -> inForce.of(seat.number())).sum());
+    return directory.get().reporters().stream()
+        .filter(reporter -> !reporter.retired())
+        .map(reporter ->
+            new Standing(
+                reporter,
+                (double) credibility(reporter, inForce, bySeat) / Weights.FULL,
+                inForce.of(reporter.number()) / total))
+        .toList();
+  }
+
+  /** By this node's estimate, or while it has none by the certified debts. */
+  public Conduct conduct(Reporter reporter) {
+    Int2IntMap levels = certified.levels();
+    int lateDebt = reporter.isGuest() ? 0 : levels.get(Account.LATE.of(reporter.seat()));
+    if (estimator != null && estimator.isLive()) {
+      return estimator.conduct(reporter.seat(), lateDebt);
+    }
+    return reporter.isGuest()
+        ? new Conduct(0, 0, (double) Debt.GUEST_DUES / Debt.ERROR, 0, 0, null)
+        : new Conduct(
+            Debt.errors(Math.max(lateDebt, levels.get(Account.OUTCOMES.of(reporter.seat())))),
+            Debt.errors(levels.get(Account.OPINIONS.of(reporter.seat()))),
+            0,
+            0,
+            0,
+            null);
+  }
+
+  /** How many errors each seat has lately been excused, since more seats made them than can lie. */
+  public double sharedErrors() {
+    return estimator == null ? 0 : estimator.sharedErrors() + lateDebts.writtenOffErrors();
+  }
+
+  /**
+   * Until its own scores are settled it goes by the certificates, so a restart forgives nothing.
+   */
+  private Int2IntMap withLateDebts(Estimator prompt, long nowMillis) {
+    var all = new Int2IntOpenHashMap(prompt.estimates());
+    if (lateScores.isSettled()) {
+      lateDebts
+          .levels(prompt.seats(), nowMillis)
+          .forEach((int seat, int level) -> all.put(Account.LATE.of(seat), level));
+    }
+    certified
+        .levels()
+        .forEach((int account, int level) -> {
+          if (Account.LATE.has(account) && lateScores.isSettled()) {
+            certified.relieve(account, all.get(account), all, nowMillis);
+          } else if (Account.LATE.has(account)) {
+            all.put(account, level);
+          }
+        });
+    return all;
+  }
+
+  private Seats seats() {
+    return new Seats(directory.get().roster(), weights.get(), certified.levels(), hasForked);
+  }
+
+  /** For one on probation, what its record would be worth. */
+  private int credibility(Reporter reporter, Weights inForce, IntUnaryOperator bySeat) {
+    if (inForce.of(reporter.number()) > 0 || hasForked.test(reporter.number())) {
+      return inForce.of(reporter.number());
+    }
+    if (!reporter.isGuest()) {
+      return bySeat.applyAsInt(reporter.seat());
+    }
+    Ledger.GuestDebt debt =
+        estimator == null ? Ledger.GuestDebt.NEW : estimator.guestDebt(reporter.seat());
+    return Debt.credibility(debt.errors() + debt.dues());
+  }
+}

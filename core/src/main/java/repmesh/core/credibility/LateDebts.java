@@ -1,0 +1,133 @@
+package repmesh.core.credibility;
+
+import static repmesh.core.host.Timing.NEVER;
+
+import it.unimi.dsi.fastutil.ints.Int2IntArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntMaps;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The debts that follow from {@link LateScores}: the rule for prompt outcomes, with a day in place
+ * of each minute. A verdict belongs to the day of its own stamp, and only what is left of a day's
+ * errors fades. So it does not matter which were confirmed first, or how long apart.
+ */
+final class LateDebts {
+  private static final double HALF_LIFE_MILLIS = 7.0 * LateOutcome.DAY_MILLIS;
+
+  /** Verdicts, and what they weighed together at {@link #baseMillis}. */
+  private static final class Sum {
+    int count;
+    double weight;
+
+    double meanWeight() {
+      return weight / count;
+    }
+  }
+
+  private record SeatDay(Sum wrong, Sum right, Int2IntMap wrongByHour) {}
+
+  private final RightVerdicts prompt;
+  private final Map<Period, Int2ObjectMap<SeatDay>> days = new TreeMap<>();
+  private long baseMillis = NEVER;
+  private boolean hasChanged;
+  private long totalledMillis;
+  private int writtenOff;
+  private Int2IntMap levels = Int2IntMaps.EMPTY_MAP;
+
+  LateDebts(RightVerdicts prompt) {
+    this.prompt = prompt;
+  }
+
+  /** With a sign of -1, takes it back. */
+  void count(LateOutcome outcome, JudgedVerdict verdict, int sign) {
+    if (days.isEmpty()) {
+      baseMillis = outcome.datedMillis();
+    }
+    Period hour = verdict.hourUnder(outcome);
+    var bySeat = days.computeIfAbsent(hour.day(), _ -> new Int2ObjectOpenHashMap<>());
+    SeatDay day =
+        bySeat.computeIfAbsent(
+            verdict.seat(), _ -> new SeatDay(new Sum(), new Sum(), new Int2IntArrayMap()));
+    Sum sum = verdict.isWrong() ? day.wrong : day.right;
+    sum.count += sign;
+    sum.weight += sign * weightOf(outcome.datedMillis());
+    if (verdict.isWrong()) {
+      day.wrongByHour.mergeInt(hour.hour(), sign, Integer::sum);
+    }
+    if (day.wrong.count + day.right.count == 0) {
+      bySeat.remove(verdict.seat());
+      days.remove(hour.day(), Map.of());
+    }
+    hasChanged = true;
+  }
+
+  /** The levels of the seats that owe more than is free, at most a second old. */
+  Int2IntMap levels(Seats seats, long nowMillis) {
+    if (days.isEmpty()) {
+      levels = Int2IntMaps.EMPTY_MAP;
+    } else if (nowMillis - totalledMillis >= (hasChanged ? 1_000 : Minutes.MILLIS)) {
+      hasChanged = false;
+      totalledMillis = nowMillis;
+      levels = total(seats, nowMillis);
+    }
+    return levels;
+  }
+
+  double writtenOffErrors() {
+    return days.isEmpty() ? 0 : (double) writtenOff / Debt.ERROR;
+  }
+
+  private Int2IntMap total(Seats seats, long nowMillis) {
+    var ledger = new Ledger(0, new int[0]);
+    double kept = 1 / weightOf(nowMillis);
+    days.forEach((period, bySeat) ->
+        bySeat.forEach((seat, day) -> {
+          int right = day.right.count + promptRights(period, seat, day, nowMillis);
+          double owed = day.wrong.count - (double) right / Debt.RIGHTS_PER_ERROR;
+          double claims =
+              owed > 0
+                  ? owed * day.wrong.meanWeight()
+                  : -owed * Debt.RIGHTS_PER_ERROR * day.right.meanWeight();
+          if (owed != 0) {
+            ledger.add(seat, period.hour(), owed > 0, (int) Math.round(claims * kept));
+          }
+        }));
+    ledger.total(seats);
+    writtenOff = ledger.writtenOff();
+    var next = new Int2IntOpenHashMap();
+    seats.listed().forEach(key -> next.put(key.seat(), Debt.level(ledger.debt(key.seat()))));
+    next.values().removeIf((int level) -> level == 0);
+    return next;
+  }
+
+  /**
+   * Those that count beside the late ones, which may be the same verdicts. They repay nothing
+   * older, and no error of an hour that would have cost the seat weight had all been confirmed
+   * promptly. So a good day buys no burst of lies.
+   */
+  private int promptRights(Period period, int seat, SeatDay day, long nowMillis) {
+    int spare = prompt.inDay(period, seat) - day.right.count;
+    int lacking = day.wrong.count * Debt.RIGHTS_PER_ERROR - day.right.count;
+    if (spare <= 0 || lacking <= 0) {
+      return 0;
+    }
+    int ordinary = 0;
+    for (Int2IntMap.Entry wrong : day.wrongByHour.int2IntEntrySet()) {
+      var hour = new Period(wrong.getIntKey(), false);
+      if (!RightVerdicts.isKept(hour, nowMillis)
+          || Debt.after(0, wrong.getIntValue(), prompt.known(hour, seat)) <= Debt.FREE) {
+        ordinary += wrong.getIntValue();
+      }
+    }
+    return Math.min(Math.min(spare, lacking), ordinary * Debt.RIGHTS_PER_ERROR);
+  }
+
+  private double weightOf(long millis) {
+    return StrictMath.pow(2, (millis - baseMillis) / HALF_LIFE_MILLIS);
+  }
+}

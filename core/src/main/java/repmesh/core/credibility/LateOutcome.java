@@ -1,0 +1,102 @@
+package repmesh.core.credibility;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.evidence.Stance;
+import repmesh.core.log.entry.Prefix;
+
+/**
+ * What a prefix was during a stretch of time, both ends included.
+ *
+ * @param datedMillis when that became known. Its errors fade from then on
+ * @param isSigned whether policy keys say so. Otherwise a quorum of seats has confirmed it
+ */
+public record LateOutcome(
+    Prefix prefix, Stance truth, long fromMillis, long toMillis, long datedMillis, boolean isSigned)
+    implements Comparable<LateOutcome> {
+  public static final long DAY_MILLIS = 86_400_000;
+
+  /** How far back an outcome can reach, and how long it then counts. */
+  public static final long LIFE_MILLIS = 30 * DAY_MILLIS;
+
+  private static final Comparator<LateOutcome> ORDER =
+      Comparator.comparing(LateOutcome::prefix)
+          .thenComparing(outcome -> !outcome.isSigned)
+          .thenComparingLong(LateOutcome::datedMillis)
+          .thenComparingLong(LateOutcome::fromMillis)
+          .thenComparingLong(LateOutcome::toMillis)
+          .thenComparing(LateOutcome::truth);
+
+  /**
+   * Cuts outcomes so that no verdict is under two. A signed one corrects those that were signed
+   * before. A quorum's names no time of its own, so it takes only what is left.
+   */
+  public static List<LateOutcome> withoutOverlaps(Stream<LateOutcome> outcomes) {
+    var byPrefix = new TreeMap<Prefix, NavigableMap<Long, LateOutcome>>();
+    outcomes
+        .sorted()
+        .forEachOrdered(
+            next -> next.addTo(byPrefix.computeIfAbsent(next.prefix, _ -> new TreeMap<>())));
+    return byPrefix.values().stream().flatMap(parts -> parts.values().stream()).toList();
+  }
+
+  public boolean covers(long stampMillis) {
+    return fromMillis <= stampMillis && stampMillis <= toMillis;
+  }
+
+  @Override
+  public int compareTo(LateOutcome other) {
+    return ORDER.compare(this, other);
+  }
+
+  public static LateOutcome read(ByteReader in) {
+    return new LateOutcome(
+        Prefix.read(in),
+        in.flag() ? Stance.ATTACK : Stance.CLEAR,
+        in.number(),
+        in.number(),
+        in.number(),
+        in.flag());
+  }
+
+  public void write(ByteWriter out) {
+    prefix.write(out);
+    out.flag(truth == Stance.ATTACK);
+    out.number(fromMillis);
+    out.number(toMillis);
+    out.number(datedMillis);
+    out.flag(isSigned);
+  }
+
+  /** The parts are by their starts. */
+  private void addTo(NavigableMap<Long, LateOutcome> parts) {
+    long firstMillis = Objects.requireNonNullElse(parts.floorKey(fromMillis), fromMillis);
+    long freeMillis = fromMillis;
+    for (LateOutcome old : List.copyOf(parts.subMap(firstMillis, true, toMillis, true).values())) {
+      if (isSigned && old.truth != truth) {
+        parts.remove(old.fromMillis);
+        old.putPart(old.fromMillis, Math.min(old.toMillis, fromMillis - 1), parts);
+        old.putPart(toMillis + 1, old.toMillis, parts);
+      } else {
+        putPart(freeMillis, old.fromMillis - 1, parts);
+        freeMillis = Math.max(freeMillis, old.toMillis + 1);
+      }
+    }
+    putPart(freeMillis, toMillis, parts);
+  }
+
+  private void putPart(long firstMillis, long lastMillis, Map<Long, LateOutcome> parts) {
+    if (firstMillis <= lastMillis) {
+      parts.put(
+          firstMillis,
+          new LateOutcome(prefix, truth, firstMillis, lastMillis, datedMillis, isSigned));
+    }
+  }
+}

@@ -1,0 +1,231 @@
+package repmesh.core.credibility;
+
+import static repmesh.core.host.Timing.NEVER;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Iterator;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.evidence.EvidenceStore;
+import repmesh.core.evidence.Stance;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.table.Salt;
+import repmesh.core.table.SaltedMap;
+
+/**
+ * Scores claims against the outcomes that a quorum confirmed after them. A quorum always holds an
+ * honest seat, so liars alone score nobody.
+ *
+ * <p>A prefix is judged when a confirmation comes, and again and again while its confirmations
+ * last. That picks up verdicts that arrived after the confirmations which judge them.
+ */
+final class Outcomes {
+  /** A verdict may be stamped a little after it was given, and clocks differ. */
+  static final long SLACK_MILLIS = 5_000;
+
+  private static final int WORK_PER_MILLI = 1_200;
+  private static final int REVIEW_WORK_PER_MILLI = 40;
+  private static final int WORK_PER_PREFIX = 30;
+
+  /** Few verdicts come late, so the more prefixes there are, the more seldom each is reviewed. */
+  private static final long REVIEW_MILLIS_PER_PREFIX = 50;
+
+  private static final long LEAST_REVIEW_MILLIS = 500;
+  private static final long MOST_REVIEW_MILLIS = 10_000;
+
+  /** Judging costs as much as there are claims, so a crowded prefix rests in between. */
+  private static final int CONFIRMERS_PER_MILLI_OF_REST = 2;
+
+  /** Receives scores. */
+  interface Scorers {
+    /** For claims of that account, on a prefix whose newest confirmation has that stamp. */
+    ScoredClaims.Scorer of(Account account, long confirmedMillis);
+  }
+
+  private static final class Judged {
+    final ScoredClaims verdicts = new ScoredClaims();
+    final ScoredClaims confirmations = new ScoredClaims();
+    long atMillis;
+    long restsUntilMillis;
+  }
+
+  /** When a quorum last confirmed each outcome. */
+  private record Confirmed(long attackMillis, long benignMillis) {
+    long millisFor(Stance stance) {
+      return stance == Stance.ATTACK ? attackMillis : benignMillis;
+    }
+
+    long millisAgainst(Stance stance) {
+      return stance == Stance.ATTACK ? benignMillis : attackMillis;
+    }
+  }
+
+  private final ConfirmationTable table;
+  private final EvidenceStore evidence;
+  private final OldVerdicts oldVerdicts;
+  private final ConfirmedQuorums quorums;
+  private final Scorers scorers;
+
+  /** Since when each prefix has waited, the longest first. */
+  private final SaltedMap<Prefix, Long> waiting;
+
+  /** The one that was judged longest ago comes first. */
+  private final SaltedMap<Prefix, Judged> judged;
+
+  private final Int2ObjectMap<Conduct.Mistake> lastMistakes = new Int2ObjectOpenHashMap<>();
+  private final WorkBudget budget = new WorkBudget(WORK_PER_MILLI);
+  private final WorkBudget reviewBudget = new WorkBudget(REVIEW_WORK_PER_MILLI);
+  private long work;
+
+  Outcomes(
+      ConfirmationTable table,
+      EvidenceStore evidence,
+      OldVerdicts oldVerdicts,
+      ConfirmedQuorums quorums,
+      Scorers scorers,
+      Salt salt) {
+    this.table = table;
+    this.evidence = evidence;
+    this.oldVerdicts = oldVerdicts;
+    this.quorums = quorums;
+    this.scorers = scorers;
+    this.waiting = new SaltedMap<>(salt);
+    this.judged = new SaltedMap<>(salt);
+  }
+
+  /** Liars cannot queue a prefix by themselves. */
+  void confirmed(Prefix prefix, Seats seats, long nowMillis) {
+    if (!waiting.containsKey(prefix) && table.of(prefix).count() > seats.liarsAtMost()) {
+      waiting.put(prefix, nowMillis);
+    }
+  }
+
+  /** When the oldest confirmation that still waits was heard, or {@link Long#MAX_VALUE}. */
+  long waitingSinceMillis() {
+    return waiting.isEmpty() ? Long.MAX_VALUE : waiting.firstEntry().getValue();
+  }
+
+  Conduct.@Nullable Mistake lastMistake(int seat) {
+    return lastMistakes.get(seat);
+  }
+
+  /** Tells whether there is more to do now. */
+  boolean step(Seats seats, long nowMillis) {
+    work = 0;
+    long periodMillis =
+        Math.clamp(
+            REVIEW_MILLIS_PER_PREFIX * judged.size(), LEAST_REVIEW_MILLIS, MOST_REVIEW_MILLIS);
+    long allowed = reviewBudget.forStep(nowMillis);
+    while (work < allowed
+        && !judged.isEmpty()
+        && nowMillis - judged.firstEntry().getValue().atMillis >= periodMillis) {
+      judge(judged.firstKey(), seats, nowMillis);
+    }
+    reviewBudget.spend(work);
+
+    work = 0;
+    allowed = budget.forStep(nowMillis);
+    for (Iterator<Prefix> queue = waiting.keySet().iterator();
+        work < allowed && queue.hasNext(); ) {
+      Prefix prefix = queue.next();
+      Judged before = judged.get(prefix);
+      if (before == null || nowMillis >= before.restsUntilMillis) {
+        queue.remove();
+        judge(prefix, seats, nowMillis);
+      }
+    }
+    budget.spend(work);
+    return work >= WorkBudget.PER_STEP;
+  }
+
+  private void judge(Prefix prefix, Seats seats, long nowMillis) {
+    Confirmers confirmers = table.of(prefix);
+    work += WORK_PER_PREFIX + confirmers.count();
+    Judged scored = Objects.requireNonNullElseGet(judged.remove(prefix), Judged::new);
+    int firstOpen = Minutes.firstOpen(evidence.horizonMillis());
+    // An old verdict outlasts the confirmations that found it wrong, and is not to be scored twice.
+    if (confirmers.count() == 0
+        && !scored.verdicts.isAnyWrongSince(firstOpen - OldVerdicts.SHIFT_MINUTES)) {
+      return;
+    }
+    judged.put(prefix, scored);
+    scored.atMillis = nowMillis;
+    scored.restsUntilMillis = nowMillis + confirmers.count() / CONFIRMERS_PER_MILLI_OF_REST;
+    var confirmed =
+        new Confirmed(
+            confirmers.quorumMillis(Stance.ATTACK, seats),
+            confirmers.quorumMillis(Stance.CLEAR, seats));
+    if (confirmed.attackMillis != NEVER || confirmed.benignMillis != NEVER) {
+      quorums.saw(prefix, confirmed.attackMillis, confirmed.benignMillis);
+      long newestMillis = confirmers.newestMillis();
+      scored.verdicts.merge(
+          new Judgement(prefix, confirmed, seats, firstOpen).ofVerdicts(),
+          scorers.of(Account.OUTCOMES, newestMillis));
+      scored.confirmations.merge(
+          judgeConfirmers(confirmers, confirmed), scorers.of(Account.CONFIRMATIONS, newestMillis));
+    }
+  }
+
+  /** Confirmers are the quorum, so it does not matter which of them came first. */
+  private static long[] judgeConfirmers(Confirmers confirmers, Confirmed confirmed) {
+    var scores = new LongArrayList(confirmers.count());
+    confirmers.forEach((seat, stance, stampMillis) ->
+        scores.add(
+            ScoredClaims.score(
+                seat, stance, Minutes.of(stampMillis), confirmed.millisFor(stance) == NEVER)));
+    return scores.toLongArray();
+  }
+
+  /** Holds the verdicts on one prefix against its outcomes. */
+  private final class Judgement {
+    private final Prefix prefix;
+    private final Confirmed confirmed;
+    private final Seats seats;
+    private final int firstOpen;
+    private final LongArrayList scores = new LongArrayList();
+
+    Judgement(Prefix prefix, Confirmed confirmed, Seats seats, int firstOpen) {
+      this.prefix = prefix;
+      this.confirmed = confirmed;
+      this.seats = seats;
+      this.firstOpen = firstOpen;
+    }
+
+    long[] ofVerdicts() {
+      evidence.forEachVerdict(
+          prefix, (reporter, stance, _, stampMillis) -> score(reporter, stance, stampMillis, 0));
+      for (OldVerdicts.Verdict old : oldVerdicts.on(prefix)) {
+        score(old.reporter(), old.stance(), old.stampMillis(), OldVerdicts.SHIFT_MILLIS);
+      }
+      // They would outlast the confirmations that bear them out, and then look wrong.
+      oldVerdicts.forget(
+          prefix, old -> old.stampMillis() <= confirmed.millisFor(old.stance()) + SLACK_MILLIS);
+      return scores.toLongArray();
+    }
+
+    /** A verdict that one quorum bore out is not wrong because another saw the prefix change. */
+    private void score(int reporter, Stance stance, long stampMillis, long shiftMillis) {
+      work++;
+      long forMillis = confirmed.millisFor(stance);
+      long againstMillis = confirmed.millisAgainst(stance);
+      boolean isWrong =
+          stampMillis > forMillis + SLACK_MILLIS && stampMillis <= againstMillis + SLACK_MILLIS;
+      long scoredMillis = stampMillis + shiftMillis;
+      if ((!isWrong && stampMillis > forMillis)
+          || Minutes.of(scoredMillis) < firstOpen
+          || scoredMillis + Minutes.JUDGED_MILLIS <= (isWrong ? againstMillis : forMillis)) {
+        return;
+      }
+      int seat = seats.seatOf(reporter);
+      scores.add(ScoredClaims.score(seat, stance, Minutes.of(scoredMillis), isWrong));
+      if (isWrong) {
+        Conduct.Mistake last = lastMistakes.get(seat);
+        if (last == null || last.stampMillis() < stampMillis) {
+          lastMistakes.put(seat, new Conduct.Mistake(prefix, stance == Stance.ATTACK, stampMillis));
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package repmesh.core.credibility;
+
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
+import repmesh.core.evidence.Weights;
+import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Roster;
+
+/** Who is scored, and how much each seat's confirmations weigh: its say. Immutable. */
+final class Seats {
+  private final Roster newest;
+  private final Roster inForce;
+  private final SharedDebt shared;
+  private final int[] seatByKey;
+  private final int[] says;
+  private final BitSet counting = new BitSet();
+
+  Seats(Roster newest, Weights weights, Int2IntMap levels, IntPredicate hasForked) {
+    this.newest = newest;
+    inForce = weights.roster();
+    shared = new SharedDebt(inForce, hasForked);
+    seatByKey = newest.rows().stream().mapToInt(Reporter::seat).toArray();
+    says = new int[seatByKey.length];
+    IntUnaryOperator debtOfSeat = seat -> levels.get(Account.CONFIRMATIONS.of(seat)) * Debt.LEVEL;
+    int excused = shared.in(debtOfSeat);
+    for (Reporter key : inForce.seats()) {
+      long weight = weights.of(key.number());
+      int credibility = Debt.credibility(debtOfSeat.applyAsInt(key.seat()) - excused);
+      says[key.seat()] = (int) (weight * credibility / Weights.FULL);
+      counting.set(key.seat(), weight > 0);
+    }
+  }
+
+  /** Every seat's number is below this, and no guest's. */
+  int rows() {
+    return seatByKey.length;
+  }
+
+  /** Those that count, and those that wait to. */
+  List<Reporter> listed() {
+    return newest.listed();
+  }
+
+  /** A seat answers for all its keys, and a guest for itself. */
+  int seatOf(int reporter) {
+    return reporter < seatByKey.length ? seatByKey[reporter] : reporter;
+  }
+
+  boolean counts(int seat) {
+    return counting.get(seat);
+  }
+
+  int say(int seat) {
+    return says[seat];
+  }
+
+  /** The bar is set by the number of seats, so sinking others brings liars no closer to it. */
+  boolean isQuorum(long say) {
+    return 5 * say >= (long) inForce.seatCount() * Weights.FULL;
+  }
+
+  int liarsAtMost() {
+    return inForce.liarsAtMost();
+  }
+
+  boolean areTooManyToBeLiars(BitSet seats) {
+    var counted = (BitSet) seats.clone();
+    counted.and(counting);
+    return counted.cardinality() > SharedDebt.mostDebtors(inForce);
+  }
+
+  SharedDebt shared() {
+    return shared;
+  }
+}

@@ -1,0 +1,51 @@
+package repmesh.core.credibility;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
+import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Roster;
+
+/**
+ * Finds the part of their debts that more seats share than can be liars. That part is the mark of a
+ * fooled or faulty fleet, and counting it would stop real blocks too.
+ */
+final class SharedDebt {
+  private final int[] seats;
+  private final int mostDebtors;
+
+  /** A key that weighs nothing, whatever it owes, takes one of the debtors' places. */
+  SharedDebt(Roster roster, IntPredicate weighsNothing) {
+    seats =
+        roster.seats().stream()
+            .filter(reporter -> !weighsNothing.test(reporter.number()))
+            .mapToInt(Reporter::seat)
+            .toArray();
+    mostDebtors = Math.max(0, mostDebtors(roster) - (roster.seatCount() - seats.length));
+  }
+
+  /** How many seats may be under full credibility. */
+  static int mostDebtors(Roster roster) {
+    return Math.max(1, roster.liarsAtMost());
+  }
+
+  /**
+   * The least that must come off every debt to leave only so many debtors. It never moves by more
+   * than some debt does, so nodes that differ a little on the debts differ as little on this.
+   */
+  int in(IntUnaryOperator debtOfSeat) {
+    var excess = new IntArrayList();
+    for (int seat : seats) {
+      int debt = debtOfSeat.applyAsInt(seat);
+      if (debt > Debt.FREE) {
+        excess.add(debt - Debt.FREE);
+      }
+    }
+    if (excess.size() <= mostDebtors) {
+      return 0;
+    }
+    Arrays.sort(excess.elements(), 0, excess.size());
+    return excess.getInt(excess.size() - 1 - mostDebtors);
+  }
+}

@@ -1,6 +1,0 @@
-package repmesh.core.decision;
-
-import repmesh.core.log.Prefix;
-
-/** A node's view of one prefix. {@code support} and {@code clear} are shares of the seats. */
-public record Decision(Prefix prefix, State state, double support, double clear, int sites) {}

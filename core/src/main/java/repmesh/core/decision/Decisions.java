@@ -1,0 +1,464 @@
+package repmesh.core.decision;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.certification.Certification;
+import repmesh.core.decision.state.Allowlist;
+import repmesh.core.decision.state.Block;
+import repmesh.core.decision.state.BlockList;
+import repmesh.core.decision.state.Decision;
+import repmesh.core.decision.state.State;
+import repmesh.core.evidence.Support;
+import repmesh.core.log.entry.Category;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.Kind;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.policy.PolicyView;
+import repmesh.core.roster.Rules;
+import repmesh.core.table.Salt;
+import repmesh.core.table.SaltedMap;
+import repmesh.core.table.SaltedSet;
+import repmesh.core.time.MeshClock;
+
+/** Ranks what is known of a prefix into its state, and announces each change. */
+public final class Decisions {
+  /** Hears each change of a prefix's state. */
+  public interface Listener {
+    void changed(Prefix prefix, State from, State to);
+  }
+
+  private static final int CERTAIN = 95;
+  private static final int LIKELY = 80;
+
+  /** Above what a sensor gives to a ping or to something merely unusual. */
+  private static final int POSSIBLE = 20;
+
+  /** Short, since a suspicion is too weak to be a verdict. The sensor renews one that goes on. */
+  private static final long SUSPICION_MILLIS = 60_000;
+
+  private static final int MOST_TO_BLOCK = 1_000_000;
+  private static final int MOST_TO_LIMIT = 100_000;
+
+  private final Rules rules;
+  private final Certification certification;
+  private final MeshClock clock;
+  private final Listener listener;
+  private final Salt salt;
+  private final PooledBlocks pooled;
+  private final SensorAccusations certain;
+  private final SensorAccusations likely;
+  private final SensorAccusations possible;
+  private final SensorAccusations suspected;
+  private final Set<Prefix> watched;
+  private @Nullable EarlyBlocks early;
+  private RepeatOffenders repeats;
+  private List<Prefix> allowedHere = List.of();
+  private List<Prefix> allowedByPolicy = List.of();
+  private Map<Prefix, Block> denied = Map.of();
+  private Allowlist allowlist = new Allowlist(List.of());
+
+  public Decisions(
+      Rules rules, Certification certification, MeshClock clock, Salt salt, Listener listener) {
+    this.rules = rules;
+    this.certification = certification;
+    this.clock = clock;
+    this.listener = listener;
+    this.salt = salt;
+    pooled = new PooledBlocks(rules, certification, salt);
+    certain = new SensorAccusations(CERTAIN, MOST_TO_BLOCK, salt);
+    likely = new SensorAccusations(LIKELY, MOST_TO_BLOCK, salt);
+    possible = new SensorAccusations(POSSIBLE, MOST_TO_LIMIT, salt);
+    suspected = new SensorAccusations(0, MOST_TO_LIMIT, salt);
+    watched = new SaltedSet<>(salt);
+    repeats = new RepeatOffenders(rules.holdMillis(), 0, salt);
+  }
+
+  /** Holds repeat offenders for up to so much longer. Call it before the core is first polled. */
+  public void holdRepeatsFor(long longestMillis) {
+    repeats = new RepeatOffenders(rules.holdMillis(), longestMillis, salt);
+  }
+
+  /** The hold that this node has added to the last block of exactly this prefix. */
+  public @Nullable Block repeatHold(Prefix prefix) {
+    return repeats.holdOf(prefix);
+  }
+
+  /** Turns the early tier on. Call it once at most. */
+  public void blockEarly(EarlyRule rule) {
+    early = new EarlyBlocks(rule, rules.lifeMillis(), certification, watched, salt);
+  }
+
+  public Decision decide(Prefix prefix) {
+    Support support = certification.evidence().support(prefix, clock.nowMillis());
+    return new Decision(
+        prefix,
+        isOnlyWithinADeny(prefix) ? State.DENIED : stateOf(prefix),
+        support.attack(),
+        support.clear(),
+        support.sites());
+  }
+
+  /** For ranking prefixes: it changes no state. */
+  public double support(Prefix prefix) {
+    return certification.evidence().support(prefix, clock.nowMillis()).attack();
+  }
+
+  /**
+   * Whether a certificate bears out the block of this prefix, or of one that it is a listed piece
+   * of.
+   */
+  public boolean isCertified(Prefix prefix) {
+    for (Prefix whole = prefix; whole.isReportable(); whole = whole.wider()) {
+      if (certification.certified(whole).blocks(rules, clock.nowMillis())
+          && (whole.equals(prefix) || allowlist.subtractFrom(whole).contains(prefix))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The block of exactly this prefix that rests on a quorum, whatever the allowlist says. */
+  public @Nullable Block pooledBlock(Prefix prefix) {
+    PooledBlocks.Shown shown = pooled.get(prefix);
+    return shown == null ? null : pooled.blockOf(shown);
+  }
+
+  /** The blocks among so many decisions, less what is allowed, for a walk in short steps. */
+  public BlockList blocksAfter(@Nullable Prefix after, int decisions) {
+    var some = new ArrayList<PooledBlocks.Shown>();
+    Iterator<PooledBlocks.Shown> rest = pooled.after(after).iterator();
+    while (rest.hasNext() && some.size() < decisions) {
+      some.add(rest.next());
+    }
+    return new BlockList(
+        lessAllowed(pooledAmong(some.stream())), rest.hasNext() ? some.getLast().prefix() : null);
+  }
+
+  /** All pooled blocks, with what this node's allowlist overrides. */
+  public List<Block> blocksAllowedOrNot() {
+    return pooledAmong(pooled.after(null)).filter(this::holds).toList();
+  }
+
+  /** What only this node blocks, less what is allowed. */
+  public List<Block> localBlocks() {
+    var prefixes = new SaltedSet<>(likely.prefixes(), salt);
+    prefixes.addAll(pooled.local());
+    repeats.prefixesHeld().forEach(prefixes::add);
+    return lessAllowed(
+        prefixes.stream().filter(prefix -> stateOf(prefix) == State.LOCAL).map(this::localBlockOf));
+  }
+
+  /** What this node rate-limits, less what is allowed. */
+  public List<Block> limits() {
+    var prefixes = new SaltedSet<Prefix>(salt);
+    Stream.concat(possible.prefixes().stream(), suspected.prefixes().stream())
+        .filter(prefix -> watched.contains(prefix) && stateOf(prefix) == State.LIMIT)
+        .forEach(prefixes::add);
+    return lessAllowed(prefixes.stream().map(this::limitOf));
+  }
+
+  /** What the early tier blocks, less what is allowed. */
+  public List<Block> earlyBlocks() {
+    return early == null
+        ? List.of()
+        : lessAllowed(early.all().stream().filter(it -> stateOf(it.prefix()) == State.EARLY));
+  }
+
+  /** What the policy denies, less what is allowed. */
+  public List<Block> deniedBlocks() {
+    return lessAllowed(denied.values().stream());
+  }
+
+  /** Visits every prefix that is in one of these states, other than NONE. */
+  public void forEachIn(Set<State> wanted, BiConsumer<Prefix, State> visitor) {
+    // Most clients want only blocks, and there are many times more watches.
+    for (Prefix prefix : known(wanted.equals(Set.of(State.BLOCK)))) {
+      State state = stateOf(prefix);
+      if (state != State.NONE && wanted.contains(state)) {
+        visitor.accept(prefix, state);
+      }
+    }
+  }
+
+  /**
+   * Whether it shows a block that has never had a certificate, or has lost it to a change of
+   * roster. A fresh answer is a certified one.
+   */
+  public boolean hasUnsureBlock() {
+    return pooled.hasUnsure();
+  }
+
+  /** Replaces this node's allowlist. */
+  public void allow(List<Prefix> networks) {
+    allowedHere = List.copyOf(networks);
+    override(denied);
+  }
+
+  /** Replaces what the policy allows and denies. */
+  public void follow(PolicyView policy) {
+    allowedByPolicy = policy.allowed();
+    override(policy.denied());
+  }
+
+  /** Whether the entry can make a local decision. */
+  public boolean isLocalEvidence(Entry entry) {
+    return possible.takes(entry);
+  }
+
+  /** Takes a verdict of this node's own sensor, logged or not. */
+  public void sensed(Entry entry, long ageMillis) {
+    boolean isCleared =
+        ageMillis > 0
+            && clock.nowMillis() - ageMillis
+                < certification.certified(entry.prefix()).clearMillis();
+    if (ageMillis < rules.lifeMillis() && !isCleared) {
+      change(
+          entry.prefix(),
+          () -> {
+            certain.add(entry, clock.uptimeMillis() - ageMillis);
+            (likely.takes(entry) ? likely : possible).add(entry, clock.uptimeMillis() - ageMillis);
+          });
+    }
+  }
+
+  /** Takes what this node's own sensor has seen too little of for a verdict. Nobody else hears. */
+  public void suspect(Prefix prefix) {
+    var entry = new Entry(Kind.ATTACK, prefix, Category.OTHER, 0);
+    change(prefix, () -> suspected.add(entry, clock.uptimeMillis()));
+    expire(suspected, SUSPICION_MILLIS);
+  }
+
+  public void watched(Prefix prefix, boolean isWatched) {
+    change(
+        prefix,
+        () -> {
+          if (isWatched) {
+            watched.add(prefix);
+          } else {
+            watched.remove(prefix);
+          }
+          if (early != null) {
+            early.watched(prefix, isWatched);
+          }
+        });
+  }
+
+  /**
+   * What is found or certified of the prefix may have changed.
+   *
+   * @param isTallied whether every quorum in the evidence has been found
+   */
+  public void review(Prefix prefix, boolean isTallied) {
+    long nowMillis = clock.nowMillis();
+    change(
+        prefix,
+        () -> {
+          boolean wasBlocked = isPooledBlock(prefix);
+          PooledBlocks.Shown before = pooled.get(prefix);
+          pooled.review(prefix, nowMillis, isTallied);
+          if (wasBlocked && before != null && pooled.get(prefix) == null) {
+            noteEnd(before, nowMillis);
+          }
+          repeats.cleared(prefix, certification.certified(prefix).clearMillis());
+          if (isPooledBlock(prefix) != wasBlocked) {
+            certification.credibility().tipped(prefix);
+          }
+          if (early != null && early.has(prefix)) {
+            reviewEarly(prefix, nowMillis);
+          }
+          // After a pause this can come before the tick that ends the expired ones.
+          long clearedAgoMillis = nowMillis - certification.certified(prefix).clearMillis();
+          endAccusations(prefix, uptimeAgo(Math.min(clearedAgoMillis, rules.lifeMillis())));
+        });
+  }
+
+  /** Ends what has run out, and what the node can now be sure is over. */
+  public void tick(boolean isTallied) {
+    repeats.expire(clock.nowMillis(), this::change);
+    expire(certain, rules.lifeMillis());
+    expire(possible, rules.lifeMillis());
+    expire(likely, rules.lifeMillis());
+    expire(suspected, SUSPICION_MILLIS);
+    for (Prefix prefix : pooled.dueForReview(clock.nowMillis())) {
+      certification.attacks().refresh(prefix);
+      review(prefix, isTallied);
+    }
+    if (early != null) {
+      long nowMillis = clock.nowMillis();
+      early.forEachDue(nowMillis, prefix -> change(prefix, () -> reviewEarly(prefix, nowMillis)));
+    }
+  }
+
+  /** What is allowed, or blocked by a quorum, takes no room under the cap. */
+  private void reviewEarly(Prefix prefix, long nowMillis) {
+    EarlyBlocks blocks = Objects.requireNonNull(early);
+    if (watched.contains(prefix) && pooled.get(prefix) == null && !allowlist.covers(prefix)) {
+      blocks.tally(prefix, nowMillis);
+    } else {
+      blocks.end(prefix);
+    }
+  }
+
+  /** A block that ends early was lifted, or was never borne out. */
+  private void noteEnd(PooledBlocks.Shown ended, long nowMillis) {
+    long endMillis = pooled.blockOf(ended).untilMillis();
+    if (endMillis <= nowMillis) {
+      repeats.ranOut(ended.prefix(), ended.quorumMillis(), endMillis);
+    }
+  }
+
+  /** Such prefixes are too many to list or announce, but whoever asks about one is told. */
+  private boolean isOnlyWithinADeny(Prefix prefix) {
+    for (Prefix whole = prefix; !denied.isEmpty() && whole.isReportable(); whole = whole.wider()) {
+      if (denied.containsKey(whole)) {
+        return stateOf(prefix) == State.NONE;
+      }
+    }
+    return false;
+  }
+
+  private void override(Map<Prefix, Block> nextDenied) {
+    var next =
+        new Allowlist(Stream.concat(allowedHere.stream(), allowedByPolicy.stream()).toList());
+    var before = new SaltedMap<Prefix, State>(salt);
+    if (!next.coversAll(allowlist) || !allowlist.coversAll(next)) {
+      for (Prefix prefix : known(false)) {
+        if (allowlist.covers(prefix) != next.covers(prefix)) {
+          before.put(prefix, stateOf(prefix));
+        }
+      }
+    }
+    Stream.concat(denied.keySet().stream(), nextDenied.keySet().stream())
+        .forEach(prefix -> before.put(prefix, stateOf(prefix)));
+    allowlist = next;
+    denied = nextDenied;
+    before.forEach(this::announce);
+  }
+
+  /** Whatever is allowed or denied, which must not bear on anyone's credibility. */
+  private boolean isPooledBlock(Prefix prefix) {
+    PooledBlocks.Shown shown = pooled.get(prefix);
+    return shown != null && !shown.isLocal();
+  }
+
+  private void expire(SensorAccusations accusations, long lifeMillis) {
+    long oldestMillis = uptimeAgo(lifeMillis);
+    for (Prefix next; (next = accusations.overdue(oldestMillis)) != null; ) {
+      Prefix prefix = next;
+      change(prefix, () -> accusations.removeIfBefore(prefix, Long.MAX_VALUE));
+    }
+  }
+
+  private long uptimeAgo(long ageMillis) {
+    return clock.suspensions().uptimeAgo(ageMillis, clock.uptimeMillis());
+  }
+
+  private void endAccusations(Prefix prefix, long beforeUptimeMillis) {
+    certain.removeIfBefore(prefix, beforeUptimeMillis);
+    likely.removeIfBefore(prefix, beforeUptimeMillis);
+    possible.removeIfBefore(prefix, beforeUptimeMillis);
+    suspected.removeIfBefore(prefix, beforeUptimeMillis);
+  }
+
+  public State stateOf(Prefix prefix) {
+    if (allowlist.covers(prefix)) {
+      return State.ALLOWED;
+    }
+    if (denied.containsKey(prefix)) {
+      return State.DENIED;
+    }
+    PooledBlocks.Shown shown = pooled.get(prefix);
+    if (shown != null) {
+      return shown.isLocal() ? State.LOCAL : State.BLOCK;
+    }
+    if (accusationOf(prefix) != null || repeatHold(prefix) != null) {
+      return State.LOCAL;
+    }
+    if (!watched.contains(prefix)) {
+      return State.NONE;
+    }
+    if (early != null && early.has(prefix)) {
+      return State.EARLY;
+    }
+    return possible.get(prefix) != null || suspected.get(prefix) != null
+        ? State.LIMIT
+        : State.WATCH;
+  }
+
+  private SensorAccusations.@Nullable Accusation accusationOf(Prefix prefix) {
+    return (watched.contains(prefix) ? likely : certain).get(prefix);
+  }
+
+  private Block localBlockOf(Prefix prefix) {
+    Block block = pooled.get(prefix) != null ? pooledBlock(prefix) : repeatHold(prefix);
+    if (block != null) {
+      return block;
+    }
+    return spanOf(Objects.requireNonNull(accusationOf(prefix)), rules.lifeMillis());
+  }
+
+  private Block limitOf(Prefix prefix) {
+    return Stream.concat(
+            Stream.ofNullable(possible.get(prefix)).map(it -> spanOf(it, rules.lifeMillis())),
+            Stream.ofNullable(suspected.get(prefix)).map(it -> spanOf(it, SUSPICION_MILLIS)))
+        .max(Comparator.comparingLong(Block::untilMillis))
+        .orElseThrow();
+  }
+
+  private Block spanOf(SensorAccusations.Accusation accusation, long lifeMillis) {
+    long madeMillis =
+        clock.nowMillis()
+            - clock.suspensions().ageMillis(accusation.uptimeMillis(), clock.uptimeMillis());
+    return new Block(accusation.prefix(), madeMillis, madeMillis + lifeMillis);
+  }
+
+  private Set<Prefix> known(boolean onlyPooled) {
+    var prefixes = new SaltedSet<Prefix>(salt);
+    pooled.after(null).forEach(shown -> prefixes.add(shown.prefix()));
+    if (!onlyPooled) {
+      prefixes.addAll(certain.prefixes());
+      prefixes.addAll(watched);
+      prefixes.addAll(denied.keySet());
+      repeats.prefixesHeld().forEach(prefixes::add);
+    }
+    return prefixes;
+  }
+
+  private Stream<Block> pooledAmong(Stream<PooledBlocks.Shown> some) {
+    return some.filter(shown -> !shown.isLocal()).map(pooled::blockOf);
+  }
+
+  private List<Block> lessAllowed(Stream<Block> blocks) {
+    return blocks
+        .filter(this::holds)
+        .flatMap(whole ->
+            allowlist.subtractFrom(whole.prefix()).stream()
+                .map(piece -> new Block(piece, whole.sinceMillis(), whole.untilMillis())))
+        .toList();
+  }
+
+  private boolean holds(Block block) {
+    return clock.nowMillis() < block.untilMillis();
+  }
+
+  private void change(Prefix prefix, Runnable change) {
+    State before = stateOf(prefix);
+    change.run();
+    announce(prefix, before);
+  }
+
+  private void announce(Prefix prefix, State before) {
+    State after = stateOf(prefix);
+    if (after != before) {
+      listener.changed(prefix, before, after);
+    }
+  }
+}

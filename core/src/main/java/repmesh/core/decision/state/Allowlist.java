@@ -1,0 +1,61 @@
+package repmesh.core.decision.state;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.TreeSet;
+import repmesh.core.log.entry.Prefix;
+
+/** The networks that a node never blocks. Immutable. */
+public final class Allowlist {
+  /** None lies within another, so only a prefix's neighbours in this order can overlap it. */
+  private final TreeSet<Prefix> networks = new TreeSet<>();
+
+  public Allowlist(Collection<Prefix> allowed) {
+    for (Prefix network : new TreeSet<>(allowed)) {
+      if (!covers(network)) {
+        networks.add(network);
+      }
+    }
+  }
+
+  /** Whether all of the prefix lies within one allowed network. */
+  public boolean covers(Prefix prefix) {
+    Prefix before = networks.floor(prefix);
+    return before != null && before.contains(prefix);
+  }
+
+  /** These networks, and those too. */
+  public Allowlist with(Collection<Prefix> more) {
+    var all = new ArrayList<>(networks);
+    all.addAll(more);
+    return new Allowlist(all);
+  }
+
+  public boolean coversAll(Allowlist other) {
+    return other.networks.stream().allMatch(this::covers);
+  }
+
+  /** The fewest prefixes that make up what is not allowed of {@code blocked}, in order. */
+  public List<Prefix> subtractFrom(Prefix blocked) {
+    if (covers(blocked)) {
+      return List.of();
+    }
+    Prefix after = networks.higher(blocked);
+    if (after == null || !blocked.contains(after)) {
+      return List.of(blocked);
+    }
+    var rest = new ArrayList<>(subtractFrom(half(blocked, 0)));
+    rest.addAll(subtractFrom(half(blocked, 1)));
+    return rest;
+  }
+
+  private static Prefix half(Prefix whole, long bit) {
+    int length = whole.length();
+    return new Prefix(
+        whole.v6(),
+        whole.high() | (length < 64 ? bit << (63 - length) : 0),
+        whole.low() | (length < 64 ? 0 : bit << (127 - length)),
+        length + 1);
+  }
+}

@@ -1,0 +1,278 @@
+package repmesh.core.evidence;
+
+import static repmesh.core.host.Timing.NEVER;
+
+import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
+
+/**
+ * Decides when a record is tallied. A tally leaves it a <b>slack</b>: how much support must be
+ * added before it can have news. Each verdict takes from that the most that it could add. A watched
+ * record also has a timer, and a <b>margin</b> by which weights may fall before then.
+ *
+ * <p>Repeats use up slack and add nothing. So a record is tallied at once only so often. Beyond
+ * that it shares one budget with all such records, and waits for at most a second.
+ */
+final class Alerts {
+  static final long MOST_DEFERRED_MILLIS = 1_000;
+
+  // In a record.
+  private static final int FLAGS = VerdictChains.END;
+  private static final int MARGIN = FLAGS + 2;
+  private static final int SLACK = MARGIN + 2;
+
+  /** The low bits of the time of the timer, if it is {@link #TIMED}. */
+  private static final int TIMER = SLACK + 4;
+
+  /** A token bucket: the low bits of the period until which its prompt tallies are spent. */
+  private static final int SPENT_UNTIL = TIMER + 4;
+
+  private static final int ALERT_AFTER = SPENT_UNTIL + 4;
+
+  private static final int QUEUED = 1;
+  private static final int WATCHED = 2;
+  private static final int TIMED = 4;
+  private static final long OFF = BlockPool.MAX_48;
+
+  /** Slack is in units of so much of a tally, to fit an int. */
+  private static final int UNIT = 256;
+
+  /** A hundredth of a vote, to fit a char. */
+  private static final int MARGIN_UNIT = Weights.FULL;
+
+  private static final long PROMPT_TALLY_EVERY_MILLIS = 8_192;
+  private static final int PROMPT_TALLY_BURST = 12;
+
+  /** Work is counted in verdicts read. This is about a tenth of a core. */
+  private static final long DEFERRED_WORK_PER_MILLI = 10_000;
+
+  private static final long DEFERRED_BURST_MILLIS = 250;
+  private static final int WORK_PER_REVIEW = 20;
+  private static final int RECORD_BITS = 26;
+
+  private final PrefixTable table;
+  private final BlockPool records;
+  private final VerdictChains chains;
+  private final Tally tally;
+  private final ReviewQueue prompt = new ReviewQueue();
+  private final ReviewQueue deferred = new ReviewQueue();
+
+  /** The low bits of a time, and a record. They are compared by their difference, so may wrap. */
+  private final LongHeapPriorityQueue timers =
+      new LongHeapPriorityQueue((one, other) -> Long.signum(one - other));
+
+  private Weights weights;
+  private long nowMillis = NEVER;
+  private long deferredBudget;
+  private long reviews;
+
+  Alerts(PrefixTable table, VerdictChains chains, Tally tally, Weights weights) {
+    this.table = table;
+    this.records = table.records();
+    this.chains = chains;
+    this.tally = tally;
+    this.weights = weights;
+  }
+
+  Weights weights() {
+    return weights;
+  }
+
+  /** Every record must then be {@link #reweighed}. */
+  void weigh(Weights next) {
+    weights = next;
+  }
+
+  /** Only grows. It includes the tallies that others ask for. */
+  long work() {
+    return tally.verdictsRead() + reviews * WORK_PER_REVIEW;
+  }
+
+  /** When the longest wait for a tally began, or {@link Long#MAX_VALUE}. */
+  long waitingSinceMillis() {
+    return Math.min(prompt.sinceMillis(), deferred.sinceMillis());
+  }
+
+  /** Whether the record may be removed once it has no verdicts. */
+  boolean isIdle(int record) {
+    return !has(record, QUEUED | WATCHED);
+  }
+
+  /** The record has no verdicts that count, and is about to get one. */
+  void open(int record) {
+    records.put48(record, ALERT_AFTER, NEVER);
+    records.putInt(record, SLACK, units(Math.min(weights.watchBar(), weights.findBar())));
+  }
+
+  void filed(int record, long support) {
+    if (support > 0 && takeSlack(record, units(support))) {
+      request(record);
+    }
+  }
+
+  void alertAfter(int record, long quorumMillis) {
+    records.put48(record, ALERT_AFTER, Math.clamp(quorumMillis, NEVER, OFF));
+    request(record);
+  }
+
+  /** No tally has risen or fallen by more than so much. Reviews the record if that may matter. */
+  void reweighed(int record, long rise, long fall, EvidenceStore.Listener listener) {
+    boolean isDue = rise > 0 && takeSlack(record, units(rise));
+    if (fall > 0 && has(record, TIMED)) {
+      long margin = records.getChar(record, MARGIN) - Math.ceilDiv(fall, MARGIN_UNIT);
+      records.putChar(record, MARGIN, (char) Math.max(0, margin));
+      if (margin < 0) {
+        set(record, TIMED, false);
+        isDue = true;
+      }
+    }
+    if (isDue) {
+      review(record, listener);
+    }
+  }
+
+  void advanceTo(long nextMillis) {
+    long gained =
+        Math.clamp(nextMillis - nowMillis, 0, DEFERRED_BURST_MILLIS) * DEFERRED_WORK_PER_MILLI;
+    deferredBudget =
+        Math.min(deferredBudget + gained, DEFERRED_BURST_MILLIS * DEFERRED_WORK_PER_MILLI);
+    nowMillis = nextMillis;
+  }
+
+  /** Tallies until {@link #work} has come so far, and tells whether more is due now. */
+  boolean step(long untilWork, EvidenceStore.Listener listener) {
+    while (isTimerDue() && work() < untilWork) {
+      fire(timers.dequeueLong());
+    }
+    // A quarter is kept for what is deferred, so that neither queue can starve the other.
+    long reserved = (untilWork - work()) / 4;
+    while (!prompt.isEmpty() && work() < untilWork - reserved) {
+      reviewNext(prompt, listener);
+    }
+    for (long until = Math.max(untilWork, work() + reserved); isDeferredDue() && work() < until; ) {
+      long before = work();
+      reviewNext(deferred, listener);
+      deferredBudget = Math.max(0, deferredBudget - (work() - before));
+    }
+    return isTimerDue() || !prompt.isEmpty() || isDeferredDue();
+  }
+
+  private boolean isDeferredDue() {
+    return !deferred.isEmpty()
+        && (deferredBudget > 0 || nowMillis - deferred.sinceMillis() >= MOST_DEFERRED_MILLIS);
+  }
+
+  private boolean isTimerDue() {
+    return !timers.isEmpty() && timers.firstLong() - ((nowMillis + 1) << RECORD_BITS) < 0;
+  }
+
+  private void fire(long timer) {
+    reviews++;
+    int record = (int) timer & ((1 << RECORD_BITS) - 1);
+    if (has(record, TIMED) && records.getInt(record, TIMER) == (int) (timer >>> RECORD_BITS)) {
+      set(record, TIMED, false);
+      request(record);
+    }
+  }
+
+  /** Tells whether it is all gone. */
+  private boolean takeSlack(int record, int units) {
+    int left = Math.max(0, records.getInt(record, SLACK) - units);
+    records.putInt(record, SLACK, left);
+    return left == 0;
+  }
+
+  private void request(int record) {
+    if (has(record, QUEUED)) {
+      return;
+    }
+    set(record, QUEUED, true);
+    int period = (int) (nowMillis / PROMPT_TALLY_EVERY_MILLIS);
+    int spent = Math.max(0, records.getInt(record, SPENT_UNTIL) - period);
+    if (spent < PROMPT_TALLY_BURST) {
+      records.putInt(record, SPENT_UNTIL, period + spent + 1);
+      prompt.add(record, nowMillis);
+    } else {
+      deferred.add(record, nowMillis);
+    }
+  }
+
+  private void reviewNext(ReviewQueue queue, EvidenceStore.Listener listener) {
+    int record = queue.remove();
+    set(record, QUEUED, false);
+    review(record, listener);
+  }
+
+  /** The listener may call back, so it is told last. */
+  private void review(int record, EvidenceStore.Listener listener) {
+    reviews++;
+    Stance stance = table.stance(record);
+    boolean wasWatched = has(record, WATCHED);
+    long slack =
+        stance == Stance.ATTACK && !has(record, TIMED) ? reviewWatch(record) : Long.MAX_VALUE;
+    long afterMillis = records.get48(record, ALERT_AFTER);
+    long quorumMillis = NEVER;
+    if (afterMillis != OFF) {
+      long bar = weights.findBar();
+      Tally.Quorum quorum =
+          mostOf(record) < bar / 2
+              ? new Tally.Quorum(NEVER, mostOf(record))
+              : tally.quorum(record, afterMillis + 1, weights, bar);
+      quorumMillis = quorum.millis();
+      if (quorumMillis == NEVER) {
+        slack = Math.min(slack, bar - quorum.peak());
+      } else {
+        records.put48(record, ALERT_AFTER, OFF);
+      }
+    }
+    records.putInt(record, SLACK, units(slack));
+    if (wasWatched != has(record, WATCHED)) {
+      listener.watched(table.prefix(record), !wasWatched);
+    }
+    if (quorumMillis != NEVER) {
+      listener.quorum(table.prefix(record), stance, quorumMillis);
+    }
+  }
+
+  /** Returns how much must be added for a watch to begin. */
+  private long reviewWatch(int record) {
+    long bar = weights.watchBar();
+    set(record, WATCHED, false);
+    if (mostOf(record) < bar || chains.count(record) < Weights.WATCH_SITES) {
+      return bar - mostOf(record);
+    }
+    Tally.Live live = tally.live(record, nowMillis, weights, 3 * bar);
+    if (live.sum() < bar || live.sites() < Weights.WATCH_SITES) {
+      return bar - live.sum();
+    }
+    long margin = (live.sum() - bar) / 4;
+    long dueMillis =
+        Math.min(live.sitesUntilMillis(), tally.lastsUntilMillis(bar + margin, nowMillis));
+    set(record, WATCHED | TIMED, true);
+    records.putChar(record, MARGIN, (char) Math.min(Character.MAX_VALUE, margin / MARGIN_UNIT));
+    // A time to come that is still in the record is still in the queue.
+    if (records.getInt(record, TIMER) != (int) dueMillis || (int) dueMillis == 0) {
+      records.putInt(record, TIMER, (int) dueMillis);
+      timers.enqueue(dueMillis << RECORD_BITS | record);
+    }
+    return Long.MAX_VALUE;
+  }
+
+  /** What its verdicts come to at most, whatever the weights. */
+  private long mostOf(int record) {
+    return chains.count(record) * Weights.FULL_VOTE;
+  }
+
+  private boolean has(int record, int anyOf) {
+    return (records.getByte(record, FLAGS) & anyOf) != 0;
+  }
+
+  private void set(int record, int flags, boolean isOn) {
+    int before = records.getByte(record, FLAGS);
+    records.putByte(record, FLAGS, isOn ? before | flags : before & ~flags);
+  }
+
+  /** Rounds up: if some amounts reach another, so do their units. */
+  private static int units(long tally) {
+    return (int) ((Math.clamp(tally, 0, (long) Integer.MAX_VALUE * UNIT) + UNIT - 1) / UNIT);
+  }
+}

@@ -1,0 +1,2 @@
+/** Holds every recent verdict in memory and adds them up. It decides nothing. */
+package repmesh.core.evidence;

@@ -1,0 +1,54 @@
+package repmesh.core.explain;
+
+import java.util.List;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.log.PageHeader;
+import repmesh.core.roster.Reporter;
+import repmesh.core.wire.Message;
+import repmesh.core.wire.MessageType;
+
+/**
+ * Asks a holder to scan one slice of a log.
+ *
+ * @param fromPage where the last slice stopped, or 0 to begin at the time sought
+ */
+record AskScan(long id, int log, Criteria criteria, long fromPage, Wanted wanted)
+    implements Message {
+  /** Which page of the criteria's time. The ordinal is sent, so new ones go last. */
+  enum Wanted {
+    GREATEST_STATEMENT,
+    NEXT_WITH_PREFIX,
+    NEXT
+  }
+
+  AskScan(long id, int log, Criteria criteria, long fromPage) {
+    this(id, log, criteria, fromPage, Wanted.GREATEST_STATEMENT);
+  }
+
+  static AskScan read(ByteReader in) {
+    var ask =
+        new AskScan(
+            in.fixed64(),
+            Reporter.readNumber(in),
+            Criteria.read(in),
+            in.number(),
+            in.oneOf(List.of(Wanted.values())));
+    ByteReader.require(ask.fromPage < PageHeader.LIMIT, "a page's number is below 2^48");
+    return ask;
+  }
+
+  @Override
+  public MessageType type() {
+    return MessageType.ASK_SCAN;
+  }
+
+  @Override
+  public void write(ByteWriter out) {
+    out.fixed64(id);
+    out.number(log);
+    criteria.write(out);
+    out.number(fromPage);
+    out.u8(wanted.ordinal());
+  }
+}

@@ -1,0 +1,246 @@
+package repmesh.core.explain;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.certification.Certification;
+import repmesh.core.decision.state.Block;
+import repmesh.core.evidence.Stance;
+import repmesh.core.evidence.Weights;
+import repmesh.core.host.Timing;
+import repmesh.core.log.Page;
+import repmesh.core.membership.Membership;
+import repmesh.core.roster.Directory;
+import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Rules;
+
+/**
+ * One question's search for signed verdicts. The evidence in memory says whose log to look in, and
+ * at which moment. Where it may lack a block's accusers, the logs are scanned around the quorum's
+ * time.
+ */
+final class Inquiry {
+  /** The quorum needs no accuser from before its time, so a larger mesh looks less far for them. */
+  private static final int SEATS_FOR_A_WHOLE_LIFE = 300;
+
+  private final Question question;
+  private final Subject subject;
+  private final Rules rules;
+  private final Directory directory;
+  private final Weights weights;
+  private final long atMillis;
+  private final BestExhibits accusations;
+  private final BestExhibits clears;
+
+  /** Only of the past, for which no evidence is in memory. */
+  private final BestExhibits liveAccusations;
+
+  private final List<LogSearch> unscannedForClears = new ArrayList<>();
+  private final List<LogSearch> lookups = new ArrayList<>();
+  private final List<LogSearch> scans = new ArrayList<>();
+  private final SearchRounds rounds;
+
+  Inquiry(
+      Question question,
+      Subject subject,
+      Rules rules,
+      Certification certification,
+      Membership membership,
+      long atMillis,
+      SearchRounds.Context context) {
+    this.question = question;
+    this.subject = subject;
+    PastState past = question.past();
+    this.rules = past == null ? rules : past.rules();
+    this.directory = membership.directory();
+    this.weights = certification.weights();
+    this.atMillis = past == null ? atMillis : past.atMillis();
+    Criteria accusing = accusing();
+    accusations = new BestExhibits(accusing);
+    clears = new BestExhibits(live(false));
+    liveAccusations = new BestExhibits(live(true));
+    if (past == null) {
+      planFromEvidence(accusing, certification, membership);
+    } else {
+      planFromLogs(accusing);
+    }
+    rounds = new SearchRounds(context, (page, said) -> offer(page.reporter(), said, page));
+    rounds.begin(unsatisfied(false));
+  }
+
+  /** The verdicts that were alive then, and those of an older quorum that is on record. */
+  private void planFromLogs(Criteria accusing) {
+    for (Reporter key : directory.roster().rows()) {
+      var alive = new LogSearch(key.number(), live(true), 0);
+      scans.add(alive);
+      unscannedForClears.add(alive);
+      if (!accusing.equals(live(true))) {
+        scans.add(new LogSearch(key.number(), accusing, 0));
+      }
+    }
+  }
+
+  /** Few logs have any, so this spares their holders half of the reading. */
+  private void planClears() {
+    unscannedForClears.stream()
+        .filter(LogSearch::hasOtherStance)
+        .forEach(search -> scans.add(new LogSearch(search.log(), live(false), 0)));
+    unscannedForClears.removeIf(LogSearch::hasOtherStance);
+  }
+
+  private void planFromEvidence(
+      Criteria accusing, Certification certification, Membership membership) {
+    certification
+        .evidence()
+        .forEachVerdict(
+            subject.prefix(),
+            (reporter, stance, confidence, stampMillis) ->
+                offer(
+                    reporter,
+                    new Statement(stance == Stance.ATTACK, null, confidence, stampMillis),
+                    null));
+    Stream.concat(accusations.all().stream(), clears.all().stream())
+        .forEach(known ->
+            lookups.add(
+                new LogSearch(
+                    known.reporter().number(),
+                    Criteria.like(subject.prefix(), known.said()),
+                    known.said().confidence())));
+    if (subject.block() != null) {
+      boolean isRemembered =
+          !subject.partial()
+              && certification.evidence().horizonMillis() <= accusing.sinceMillis()
+              && showsQuorum();
+      for (Reporter key : directory.roster().rows()) {
+        // A start does not refill the verdicts of keys that are retired or have forked.
+        if (!isRemembered || key.retired() || membership.hasForked(key.number())) {
+          scans.add(new LogSearch(key.number(), accusing, 0));
+        }
+      }
+    }
+  }
+
+  void answered(int holder, Scanned slice) {
+    rounds.answered(holder, slice);
+  }
+
+  /** Starts the next round if one is due, and tells whether all is over. */
+  boolean tick() {
+    rounds.tick();
+    if (rounds.running() == 0) {
+      planClears();
+      // Nothing shows which holder hid a page, so without a quorum all are doubted.
+      rounds.begin(unsatisfied(subject.block() != null && !showsQuorum()));
+    }
+    return rounds.running() == 0;
+  }
+
+  /** Only right after a tick. */
+  Explanation explanation(int self, boolean stale) {
+    boolean isDone = rounds.running() == 0;
+    long unreachable =
+        unsatisfied(false).stream()
+            .mapToInt(LogSearch::log)
+            .distinct()
+            .filter(log -> !directory.get(log).retired())
+            .count();
+    return new Explanation(
+        question.past() == null ? subject : talliedSubject(),
+        directory.get(self),
+        stale,
+        atMillis,
+        rules,
+        weights.roster(),
+        Stream.of(shownAccusations(), clears)
+            .flatMap(some -> aliveTogether(some).stream())
+            .toList(),
+        new Explanation.Progress(
+            isDone,
+            rounds.begun(),
+            rounds.begun() - rounds.running(),
+            isDone ? (int) unreachable : 0));
+  }
+
+  private Subject talliedSubject() {
+    List<Exhibit> alive = liveAccusations.all();
+    int seats = weights.roster().seatCount();
+    double support = Exhibit.support(alive, true, seats);
+    int sites = (int) Exhibit.accusingSites(alive);
+    return subject.withTallies(
+        support,
+        Exhibit.support(clears.all(), false, seats),
+        sites,
+        weights.isWatch(support, sites));
+  }
+
+  /** The live accusations, unless the block has outlived its quorum. */
+  private Criteria accusing() {
+    Block block = subject.block();
+    if (block == null || rules.isQuorum(subject.decision().support())) {
+      return live(true);
+    }
+    long lifeMillis = rules.lifeMillis();
+    long quorumMillis = block.untilMillis() - rules.holdMillis() - lifeMillis;
+    long earlierMillis =
+        Math.min(lifeMillis, lifeMillis * SEATS_FOR_A_WHOLE_LIFE / weights.roster().seatCount());
+    if (question.past() != null) {
+      Criteria recorded = question.past().accusing(block, earlierMillis);
+      // A new block may rest on verdicts that are stamped a little ahead.
+      boolean isNew = block.sinceMillis() > atMillis - Timing.SPREAD_MILLIS;
+      return recorded.quorumMillis() > atMillis - lifeMillis && !isNew ? live(true) : recorded;
+    }
+    return new Criteria(
+        subject.prefix(),
+        true,
+        quorumMillis - earlierMillis,
+        quorumMillis,
+        quorumMillis + lifeMillis - 1);
+  }
+
+  private Criteria live(boolean attack) {
+    long sinceMillis = atMillis - rules.lifeMillis() + 1;
+    return new Criteria(
+        subject.prefix(),
+        attack,
+        sinceMillis,
+        sinceMillis,
+        atMillis + (question.past() == null ? Timing.SPREAD_MILLIS : 0));
+  }
+
+  private void offer(int reporter, Statement said, @Nullable Page page) {
+    if (!Reporter.isGuest(reporter) && !directory.get(reporter).waiting()) {
+      byte[] kept = page != null && question.withPages() ? ByteWriter.encode(page::write) : null;
+      double credibility = (double) weights.of(reporter) / Weights.FULL;
+      var exhibit = new Exhibit(directory.get(reporter), credibility, said, page != null, kept);
+      (said.attack() ? accusations : clears).offer(exhibit);
+      if (question.past() != null) {
+        liveAccusations.offer(exhibit);
+      }
+    }
+  }
+
+  private List<LogSearch> unsatisfied(boolean doubtsScans) {
+    return Stream.concat(
+            lookups.stream().filter(search -> !search.isSatisfied()),
+            scans.stream().filter(search -> doubtsScans || !search.isSatisfied()))
+        .toList();
+  }
+
+  private BestExhibits shownAccusations() {
+    return isQuorum(liveAccusations) ? liveAccusations : accusations;
+  }
+
+  private boolean showsQuorum() {
+    return isQuorum(shownAccusations());
+  }
+
+  private boolean isQuorum(BestExhibits some) {
+    return rules.isQuorum(Exhibit.support(aliveTogether(some), true, weights.roster().seatCount()));
+  }
+
+  private List<Exhibit> aliveTogether(BestExhibits exhibits) {
+    return Exhibit.aliveTogether(exhibits.all(), rules.lifeMillis());
+  }
+}

@@ -1,0 +1,100 @@
+package repmesh.core.gossip;
+
+import static repmesh.core.host.Timing.NEVER;
+
+import java.util.function.LongSupplier;
+import repmesh.core.host.Timing;
+
+/**
+ * Paces a node's questions by its own reading. It asks in rounds, and while frames wait the next
+ * comes only once it has read up to the last. So the later it is, the less it asks.
+ *
+ * <p>Liars can keep frames waiting, so what has been read is told by the heartbeats of a wide
+ * majority. A node that is cut off and flooded has none, and still gets a round in each second.
+ */
+final class Backlog {
+  private static final int MOST_TICKS_PER_ROUND = 8;
+
+  /** A log that trails a wide majority by more is taken to be withheld. */
+  private static final long MOST_TRAIL_MILLIS = Timing.PROMISE_MILLIS / 2;
+
+  private long roundMillis = NEVER;
+  private int ticksSinceRound;
+  private int ticksPerRound = 1;
+  private long relayProgress;
+
+  /** In ticks with a backlog. If this grows, the relay is not what waits. */
+  private long withoutRelayMillis;
+
+  /** The busiest links are read to their end last, well after most seats are on time again. */
+  private long graceMillis;
+
+  private long readUntilMillis = NEVER;
+  private long heardMillis = NEVER;
+  private long lagMillis;
+
+  /**
+   * Once in each tick.
+   *
+   * @param heard the stamp up to which a wide majority of the logs has been heard
+   * @param relayed grows while the relay brings a wide majority of the logs
+   */
+  void review(long backlogMillis, long nowMillis, LongSupplier heard, LongSupplier relayed) {
+    boolean waits = backlogMillis > Timing.TICK_MILLIS;
+    heardMillis = waits ? heard.getAsLong() : nowMillis;
+    lagMillis = nowMillis - heardMillis;
+    long readMillis = heardMillis + Timing.HEARTBEAT_MILLIS;
+    long stepMillis = readMillis < nowMillis ? Timing.TICK_MILLIS : -Timing.TICK_MILLIS;
+    graceMillis =
+        waits && relayAdvances(relayed.getAsLong())
+            ? Math.clamp(graceMillis + stepMillis, 0, Timing.PROMISE_MILLIS)
+            : 0;
+    readUntilMillis = isBehind() ? Math.min(readUntilMillis, heardMillis) : nowMillis;
+    ticksSinceRound++;
+    if (readMillis >= roundMillis || ticksSinceRound == MOST_TICKS_PER_ROUND) {
+      roundMillis = nowMillis;
+      ticksPerRound = ticksSinceRound;
+      ticksSinceRound = 0;
+    }
+  }
+
+  /** Whether this tick has a round. */
+  boolean mayAsk() {
+    return ticksSinceRound == 0;
+  }
+
+  /** How long the last round took. */
+  int ticksPerRound() {
+    return ticksPerRound;
+  }
+
+  /** How old the heartbeats of a wide majority are, or 0 if no frames wait. */
+  long lagMillis() {
+    return lagMillis;
+  }
+
+  long heardMillis() {
+    return heardMillis;
+  }
+
+  /** What a wide majority had come to as it fell behind. At a start that is NEVER. */
+  long readUntilMillis() {
+    return readUntilMillis;
+  }
+
+  /** Whether what waits is the relay, which is then not to be overtaken by pulls. */
+  boolean isBehind() {
+    return graceMillis > 0;
+  }
+
+  /** Whether the relay should have brought an item of that stamp, for all that waits. */
+  boolean isOverdue(long stampMillis) {
+    return stampMillis < heardMillis - MOST_TRAIL_MILLIS;
+  }
+
+  private boolean relayAdvances(long progress) {
+    withoutRelayMillis = progress > relayProgress ? 0 : withoutRelayMillis + Timing.TICK_MILLIS;
+    relayProgress = progress;
+    return withoutRelayMillis < Timing.SPREAD_MILLIS;
+  }
+}

@@ -1,0 +1,265 @@
+package repmesh.core.gossip;
+
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.IntToLongFunction;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.host.Diagnostics;
+import repmesh.core.host.Peers;
+import repmesh.core.host.Shelf;
+import repmesh.core.host.Signatures;
+import repmesh.core.host.Timing;
+import repmesh.core.log.Heartbeat;
+import repmesh.core.log.Page;
+import repmesh.core.log.PageHeader;
+import repmesh.core.log.PageStore;
+import repmesh.core.log.Sections;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.membership.Membership;
+import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Rules;
+import repmesh.core.time.MeshClock;
+import repmesh.core.wire.MessageType;
+
+/** Relay through the cells' witnesses, and anti-entropy for whatever that misses. */
+public final class Gossip {
+  /** Hears what has been checked, this node's own too. Nothing is stamped over 2 s ahead. */
+  public interface Listener {
+    /**
+     * Once for each page since the horizon, within its allowance. New pages mostly come in order,
+     * but any may come past a gap, and a refill brings older ones later. A page whose content is
+     * nonsense has no entries. None comes from a key that has forked or is retired.
+     */
+    void page(Page page, List<Entry> entries);
+
+    /**
+     * A heartbeat that is newer than any before from its reporter, after the page that it came
+     * with.
+     */
+    void heartbeat(Heartbeat heartbeat);
+  }
+
+  private final Peers peers;
+  private final Membership membership;
+  private final MeshClock clock;
+  private final Diagnostics diagnostics;
+  private final LongSupplier horizonMillis;
+  private final HeardLogs logs;
+  private final Holdings holdings;
+  private final ItemIntake intake;
+  private final Routes routes;
+  private final Relayer relayer;
+  private final Patience patience = new Patience();
+  private final Partners partners;
+  private final Refill refill;
+  private final Sweeps sweeps;
+  private final GossipServer server;
+
+  /** The logs whose last page on this node's disk has been heard. */
+  private final IntSet loaded = new IntOpenHashSet();
+
+  /**
+   * @param horizonMillis pages stamped before this are not wanted. It is too low until the node has
+   *     caught up
+   * @param legacyEndMillis no page of the old format is stamped so late
+   */
+  public Gossip(
+      Peers peers,
+      Signatures signatures,
+      Membership membership,
+      MeshClock clock,
+      PageStore pages,
+      RandomGenerator random,
+      Diagnostics diagnostics,
+      Rules rules,
+      LongSupplier horizonMillis,
+      LongSupplier legacyEndMillis,
+      IntToLongFunction finalPage,
+      Listener listener) {
+    this.peers = peers;
+    this.membership = membership;
+    this.clock = clock;
+    this.diagnostics = diagnostics;
+    this.horizonMillis = horizonMillis;
+    logs = new HeardLogs(membership, clock, rules, legacyEndMillis);
+    holdings = new Holdings(logs, new PageCache(finalPage), new ArrivalFeed(random), pages);
+    intake = new ItemIntake(peers, signatures, membership, clock, holdings, diagnostics, listener);
+    routes = new Routes(peers, membership::directory, seat -> !logs.isSilent(seat), random);
+    relayer = new Relayer(peers, membership, routes, holdings, intake);
+    partners = new Partners(peers, membership, clock, logs, patience, random);
+    var holders = new LikelyHolders(peers, membership, routes, logs, random);
+    refill = new Refill(peers, membership, holdings, intake, holders, patience, random);
+    sweeps = new Sweeps(peers, clock, holdings, intake, refill, partners, patience, random);
+    server = new GossipServer(peers, clock, holdings);
+    peers.on(MessageType.SWEEP, GossipMessage.Sweep::read, this::onSweep);
+  }
+
+  /** Whom this node's own pages and heartbeats go to now: one live seat in each cell. */
+  public IntList witnesses() {
+    return routes.witnesses();
+  }
+
+  /**
+   * To whom to pass on a new signed message of {@code author} that came from {@code peer}: the
+   * witnesses if it is this node's own, the cell if it came from its author, and else nobody.
+   */
+  public IntList nextHops(int author, int peer) {
+    return routes.nextHops(author, peer);
+  }
+
+  /** Hears and spreads a heartbeat of this node's own that goes with no page. */
+  public void publish(Heartbeat heartbeat) {
+    relayer.publish(Item.of(heartbeat));
+  }
+
+  /**
+   * Hears a page that came straight from its author, who may be this node. The caller has checked
+   * its signature. With the sections of its heartbeat, it is relayed to this node's cell too.
+   */
+  public void fromAuthor(Page page, @Nullable Sections sections) {
+    if (sections == null) {
+      intake.take(page.reporter(), Item.of(page, null), ItemIntake.Source.CHECKED);
+    } else {
+      relayer.hear(page.reporter(), Item.of(page, sections), ItemIntake.Source.CHECKED);
+    }
+  }
+
+  public @Nullable Heartbeat newest(int reporter) {
+    return logs.of(reporter).newest();
+  }
+
+  /**
+   * The stamp of the reporter's newest heartbeat up to whose head this node has heard every page
+   * since the horizon that the reporter can still serve, or NEVER.
+   */
+  public long heardUntilMillis(int reporter) {
+    return logs.heardUntilMillis(reporter);
+  }
+
+  /** The same, for every page stamped {@code sinceMillis} or later, whoever can serve it. */
+  public long completeUntilMillis(int reporter, long sinceMillis) {
+    return logs.completeUntilMillis(reporter, sinceMillis);
+  }
+
+  /** This node has heard all the pages that the peers in its reach had at this time, or NEVER. */
+  public long sweptMillis() {
+    return refill.sweptMillis();
+  }
+
+  /**
+   * Whether what this node lacks may well be among the frames that it has yet to read. To ask
+   * anyone for it would only add to those.
+   */
+  public boolean isBehind() {
+    return logs.isBehind() || logs.backlog().lagMillis() > Timing.SPREAD_MILLIS;
+  }
+
+  /** Whether the node has read enough, since it last asked for anything, to ask in this tick. */
+  public boolean mayAsk() {
+    return logs.backlog().mayAsk();
+  }
+
+  /** The header of the last page of a log that this node has heard. */
+  public PageHeader last(int reporter) {
+    return logs.of(reporter).runs().last();
+  }
+
+  /**
+   * What this node's heartbeat says: the last of its own pages that it cannot serve, or its very
+   * last if that has expired. Nobody then waits for the pages up to there.
+   */
+  public byte[] section() {
+    Shelf shelf = holdings.disk().shelf();
+    int self = peers.self();
+    long lost = 0;
+    long next = 1;
+    for (long held = shelf.ceiling(self, next); held != 0; held = shelf.ceiling(self, next)) {
+      lost = held - 1;
+      next = shelf.firstMissing(self, held);
+    }
+    long last = logs.of(self).highest();
+    while (last >= next && holdings.cache().has(self, last)) {
+      last--;
+    }
+    PageHeader heard = last(self);
+    long expired = heard.stampMillis() < logs.horizonMillis() ? heard.number() : 0;
+    long lastLost = Math.max(expired, last >= next ? last : lost);
+    return lastLost == 0 ? new byte[0] : ByteWriter.encode(out -> out.number(lastLost));
+  }
+
+  public void linkUp(int peer) {
+    routes.linkUp(peer);
+    partners.linkUp(peer);
+  }
+
+  public void linkDown(int peer) {
+    routes.linkDown(peer);
+    partners.linkDown(peer);
+  }
+
+  public void tick() {
+    relayer.hearReceived();
+    routes.tick(clock.uptimeMillis());
+    if (!clock.isKnown()) {
+      return;
+    }
+    logs.reviewBacklog(peers.backlogMillis());
+    logs.moveHorizon(horizonMillis.getAsLong());
+    loadLastPages();
+    holdings.feed().advance(clock.uptimeMillis());
+    holdings.cache().expire(clock.uptimeMillis(), logs.horizonMillis(), this::isUnstored);
+    if (isBehind()) {
+      diagnostics.count("ticks_behind");
+    }
+    if (mayAsk()) {
+      patience.round(partners.roundTrips(), peers.readingMillis(), logs.backlog().ticksPerRound());
+      if (!logs.skipsAhead()) {
+        sweeps.round();
+      }
+      refill.round(sweeps.sweptMillis(), clock.nowMillis());
+    }
+  }
+
+  /** Sends what has gathered, and returns the uptime at which to call again at the latest. */
+  public long poll() {
+    relayer.hearReceived();
+    return relayer.poll(clock.uptimeMillis());
+  }
+
+  /** A node that has not looked at its disk yet would say that it has nothing. */
+  private void onSweep(int peer, GossipMessage.Sweep sweep) {
+    if (!loaded.isEmpty()) {
+      server.offer(peer, sweep);
+      if (sweep.wantsReturn()) {
+        partners.chosenBy(peer);
+      }
+    }
+  }
+
+  /** After an outage of all, only the disks know where the logs of the dead end. */
+  private void loadLastPages() {
+    Collection<Reporter> reporters = membership.directory().reporters();
+    if (loaded.size() == reporters.size()) {
+      return;
+    }
+    for (Reporter reporter : reporters) {
+      int log = reporter.number();
+      Page page =
+          loaded.add(log) ? holdings.highestIn(new PageGap(log, 1, PageHeader.LIMIT - 1)) : null;
+      if (page != null) {
+        intake.take(peers.self(), Item.of(page, null), ItemIntake.Source.CHECKED);
+        logs.of(log).named(page.head());
+      }
+    }
+  }
+
+  private boolean isUnstored(int reporter, long number) {
+    return routes.actsFor(reporter) && !holdings.isOnDisk(reporter, number);
+  }
+}

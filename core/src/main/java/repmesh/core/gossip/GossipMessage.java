@@ -1,0 +1,130 @@
+package repmesh.core.gossip;
+
+import java.util.List;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.log.Page;
+import repmesh.core.wire.Message;
+import repmesh.core.wire.MessageType;
+
+/** The messages of gossip. A nonce ties an answer to its question. */
+public sealed interface GossipMessage extends Message {
+  /** The most items in a message, and so the most that are asked for at once. */
+  int MAX_ITEMS = 1_024;
+
+  /** From an author to its witnesses, or from a witness to its cell. An empty one only dials. */
+  record Relay(List<Item> items) implements GossipMessage {
+    public static final Relay EMPTY = new Relay(List.of());
+
+    public static Relay read(ByteReader in) {
+      return new Relay(in.list(MAX_ITEMS, Item::read));
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+      out.list(items, Item::write);
+    }
+  }
+
+  /**
+   * Asks what the partner has got since a cursor.
+   *
+   * @param nonce also salts the answer's fingerprints
+   * @param wantsReturn whether the sender chose this partner, and asks to be swept in return
+   */
+  record Sweep(long nonce, long cursor, boolean wantsReturn) implements GossipMessage {
+    public static Sweep read(ByteReader in) {
+      return new Sweep(in.fixed64(), in.number(), in.flag());
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+      out.fixed64(nonce);
+      out.number(cursor);
+      out.flag(wantsReturn);
+    }
+  }
+
+  /** What came since the cursor or, if that is not known any more, where every log stands. */
+  record Offer(long nonce, long cursor, List<ItemRef> refs) implements GossipMessage {
+    static final int MAX_REFS = 1 << 18;
+
+    public static Offer read(ByteReader in) {
+      return new Offer(in.fixed64(), in.number(), ItemRef.readAll(in, MAX_REFS));
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+      out.fixed64(nonce);
+      out.number(cursor);
+      ItemRef.writeAll(out, refs);
+    }
+  }
+
+  /** Asks for items. For a heartbeat, any newer one will do. */
+  record Pull(List<ItemRef> refs) implements GossipMessage {
+    static Pull read(ByteReader in) {
+      return new Pull(ItemRef.readAll(in, MAX_ITEMS));
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+      ItemRef.writeAll(out, refs);
+    }
+  }
+
+  /** What the sender has of the first {@code answered} items. */
+  record Pulled(int answered, List<Item> items) implements GossipMessage {
+    public static Pulled read(ByteReader in) {
+      return new Pulled(in.upTo(MAX_ITEMS), in.list(2 * MAX_ITEMS, Item::read));
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+      out.number(answered);
+      out.list(items, Item::write);
+    }
+  }
+
+  /** Asks for the newest pages of each gap, back to a time. */
+  record AskRefill(long nonce, long sinceMillis, List<PageGap> gaps) implements GossipMessage {
+    static AskRefill read(ByteReader in) {
+      return new AskRefill(in.fixed64(), in.number(), in.list(MAX_ITEMS, PageGap::read));
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+      out.fixed64(nonce);
+      out.number(sinceMillis);
+      out.list(gaps, PageGap::write);
+    }
+  }
+
+  /** Unless it is full, the holder has no more of what was asked for. */
+  record Refilled(long nonce, List<Page> pages) implements GossipMessage {
+    static final int FULL_BYTES = 128 << 10;
+
+    public static Refilled read(ByteReader in) {
+      return new Refilled(in.fixed64(), in.list(MAX_ITEMS, Page::read));
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+      out.fixed64(nonce);
+      out.list(pages, Page::write);
+    }
+  }
+
+  @Override
+  default MessageType type() {
+    return switch (this) {
+      case Relay _ -> MessageType.RELAY;
+      case Sweep _ -> MessageType.SWEEP;
+      case Offer _ -> MessageType.OFFER;
+      case Pull _ -> MessageType.PULL;
+      case Pulled _ -> MessageType.PULLED;
+      case AskRefill _ -> MessageType.ASK_REFILL;
+      case Refilled _ -> MessageType.REFILL;
+    };
+  }
+}

@@ -1,0 +1,78 @@
+package repmesh.core.gossip;
+
+import static repmesh.core.host.Timing.NEVER;
+
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import repmesh.core.bytes.Hash;
+import repmesh.core.log.Page;
+import repmesh.core.roster.Reporter;
+import repmesh.core.table.Salt;
+
+/**
+ * What each tick and each offer ask of every log, packed so that it seldom misses the cache. It has
+ * only seats, and of a guest says that nothing was heard.
+ */
+final class HeardIndex {
+  /** Of each log, by the low bits of their numbers. */
+  private static final int PAGES = 8;
+
+  /** The number, and the hash. */
+  private static final int WORDS_PER_PAGE = 5;
+
+  /** A stamp of each log. */
+  enum Stamp {
+    /** Of its newest heartbeat. */
+    NEWEST,
+    /** Of the newest item that came unasked. */
+    RELAYED,
+    /** See {@link Gossip#heardUntilMillis}. */
+    HEARD_UNTIL,
+    /** Every page that is stamped so late is in the last run. */
+    LAST_RUN_FROM,
+    /** When the author last said that its log ends in that run. */
+    LAST_RUN_UNTIL
+  }
+
+  private static final int STAMPS = Stamp.values().length;
+
+  private long[] stamps = {};
+  private long[] pages = {};
+
+  long millis(int reporter, Stamp stamp) {
+    int at = reporter * STAMPS + stamp.ordinal();
+    return at < stamps.length ? stamps[at] : NEVER;
+  }
+
+  void set(int reporter, Stamp stamp, long millis) {
+    if (!Reporter.isGuest(reporter)) {
+      stamps = LongArrays.grow(stamps, (reporter + 1) * STAMPS);
+      stamps[reporter * STAMPS + stamp.ordinal()] = millis;
+    }
+  }
+
+  void add(Page page) {
+    if (!Reporter.isGuest(page.reporter())) {
+      int at = placeOf(page.reporter(), page.number());
+      pages = LongArrays.grow(pages, at + WORDS_PER_PAGE);
+      Hash hash = page.head().hash();
+      long[] words = {page.number(), hash.a(), hash.b(), hash.c(), hash.d()};
+      System.arraycopy(words, 0, pages, at, WORDS_PER_PAGE);
+    }
+  }
+
+  /** A short cut for nearly all that is offered: true only if the item would tell nothing new. */
+  boolean hasJustHeard(ItemRef ref, Salt salt) {
+    if (ref.stampMillis() > millis(ref.reporter(), Stamp.NEWEST)) {
+      return false;
+    }
+    int at = placeOf(ref.reporter(), ref.number());
+    return ref.sort() == ItemRef.Sort.HEARTBEAT
+        || (at + WORDS_PER_PAGE <= pages.length
+            && pages[at] == ref.number()
+            && ref.matches(pages[at + 1], pages[at + 2], pages[at + 3], pages[at + 4], salt));
+  }
+
+  private static int placeOf(int reporter, long number) {
+    return (reporter * PAGES + (int) (number % PAGES)) * WORDS_PER_PAGE;
+  }
+}

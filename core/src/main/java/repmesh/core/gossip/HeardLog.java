@@ -1,0 +1,125 @@
+package repmesh.core.gossip;
+
+import static repmesh.core.host.Timing.NEVER;
+
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.host.Peers;
+import repmesh.core.log.Head;
+import repmesh.core.log.Heartbeat;
+import repmesh.core.log.Page;
+import repmesh.core.log.Sections;
+import repmesh.core.roster.Reporter;
+
+/** What this node has heard from one reporter. */
+final class HeardLog {
+  /** What the heartbeats of all seats together may cost, were each as greedy as it may be. */
+  private static final double MESH_HEARTBEAT_BYTES_PER_MILLI = 12_000;
+
+  private static final double LEAST_HEARTBEAT_BYTES_PER_MILLI = 3;
+
+  /** A guest does not vote. */
+  private static final int MOST_BYTES_OF_GUEST = 256;
+
+  private static final int HEARTBEAT_BURST_BYTES = 4 * Sections.MAX_BYTES;
+
+  private final int reporter;
+  private final PageRuns runs;
+  private final TokenBucket heartbeatBytes = new TokenBucket();
+
+  private @Nullable Heartbeat newest;
+
+  private long lostUpTo;
+  private long highest;
+  private long oldEntries;
+
+  HeardLog(int reporter) {
+    this.reporter = reporter;
+    runs = new PageRuns(reporter);
+  }
+
+  int reporter() {
+    return reporter;
+  }
+
+  PageRuns runs() {
+    return runs;
+  }
+
+  @Nullable Heartbeat newest() {
+    return newest;
+  }
+
+  long newestMillis() {
+    return newest == null ? NEVER : newest.stampMillis();
+  }
+
+  /** The highest page number that the reporter is known to have signed. */
+  long highest() {
+    return highest;
+  }
+
+  void named(Head head) {
+    highest = Math.max(highest, head.number());
+  }
+
+  void add(Page page) {
+    runs.add(page);
+    markEnd();
+  }
+
+  /** No allowance bounds heartbeats, so this does. Any that it drops, a later one replaces. */
+  boolean mayBeat(long uptimeMillis, int seats) {
+    double share =
+        MESH_HEARTBEAT_BYTES_PER_MILLI
+            / seats
+            / (Reporter.isGuest(reporter) ? 2 * Reporter.GUESTS_PER_SEAT : 1);
+    return heartbeatBytes.hasAny(
+        uptimeMillis, Math.max(share, LEAST_HEARTBEAT_BYTES_PER_MILLI), HEARTBEAT_BURST_BYTES);
+  }
+
+  boolean admits(Sections sections) {
+    return !Reporter.isGuest(reporter) || sections.bytes().length <= MOST_BYTES_OF_GUEST;
+  }
+
+  void beat(Heartbeat heartbeat) {
+    newest = heartbeat;
+    heartbeatBytes.spend(Peers.SIGNATURE_BYTES + heartbeat.sections().bytes().length);
+    Long lost = heartbeat.sections().get(Sections.Tag.GOSSIP, ByteReader::number);
+    lostUpTo = lost == null ? 0 : lost;
+    markEnd();
+  }
+
+  /**
+   * As {@link PageRuns#completeUntilMillis}, but for the pages that the reporter says it has lost.
+   */
+  long heardUntilMillis(long sinceMillis) {
+    return newest != null && newest.head().number() <= lostUpTo
+        ? newest.stampMillis()
+        : runs.completeUntilMillis(sinceMillis, lostUpTo);
+  }
+
+  /**
+   * How much has been taken from further back than a running mesh looks, since the horizon moved.
+   */
+  long oldEntries() {
+    return oldEntries;
+  }
+
+  void countOld(long entries) {
+    oldEntries += entries;
+  }
+
+  void horizonMoved(long horizonMillis) {
+    oldEntries = 0;
+    runs.forgetBefore(horizonMillis);
+  }
+
+  /** An author that cannot tell where its log ends names no head, and writes no more. */
+  private void markEnd() {
+    if (newest != null) {
+      long number = newest.head().number();
+      runs.endedAt(number == 0 ? highest : number, newest.stampMillis());
+    }
+  }
+}

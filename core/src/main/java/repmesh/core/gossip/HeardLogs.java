@@ -1,0 +1,246 @@
+package repmesh.core.gossip;
+
+import static repmesh.core.host.Timing.NEVER;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.List;
+import java.util.function.LongSupplier;
+import repmesh.core.host.Timing;
+import repmesh.core.log.Allowance;
+import repmesh.core.log.Page;
+import repmesh.core.membership.Membership;
+import repmesh.core.membership.Quorums;
+import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Roster;
+import repmesh.core.roster.Rules;
+import repmesh.core.time.MeshClock;
+
+/** Every reporter's {@link HeardLog}, and how much of each log is wanted. */
+final class HeardLogs {
+  private static final long SILENT_MILLIS = Timing.HEARTBEAT_MILLIS + Timing.SPREAD_MILLIS;
+
+  private final Membership membership;
+  private final MeshClock clock;
+  private final Rules rules;
+  private final Backlog backlog = new Backlog();
+  private final HeardIndex index = new HeardIndex();
+  private final LongSupplier legacyEndMillis;
+
+  private final Int2ObjectMap<HeardLog> logs = new Int2ObjectOpenHashMap<>();
+
+  /** Logs that have brought as many old pages as any true horizon could need. */
+  private final IntSet sated = new IntOpenHashSet();
+
+  private long horizonMillis = NEVER;
+
+  /** Shows the relay's progress until it has brought a wide majority once. */
+  private int logsRelayed;
+
+  private boolean skipsAhead;
+
+  HeardLogs(Membership membership, MeshClock clock, Rules rules, LongSupplier legacyEndMillis) {
+    this.legacyEndMillis = legacyEndMillis;
+    this.membership = membership;
+    this.clock = clock;
+    this.rules = rules;
+  }
+
+  /** That of a number which is not in the directory is empty, and is not kept. */
+  HeardLog of(int reporter) {
+    HeardLog log = logs.get(reporter);
+    if (log == null) {
+      log = new HeardLog(reporter);
+      if (membership.directory().find(reporter) != null) {
+        logs.put(reporter, log);
+      }
+    }
+    return log;
+  }
+
+  HeardIndex index() {
+    return index;
+  }
+
+  /** Comes after each change of a log, and before anyone else hears of it. */
+  void changed(HeardLog log) {
+    index.set(log.reporter(), HeardIndex.Stamp.NEWEST, log.newestMillis());
+    index.set(log.reporter(), HeardIndex.Stamp.HEARD_UNTIL, heardUntilMillis(log));
+    index.set(log.reporter(), HeardIndex.Stamp.LAST_RUN_FROM, log.runs().lastRunFromMillis());
+    index.set(log.reporter(), HeardIndex.Stamp.LAST_RUN_UNTIL, log.runs().lastRunUntilMillis());
+  }
+
+  long completeUntilMillis(int reporter, long sinceMillis) {
+    return Reporter.isGuest(reporter)
+            || sinceMillis < index.millis(reporter, HeardIndex.Stamp.LAST_RUN_FROM)
+        ? of(reporter).runs().completeUntilMillis(sinceMillis, 0)
+        : index.millis(reporter, HeardIndex.Stamp.LAST_RUN_UNTIL);
+  }
+
+  /** Whether the reporter's heartbeats are within their budget. */
+  boolean mayBeat(HeardLog log) {
+    return log.mayBeat(clock.uptimeMillis(), membership.directory().roster().seatCount());
+  }
+
+  /** Also of an item that a pull brought first, or its log would be pulled from then on. */
+  void relayed(int reporter, long stampMillis) {
+    long beforeMillis = index.millis(reporter, HeardIndex.Stamp.RELAYED);
+    if (stampMillis > beforeMillis
+        && stampMillis <= index.millis(reporter, HeardIndex.Stamp.NEWEST)) {
+      logsRelayed += beforeMillis == NEVER ? 1 : 0;
+      index.set(reporter, HeardIndex.Stamp.RELAYED, stampMillis);
+    }
+  }
+
+  /** A fork can only raise it, and does so with the seat's next heartbeat. */
+  long heardUntilMillis(int reporter) {
+    return Reporter.isGuest(reporter)
+        ? heardUntilMillis(of(reporter))
+        : index.millis(reporter, HeardIndex.Stamp.HEARD_UNTIL);
+  }
+
+  private long heardUntilMillis(HeardLog log) {
+    return followsPages(log.reporter())
+        ? log.heardUntilMillis(sinceMillis(log.reporter()))
+        : log.newestMillis();
+  }
+
+  List<HeardLog> all() {
+    return List.copyOf(logs.values());
+  }
+
+  /** A forker's seat still votes. */
+  boolean followsHeartbeats(int reporter) {
+    Reporter known = membership.directory().find(reporter);
+    return known != null && !known.retired();
+  }
+
+  boolean followsPages(int reporter) {
+    return followsHeartbeats(reporter) && !membership.hasForked(reporter);
+  }
+
+  /** Once in each tick. */
+  void reviewBacklog(long backlogMillis) {
+    backlog.review(
+        backlogMillis,
+        clock.nowMillis(),
+        () -> reachedByWide(HeardIndex.Stamp.NEWEST),
+        () -> Math.max(logsRelayed, reachedByWide(HeardIndex.Stamp.RELAYED)));
+    skipsAhead = isBehind() && awaitsRefill();
+  }
+
+  /** See {@link Backlog#isBehind}. */
+  boolean isBehind() {
+    return backlog.isBehind();
+  }
+
+  /**
+   * Whether this node is behind, and out of touch for lack of older pages. Its tallies then count
+   * for nothing, and to be fresh it needs only the newest heartbeats. So it leaves all else to the
+   * refill.
+   */
+  boolean skipsAhead() {
+    return skipsAhead;
+  }
+
+  /** It takes one item of a log in as long a time as that is late, so it never falls far behind. */
+  boolean skips(int reporter, long stampMillis) {
+    long lateMillis = clock.nowMillis() - stampMillis;
+    return skipsAhead
+        && lateMillis > Timing.SPREAD_MILLIS
+        && stampMillis - index.millis(reporter, HeardIndex.Stamp.NEWEST) < lateMillis;
+  }
+
+  Backlog backlog() {
+    return backlog;
+  }
+
+  /**
+   * Whether the reporter's item of that stamp is likely to be among the frames that wait: the relay
+   * brought its log until this node fell behind, and has not come to that item yet.
+   */
+  boolean isUnread(int reporter, long stampMillis) {
+    long relayedMillis = index.millis(reporter, HeardIndex.Stamp.RELAYED);
+    return backlog.isBehind()
+        && stampMillis > relayedMillis
+        && backlog.readUntilMillis() - relayedMillis <= SILENT_MILLIS;
+  }
+
+  boolean isSilent(int reporter) {
+    long newestMillis =
+        Reporter.isGuest(reporter)
+            ? of(reporter).newestMillis()
+            : index.millis(reporter, HeardIndex.Stamp.NEWEST);
+    return clock.nowMillis() - newestMillis > SILENT_MILLIS
+        && !isUnread(reporter, clock.nowMillis());
+  }
+
+  long horizonMillis() {
+    return horizonMillis;
+  }
+
+  /** The log's pages that are stamped before this are not wanted. */
+  long sinceMillis(int reporter) {
+    return sated.contains(reporter) ? Math.max(horizonMillis, oldMillis()) : horizonMillis;
+  }
+
+  List<PageGap> gaps(HeardLog log, long first, long last, int most) {
+    return followsPages(log.reporter())
+        ? log.runs().gaps(first, Math.min(last, log.highest()), sinceMillis(log.reporter()), most)
+        : List.of();
+  }
+
+  boolean lacksAny(HeardLog log, long first, long last) {
+    return !gaps(log, first, last, 1).isEmpty();
+  }
+
+  /** A page of the old format states no allowance, so its time and {@link #count} bound it. */
+  boolean admitsLegacy(Page page) {
+    return page.stampMillis() < legacyEndMillis.getAsLong()
+        && of(page.reporter()).oldEntries()
+            < 2 * mostOldEntries(Allowance.toRead(membership.directory().roster(), page.header()));
+  }
+
+  /** The horizon may be far too low, so the allowance since then is no bound. */
+  void count(Page page, Allowance allowance) {
+    if (page.stampMillis() < oldMillis() || page.header().isLegacy()) {
+      HeardLog log = of(page.reporter());
+      long leastEntries = Math.round(allowance.pageMillis() / allowance.quotaEntryMillis());
+      log.countOld(Math.max(leastEntries, page.header().entryCount()));
+      if (log.oldEntries() > mostOldEntries(allowance)) {
+        sated.add(page.reporter());
+      }
+    }
+  }
+
+  void moveHorizon(long millis) {
+    if (millis > horizonMillis) {
+      horizonMillis = millis;
+      sated.clear();
+      for (HeardLog log : logs.values()) {
+        log.horizonMoved(millis);
+        changed(log);
+      }
+    }
+  }
+
+  private boolean awaitsRefill() {
+    long wholeMillis = reachedByWide(HeardIndex.Stamp.HEARD_UNTIL);
+    return wholeMillis == NEVER || backlog.heardMillis() - wholeMillis > Timing.PROMISE_MILLIS;
+  }
+
+  private long reachedByWide(HeardIndex.Stamp stamp) {
+    Roster roster = membership.directory().roster();
+    return Quorums.reachedBy(Quorums.wide(roster), roster, seat -> index.millis(seat, stamp));
+  }
+
+  private long mostOldEntries(Allowance allowance) {
+    return allowance.mostEntriesIn(2 * rules.memoryMillis());
+  }
+
+  private long oldMillis() {
+    return clock.nowMillis() - rules.memoryMillis();
+  }
+}

@@ -1,0 +1,245 @@
+package repmesh.core.gossip;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.MalformedException;
+import repmesh.core.host.Diagnostics;
+import repmesh.core.host.Peers;
+import repmesh.core.host.Signatures;
+import repmesh.core.log.Allowance;
+import repmesh.core.log.ForkProof;
+import repmesh.core.log.Heartbeat;
+import repmesh.core.log.Page;
+import repmesh.core.log.Sections;
+import repmesh.core.log.SignedHead;
+import repmesh.core.log.StoredPage;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.membership.Membership;
+import repmesh.core.roster.Reporter;
+import repmesh.core.time.MeshClock;
+
+/**
+ * Checks each item, however it came, and tells the listener what is new.
+ *
+ * <p>Whether a page counts depends on that page alone, unless it proves a fork. So pages count in
+ * any order and past any gap, and what one honest node takes, every other would.
+ */
+final class ItemIntake {
+  private static final long MOST_AHEAD_MILLIS = 2_000;
+
+  /** How an item came. */
+  enum Source {
+    /** Signed by this node, or checked already as it came from its author. */
+    CHECKED,
+    RELAYED,
+    /** Asked for, so it is not on its way to anyone else. */
+    FETCHED
+  }
+
+  private enum Fit {
+    /** Heard before, not wanted, or not admitted. */
+    USELESS,
+    UNHEARD,
+    /** Another page has its number. */
+    RIVAL
+  }
+
+  private final Peers peers;
+  private final Signatures signatures;
+  private final Membership membership;
+  private final MeshClock clock;
+  private final Holdings holdings;
+  private final HeardLogs logs;
+  private final Diagnostics diagnostics;
+  private final Gossip.Listener listener;
+
+  ItemIntake(
+      Peers peers,
+      Signatures signatures,
+      Membership membership,
+      MeshClock clock,
+      Holdings holdings,
+      Diagnostics diagnostics,
+      Gossip.Listener listener) {
+    this.peers = peers;
+    this.signatures = signatures;
+    this.membership = membership;
+    this.clock = clock;
+    this.holdings = holdings;
+    this.logs = holdings.logs();
+    this.diagnostics = diagnostics;
+    this.listener = listener;
+  }
+
+  /**
+   * Returns whether anything of it was new. That costs the peer nothing: its author's budgets pay.
+   */
+  boolean take(int peer, Item item, Source source) {
+    SignedHead signed = item.signed();
+    if (!clock.isKnown()
+        || signed.stampMillis() > clock.nowMillis() + MOST_AHEAD_MILLIS
+        || !logs.followsHeartbeats(item.reporter())) {
+      return false;
+    }
+    HeardLog log = logs.of(item.reporter());
+    Page page = item.page();
+    Fit fit = page == null ? Fit.USELESS : fitOf(page, log);
+    Heartbeat heartbeat = newHeartbeat(item, log);
+    boolean isBareHead = page == null && item.sections() == null;
+    if (fit == Fit.USELESS && heartbeat == null && !isBareHead) {
+      diagnostics.count("pages_not_needed");
+      return false;
+    }
+    if (source != Source.CHECKED && !isGenuine(peer, signed)) {
+      return false;
+    }
+    boolean isRival = provesFork(item, fit);
+    log.named(signed.head());
+    boolean isNewPage = page != null && fit == Fit.UNHEARD && !isRival && add(page, log);
+    if (heartbeat != null) {
+      log.beat(heartbeat);
+      logs.changed(log);
+      listener.heartbeat(heartbeat);
+    }
+    ItemRef.Sort sort = sortOf(isNewPage, heartbeat != null);
+    if (sort != null) {
+      holdings.feed().add(sort, signed, source != Source.FETCHED, clock.uptimeMillis());
+      if (source != Source.CHECKED) {
+        peers.refund(peer, item.wireBytes() + Peers.SIGNATURE_BYTES);
+      }
+      diagnostics.count(source == Source.FETCHED ? "pages_pulled" : "pages_relayed");
+    }
+    return sort != null;
+  }
+
+  /** Visits a frame's items, while the signatures of those that look new may be checked ahead. */
+  void forEach(List<Item> items, Consumer<Item> taker) {
+    checkingAhead(items::stream, () -> items.forEach(taker));
+  }
+
+  void checkingAhead(Supplier<Stream<Item>> items, Runnable work) {
+    SignedHead.checkingAhead(
+        () -> items.get().filter(this::looksNew).map(Item::signed),
+        membership.directory(),
+        signatures,
+        work);
+  }
+
+  private boolean looksNew(Item item) {
+    HeardLog log = logs.of(item.reporter());
+    return logs.followsHeartbeats(item.reporter())
+        && !item.signed().isLegacy()
+        && (item.signed().stampMillis() > log.newestMillis()
+            || (item.page() != null && !log.runs().has(item.signed().head().number())));
+  }
+
+  /** Nonsense is its author's doing, and counts as no entries at every node alike. */
+  private List<Entry> entriesOf(Page page) {
+    try {
+      return page.entries();
+    } catch (MalformedException _) {
+      diagnostics.count("pages_malformed");
+      return List.of();
+    }
+  }
+
+  private static ItemRef.@Nullable Sort sortOf(boolean page, boolean heartbeat) {
+    if (page) {
+      return heartbeat ? ItemRef.Sort.PAGE_AND_HEARTBEAT : ItemRef.Sort.PAGE;
+    }
+    return heartbeat ? ItemRef.Sort.HEARTBEAT : null;
+  }
+
+  private @Nullable Heartbeat newHeartbeat(Item item, HeardLog log) {
+    Sections sections = item.sections();
+    return sections != null
+            && item.signed().stampMillis() > log.newestMillis()
+            && (item.reporter() == peers.self() || (logs.mayBeat(log) && log.admits(sections)))
+        ? new Heartbeat(item.signed(), sections)
+        : null;
+  }
+
+  /** One page from before the horizon is of use too: it shows that nothing below it is wanted. */
+  private Fit fitOf(Page page, HeardLog log) {
+    if (!logs.followsPages(page.reporter())) {
+      return Fit.USELESS;
+    }
+    if (log.runs().has(page.number())) {
+      SignedHead own = ownAt(page.signed(), true);
+      boolean isRival = own != null && !own.head().equals(page.head());
+      return isRival ? Fit.RIVAL : Fit.USELESS;
+    }
+    return (counts(page)
+                || logs.lacksAny(log, page.number(), page.number())
+                || page.number() > log.highest())
+            && holdings.cache().hasRoomFor(page.reporter())
+            && isAdmitted(page)
+        ? Fit.UNHEARD
+        : Fit.USELESS;
+  }
+
+  private boolean isGenuine(int peer, SignedHead signed) {
+    peers.chargeSignatures(peer, 1);
+    boolean isGenuine = signed.isGenuine(membership.directory(), signatures);
+    // A lying sponsor can give one guest's number to another key at each node.
+    ByteReader.require(isGenuine || Reporter.isGuest(signed.reporter()), "a forged signature");
+    return isGenuine;
+  }
+
+  private boolean provesFork(Item item, Fit fit) {
+    Page page = item.page();
+    boolean isBeyondAll = item.signed().head().number() > logs.of(item.reporter()).highest();
+    SignedHead own = isBeyondAll ? null : ownAt(item.signed(), fit == Fit.RIVAL);
+    ForkProof proof = null;
+    if (own != null && !own.head().equals(item.signed().head())) {
+      proof = new ForkProof(own, item.signed(), null);
+    } else if (page != null && fit == Fit.UNHEARD) {
+      proof = logs.of(page.reporter()).runs().conflictWith(page);
+    }
+    if (proof != null && !membership.hasForked(item.reporter())) {
+      membership.prove(proof);
+    }
+    return proof != null;
+  }
+
+  private @Nullable SignedHead ownAt(SignedHead other, boolean mayReadDisk) {
+    long number = other.head().number();
+    SignedHead own = holdings.signedAt(other.reporter(), number);
+    StoredPage stored =
+        own == null && mayReadDisk ? holdings.disk().get(other.reporter(), number) : null;
+    return stored == null ? own : stored.page().signed();
+  }
+
+  private boolean add(Page page, HeardLog log) {
+    log.add(page);
+    logs.index().add(page);
+    if (!counts(page)) {
+      log.runs().forgetBefore(logs.sinceMillis(page.reporter()));
+      logs.changed(log);
+      return false;
+    }
+    logs.count(page, allowanceFor(page));
+    logs.changed(log);
+    holdings.cache().add(page, clock.uptimeMillis());
+    listener.page(page, entriesOf(page));
+    return true;
+  }
+
+  private boolean counts(Page page) {
+    return page.stampMillis() >= logs.sinceMillis(page.reporter());
+  }
+
+  private boolean isAdmitted(Page page) {
+    return page.header().isLegacy()
+        ? logs.admitsLegacy(page)
+        : allowanceFor(page).admits(Allowance.Usage.NONE, page.header());
+  }
+
+  private Allowance allowanceFor(Page page) {
+    return Allowance.toRead(membership.directory().roster(), page.header());
+  }
+}

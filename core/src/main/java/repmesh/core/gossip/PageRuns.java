@@ -1,0 +1,190 @@
+package repmesh.core.gossip;
+
+import static repmesh.core.host.Timing.NEVER;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.Hash;
+import repmesh.core.log.ForkProof;
+import repmesh.core.log.Head;
+import repmesh.core.log.Page;
+import repmesh.core.log.PageHeader;
+import repmesh.core.log.SignedHead;
+
+/**
+ * Which pages of one log have been heard, as runs without a gap. Only the pages at the ends of a
+ * run are remembered: they are enough to place any other page, or to prove that it is a rival. Each
+ * run has spent some of the allowance since the horizon, which bounds their number.
+ */
+final class PageRuns {
+  private record End(PageHeader header, SignedHead signed) {
+    long number() {
+      return header.number();
+    }
+
+    @Nullable ForkProof conflictWith(End later) {
+      var proof = new ForkProof(signed, later.signed, later.header, header);
+      return number() > 0 && proof.conflicts() ? proof : null;
+    }
+  }
+
+  /**
+   * @param untilMillis the latest time at which the author said that its log ends within the run
+   */
+  private record Run(
+      End first, End last, long untilMillis, long firstNumber, long lastNumber, long afterMillis) {
+    /** Copies what is asked most, since each step to a header would miss the cache. */
+    Run(End first, End last, long untilMillis) {
+      this(
+          first,
+          last,
+          untilMillis,
+          first.header.number(),
+          last.header.number(),
+          first.header.previousStampMillis());
+    }
+
+    boolean reachesBackTo(long sinceMillis) {
+      return firstNumber == 0 || afterMillis < sinceMillis;
+    }
+
+    boolean coversAll(long sinceMillis, long after) {
+      return reachesBackTo(sinceMillis) || firstNumber <= after + 1;
+    }
+  }
+
+  private final int reporter;
+
+  /** By the number of the first page. The log's origin counts as page 0, and is always there. */
+  private final NavigableMap<Long, Run> runs = new TreeMap<>();
+
+  /** The last of them, which nearly every question is about. */
+  private Run top;
+
+  PageRuns(int reporter) {
+    this.reporter = reporter;
+    var unsigned = new SignedHead(reporter, NEVER, Head.NONE, Hash.NONE, new byte[0]);
+    var origin = new End(PageHeader.origin(reporter), unsigned);
+    top = new Run(origin, origin, NEVER);
+    runs.put(0L, top);
+  }
+
+  boolean has(long number) {
+    return atOrBelow(number).lastNumber >= number;
+  }
+
+  PageHeader last() {
+    return top.last.header;
+  }
+
+  SignedHead lastSigned() {
+    return top.last.signed;
+  }
+
+  /** The earliest time to which the last run reaches back. */
+  long lastRunFromMillis() {
+    return top.firstNumber == 0 ? NEVER : top.afterMillis + 1;
+  }
+
+  long lastRunUntilMillis() {
+    return top.untilMillis;
+  }
+
+  long firstOfLastRun() {
+    return Math.max(1, top.firstNumber);
+  }
+
+  /** The signed head of a page at either end of a run. */
+  @Nullable SignedHead signedAt(long number) {
+    Run run = atOrBelow(number);
+    End end = run.firstNumber == number ? run.first : run.last;
+    return number > 0 && end.number() == number ? end.signed : null;
+  }
+
+  /** Shows that a page of an unheard number cannot be on one line with those around it. */
+  @Nullable ForkProof conflictWith(Page page) {
+    var end = new End(page.header(), page.signed());
+    ForkProof below = atOrBelow(page.number()).last.conflictWith(end);
+    Map.Entry<Long, Run> above =
+        page.number() > top.lastNumber ? null : runs.higherEntry(page.number());
+    return below != null || above == null ? below : end.conflictWith(above.getValue().first);
+  }
+
+  void add(Page page) {
+    var end = new End(page.header(), page.signed());
+    Run below = atOrBelow(page.number());
+    Run run =
+        below.lastNumber == page.number() - 1
+            ? new Run(below.first, end, Math.max(below.untilMillis, page.stampMillis()))
+            : new Run(end, end, page.stampMillis());
+    Run above = page.number() > top.lastNumber ? null : runs.remove(page.number() + 1);
+    put(above == null ? run : new Run(run.first, above.last, above.untilMillis));
+  }
+
+  /** Takes the author's word that its log ended at that page at that time. */
+  void endedAt(long number, long stampMillis) {
+    Run run = atOrBelow(number);
+    if (run.lastNumber >= number && stampMillis > run.untilMillis) {
+      put(new Run(run.first, run.last, stampMillis));
+    }
+  }
+
+  /**
+   * Until when every page is here that is stamped {@code sinceMillis} or later and comes after page
+   * {@code after}, or NEVER.
+   */
+  long completeUntilMillis(long sinceMillis, long after) {
+    Run run = top;
+    while (!run.coversAll(sinceMillis, after)) {
+      run = atOrBelow(run.firstNumber - 1);
+    }
+    return run.untilMillis;
+  }
+
+  /** The newest gaps within {@code first} to {@code last} that may hold pages since that time. */
+  List<PageGap> gaps(long first, long last, long sinceMillis, int most) {
+    var gaps = new ArrayList<PageGap>();
+    long end = last;
+    for (Run run = top; ; run = atOrBelow(run.firstNumber - 1)) {
+      long start = Math.max(first, run.lastNumber + 1);
+      if (start <= end) {
+        gaps.add(new PageGap(reporter, start, end));
+      }
+      end = Math.min(end, run.firstNumber - 1);
+      if (end < first || gaps.size() == most || run.reachesBackTo(sinceMillis)) {
+        return gaps;
+      }
+    }
+  }
+
+  /**
+   * Keeps the newest of the runs that ended before that time: it shows where the later ones begin.
+   */
+  void forgetBefore(long millis) {
+    for (Long oldest = runs.higherKey(0L); oldest != null; oldest = runs.higherKey(0L)) {
+      Map.Entry<Long, Run> next = runs.higherEntry(oldest);
+      if (next == null || next.getValue().last.header.stampMillis() >= millis) {
+        return;
+      }
+      runs.remove(oldest);
+    }
+  }
+
+  private void put(Run run) {
+    runs.put(run.firstNumber, run);
+    if (run.lastNumber >= top.lastNumber) {
+      top = run;
+    }
+  }
+
+  private Run atOrBelow(long number) {
+    return number >= top.firstNumber
+        ? top
+        : Objects.requireNonNull(runs.floorEntry(number)).getValue();
+  }
+}

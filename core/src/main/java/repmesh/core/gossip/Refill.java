@@ -1,0 +1,305 @@
+package repmesh.core.gossip;
+
+import static repmesh.core.host.Timing.NEVER;
+
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.IntFunction;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import repmesh.core.host.Peers;
+import repmesh.core.host.Timing;
+import repmesh.core.log.Page;
+import repmesh.core.membership.Membership;
+import repmesh.core.membership.Quorums;
+import repmesh.core.roster.Directory;
+import repmesh.core.roster.Roster;
+import repmesh.core.wire.MessageType;
+
+/**
+ * Fetches from their holders the pages that sweeps no longer bring: those from before a start, and
+ * from during a cut or a pause. It asks this node's own disk like any other.
+ *
+ * <p>A liar can leave holes in its own log at will, and fill them as slowly as it likes. It can do
+ * the same with the log of a seat that only liars reach. So missing pages hold up {@link
+ * #sweptMillis} without limit only while so many logs lack some that the node is out of touch
+ * anyway. The others get a time in proportion to that, and the last few, which may all be liars',
+ * half as long again.
+ */
+final class Refill {
+  private static final int MAX_QUESTIONS = 8;
+  private static final int MAX_GAPS_OF_LOG = 64;
+  private static final int MAX_GAPS = 256;
+
+  /** To list the holders of all logs at once would stall the thread. */
+  private static final int BEGUN_PER_QUESTION = 32;
+
+  /** More searches than this are reviewed only every few rounds. */
+  private static final int SEARCHES_PER_ROUND = 512;
+
+  /** A holder that is busy says nothing, so it is given up only after so many timeouts in a row. */
+  private static final int MAX_TIMEOUTS = 3;
+
+  /** What came of asking a holder. */
+  enum Answer {
+    MORE,
+    /** It may have more, but others are tried first. */
+    SLOW,
+    SILENT,
+    NO_MORE
+  }
+
+  private record Question(
+      long nonce, long askedMillis, List<PageSearch> searches, List<PageGap> gaps) {}
+
+  private final Peers peers;
+  private final Membership membership;
+  private final Holdings holdings;
+  private final HeardLogs logs;
+  private final ItemIntake intake;
+  private final LikelyHolders holders;
+  private final Patience patience;
+  private final RandomGenerator random;
+
+  /** By log. The one that was asked for longest ago is first. */
+  private final LinkedHashMap<Integer, PageSearch> searches = new LinkedHashMap<>();
+
+  private final Map<Integer, Question> questions = new TreeMap<>();
+  private final Int2IntOpenHashMap timeouts = new Int2IntOpenHashMap();
+
+  /** For each log, the page up to which its gaps have been noticed. */
+  private final Int2LongMap noticed = new Int2LongOpenHashMap();
+
+  private long offersSweptMillis = NEVER;
+  private long sweptMillis = NEVER;
+  private long lagMillis;
+  private boolean isOutOfTouch;
+  private int roundsSinceReview;
+
+  Refill(
+      Peers peers,
+      Membership membership,
+      Holdings holdings,
+      ItemIntake intake,
+      LikelyHolders holders,
+      Patience patience,
+      RandomGenerator random) {
+    this.peers = peers;
+    this.membership = membership;
+    this.holdings = holdings;
+    this.logs = holdings.logs();
+    this.intake = intake;
+    this.holders = holders;
+    this.patience = patience;
+    this.random = random;
+    peers.on(MessageType.REFILL, GossipMessage.Refilled::read, this::onRefilled);
+  }
+
+  long sweptMillis() {
+    return sweptMillis;
+  }
+
+  /** Takes a partner's word for the run of pages that it has heard, if the offer names one. */
+  void heardBy(int peer, ItemRef ref) {
+    long first = ref.number() - ref.runPages() + 1;
+    if (ref.runPages() > 0 && logs.lacksAny(logs.of(ref.reporter()), first, ref.number())) {
+      HeardLog log = logs.of(ref.reporter());
+      // Half, so that liars cannot make each wait the ground for a longer one.
+      long patienceMillis =
+          Math.max(patience.timeoutMillis(), Math.min(lagMillis, Timing.PROMISE_MILLIS) / 2);
+      searchOf(log)
+          .heardBy(peer, shortfall(first, Math.min(ref.number(), log.highest())), patienceMillis);
+    }
+  }
+
+  /**
+   * Whether an offered page is left to the refill. Partners that refill too offer all that they
+   * get, and to pull that would bring it twice, and as fast as the news.
+   */
+  boolean takesOver(int peer, ItemRef ref) {
+    PageSearch search =
+        isOutOfTouch && ref.sort() == ItemRef.Sort.PAGE ? searches.get(ref.reporter()) : null;
+    return search != null
+        && !search.log().runs().has(ref.number())
+        && search.takesOver(peer, ref.number());
+  }
+
+  /**
+   * @param offersMillis up to when all that partners offered has come, or is known to be missing
+   */
+  void round(long offersMillis, long meshMillis) {
+    for (int holder : List.copyOf(questions.keySet())) {
+      if (patience.hasTimedOut(Objects.requireNonNull(questions.get(holder)).askedMillis)) {
+        int inARow = timeouts.addTo(holder, 1) + 1;
+        close(holder, _ -> inARow < MAX_TIMEOUTS ? Answer.SLOW : Answer.SILENT);
+      }
+    }
+    if (++roundsSinceReview * SEARCHES_PER_ROUND < searches.size()) {
+      ask();
+      return;
+    }
+    roundsSinceReview = 0;
+    logs.all().forEach(this::notice);
+    offersSweptMillis = offersMillis;
+    searches.values().removeIf(search -> !logs.lacksAny(search.log(), 1, Long.MAX_VALUE));
+    ask();
+    sweptMillis = Math.max(sweptMillis, Math.min(offersMillis, owedSinceMillis()));
+    lagMillis = meshMillis - sweptMillis;
+  }
+
+  private void notice(HeardLog log) {
+    PageSearch search = searches.get(log.reporter());
+    PageSearch.Shortfall shortfall = search == null ? null : search.shortfall();
+    if (search != null && shortfall != null) {
+      if (logs.lacksAny(log, shortfall.first(), shortfall.last())) {
+        return;
+      }
+      search.settle();
+    }
+    long first = noticed.put(log.reporter(), log.highest()) + 1;
+    if (first <= log.highest() && logs.lacksAny(log, first, log.highest())) {
+      // Most such pages are on their way, or about to be offered.
+      searchOf(log)
+          .begin(
+              shortfall(first, log.highest()),
+              patience.nowMillis() + 2 * ArrivalFeed.FLIGHT_MILLIS);
+    }
+  }
+
+  private long owedSinceMillis() {
+    long nowMillis = patience.nowMillis();
+    Directory directory = membership.directory();
+    long[] ages =
+        searches.values().stream()
+            .filter(search -> directory.get(search.log().reporter()).isSeated())
+            .flatMap(search -> Stream.ofNullable(search.shortfall()))
+            .mapToLong(shortfall -> nowMillis - shortfall.sinceMillis() + 1)
+            .sorted()
+            .toArray();
+    Roster roster = directory.roster();
+    long manyMillis = oldestBut(roster.liarsAtMost(), ages);
+    long mostMillis = oldestBut(roster.seatCount() - Quorums.wide(roster), ages);
+    isOutOfTouch = mostMillis > 0;
+    long owedMillis = Long.MAX_VALUE;
+    for (PageSearch search : searches.values()) {
+      owedMillis = Math.min(owedMillis, search.holdsSweepsAt(patience, manyMillis, mostMillis));
+    }
+    return owedMillis;
+  }
+
+  private static long oldestBut(int skipped, long[] sortedAges) {
+    return skipped < sortedAges.length ? sortedAges[sortedAges.length - 1 - skipped] : 0;
+  }
+
+  private void ask() {
+    int begun = 0;
+    var fresh = new TreeMap<Integer, Question>();
+    int room =
+        holdings.cache().isBusy() ? 0 : (logs.isBehind() ? 1 : MAX_QUESTIONS) - questions.size();
+    for (PageSearch search : room <= 0 ? List.<PageSearch>of() : List.copyOf(searches.values())) {
+      int reporter = search.log().reporter();
+      if (search.isToBegin(patience.nowMillis()) && begun++ >= room * BEGUN_PER_QUESTION) {
+        continue;
+      }
+      int holder = search.next(patience.nowMillis(), () -> holdersOf(reporter));
+      if (holder < 0
+          || questions.containsKey(holder)
+          || (fresh.size() == room && !fresh.containsKey(holder))) {
+        continue;
+      }
+      List<PageGap> gaps = logs.gaps(search.log(), 1, Long.MAX_VALUE, MAX_GAPS_OF_LOG);
+      if (gaps.isEmpty()
+          || !(fresh.containsKey(holder) || holders.mayAsk(holder, patience.nowMillis()))) {
+        search.asked();
+        search.answered(holder, Answer.SILENT);
+        continue;
+      }
+      Question question =
+          fresh.computeIfAbsent(
+              holder,
+              _ ->
+                  new Question(
+                      random.nextLong(),
+                      patience.nowMillis(),
+                      new ArrayList<>(),
+                      new ArrayList<>()));
+      if (question.gaps.size() < MAX_GAPS) {
+        search.asked();
+        question.searches.add(search);
+        question.gaps.addAll(gaps);
+        searches.putLast(reporter, search);
+      }
+    }
+    questions.putAll(fresh);
+    fresh.forEach((holder, question) ->
+        peers.send(
+            holder,
+            new GossipMessage.AskRefill(question.nonce, logs.horizonMillis(), question.gaps)));
+  }
+
+  private IntList holdersOf(int log) {
+    IntList likely = holders.of(log, timeouts::containsKey);
+    if (holdings.disk().shelf().highest(log) == 0) {
+      likely.rem(peers.self());
+    }
+    return likely;
+  }
+
+  /** Only pages that were asked for, and now are heard, show that the holder may have more. */
+  private void onRefilled(int peer, GossipMessage.Refilled refilled) {
+    intake.forEach(
+        refilled.pages().stream().map(page -> Item.of(page, null)).toList(),
+        item -> intake.take(peer, item, ItemIntake.Source.FETCHED));
+
+    Question question = questions.get(peer);
+    if (question == null || question.nonce != refilled.nonce()) {
+      return;
+    }
+    timeouts.remove(peer);
+    var useful =
+        new TreeSet<>(Comparator.comparingInt(Page::reporter).thenComparingLong(Page::number));
+    refilled.pages().stream()
+        .filter(page -> question.gaps.stream().anyMatch(gap -> gap.contains(page)))
+        .filter(page -> logs.of(page.reporter()).runs().has(page.number()))
+        .forEach(useful::add);
+    boolean isFull =
+        useful.stream().mapToLong(Item::wireBytes).sum() >= GossipMessage.Refilled.FULL_BYTES;
+    IntSet served = IntOpenHashSet.toSet(useful.stream().mapToInt(Page::reporter));
+    boolean isPrompt = !patience.isLate(question.askedMillis);
+    close(
+        peer,
+        log ->
+            !isFull
+                ? Answer.NO_MORE
+                : isPrompt && served.contains(log) ? Answer.MORE : Answer.SLOW);
+    if (logs.backlog().mayAsk() && !logs.isBehind()) {
+      ask();
+    }
+  }
+
+  private void close(int holder, IntFunction<Answer> answerForLog) {
+    for (PageSearch search : Objects.requireNonNull(questions.remove(holder)).searches) {
+      search.answered(holder, answerForLog.apply(search.log().reporter()));
+    }
+  }
+
+  private PageSearch searchOf(HeardLog log) {
+    return searches.computeIfAbsent(log.reporter(), _ -> new PageSearch(log));
+  }
+
+  private PageSearch.Shortfall shortfall(long first, long last) {
+    return new PageSearch.Shortfall(first, last, offersSweptMillis, patience.nowMillis());
+  }
+}

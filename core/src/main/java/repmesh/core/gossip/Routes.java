@@ -1,0 +1,170 @@
+package repmesh.core.gossip;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.host.Every;
+import repmesh.core.host.Peers;
+import repmesh.core.roster.Cells;
+import repmesh.core.roster.Directory;
+import repmesh.core.roster.Reporter;
+
+/** Whom this node sends its own items to, and whom it relays to. */
+final class Routes {
+  /** A witness whose link is not up this long after it was chosen gives way to a stand-in. */
+  private static final long DIAL_MILLIS = 1_000;
+
+  private final Peers peers;
+  private final Supplier<Directory> directory;
+  private final IntPredicate isHeard;
+  private final RandomGenerator random;
+  private final Every redial = new Every(DIAL_MILLIS);
+
+  /** Seats whose link dropped or never came up, until it does. */
+  private final IntSet unreachable = new IntOpenHashSet();
+
+  private IntList dialled = IntList.of();
+  private @Nullable IntList witnesses;
+  private @Nullable IntList cell;
+
+  /**
+   * @param isHeard whether a seat has signed anything lately. A paused one keeps its links
+   */
+  Routes(Peers peers, Supplier<Directory> directory, IntPredicate isHeard, RandomGenerator random) {
+    this.peers = peers;
+    this.directory = directory;
+    this.isHeard = isHeard;
+    this.random = random;
+  }
+
+  /** Never this node itself, so a cell in which it is alone has none. */
+  IntList witnesses() {
+    if (witnesses == null) {
+      Cells cells = directory.get().cells();
+      witnesses =
+          IntList.of(
+              IntStream.range(0, cells.count())
+                  .map(index -> witnessIn(cells, index))
+                  .filter(seat -> seat != peers.self())
+                  .toArray());
+    }
+    return witnesses;
+  }
+
+  /** The other seats of this node's cell, and the guests and waiting seats that have dialled it. */
+  IntList cell() {
+    if (cell == null) {
+      Directory known = directory.get();
+      int own = ownCell();
+      cell =
+          IntList.of(
+              known.reporters().stream()
+                  .filter(other -> !other.retired() && known.cells().cellOf(other) == own)
+                  .filter(other -> other.isSeated() || peers.isUp(other.number()))
+                  .mapToInt(Reporter::number)
+                  .filter(other -> other != peers.self())
+                  .toArray());
+    }
+    return cell;
+  }
+
+  boolean isSeatOfOwnCell(int peer) {
+    Reporter known = directory.get().find(peer);
+    return known != null && known.isSeated() && directory.get().cells().cellOf(known) == ownCell();
+  }
+
+  /** Whether no other seat will give this node's own items to its cell. */
+  boolean isOwnWitness() {
+    return witnessIn(directory.get().cells(), ownCell()) == peers.self();
+  }
+
+  /** Whether this node is a log's author, or its witness among the cell's seats that it reaches. */
+  boolean actsFor(int log) {
+    return log == peers.self() || nextInLine(log, _ -> true) == peers.self();
+  }
+
+  /** The first such live seat in the line of this node's cell for a log, or -1. */
+  int nextInLine(int log, IntPredicate such) {
+    IntPredicate isAble =
+        such.and(seat -> seat == peers.self() || (peers.isUp(seat) && isHeard.test(seat)));
+    Cells cells = directory.get().cells();
+    int usual = cells.witness(ownCell(), log);
+    return isAble.test(usual) ? usual : cells.firstInLine(ownCell(), log, isAble);
+  }
+
+  IntList nextHops(int author, int peer) {
+    if (author != peers.self()) {
+      return author == peer ? cell() : IntList.of();
+    }
+    var hops = new IntArrayList(witnesses());
+    if (isOwnWitness()) {
+      hops.addAll(cell());
+    }
+    return hops;
+  }
+
+  void linkUp(int peer) {
+    unreachable.remove(peer);
+    forget();
+  }
+
+  void linkDown(int peer) {
+    unreachable.add(peer);
+    forget();
+  }
+
+  void tick(long uptimeMillis) {
+    if (redial.isDue(uptimeMillis)) {
+      dialled.intStream().filter(seat -> !peers.isUp(seat)).forEach(unreachable::add);
+      forget();
+      dialled = witnesses();
+      dial();
+    }
+  }
+
+  /** A random member of a cell with no link is tried too, which is how a lone bridge is found. */
+  private void dial() {
+    Cells cells = directory.get().cells();
+    var wanted = new IntArrayList(cells.members(ownCell()));
+    wanted.addAll(witnesses());
+    for (int index = 0; index < cells.count(); index++) {
+      int first = cells.witness(index, peers.self());
+      if (unreachable.contains(first)) {
+        wanted.add(first);
+        IntList members = cells.members(index);
+        if (!peers.isUp(witnessIn(cells, index))) {
+          wanted.add(members.getInt(random.nextInt(members.size())));
+        }
+      }
+    }
+    wanted
+        .intStream()
+        .distinct()
+        .filter(seat -> !peers.isUp(seat))
+        .forEach(seat -> peers.send(seat, GossipMessage.Relay.EMPTY));
+  }
+
+  private int witnessIn(Cells cells, int index) {
+    int self = peers.self();
+    IntPredicate isReachable = seat -> !unreachable.contains(seat);
+    int live =
+        cells.firstInLine(index, self, isReachable.and(seat -> seat != self && isHeard.test(seat)));
+    int untried = live >= 0 ? live : cells.firstInLine(index, self, isReachable);
+    return untried >= 0 ? untried : cells.witness(index, self);
+  }
+
+  private int ownCell() {
+    return directory.get().cells().cellOf(directory.get().get(peers.self()));
+  }
+
+  private void forget() {
+    witnesses = null;
+    cell = null;
+  }
+}

@@ -1,0 +1,23 @@
+package repmesh.core.host;
+
+/**
+ * What a node keeps beside its key, and so does not forget when its data is wiped or rolled back.
+ *
+ * @param tail its own last page. It is made with the key, empty, so a missing one has been lost
+ * @param marks for each log, the end of the line that this node saw first
+ * @param keptPages for which pages of other logs it has given receipts
+ * @param requestKeys which idempotency keys its own log has
+ * @param rosterInForce that roster, with the proof that its seats were ready
+ * @param certifiedTime a time that the mesh has certainly reached
+ * @param policy the signed policy, which a seat that has acknowledged it must never name as less
+ * @param bootMarker is not with the others, and lasts only until the machine boots or is put back
+ */
+public record KeyFolder(
+    SideRecord tail,
+    SideRecord marks,
+    SideRecord keptPages,
+    SideRecord requestKeys,
+    SideRecord rosterInForce,
+    SideRecord certifiedTime,
+    SideRecord policy,
+    SideRecord bootMarker) {}

@@ -1,0 +1,39 @@
+package repmesh.core.host;
+
+/** The periods that more than one part of the protocol depends on. */
+public final class Timing {
+  /** A time before all others. Mesh times are positive. */
+  public static final long NEVER = 0;
+
+  /** Promise 2. Nothing older than this says anything about the present. */
+  public static final long PROMISE_MILLIS = 10_000;
+
+  /** The longest gap between a node's heartbeats. */
+  public static final long HEARTBEAT_MILLIS = 750;
+
+  /** Whatever one connected honest node has, all have within this time. */
+  public static final long SPREAD_MILLIS = 2_000;
+
+  /** Periodic work is due at multiples of this, so that an idle node wakes seldom. */
+  public static final long TICK_MILLIS = 125;
+
+  private static final int MESH_PAGES_PER_SECOND = 250;
+  private static final long LEAST_PAGE_MILLIS = 30;
+
+  /** So a busy reporter needs no heartbeats between its pages. */
+  private static final long MOST_PAGE_MILLIS = HEARTBEAT_MILLIS - 100;
+
+  private Timing() {}
+
+  /** The least gap between the bundles that a witness relays to its cell. */
+  public static long bundleMillis(int seats) {
+    return Math.min(TICK_MILLIS, Math.round(2 * Math.sqrt(seats)));
+  }
+
+  /**
+   * The least gap between a reporter's pages. Every node checks each, so it grows with the mesh.
+   */
+  public static long pageMillis(int seats) {
+    return Math.clamp(seats * 1_000L / MESH_PAGES_PER_SECOND, LEAST_PAGE_MILLIS, MOST_PAGE_MILLIS);
+  }
+}

@@ -1,0 +1,13 @@
+package repmesh.core.host;
+
+/**
+ * Runs tasks one at a time, in order, at some moment before {@link #finish} returns. The core
+ * touches nothing of theirs meanwhile, so it cannot tell whether another thread ran them.
+ */
+public interface Worker {
+  Worker AT_ONCE = Runnable::run;
+
+  void submit(Runnable task);
+
+  default void finish() {}
+}

@@ -1,0 +1,48 @@
+package repmesh.core.log;
+
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.host.Signatures;
+import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Signer;
+
+/** What a node signs, with each page and between pages: its log's head, the time, and its vote. */
+public record Heartbeat(SignedHead signed, Sections sections) {
+  public static Heartbeat sign(
+      Signatures signatures, int reporter, long stampMillis, Head head, Sections sections) {
+    return new Heartbeat(
+        SignedHead.sign(signatures, reporter, stampMillis, head, sections.hash()), sections);
+  }
+
+  public int reporter() {
+    return signed.reporter();
+  }
+
+  public long stampMillis() {
+    return signed.stampMillis();
+  }
+
+  public Head head() {
+    return signed.head();
+  }
+
+  public static Heartbeat read(ByteReader in) {
+    Sections sections = Sections.read(in);
+    return new Heartbeat(
+        new SignedHead(
+            Reporter.readNumber(in),
+            in.number(),
+            Head.read(in),
+            sections.hash(),
+            in.raw(Signer.SIGNATURE_BYTES)),
+        sections);
+  }
+
+  public void write(ByteWriter out) {
+    sections.write(out);
+    out.number(reporter());
+    out.number(stampMillis());
+    head().write(out);
+    out.raw(signed.signature());
+  }
+}

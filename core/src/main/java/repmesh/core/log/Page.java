@@ -1,0 +1,118 @@
+package repmesh.core.log;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.Hash;
+import repmesh.core.bytes.MalformedException;
+import repmesh.core.legacy.LegacyPage;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.roster.Signer;
+
+/**
+ * A batch of a log's entries, as every node hears it. Its signature is that of the heartbeat that
+ * went with it, which has the page's stamp and names the page as the head.
+ *
+ * @param content the entries, encoded. Later versions may add bytes after them. Of an old page, all
+ *     its bytes
+ */
+public record Page(PageHeader header, byte[] content, SignedHead signed) {
+  private static final int MAX_BYTES_PER_ENTRY = 32;
+
+  public static Page of(LegacyPage old) {
+    return new Page(
+        PageHeader.of(old.header()), ByteWriter.encode(old::write), SignedHead.of(old.seal()));
+  }
+
+  public static byte[] encode(List<Entry> entries) {
+    return ByteWriter.encode(out -> entries.forEach(entry -> PackedEntries.write(entry, out)));
+  }
+
+  public int reporter() {
+    return header.reporter();
+  }
+
+  public long number() {
+    return header.number();
+  }
+
+  public long stampMillis() {
+    return header.stampMillis();
+  }
+
+  public Head head() {
+    return signed.head();
+  }
+
+  /** What it counts for against an allowance. An old page has more bytes than its entries. */
+  public int chargedEntries() {
+    return Math.max(header.entryCount(), content.length / MAX_BYTES_PER_ENTRY);
+  }
+
+  /** Only if the header {@linkplain PageHeader#isLegacy is old}. */
+  public LegacyPage legacy() {
+    return LegacyPage.readChecked(new ByteReader(content));
+  }
+
+  /** Decodes them each time. Throws {@code MalformedException} if the author signed nonsense. */
+  public List<Entry> entries() {
+    return header.isLegacy()
+        ? legacy().entries()
+        : PackedEntries.decode(content, header.entryCount());
+  }
+
+  /** A page of nonsense says nothing, as in a tally. */
+  public List<Entry> validEntries() {
+    try {
+      return entries();
+    } catch (MalformedException _) {
+      return List.of();
+    }
+  }
+
+  /** The signature is left for the caller to check, and covers all the rest. */
+  public static Page read(ByteReader in) {
+    return read(in, null);
+  }
+
+  /** If it comes with its heartbeat's sections, their hash is not written. */
+  public static Page read(ByteReader in, @Nullable Sections sections) {
+    byte[] content = in.raw(in.upTo(PageHeader.MAX_ENTRIES * MAX_BYTES_PER_ENTRY));
+    if (content.length == 0) {
+      return of(LegacyPage.read(in));
+    }
+    PageHeader header = PageHeader.readWith(in, Hash.of(content));
+    ByteReader.require(
+        content.length <= header.entryCount() * MAX_BYTES_PER_ENTRY,
+        "a page is too long for its entries");
+    var signed =
+        new SignedHead(
+            header.reporter(),
+            header.stampMillis(),
+            header.head(),
+            sections == null ? Hash.read(in) : sections.hash(),
+            in.raw(Signer.SIGNATURE_BYTES));
+    ByteReader.require(
+        !signed.sectionsHash().equals(PageHeader.LEGACY), "a page poses as an old one");
+    return new Page(header, content, signed);
+  }
+
+  public void write(ByteWriter out) {
+    write(out, null);
+  }
+
+  public void write(ByteWriter out, @Nullable Sections sections) {
+    if (header.isLegacy()) {
+      out.number(0);
+      out.raw(content);
+      return;
+    }
+    out.bytes(content);
+    header.writeWithoutEntriesHash(out);
+    if (sections == null) {
+      signed.sectionsHash().write(out);
+    }
+    out.raw(signed.signature());
+  }
+}

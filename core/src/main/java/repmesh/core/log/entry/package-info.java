@@ -1,0 +1,2 @@
+/** What a reporter writes. Pure values. */
+package repmesh.core.log.entry;

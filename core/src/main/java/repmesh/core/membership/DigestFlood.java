@@ -1,0 +1,108 @@
+package repmesh.core.membership;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.host.Every;
+import repmesh.core.host.Peers;
+import repmesh.core.roster.Directory;
+import repmesh.core.roster.Reporter;
+import repmesh.core.wire.Message;
+
+/**
+ * Anti-entropy for what seldom changes. Digests are flooded, and the content is pulled from a few
+ * peers at a time, since a large roster on each of hundreds of links would crowd out all else.
+ */
+public final class DigestFlood<D extends Message> {
+  static final int ASKS_PER_TICK = 4;
+
+  /** A digest to one peer, in case a frame was lost. */
+  private static final long REMINDER_MILLIS = 1_000;
+
+  private final Peers peers;
+  private final RandomGenerator random;
+  private final Predicate<D> mayAdd;
+  private final Supplier<Message> ask;
+  private final Every reminder = new Every(REMINDER_MILLIS);
+  private final Map<Integer, D> offers = new TreeMap<>();
+  private @Nullable D digest;
+  private @Nullable D announced;
+
+  /** Before the first tick, offers wait. */
+  private int asksLeft;
+
+  /**
+   * @param mayAdd whether a peer with that digest may have something that this node lacks
+   * @param ask says what this node has
+   */
+  public DigestFlood(
+      Peers peers, RandomGenerator random, Predicate<D> mayAdd, Supplier<Message> ask) {
+    this.peers = peers;
+    this.random = random;
+    this.mayAdd = mayAdd;
+    this.ask = ask;
+  }
+
+  /** It goes out with the next tick. Until the first call this node offers nothing. */
+  public void announce(D own) {
+    digest = own;
+  }
+
+  public void linkUp(int peer) {
+    if (digest != null) {
+      peers.send(peer, digest);
+    }
+  }
+
+  public void offered(int peer, D theirs) {
+    offers.put(peer, theirs);
+    askForOffers();
+  }
+
+  public void tick(Directory directory, long uptimeMillis) {
+    asksLeft = ASKS_PER_TICK;
+    askForOffers();
+    if (digest == null) {
+      return;
+    }
+    if (!digest.equals(announced)) {
+      announced = digest;
+      peers.send(linked(directory), digest);
+    } else if (reminder.isDue(uptimeMillis)) {
+      IntList linked = linked(directory);
+      if (!linked.isEmpty()) {
+        peers.send(linked.getInt(random.nextInt(linked.size())), digest);
+      }
+    }
+  }
+
+  public void sendAtItsCost(int peer, Message message) {
+    peers.charge(peer, message.toFrame().length);
+    peers.send(peer, message);
+  }
+
+  private IntList linked(Directory directory) {
+    return IntArrayList.toList(
+        directory.reporters().stream()
+            .mapToInt(Reporter::number)
+            .filter(peer -> peer != peers.self() && peers.isUp(peer)));
+  }
+
+  /** By lot, so that liars who always offer something cannot stay first in line. */
+  private void askForOffers() {
+    if (asksLeft > 0 && !offers.isEmpty()) {
+      offers.values().removeIf(mayAdd.negate());
+      var waiting = new IntArrayList(offers.keySet());
+      for (; asksLeft > 0 && !waiting.isEmpty(); asksLeft--) {
+        int peer = waiting.removeInt(random.nextInt(waiting.size()));
+        offers.remove(peer);
+        sendAtItsCost(peer, ask.get());
+      }
+    }
+  }
+}

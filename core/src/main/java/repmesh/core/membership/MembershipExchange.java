@@ -1,0 +1,90 @@
+package repmesh.core.membership;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import repmesh.core.host.Peers;
+import repmesh.core.membership.MembershipMessage.Ask;
+import repmesh.core.membership.MembershipMessage.Digest;
+import repmesh.core.membership.MembershipMessage.Update;
+import repmesh.core.roster.Reporter;
+import repmesh.core.wire.MessageType;
+
+/** Anti-entropy for the roster, its proof and the records. */
+final class MembershipExchange {
+
+  /** What it costs to look at one record for a peer. */
+  private static final int RECORD_BYTES = 8;
+
+  private final Peers peers;
+  private final SavedMembership saved;
+  private final Terms terms;
+  private final RandomGenerator random;
+  private final DigestFlood<Digest> flood;
+  private Ask held;
+  private Digest digest;
+
+  MembershipExchange(Peers peers, SavedMembership saved, Terms terms, RandomGenerator random) {
+    this.peers = peers;
+    this.saved = saved;
+    this.terms = terms;
+    this.random = random;
+    held = summary();
+    digest = held.digest();
+    flood = new DigestFlood<>(peers, random, offer -> offer.mayAddTo(digest), () -> held);
+    flood.announce(digest);
+    peers.on(MessageType.MEMBERSHIP_DIGEST, Digest::read, flood::offered);
+    peers.on(MessageType.ASK_MEMBERSHIP, Ask::read, this::answer);
+  }
+
+  void changed() {
+    held = summary();
+    digest = held.digest();
+    flood.announce(digest);
+  }
+
+  void linkUp(int peer) {
+    flood.linkUp(peer);
+  }
+
+  void ask(int peer) {
+    flood.sendAtItsCost(peer, held);
+  }
+
+  void tick(long uptimeMillis) {
+    flood.tick(saved.directory(), uptimeMillis);
+    if (terms.proof() == null) {
+      // Of its own choosing, and not only those who have dialled it.
+      List<Reporter> listed = saved.roster().roster().listed();
+      random
+          .ints(DigestFlood.ASKS_PER_TICK, 0, listed.size())
+          .distinct()
+          .forEach(i -> peers.send(listed.get(i).number(), held));
+    }
+  }
+
+  private Ask summary() {
+    return new Ask(saved.roster().roster().version(), terms.proven(), saved.ids());
+  }
+
+  private void answer(int peer, Ask theirs) {
+    if (!peers.mayServe(peer)) {
+      return;
+    }
+    peers.charge(peer, (long) RECORD_BYTES * (held.ids().size() + theirs.ids().size()));
+    var has = new BitSet();
+    theirs.ids().forEach(has::set);
+    var update =
+        new Update(
+            held.version() > theirs.version() ? saved.roster() : null,
+            held.term().isAfter(theirs.term()) ? terms.proof() : null,
+            saved
+                .records()
+                .filter(record -> !has.get(record.id()))
+                .limit(Update.MAX_RECORDS)
+                .toList());
+    if (!update.isEmpty()) {
+      flood.sendAtItsCost(peer, update);
+    }
+  }
+}

@@ -1,0 +1,40 @@
+package repmesh.core.membership;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntToLongFunction;
+import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Roster;
+
+/** How many seats it takes, of the N that count, when f of them may lie. */
+public final class Quorums {
+  private Quorums() {}
+
+  public static int majority(Roster roster) {
+    return roster.seatCount() / 2 + 1;
+  }
+
+  /** W: any two such groups share an honest seat. */
+  public static int wide(Roster roster) {
+    return (roster.seatCount() + roster.liarsAtMost()) / 2 + 1;
+  }
+
+  /** W - f: so many endorsements are a certificate. Any W seats include one of them. */
+  public static int certificate(Roster roster) {
+    return wide(roster) - roster.liarsAtMost();
+  }
+
+  /** The highest figure that {@code count} of the seats have reached. */
+  public static long reachedBy(int count, Roster roster, IntToLongFunction figureOfSeat) {
+    List<Reporter> seats = roster.seats();
+    long[] figures = new long[seats.size()];
+    Arrays.setAll(figures, i -> figureOfSeat.applyAsLong(seats.get(i).number()));
+    Arrays.sort(figures);
+    return figures[figures.length - count];
+  }
+
+  /** So many of those seats include more of any majority of them than can be liars. */
+  public static int meetingAnyMajority(int seats) {
+    return seats - (seats / 2 + 1) + Roster.liarsAmong(seats) + 1;
+  }
+}

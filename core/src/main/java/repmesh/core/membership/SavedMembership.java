@@ -1,0 +1,174 @@
+package repmesh.core.membership;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.host.Disk;
+import repmesh.core.host.Machine;
+import repmesh.core.legacy.LegacyMembers;
+import repmesh.core.roster.Directory;
+import repmesh.core.roster.Invitation;
+import repmesh.core.roster.RefusedException;
+import repmesh.core.roster.Reporter;
+import repmesh.core.roster.SignedRoster;
+import repmesh.core.roster.Verifier;
+
+/**
+ * The newest roster, the invitations and the proofs of forks, as the data folder keeps them. None
+ * is ever dropped. Each row of the roster has room for 17, and only an operator adds rows.
+ */
+public final class SavedMembership {
+  private static final String ROSTER = "roster";
+  private static final String RECORDS = "members-";
+
+  /** Records stay in the order in which they came, so only the last value is written again. */
+  private static final int RECORDS_PER_VALUE = 256;
+
+  private final List<MemberRecord> records = new ArrayList<>();
+  private final SortedMap<Integer, MemberRecord> byId = new TreeMap<>();
+  private SignedRoster roster;
+  private Directory directory;
+  private long savedVersion;
+  private int savedRecords;
+
+  /** Throws {@code RefusedException} if the roster or the invitation is not properly signed. */
+  public static SavedMembership load(
+      Machine machine, SignedRoster given, @Nullable Invitation invitation) {
+    given.check(machine.verifier());
+    TermProof proof = Terms.load(machine.keyFolder().rosterInForce(), given);
+    return new SavedMembership(
+        machine.disk()::load,
+        machine.verifier(),
+        proof == null ? given : newer(given, proof.signed()),
+        invitation);
+  }
+
+  /** The same from the values of a data folder alone. */
+  public SavedMembership(
+      Values values, Verifier verifier, SignedRoster given, @Nullable Invitation invitation) {
+    given.check(verifier);
+    byte[] bytes = values.load(ROSTER);
+    LegacyMembers legacy = LegacyMembers.in(values::load);
+    SignedRoster saved = bytes == null ? legacy.roster() : SignedRoster.read(new ByteReader(bytes));
+    roster = given;
+    if (saved != null) {
+      RefusedException.unless(
+          saved.roster().meshId().equals(given.roster().meshId()),
+          "the data folder belongs to another mesh than the roster file does");
+      savedVersion = bytes == null ? 0 : saved.roster().version();
+      roster = newer(saved, given);
+    }
+    directory = new Directory(roster.roster());
+    var known = new ArrayList<MemberRecord>();
+    for (int i = 0; (bytes = values.load(RECORDS + i)) != null; i++) {
+      known.addAll(new ByteReader(bytes).list(RECORDS_PER_VALUE, MemberRecord::read));
+    }
+    // Damage can leave records without the roster that they need.
+    savedRecords = known.removeIf(record -> !isOfAKnownRow(record)) ? 0 : known.size();
+    if (invitation != null) {
+      invitation.check(roster.roster(), verifier);
+      directory = directory.with(List.of(invitation));
+      var own = new MemberRecord(invitation, null);
+      if (known.stream().noneMatch(record -> record.id() == own.id())) {
+        known.add(own);
+      }
+    }
+    add(known);
+    add(
+        MemberRecord.allOf(legacy, roster.roster().meshId(), verifier).stream()
+            .filter(this::lacks)
+            .toList());
+  }
+
+  /** The named values of a data folder. */
+  public interface Values {
+    byte @Nullable [] load(String name);
+  }
+
+  public Directory directory() {
+    return directory;
+  }
+
+  SignedRoster roster() {
+    return roster;
+  }
+
+  /** One for each id, in the order in which they came, which decides between two for one key. */
+  Stream<MemberRecord> records() {
+    return records.stream().filter(record -> record.equals(byId.get(record.id())));
+  }
+
+  List<Integer> ids() {
+    return List.copyOf(byId.keySet());
+  }
+
+  /**
+   * A fork under another key than is known here says nothing against this node's guest. It is held
+   * all the same, or the nodes that know the one key and the other would differ for good.
+   */
+  boolean accuses(MemberRecord record) {
+    Reporter known = directory.find(record.number());
+    Invitation invitation = record.invitation();
+    return record.fork() != null
+        && known != null
+        && (invitation == null || invitation.key().equals(known.key()));
+  }
+
+  /** One whose row is not in this roster yet is left for later. */
+  boolean lacks(MemberRecord record) {
+    MemberRecord held = byId.get(record.id());
+    return isOfAKnownRow(record) && (held == null || (accuses(record) && !accuses(held)));
+  }
+
+  /** Records that have been checked. */
+  void add(List<MemberRecord> more) {
+    records.addAll(more);
+    more.forEach(record -> byId.put(record.id(), record));
+    List<Invitation> guests =
+        more.stream().flatMap(record -> Stream.ofNullable(record.invitation())).toList();
+    if (!guests.isEmpty()) {
+      directory = directory.with(guests);
+    }
+  }
+
+  void list(SignedRoster next, Term counting) {
+    roster = next;
+    directory = directory.with(counting.applyTo(next.roster()));
+  }
+
+  /** Tells whether there was anything to save. */
+  boolean save(Disk disk) {
+    boolean hasNewRoster = savedVersion < roster.roster().version();
+    boolean hasNewRecords = savedRecords < records.size();
+    if (hasNewRoster) {
+      disk.save(ROSTER, ByteWriter.encode(roster::write));
+      savedVersion = roster.roster().version();
+    }
+    while (savedRecords < records.size()) {
+      int value = savedRecords / RECORDS_PER_VALUE;
+      savedRecords = Math.min(records.size(), (value + 1) * RECORDS_PER_VALUE);
+      List<MemberRecord> part = records.subList(value * RECORDS_PER_VALUE, savedRecords);
+      disk.save(RECORDS + value, ByteWriter.encode(out -> out.list(part, MemberRecord::write)));
+    }
+    return hasNewRoster || hasNewRecords;
+  }
+
+  private boolean isOfAKnownRow(MemberRecord record) {
+    Invitation invitation = record.invitation();
+    return (invitation == null ? record.number() : invitation.sponsor())
+        < roster.roster().rows().size();
+  }
+
+  private static SignedRoster newer(SignedRoster held, SignedRoster other) {
+    if (other.roster().version() <= held.roster().version()) {
+      return held;
+    }
+    other.roster().checkSucceeds(held.roster());
+    return other;
+  }
+}

@@ -1,0 +1,295 @@
+package repmesh.core.membership;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.Hash;
+import repmesh.core.host.SideRecord;
+import repmesh.core.host.Signatures;
+import repmesh.core.host.Timing;
+import repmesh.core.log.Heartbeat;
+import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Roster;
+import repmesh.core.roster.SignedRoster;
+
+/**
+ * Decides which roster is in force: that of the latest term with a proof. Proofs merge by maximum,
+ * and are kept beside the key, so a node never goes back to a roster that liars may since own.
+ *
+ * <p>A node without any proof goes by its newest roster, and is not fresh. It asks around, and if
+ * nobody has one, it is ready to found the mesh.
+ */
+final class Terms {
+  private static final long OVERLAP_MILLIS = Timing.PROMISE_MILLIS;
+
+  private record Heard(long stampMillis, MembershipSection section) {}
+
+  private final int self;
+  private final Signatures signatures;
+  private final SideRecord file;
+  private final Predicate<Roster> isReadyFor;
+  private final Int2ObjectMap<Heard> heard = new Int2ObjectOpenHashMap<>();
+
+  /** The seats whose newest readiness has been checked. */
+  private final BitSet checked = new BitSet();
+
+  private SignedRoster newest;
+  private @Nullable TermProof proof;
+  private Roster inForce;
+  private @Nullable Roster replaced;
+  private long changedMillis;
+  private Due due;
+  private @Nullable Readiness own;
+
+  /** The term that the newest roster and the time call for. */
+  private record Due(Term term, Roster roster, Hash subject) {
+    Due(Term term, SignedRoster newest) {
+      this(
+          term,
+          term.applyTo(newest.roster()),
+          Readiness.subject(newest.roster(), term.seatsMade()));
+    }
+  }
+
+  Terms(
+      int self,
+      Signatures signatures,
+      SideRecord file,
+      Predicate<Roster> isReadyFor,
+      SignedRoster newest) {
+    this.self = self;
+    this.signatures = signatures;
+    this.file = file;
+    this.isReadyFor = isReadyFor;
+    this.newest = newest;
+    TermProof saved = load(file, newest);
+    proof = saved != null && leadsToNewest(saved) ? saved : null;
+    inForce = proof == null ? newest.roster() : proof.roster();
+    if (proof != null) {
+      var in = new ByteReader(Objects.requireNonNull(file.load()));
+      changedMillis =
+          Math.max(TermProof.read(in).stampMillis(), in.remaining() > 0 ? in.number() : 0);
+    }
+    due = new Due(proof == null ? wholeTerm() : dueAt(0), newest);
+  }
+
+  /** Null unless it is of the mesh of that roster. */
+  static @Nullable TermProof load(SideRecord file, SignedRoster given) {
+    byte[] bytes = file.load();
+    TermProof saved = bytes == null ? null : TermProof.read(new ByteReader(bytes));
+    return saved != null && saved.signed().roster().meshId().equals(given.roster().meshId())
+        ? saved
+        : null;
+  }
+
+  @Nullable TermProof proof() {
+    return proof;
+  }
+
+  Term proven() {
+    return proof == null ? Term.NONE : proof.term();
+  }
+
+  /** Says which seats count. */
+  Term counting() {
+    return proof == null ? due.term : proof.term();
+  }
+
+  /** The term in which every seat of the newest roster counts. */
+  Term wholeTerm() {
+    return dueAt(Long.MAX_VALUE);
+  }
+
+  Roster inForce() {
+    return inForce;
+  }
+
+  /** None if the mesh has grown so much that its liars could certify by the old roster. */
+  @Nullable Roster outgoing(long nowMillis) {
+    return nowMillis - changedMillis < OVERLAP_MILLIS
+            && replaced != null
+            && Quorums.certificate(replaced) > inForce.liarsAtMost()
+        ? replaced
+        : null;
+  }
+
+  /** Liars may own an earlier roster, so a vote under one counts only until the next has spread. */
+  boolean counts(Heartbeat heartbeat) {
+    return wasSpreadingAt(heartbeat.stampMillis())
+        || !proven().isAfter(MembershipSection.of(heartbeat).inForce());
+  }
+
+  long changedMillis() {
+    return changedMillis;
+  }
+
+  /** Whether an honest seat may still have gone by an earlier roster at that time. */
+  boolean wasSpreadingAt(long millis) {
+    return millis - changedMillis < Timing.SPREAD_MILLIS;
+  }
+
+  MembershipSection section(int forkers) {
+    return new MembershipSection(proven(), due.term, own, forkers);
+  }
+
+  void heard(Heartbeat heartbeat) {
+    int seat = heartbeat.reporter();
+    Heard before = heard.get(seat);
+    if (!Reporter.isGuest(seat)
+        && (before == null || heartbeat.stampMillis() > before.stampMillis)) {
+      heard.put(seat, new Heard(heartbeat.stampMillis(), MembershipSection.of(heartbeat)));
+      checked.clear(seat);
+    }
+  }
+
+  /** Works out which term is due, with the seats that are dated up to that time. */
+  void aimAt(SignedRoster roster, long dateMillis) {
+    newest = roster;
+    Term term = dueAt(dateMillis);
+    if (!term.equals(due.term)) {
+      due = new Due(term, newest);
+      own = null;
+      checked.clear();
+      if (proof == null) {
+        inForce = due.roster;
+      }
+    }
+  }
+
+  /**
+   * Says whether this seat is ready, and begins the due term if W are.
+   *
+   * @param hasAsked whether the seats in reach have had time to show a proof
+   */
+  void review(long nowMillis, boolean hasAsked) {
+    if (!due.term.isAfter(proven())) {
+      own = null;
+      return;
+    }
+    if (!isReady(nowMillis, hasAsked)) {
+      own = null;
+    } else if (own == null || nowMillis - own.stampMillis() >= Timing.HEARTBEAT_MILLIS) {
+      own = Readiness.sign(signatures, due.subject, self, nowMillis);
+    }
+    int needed = Quorums.wide(due.roster);
+    List<Readiness> ready = readySeats(nowMillis);
+    // A roster can wait for days, so no signature is checked until there are enough.
+    if (ready.size() >= needed) {
+      ready = ready.stream().filter(this::holds).limit(needed).toList();
+      if (ready.size() == needed) {
+        take(new TermProof(newest, due.term.seatsMade(), ready));
+      }
+    }
+  }
+
+  /** Takes a later proof that has been checked. */
+  void take(TermProof next) {
+    if (!leadsToNewest(next)) {
+      return;
+    }
+    replaced = proof == null ? null : inForce;
+    proof = next;
+    inForce = next.roster();
+    own = null;
+    // Liars can complete a proof from old words, and show it late. The mesh changes only then.
+    long unchangedMillis =
+        Quorums.reachedBy(Quorums.wide(inForce), inForce, seat -> lastBefore(next.term(), seat));
+    changedMillis = Math.max(next.stampMillis(), unchangedMillis);
+    var out = new ByteWriter();
+    next.write(out);
+    out.number(changedMillis);
+    file.save(out.toBytes(), () -> {});
+  }
+
+  @Nullable String waitsFor(long nowMillis) {
+    if (!due.term.isAfter(proven())) {
+      return null;
+    }
+    return "Roster version %d waits until %d of its %d seats are ready, and %d are. %s"
+        .formatted(
+            due.term.version(),
+            Quorums.wide(due.roster),
+            due.roster.seatCount(),
+            readySeats(nowMillis).size(),
+            proof == null
+                ? "This node knows of no roster that is in force."
+                : "Version %d is in force, with %d seats."
+                    .formatted(inForce.version(), inForce.seatCount()));
+  }
+
+  /** A seat that counts never waits again, whatever date it is given. */
+  private Term dueAt(long dateMillis) {
+    Roster roster = newest.roster();
+    return new Term(
+        Math.max(proven().seatsMade(), roster.seatsMadeBy(dateMillis)), roster.version());
+  }
+
+  /** False only if the enrolment keys have signed two rosters that contradict each other. */
+  private boolean leadsToNewest(TermProof other) {
+    List<Reporter> rows = newest.roster().rows();
+    return other.signed().roster().rows().stream()
+        .allMatch(row ->
+            row.number() < rows.size()
+                && rows.get(row.number()).key().equals(row.key())
+                && (!row.retired() || rows.get(row.number()).retired()));
+  }
+
+  private boolean isReady(long nowMillis, boolean hasAsked) {
+    if (Reporter.isGuest(self) || !due.roster.rows().get(self).isSeated()) {
+      return false;
+    }
+    if (proof != null) {
+      return isReadyFor.test(due.roster);
+    }
+    // New seats that reach only each other must not found the mesh again, without its history.
+    Roster oldest = newest.roster().at(0);
+    return due.term.version() == 1
+        || (hasAsked
+            && nowMillis
+                    - Quorums.reachedBy(Quorums.majority(oldest), oldest, this::lastWithoutProof)
+                <= Timing.PROMISE_MILLIS);
+  }
+
+  private long lastWithoutProof(int seat) {
+    return lastBefore(new Term(0, 1), seat);
+  }
+
+  /** The stamp of the seat's newest heartbeat, if that is of an earlier term. */
+  private long lastBefore(Term term, int seat) {
+    Heard last = heard.get(seat);
+    return last != null && term.isAfter(last.section.inForce()) ? last.stampMillis : Timing.NEVER;
+  }
+
+  private List<Readiness> readySeats(long nowMillis) {
+    long latestMillis = nowMillis + Timing.SPREAD_MILLIS;
+    var ready = new ArrayList<Readiness>();
+    for (Reporter seat : due.roster.seats()) {
+      Heard last = heard.get(seat.number());
+      Readiness word =
+          last != null && last.section.due().equals(due.term) ? last.section.readiness() : null;
+      if (word != null
+          && word.seat() == seat.number()
+          && word.stampMillis() <= latestMillis
+          && word.stampMillis() >= latestMillis - TermProof.WINDOW_MILLIS) {
+        ready.add(word);
+      }
+    }
+    return ready;
+  }
+
+  private boolean holds(Readiness word) {
+    if (checked.get(word.seat()) || word.holds(signatures, due.subject, due.roster)) {
+      checked.set(word.seat());
+      return true;
+    }
+    heard.remove(word.seat());
+    return false;
+  }
+}

@@ -1,0 +1,2 @@
+/** Decides who exists and who counts: the roster in force, the guests, and the proven forkers. */
+package repmesh.core.membership;

@@ -1,0 +1,143 @@
+package repmesh.core.outcome;
+
+import static repmesh.core.host.Timing.NEVER;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.credibility.ConfirmedQuorums;
+import repmesh.core.credibility.LateOutcome;
+import repmesh.core.log.Page;
+import repmesh.core.log.PageIndex;
+import repmesh.core.log.PrefixScan;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.membership.Membership;
+import repmesh.core.roster.Reporter;
+import repmesh.core.table.Salt;
+import repmesh.core.table.SaltedMap;
+import repmesh.core.time.MeshClock;
+
+/**
+ * Searches every seat's pages on this disk, whether as a witness, a keeper or their author. One
+ * pass serves all the outcomes that came while the pass before was under way.
+ */
+final class DiskSearch {
+  private static final int BYTES_PER_TICK = 1 << 20;
+
+  /** A stretch of time, and the prefixes of the outcomes within it. */
+  private record Stretch(long fromMillis, long toMillis, Set<Prefix> prefixes) {}
+
+  private final PageIndex index;
+
+  private final Membership membership;
+  private final MeshClock clock;
+  private final FindList list;
+  private final SaltedMap<Prefix, List<LateOutcome>> byPrefix;
+  private final Set<LateOutcome> waiting = new TreeSet<>();
+
+  /** Of the pass. The first is at {@link #log}. */
+  private final Deque<Stretch> stretches = new ArrayDeque<>();
+
+  private Set<LateOutcome> outcomes = Set.of();
+  private long newestMillis = NEVER;
+  private int log;
+  private @Nullable PrefixScan scan;
+
+  /** The pass is for all the outcomes that the node had by this time. */
+  private long passMillis = NEVER;
+
+  DiskSearch(PageIndex index, Membership membership, MeshClock clock, FindList list, Salt salt) {
+
+    this.index = index;
+
+    this.membership = membership;
+    this.clock = clock;
+    this.list = list;
+    byPrefix = new SaltedMap<>(salt);
+  }
+
+  void follow(Set<LateOutcome> next) {
+    byPrefix.clear();
+    newestMillis = NEVER;
+    for (LateOutcome outcome : next) {
+      byPrefix.computeIfAbsent(outcome.prefix(), _ -> new ArrayList<>(1)).add(outcome);
+      newestMillis = Math.max(newestMillis, outcome.toMillis());
+      if (!outcomes.contains(outcome)) {
+        waiting.add(outcome);
+      }
+    }
+    outcomes = next;
+    waiting.retainAll(next);
+    list.keepOnly(next);
+  }
+
+  List<LateOutcome> outcomesOn(Prefix prefix) {
+    return byPrefix.getOrDefault(prefix, List.of());
+  }
+
+  /** Also for each page that is stored, so none escapes by coming after the pass. */
+  void examine(Page page) {
+    List<Reporter> keys = membership.directory().roster().rows();
+    if (page.stampMillis() <= newestMillis && page.reporter() < keys.size()) {
+      Find.in(page, keys.get(page.reporter()).seat(), this::outcomesOn)
+          .forEach(find -> list.add(find, page, clock.nowMillis()));
+    }
+  }
+
+  /**
+   * Only while the outcomes that it follows are the mesh's. A disk that was wiped lacks right
+   * verdicts too, so no search is finished before it has been repaired.
+   */
+  void tick(boolean wasRepaired) {
+    if (stretches.isEmpty()) {
+      passMillis = clock.nowMillis();
+      plan();
+    }
+    for (long bytes = 0; bytes < BYTES_PER_TICK && !stretches.isEmpty(); ) {
+      bytes += step(stretches.element());
+    }
+    if (stretches.isEmpty()) {
+      list.searchedUntil(wasRepaired ? passMillis : NEVER);
+    }
+  }
+
+  /** Joins stretches that overlap or nearly do, so that a pass reads no page twice. */
+  private void plan() {
+    for (LateOutcome next :
+        waiting.stream().sorted(Comparator.comparingLong(LateOutcome::fromMillis)).toList()) {
+      Stretch last =
+          !stretches.isEmpty()
+                  && next.fromMillis()
+                      <= stretches.getLast().toMillis + ConfirmedQuorums.PROMPT_MILLIS
+              ? stretches.removeLast()
+              : new Stretch(next.fromMillis(), next.toMillis(), new TreeSet<>());
+      last.prefixes.add(next.prefix());
+      stretches.add(
+          new Stretch(last.fromMillis, Math.max(last.toMillis, next.toMillis()), last.prefixes));
+    }
+    waiting.clear();
+  }
+
+  /** Returns the bytes that it has read. */
+  private long step(Stretch stretch) {
+    long beforeBytes = scan == null ? 0 : scan.readBytes();
+    PrefixScan running =
+        scan != null
+            ? scan
+            : index.scan(log, stretch.prefixes, stretch.fromMillis, stretch.toMillis, 0);
+    Optional.ofNullable(running.step()).ifPresent(this::examine);
+    scan = running.isDone() ? null : running;
+    if (scan == null && ++log == membership.directory().roster().rows().size()) {
+      log = 0;
+      stretches.remove();
+    }
+    // Even a log that is not here takes some looking.
+    return Math.max(Long.BYTES, running.readBytes() - beforeBytes);
+  }
+}

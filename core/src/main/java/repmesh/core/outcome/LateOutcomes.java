@@ -1,0 +1,263 @@
+package repmesh.core.outcome;
+
+import static repmesh.core.host.Timing.NEVER;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.certification.Certification;
+import repmesh.core.credibility.LateOutcome;
+import repmesh.core.credibility.LateScores;
+import repmesh.core.host.Machine;
+import repmesh.core.host.Peers;
+import repmesh.core.host.Signatures;
+import repmesh.core.host.Timing;
+import repmesh.core.log.Heartbeat;
+import repmesh.core.log.Page;
+import repmesh.core.log.PageIndex;
+import repmesh.core.log.PageStore;
+import repmesh.core.log.Sections;
+import repmesh.core.membership.Membership;
+import repmesh.core.membership.Quorums;
+import repmesh.core.policy.Policy;
+import repmesh.core.policy.PolicyView;
+import repmesh.core.replication.read.StoredLogs;
+import repmesh.core.roster.Directory;
+import repmesh.core.roster.Reporter;
+import repmesh.core.table.Salt;
+import repmesh.core.time.MeshClock;
+import repmesh.core.wire.MessageType;
+
+/**
+ * Follows the outcomes in force, searches this disk for them, and reads every seat's finds. So a
+ * verdict is scored everywhere if one honest seat has its page. It works only while the node is
+ * fresh and keeps up.
+ */
+public final class LateOutcomes {
+  private static final int ASKS_PER_TICK = 16;
+  private static final int NEW_LINKS_PER_TICK = 4;
+  private static final int PAGES_PER_TICK = 256;
+
+  /**
+   * An outcome as it was given, and what its parts that stand have judged.
+   *
+   * @param signed null if a quorum of seats confirmed it
+   */
+  public record Report(
+      LateOutcome outcome, PolicyView.@Nullable InForce signed, List<LateScores.Judged> parts) {}
+
+  /** {@code searchedMillis}: the finds of W seats are read, for the outcomes that they had then. */
+  public record Reports(long searchedMillis, List<Report> outcomes) {}
+
+  private final Peers peers;
+  private final Signatures signatures;
+  private final Membership membership;
+  private final MeshClock clock;
+  private final StoredLogs logs;
+  private final Policy policy;
+  private final Certification certification;
+  private final RandomGenerator random;
+  private final LateScores scores;
+  private final FindList list;
+  private final DiskSearch search;
+  private final LineProofs proofs;
+  private final Int2ObjectMap<ListReader> readers = new Int2ObjectOpenHashMap<>();
+
+  private List<PolicyView.InForce> signed = List.of();
+  private long certifiedVersion;
+  private boolean hasOutcomes;
+  private boolean wasRepaired;
+
+  /** Since when the node has been fresh, or the highest long. */
+  private long freshSinceMillis = Long.MAX_VALUE;
+
+  private long searchedMillis = NEVER;
+
+  /** Pages that have come, and are not yet paid off by ticks. */
+  private int owedPages;
+
+  public LateOutcomes(
+      Machine machine,
+      Peers peers,
+      Signatures signatures,
+      Membership membership,
+      MeshClock clock,
+      StoredLogs logs,
+      PageIndex index,
+      Salt salt,
+      Policy policy,
+      Certification certification) {
+    this.peers = peers;
+    this.signatures = signatures;
+    this.membership = membership;
+    this.clock = clock;
+    this.logs = logs;
+    this.policy = policy;
+    this.certification = certification;
+    random = machine.random();
+    scores = certification.credibility().lateScores();
+    list = new FindList(peers, new PageStore(machine.disk().vault()));
+    search = new DiskSearch(index, membership, clock, list, salt);
+    proofs = new LineProofs(logs, scores, membership, machine);
+    peers.on(MessageType.FINDS, Finds::read, this::onFinds);
+  }
+
+  /** A fresh seat with no outcome to search for says nothing. */
+  public byte[] section() {
+    return hasOutcomes || freshSinceMillis == Long.MAX_VALUE
+        ? ByteWriter.encode(list.end()::write)
+        : new byte[0];
+  }
+
+  public void heard(Heartbeat heartbeat) {
+    if (hasOutcomes && !Reporter.isGuest(heartbeat.reporter())) {
+      ListEnd end = heartbeat.sections().get(Sections.Tag.OUTCOMES, ListEnd::read);
+      readerOf(heartbeat.reporter())
+          .told(end != null ? end : new ListEnd(heartbeat.stampMillis(), 0));
+    }
+  }
+
+  public void stored(Page page) {
+    search.examine(page);
+  }
+
+  public void tick(boolean isFresh, boolean isBehind) {
+    long nowMillis = clock.nowMillis();
+    freshSinceMillis = isFresh ? Math.min(freshSinceMillis, nowMillis) : Long.MAX_VALUE;
+    if (!isFresh) {
+      scores.foundUntil(NEVER, false);
+      return;
+    }
+    follow(nowMillis);
+    if (isBehind) {
+      return;
+    }
+    wasRepaired = wasRepaired || (hasOutcomes && logs.repairStatus().repaired());
+    search.tick(wasRepaired);
+    if (!hasOutcomes) {
+      searchedMillis = nowMillis;
+      scores.foundUntil(nowMillis, true);
+      return;
+    }
+    ask();
+    proofs.tick();
+    searchedMillis =
+        Quorums.reachedBy(
+            Quorums.wide(membership.inForce()),
+            membership.inForce(),
+            seat -> readerOf(seat).searchedMillis());
+    // A seat that is fresh so long after this node had an outcome has it too.
+    long foundMillis = searchedMillis - Timing.PROMISE_MILLIS;
+    scores.foundUntil(foundMillis, foundMillis >= freshSinceMillis);
+  }
+
+  /** Of a quorum's outcomes, only those that have judged a verdict. */
+  public Reports reports() {
+    return new Reports(
+        searchedMillis,
+        Stream.concat(
+                signed.stream().map(entry -> report(entry.change().outcome(), entry)),
+                certification
+                    .outcomes()
+                    .map(outcome -> report(outcome, null))
+                    .filter(report ->
+                        report.parts.stream().anyMatch(it -> it.wrong() + it.right() > 0)))
+            .toList());
+  }
+
+  private Report report(LateOutcome given, PolicyView.@Nullable InForce entry) {
+    Predicate<LateOutcome> isPart =
+        it ->
+            it.truth() == given.truth()
+                && it.isSigned() == given.isSigned()
+                && it.fromMillis() <= given.toMillis()
+                && it.toMillis() >= given.fromMillis();
+    return new Report(
+        given, entry, scores.on(given.prefix()).filter(it -> isPart.test(it.outcome())).toList());
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void follow(long nowMillis) {
+    if (signed != policy.view().outcomes() || certifiedVersion != certification.outcomesVersion()) {
+      signed = policy.view().outcomes();
+      certifiedVersion = certification.outcomesVersion();
+      Set<LateOutcome> outcomes =
+          new TreeSet<>(
+              LateOutcome.withoutOverlaps(
+                  Stream.concat(
+                      signed.stream().map(entry -> entry.change().outcome()),
+                      certification.outcomes())));
+      hasOutcomes = !outcomes.isEmpty();
+      scores.follow(outcomes, nowMillis);
+      search.follow(outcomes);
+    }
+  }
+
+  /**
+   * Those that have waited longest go first, so liars only take their turns. A seat that has been
+   * found wrong is dialled before the others, since it holds its right verdicts too.
+   */
+  private void ask() {
+    owedPages = Math.max(0, owedPages - PAGES_PER_TICK);
+    if (owedPages > 0 || proofs.isFull()) {
+      return;
+    }
+    long uptimeMillis = clock.uptimeMillis();
+    var due =
+        new ArrayList<>(readers.values().stream().filter(it -> it.isDue(uptimeMillis)).toList());
+    Collections.shuffle(due, random);
+    due.sort(Comparator.comparingLong(ListReader::turnMillis));
+    int asks = ASKS_PER_TICK;
+    int dials = NEW_LINKS_PER_TICK;
+    for (ListReader reader : due) {
+      if ((peers.isUp(reader.seat()) ? asks-- : dials--) > 0) {
+        peers.send(reader.seat(), reader.ask(random, uptimeMillis));
+      }
+    }
+  }
+
+  private ListReader readerOf(int seat) {
+    return readers.computeIfAbsent(seat, _ -> new ListReader(seat, scores));
+  }
+
+  private void onFinds(int peer, Finds answer) {
+    ListReader reader = readers.get(peer);
+    if (reader != null) {
+      reader.answered(
+          answer,
+          membership.directory().roster().rows().size(),
+          (find, page) -> prove(peer, find, page));
+    }
+  }
+
+  /** Takes all that the page proves, so that it need not come again for each outcome. */
+  private void prove(int peer, Find asked, Page page) {
+    owedPages++;
+    peers.chargeSignatures(peer, 1);
+    Directory directory = membership.directory();
+    ByteReader.require(
+        !Reporter.isGuest(page.reporter()) && page.signed().isGenuine(directory, signatures),
+        "the page is no seat's");
+    List<Find> finds =
+        Find.in(page, directory.get(page.reporter()).seat(), search::outcomesOn).toList();
+    ByteReader.require(
+        finds.contains(asked)
+            || !search.outcomesOn(asked.outcome().prefix()).contains(asked.outcome()),
+        "the page does not prove the find");
+    List<Find> news =
+        finds.stream().filter(it -> scores.lacks(it.outcome(), it.verdict())).toList();
+    proofs.score(news, page);
+    news.stream().filter(Find::isWrong).forEach(_ -> readerOf(page.reporter()).seatWasWrong());
+  }
+}

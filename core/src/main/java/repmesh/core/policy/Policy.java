@@ -1,0 +1,290 @@
+package repmesh.core.policy;
+
+import static repmesh.core.host.Timing.NEVER;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.Hash;
+import repmesh.core.bytes.MalformedException;
+import repmesh.core.host.Diagnostics;
+import repmesh.core.host.Machine;
+import repmesh.core.host.Peers;
+import repmesh.core.host.Signatures;
+import repmesh.core.host.Timing;
+import repmesh.core.log.Heartbeat;
+import repmesh.core.membership.Membership;
+import repmesh.core.membership.Quorums;
+import repmesh.core.roster.RefusedException;
+import repmesh.core.roster.Roster;
+import repmesh.core.time.MeshClock;
+
+/**
+ * The policy at one node: which changes it takes, what is in force, and whether that is current.
+ */
+public final class Policy {
+  /** The most changes in one request. */
+  public static final int MAX_REQUEST = 256;
+
+  /** The most entries and removals that several keys can have signed. */
+  public static final int MAX_JOINT = PolicySet.MOST_JOINT;
+
+  private static final long STORE_MILLIS = 5_000;
+  private static final int MOST_WAITING = 1_024;
+
+  /** So many seats have synced a request. With {@code needed}, liars cannot hide it. */
+  public record Copies(int seats, int needed) {
+    public boolean isDurable() {
+      return seats >= needed;
+    }
+  }
+
+  private record Request(List<SignedChange> changes, Consumer<Copies> done) {}
+
+  private record Waiting(long version, long untilUptimeMillis, Consumer<Copies> done) {}
+
+  private final PolicySet set = new PolicySet();
+  private final List<Request> heldBack = new ArrayList<>();
+  private final List<Consumer<Copies>> unpublished = new ArrayList<>();
+  private final Deque<Waiting> waiting = new ArrayDeque<>();
+  private final Signatures signatures;
+  private final Membership membership;
+  private final MeshClock clock;
+  private final Diagnostics diagnostics;
+  private final PolicyReplica replica;
+  private final String site;
+  private final long startedUptimeMillis;
+  private PolicyKeys keys = PolicyKeys.NONE;
+  private PolicyView view = PolicyView.EMPTY;
+  private long keysVersion;
+  private long reviewedVersion;
+  private long reviewAtMillis;
+  private boolean wasTimeKnown;
+  private long metMillis = NEVER;
+  private long vouchedMillis = NEVER;
+
+  /** Reads the disk. Nothing is in force before the first tick. */
+  public Policy(
+      Machine machine,
+      Peers peers,
+      Signatures signatures,
+      Membership membership,
+      MeshClock clock,
+      Diagnostics diagnostics) {
+    this.signatures = signatures;
+    this.membership = membership;
+    this.clock = clock;
+    this.diagnostics = diagnostics;
+    site = membership.directory().get(peers.self()).site();
+    startedUptimeMillis = clock.uptimeMillis();
+    replica = new PolicyReplica(set, machine, peers, signatures, it -> objection(it) == null);
+  }
+
+  public PolicyView view() {
+    return view;
+  }
+
+  /** All that is held, with removals and what has ended. */
+  public List<SignedChange> changes() {
+    return set.all();
+  }
+
+  /** The {@link #view} has every change that was durable by this time. */
+  public long metMillis() {
+    return metMillis;
+  }
+
+  /**
+   * Takes all the changes, or throws {@code RefusedException}. Answers once they are durable, or 5
+   * s after they began to spread. They go on spreading either way, and to send them again does no
+   * harm.
+   */
+  public void submit(List<SignedChange> changes, Consumer<Copies> done) {
+    RefusedException.unless(
+        changes.size() <= MAX_REQUEST
+            && heldBack.size() + unpublished.size() + waiting.size() < MOST_WAITING,
+        "that is too many changes at once");
+    int changesHeldBack = heldBack.stream().mapToInt(it -> it.changes.size()).sum();
+    int added = 0;
+    for (SignedChange signed : changes) {
+      PolicyChange change = signed.change();
+      check(signed);
+      if (!set.holds(change) && set.replacedBy(change).isEmpty()) {
+        checkRoom(change, ++added + (change.onCall() ? 0 : changesHeldBack));
+      }
+    }
+    var request = new Request(List.copyOf(changes), done);
+    if (isSettling() && changes.stream().noneMatch(it -> it.change().onCall())) {
+      heldBack.add(request);
+    } else {
+      take(request);
+    }
+  }
+
+  /** Whether operators have vouched for this node's disk since it started. */
+  public boolean vouchesForDisk() {
+    return clock.isKnown()
+        && vouchedMillis > clock.nowMillis() - (clock.uptimeMillis() - startedUptimeMillis);
+  }
+
+  public byte[] section() {
+    return replica.section();
+  }
+
+  public void heard(Heartbeat heartbeat) {
+    replica.seats().heard(heartbeat);
+  }
+
+  public void linkUp(int peer) {
+    replica.linkUp(peer);
+  }
+
+  /** Tells whether other entries are in force now. */
+  public boolean tick() {
+    Hash before = view.tag();
+    if (!isSettling()) {
+      heldBack.forEach(this::take);
+      heldBack.clear();
+    }
+    if (replica.hasNews()
+        || clock.nowMillis() >= reviewAtMillis
+        || clock.isKnown() != wasTimeKnown
+        || membership.newest().roster().version() != reviewedVersion) {
+      review();
+    }
+    if (clock.isKnown()) {
+      replica.tick(membership.directory(), clock.uptimeMillis());
+    }
+    metMillis = replica.seats().metMillis(membership.inForce());
+    answerWaiting();
+    return !view.tag().equals(before);
+  }
+
+  /**
+   * While changes cross, each node passes through digests of its own. A pause lets them meet before
+   * anyone turns stale. A node that is stale already has nothing to gain by it.
+   */
+  private boolean isSettling() {
+    long ageMillis = clock.nowMillis() - metMillis;
+    return ageMillis > 2 * Timing.SPREAD_MILLIS && ageMillis < Timing.PROMISE_MILLIS;
+  }
+
+  private void take(Request request) {
+    request.changes.forEach(replica::add);
+    unpublished.add(request.done);
+  }
+
+  private void review() {
+    long nowMillis = clock.nowMillis();
+    wasTimeKnown = clock.isKnown();
+    PolicyKeys keys = keys();
+    reviewedVersion = keysVersion;
+    reviewAtMillis = Long.MAX_VALUE;
+    boolean hasVoided = false;
+    for (SignedChange signed : set.all()) {
+      PolicyChange change = signed.change();
+      long forgetAtMillis = PolicySet.forgetAtMillis(change);
+      if (keys.objection(signed) != null) {
+        set.remove(change);
+        hasVoided = true;
+      } else if (wasTimeKnown && nowMillis >= forgetAtMillis) {
+        set.remove(change);
+      } else if (nowMillis < forgetAtMillis) {
+        long nextMillis = nowMillis < change.untilMillis() ? change.untilMillis() : forgetAtMillis;
+        reviewAtMillis = Math.min(reviewAtMillis, nextMillis);
+      }
+    }
+    replica.publish();
+    vouchedMillis =
+        set.all().stream()
+            .map(SignedChange::change)
+            .filter(it -> it.vouchesFor(site))
+            .mapToLong(PolicyChange::timeMillis)
+            .reduce(NEVER, Math::max);
+    if (hasVoided) {
+      replica.seats().forgetEarlier();
+    }
+    List<String> told = view.warnings();
+    view = PolicyView.of(set, keys, nowMillis);
+    view.warnings().stream().filter(it -> !told.contains(it)).forEach(diagnostics::warn);
+  }
+
+  /** Of the newest roster, so that nothing can hold up taking a stolen key away. */
+  private PolicyKeys keys() {
+    Roster roster = membership.newest().roster();
+    if (roster.version() != keysVersion) {
+      keysVersion = roster.version();
+      try {
+        keys = PolicyKeys.of(roster);
+      } catch (MalformedException e) {
+        keys = PolicyKeys.NONE;
+        diagnostics.warn(
+            "the roster's policy keys are unusable, so no policy holds: " + e.getMessage());
+      }
+    }
+    return keys;
+  }
+
+  private void answerWaiting() {
+    long uptimeMillis = clock.uptimeMillis();
+    unpublished.forEach(done ->
+        waiting.add(new Waiting(replica.seats().version(), uptimeMillis + STORE_MILLIS, done)));
+    unpublished.clear();
+    Roster roster = membership.inForce();
+    while (!waiting.isEmpty()) {
+      Waiting oldest = waiting.element();
+      var copies =
+          new Copies(replica.seats().copiesOf(oldest.version, roster), Quorums.wide(roster));
+      if (!copies.isDurable() && uptimeMillis < oldest.untilUptimeMillis) {
+        return;
+      }
+      waiting.remove().done.accept(copies);
+    }
+  }
+
+  private void check(SignedChange signed) {
+    PolicyChange change = signed.change();
+    String objection = objection(signed);
+    if (objection != null) {
+      throw new RefusedException(objection);
+    }
+    RefusedException.unless(
+        signed.isAuthentic(signatures.mesh(), signatures.verifier()),
+        "a signature does not match: the change was edited after it, or is of another mesh");
+    RefusedException.unless(
+        !set.isReplaced(change), "a later change of " + change.subject() + " has replaced it");
+    RefusedException.unless(clock.nowMillis() < change.untilMillis(), "it has expired");
+    RefusedException.unless(!set.isVoid(change), "its key's changes of that day are void");
+  }
+
+  private void checkRoom(PolicyChange change, int added) {
+    int count = set.countBeside(change) + added;
+    if (change.onCall()) {
+      RefusedException.unless(
+          count <= PolicySet.ON_CALL_PER_DAY,
+          "one key alone makes at most 32 changes a day (UTC); use another key, or several");
+    } else {
+      RefusedException.unless(
+          count <= PolicySet.MOST_JOINT,
+          change.kind().equals(PolicyChange.OUTCOME)
+              ? "a mesh takes 10,000 outcomes in 30 days"
+              : "the policy is full, with 10,000 entries and removals; see `repmesh roster policy --forget`");
+    }
+  }
+
+  /** Why it is not taken from anyone, or null. */
+  private @Nullable String objection(SignedChange signed) {
+    if (!clock.isKnown()) {
+      return "this node does not know the mesh's time yet";
+    }
+    if (signed.change().timeMillis() > clock.nowMillis() + Timing.PROMISE_MILLIS) {
+      return "it is dated ahead of the mesh's time";
+    }
+    return clock.nowMillis() >= PolicySet.forgetAtMillis(signed.change())
+        ? "it has expired"
+        : keys().objection(signed);
+  }
+}

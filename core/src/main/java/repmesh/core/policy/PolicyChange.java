@@ -1,0 +1,193 @@
+package repmesh.core.policy;
+
+import java.nio.charset.StandardCharsets;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.Hash;
+import repmesh.core.bytes.MalformedException;
+import repmesh.core.credibility.LateOutcome;
+import repmesh.core.evidence.Stance;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.roster.Key;
+
+/**
+ * One change of the policy, as it is signed.
+ *
+ * @param kind {@link #ALLOW}, {@link #DENY}, {@link #REMOVE}, {@link #OUTCOME}, or that of a later
+ *     version, which is kept and passed on
+ * @param subject for those four, a prefix
+ * @param onCall whether its author signs alone. Such a removal ends only what that key has allowed
+ *     alone
+ * @param replacesUpToMillis it replaces the changes of its subject up to this time: the newest that
+ *     its author saw. So two changes that are made at once replace what was before, and both stand
+ * @param detail of an outcome, {@code attack} or {@code benign} and two times
+ */
+public record PolicyChange(
+    String kind,
+    String subject,
+    Key author,
+    boolean onCall,
+    long timeMillis,
+    long untilMillis,
+    long replacesUpToMillis,
+    String note,
+    String detail) {
+  public static final String ALLOW = "allow";
+  public static final String DENY = "deny";
+  public static final String REMOVE = "remove";
+
+  /** No machine that was running at its time has been put back. Its subject is a site, or all. */
+  public static final String VOUCH = "vouch";
+
+  public static final String ALL_SITES = "*";
+  public static final String OUTCOME = "outcome";
+  public static final long FOR_GOOD = ByteReader.MAX_NUMBER;
+  public static final long DAY_MILLIS = 86_400_000;
+
+  private static final int LONGEST_NOTE = 200;
+
+  /** Controls, line breaks, and the marks that reverse what follows them. */
+  private static final Pattern BREAKS_A_LINE =
+      Pattern.compile("[\\p{Cc}\\p{Cs}\\x{2028}-\\x{202e}\\x{2066}-\\x{2069}]");
+
+  /** Throws {@code MalformedException} for what no keys may sign. */
+  public PolicyChange {
+    ByteReader.require(kind.matches("[a-z_]{1,32}"), "a kind is a word, such as allow");
+    ByteReader.require(
+        subject.matches("[ -~]{1,255}") && detail.matches("[ -~]{0,255}"),
+        "a subject or a detail is at most 255 printable ASCII characters");
+    ByteReader.require(
+        note.length() <= LONGEST_NOTE && !BREAKS_A_LINE.matcher(note).find(),
+        "a note is one line of at most 200 characters");
+    ByteReader.require(
+        0 <= replacesUpToMillis && replacesUpToMillis < timeMillis,
+        "a change replaces only what is older");
+    ByteReader.require(
+        timeMillis < untilMillis && untilMillis <= FOR_GOOD, "a change ends after it is made");
+    if (isAboutAPrefix(kind)) {
+      Prefix prefix = Prefix.parseAnyLength(subject);
+      ByteReader.require(prefix.toString().equals(subject), "write the prefix as " + prefix);
+      ByteReader.require(
+          prefix.isReportable() || !kind.equals(DENY),
+          "nothing wider than an IPv4 /16 or an IPv6 /32 can be denied");
+      ByteReader.require(
+          prefix.isReportable() || !onCall,
+          "one key alone allows nothing wider than an IPv4 /16 or an IPv6 /32");
+    }
+    if (kind.equals(OUTCOME) && !onCall) {
+      ByteReader.require(replacesUpToMillis == 0, "an outcome replaces nothing");
+      ByteReader.require(
+          untilMillis - timeMillis <= LateOutcome.LIFE_MILLIS, "an outcome counts for 30 days");
+      var _ = outcome(subject, detail, untilMillis);
+    }
+    if (onCall) {
+      ByteReader.require(
+          kind.equals(REMOVE) || (kind.equals(ALLOW) && replacesUpToMillis == 0),
+          "one key alone can only allow, and take that back");
+      ByteReader.require(
+          untilMillis - timeMillis <= DAY_MILLIS, "one key alone allows for a day at most");
+    }
+  }
+
+  /** The detail of an outcome. */
+  public static String detailOf(boolean attack, Instant from, Instant to) {
+    return "%s %s %s"
+        .formatted(
+            attack ? "attack" : "benign",
+            from.truncatedTo(ChronoUnit.MILLIS),
+            to.truncatedTo(ChronoUnit.MILLIS));
+  }
+
+  /** Only for that kind. It is dated by its end, which a renewal keeps. */
+  public LateOutcome outcome() {
+    return outcome(subject, detail, untilMillis);
+  }
+
+  private static LateOutcome outcome(String subject, String detail, long untilMillis) {
+    Prefix prefix = Prefix.parse(subject);
+    ByteReader.require(prefix.toString().equals(subject), "write the prefix as " + prefix);
+    String[] words = detail.split(" ", 3);
+    ByteReader.require(
+        words.length == 3 && Set.of("attack", "benign").contains(words[0]),
+        "an outcome's detail is attack or benign, and two times");
+    var outcome =
+        new LateOutcome(
+            prefix,
+            words[0].equals("attack") ? Stance.ATTACK : Stance.CLEAR,
+            millisOf(words[1]),
+            millisOf(words[2]),
+            untilMillis - LateOutcome.LIFE_MILLIS,
+            true);
+    ByteReader.require(
+        0 <= outcome.fromMillis()
+            && outcome.fromMillis() <= outcome.toMillis()
+            && outcome.toMillis() <= outcome.datedMillis(),
+        "an outcome is of a stretch of the past");
+    ByteReader.require(
+        outcome.datedMillis() - outcome.fromMillis() < LateOutcome.LIFE_MILLIS + DAY_MILLIS,
+        "an outcome goes back 30 whole days at most");
+    return outcome;
+  }
+
+  private static long millisOf(String time) {
+    try {
+      return Instant.parse(time).toEpochMilli();
+    } catch (DateTimeException | ArithmeticException _) {
+      throw new MalformedException("an outcome's times are like 2027-01-08T14:00:00Z");
+    }
+  }
+
+  /** Null unless it allows, denies or removes. */
+  public @Nullable Prefix prefix() {
+    return isAboutAPrefix(kind) ? Prefix.parseAnyLength(subject) : null;
+  }
+
+  /** It leaves out the signatures, so more of them do not make another change. */
+  public Hash id() {
+    return Hash.of(ByteWriter.encode(this::write));
+  }
+
+  boolean vouchesFor(String site) {
+    return kind.equals(VOUCH) && (subject.equals(ALL_SITES) || subject.equals(site));
+  }
+
+  /** Only changes of one topic replace each other. */
+  String topic() {
+    return isAboutAPrefix(kind) ? subject : kind + " " + subject;
+  }
+
+  static PolicyChange read(ByteReader in) {
+    return new PolicyChange(
+        in.text(),
+        in.text(),
+        Key.read(in),
+        in.flag(),
+        in.number(),
+        in.number(),
+        in.number(),
+        new String(in.raw(in.upTo(4 * LONGEST_NOTE)), StandardCharsets.UTF_8),
+        in.text());
+  }
+
+  void write(ByteWriter out) {
+    out.text(kind);
+    out.text(subject);
+    author.write(out);
+    out.flag(onCall);
+    out.number(timeMillis);
+    out.number(untilMillis);
+    out.number(replacesUpToMillis);
+    out.text(note);
+    out.text(detail);
+  }
+
+  private static boolean isAboutAPrefix(String kind) {
+    return kind.equals(ALLOW) || kind.equals(DENY) || kind.equals(REMOVE);
+  }
+}

@@ -1,0 +1,139 @@
+package repmesh.core.policy;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.roster.Key;
+import repmesh.core.roster.Roster;
+
+/**
+ * Who may change the policy, as a roster's settings say.
+ *
+ * @param needed how many keys sign all that one alone may not
+ * @param floorMillis older changes are void. It moves when a key is taken away: that voids the
+ *     removals which the key signed, and what they removed must not come back
+ * @param takesOutcomes whether several keys may also say how prefixes turned out
+ */
+public record PolicyKeys(List<Named> keys, int needed, long floorMillis, boolean takesOutcomes) {
+  public static final PolicyKeys NONE = new PolicyKeys(List.of(), 2, 0);
+
+  static final int MAX_KEYS = 32;
+
+  private static final String KEY = "policy_key";
+  private static final String ON_CALL_KEY = "policy_on_call_key";
+  private static final String NEEDED = "policy_signatures_needed";
+  private static final String FLOOR = "policy_floor_millis";
+  private static final String OUTCOMES = "policy_outcomes";
+
+  /** Any key may allow alone. One that is {@code onCallOnly} is never one of several. */
+  public record Named(String name, Key key, boolean onCallOnly) {
+    public Named {
+      ByteReader.require(
+          name.matches("[\\w.@-]{1,40}"), "a key's name is up to 40 letters, digits and . _ @ -");
+    }
+
+    /** Parses {@code NAME=ID}. */
+    public static Named parse(String text, boolean onCallOnly) {
+      String[] parts = text.split("=", 2);
+      ByteReader.require(parts.length == 2, "a policy key is written NAME=ID");
+      return new Named(parts[0], Key.parse(parts[1]), onCallOnly);
+    }
+  }
+
+  public PolicyKeys {
+    keys = List.copyOf(keys);
+    ByteReader.require(keys.size() <= MAX_KEYS, "a mesh has at most 32 policy keys");
+    ByteReader.require(
+        new TreeSet<>(keys.stream().map(Named::key).toList()).size() == keys.size()
+            && new TreeSet<>(keys.stream().map(Named::name).toList()).size() == keys.size(),
+        "a policy key or its name is listed twice");
+    ByteReader.require(
+        needed >= 2 && needed <= MAX_KEYS, "a change of the policy needs 2 to 32 signatures");
+  }
+
+  public PolicyKeys(List<Named> keys, int needed, long floorMillis) {
+    this(keys, needed, floorMillis, false);
+  }
+
+  /** Throws {@code MalformedException} if the settings are. */
+  public static PolicyKeys of(Roster roster) {
+    return new PolicyKeys(
+        Stream.concat(
+                roster.setting(KEY).stream().map(text -> Named.parse(text, false)),
+                roster.setting(ON_CALL_KEY).stream().map(text -> Named.parse(text, true)))
+            .toList(),
+        (int) roster.wholeSetting(NEEDED, MAX_KEYS).orElse(NONE.needed),
+        roster.wholeSetting(FLOOR, ByteReader.MAX_NUMBER).orElse(0),
+        roster.setting(OUTCOMES).contains("on"));
+  }
+
+  /** The next version of the roster, with these keys. */
+  public Roster applyTo(Roster roster) {
+    return roster.set(
+        Map.of(
+            KEY,
+            lines(false),
+            ON_CALL_KEY,
+            lines(true),
+            NEEDED,
+            List.of("" + needed),
+            OUTCOMES,
+            takesOutcomes ? List.of("on") : List.of(),
+            FLOOR,
+            floorMillis == 0 ? List.of() : List.of("" + floorMillis)));
+  }
+
+  /** The name of a key, or its id if it is none of these. */
+  public String nameOf(Key key) {
+    return find(key).map(Named::name).orElseGet(key::toString);
+  }
+
+  public Optional<Named> find(Key key) {
+    return keys.stream().filter(named -> named.key.equals(key)).findAny();
+  }
+
+  /** Why those signers cannot make that change, or null if they can. It checks no signature. */
+  public @Nullable String objection(SignedChange signed) {
+    PolicyChange change = signed.change();
+    if (keys.isEmpty()) {
+      return "the roster names no policy keys; add them with `repmesh roster policy`";
+    }
+    for (Key signer : signed.signers()) {
+      if (find(signer).isEmpty()) {
+        return "%s is not one of the roster's policy keys".formatted(signer);
+      }
+    }
+    if (!signed.signers().contains(change.author())) {
+      return "its author has not signed it";
+    }
+    if (change.timeMillis() < floorMillis) {
+      return "it is dated before the roster's last change of policy keys";
+    }
+    if (change.kind().equals(PolicyChange.OUTCOME) && !takesOutcomes) {
+      return "this mesh takes no outcomes from policy keys; opt in with `repmesh roster policy --outcomes`";
+    }
+    if (change.onCall()) {
+      return signed.approvals().size() == 1 ? null : "an on-call change has only one signature";
+    }
+    long count =
+        signed.signers().stream()
+            .flatMap(key -> find(key).stream())
+            .filter(key -> !key.onCallOnly)
+            .count();
+    return count >= needed
+        ? null
+        : "it is short of signatures: it has %d and needs %d, not counting on-call keys"
+            .formatted(count, needed);
+  }
+
+  private List<String> lines(boolean onCallOnly) {
+    return keys.stream()
+        .filter(named -> named.onCallOnly == onCallOnly)
+        .map(named -> named.name + "=" + named.key)
+        .toList();
+  }
+}

@@ -1,0 +1,123 @@
+package repmesh.core.policy;
+
+import static repmesh.core.host.Timing.NEVER;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.Hash;
+import repmesh.core.log.Heartbeat;
+import repmesh.core.log.Sections;
+import repmesh.core.membership.Quorums;
+import repmesh.core.roster.Roster;
+
+/**
+ * Which policy each seat's heartbeat names. This node's own only grows, so it holds all of any that
+ * it has had. A digest that it has never had counts as silence, whether or not such a policy
+ * exists.
+ */
+final class SeatPolicies {
+  /** More than there are ticks in the time for which a heartbeat counts. */
+  private static final int REMEMBERED = 256;
+
+  /** A heartbeat's section. It is left out while the policy has always been empty. */
+  private record Section(Hash digest, boolean isSynced) {}
+
+  private static final class Seat {
+    @Nullable Section named;
+    long stampMillis = NEVER;
+    long metMillis = NEVER;
+  }
+
+  private final Hash empty;
+  private final Int2ObjectMap<Seat> seats = new Int2ObjectOpenHashMap<>();
+
+  /** The last digests that this node has had, and the number of each. */
+  private final Map<Hash, Long> versions = new TreeMap<>(PolicySet.BY_BITS);
+
+  private Hash digest;
+  private long version;
+
+  SeatPolicies(Hash empty) {
+    this.empty = empty;
+    digest = empty;
+    versions.put(empty, version);
+  }
+
+  Hash digest() {
+    return digest;
+  }
+
+  long version() {
+    return version;
+  }
+
+  void advanceTo(Hash next) {
+    digest = next;
+    versions.put(next, ++version);
+    versions.values().remove(version - REMEMBERED);
+  }
+
+  /** For when the set has lost a change that others may rightly hold, under other signatures. */
+  void forgetEarlier() {
+    versions.keySet().removeIf(had -> !had.equals(digest) && !had.equals(empty));
+  }
+
+  boolean hasHad(Hash digest) {
+    return versions.containsKey(digest);
+  }
+
+  byte[] section(boolean isSynced) {
+    var out = new ByteWriter();
+    if (version() > 0) {
+      digest().write(out);
+      out.flag(isSynced);
+    }
+    return out.toBytes();
+  }
+
+  void heard(Heartbeat heartbeat) {
+    Seat seat = seat(heartbeat.reporter());
+    Section named =
+        Objects.requireNonNullElse(
+            heartbeat
+                .sections()
+                .get(Sections.Tag.POLICY, in -> new Section(Hash.read(in), in.flag())),
+            new Section(empty, true));
+    if (heartbeat.stampMillis() >= seat.stampMillis) {
+      meet(seat);
+      seat.stampMillis = heartbeat.stampMillis();
+      seat.named = named;
+    }
+  }
+
+  /** This node holds all that W seats held at that time. */
+  long metMillis(Roster roster) {
+    return Quorums.reachedBy(Quorums.wide(roster), roster, number -> meet(seat(number)));
+  }
+
+  /** How many seats say that they have synced that version or a later one. */
+  int copiesOf(long version, Roster roster) {
+    return (int)
+        roster.seats().stream()
+            .flatMap(row -> Stream.ofNullable(seat(row.number()).named))
+            .filter(named -> named.isSynced && versions.getOrDefault(named.digest, -1L) >= version)
+            .count();
+  }
+
+  private long meet(Seat seat) {
+    if (seat.metMillis < seat.stampMillis && seat.named != null && hasHad(seat.named.digest)) {
+      seat.metMillis = seat.stampMillis;
+    }
+    return seat.metMillis;
+  }
+
+  private Seat seat(int number) {
+    return seats.computeIfAbsent(number, _ -> new Seat());
+  }
+}

@@ -1,2 +1,0 @@
-/** The settings that all nodes share. Pure values. */
-package repmesh.core.quorum;

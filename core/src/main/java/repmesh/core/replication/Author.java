@@ -1,0 +1,216 @@
+package repmesh.core.replication;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import repmesh.core.bytes.Hash;
+import repmesh.core.host.Signatures;
+import repmesh.core.host.Timing;
+import repmesh.core.log.Allowance;
+import repmesh.core.log.Heartbeat;
+import repmesh.core.log.Page;
+import repmesh.core.log.PageHeader;
+import repmesh.core.log.Sections;
+import repmesh.core.log.StoredPage;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.RequestKey;
+import repmesh.core.membership.Membership;
+import repmesh.core.time.MeshClock;
+
+/**
+ * Turns requests into pages. A request is queued, then signed, then answered. Until it is signed it
+ * can be refused. After that it will appear, so the only answers are its numbers and "unknown".
+ */
+final class Author {
+  /** A stamp may run so far ahead of the mesh's time, which is well within what readers take. */
+  private static final long AHEAD_MILLIS = Timing.SPREAD_MILLIS / 2;
+
+  private final int self;
+  private final Signatures signatures;
+  private final Membership membership;
+  private final MeshClock clock;
+  private final TailFile file;
+  private final Rounds rounds;
+  private final Acknowledgements acknowledgements;
+  private final Supplier<Sections> sections;
+  private final BooleanSupplier isFresh;
+  private final PostQueue queue;
+  private final Backpressure backpressure;
+  private long pageMillis = Long.MIN_VALUE;
+
+  Author(
+      int self,
+      Signatures signatures,
+      Membership membership,
+      MeshClock clock,
+      TailFile file,
+      Rounds rounds,
+      Acknowledgements acknowledgements,
+      PostQueue queue,
+      Backpressure backpressure,
+      Supplier<Sections> sections,
+      BooleanSupplier isFresh) {
+    this.self = self;
+    this.signatures = signatures;
+    this.membership = membership;
+    this.clock = clock;
+    this.file = file;
+    this.rounds = rounds;
+    this.acknowledgements = acknowledgements;
+    this.queue = queue;
+    this.backpressure = backpressure;
+    this.sections = sections;
+    this.isFresh = isFresh;
+  }
+
+  /** {@code knowsLog} is false while the log may have pages, and so keys, that this node lacks. */
+  void post(Post post, boolean knowsLog) {
+    if (joinsEarlierTry(post)) {
+      return;
+    }
+    boolean mayAppear = post.key() != null && (!knowsLog || queue.hasTryOf(post));
+    long waitMillis =
+        allowanceWaitMillis(nextStampMillis(), queue.entries() + post.entries().size());
+    if (post.confirms() && !isFresh.getAsBoolean()) {
+      post.answer(new Outcome.NotFresh(mayAppear));
+    } else if (waitMillis <= 0 && queue.hasRoomFor(post) && keepsUpWith(post)) {
+      queue.add(post);
+    } else if (mayAppear) {
+      post.answer(new Outcome.NotDurable("too many entries are waiting for a page"));
+    } else if (waitMillis > 0) {
+      post.answer(new Outcome.OverAllowance(waitMillis));
+    } else {
+      post.answer(new Outcome.Overloaded(PostQueue.BACKLOG_MILLIS));
+    }
+  }
+
+  /** For how long the last page's stamp keeps this node from signing another. */
+  long aheadMillis() {
+    return Math.max(0, file.tail().last().stampMillis() - clock.nowMillis() - AHEAD_MILLIS);
+  }
+
+  /** Gives up the requests that have waited too long, and leaves them to be answered. */
+  List<Post> expire() {
+    long uptimeMillis = clock.uptimeMillis();
+    return queue.remove(post -> post.hasTimedOut(uptimeMillis));
+  }
+
+  /** Signs a page if one is due, and returns the uptime at which one may be. */
+  long poll() {
+    backpressure.stored(rounds.storedEntries(), clock.uptimeMillis());
+    if (queue.entries() == 0
+        || file.isSaving()
+        || file.tail().head().number() - rounds.storedThrough() >= Tail.MAX_UNSTORED) {
+      return Long.MAX_VALUE;
+    }
+    if (clock.uptimeMillis() >= pageDueMillis()) {
+      pageMillis = clock.uptimeMillis();
+      if (!isFresh.getAsBoolean()) {
+        queue.remove(Post::confirms).stream()
+            .filter(post -> !joinsEarlierTry(post))
+            .forEach(post -> post.answer(new Outcome.NotFresh(false)));
+      }
+      makePage();
+    }
+    return pageDueMillis();
+  }
+
+  private boolean keepsUpWith(Post post) {
+    Post signed = acknowledgements.oldest();
+    Post oldest = signed != null ? signed : Objects.requireNonNullElse(queue.peek(), post);
+    return backpressure.admits(
+        post.entries().size(),
+        queue.entries() + acknowledgements.entries(),
+        clock.uptimeMillis() - oldest.arrivedMillis(),
+        allowance().pageGapMillis(),
+        clock.uptimeMillis());
+  }
+
+  private long pageDueMillis() {
+    boolean isFull = queue.entries() >= PageHeader.MAX_ENTRIES / 2;
+    return pageMillis + Math.max(allowance().pageGapMillis(), isFull ? 0 : rounds.paceMillis());
+  }
+
+  private void makePage() {
+    PageHeader last = file.tail().last();
+    long stampMillis = nextStampMillis();
+    var entries = new ArrayList<Entry>();
+    var requests = new TreeMap<Long, StoredPage.Request>();
+    var repeats = new ArrayList<Post>();
+    for (Post post = queue.peek(); post != null; post = queue.peek()) {
+      int size = entries.size() + post.entries().size();
+      if (size > PageHeader.MAX_ENTRIES || allowanceWaitMillis(stampMillis, size) > 0) {
+        break;
+      }
+      queue.removeFirst();
+      RequestKey key = post.key();
+      if (key != null && (requests.containsKey(key.high()) || file.requests().pageOf(key) > 0)) {
+        repeats.add(post);
+        continue;
+      }
+      if (key != null) {
+        requests.put(
+            key.high(), new StoredPage.Request(key, entries.size(), post.entries().size()));
+      }
+      acknowledgements.await(post, last.number() + 1, last.nextSeq() + entries.size());
+      entries.addAll(post.entries());
+    }
+    if (!entries.isEmpty()) {
+      sign(
+          stampMillis,
+          entries,
+          requests.values().stream()
+              .sorted(Comparator.comparingInt(StoredPage.Request::offset))
+              .toList());
+    }
+    repeats.forEach(this::joinsEarlierTry);
+  }
+
+  private void sign(long stampMillis, List<Entry> entries, List<StoredPage.Request> requests) {
+    Tail tail = file.tail();
+    byte[] content = Page.encode(entries);
+    var header =
+        new PageHeader(
+            self,
+            tail.head().number() + 1,
+            tail.last().stampMillis(),
+            stampMillis,
+            allowance().after(tail.last().usage(), stampMillis, entries.size()),
+            tail.last().nextSeq(),
+            entries.size(),
+            tail.head().hash(),
+            tail.ancestry().next(),
+            Hash.of(content),
+            StoredPage.hashOf(requests),
+            new byte[0]);
+    var heartbeat = Heartbeat.sign(signatures, self, stampMillis, header.head(), sections.get());
+    var stored = new StoredPage(new Page(header, content, heartbeat.signed()), requests);
+    file.append(stored, rounds.storedThrough());
+    file.save(membership.inForce(), () -> rounds.begin(stored, heartbeat.sections()));
+  }
+
+  private boolean joinsEarlierTry(Post post) {
+    RequestKey key = post.key();
+    long page = key == null ? 0 : file.requests().pageOf(key);
+    if (page > 0) {
+      acknowledgements.awaitRetry(post, page);
+    }
+    return page > 0;
+  }
+
+  private long nextStampMillis() {
+    return Math.max(clock.nowMillis(), file.tail().last().stampMillis() + 1);
+  }
+
+  private long allowanceWaitMillis(long stampMillis, int entries) {
+    return allowance().waitMillis(file.tail().last().usage(), stampMillis, entries);
+  }
+
+  private Allowance allowance() {
+    return Allowance.toWrite(membership.directory().roster(), self);
+  }
+}

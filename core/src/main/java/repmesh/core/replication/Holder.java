@@ -1,0 +1,238 @@
+package repmesh.core.replication;
+
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.gossip.Gossip;
+import repmesh.core.host.Clock;
+import repmesh.core.host.Diagnostics;
+import repmesh.core.host.Peers;
+import repmesh.core.host.Shelf;
+import repmesh.core.host.Signatures;
+import repmesh.core.log.Allowance;
+import repmesh.core.log.ForkProof;
+import repmesh.core.log.Page;
+import repmesh.core.log.PageStore;
+import repmesh.core.log.Sections;
+import repmesh.core.log.StoredPage;
+import repmesh.core.membership.Membership;
+import repmesh.core.replication.finality.Finality;
+import repmesh.core.roster.Directory;
+import repmesh.core.wire.MessageType;
+
+/**
+ * Stores the pages that their authors send, this node's own too. A receipt says that the page is
+ * synced, and that the list beside the key has it, with the mark of its log.
+ */
+final class Holder {
+  /** By how much pages that were held up together may overdraw their author's allowance. */
+  private static final long SLACK_MILLIS = 30_000;
+
+  /** So many bytes that are read from the disk and hashed are charged as one. */
+  private static final int READ_BYTES_PER_BYTE = 16;
+
+  /** Each volume is a file. An author may begin so many more than it could have filled. */
+  private static final int VOLUMES_AT_ONCE = 4;
+
+  private final Clock clock;
+  private final Peers peers;
+  private final Signatures signatures;
+  private final Membership membership;
+  private final PageStore pages;
+  private final Gossip gossip;
+  private final Finality finality;
+  private final KeptPages kept;
+  private final ReceiptQueue receipts;
+  private final WantedPages wanted;
+  private final Diagnostics diagnostics;
+
+  /** By this machine's uptime, since a liar chooses its stamps and can skip numbers. */
+  private final Int2ObjectMap<Allowance.Usage> usage = new Int2ObjectOpenHashMap<>();
+
+  private final Int2LongMap volumesSpentUntilMillis = new Int2LongOpenHashMap();
+
+  Holder(
+      Clock clock,
+      Peers peers,
+      Signatures signatures,
+      Membership membership,
+      PageStore pages,
+      Gossip gossip,
+      Finality finality,
+      KeptPages kept,
+      ReceiptQueue receipts,
+      WantedPages wanted,
+      Diagnostics diagnostics) {
+    this.clock = clock;
+    this.peers = peers;
+    this.signatures = signatures;
+    this.membership = membership;
+    this.pages = pages;
+    this.gossip = gossip;
+    this.finality = finality;
+    this.kept = kept;
+    this.receipts = receipts;
+    this.wanted = wanted;
+    this.diagnostics = diagnostics;
+    peers.on(MessageType.STORE, Store::read, this::onStore);
+  }
+
+  /** Takes a page whose signature has been checked. */
+  void hold(Store message) {
+    Page page = message.stored().page();
+    int log = page.reporter();
+    gossip.fromAuthor(page, message.sections());
+    if (conflictsWithDisk(page) || finality.isRival(page) || membership.hasForked(log)) {
+      diagnostics.count("pages_refused_as_rivals");
+      return;
+    }
+    var receipt = new Receipt(page.head(), Receipt.Synced.COPY_AND_MARK);
+    if (!receipts.takes(log, receipt)) {
+      return;
+    }
+    if (pages.getWhole(log, page.number()) == null && !pages.isArchived(log, page.number())) {
+      if (hidesTheEnd(page)) {
+        diagnostics.count("pages_refused_beyond_gaps");
+        return;
+      }
+      if (!spend(page)) {
+        diagnostics.count("pages_over_allowance");
+        return;
+      }
+      if (needsProof(page)) {
+        wanted.add(
+            new WantedPages.Wanted(log, page.number(), it -> holdIfSame(message, it.page())));
+        return;
+      }
+      pages.put(message.stored());
+      peers.refund(log, page.content().length);
+    }
+    finality.heard(page);
+    receipts.add(log, receipt);
+  }
+
+  /** The lowest page beyond the mark that has a receipt, unless it is off the final line. */
+  long nextReceipt(int log) {
+    long next = kept.ceiling(log, finality.mark(log).number() + 1);
+    StoredPage held = next == finality.finalHead(log).number() + 1 ? pages.get(log, next) : null;
+    return held != null && finality.isRival(held.page()) ? kept.ceiling(log, next + 1) : next;
+  }
+
+  /** A thief's page looks like the retry of an old one, to a node that lacks the way down to it. */
+  private boolean needsProof(Page page) {
+    return page.reporter() != peers.self()
+        && page.number() < finality.mark(page.reporter()).number()
+        && finality.onLine(page.reporter(), page.number()) == null
+        && !pages.holds(page);
+  }
+
+  private void holdIfSame(Store message, Page proved) {
+    if (!conflict(proved, message.stored().page())) {
+      pages.put(message.stored());
+      hold(message);
+    }
+  }
+
+  /** Beyond a gap the list must stay exact, and the disk have no page but that of the receipt. */
+  private boolean hidesTheEnd(Page page) {
+    long mark = finality.mark(page.reporter()).number();
+    return page.number() > mark + 1
+        && (kept.ceiling(page.reporter(), page.number()) == page.number()
+            || !kept.hasRoomFor(page.reporter(), page.number(), mark));
+  }
+
+  private void onStore(int peer, Store message) {
+    Page page = message.stored().page();
+    Sections sections = message.sections();
+    Directory directory = membership.directory();
+    peers.chargeSignatures(peer, 1);
+    ByteReader.require(
+        page.reporter() == peer && page.signed().isGenuine(directory, signatures),
+        "only its author asks for a page to be stored");
+    ByteReader.require(
+        sections == null || sections.hash().equals(page.signed().sectionsHash()),
+        "the sections are not those that were signed");
+    if (page.header().isLegacy()) {
+      // A witness vouches for the old pages on its disk, so it takes none beyond a gap.
+      if (page.number() <= finality.mark(peer).number() + 1) {
+        hold(message);
+      }
+      return;
+    }
+    ByteReader.require(!page.entries().isEmpty(), "a page has entries");
+    if (Allowance.toRead(directory.roster(), page.header())
+        .admits(Allowance.Usage.NONE, page.header())) {
+      hold(message);
+    }
+  }
+
+  /** A page on this disk may have been acknowledged, so no rival ever takes its place. */
+  private boolean conflictsWithDisk(Page page) {
+    int log = page.reporter();
+    if (page.head().equals(finality.mark(log))
+        && pages.shelf().highest(log) == page.number() - 1
+        && finality.agreesWithDiskFrom(log, page.number() - 1)) {
+      return false;
+    }
+    long before = Math.min(page.number() - 1, pages.shelf().highest(log));
+    for (long number : new long[] {before, pages.shelf().ceiling(log, page.number())}) {
+      StoredPage stored = number == 0 ? null : pages.get(log, number);
+      if (stored != null) {
+        peers.charge(log, stored.page().content().length / READ_BYTES_PER_BYTE);
+        if (number < page.number()
+            ? conflict(stored.page(), page)
+            : conflict(page, stored.page())) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private boolean conflict(Page first, Page second) {
+    var proof =
+        new ForkProof(
+            first.signed(),
+            second.signed(),
+            first.number() < second.number() ? second.header() : null,
+            first.header());
+    if (proof.conflicts()) {
+      membership.prove(proof);
+      return true;
+    }
+    return first.number() < second.number()
+        && first.header().nextSeq() > second.header().firstSeq();
+  }
+
+  private boolean spendVolume(Page page, Allowance allowance) {
+    long volume = page.number() / Shelf.VOLUME_PAGES;
+    long held = pages.shelf().ceiling(page.reporter(), Math.max(1, volume * Shelf.VOLUME_PAGES));
+    if (held > 0 && held / Shelf.VOLUME_PAGES == volume) {
+      return true;
+    }
+    long fillMillis = Math.round(Shelf.VOLUME_PAGES * allowance.pageMillis());
+    long owedMillis =
+        Math.max(0, volumesSpentUntilMillis.get(page.reporter()) - clock.uptimeMillis())
+            + fillMillis;
+    if (owedMillis > VOLUMES_AT_ONCE * fillMillis) {
+      return false;
+    }
+    volumesSpentUntilMillis.put(page.reporter(), clock.uptimeMillis() + owedMillis);
+    return true;
+  }
+
+  private boolean spend(Page page) {
+    long uptimeMillis = clock.uptimeMillis();
+    int entries = page.chargedEntries();
+    Allowance allowance = Allowance.toWrite(membership.directory().roster(), page.reporter());
+    Allowance.Usage used = usage.getOrDefault(page.reporter(), Allowance.Usage.NONE);
+    if (allowance.waitMillis(used, uptimeMillis, entries) > allowance.divisor() * SLACK_MILLIS
+        || !spendVolume(page, allowance)) {
+      return false;
+    }
+    usage.put(page.reporter(), allowance.after(used, uptimeMillis, entries));
+    return true;
+  }
+}

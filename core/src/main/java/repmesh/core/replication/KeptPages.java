@@ -1,0 +1,146 @@
+package repmesh.core.replication;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.host.SideRecord;
+import repmesh.core.log.PageHeader;
+import repmesh.core.replication.finality.SavedMark;
+import repmesh.core.roster.Reporter;
+
+/**
+ * The pages for which this node has given receipts. No roster says whose keeper or stand-in it has
+ * been, and their authors may be gone, so the list is beside the key, where a wipe spares it.
+ */
+public final class KeptPages {
+  /** A shorter gap is filled, which costs some pages and keeps the list short. */
+  private static final long LEAST_GAP = 128;
+
+  /** Past this, the shortest gap of a log is filled too. */
+  private static final int MAX_STRETCHES = 4;
+
+  /** Gaps beyond the mark show where a log ends, so they are never filled, only limited. */
+  private static final int MAX_BEYOND_MARK = 32;
+
+  /** The pages of a log from {@code first} to {@code last}. */
+  public record Stretch(int log, long first, long last) {}
+
+  private final SideRecord file;
+  private final Map<Integer, List<Stretch>> byLog = new TreeMap<>();
+
+  /** Gives {@code marked} each mark that was saved. */
+  KeptPages(SideRecord file, BiConsumer<Integer, SavedMark> marked) {
+    this.file = file;
+    var in = new ByteReader(Objects.requireNonNullElse(file.load(), new byte[0]));
+    while (in.remaining() > 0) {
+      int log = Reporter.readNumber(in);
+      marked.accept(log, SavedMark.read(in));
+      byLog.put(
+          log,
+          new ArrayList<>(
+              in.list(in.remaining(), it -> new Stretch(log, it.number(), it.number()))));
+    }
+  }
+
+  /** Takes the stretches of an earlier version, for logs that are not listed yet. */
+  void inherit(Stream<Stretch> earlier) {
+    var joined = new TreeMap<Integer, Stretch>();
+    earlier.forEach(it ->
+        joined.merge(
+            it.log,
+            it,
+            (a, b) -> new Stretch(a.log, Math.min(a.first, b.first), Math.max(a.last, b.last))));
+    joined.forEach((log, stretch) -> byLog.putIfAbsent(log, new ArrayList<>(List.of(stretch))));
+  }
+
+  List<Stretch> stretches() {
+    return byLog.values().stream().flatMap(List::stream).toList();
+  }
+
+  /** Exactly the highest page with a receipt, or 0. */
+  long lastPage(int log) {
+    List<Stretch> stretches = byLog.getOrDefault(log, List.of());
+    return stretches.isEmpty() ? 0 : stretches.getLast().last;
+  }
+
+  /** The lowest page from that one on that may have a receipt, or {@link PageHeader#LIMIT}. */
+  long ceiling(int log, long from) {
+    for (Stretch stretch : byLog.getOrDefault(log, List.of())) {
+      if (stretch.last >= from) {
+        return Math.max(from, stretch.first);
+      }
+    }
+    return PageHeader.LIMIT;
+  }
+
+  boolean hasRoomFor(int log, long page, long mark) {
+    return ceiling(log, page - 1) <= page + 1
+        || byLog.getOrDefault(log, List.of()).stream().filter(it -> it.first > mark + 1).count()
+            < MAX_BEYOND_MARK;
+  }
+
+  /** Has the log's mark saved with the list, until it is final. */
+  void addMarkOf(int log) {
+    byLog.computeIfAbsent(log, _ -> new ArrayList<>());
+  }
+
+  void add(int log, long page, long mark) {
+    if (ceiling(log, page) == page) {
+      return;
+    }
+    List<Stretch> stretches = byLog.computeIfAbsent(log, _ -> new ArrayList<>());
+    if (stretches.size() == 1 && stretches.getFirst().last == page - 1) {
+      stretches.set(0, new Stretch(log, stretches.getFirst().first, page));
+      return;
+    }
+    stretches.add(new Stretch(log, page, page));
+    stretches.sort(Comparator.comparingLong(Stretch::first));
+    ToLongFunction<Integer> gapBefore = i -> stretches.get(i).first - stretches.get(i - 1).last;
+    while (true) {
+      List<Integer> gaps =
+          IntStream.range(1, stretches.size())
+              .boxed()
+              .filter(i -> stretches.get(i).first <= mark + 1 || gapBefore.applyAsLong(i) == 1)
+              .sorted(Comparator.comparingLong(gapBefore))
+              .toList();
+      if (gaps.isEmpty()
+          || (gapBefore.applyAsLong(gaps.getFirst()) >= LEAST_GAP && gaps.size() < MAX_STRETCHES)) {
+        return;
+      }
+      int nearest = gaps.getFirst();
+      long last = stretches.remove(nearest).last;
+      stretches.set(nearest - 1, new Stretch(log, stretches.get(nearest - 1).first, last));
+    }
+  }
+
+  void save(IntFunction<SavedMark> markOf, Runnable whenDurable) {
+    var out = new ByteWriter();
+    for (var logs = byLog.entrySet().iterator(); logs.hasNext(); ) {
+      Map.Entry<Integer, List<Stretch>> log = logs.next();
+      SavedMark mark = markOf.apply(log.getKey());
+      if (log.getValue().isEmpty() && mark.equals(SavedMark.NONE)) {
+        logs.remove();
+        continue;
+      }
+      out.number(log.getKey());
+      mark.write(out);
+      out.list(
+          log.getValue(),
+          (stretch, to) -> {
+            to.number(stretch.first);
+            to.number(stretch.last);
+          });
+    }
+    file.save(out.toBytes(), whenDurable);
+  }
+}

@@ -1,0 +1,26 @@
+package repmesh.core.replication;
+
+/** How a request to log entries ended. */
+public sealed interface Outcome {
+  /** The entries are signed, and on disk at enough nodes. */
+  record Acknowledged(long firstSeq, long lastSeq) implements Outcome {}
+
+  /** Over the allowance. Nothing was logged. */
+  record OverAllowance(long retryAfterMillis) implements Outcome {}
+
+  /** Over the little that a node takes while it cannot keep up. Nothing was logged. */
+  record Overloaded(long retryAfterMillis) implements Outcome {}
+
+  /**
+   * Confirmations at a node that is not fresh. This try logs nothing.
+   *
+   * @param earlierTryMayAppear whether one with the same key is, or may yet be, in the log
+   */
+  record NotFresh(boolean earlierTryMayAppear) implements Outcome {}
+
+  /** The idempotency key was used before, for other entries. Nothing was logged. */
+  record KeyReused() implements Outcome {}
+
+  /** Not durable in time. The entries may appear later, whole and once. */
+  record NotDurable(String reason) implements Outcome {}
+}

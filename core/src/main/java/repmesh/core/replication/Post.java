@@ -1,0 +1,36 @@
+package repmesh.core.replication;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.RequestKey;
+
+/** A client's request, until it has its one answer. */
+record Post(
+    List<Entry> entries,
+    @Nullable RequestKey key,
+    boolean confirms,
+    long arrivedMillis,
+    Consumer<Outcome> done) {
+  /** Under the five seconds that the API promises, by more than a tick. */
+  static final long TIMEOUT_MILLIS = 4_500;
+
+  static Post of(
+      List<Entry> entries, @Nullable String key, long uptimeMillis, Consumer<Outcome> done) {
+    return new Post(
+        entries,
+        key == null ? null : RequestKey.of(key),
+        entries.stream().anyMatch(entry -> !entry.kind().isVerdict()),
+        uptimeMillis,
+        done);
+  }
+
+  boolean hasTimedOut(long uptimeMillis) {
+    return uptimeMillis - arrivedMillis >= TIMEOUT_MILLIS;
+  }
+
+  void answer(Outcome outcome) {
+    done.accept(outcome);
+  }
+}

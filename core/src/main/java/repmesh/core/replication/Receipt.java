@@ -1,0 +1,35 @@
+package repmesh.core.replication;
+
+import java.util.List;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.log.Head;
+import repmesh.core.wire.Message;
+import repmesh.core.wire.MessageType;
+
+/** What a seat has synced of a page. Only its author counts these, so the link is proof enough. */
+public record Receipt(Head page, Synced synced) implements Message {
+  /** The ordinal is sent. */
+  public enum Synced {
+    COPY_AND_MARK,
+    MARK,
+
+    /** Gossip has not brought the mark to the page, so only a copy can get a receipt. */
+    NOTHING
+  }
+
+  static Receipt read(ByteReader in) {
+    return new Receipt(Head.read(in), in.oneOf(List.of(Synced.values())));
+  }
+
+  @Override
+  public MessageType type() {
+    return MessageType.RECEIPT;
+  }
+
+  @Override
+  public void write(ByteWriter out) {
+    page.write(out);
+    out.number(synced.ordinal());
+  }
+}

@@ -1,0 +1,119 @@
+package repmesh.core.replication;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import repmesh.core.host.Clock;
+import repmesh.core.host.Disk;
+import repmesh.core.host.Machine;
+import repmesh.core.host.Peers;
+import repmesh.core.host.Timing;
+import repmesh.core.membership.Membership;
+import repmesh.core.replication.finality.Finality;
+import repmesh.core.replication.finality.SavedMark;
+
+/**
+ * Holds receipts back until the pages, and the list beside the key with their marks, are synced.
+ */
+final class ReceiptQueue {
+  /** Receipts that may wait for the disk, for each log. Its author asks again for any others. */
+  private static final int MAX_WAITING = 128;
+
+  private static final int MAX_BATCHES = 32;
+
+  /** Between two syncs. It leaves the other half for the relay, the disk and the way back. */
+  private static final long MOST_GAP_MILLIS = Rounds.PATIENCE_MILLIS / 2;
+
+  private final Disk disk;
+  private final Clock clock;
+  private final Peers peers;
+  private final Membership membership;
+  private final Finality finality;
+  private final KeptPages kept;
+  private final Deque<Map<Integer, List<Receipt>>> syncing = new ArrayDeque<>();
+  private Map<Integer, List<Receipt>> unsynced = new TreeMap<>();
+  private long batchesSynced;
+  private long batchesListed;
+  private long batchesAnswered;
+  private boolean isSavingList;
+  private long syncDueMillis;
+
+  ReceiptQueue(
+      Machine machine, Peers peers, Membership membership, Finality finality, KeptPages kept) {
+    this.disk = machine.disk();
+    this.clock = machine.clock();
+    this.peers = peers;
+    this.membership = membership;
+    this.finality = finality;
+    this.kept = kept;
+  }
+
+  boolean takes(int log, Receipt receipt) {
+    List<Receipt> waiting = unsynced.getOrDefault(log, List.of());
+    return waiting.size() < MAX_WAITING && !waiting.contains(receipt) && disk.failure() == null;
+  }
+
+  void add(int log, Receipt receipt) {
+    if (receipt.synced() == Receipt.Synced.MARK) {
+      kept.addMarkOf(log);
+    } else {
+      kept.add(log, receipt.page().number(), finality.mark(log).number());
+    }
+    unsynced.computeIfAbsent(log, _ -> new ArrayList<>()).add(receipt);
+  }
+
+  /** Begins one sync for all that waits, and returns the uptime at which to call again. */
+  long poll() {
+    if (unsynced.isEmpty() || syncing.size() >= MAX_BATCHES || finality.isCutOff()) {
+      return Long.MAX_VALUE;
+    }
+    if (clock.uptimeMillis() < syncDueMillis) {
+      return syncDueMillis;
+    }
+    syncDueMillis =
+        clock.uptimeMillis()
+            + Math.min(MOST_GAP_MILLIS, Timing.pageMillis(membership.inForce().seatCount()) / 2);
+    unsynced.forEach((log, receipts) ->
+        receipts.removeIf(it -> !finality.pledgeReceipt(log, it.page().number())));
+    syncing.add(unsynced);
+    unsynced = new TreeMap<>();
+    disk.sync(() -> {
+      batchesSynced++;
+      send();
+    });
+    saveList();
+    return Long.MAX_VALUE;
+  }
+
+  /** The disk shares its syncs by itself. The list does not, so one save covers all that came. */
+  private void saveList() {
+    long begun = batchesAnswered + syncing.size();
+    if (!isSavingList && batchesListed < begun) {
+      isSavingList = true;
+      kept.save(
+          this::markBeyondFinal,
+          () -> {
+            isSavingList = false;
+            batchesListed = begun;
+            send();
+            saveList();
+          });
+    }
+  }
+
+  private void send() {
+    for (; batchesAnswered < Math.min(batchesSynced, batchesListed); batchesAnswered++) {
+      syncing.remove().forEach((log, receipts) -> receipts.forEach(it -> peers.send(log, it)));
+    }
+  }
+
+  private SavedMark markBeyondFinal(int log) {
+    return Math.max(finality.mark(log).number(), kept.lastPage(log))
+            > finality.finalHead(log).number()
+        ? finality.markToSave(log)
+        : SavedMark.NONE;
+  }
+}

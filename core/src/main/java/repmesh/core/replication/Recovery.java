@@ -1,0 +1,413 @@
+package repmesh.core.replication;
+
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.gossip.Gossip;
+import repmesh.core.host.Clock;
+import repmesh.core.host.Diagnostics;
+import repmesh.core.host.Disk;
+import repmesh.core.host.Machine;
+import repmesh.core.host.Peers;
+import repmesh.core.host.Signatures;
+import repmesh.core.host.Timing;
+import repmesh.core.log.Head;
+import repmesh.core.log.Heartbeat;
+import repmesh.core.log.PageStore;
+import repmesh.core.log.SignedHead;
+import repmesh.core.log.StoredPage;
+import repmesh.core.membership.Membership;
+import repmesh.core.replication.finality.Finality;
+import repmesh.core.roster.Directory;
+import repmesh.core.roster.RefusedException;
+import repmesh.core.roster.Roster;
+import repmesh.core.wire.MessageType;
+
+/**
+ * Decides whether the tail is the end of this node's log, and answers others who ask that.
+ *
+ * <pre>
+ * a start             -> SETTLED  the boot marker agrees with the tail
+ *                     -> BARRED   the tail is lost, or is of another log
+ *                     -> ASKING   otherwise
+ * BARRED              -> ASKING   an operator vouches for the disk of a lost tail
+ * ASKING              -> SAVING   enough have answered, and it has followed every page shown
+ * SAVING              -> SETTLED  the tail and the marker are saved
+ * SETTLED             -> ASKING   the mesh shows a later page: the machine was put back as it ran
+ * </pre>
+ */
+final class Recovery {
+  private static final long ASK_AGAIN_MILLIS = 500;
+
+  /** Each question may cost a handshake, so a large mesh is asked over some seconds. */
+  private static final int QUESTIONS_PER_TICK = 16;
+
+  /** Time for the last seats to answer. One of them may have a page that was never stored. */
+  private static final long GRACE_MILLIS = 1_000;
+
+  /** The likely holders are usually enough, so the others are added slowly. */
+  private static final int MORE_SEATS_PER_TICK = 6;
+
+  private static final int ANSWER_BYTES = 128 << 10;
+
+  private static final String PUT_BACK = "put-back";
+
+  private enum Phase {
+    BARRED,
+    ASKING,
+    SAVING,
+    SETTLED
+  }
+
+  private final Clock clock;
+  private final Disk disk;
+  private final Peers peers;
+  private final Signatures signatures;
+  private final Membership membership;
+  private final PageStore pages;
+  private final Gossip gossip;
+  private final Finality finality;
+  private final KeptPages kept;
+  private final TailFile file;
+  private final Placement placement;
+  private final Rounds rounds;
+  private final Diagnostics diagnostics;
+  private final IntSet agreeing = new IntOpenHashSet();
+  private final IntSet forgetful = new IntOpenHashSet();
+  private final Int2LongMap askAgainMillis = new Int2LongOpenHashMap();
+  private Phase phase;
+  private boolean isVouchedFor;
+  private int nextToAsk;
+  private int seatsToAsk = PrivateSample.MOST;
+  private long settleAtMillis = Long.MAX_VALUE;
+
+  /** The highest page that this key is known to have signed. No count of answers outweighs it. */
+  private long provenPage;
+
+  /**
+   * When this node last found its tail to be an old copy. It has lost receipts from before then.
+   */
+  private long putBackMillis;
+
+  Recovery(
+      Machine machine,
+      Peers peers,
+      Signatures signatures,
+      Membership membership,
+      PageStore pages,
+      Gossip gossip,
+      Finality finality,
+      KeptPages kept,
+      TailFile file,
+      Placement placement,
+      Rounds rounds,
+      Diagnostics diagnostics) {
+    this.clock = machine.clock();
+    this.disk = machine.disk();
+    this.peers = peers;
+    this.signatures = signatures;
+    this.membership = membership;
+    this.pages = pages;
+    this.gossip = gossip;
+    this.finality = finality;
+    this.kept = kept;
+    this.file = file;
+    this.placement = placement;
+    this.rounds = rounds;
+    this.diagnostics = diagnostics;
+    byte[] noted = disk.load(PUT_BACK);
+    putBackMillis = noted == null ? Timing.NEVER : new ByteReader(noted).number();
+    provenPage = file.markedPage();
+    if (provenPage > lastPage()) {
+      notePutBack();
+    }
+    if (file.found() != TailFile.Found.OWN) {
+      phase = Phase.BARRED;
+    } else {
+      phase = file.agreesWithMarker() ? Phase.SETTLED : Phase.ASKING;
+    }
+    peers.on(MessageType.ASK_END, AskEnd::read, this::onAskEnd);
+    peers.on(MessageType.LOG_END, LogEnd::read, this::onLogEnd);
+  }
+
+  boolean isSettled() {
+    return phase == Phase.SETTLED;
+  }
+
+  boolean isBarred() {
+    return phase == Phase.BARRED;
+  }
+
+  @Nullable String obstacle() {
+    return switch (phase) {
+      case BARRED ->
+          file.found() == TailFile.Found.NOTHING
+              ? "the folder last-seal beside its key is lost or damaged, so it cannot tell where"
+                  + " its log ends; give this seat a new key"
+              : "its key has written another log, as a guest or in another mesh; it needs a new key";
+      case ASKING ->
+          Objects.requireNonNullElse(waitsFor(), "it is asking the mesh where its log ends");
+      case SAVING -> "it is saving the end of its log beside its key";
+      case SETTLED -> null;
+    };
+  }
+
+  /** Takes an operator's word that the disk is current, and tells whether it was waiting. */
+  boolean attest() {
+    if (phase == Phase.SAVING || phase == Phase.SETTLED) {
+      return false;
+    }
+    RefusedException.unless(
+        file.found() != TailFile.Found.ANOTHER_LOG,
+        "this key has written another log; give this seat a new key");
+    RefusedException.unless(
+        !hasLostPages(),
+        "this disk has lost pages of the node's log, so it is empty or an old copy;"
+            + " start more seats, or give this seat a new key");
+    diagnostics.warn(
+        "an operator has attested that this node's disk is neither new nor an old copy");
+    // The word stands in for the tail or for the answers, never for both.
+    isVouchedFor = file.found() == TailFile.Found.OWN;
+    phase = Phase.ASKING;
+    return true;
+  }
+
+  /** A word for many nodes is taken only by those that know of nothing against their disks. */
+  void attestIfIntact() {
+    if (!isVouchedFor && file.found() == TailFile.Found.OWN && !hasLostPages()) {
+      attest();
+    }
+  }
+
+  private boolean hasLostPages() {
+    return provenPage > Math.max(lastPage(), pages.shelf().highest(peers.self()));
+  }
+
+  void tick() {
+    notice(provenEnd(peers.self()));
+    if (phase == Phase.SETTLED && !file.isSaving()) {
+      if (provenPage > lastPage()) {
+        phase = Phase.ASKING;
+      } else if (!file.tail().roster().equals(placement.rosterAge())) {
+        // Or a node that seldom writes would wait for the seats of old rosters after each reboot.
+        file.save(membership.inForce(), () -> {});
+      }
+    }
+    if (phase != Phase.ASKING) {
+      return;
+    }
+    file.findLastPages();
+    after(peers.self(), lastPage(), Integer.MAX_VALUE).forEach(this::follow);
+    askSome();
+    if (waitsFor() != null) {
+      settleAtMillis = Long.MAX_VALUE;
+      return;
+    }
+    settleAtMillis = Math.min(settleAtMillis, clock.uptimeMillis() + GRACE_MILLIS);
+    if (allAgree() || clock.uptimeMillis() >= settleAtMillis) {
+      settle();
+    }
+  }
+
+  private void settle() {
+    phase = Phase.SAVING;
+    agreeing.clear();
+    askAgainMillis.clear();
+    isVouchedFor = false;
+    settleAtMillis = Long.MAX_VALUE;
+    file.save(
+        membership.inForce(),
+        () -> {
+          phase = Phase.SETTLED;
+          rounds.resume(file.tail());
+        });
+  }
+
+  private @Nullable String waitsFor() {
+    if (provenPage > lastPage()) {
+      return "its log goes on to page %d, but the folder last-seal is an old copy that ends at %d;"
+              .formatted(provenPage, lastPage())
+          + " it is fetching the rest, and needs a new key if no seat has it";
+    }
+    if (file.tail().lacksLastPage()) {
+      return "it is fetching page %d of its log, the last from before the upgrade, and needs a new key if no seat has it"
+          .formatted(lastPage());
+    }
+    if (isVouchedFor || allAgree()) {
+      return null;
+    }
+    Directory directory = membership.directory();
+    RosterAge since = file.tail().roster();
+    IntList sample = placement.sample().seats();
+    IntPredicate remembers = seat -> agreeing.contains(seat) && !forgetful.contains(seat);
+    IntPredicate remembersAll = remembers.and(seat -> !since.precedesKeyOf(directory.get(seat)));
+    boolean restMayLie =
+        sample.intStream().filter(seat -> !agrees(seat)).count()
+            <= Roster.liarsAmong(sample.size());
+    // Else one silent liar and one replaced key would stop this node's writes for good.
+    boolean newKeysCount =
+        restMayLie && 2 * sample.intStream().filter(remembersAll).count() >= sample.size();
+    return RecoveryQuorum.shortfall(
+        membership.inForce(),
+        peers.self(),
+        // A new key cannot tell which rosters came before it, and liars may be most of an early
+        // one.
+        restMayLie && lastPage() == 0 ? placement.rosterAge() : since,
+        placement.order(),
+        newKeysCount ? remembers : remembersAll);
+  }
+
+  private boolean agrees(int seat) {
+    return seat == peers.self() || agreeing.contains(seat);
+  }
+
+  private boolean isOffOwnLine(Head mark) {
+    StoredPage own = mark.number() == 0 ? null : pages.get(peers.self(), mark.number());
+    return Stream.concat(file.tail().unstored().stream(), Stream.ofNullable(own))
+        .map(it -> it.page().head())
+        .anyMatch(head -> head.number() == mark.number() && !head.equals(mark));
+  }
+
+  private void askSome() {
+    IntList seats = placement.likelyHolders();
+    seatsToAsk = Math.min(seats.size(), seatsToAsk + MORE_SEATS_PER_TICK);
+    for (int i = 0, asked = 0; i < seatsToAsk && asked < QUESTIONS_PER_TICK; i++) {
+      nextToAsk %= seatsToAsk;
+      int seat = seats.getInt(nextToAsk++);
+      if (!agrees(seat) && clock.uptimeMillis() >= askAgainMillis.get(seat)) {
+        ask(seat);
+        asked++;
+      }
+    }
+  }
+
+  private boolean allAgree() {
+    return membership.inForce().seats().stream().allMatch(seat -> agrees(seat.number()));
+  }
+
+  private void ask(int seat) {
+    askAgainMillis.put(seat, clock.uptimeMillis() + ASK_AGAIN_MILLIS);
+    long afterPage = lastPage() - (file.tail().lacksLastPage() ? 1 : 0);
+    peers.send(seat, new AskEnd(afterPage, file.tail().last().stampMillis()));
+  }
+
+  private void onLogEnd(int peer, LogEnd end) {
+    if (phase != Phase.ASKING || !askAgainMillis.containsKey(peer)) {
+      return;
+    }
+    SignedHead newest = end.newest();
+    if (newest != null && newest.head().number() > provenPage) {
+      check(peer, newest);
+    }
+    long before = lastPage();
+    for (StoredPage stored : end.next()) {
+      if (!file.legacy().take(stored) && stored.page().number() == lastPage() + 1) {
+        check(peer, stored.page().signed());
+        follow(stored);
+      }
+    }
+    if (!end.remembers()) {
+      forgetful.add(peer);
+    }
+    file.findLastPages();
+    // A seat that knows of more than it can show counts as silent. A liar could as well be.
+    if (end.lastPage() <= lastPage()
+        && !file.tail().lacksLastPage()
+        && !isOffOwnLine(end.mark())
+        && end.rosterVersion() <= membership.newest().roster().version()) {
+      agreeing.add(peer);
+    } else if (lastPage() > before) {
+      ask(peer);
+    }
+  }
+
+  private void check(int peer, SignedHead signed) {
+    peers.chargeSignatures(peer, 1);
+    ByteReader.require(
+        signed.reporter() == peers.self() && signed.isGenuine(membership.directory(), signatures),
+        "this key did not sign that");
+    notice(signed.head().number());
+  }
+
+  private void notice(long page) {
+    if (page > Math.max(provenPage, lastPage())) {
+      file.markBehind(page);
+      notePutBack();
+      isVouchedFor = false;
+    }
+    provenPage = Math.max(provenPage, page);
+  }
+
+  private void notePutBack() {
+    putBackMillis = clock.wallMillis();
+    disk.save(PUT_BACK, ByteWriter.encode(out -> out.number(putBackMillis)));
+    disk.syncSoon(() -> {});
+  }
+
+  /** Without its requests a page could not be stored again, and a retry would be logged twice. */
+  private void follow(StoredPage stored) {
+    Tail tail = file.tail();
+    if (stored.isWhole() && stored.page().header().follows(tail.last(), tail.head().hash())) {
+      if (pages.getWhole(peers.self(), stored.page().number()) == null) {
+        pages.put(stored);
+      }
+      file.append(stored, 0);
+      diagnostics.count("own_pages_followed");
+    }
+  }
+
+  private void onAskEnd(int peer, AskEnd question) {
+    Heartbeat newest = gossip.newest(peer);
+    List<StoredPage> next =
+        peers.mayServe(peer) ? after(peer, question.afterPage(), ANSWER_BYTES) : List.of();
+    if (next.isEmpty() && peers.mayServe(peer)) {
+      next = file.legacy().draft(peer, question.afterPage() + 1);
+    }
+    var answer =
+        new LogEnd(
+            Math.max(provenEnd(peer), kept.lastPage(peer)),
+            finality.mark(peer),
+            file.found() == TailFile.Found.OWN && question.itsStampMillis() >= putBackMillis,
+            membership.newest().roster().version(),
+            newest == null ? null : newest.signed(),
+            next);
+    peers.charge(peer, answer.toFrame().length);
+    peers.send(peer, answer);
+  }
+
+  /** The highest page of a log of which this node has checked a signature. */
+  private long provenEnd(int log) {
+    Heartbeat newest = gossip.newest(log);
+    return Math.max(
+        Math.max(pages.shelf().highest(log), finality.mark(log).number()),
+        Math.max(gossip.last(log).number(), newest == null ? 0 : newest.head().number()));
+  }
+
+  /** The next pages of a log on this disk, up to the first gap. */
+  private List<StoredPage> after(int log, long page, int bytes) {
+    var next = new ArrayList<StoredPage>();
+    for (long left = bytes; left > 0 && next.size() < LogEnd.MAX_PAGES; ) {
+      StoredPage stored = pages.getWhole(log, page + next.size() + 1);
+      if (stored == null) {
+        break;
+      }
+      next.add(stored);
+      left -= stored.page().content().length;
+    }
+    return next;
+  }
+
+  private long lastPage() {
+    return file.tail().head().number();
+  }
+}

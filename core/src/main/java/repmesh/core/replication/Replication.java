@@ -1,0 +1,366 @@
+package repmesh.core.replication;
+
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.gossip.Gossip;
+import repmesh.core.host.Diagnostics;
+import repmesh.core.host.KeyFolder;
+import repmesh.core.host.Machine;
+import repmesh.core.host.Peers;
+import repmesh.core.host.SideRecord;
+import repmesh.core.host.Signatures;
+import repmesh.core.log.Head;
+import repmesh.core.log.Page;
+import repmesh.core.log.PageHeader;
+import repmesh.core.log.PageStore;
+import repmesh.core.log.Sections;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.RequestKey;
+import repmesh.core.membership.Membership;
+import repmesh.core.replication.finality.Finality;
+import repmesh.core.roster.Cells;
+import repmesh.core.roster.Directory;
+import repmesh.core.roster.Reporter;
+import repmesh.core.table.Salt;
+import repmesh.core.time.MeshClock;
+
+/** Writes this node's log, and stores the pages that other authors send it. */
+public final class Replication {
+  /** Promise 1. */
+  public static final int COPIES = Placement.COPIES;
+
+  private final Machine machine;
+  private final int self;
+  private final Membership membership;
+  private final MeshClock clock;
+  private final PageStore pages;
+  private final Gossip gossip;
+
+  private final TailFile file;
+  private final KeptPages kept;
+  private final Finality finality;
+  private final ReceiptQueue receipts;
+  private final MarkReceipts markReceipts;
+  private final WantedPages wanted;
+  private final Holder holder;
+  private final Placement placement;
+  private final Rounds rounds;
+  private final Recovery recovery;
+  private final Acknowledgements acknowledgements;
+  private final Author author;
+
+  /**
+   * The last page of an earlier run. Until it is stored again, nothing shows that a new one can be.
+   */
+  private final long startPage;
+
+  private boolean hasStarted;
+
+  /**
+   * @param sections what the heartbeat that goes with a page is to say
+   */
+  public Replication(
+      Machine machine,
+      Peers peers,
+      Signatures signatures,
+      Membership membership,
+      MeshClock clock,
+      PageStore pages,
+      Gossip gossip,
+      Finality finality,
+      Diagnostics diagnostics,
+      Supplier<Sections> sections,
+      BooleanSupplier isFresh,
+      BooleanSupplier isOverloaded) {
+    this.machine = machine;
+    this.self = peers.self();
+    this.membership = membership;
+    this.clock = clock;
+    this.pages = pages;
+    this.gossip = gossip;
+    this.finality = finality;
+    Directory directory = membership.directory();
+    file = new TailFile(machine, directory.get(self), it -> it.isGenuine(directory, signatures));
+    startPage = file.synced().number();
+    kept = new KeptPages(machine.keyFolder().keptPages(), finality::resume);
+    if (file.tail().lacksLastPage()) {
+      kept.inherit(
+          file.legacy()
+              .kept(
+                  directory.reporters().stream()
+                      .mapToInt(Reporter::number)
+                      .filter(log -> !Finality.holdsWhole(directory, self, log))));
+    }
+    receipts = new ReceiptQueue(machine, peers, membership, finality, kept);
+    markReceipts = new MarkReceipts(peers, finality, receipts);
+    wanted = new WantedPages(self);
+    holder =
+        new Holder(
+            machine.clock(),
+            peers,
+            signatures,
+            membership,
+            pages,
+            gossip,
+            finality,
+            kept,
+            receipts,
+            wanted,
+            diagnostics);
+    placement = new Placement(peers, signatures, membership);
+    rounds = new Rounds(peers, machine.clock(), gossip, placement, holder, diagnostics);
+    recovery =
+        new Recovery(
+            machine,
+            peers,
+            signatures,
+            membership,
+            pages,
+            gossip,
+            finality,
+            kept,
+            file,
+            placement,
+            rounds,
+            diagnostics);
+    acknowledgements = new Acknowledgements(self, pages, file, rounds, wanted, isFresh);
+    var queue = new PostQueue(Salt.draw(machine.random()));
+    author =
+        new Author(
+            self,
+            signatures,
+            membership,
+            clock,
+            file,
+            rounds,
+            acknowledgements,
+            queue,
+            new Backpressure(isOverloaded),
+            sections,
+            isFresh);
+  }
+
+  /** Logs the entries, whole or not at all. Answers once, within 5 s. */
+  public void post(List<Entry> entries, @Nullable String idempotencyKey, Consumer<Outcome> done) {
+    String barred = barredKey();
+    if (barred == null) {
+      author.post(Post.of(entries, idempotencyKey, clock.uptimeMillis(), done), knowsLog());
+    } else {
+      done.accept(new Outcome.NotDurable(barred));
+    }
+  }
+
+  /** Whether a request with that key has been signed, so that another would be a retry. */
+  public boolean hasLogged(@Nullable String idempotencyKey) {
+    return idempotencyKey != null && file.requests().pageOf(RequestKey.of(idempotencyKey)) > 0;
+  }
+
+  /** What a heartbeat may name: the last page that is synced in the tail. */
+  public Head head() {
+    return file.synced();
+  }
+
+  /** This node's own pages up to this one are stored, and can have been acknowledged. */
+  public long storedThrough() {
+    return rounds.storedThrough();
+  }
+
+  /**
+   * The pages for which this node has given receipts, by log and number. A wipe spares the list.
+   */
+  public List<KeptPages.Stretch> kept() {
+    return kept.stretches();
+  }
+
+  /**
+   * The highest page of a log that this node may have given a receipt for: any, if it has lost the
+   * folder beside its key, is new and has yet to learn the log, or is its author and may have been
+   * put back.
+   */
+  public long lastReceipt(int log) {
+    return remembers(log) ? kept.lastPage(log) : PageHeader.LIMIT - 1;
+  }
+
+  /** The lowest page beyond its mark that may have been acknowledged on its receipt, or 0. */
+  public long nextReceipt(int log) {
+    return remembers(log) && log != self ? holder.nextReceipt(log) : 0;
+  }
+
+  /** Whether this node keeps that whole log though it is no witness of it. */
+  public boolean volunteersFor(Reporter author) {
+    return placement.volunteersFor(author);
+  }
+
+  /** The seats of which most mark each of this node's pages. No other node may learn this. */
+  public IntList sample() {
+    return placement.sample().seats();
+  }
+
+  /** While a witness is in doubt, the next seat of its cell gets each new page too. */
+  public void doubt(int witness, boolean isDoubted) {
+    placement.doubt(witness, isDoubted);
+  }
+
+  /** Whether storing takes so long that pages are signed further apart. */
+  public boolean isSlow() {
+    return rounds.paceMillis() > 0;
+  }
+
+  public WantedPages wanted() {
+    return wanted;
+  }
+
+  /** A page that gossip has checked, and shown to the marks. */
+  public void heard(Page page) {
+    markReceipts.review(page.reporter());
+  }
+
+  /** Why this node cannot write now, and for whom it waits, in words for an operator. Or null. */
+  public @Nullable String obstacle() {
+    return Stream.<Supplier<@Nullable String>>of(
+            this::barredKey, this::diskFailure, recovery::obstacle, this::delay, this::unstoredPage)
+        .map(Supplier::get)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** What is wrong with the data folder or the one beside the key, or null. */
+  public @Nullable String diskFailure() {
+    KeyFolder folder = machine.keyFolder();
+    String failure = machine.disk().failure();
+    for (SideRecord side :
+        List.of(
+            folder.tail(),
+            folder.bootMarker(),
+            folder.keptPages(),
+            folder.marks(),
+            folder.requestKeys())) {
+      failure = failure == null ? side.failure() : failure;
+    }
+    return failure;
+  }
+
+  /** For how long it cannot write because its last page is stamped in the future. */
+  public long logAheadMillis() {
+    return author.aheadMillis();
+  }
+
+  /**
+   * Takes an operator's word that this machine has not been put back, and tells whether it was
+   * waiting for that. Throws {@code RefusedException} if it knows better.
+   */
+  public boolean attestDisk() {
+    boolean hadLostItsFolder = recovery.isBarred();
+    boolean wasWaiting = recovery.attest();
+    if (hadLostItsFolder) {
+      finality.trustMarks();
+    }
+    return wasWaiting;
+  }
+
+  /** The same for the policy's word, which never stands in for a lost tail. */
+  public void attestDiskIfIntact() {
+    recovery.attestIfIntact();
+  }
+
+  public void linkUp(int peer) {
+    rounds.linkUp(peer);
+  }
+
+  /** {@code isRestLost}: whether no seat has the pages of its own log that this disk lacks. */
+  public void tick(boolean isRestLost) {
+    // Gossip drops a page that seems to be from the future, so the tail waits for the time.
+    if (!hasStarted && clock.isKnown()) {
+      hasStarted = true;
+      rounds.resume(file.tail());
+    }
+    recovery.tick();
+    rounds.tick();
+    file.requests().rebuild(pages, file.tail().last(), file.synced().number(), isRestLost);
+    List<Post> late = new ArrayList<>(author.expire());
+    late.addAll(acknowledgements.expire(clock.uptimeMillis()));
+    if (!late.isEmpty()) {
+      String reason = Objects.requireNonNullElse(obstacle(), "the disks or the links are too slow");
+      late.forEach(post -> post.answer(new Outcome.NotDurable(reason)));
+    }
+  }
+
+  /** Makes a page if one is due, and returns the uptime at which to call again at the latest. */
+  public long poll() {
+    if (recovery.isSettled()) {
+      acknowledgements.poll();
+    }
+    boolean maySign = recovery.isSettled() && barredKey() == null && delay() == null;
+    return Math.min(maySign ? author.poll() : Long.MAX_VALUE, receipts.poll());
+  }
+
+  private boolean remembers(int log) {
+    return file.found() == TailFile.Found.OWN
+        && !mayHaveLostLegacyPages(log)
+        && (log == self ? recovery.isSettled() : finality.hasLearnt(log));
+  }
+
+  private boolean knowsLog() {
+    return recovery.isSettled() && knowsKeys();
+  }
+
+  private boolean knowsKeys() {
+    return file.requests().indexedThrough() == file.tail().head().number();
+  }
+
+  private @Nullable String barredKey() {
+    Reporter known = membership.directory().find(self);
+    if (known == null || known.retired()) {
+      return "its key has been retired";
+    }
+    if (recovery.isBarred()) {
+      return recovery.obstacle();
+    }
+    return membership.hasForked(self)
+        ? "its key has signed two lines of its log; give this seat a new key"
+        : null;
+  }
+
+  private @Nullable String delay() {
+    if (!hasStarted || !clock.isKnown()) {
+      return "it does not know the mesh's time yet";
+    }
+    if (author.aheadMillis() > 0) {
+      return "its last page is stamped " + Math.ceilDiv(author.aheadMillis(), 1_000) + " s ahead";
+    }
+    return knowsKeys() ? null : "it is reading its idempotency keys back from its log";
+  }
+
+  private @Nullable String unstoredPage() {
+    IntList awaited =
+        rounds.awaited(rounds.storedThrough() < startPage ? 0 : Post.TIMEOUT_MILLIS * 2 / 3);
+    return awaited.isEmpty()
+        ? null
+        : "too few seats have stored its last page; it waits for "
+            + RecoveryQuorum.names(
+                awaited.intStream().mapToObj(membership.directory()::get).toList());
+  }
+
+  /** No list says which old pages a lost disk had, and a holder that is away may have the last. */
+  private boolean mayHaveLostLegacyPages(int log) {
+    if (!file.legacy().hasLostPages() || gossip.newest(log) != null) {
+      return false;
+    }
+    PageHeader mark = finality.markHeader(log);
+    Cells cells = membership.directory().cells();
+    return finality.finalHead(log).number() == 0
+        || ((mark == null || mark.isLegacy())
+            && IntStream.range(0, cells.count())
+                .map(cell -> cells.witness(cell, log))
+                .anyMatch(witness -> witness != log && gossip.newest(witness) == null));
+  }
+}

@@ -1,0 +1,185 @@
+package repmesh.core.replication;
+
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.host.SideRecord;
+import repmesh.core.log.KeyRetention;
+import repmesh.core.log.PageHeader;
+import repmesh.core.log.PageStore;
+import repmesh.core.log.StoredPage;
+import repmesh.core.log.entry.RequestKey;
+import repmesh.core.table.Salt;
+
+/**
+ * Where the last requests with idempotency keys are in this node's log. It is kept beside the key,
+ * so a node with no pages can still tell that a request is new. Most are in a file that is written
+ * now and then. The rest are saved with the tail, so no page is sent whose keys are in neither.
+ */
+final class RequestIndex {
+  static final int MAX_KEYS = 250_000;
+
+  private static final int LEAST_KEYS_PER_SAVE = 64;
+  private static final int PAGES_PER_STEP = 256;
+
+  /** {@code key} is 64 bits of its hash. The page itself has the rest. */
+  private record Logged(long key, long page) {}
+
+  private final SideRecord file;
+  private final Salt salt;
+  private final Long2LongLinkedOpenHashMap pageByKey = new Long2LongLinkedOpenHashMap();
+  private final List<Logged> unsaved = new ArrayList<>();
+  private long savedThrough;
+  private long indexedThrough;
+  private boolean isSaving;
+
+  /** How far down the old pages have been read, and how much of the key window those take up. */
+  private long legacyUnread = Long.MAX_VALUE;
+
+  private long legacyMillis;
+
+  RequestIndex(SideRecord file, Salt salt) {
+    this.file = file;
+    this.salt = salt;
+  }
+
+  /** Reads the file, and what {@link #writeUnsaved} put in a tail that ends at that page. */
+  void load(ByteReader inTail, long lastPage) {
+    indexedThrough = inTail.number();
+    byte[] bytes = file.load();
+    if (bytes != null && bytes.length > 0) {
+      var in = new ByteReader(bytes);
+      savedThrough = Math.min(lastPage, in.number());
+      read(in, savedThrough);
+    }
+    if (inTail.number() <= indexedThrough) {
+      read(inTail, inTail.number());
+    }
+  }
+
+  void writeUnsaved(ByteWriter out) {
+    out.number(pageByKey.isEmpty() ? indexedThrough : pageByKey.get(pageByKey.firstLongKey()) - 1);
+    out.number(savedThrough);
+    write(out, unsaved.size(), unsaved.iterator());
+  }
+
+  /** The page that has the key, or one that shares 64 bits with it. 0 if none has. */
+  long pageOf(RequestKey key) {
+    return pageByKey.get(salt.mix(key.high()));
+  }
+
+  /** It is short of the log's end only if the file was lost. */
+  long indexedThrough() {
+    return indexedThrough;
+  }
+
+  /** Takes the page if it is the next. */
+  void add(StoredPage stored) {
+    long number = stored.page().number();
+    if (number == indexedThrough + 1) {
+      stored.requests().forEach(request -> put(new Logged(request.key().high(), number)));
+      indexedThrough = number;
+    }
+  }
+
+  /** Reads some of what a lost file had back from the log. Archived pages are too old to matter. */
+  void rebuild(PageStore pages, PageHeader last, long lastPage, boolean isRestLost) {
+    if (indexedThrough == 0 && last.isLegacy() && !findKeyWindow(pages, last, isRestLost)) {
+      return;
+    }
+    int self = last.reporter();
+    long end = Math.min(lastPage, indexedThrough + PAGES_PER_STEP);
+    while (indexedThrough < end) {
+      StoredPage stored = pages.getWhole(self, indexedThrough + 1);
+      if (stored != null) {
+        add(stored);
+      } else if (pages.isArchived(self, indexedThrough + 1) || (isRestLost && last.isLegacy())) {
+        indexedThrough++;
+      } else {
+        return;
+      }
+    }
+  }
+
+  /**
+   * Call it only while every page added is synced. Each page writes the unsaved keys again and each
+   * save writes all, so the sum is least near the square root.
+   */
+  void saveIfDue() {
+    int count = unsaved.size();
+    if (isSaving || count < Math.max(LEAST_KEYS_PER_SAVE, 2 * Math.sqrt(pageByKey.size()))) {
+      return;
+    }
+    isSaving = true;
+    long through = indexedThrough;
+    var out = new ByteWriter();
+    write(
+        out,
+        pageByKey.size(),
+        pageByKey.long2LongEntrySet().stream()
+            .map(it -> new Logged(salt.unmix(it.getLongKey()), it.getLongValue()))
+            .iterator());
+    file.save(
+        out.toBytes(),
+        () -> {
+          isSaving = false;
+          savedThrough = through;
+          unsaved.subList(0, count).clear();
+        });
+  }
+
+  /** No index has the pages of old keys, so those of the {@link KeyRetention} are read back. */
+  private boolean findKeyWindow(PageStore pages, PageHeader last, boolean isRestLost) {
+    legacyUnread = Math.min(legacyUnread, last.number());
+    for (int left = PAGES_PER_STEP;
+        legacyUnread > 0
+            && legacyMillis < KeyRetention.MILLIS
+            && !pages.isArchived(last.reporter(), legacyUnread);
+        left--) {
+      StoredPage stored = pages.get(last.reporter(), legacyUnread);
+      if (left == 0 || (stored == null && !isRestLost)) {
+        return false;
+      }
+      legacyMillis += stored == null ? 0 : KeyRetention.millisOf(stored.page().header());
+      legacyUnread--;
+    }
+    indexedThrough = legacyUnread;
+    return true;
+  }
+
+  private void put(Logged request) {
+    pageByKey.putAndMoveToLast(salt.mix(request.key), request.page);
+    if (pageByKey.size() > MAX_KEYS) {
+      pageByKey.removeFirstLong();
+    }
+    if (request.page > savedThrough) {
+      unsaved.add(request);
+    }
+  }
+
+  private void read(ByteReader in, long through) {
+    long page = 0;
+    for (int left = in.integer(); left > 0; left--) {
+      long key = in.fixed64();
+      page += in.number();
+      if (page > indexedThrough && page <= through) {
+        put(new Logged(key, page));
+      }
+    }
+    indexedThrough = Math.max(indexedThrough, through);
+  }
+
+  private void write(ByteWriter out, int count, Iterator<Logged> oldestFirst) {
+    out.number(indexedThrough);
+    out.number(count);
+    for (long page = 0; oldestFirst.hasNext(); ) {
+      Logged request = oldestFirst.next();
+      out.fixed64(request.key);
+      out.number(request.page - page);
+      page = request.page;
+    }
+  }
+}

@@ -1,0 +1,334 @@
+package repmesh.core.replication;
+
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.gossip.Gossip;
+import repmesh.core.host.Clock;
+import repmesh.core.host.Diagnostics;
+import repmesh.core.host.Peers;
+import repmesh.core.host.Timing;
+import repmesh.core.log.Head;
+import repmesh.core.log.Sections;
+import repmesh.core.log.StoredPage;
+import repmesh.core.wire.MessageType;
+
+/** Sends this node's synced pages to their holders, again and again, until they are stored. */
+final class Rounds {
+  static final long PATIENCE_MILLIS = 400;
+  private static final long MAX_LATENCY_MILLIS = Post.TIMEOUT_MILLIS / 3;
+  private static final int MAX_DOUBLINGS = 2;
+
+  /** Those of the tail, and old pages whose requests are retried. */
+  private static final int MAX_ROUNDS = 64;
+
+  /** Who was asked for one kind of receipt and when, and who gave it. */
+  private static final class Asked {
+    final Int2LongMap atMillis = new Int2LongOpenHashMap();
+    final IntSet receipts = new IntOpenHashSet();
+
+    boolean awaits(int seat) {
+      return atMillis.containsKey(seat) && !receipts.contains(seat);
+    }
+
+    boolean takeReceipt(int seat) {
+      return atMillis.containsKey(seat) && receipts.add(seat);
+    }
+
+    IntStream silent() {
+      return atMillis.keySet().intStream().filter(this::awaits);
+    }
+  }
+
+  /** One page on its way. */
+  private static final class Round {
+    final Store message;
+    final Asked copies = new Asked();
+    final Int2LongMap resendMillis = new Int2LongOpenHashMap();
+
+    /** Whoever is asked for a copy is asked for its mark too. */
+    final Asked marks = new Asked();
+
+    /** Seats whose marks do not reach the page. */
+    final IntList lagging = new IntArrayList();
+
+    final long beganMillis;
+    int keepersAsked;
+    int timeouts;
+    long dueMillis;
+
+    Round(Store message, long beganMillis) {
+      this.message = message;
+      this.beganMillis = beganMillis;
+    }
+
+    Head page() {
+      return message.stored().page().head();
+    }
+  }
+
+  private final Peers peers;
+  private final Clock clock;
+  private final Gossip gossip;
+  private final Placement placement;
+  private final Holder holder;
+  private final Diagnostics diagnostics;
+  private final NavigableMap<Long, Round> rounds = new TreeMap<>();
+
+  /** A stored page whose late receipts still show who is silent, and how few keepers would do. */
+  private @Nullable Round watched;
+
+  private List<Head> resumed = List.of();
+  private long storedThrough;
+  private long lastPage;
+  private long completed;
+  private long storedEntries;
+
+  /** What a receipt usually takes. Patience grows with it, so slowness brings no more work. */
+  private double latencyMillis;
+
+  /** What it has lately taken to store a page. Unlike the above, slow liars cannot raise it. */
+  private double storingMillis;
+
+  Rounds(
+      Peers peers,
+      Clock clock,
+      Gossip gossip,
+      Placement placement,
+      Holder holder,
+      Diagnostics diagnostics) {
+    this.peers = peers;
+    this.clock = clock;
+    this.gossip = gossip;
+    this.placement = placement;
+    this.holder = holder;
+    this.diagnostics = diagnostics;
+    peers.on(MessageType.RECEIPT, Receipt::read, this::onReceipt);
+  }
+
+  /**
+   * Sends the pages of a tail that an earlier run has signed, unless this run has sent just those.
+   */
+  void resume(Tail tail) {
+    List<Head> pages = tail.unstored().stream().map(stored -> stored.page().head()).toList();
+    if (!pages.isEmpty() && pages.equals(resumed)) {
+      return;
+    }
+    resumed = pages;
+    lastPage = tail.head().number();
+    storedThrough = lastPage - tail.unstored().size();
+    tail.unstored().forEach(stored -> begin(stored, null));
+  }
+
+  /** The log's next page, or any earlier one. Nothing happens if it is on its way already. */
+  void begin(StoredPage stored, @Nullable Sections sections) {
+    long number = stored.page().number();
+    lastPage = Math.max(lastPage, number);
+    var round = new Round(new Store(stored, sections), clock.uptimeMillis());
+    if (rounds.putIfAbsent(number, round) == null) {
+      send(round);
+    }
+  }
+
+  boolean hasRoomFor(long page) {
+    return rounds.size() < MAX_ROUNDS || rounds.containsKey(page);
+  }
+
+  /** This page and all before it are stored. */
+  long storedThrough() {
+    return storedThrough;
+  }
+
+  boolean isStored(long page) {
+    return page <= storedThrough && !rounds.containsKey(page);
+  }
+
+  /**
+   * How far apart pages must be for their holders to keep up. Each costs them much the same,
+   * whatever its size.
+   */
+  long paceMillis() {
+    Round oldest = rounds.get(storedThrough + 1);
+    double millis =
+        Math.max(
+            storingMillis,
+            oldest == null ? 0 : (double) (clock.uptimeMillis() - oldest.beganMillis));
+    return Math.min(MAX_LATENCY_MILLIS, Math.round(2 * (millis - PATIENCE_MILLIS)));
+  }
+
+  long storedEntries() {
+    return storedEntries;
+  }
+
+  /** Grows whenever a page has been stored. */
+  long completed() {
+    return completed;
+  }
+
+  /** Who was asked for the oldest page that is not stored, at least so long ago, in vain. */
+  IntList awaited(long forMillis) {
+    Round oldest = rounds.get(storedThrough + 1);
+    return oldest == null || clock.uptimeMillis() - oldest.beganMillis < forMillis
+        ? IntList.of()
+        : IntArrayList.toList(
+            IntStream.concat(oldest.copies.silent(), oldest.marks.silent()).sorted().distinct());
+  }
+
+  /** What was sent before the link came up may have been dropped. */
+  void linkUp(int peer) {
+    placement.sample().askAgain(peer);
+    for (Round round : rounds.values()) {
+      if (round.timeouts > 0 && round.copies.awaits(peer)) {
+        peers.send(peer, new Store(round.message.stored(), null));
+      } else if (round.timeouts > 0 && round.marks.awaits(peer)) {
+        peers.send(peer, new AskReceipt(round.page(), false));
+      }
+      round.resendMillis.remove(peer);
+      round.copies.atMillis.replace(peer, clock.uptimeMillis());
+      round.marks.atMillis.replace(peer, clock.uptimeMillis());
+    }
+  }
+
+  void tick() {
+    // Later receipts may have come, and wait to be read.
+    long readMillis = clock.uptimeMillis() - (gossip.isBehind() ? MAX_LATENCY_MILLIS : 0);
+    if (watched != null && readMillis >= watched.dueMillis) {
+      judge(watched);
+      watched = null;
+    }
+    for (Round round : List.copyOf(rounds.values())) {
+      // A new roster can make the receipts so far enough.
+      if (readMillis >= round.dueMillis && !endIfStored(round)) {
+        round.timeouts++;
+        judge(round);
+        diagnostics.count("pages_resent");
+        send(round);
+      }
+    }
+  }
+
+  private void judge(Round round) {
+    round.copies.silent().forEach(placement::passOver);
+    round.marks.silent().forEach(placement.sample()::passOver);
+    placement.resizeKeepers(round.copies.receipts, round.keepersAsked);
+  }
+
+  private void onReceipt(int peer, Receipt receipt) {
+    Round pending = rounds.get(receipt.page().number());
+    Round round = pending == null ? watched : pending;
+    if (round == null || !round.page().equals(receipt.page())) {
+      return;
+    }
+    if (receipt.synced() == Receipt.Synced.NOTHING) {
+      if (round.marks.awaits(peer) && !round.lagging.contains(peer)) {
+        round.lagging.add(peer);
+      }
+      return;
+    }
+    if (placement.sample().mayOwe(peer)) {
+      round.marks.atMillis.putIfAbsent(peer, round.beganMillis);
+    }
+    boolean isNewMark = round.marks.takeReceipt(peer);
+    boolean isNewCopy =
+        receipt.synced() == Receipt.Synced.COPY_AND_MARK && round.copies.takeReceipt(peer);
+    if (isNewCopy) {
+      placement.answered(peer);
+    } else if (!isNewMark) {
+      return;
+    }
+    placement.sample().answered(peer);
+    long tookMillis =
+        clock.uptimeMillis() - (isNewCopy ? round.copies : round.marks).atMillis.get(peer);
+    latencyMillis += (Math.min(tookMillis, MAX_LATENCY_MILLIS) - latencyMillis) / 8;
+    if (pending != null) {
+      endIfStored(pending);
+    }
+  }
+
+  private boolean endIfStored(Round round) {
+    if (!placement.sample().isMostlyAmong(round.marks.receipts)
+        || !placement.provesCopies(round.copies.receipts, round.keepersAsked)) {
+      return false;
+    }
+    rounds.remove(round.page().number());
+    completed++;
+    storedEntries += round.message.stored().page().header().entryCount();
+    diagnostics.count("pages_sealed");
+    diagnostics.count("entries_sealed", round.message.stored().page().header().entryCount());
+    storingMillis +=
+        (Math.min(clock.uptimeMillis() - round.beganMillis, MAX_LATENCY_MILLIS) - storingMillis)
+            / 2;
+    watched = watched == null ? round : watched;
+    while (storedThrough < lastPage && !rounds.containsKey(storedThrough + 1)) {
+      storedThrough++;
+    }
+    return true;
+  }
+
+  private void send(Round round) {
+    long patienceMillis = PATIENCE_MILLIS << Math.clamp(round.timeouts - 2L, 0, MAX_DOUBLINGS);
+    round.dueMillis = clock.uptimeMillis() + patienceMillis + Math.round(2 * latencyMillis);
+    var sent = new IntOpenHashSet(round.copies.receipts);
+    if (!ask(round, IntList.of(peers.self()), sent).isEmpty()) {
+      holder.hold(round.message);
+    }
+    var relays = new IntArrayList(gossip.witnesses());
+    relays.addAll(placement.witnesses());
+    peers.send(ask(round, relays, sent), round.message);
+    IntList keepers = placement.keepers();
+    round.keepersAsked = Math.max(round.keepersAsked, keepers.size());
+    var bare = new Store(round.message.stored(), null);
+    peers.send(ask(round, keepers, sent), bare);
+    PrivateSample sample = placement.sample();
+    if (!sample.isMostlyAmong(round.marks.receipts)) {
+      round.lagging.removeAll(round.marks.receipts);
+      peers.send(ask(round, round.lagging, sent), bare);
+      askForMarks(round, sample, sent);
+    }
+  }
+
+  /** A question to the whole sample never stands, or slowness would bring lasting work. */
+  private void askForMarks(Round round, PrivateSample sample, IntSet sent) {
+    long page = round.page().number();
+    boolean isNew = round.timeouts == 0 && round.message.sections() != null;
+    var question = new AskReceipt(round.page(), isNew);
+    var asked = new IntArrayList();
+    for (int seat :
+        round.timeouts == 0 ? sample.likeliest(sent, page, peers::isUp) : sample.seats()) {
+      if (!sent.contains(seat) && !round.marks.receipts.contains(seat)) {
+        round.marks.atMillis.putIfAbsent(seat, clock.uptimeMillis());
+        if (!(isNew && sample.owes(seat, page) && peers.isUp(seat))) {
+          asked.add(seat);
+        }
+      }
+    }
+    if (isNew) {
+      asked.forEach((int seat) -> sample.asked(seat, question.lastPage()));
+    }
+    peers.send(asked, question);
+  }
+
+  private boolean isOnItsWay(Round round, int seat) {
+    return peers.isUp(seat) && clock.uptimeMillis() < round.resendMillis.get(seat);
+  }
+
+  private IntList ask(Round round, IntList seats, IntSet sent) {
+    IntList asked =
+        IntArrayList.toList(
+            seats.intStream().filter(sent::add).filter(seat -> !isOnItsWay(round, seat)));
+    for (int seat : asked) {
+      round.resendMillis.put(seat, round.dueMillis + Timing.SPREAD_MILLIS - PATIENCE_MILLIS);
+      round.copies.atMillis.putIfAbsent(seat, clock.uptimeMillis());
+      round.marks.atMillis.putIfAbsent(seat, clock.uptimeMillis());
+    }
+    return asked;
+  }
+}

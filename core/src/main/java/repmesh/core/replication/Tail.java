@@ -1,0 +1,88 @@
+package repmesh.core.replication;
+
+import java.util.List;
+import java.util.stream.Stream;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.log.Ancestry;
+import repmesh.core.log.Head;
+import repmesh.core.log.Page;
+import repmesh.core.log.PageHeader;
+import repmesh.core.log.StoredPage;
+import repmesh.core.replication.finality.SavedMark;
+import repmesh.core.roster.Reporter;
+
+/**
+ * The end of this node's log: all that it takes to sign the next page, and the last pages whole.
+ *
+ * @param head apart from {@code last}, so that a log can go on from a page of another format
+ * @param unstored the last pages, oldest first. Every page before them is stored
+ * @param roster the oldest under which a later page can have been signed
+ */
+record Tail(
+    Head head, PageHeader last, Ancestry ancestry, List<StoredPage> unstored, RosterAge roster) {
+  /** More than one, so that a slow receipt does not hold up the next verdicts. */
+  static final int MAX_UNSTORED = SavedMark.MAX_BEFORE;
+
+  static Tail empty(Reporter author) {
+    return new Tail(
+        Head.NONE,
+        PageHeader.origin(author.number()),
+        Ancestry.NONE,
+        List.of(),
+        RosterAge.before(author));
+  }
+
+  /** Goes on from an old page. It lacks its last pages until {@link #withUnstored}. */
+  static Tail ofLegacy(PageHeader last, Reporter author) {
+    return new Tail(
+        last.head(), last, Ancestry.ofLegacy(last.head()), List.of(), RosterAge.before(author));
+  }
+
+  boolean lacksLastPage() {
+    return last.isLegacy() && unstored.isEmpty();
+  }
+
+  Tail withUnstored(List<StoredPage> pages) {
+    return new Tail(head, last, ancestry, pages, roster);
+  }
+
+  /** {@code storedThrough} is a page that is known to be stored, with all before it. */
+  Tail with(StoredPage next, long storedThrough) {
+    Page page = next.page();
+    long stored = Math.max(storedThrough, page.number() - MAX_UNSTORED);
+    List<StoredPage> kept =
+        Stream.concat(unstored.stream().filter(it -> it.page().number() > stored), Stream.of(next))
+            .toList();
+    Ancestry longer =
+        page.header().isLegacy() ? Ancestry.ofLegacy(page.head()) : ancestry.after(page.head());
+    return new Tail(page.head(), page.header(), longer, kept, roster);
+  }
+
+  Tail under(RosterAge inForce) {
+    return new Tail(head, last, ancestry, unstored, inForce);
+  }
+
+  static Tail read(ByteReader in, Reporter author) {
+    RosterAge roster = RosterAge.read(in);
+    Head head = Head.read(in);
+    return head.number() == 0
+        ? empty(author).under(roster)
+        : new Tail(
+            head,
+            PageHeader.read(in),
+            Ancestry.read(in),
+            in.list(MAX_UNSTORED, StoredPage::read),
+            roster);
+  }
+
+  void write(ByteWriter out) {
+    roster.write(out);
+    head.write(out);
+    if (head.number() > 0) {
+      last.write(out);
+      ancestry.write(out);
+      out.list(unstored, StoredPage::write);
+    }
+  }
+}

@@ -1,0 +1,158 @@
+package repmesh.core.replication;
+
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.Hash;
+import repmesh.core.host.KeyFolder;
+import repmesh.core.host.Machine;
+import repmesh.core.legacy.LegacySeal;
+import repmesh.core.log.Head;
+import repmesh.core.log.PageHeader;
+import repmesh.core.log.SignedHead;
+import repmesh.core.log.StoredPage;
+import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Roster;
+import repmesh.core.table.Salt;
+
+/**
+ * Keeps the {@link Tail} beside the key, with the newest idempotency keys, and the boot marker.
+ *
+ * <p>The marker names a page, and says that no later one has left this machine. It lasts only as
+ * long as the boot, so a tail that agrees with it has not been put back.
+ */
+final class TailFile {
+  /** What a start found. */
+  enum Found {
+    OWN,
+    NOTHING,
+    /** The key has written as a guest, or in another mesh. */
+    ANOTHER_LOG
+  }
+
+  private final KeyFolder folder;
+  private final RequestIndex requests;
+  private final LegacyTail legacy;
+  private final Found found;
+  private Tail tail;
+  private Head synced;
+  private @Nullable Head marker;
+  private boolean isSaving;
+
+  TailFile(Machine machine, Reporter self, Predicate<SignedHead> isGenuine) {
+    folder = machine.keyFolder();
+    requests = new RequestIndex(folder.requestKeys(), Salt.draw(machine.random()));
+    tail = Tail.empty(self);
+    byte[] bytes = folder.tail().load();
+    legacy = new LegacyTail(machine, self.number());
+    LegacySeal seal = legacy.lastSeal();
+    PageHeader endOnDisk = bytes == null ? legacy.endOnDisk() : null;
+    if (seal != null) {
+      boolean isOwn =
+          seal.header().reporter() == self.number() && isGenuine.test(SignedHead.of(seal));
+      found = isOwn ? Found.OWN : Found.ANOTHER_LOG;
+      tail = isOwn ? Tail.ofLegacy(PageHeader.of(seal.header()), self) : tail;
+    } else if (endOnDisk != null) {
+      found = Found.OWN;
+      tail = Tail.ofLegacy(endOnDisk, self);
+    } else if (bytes == null || legacy.isInTheFile()) {
+      found = Found.NOTHING;
+    } else if (bytes.length == 0) {
+      found = Found.OWN;
+    } else {
+      var in = new ByteReader(bytes);
+      Tail saved = Tail.read(in, self);
+      boolean isOwn =
+          saved.last().reporter() == self.number()
+              && saved.unstored().stream().allMatch(it -> isGenuine.test(it.page().signed()));
+      found = isOwn ? Found.OWN : Found.ANOTHER_LOG;
+      if (isOwn) {
+        tail = saved;
+        requests.load(in, tail.head().number());
+      }
+    }
+    synced = tail.head();
+    byte[] marked = folder.bootMarker().load();
+    if (marked != null) {
+      marker = marked.length == 0 ? Head.NONE : Head.read(new ByteReader(marked));
+    }
+  }
+
+  Found found() {
+    return found;
+  }
+
+  /** It may have pages that are not synced yet, which nobody may see. */
+  Tail tail() {
+    return tail;
+  }
+
+  Head synced() {
+    return synced;
+  }
+
+  RequestIndex requests() {
+    return requests;
+  }
+
+  LegacyTail legacy() {
+    return legacy;
+  }
+
+  /** Gives a tail that was made of a last seal its pages, if the disk has them. */
+  void findLastPages() {
+    if (tail.lacksLastPage()) {
+      tail = tail.withUnstored(legacy.lastPages(tail.head()));
+    }
+  }
+
+  boolean isSaving() {
+    return isSaving;
+  }
+
+  /** The last page that has left the machine in this boot, as far as it knows. */
+  long markedPage() {
+    return marker == null ? 0 : marker.number();
+  }
+
+  /** The marker is written second, so a crash can leave it one page behind. */
+  boolean agreesWithMarker() {
+    PageHeader last = tail.last();
+    return tail.head().equals(marker)
+        || new Head(last.number() - 1, last.previous()).equals(marker);
+  }
+
+  /** The log has that page, which the tail lacks. No start in this boot may trust the tail. */
+  void markBehind(long page) {
+    mark(new Head(page, Hash.NONE), () -> {});
+  }
+
+  void append(StoredPage next, long storedThrough) {
+    tail = tail.with(next, storedThrough);
+    requests.add(next);
+  }
+
+  /** One save at a time, and no {@link #append} during it. */
+  void save(Roster inForce, Runnable done) {
+    tail = tail.under(RosterAge.of(inForce));
+    isSaving = true;
+    Head head = tail.head();
+    Runnable marked =
+        () -> {
+          isSaving = false;
+          synced = head;
+          requests.saveIfDue();
+          done.run();
+        };
+    var out = new ByteWriter();
+    tail.write(out);
+    requests.writeUnsaved(out);
+    folder.tail().save(out.toBytes(), () -> mark(head, marked));
+  }
+
+  private void mark(Head head, Runnable done) {
+    marker = head;
+    folder.bootMarker().save(ByteWriter.encode(head::write), done);
+  }
+}

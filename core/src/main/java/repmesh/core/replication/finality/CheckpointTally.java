@@ -1,0 +1,140 @@
+package repmesh.core.replication.finality;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.Hash;
+import repmesh.core.log.Head;
+import repmesh.core.membership.Quorums;
+import repmesh.core.roster.Cells;
+import repmesh.core.roster.Directory;
+import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Roster;
+
+/** Who has endorsed one checkpoint, which this node may not hold yet. */
+final class CheckpointTally {
+  private final Hash hash;
+  private final Int2ObjectMap<BitSet> exceptBySeat = new Int2ObjectOpenHashMap<>();
+  private @Nullable Checkpoint checkpoint;
+  private List<Checkpoint.Row> rows = List.of();
+  private final BitSet finalRows = new BitSet();
+  private int counted;
+
+  /** What the endorsements of a head show. Each includes those before. */
+  enum Support {
+    /** An honest seat has it. */
+    MARKED,
+    /** No later head has long been final. */
+    CURRENT,
+    FINAL
+  }
+
+  interface Result {
+    void endorsed(int log, Head head, Support support);
+  }
+
+  CheckpointTally(Hash hash) {
+    this.hash = hash;
+  }
+
+  /**
+   * How many seats besides a log's author make its head final. Two such groups share an honest
+   * seat. And each has an honest seat of any majority, so a stolen key cannot displace a stored
+   * page with the help of the seats that missed it.
+   */
+  static int finalQuorum(Roster roster, boolean authorIsSeated) {
+    int others = roster.seatCount() - (authorIsSeated ? 1 : 0);
+    int liars = roster.liarsAtMost();
+    return Math.max((others + liars) / 2, others - Quorums.majority(roster) + liars) + 1;
+  }
+
+  /** So many seats include an honest author, or an honest endorser of each final head. */
+  static int learningQuorum(Roster roster, boolean authorIsSeated) {
+    int others = roster.seatCount() - (authorIsSeated ? 1 : 0);
+    return others - finalQuorum(roster, authorIsSeated) + roster.liarsAtMost() + 1;
+  }
+
+  Hash hash() {
+    return hash;
+  }
+
+  @Nullable Checkpoint checkpoint() {
+    return checkpoint;
+  }
+
+  List<Checkpoint.Row> rows() {
+    return rows;
+  }
+
+  Set<Integer> endorsers() {
+    return exceptBySeat.keySet();
+  }
+
+  void hold(Checkpoint held, List<Checkpoint.Row> itsRows) {
+    checkpoint = held;
+    rows = itsRows;
+  }
+
+  void add(int seat, BitSet except) {
+    exceptBySeat.put(seat, except);
+  }
+
+  /** Counts if there is anything new, and tells whether W seats have then taken part. */
+  boolean count(Roster roster, Directory directory, Result result) {
+
+    if (checkpoint == null
+        || counted == exceptBySeat.size()
+        || finalRows.cardinality() == rows.size()
+        || exceptBySeat.size() < learningQuorum(roster, true)) {
+      return false;
+    }
+    counted = exceptBySeat.size();
+    var seated = new BitSet();
+    var voters = new BitSet();
+    int[] objections = new int[rows.size()];
+    for (Reporter seat : roster.seats()) {
+      seated.set(seat.number());
+      BitSet except = exceptBySeat.get(seat.number());
+      if (except != null && !directory.get(seat.number()).retired()) {
+        voters.set(seat.number());
+        except.stream().takeWhile(row -> row < objections.length).forEach(row -> objections[row]++);
+      }
+    }
+    int voted = voters.cardinality();
+    for (int i = finalRows.nextClearBit(0); i < rows.size(); i = finalRows.nextClearBit(i + 1)) {
+      int log = rows.get(i).log();
+      int votes = voted - objections[i];
+      BitSet authors = voters.get(log) ? exceptBySeat.get(log) : null;
+      int others = votes - (authors != null && !authors.get(i) ? 1 : 0);
+      boolean isFinal =
+          others >= finalQuorum(roster, seated.get(log))
+              && isWitnessed(i, voters, roster, directory.cells());
+      if (votes > roster.liarsAtMost() && directory.find(log) != null) {
+        finalRows.set(i, isFinal);
+        Support unlessFinal =
+            votes >= learningQuorum(roster, seated.get(log)) ? Support.CURRENT : Support.MARKED;
+        result.endorsed(log, rows.get(i).head(), isFinal ? Support.FINAL : unlessFinal);
+      }
+    }
+    return voted >= Quorums.wide(roster);
+  }
+
+  /**
+   * Whether more of the log's witnesses have endorsed the row than can be liars, or most of them.
+   */
+  private boolean isWitnessed(int row, BitSet voters, Roster roster, Cells cells) {
+    int needed = Math.min(roster.liarsAtMost(), cells.count() / 2) + 1;
+    return IntStream.range(0, cells.count())
+            .map(cell -> cells.witness(cell, rows.get(row).log()))
+            .filter(seat ->
+                voters.get(seat) && !Objects.requireNonNull(exceptBySeat.get(seat)).get(row))
+            .limit(needed)
+            .count()
+        == needed;
+  }
+}

@@ -1,0 +1,344 @@
+package repmesh.core.replication.finality;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.Hash;
+import repmesh.core.gossip.Gossip;
+import repmesh.core.host.Every;
+import repmesh.core.host.Peers;
+import repmesh.core.host.Signatures;
+import repmesh.core.host.Timing;
+import repmesh.core.log.Head;
+import repmesh.core.log.Heartbeat;
+import repmesh.core.log.Sections;
+import repmesh.core.membership.Membership;
+import repmesh.core.membership.Quorums;
+import repmesh.core.membership.TurnOrder;
+import repmesh.core.roster.Directory;
+import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Roster;
+import repmesh.core.time.MeshClock;
+import repmesh.core.wire.MessageType;
+
+/**
+ * Makes, spreads, endorses and counts checkpoints. Each second is one seat's turn. A maker that is
+ * dead, lies or shows two faces wastes its own second and no more, since the next goes only by what
+ * is final.
+ */
+public final class Checkpoints {
+  public static final long TURN_MILLIS = 1_000;
+
+  /** Older turns are forgotten. */
+  static final int OPEN_TURNS = 8;
+
+  /** So many turns share one shuffle, so that a few bad seats cannot have many in a row. */
+  private static final int TURNS_PER_SHUFFLE = 64;
+
+  /** A mark that has waited this long calls for a checkpoint. */
+  private static final long DUE_MILLIS = 4_000;
+
+  /** One that has waited this long is taken for a split, which haste will not end. */
+  private static final long SPLIT_MILLIS = 20_000;
+
+  /** An idle mesh repeats its heads this often, for the nodes that are new or were away. */
+  private static final long REPEAT_MILLIS = 8_000;
+
+  /** An endorsement goes in a few heartbeats, since only the newest of them spreads. */
+  private static final long SAID_MILLIS = 4 * Timing.HEARTBEAT_MILLIS;
+
+  private static final long ASK_MILLIS = 2 * Timing.TICK_MILLIS;
+
+  private static final class Turn {
+    final BitSet seatsHeard = new BitSet();
+    final Map<Hash, CheckpointTally> tallies =
+        new TreeMap<>(
+            Comparator.comparingLong(Hash::a)
+                .thenComparingLong(Hash::b)
+                .thenComparingLong(Hash::c)
+                .thenComparingLong(Hash::d));
+
+    boolean holdsAny() {
+      return tallies.values().stream().anyMatch(tally -> tally.checkpoint() != null);
+    }
+  }
+
+  private record Unjudged(long turn, CheckpointTally tally, long dueMillis) {}
+
+  private record Said(HeadEndorsement endorsement, long untilMillis) {}
+
+  private final Peers peers;
+  private final Signatures signatures;
+  private final Membership membership;
+  private final MeshClock clock;
+  private final Gossip gossip;
+  private final RandomGenerator random;
+  private final Marks marks;
+  private final Isolation isolation;
+  private final CheckpointTally.Result result;
+  private final NavigableMap<Long, Turn> turns = new TreeMap<>();
+  private final List<Unjudged> unjudged = new ArrayList<>();
+  private final List<Said> said = new ArrayList<>();
+  private final Every asks = new Every(ASK_MILLIS);
+  private long lastTurn;
+  private long repeatDueMillis;
+
+  Checkpoints(
+      Peers peers,
+      Signatures signatures,
+      Membership membership,
+      MeshClock clock,
+      Gossip gossip,
+      RandomGenerator random,
+      Marks marks,
+      Isolation isolation,
+      CheckpointTally.Result result) {
+    this.peers = peers;
+    this.signatures = signatures;
+    this.membership = membership;
+    this.clock = clock;
+    this.gossip = gossip;
+    this.random = random;
+    this.marks = marks;
+    this.isolation = isolation;
+    this.result = result;
+    peers.on(MessageType.CHECKPOINT, Checkpoint::read, this::onCheckpoint);
+    peers.on(MessageType.ASK_CHECKPOINT, AskCheckpoint::read, this::onAsk);
+  }
+
+  public static int makerOf(long turn, Roster roster) {
+    int place = (int) (turn % TURNS_PER_SHUFFLE);
+    return TurnOrder.first(place + 1, roster, (turn - place) * TURN_MILLIS)
+        .getInt(place % roster.seatCount());
+  }
+
+  void heard(Heartbeat heartbeat) {
+    int seat = heartbeat.reporter();
+    List<HeadEndorsement> endorsements =
+        heartbeat.sections().get(Sections.Tag.FINALITY, this::readSection);
+    if (endorsements == null || Reporter.isGuest(seat)) {
+      return;
+    }
+    for (HeadEndorsement endorsement : endorsements) {
+      Turn turn = open(endorsement.turn());
+      if (turn != null && !turn.seatsHeard.get(seat)) {
+        turn.seatsHeard.set(seat);
+        turn.tallies
+            .computeIfAbsent(endorsement.checkpoint(), CheckpointTally::new)
+            .add(seat, endorsement.except());
+      }
+    }
+  }
+
+  byte[] section() {
+    return said.isEmpty()
+        ? new byte[0]
+        : ByteWriter.encode(out -> out.list(said, (it, to) -> it.endorsement.write(to)));
+  }
+
+  void tick() {
+    long uptimeMillis = clock.uptimeMillis();
+    said.removeIf(it -> it.untilMillis <= uptimeMillis);
+    if (!clock.isKnown()) {
+      return;
+    }
+    long now = clock.nowMillis() / TURN_MILLIS;
+    turns.headMap(now - OPEN_TURNS, true).clear();
+    unjudged.removeIf(this::judge);
+    boolean mayAsk = gossip.mayAsk() && asks.isDue(uptimeMillis);
+    turns.forEach((number, turn) -> {
+      for (CheckpointTally tally : turn.tallies.values()) {
+        if (tally.count(membership.inForce(), membership.directory(), result)) {
+          repeatDueMillis = uptimeMillis + REPEAT_MILLIS;
+        } else if (mayAsk && isMissed(tally)) {
+          askFor(number, tally);
+        }
+      }
+    });
+    if (now > lastTurn) {
+      lastTurn = now;
+      List<Checkpoint.Row> rows =
+          makerOf(now, membership.inForce()) == peers.self() ? dueRows() : List.of();
+      if (!rows.isEmpty()) {
+        peers.send(peers.self(), Checkpoint.sign(signatures, now, rows));
+      }
+    }
+  }
+
+  /** What a checkpoint would list now, or nothing if none is due. */
+  List<Checkpoint.Row> dueRows() {
+    return isDue() && canSucceed() ? rows() : List.of();
+  }
+
+  private List<HeadEndorsement> readSection(ByteReader in) {
+    int maxRows = Checkpoint.maxRows(membership.directory());
+    return in.list(2 * OPEN_TURNS, it -> HeadEndorsement.read(it, maxRows));
+  }
+
+  private boolean isDue() {
+    long uptimeMillis = clock.uptimeMillis();
+    Predicate<Line> waits =
+        line -> {
+          long millis = line.waitedMillis(uptimeMillis);
+          return millis >= DUE_MILLIS && millis < SPLIT_MILLIS;
+        };
+    return uptimeMillis >= repeatDueMillis || !marks.logsWhere(waits).isEmpty();
+  }
+
+  private boolean canSucceed() {
+    Roster roster = membership.inForce();
+    // The keys of a roster that waits need a checkpoint to get ready, if not a final head.
+    boolean rosterWaits = membership.newest().roster().version() > roster.version();
+    long heardMillis =
+        isolation.heardMillis(
+            rosterWaits ? CheckpointTally.learningQuorum(roster, true) : Quorums.wide(roster),
+            roster);
+    return clock.nowMillis() - heardMillis < Timing.PROMISE_MILLIS;
+  }
+
+  /**
+   * Of a split log, half the makers list the mark. The others list the final head, which a newcomer
+   * could else never learn, or try a page between, so that those before the split turn final.
+   */
+  private List<Checkpoint.Row> rows() {
+    boolean checkpointsSucceed = clock.uptimeMillis() < repeatDueMillis + REPEAT_MILLIS;
+    Function<Line, Head> ifSplit =
+        switch (checkpointsSucceed ? random.nextInt(4) : 0) {
+          case 0, 1 -> Line::mark;
+          case 2 -> Line::finalHead;
+          default -> line -> line.anyBeforeMark(random);
+        };
+    return membership.directory().reporters().stream()
+        .map(Reporter::number)
+        .sorted()
+        .map(log -> {
+          Line line = marks.line(log);
+          boolean isSplit = line.waitedMillis(clock.uptimeMillis()) >= SPLIT_MILLIS;
+          return new Checkpoint.Row(log, isSplit ? ifSplit.apply(line) : line.mark());
+        })
+        .toList();
+  }
+
+  /** Gives pages that are on their way a turn to come. Tells whether it has judged. */
+  private boolean judge(Unjudged it) {
+    List<Checkpoint.Row> rows = it.tally.rows();
+    if (isolation.isCutOff()) {
+      return !turns.containsKey(it.turn);
+    }
+    if (clock.uptimeMillis() < it.dueMillis && rows.stream().anyMatch(this::isAhead)) {
+      return false;
+    }
+    rows.stream()
+        .filter(this::isAhead)
+        .forEach(row -> marks.line(row.log()).listedAt(row.head().number()));
+    var except = new BitSet();
+    for (int i = 0; i < rows.size(); i++) {
+      if (membership.directory().find(rows.get(i).log()) != null) {
+        marks.pledge(rows.get(i).log(), 0);
+      }
+      except.set(i, !isOnLine(rows.get(i)) || lacksPages(rows.get(i)));
+    }
+    var endorsement = new HeadEndorsement(it.turn, it.tally.hash(), except);
+    marks.sync(() -> said.add(new Said(endorsement, clock.uptimeMillis() + SAID_MILLIS)));
+    return true;
+  }
+
+  private boolean isAhead(Checkpoint.Row row) {
+    return membership.directory().find(row.log()) != null
+        && (row.head().number() > marks.line(row.log()).mark().number() || lacksPages(row));
+  }
+
+  /** Every proof of a log's past will begin with that head, so a witness answers for having it. */
+  private boolean lacksPages(Checkpoint.Row row) {
+    Directory directory = membership.directory();
+    int cell = directory.cells().cellOf(directory.get(peers.self()));
+    return directory.cells().witness(cell, row.log()) == peers.self()
+        && !marks.line(row.log()).isOnDisk(row.head());
+  }
+
+  private boolean isOnLine(Checkpoint.Row row) {
+    if (membership.directory().find(row.log()) == null) {
+      return false;
+    }
+    Line line = marks.line(row.log());
+    long number = row.head().number();
+    return (number == 0 || marks.hasLearnt(row.log()))
+        && number >= line.finalHead().number()
+        && row.head().equals(line.at(number));
+  }
+
+  private boolean isMissed(CheckpointTally tally) {
+    return tally.checkpoint() == null
+        && tally.endorsers().size() > membership.inForce().liarsAtMost();
+  }
+
+  private void askFor(long turn, CheckpointTally tally) {
+    List<Integer> linked = tally.endorsers().stream().filter(peers::isUp).toList();
+    List<Integer> seats = linked.isEmpty() ? List.copyOf(tally.endorsers()) : linked;
+    peers.send(seats.get(random.nextInt(seats.size())), new AskCheckpoint(turn, tally.hash()));
+  }
+
+  private void onCheckpoint(int peer, Checkpoint checkpoint) {
+    Turn turn = open(checkpoint.turn());
+    Directory directory = membership.directory();
+    if (turn == null || !checkpoint.fits(directory)) {
+      return;
+    }
+    Hash hash = checkpoint.hash();
+    CheckpointTally endorsed = turn.tallies.get(hash);
+    boolean isFirst = !turn.holdsAny();
+    if (!isFirst && (endorsed == null || !isMissed(endorsed))) {
+      return;
+    }
+    int maker = makerOf(checkpoint.turn(), membership.inForce());
+    peers.chargeSignatures(peer, 1);
+    // An honest peer with another roster in force has another maker, so this is no offence.
+    if (!signatures.verify(
+        directory.get(maker).key(),
+        Signatures.Use.CHECKPOINT,
+        hash::write,
+        checkpoint.signature())) {
+      return;
+    }
+    List<Checkpoint.Row> rows = checkpoint.rows();
+    if (rows.size() > Checkpoint.maxRows(directory)) {
+      return;
+    }
+    CheckpointTally tally = turn.tallies.computeIfAbsent(hash, CheckpointTally::new);
+    tally.hold(checkpoint, rows);
+    if (isFirst) {
+      peers.send(gossip.nextHops(maker, peer), checkpoint);
+      var first = new Unjudged(checkpoint.turn(), tally, clock.uptimeMillis() + TURN_MILLIS);
+      if (!judge(first)) {
+        unjudged.add(first);
+      }
+    }
+  }
+
+  private void onAsk(int peer, AskCheckpoint ask) {
+    Turn turn = turns.get(ask.turn());
+    CheckpointTally tally = turn == null ? null : turn.tallies.get(ask.hash());
+    Checkpoint checkpoint = tally == null ? null : tally.checkpoint();
+    if (checkpoint != null && peers.mayServe(peer)) {
+      peers.charge(peer, checkpoint.listing().length);
+      peers.send(peer, checkpoint);
+    }
+  }
+
+  private @Nullable Turn open(long turn) {
+    long now = clock.nowMillis() / TURN_MILLIS;
+    return clock.isKnown() && turn > now - OPEN_TURNS && turn <= now + 2
+        ? turns.computeIfAbsent(turn, _ -> new Turn())
+        : null;
+  }
+}

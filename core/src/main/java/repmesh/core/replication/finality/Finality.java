@@ -1,0 +1,234 @@
+package repmesh.core.replication.finality;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.gossip.Gossip;
+import repmesh.core.host.Clock;
+import repmesh.core.host.Diagnostics;
+import repmesh.core.host.Machine;
+import repmesh.core.host.Peers;
+import repmesh.core.host.Signatures;
+import repmesh.core.log.Head;
+import repmesh.core.log.Heartbeat;
+import repmesh.core.log.Page;
+import repmesh.core.log.PageHeader;
+import repmesh.core.log.PageStore;
+import repmesh.core.membership.Membership;
+import repmesh.core.roster.Cells;
+import repmesh.core.roster.Directory;
+import repmesh.core.time.MeshClock;
+
+/** This node's marks, and the final heads. */
+public final class Finality {
+  private final Clock clock;
+  private final Diagnostics diagnostics;
+  private final Membership membership;
+  private final Marks marks;
+  private final Isolation isolation;
+  private final Checkpoints checkpoints;
+  private final Map<Integer, Extent> endorsed = new TreeMap<>();
+  private final Map<Integer, Long> unproved = new TreeMap<>();
+
+  /** At that uptime the mesh showed that a log went as far as that page. */
+  public record Extent(long page, long uptimeMillis) {
+    public static final Extent UNKNOWN = new Extent(0, Long.MIN_VALUE);
+  }
+
+  public Finality(
+      Machine machine,
+      Peers peers,
+      Signatures signatures,
+      Membership membership,
+      MeshClock clock,
+      PageStore pages,
+      Gossip gossip,
+      Diagnostics diagnostics) {
+    this.clock = machine.clock();
+    this.diagnostics = diagnostics;
+    this.membership = membership;
+    isolation = new Isolation(peers, membership, gossip);
+    marks =
+        new Marks(
+            machine.keyFolder(), machine.disk(), machine.clock(), pages, membership, peers.self());
+    checkpoints =
+        new Checkpoints(
+            peers,
+            signatures,
+            membership,
+            clock,
+            gossip,
+            machine.random(),
+            marks,
+            isolation,
+            this::endorsed);
+  }
+
+  /** Whether the node is the log's author or one of its witnesses. */
+  public static boolean holdsWhole(Directory directory, int node, int log) {
+    Cells cells = directory.cells();
+    return log == node || cells.witness(cells.cellOf(directory.get(node)), log) == node;
+  }
+
+  /** The end of the line of that log which this node saw first. */
+  public Head mark(int reporter) {
+    return marks.line(reporter).mark();
+  }
+
+  /** Whether this node may lack pages that the others have stored. Its receipts then wait. */
+  public boolean isCutOff() {
+    return isolation.isCutOff();
+  }
+
+  /** Comes before a receipt is synced. False if the key has forked, and so gets none. */
+  public boolean pledgeReceipt(int reporter, long page) {
+    if (membership.hasForked(reporter)) {
+      return false;
+    }
+    marks.pledge(reporter, page);
+    return true;
+  }
+
+  /** The mark as another node may be told it. No fork takes it back from there. */
+  public Head pledgeMark(int reporter) {
+    if (!isCutOff()) {
+      marks.pledge(reporter, 0);
+    }
+    return marks.line(reporter).pledged();
+  }
+
+  /** The mark cannot move on without its header, which {@link #heard(Page)} takes. */
+  public @Nullable PageHeader markHeader(int reporter) {
+    return marks.line(reporter).markHeader();
+  }
+
+  public Head finalHead(int reporter) {
+    return marks.line(reporter).finalHead();
+  }
+
+  /** The page with that number on this node's line, or null if it cannot tell. */
+  public @Nullable Head onLine(int reporter, long number) {
+    return marks.line(reporter).at(number);
+  }
+
+  /** The same, without a look at the disk. */
+  public @Nullable Head inMemory(int reporter, long number) {
+    return marks.line(reporter).inMemory(number);
+  }
+
+  /** Whether the page is known to be off this node's line. Such a page gets no receipt. */
+  public boolean isRival(Page page) {
+    Line line = marks.line(page.reporter());
+    if (page.number() == line.mark().number() + 1) {
+      PageHeader last = line.markHeader();
+      return !page.header().previous().equals(line.mark().hash())
+          || (last != null && !page.header().continues(last, line.mark().hash()));
+    }
+    Head own = line.at(page.number());
+    return own != null && !own.equals(page.head());
+  }
+
+  /** Whether all that the disk has from that page to the mark is known to be on the line. */
+  public boolean agreesWithDiskFrom(int reporter, long number) {
+    return marks.line(reporter).agreesWithDiskFrom(number);
+  }
+
+  /** Whether the log's author has signed a page beyond the mark. */
+  public boolean isBehind(int reporter) {
+    return marks.line(reporter).isBehind();
+  }
+
+  /** The last head that about half the seats endorsed, and that the mark had reached. */
+  public Extent endorsedExtent(int reporter) {
+    return endorsed.getOrDefault(reporter, Extent.UNKNOWN);
+  }
+
+  /**
+   * For each log, the lowest page on the disk that may have got off the line since the last call.
+   */
+  public Map<Integer, Long> takeUnproved() {
+    var taken = new TreeMap<>(unproved);
+    unproved.clear();
+    return taken;
+  }
+
+  /** Whether a roster may count on this seat: a new key first takes its marks from the mesh. */
+  public boolean isReady() {
+    return marks.hasLearntThePast();
+  }
+
+  /** Until then this seat endorses no page of the log, and bears out no end of it. */
+  public boolean hasLearnt(int reporter) {
+    return marks.hasLearnt(reporter);
+  }
+
+  /** On an operator's word. Where half the seats have lost their marks, nobody can teach them. */
+  public void trustMarks() {
+    marks.trust();
+  }
+
+  /** Takes the mark of this node's last receipt, or a first one that others have. */
+  public void resume(int reporter, SavedMark mark) {
+    marks.resume(reporter, mark);
+  }
+
+  public SavedMark markToSave(int reporter) {
+    return marks.line(reporter).toSave();
+  }
+
+  /** Any page whose signature was checked, in any order, and perhaps again. */
+  public void heard(Page page) {
+    marks.heard(page);
+    if (membership.hasForked(page.reporter())) {
+      unproved.merge(page.reporter(), page.number(), Math::min);
+    }
+  }
+
+  public void heard(Heartbeat heartbeat) {
+    marks.line(heartbeat.reporter()).heardOf(heartbeat.head().number());
+    checkpoints.heard(heartbeat);
+  }
+
+  /** Takes a head that is final at an honest seat. */
+  public void adopt(int log, Head head) {
+    Head known = finalHead(log);
+    if (known.number() == head.number() && !known.equals(head)) {
+      diagnostics.count("final_heads_in_conflict");
+    }
+    Head before = mark(log);
+    marks.makeFinal(log, head);
+    if (!mark(log).equals(before)) {
+      unproved.merge(log, known.number() + 1, Math::min);
+    }
+  }
+
+  public List<Checkpoint.Row> dueRows() {
+    return checkpoints.dueRows();
+  }
+
+  public byte[] section() {
+    return checkpoints.section();
+  }
+
+  public void tick() {
+    isolation.tick(clock.uptimeMillis());
+    checkpoints.tick();
+    marks.tick();
+  }
+
+  private void endorsed(int log, Head head, CheckpointTally.Support support) {
+    // Gossip drops a retired key's last pages, so nothing else may tell of them.
+    marks.line(log).heardOf(head.number());
+    if (support == CheckpointTally.Support.MARKED) {
+      return;
+    }
+    marks.learn(log, head);
+    if (support == CheckpointTally.Support.FINAL) {
+      adopt(log, head);
+    }
+    if (mark(log).number() >= head.number()) {
+      endorsed.put(log, new Extent(head.number(), clock.uptimeMillis()));
+    }
+  }
+}

@@ -1,0 +1,296 @@
+package repmesh.core.replication.finality;
+
+import java.util.ArrayList;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.Hash;
+import repmesh.core.log.Head;
+import repmesh.core.log.Page;
+import repmesh.core.log.PageHeader;
+import repmesh.core.log.PageStore;
+import repmesh.core.log.SkipLink;
+import repmesh.core.log.StoredPage;
+
+/**
+ * One log as this node saw it first. The mark moves to the next page, whose header must follow the
+ * mark's in every field, or to a head that enough seats have endorsed. So an honest seat has
+ * checked each link of a final line, and all ways down from its head agree.
+ */
+final class Line {
+  /** Only a way down old pages can be longer. */
+  private static final int MAX_STEPS = 512;
+
+  private final int log;
+  private final PageStore pages;
+
+  /** The newest pages of the line, from the final head to the mark. */
+  private final RecentPages recent = new RecentPages();
+
+  /** Headers that came before their parents. */
+  private final NavigableMap<Long, PageHeader> early = new TreeMap<>();
+
+  private Head mark = Head.NONE;
+  private @Nullable PageHeader markHeader;
+  private Head finalHead = Head.NONE;
+  private long highestHeard;
+
+  /** The end of the longest line that the mark has left. */
+  private long abandoned;
+
+  /** No other node has this one's word on any later page. */
+  private Head pledged = Head.NONE;
+
+  /** No later page on the disk has this node's receipt. */
+  private long receiptedThrough;
+
+  private boolean hasRetreated;
+
+  /** Since this page the mark has moved only step by step. */
+  private long steppedFrom;
+
+  Line(int log, PageStore pages) {
+    this.log = log;
+    this.pages = pages;
+    this.markHeader = PageHeader.origin(log);
+    this.receiptedThrough = pages.shelf().highest(log);
+  }
+
+  Head mark() {
+    return mark;
+  }
+
+  Head finalHead() {
+    return finalHead;
+  }
+
+  Head pledged() {
+    return pledged;
+  }
+
+  void pledge(long receiptedPage) {
+    pledged = mark;
+    receiptedThrough = Math.max(receiptedThrough, receiptedPage);
+  }
+
+  /** The key has forked. Were the mark to stay, it could keep the other line from turning final. */
+  void retreatOnce(long uptimeMillis) {
+    if (!hasRetreated && !mark.equals(pledged)) {
+      abandoned = Math.max(abandoned, mark.number());
+      early.clear();
+
+      moveTo(pledged, pledged.number() == 0 ? PageHeader.origin(log) : null, uptimeMillis);
+    }
+    hasRetreated = true;
+  }
+
+  @Nullable PageHeader markHeader() {
+    if (markHeader == null) {
+      markHeader = heldHeader(mark);
+    }
+    return markHeader;
+  }
+
+  /**
+   * Whether all that the disk has from that page to the mark is on the line. A step looks at the
+   * disk, and a page that is stored later is checked against the line.
+   */
+  boolean agreesWithDiskFrom(long number) {
+    return number > steppedFrom && !hasRetreated;
+  }
+
+  boolean isBehind() {
+    return highestHeard > mark.number();
+  }
+
+  /** For how long the oldest page that is marked and not final has been so, or 0. */
+  long waitedMillis(long uptimeMillis) {
+    return uptimeMillis - recent.markedMillis(finalHead.number() + 1, uptimeMillis);
+  }
+
+  /** The line's page with that number, if memory or the disk shows it. */
+  @Nullable Head at(long number) {
+    if (number == 0) {
+      return Head.NONE;
+    }
+    Head above = recent.ceiling(number);
+    if (above == null) {
+      return null;
+    }
+    Head head = number <= finalHead.number() ? finalHead : above;
+    for (int left = MAX_STEPS; head.number() > number; left--) {
+      PageHeader header = left == 0 ? null : heldHeader(head);
+      if (header == null) {
+        return null;
+      }
+      head = SkipLink.step(header, number);
+    }
+    return head;
+  }
+
+  @Nullable Head inMemory(long number) {
+    Head marked = recent.get(number);
+    return marked == null && number == finalHead.number() ? finalHead : marked;
+  }
+
+  /** Whether the disk has every page after the final head, up to that one of the line. */
+  boolean isOnDisk(Head head) {
+    if (head.number() <= finalHead.number()) {
+      return true;
+    }
+    // Earlier old pages may be in archives, or lost.
+    Page legacy = finalHead.number() == 0 ? pages.lastLegacy(log) : null;
+    long first = legacy == null ? finalHead.number() + 1 : legacy.number();
+    return pages.shelf().firstMissing(log, first) > head.number() && heldHeader(head) != null;
+  }
+
+  /** A checkpoint lists that page. Of old ones nothing else may tell, if their author is gone. */
+  void listedAt(long number) {
+    PageHeader last = number > mark.number() ? markHeader() : null;
+    if (last != null && last.isLegacy()) {
+      heardOf(mark.number() + 1);
+    }
+  }
+
+  void heardOf(long number) {
+    highestHeard = Math.max(highestHeard, number);
+  }
+
+  /** Remembers at most {@code room} pages on each side of the mark. */
+  void heard(Page page, int room, long uptimeMillis) {
+    heardOf(page.number());
+    if (page.head().equals(mark)) {
+      markHeader = page.header();
+    } else if (page.number() > mark.number() && !step(page.header(), page.head(), uptimeMillis)) {
+      early.putIfAbsent(page.number(), page.header());
+    }
+    advance(uptimeMillis);
+    while (early.size() > room) {
+      early.pollFirstEntry();
+    }
+    recent.dropBefore(mark.number() - room + 1);
+  }
+
+  /** Takes a mark that was synced later than the file of marks. */
+  void resume(SavedMark saved, long uptimeMillis) {
+    long number = saved.head().number();
+    if (number > Math.max(mark.number(), abandoned)) {
+      jumpTo(saved, uptimeMillis);
+    }
+  }
+
+  SavedMark toSave() {
+    var before = new ArrayList<Hash>();
+    long first = Math.max(finalHead.number() + 1, mark.number() - SavedMark.MAX_BEFORE);
+    Head page;
+    for (long number = mark.number() - 1;
+        number >= first && (page = recent.get(number)) != null;
+        number--) {
+      before.add(page.hash());
+    }
+    return new SavedMark(mark, before);
+  }
+
+  /** Some page between the final head and the mark, likelier near either. Else the final head. */
+  Head anyBeforeMark(RandomGenerator random) {
+    long span = mark.number() - finalHead.number();
+    long step = (long) StrictMath.pow((double) span, random.nextDouble());
+    Head head =
+        span < 2
+            ? null
+            : at(random.nextBoolean() ? finalHead.number() + step : mark.number() - step);
+    return head == null ? finalHead : head;
+  }
+
+  /**
+   * Puts the mark on the line of that head. It goes back only if it is known to conflict: from an
+   * ancestor it could go on to a rival of what this seat has endorsed.
+   */
+  void join(Head head, long uptimeMillis) {
+    Head own = at(head.number());
+    if (head.number() > mark.number()) {
+      jumpTo(new SavedMark(head), uptimeMillis);
+    } else if (own != null && !own.equals(head)) {
+      abandoned = Math.max(abandoned, mark.number());
+      jumpTo(new SavedMark(head), uptimeMillis);
+    } else {
+      pledged = head.number() > pledged.number() ? head : pledged;
+      steppedFrom = own == null ? mark.number() : steppedFrom;
+    }
+  }
+
+  void makeFinal(Head head, long uptimeMillis) {
+    join(head, uptimeMillis);
+    finalHead = head;
+    recent.dropBefore(head.number());
+  }
+
+  void read(ByteReader in, long uptimeMillis) {
+    resume(SavedMark.read(in), uptimeMillis);
+    finalHead = Objects.requireNonNullElse(in.optional(Head::read), mark);
+    abandoned = in.number();
+  }
+
+  void write(ByteWriter out) {
+    toSave().write(out);
+    out.optional(finalHead.equals(mark) ? null : finalHead, Head::write);
+    out.number(abandoned);
+  }
+
+  private void jumpTo(SavedMark saved, long uptimeMillis) {
+    Head head = saved.head();
+    steppedFrom = head.number();
+    PageHeader heard = early.get(head.number());
+    recent.clear();
+    long number = head.number() - saved.before().size();
+    for (Hash hash : saved.before().reversed()) {
+      recent.append(new Head(number++, hash), uptimeMillis);
+    }
+    moveTo(head, heard != null && heard.head().equals(head) ? heard : null, uptimeMillis);
+    pledged = head;
+    advance(uptimeMillis);
+  }
+
+  private void advance(long uptimeMillis) {
+    while (!early.isEmpty() && early.firstKey() <= mark.number() + 1 && markHeader() != null) {
+      PageHeader next = early.pollFirstEntry().getValue();
+      step(next, next.head(), uptimeMillis);
+    }
+  }
+
+  private boolean step(PageHeader next, Head head, long uptimeMillis) {
+    PageHeader last = next.number() == mark.number() + 1 ? markHeader() : null;
+    if (last == null || !next.continues(last, mark.hash())) {
+      return false;
+    }
+    // A page on the disk may have this node's receipt, so it was seen first.
+    StoredPage stored =
+        hasRetreated && next.number() > receiptedThrough ? null : held(next.number());
+    if (stored != null && !stored.page().head().equals(head)) {
+      return false;
+    }
+    moveTo(head, next, uptimeMillis);
+    // An old page was acknowledged without any seat's mark.
+    pledged = next.isLegacy() ? head : pledged;
+    return true;
+  }
+
+  private void moveTo(Head head, @Nullable PageHeader header, long uptimeMillis) {
+    mark = head;
+    markHeader = header;
+    recent.append(head, uptimeMillis);
+  }
+
+  private @Nullable PageHeader heldHeader(Head head) {
+    StoredPage stored = head.number() > pages.shelf().highest(log) ? null : pages.get(log, head);
+    return stored == null ? null : stored.page().header();
+  }
+
+  private @Nullable StoredPage held(long number) {
+    return number > pages.shelf().highest(log) ? null : pages.get(log, number);
+  }
+}

@@ -1,0 +1,259 @@
+package repmesh.core.replication.finality;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.host.Clock;
+import repmesh.core.host.Disk;
+import repmesh.core.host.KeyFolder;
+import repmesh.core.host.SideRecord;
+import repmesh.core.legacy.LegacyKeyFiles;
+import repmesh.core.legacy.LegacyMembers;
+import repmesh.core.legacy.LegacyValues;
+import repmesh.core.log.Head;
+import repmesh.core.log.Page;
+import repmesh.core.log.PageStore;
+import repmesh.core.membership.Membership;
+import repmesh.core.roster.Reporter;
+
+/** The line of every log, and the one file beside the key that has their marks and final heads. */
+final class Marks {
+  /** A mark that no endorsement waits for is saved this seldom. */
+  private static final long SAVE_MILLIS = 10_000;
+
+  /** A node that restarts with nobody in reach can prove only what its saved final heads cover. */
+  private static final long SAVE_FINAL_MILLIS = 1_000;
+
+  /** Pages that all lines together remember on each side of their marks. */
+  private static final int REMEMBERED_PAGES = 100_000;
+
+  private record Waiter(long version, Runnable done) {}
+
+  private final int self;
+  private final SideRecord file;
+  private final Disk disk;
+  private final Clock clock;
+  private final PageStore pages;
+  private final Membership membership;
+  private final Int2ObjectMap<Line> lines = new Int2ObjectOpenHashMap<>();
+  private final Deque<Waiter> waiters = new ArrayDeque<>();
+
+  /**
+   * The logs whose past a new key has yet to learn, or one that has lost its folder. A thief could
+   * show it any.
+   */
+  private final Set<Integer> unlearnt = new TreeSet<>();
+
+  /**
+   * The logs that may have old pages, of which this node kept no line. They begin where others say.
+   */
+  private final Set<Integer> begunElsewhere = new TreeSet<>();
+
+  private long version;
+  private long markVersion;
+  private long finalVersion;
+  private long savingVersion;
+  private long savedVersion;
+  private long savedMillis;
+  private int pageSyncs;
+
+  Marks(
+      KeyFolder folder, Disk disk, Clock clock, PageStore pages, Membership membership, int self) {
+    this.self = self;
+    this.file = folder.marks();
+    this.disk = disk;
+    this.clock = clock;
+    this.pages = pages;
+    this.membership = membership;
+    byte[] saved = file.load();
+    Reporter own = membership.directory().get(self);
+    if (saved != null && saved.length > 0) {
+      var in = new ByteReader(saved);
+      unlearnt.addAll(in.list(Reporter.LIMIT, Reporter::readNumber));
+      while (in.remaining() > 0) {
+        line(Reporter.readNumber(in)).read(in, clock.uptimeMillis());
+      }
+    } else if ((!own.isFounder() || own.seat() != self || folder.tail().load() == null)
+        && !isBeingUpgraded(folder.tail().load(), self)) {
+      membership.directory().reporters().forEach(log -> unlearnt.add(log.number()));
+      if (folder.tail().load() != null) {
+        unlearnt.remove(self);
+      }
+    }
+    LegacyMembers.in(disk::load)
+        .reporters()
+        .filter(log -> line(log).mark().number() == 0)
+        .forEach(log -> inherit(log, self));
+  }
+
+  /** To look at. Changes that the file must have go through this class. */
+  Line line(int log) {
+    return lines.computeIfAbsent(log, _ -> new Line(log, pages));
+  }
+
+  List<Integer> logsWhere(Predicate<Line> test) {
+    return lines.int2ObjectEntrySet().stream()
+        .filter(it -> test.test(it.getValue()))
+        .map(Int2ObjectMap.Entry::getIntKey)
+        .sorted()
+        .toList();
+  }
+
+  boolean hasLearnt(int log) {
+    return !unlearnt.contains(log);
+  }
+
+  void trust() {
+    unlearnt.clear();
+    markVersion = ++version;
+  }
+
+  /** A forked or retired key can have left the seats split for good, so it is not waited for. */
+  boolean hasLearntThePast() {
+    return unlearnt.stream()
+        .allMatch(log -> {
+          Reporter author = membership.directory().find(log);
+          return author == null || author.retired() || membership.hasForked(log);
+        });
+  }
+
+  void heard(Page page) {
+    if (begunElsewhere.contains(page.reporter()) && line(page.reporter()).mark().number() == 0) {
+      return;
+    }
+    int room = Math.clamp(REMEMBERED_PAGES / membership.inForce().seatCount(), 32, 1_024);
+    change(page.reporter(), line -> line.heard(page, room, clock.uptimeMillis()));
+  }
+
+  /** Comes before another node is told of the mark. The page is that of a receipt, or 0. */
+  void pledge(int log, long receiptedPage) {
+    retreatIfForked(log);
+    line(log).pledge(receiptedPage);
+  }
+
+  void resume(int log, SavedMark mark) {
+    change(log, line -> line.resume(mark, clock.uptimeMillis()));
+  }
+
+  /** Enough seats have the head on their lines, and know of no later final one. */
+  void learn(int log, Head head) {
+    if (unlearnt.remove(log)) {
+      markVersion = ++version;
+      line(log).join(head, clock.uptimeMillis());
+    }
+  }
+
+  void makeFinal(int log, Head head) {
+    if (head.number() > line(log).finalHead().number()) {
+      version++;
+      change(log, line -> line.makeFinal(head, clock.uptimeMillis()));
+      finalVersion = version;
+    }
+  }
+
+  /**
+   * Calls back once the present marks and pages would outlive a power cut. A hung disk drops calls.
+   */
+  void sync(Runnable done) {
+    syncFile(() -> {
+      if (pageSyncs < Checkpoints.OPEN_TURNS) {
+        pageSyncs++;
+        disk.syncSoon(() -> {
+          pageSyncs--;
+          done.run();
+        });
+      }
+    });
+  }
+
+  private void syncFile(Runnable done) {
+    if (markVersion <= savedVersion) {
+      done.run();
+      return;
+    }
+    if (waiters.size() == Checkpoints.OPEN_TURNS) {
+      waiters.remove();
+    }
+    waiters.add(new Waiter(markVersion, done));
+    save();
+  }
+
+  void tick() {
+    membership.forkers().forEach(this::retreatIfForked);
+    long waitMillis = finalVersion > savedVersion ? SAVE_FINAL_MILLIS : SAVE_MILLIS;
+    if (version > savedVersion && clock.uptimeMillis() - savedMillis >= waitMillis) {
+      save();
+    }
+  }
+
+  private void retreatIfForked(int log) {
+    if (log != self && membership.hasForked(log)) {
+      change(log, line -> line.retreatOnce(clock.uptimeMillis()));
+    }
+  }
+
+  /** An earlier version kept no marks, and perhaps no last seal, so none have been lost. */
+  private boolean isBeingUpgraded(byte @Nullable [] tail, int self) {
+    LegacyValues values = disk::load;
+    Page last = pages.lastLegacy(self);
+    return tail != null
+        ? LegacyKeyFiles.decode(tail) != null
+        : values.predatesLastSeal(self)
+            && pages.shelf().highest(self) == (last == null ? 0 : last.number());
+  }
+
+  private void inherit(int log, int self) {
+    if (!Finality.holdsWhole(membership.directory(), self, log)) {
+      begunElsewhere.add(log);
+      line(log).heardOf(1);
+      return;
+    }
+    Page last = pages.lastLegacy(log);
+    if (last != null) {
+      resume(log, new SavedMark(last.head()));
+    }
+  }
+
+  private void change(int log, Consumer<Line> change) {
+    Line line = line(log);
+    Head before = line.mark();
+    change.accept(line);
+    if (!line.mark().equals(before)) {
+      markVersion = ++version;
+    }
+  }
+
+  private void save() {
+    if (savingVersion > savedVersion) {
+      return;
+    }
+    savingVersion = version;
+    savedMillis = clock.uptimeMillis();
+    var out = new ByteWriter();
+    out.list(unlearnt, (log, to) -> to.number(log));
+    for (int log : logsWhere(line -> line.mark().number() > 0)) {
+      out.number(log);
+      line(log).write(out);
+    }
+    file.save(out.toBytes(), this::saved);
+  }
+
+  private void saved() {
+    savedVersion = savingVersion;
+    while (!waiters.isEmpty() && waiters.element().version <= savedVersion) {
+      waiters.remove().done.run();
+    }
+    if (!waiters.isEmpty()) {
+      save();
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Makes a log durable: the author's tail, its holders' copies, and their receipts. */
+package repmesh.core.replication;

@@ -1,0 +1,32 @@
+package repmesh.core.replication.read;
+
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.log.Head;
+import repmesh.core.roster.Reporter;
+import repmesh.core.wire.Message;
+import repmesh.core.wire.MessageType;
+
+/**
+ * Asks for the first pages of a span.
+ *
+ * @param anchor the head to prove them against. With none, it asks for whatever the disk has
+ */
+record AskProof(long id, int log, Head anchor, Span span) implements Message {
+  static AskProof read(ByteReader in) {
+    return new AskProof(in.fixed64(), Reporter.readNumber(in), Head.read(in), Span.read(in));
+  }
+
+  @Override
+  public MessageType type() {
+    return MessageType.ASK_PROOF;
+  }
+
+  @Override
+  public void write(ByteWriter out) {
+    out.fixed64(id);
+    out.number(log);
+    anchor.write(out);
+    span.write(out);
+  }
+}

@@ -1,0 +1,298 @@
+package repmesh.core.replication.read;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.MalformedException;
+import repmesh.core.host.Machine;
+import repmesh.core.host.Timing;
+import repmesh.core.log.Head;
+import repmesh.core.log.Page;
+import repmesh.core.log.PageHeader;
+import repmesh.core.log.PageStore;
+import repmesh.core.log.StampedEntries;
+import repmesh.core.log.StoredPage;
+import repmesh.core.replication.Replication;
+import repmesh.core.replication.finality.Finality;
+
+/**
+ * Clients' reads. Entries up to the final head need one holder's proof. Later ones, and the word
+ * that the log ends, need a {@link MarkPoll}. A local read gives only pages that this disk holds,
+ * and so needs no word on the end.
+ */
+final class LogReads {
+  static final long TIMEOUT_MILLIS = 15_000;
+  private static final int MAX_READS = 256;
+
+  private final int self;
+  private final Machine machine;
+  private final PageStore pages;
+  private final Finality finality;
+  private final Replication replication;
+  private final PageSearches searches;
+  private final MarkPolls polls;
+  private final List<Read> reads = new ArrayList<>();
+
+  /** A head that a read may give, and whether the log ends there. */
+  private record Anchor(Head head, boolean isEnd) {}
+
+  LogReads(
+      int self,
+      Machine machine,
+      PageStore pages,
+      Finality finality,
+      Replication replication,
+      PageSearches searches,
+      MarkPolls polls) {
+    this.self = self;
+    this.machine = machine;
+    this.pages = pages;
+    this.finality = finality;
+    this.replication = replication;
+    this.searches = searches;
+    this.polls = polls;
+  }
+
+  void read(int log, long fromSeq, int limit, boolean local, Consumer<Reading> done) {
+    if (reads.size() >= MAX_READS) {
+      done.accept(new Reading.Unavailable("too many reads are running; try again"));
+    } else if (fromSeq >= PageHeader.LIMIT) {
+      done.accept(new Reading.Entries(fromSeq, List.of()));
+    } else {
+      var read = new Read(log, fromSeq, limit, local, done);
+      reads.add(read);
+      read.proceed();
+    }
+  }
+
+  /** The logs in which a read waits for this node's mark to catch up. */
+  List<Integer> lagging() {
+    return reads.stream()
+        .filter(read -> read.poll != null && read.poll.showsMore())
+        .map(read -> read.log)
+        .toList();
+  }
+
+  void tick() {
+    List.copyOf(reads).forEach(Read::proceed);
+  }
+
+  /**
+   * A poll that began before a read cannot tell it the end, so reads share the next, one a tick.
+   */
+  private void openPoll(int log) {
+    List<Read> ofLog =
+        reads.stream().filter(it -> it.log == log && it.stage == Stage.CHOOSING).toList();
+    if (ofLog.stream()
+        .noneMatch(it -> it.poll != null && it.poll.ageMillis() < Timing.TICK_MILLIS)) {
+      List<Read> sharing = ofLog.stream().filter(it -> it.poll == null).toList();
+      MarkPoll poll =
+          polls.open(MarkPolls.Purpose.READ, log, Head.NONE, () -> sharing.forEach(Read::proceed));
+      sharing.forEach(read -> read.poll = poll);
+    }
+  }
+
+  /** CHOOSING an anchor -> SEARCHING under it -> CHOOSING. Either -> DONE. */
+  private enum Stage {
+    CHOOSING,
+    SEARCHING,
+    DONE
+  }
+
+  private final class Read {
+    private final int log;
+    private final long fromSeq;
+    private final int limit;
+    private final boolean local;
+    private final Consumer<Reading> done;
+    private final long deadlineMillis = machine.clock().uptimeMillis() + TIMEOUT_MILLIS;
+    private final Head ownHead = replication.head();
+    private final StampedEntries entries = new StampedEntries();
+    private Stage stage = Stage.CHOOSING;
+    private @Nullable MarkPoll poll;
+    private @Nullable Anchor end;
+
+    /** The last page that is known to have none of the entries that are still wanted. */
+    private Head passed = Head.NONE;
+
+    /** A final head that nobody shows, as if it is archived. The entries may lie beyond it. */
+    private long unshown;
+
+    /** The anchors of the last search, and of the one that gave the last page. None if final. */
+    private Head searchedFrom = Head.NONE;
+
+    private Head passedFrom = Head.NONE;
+
+    Read(int log, long fromSeq, int limit, boolean local, Consumer<Reading> done) {
+      this.log = log;
+      this.fromSeq = fromSeq;
+      this.limit = limit;
+      this.local = local;
+      this.done = done;
+    }
+
+    void proceed() {
+      if (stage != Stage.DONE && machine.clock().uptimeMillis() >= deadlineMillis) {
+        fail();
+      }
+      if (stage != Stage.CHOOSING) {
+        return;
+      }
+      if (entries.size() >= limit || (local && diskEndsHere())) {
+        succeed();
+        return;
+      }
+      Anchor anchor = end != null ? end : chooseAnchor();
+      if (anchor.isEnd) {
+        end = anchor;
+        closePoll();
+      }
+      if (anchor.head.number() > Math.max(passed.number(), unshown)) {
+        search(anchor.head);
+      } else if (anchor.isEnd && passed.number() >= unshown) {
+        succeed();
+      } else if (anchor.isEnd || (poll != null && poll.ageMillis() >= MarkPolls.TIMEOUT_MILLIS)) {
+        fail();
+      }
+    }
+
+    private Anchor chooseAnchor() {
+      Head settled = finality.finalHead(log);
+      if (settled.number() > Math.max(passed.number(), unshown)) {
+        return new Anchor(settled, false);
+      }
+      if (log == self && knowsOwnEnd()) {
+        return new Anchor(ownHead, true);
+      }
+      if (poll == null) {
+        openPoll(log);
+      }
+      if (poll == null) {
+        return new Anchor(settled, false);
+      }
+      Head stored = finality.onLine(log, Math.max(settled.number(), poll.stored()));
+      if (stored == null) {
+        return new Anchor(settled, false);
+      }
+      // An old page may have been acknowledged though few seats have it now.
+      PageHeader mark = finality.markHeader(log);
+      boolean isEnd =
+          Math.max(poll.end(), mark != null && mark.isLegacy() ? mark.number() : 0)
+              <= stored.number();
+      return new Anchor(isEnd || local ? stored : settled, isEnd);
+    }
+
+    /** An author that may write has had the mesh's word on its end, and has signed the rest. */
+    private boolean knowsOwnEnd() {
+      return finality.mark(log).number() <= replication.head().number()
+          && ownHead.equals(finality.onLine(log, ownHead.number()))
+          && (local
+              || (replication.obstacle() == null
+                  && replication.storedThrough() >= ownHead.number()));
+    }
+
+    private boolean diskEndsHere() {
+      long next = pages.shelf().ceiling(log, passed.number() + 1);
+      if (next == 0 || (!entries.isEmpty() && next > passed.number() + 1)) {
+        return true;
+      }
+      StoredPage last = pages.get(log, pages.shelf().highest(log));
+      return last != null
+          && last.page().header().nextSeq() <= nextSeq()
+          && last.page().head().equals(finality.onLine(log, last.page().number()));
+    }
+
+    private void search(Head anchor) {
+      stage = Stage.SEARCHING;
+      searchedFrom = anchor.equals(finality.finalHead(log)) ? Head.NONE : anchor;
+      var span = new Span(Span.Unit.ENTRIES, nextSeq(), limit - entries.size());
+      PageSearches.Reach reach =
+          entries.isEmpty() ? PageSearches.Reach.ALL_FROM_NEAREST : PageSearches.Reach.ALL;
+      searches.find(
+          new PageSearches.Query(log, anchor, span, reach, _ -> true),
+          found -> found(anchor, found));
+    }
+
+    private void found(Head anchor, PageSearches.Found found) {
+      if (stage == Stage.DONE) {
+        return;
+      }
+      stage = Stage.CHOOSING;
+      if (found.pages().isEmpty() && unshown == 0 && found.stuckAt() == anchor.number()) {
+        unshown = anchor.number();
+      } else if (found.pages().isEmpty()) {
+        fail();
+      }
+      for (StoredPage stored : found.pages()) {
+        if (stage == Stage.CHOOSING && entries.size() < limit) {
+          take(stored.page());
+          passedFrom = searchedFrom;
+        }
+      }
+      proceed();
+    }
+
+    private void take(Page page) {
+      long skipped = nextSeq() - page.header().firstSeq();
+      if (skipped >= page.header().entryCount()) {
+        passed = page.head();
+      } else if (!entries.isEmpty() && !follows(page)) {
+        fail();
+      } else if (local && !pages.holds(page)) {
+        succeed();
+      } else {
+        try {
+          page.entries().stream()
+              .skip(skipped)
+              .limit(limit - entries.size())
+              .forEach(entry -> entries.append(entry, page.stampMillis()));
+          passed = page.head();
+        } catch (MalformedException _) {
+          fail();
+        }
+      }
+    }
+
+    /** A search skips old pages that have no entries, and then the anchors must be on one line. */
+    private boolean follows(Page page) {
+      return page.number() <= passed.number() + 1
+          ? page.header().previous().equals(passed.hash())
+          : passedFrom.equals(searchedFrom) || passedFrom.equals(Head.NONE);
+    }
+
+    private long nextSeq() {
+      return fromSeq + entries.size();
+    }
+
+    private void succeed() {
+      if (local && entries.size() < limit && machine.disk().mayHidePages()) {
+        fail();
+      } else {
+        finish(new Reading.Entries(fromSeq, entries));
+      }
+    }
+
+    private void fail() {
+      finish(
+          new Reading.Unavailable(
+              "the nodes within reach do not bear out entry %d, nor that the log ends before it"
+                  .formatted(nextSeq())));
+    }
+
+    private void finish(Reading reading) {
+      stage = Stage.DONE;
+      reads.remove(this);
+      closePoll();
+      done.accept(reading);
+    }
+
+    private void closePoll() {
+      if (poll != null
+          && reads.stream().noneMatch(it -> it.end == null && Objects.equals(it.poll, poll))) {
+        polls.close(poll);
+      }
+    }
+  }
+}

@@ -1,0 +1,241 @@
+package repmesh.core.replication.read;
+
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import repmesh.core.host.Clock;
+import repmesh.core.host.Peers;
+import repmesh.core.host.Timing;
+import repmesh.core.log.Head;
+import repmesh.core.membership.Quorums;
+import repmesh.core.replication.finality.Finality;
+
+/**
+ * What other nodes say of one log's end, beyond its final head.
+ *
+ * <p>A page is acknowledged by a majority. So if all but a majority, and one more than the liars,
+ * have marks on this node's line, one of them is honest and has marked each acknowledged page. That
+ * is exact when it is counted over all seats. It is first counted over the log's witnesses and over
+ * a private sample, which must both agree, and which in a small mesh are all seats.
+ */
+final class MarkPoll {
+  private final long id;
+  private final int log;
+  private final Head sought;
+  private final Peers peers;
+  private final Clock clock;
+  private final Sources sources;
+  private final Finality finality;
+  private final IntList witnesses;
+  private final IntList sample;
+  private final IntList seats;
+  private final long startMillis;
+  private final IntSet waiting = new IntOpenHashSet();
+  private final Map<Integer, MarkReport> reports = new TreeMap<>();
+
+  /** For each node, how far it is known to have marked this node's line. */
+  private final Int2LongMap marked = new Int2LongOpenHashMap();
+
+  /** For each node, a page of this node's line beyond which it had nothing as the poll began. */
+  private final Int2LongMap endsBy = new Int2LongOpenHashMap();
+
+  /**
+   * For each of those, its first receipt beyond a gap. Pages are acknowledged in order, so that
+   * denies no end before the gap.
+   */
+  private final Int2LongMap nextReceipts = new Int2LongOpenHashMap();
+
+  private long retryMillis;
+  private long dueMillis;
+
+  MarkPoll(
+      long id,
+      int log,
+      Head sought,
+      IntList sample,
+      Peers peers,
+      Clock clock,
+      Sources sources,
+      Finality finality) {
+    this.id = id;
+    this.log = log;
+    this.sought = sought;
+    this.peers = peers;
+    this.clock = clock;
+    this.sources = sources;
+    this.finality = finality;
+    this.witnesses = sources.witnesses(log);
+    this.sample = sample;
+    this.seats = sources.seats();
+    this.startMillis = clock.uptimeMillis();
+    this.retryMillis = startMillis + Timing.SPREAD_MILLIS;
+    endsBy.defaultReturnValue(Long.MAX_VALUE);
+  }
+
+  long id() {
+    return id;
+  }
+
+  int log() {
+    return log;
+  }
+
+  long ageMillis() {
+    return clock.uptimeMillis() - startMillis;
+  }
+
+  /**
+   * Asks again whoever has answered, ever more seldom, and now and then the silent too. Returns how
+   * many it has asked.
+   *
+   * @param mayDial whether to ask witnesses without a link too. Each log has others
+   */
+  int askPanelIfDue(boolean mayDial) {
+    if (clock.uptimeMillis() < dueMillis) {
+      return 0;
+    }
+    dueMillis = clock.uptimeMillis() + ageMillis() / 2;
+    if (clock.uptimeMillis() >= retryMillis) {
+      retryMillis = clock.uptimeMillis() + Timing.SPREAD_MILLIS;
+      waiting.clear();
+    }
+    int before = waiting.size();
+    IntList atHand =
+        IntArrayList.toList(witnesses.intStream().filter(seat -> mayDial || peers.isUp(seat)));
+    List.of(atHand, sample, IntList.of(log)).forEach(this::ask);
+    return waiting.size() - before;
+  }
+
+  /** This node's own mark may have moved since the answers came. */
+  void reweigh() {
+    reports.forEach(this::weigh);
+  }
+
+  void askEverySeat() {
+    ask(seats);
+  }
+
+  void answered(int peer, MarkReport report) {
+    waiting.remove(peer);
+    reports.put(peer, report);
+    Head said = report.finalHead();
+    if (said.number() > finality.finalHead(log).number() && isVouchedFor(said)) {
+      finality.adopt(log, said);
+      // They were weighed against a line that this node may just have left.
+      marked.clear();
+      endsBy.clear();
+      reweigh();
+    }
+    weigh(peer, report);
+  }
+
+  /** Whether any node claims a mark beyond this node's. */
+  boolean showsMore() {
+    long own = finality.mark(log).number();
+    return reports.values().stream().anyMatch(report -> report.mark().number() > own);
+  }
+
+  /** The highest page of this node's line that most have marked. */
+  long stored() {
+    return Stream.of(witnesses, sample, seats)
+        .mapToLong(group -> nthLowest(group, marked, group.size() - group.size() / 2))
+        .max()
+        .orElseThrow();
+  }
+
+  /** No page beyond this one of this node's line, and none off it, had been acknowledged. */
+  long end() {
+    long next = finality.mark(log).number() + 1;
+    endsBy.keySet().removeIf((int peer) -> nextReceipts.get(peer) <= next);
+    // Until a page has spread, its author's sample may be too small to be missed by these counts.
+    long byAuthor = endsBy.get(log);
+    if (sources.isSilent(log) || ageMillis() >= Timing.SPREAD_MILLIS) {
+      byAuthor = Math.min(byAuthor, endByHolders());
+    }
+    return Math.max(
+        byAuthor, Math.min(endAmong(seats), Math.max(endAmong(witnesses), endAmong(sample))));
+  }
+
+  /** Whether the sought head is on the lines of more than can be liars, or of most of a group. */
+  boolean bearsOutSought(int liars) {
+    return Stream.of(witnesses, sample, seats)
+        .anyMatch(group ->
+            group
+                    .intStream()
+                    .mapToObj(reports::get)
+                    .filter(it -> it != null && it.hasSought())
+                    .count()
+                > Math.min(liars, group.size() / 2));
+  }
+
+  /** Those who missed its checkpoint and took a rival can keep a head from turning final again. */
+  private boolean isVouchedFor(Head finalHead) {
+    return reports.entrySet().stream()
+            .filter(it -> it.getValue().finalHead().equals(finalHead))
+            .filter(it -> it.getKey() != log && sources.isSeat(it.getKey()))
+            .count()
+        > Math.max(1, sources.liars());
+  }
+
+  private void ask(IntList nodes) {
+    peers.send(
+        IntArrayList.toList(nodes.intStream().filter(waiting::add)), new AskMark(id, log, sought));
+  }
+
+  private void weigh(int peer, MarkReport report) {
+    long settled = finality.finalHead(log).number();
+    long number = report.mark().number();
+    if (number <= settled || report.mark().equals(finality.onLine(log, number))) {
+      marked.put(peer, Math.max(marked.get(peer), number));
+      long last = Math.max(number, settled);
+      long nextReceipt = report.lastReceipt() <= last ? Long.MAX_VALUE : report.nextReceipt();
+      if (last < endsBy.get(peer) && nextReceipt > finality.mark(log).number() + 1) {
+        endsBy.put(peer, last);
+        nextReceipts.put(peer, nextReceipt);
+      }
+    }
+  }
+
+  /** The seats that may have more than this page are too few, or in too few cells, to store one. */
+  private long endByHolders() {
+    int others = seats.size() - (seats.contains(log) ? 1 : 0);
+    long end = nthLowest(seats, endsBy, others - sample.size() / 2 + 1);
+    var cellEnds = new TreeMap<Long, Integer>();
+    for (IntList cell : sources.cells()) {
+      cellEnds.merge(
+          cell.intStream().mapToLong(endsBy::get).max().orElse(0), cell.size(), Integer::sum);
+    }
+    int left = seats.size();
+    for (Map.Entry<Long, Integer> cells : cellEnds.entrySet()) {
+      left -= cells.getValue();
+      if (left <= seats.size() / 2) {
+        return Math.min(end, cells.getKey());
+      }
+    }
+    return end;
+  }
+
+  private long endAmong(IntList group) {
+    return nthLowest(group, endsBy, Quorums.meetingAnyMajority(group.size()));
+  }
+
+  private static long nthLowest(IntList group, Int2LongMap figures, int nth) {
+    if (2 * figures.size() < group.size()) {
+      return figures.defaultReturnValue();
+    }
+    return group
+        .intStream()
+        .mapToLong(figures::get)
+        .sorted()
+        .skip(nth - 1L)
+        .findFirst()
+        .orElseThrow();
+  }
+}

@@ -1,0 +1,166 @@
+package repmesh.core.replication.read;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import repmesh.core.host.Clock;
+import repmesh.core.host.Every;
+import repmesh.core.host.Machine;
+import repmesh.core.host.Peers;
+import repmesh.core.host.Timing;
+import repmesh.core.log.Head;
+import repmesh.core.membership.Membership;
+import repmesh.core.replication.Replication;
+import repmesh.core.replication.finality.Finality;
+import repmesh.core.wire.MessageType;
+
+/** Runs this node's polls of marks, and answers those of others. */
+final class MarkPolls {
+  /** A poll that has settled nothing by now will not. */
+  static final long TIMEOUT_MILLIS = 3 * Timing.SPREAD_MILLIS;
+
+  /** What a walk down a line on the disk is worth. */
+  private static final int WALK_BYTES = 16 << 10;
+
+  /** All polls together ask every seat no faster than this. */
+  private static final int SEATS_PER_SECOND = 1_000;
+
+  /** For upkeep. The later a node is, the more logs it doubts, and the less time it has. */
+  static final int QUESTIONS_PER_SECOND = 200;
+
+  /** A client waits for a read. Upkeep has a budget, and never asks every seat. */
+  enum Purpose {
+    READ,
+    UPKEEP
+  }
+
+  private record Running(Purpose purpose, MarkPoll poll, Runnable changed) {}
+
+  private final Peers peers;
+  private final Clock clock;
+  private final Sources sources;
+  private final Finality finality;
+  private final Membership membership;
+  private final Replication replication;
+  private final ForkSearch forks;
+  private final RandomGenerator random;
+  private final Map<Long, Running> polls = new TreeMap<>();
+
+  /** The polls that may yet ask every seat, the oldest first. */
+  private final Deque<MarkPoll> narrow = new ArrayDeque<>();
+
+  private final Every comparisons = new Every(Timing.SPREAD_MILLIS);
+  private long widenMillis;
+  private long spentUntilMillis;
+
+  MarkPolls(
+      Machine machine,
+      Peers peers,
+      Sources sources,
+      Finality finality,
+      Membership membership,
+      Replication replication,
+      ForkSearch forks) {
+    this.forks = forks;
+    this.peers = peers;
+    this.clock = machine.clock();
+    this.sources = sources;
+    this.finality = finality;
+    this.membership = membership;
+    this.replication = replication;
+    this.random = machine.random();
+    peers.on(MessageType.ASK_MARK, AskMark::read, this::onAsk);
+    peers.on(MessageType.MARK, MarkReport::read, this::onReport);
+  }
+
+  /** Whether upkeep may ask anything now. */
+  boolean hasBudget() {
+    return spentUntilMillis <= clock.uptimeMillis() && !sources.isBehind();
+  }
+
+  /** The poll goes on until it is closed. {@code changed} is told of each answer. */
+  MarkPoll open(Purpose purpose, int log, Head sought, Runnable changed) {
+    var poll =
+        new MarkPoll(
+            random.nextLong(), log, sought, replication.sample(), peers, clock, sources, finality);
+    var running = new Running(purpose, poll, changed);
+    polls.put(poll.id(), running);
+    if (purpose == Purpose.READ) {
+      narrow.add(poll);
+    }
+    ask(running);
+    return poll;
+  }
+
+  void close(MarkPoll poll) {
+    polls.remove(poll.id());
+    narrow.remove(poll);
+  }
+
+  void tick() {
+    for (Running running : polls.values()) {
+      running.poll.reweigh();
+      if (running.purpose == Purpose.READ || hasBudget()) {
+        ask(running);
+      }
+    }
+    if (!narrow.isEmpty()
+        && narrow.element().ageMillis() >= Timing.SPREAD_MILLIS
+        && clock.uptimeMillis() >= widenMillis) {
+      widenMillis =
+          clock.uptimeMillis() + membership.inForce().seatCount() * 1_000L / SEATS_PER_SECOND;
+      narrow.remove().askEverySeat();
+    }
+  }
+
+  private void ask(Running running) {
+    // The sample alone usually bears out a page.
+    int asked =
+        running.poll.askPanelIfDue(
+            running.purpose == Purpose.READ
+                || running.poll.ageMillis() >= Timing.SPREAD_MILLIS / 2);
+    if (running.purpose == Purpose.UPKEEP) {
+      spentUntilMillis =
+          Math.max(spentUntilMillis, clock.uptimeMillis() - 1_000)
+              + asked * 1_000L / QUESTIONS_PER_SECOND;
+    }
+  }
+
+  private void onAsk(int peer, AskMark ask) {
+    int log = ask.log();
+
+    if (membership.directory().find(log) != null) {
+      peers.charge(peer, ask.sought().number() == 0 ? 0 : WALK_BYTES);
+      Head mark = finality.pledgeMark(log);
+      boolean hasSought =
+          ask.sought().number() <= mark.number()
+              && ask.sought().equals(finality.onLine(log, ask.sought().number()));
+      peers.send(
+          peer,
+          new MarkReport(
+              ask.id(),
+              mark,
+              finality.finalHead(log),
+              Math.max(
+                  log == peers.self() ? replication.head().number() : 0,
+                  replication.lastReceipt(log)),
+              replication.nextReceipt(log),
+              hasSought));
+    }
+  }
+
+  private void onReport(int peer, MarkReport report) {
+    Running running = polls.get(report.id());
+    if (running != null) {
+      peers.chargeSignatures(peer, 1);
+      running.poll.answered(peer, report);
+      Head own = finality.inMemory(running.poll.log(), report.mark().number());
+      if (own != null && !own.equals(report.mark()) && comparisons.isDue(clock.uptimeMillis())) {
+        forks.compare(running.poll.log(), own, report.mark());
+      }
+      running.changed.run();
+    }
+  }
+}

@@ -1,0 +1,384 @@
+package repmesh.core.replication.read;
+
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.host.Clock;
+import repmesh.core.host.Every;
+import repmesh.core.host.Peers;
+import repmesh.core.host.Timing;
+import repmesh.core.log.Head;
+import repmesh.core.log.Page;
+import repmesh.core.log.PageHeader;
+import repmesh.core.log.PageStore;
+import repmesh.core.log.StoredPage;
+import repmesh.core.wire.MessageType;
+
+/**
+ * Gets pages from whoever has them, and serves this node's. One holder's proof is enough, so a
+ * search asks one at a time, and more only as they refuse or stay silent.
+ */
+final class PageSearches {
+  private static final long PATIENCE_MILLIS = 375;
+  private static final long TIMEOUT_MILLIS = 2_000;
+  private static final int MAX_WAITING = 128;
+
+  /** A pass that got part of the way down is followed by another, from there. */
+  private static final int MAX_PASSES = 4;
+
+  private static final Comparator<Head> BY_BYTES =
+      Comparator.comparing(it -> ByteWriter.encode(it::write), Arrays::compare);
+
+  /** Who is asked after the first, which is usually this node itself. */
+  enum Reach {
+    NOBODY,
+    /** The witness in this node's cell and two other holders: enough on a liar's mere word. */
+    FEW,
+    /** The log's witnesses and its author. */
+    HOLDERS,
+    /** Those, and then every seat. */
+    ALL,
+    /** The same, but first the witness in this node's cell, which needs no new link. */
+    ALL_FROM_NEAREST,
+    /** {@link #HOLDERS}, and that witness first. */
+    HOLDERS_FROM_NEAREST
+  }
+
+  /**
+   * What to look for.
+   *
+   * @param anchor a head at or after the span's first page. With none, nothing is proved
+   * @param accepts a further test of pages whose proof holds
+   */
+  record Query(int log, Head anchor, Span span, Reach reach, Predicate<List<StoredPage>> accepts) {}
+
+  /**
+   * How a search ended.
+   *
+   * @param pages the first of the span, or none
+   * @param stuckAt if none, the page from which nobody showed the way on
+   * @param mostAnswered whether most of the log's witnesses answered
+   * @param isExhaustive whether {@linkplain Sources#leaveNoHope nobody is left} to wait for
+   * @param archivedThrough the last page from the span's first that the holders have archived, or 0
+   */
+  record Found(
+      List<StoredPage> pages,
+      long stuckAt,
+      boolean mostAnswered,
+      boolean isExhaustive,
+      long archivedThrough) {}
+
+  private final Peers peers;
+  private final Clock clock;
+  private final PageStore pages;
+  private final Sources sources;
+  private final RandomGenerator random;
+  private final Waypoints waypoints;
+  private final Map<Long, Search> searches = new TreeMap<>();
+
+  /** Their callers run only a few at a time. */
+  private final Deque<Runnable> putOff = new ArrayDeque<>();
+
+  private final Every leastUpkeep = new Every(StoredLogs.REVIEW_MILLIS);
+
+  /** For each log, the last final head up to which this disk had no gap. */
+  private final Map<Integer, Head> gapFreeHeads = new TreeMap<>();
+
+  private final Map<Integer, Long> provedPages = new TreeMap<>();
+
+  /** What an answer has lately taken. Liars can raise it, so no client's read goes by it. */
+  private double answerMillis;
+
+  PageSearches(
+      Peers peers,
+      Clock clock,
+      PageStore pages,
+      Sources sources,
+      RandomGenerator random,
+      Waypoints waypoints) {
+    this.waypoints = waypoints;
+    this.peers = peers;
+    this.clock = clock;
+    this.pages = pages;
+    this.sources = sources;
+    this.random = random;
+    peers.on(MessageType.ASK_PROOF, AskProof::read, this::onAsk);
+    peers.on(MessageType.PROOF, Proof::read, this::onProof);
+  }
+
+  /** Answers once, and never from within this call. */
+  void find(Query query, Consumer<Found> done) {
+    begin(peers.self(), query, done);
+  }
+
+  /** The same for upkeep, which a node that is behind puts off, though not for good. */
+  void findInSpareTime(Query query, Consumer<Found> done) {
+    if (sources.isBehind()) {
+      putOff.add(() -> find(query, done));
+    } else {
+      find(query, done);
+    }
+  }
+
+  /** Asks one holder alone for a page. */
+  void findAt(int holder, Page page, Consumer<Found> done) {
+    Span span = Span.pages(page.number(), page.number());
+    begin(holder, new Query(page.reporter(), page.head(), span, Reach.NOBODY, _ -> true), done);
+  }
+
+  private void begin(int first, Query query, Consumer<Found> done) {
+    var search = new Search(random.nextLong(), first, query, done);
+    searches.put(search.id, search);
+    search.beginPass();
+  }
+
+  /** Later heads lead through any later gap, so the pages before it are proved from this one. */
+  void holdsUpTo(int log, Head finalHead) {
+    gapFreeHeads.put(log, finalHead);
+  }
+
+  /** What this disk holds of the log up to that page is on the final line, whatever its gaps. */
+  void provedUpTo(int log, long page) {
+    provedPages.put(log, page);
+  }
+
+  Head gapFreeHead(int log) {
+    return gapFreeHeads.getOrDefault(log, Head.NONE);
+  }
+
+  void tick() {
+    List.copyOf(searches.values()).forEach(Search::tick);
+    while (!putOff.isEmpty() && (!sources.isBehind() || leastUpkeep.isDue(clock.uptimeMillis()))) {
+      putOff.remove().run();
+    }
+    waypoints.tick(clock.uptimeMillis());
+  }
+
+  private void onAsk(int peer, AskProof ask) {
+    if (peers.mayServe(peer)) {
+      var prover = new Prover(pages, ask);
+      Proof proof = prover.prove();
+      if (proof.pages().isEmpty()) {
+        // A node takes its own word alone, so it gives itself none that no hash bears out.
+        boolean vouchesForLegacy =
+            peer != peers.self() && sources.nearestWitness(ask.log()) == peers.self();
+        long provedPage = peer == peers.self() ? 0 : provedPages.getOrDefault(ask.log(), 0L);
+        proof = prover.withWordOnPages(proof, gapFreeHead(ask.log()), provedPage, vouchesForLegacy);
+      }
+      if (peer != peers.self()) {
+        peers.charge(peer, proof.bytes() + prover.bytesRead() / 16);
+      }
+      peers.send(peer, proof);
+    }
+  }
+
+  private void onProof(int peer, Proof proof) {
+    Search search = searches.get(proof.id());
+    if (search != null) {
+      search.answered(peer, proof);
+    }
+  }
+
+  private final class Search {
+    private final long id;
+    private final int first;
+    private final Query query;
+    private final Consumer<Found> done;
+    private final Deque<Supplier<List<Integer>>> groups = new ArrayDeque<>();
+    private final Deque<Integer> unasked = new ArrayDeque<>();
+    private final Map<Integer, Head> waiting = new TreeMap<>();
+    private final Int2LongMap askedAtMillis = new Int2LongOpenHashMap();
+    private final IntSet answered = new IntOpenHashSet();
+    private final Map<Head, IntSet> vouchers = new TreeMap<>(BY_BYTES);
+    private final Map<Integer, Long> archived = new TreeMap<>();
+    private final long beganMillis = clock.uptimeMillis();
+    private Head anchor;
+    private Head anchorOfPass;
+    private int passes;
+    private int hedges;
+    private long askedMillis;
+    private Waypoints.@Nullable Descent descent;
+
+    Search(long id, int first, Query query, Consumer<Found> done) {
+      this.first = first;
+      this.id = id;
+      this.query = query;
+      this.done = done;
+      this.anchor = query.anchor;
+      this.anchorOfPass = query.anchor;
+    }
+
+    void beginPass() {
+      passes++;
+      anchorOfPass = anchor;
+      unasked.add(first);
+      if (query.reach == Reach.FEW
+          || query.reach == Reach.HOLDERS_FROM_NEAREST
+          || query.reach == Reach.ALL_FROM_NEAREST) {
+        groups.add(() ->
+            Stream.of(sources.nearestWitness(query.log))
+                .filter(it -> !sources.isSilent(it))
+                .toList());
+      }
+      long holders = query.reach == Reach.FEW ? 2 : Long.MAX_VALUE;
+      if (query.reach != Reach.NOBODY) {
+        groups.add(() -> sources.holders(query.log).stream().limit(holders).toList());
+      }
+      if (query.reach == Reach.ALL || query.reach == Reach.ALL_FROM_NEAREST) {
+        groups.add(() -> sources.others(query.log));
+      }
+      ask(1);
+    }
+
+    void tick() {
+      if (!sources.hasReadAnswers()) {
+        askedMillis = Math.min(clock.uptimeMillis(), askedMillis + Timing.TICK_MILLIS);
+      } else if (clock.uptimeMillis() - askedMillis >= patienceMillis()) {
+        ask(++hedges);
+      }
+    }
+
+    void answered(int peer, Proof proof) {
+      Head asked = waiting.remove(peer);
+      if (asked == null) {
+        return;
+      }
+      answered.add(peer);
+      if (peer != peers.self()) {
+        long tookMillis = clock.uptimeMillis() - askedAtMillis.get(peer);
+        answerMillis += (Math.min(tookMillis, TIMEOUT_MILLIS) - answerMillis) / 4;
+      }
+      if (!proof.holds(asked, query.span)) {
+        peers.penalize(peer);
+      } else if (!proof.pages().isEmpty()) {
+        if (query.accepts.test(proof.pages())) {
+          peers.refund(peer, proof.bytes());
+          finish(proof.pages());
+          return;
+        }
+      } else {
+        boolean leads = asked.equals(anchor);
+        goDown(peer, asked, proof);
+        if (goDownLegacy(proof.path()) && leads && !isAbandoned()) {
+          peers.refund(peer, proof.bytes());
+          unasked.remove(peer);
+          unasked.addFirst(peer);
+          ask(1);
+          return;
+        }
+      }
+      ask(peer == peers.self() || waiting.size() >= MAX_WAITING ? 1 : 2);
+    }
+
+    private long patienceMillis() {
+      return query.span.unit() == Span.Unit.ENTRIES
+          ? PATIENCE_MILLIS
+          : Math.clamp(Math.round(2 * answerMillis), PATIENCE_MILLIS, TIMEOUT_MILLIS);
+    }
+
+    private void goDown(int peer, Head asked, Proof proof) {
+      PageHeader lowest = proof.path().isEmpty() ? null : proof.path().getLast();
+      if (lowest != null && lowest.number() > 1 && lowest.number() <= anchor.number()) {
+        anchor = new Head(lowest.number() - 1, lowest.previous());
+      }
+      boolean isSelf = peer == peers.self();
+      if (!isSelf && !sources.isSeat(peer)) {
+        return;
+      }
+      archived.put(peer, proof.archivedThrough());
+      for (Head head : isSelf || peer != query.log ? proof.vouched() : List.<Head>of()) {
+        IntSet seats = vouchers.computeIfAbsent(head, _ -> new IntOpenHashSet());
+        seats.add(peer);
+        // Even where no seat may lie, one stolen key is not to rewrite a past.
+        if (head.number() < asked.number()
+            && (isSelf || seats.size() > Math.max(1, sources.liars()))) {
+          anchor = head.number() < anchor.number() ? head : anchor;
+          unasked.addFirst(peer);
+          return;
+        }
+      }
+    }
+
+    /** Tells whether the path is of old pages, and may go on at the same holder. */
+    private boolean goDownLegacy(List<PageHeader> path) {
+      if (path.isEmpty() || !path.getLast().isLegacy()) {
+        return false;
+      }
+      if (descent == null) {
+        descent =
+            waypoints
+            .new Descent(path.stream().filter(PageHeader::isLegacy).findFirst().orElseThrow());
+      }
+      Head next = descent.follow(path, query.span);
+      anchor = next.number() < anchor.number() ? next : anchor;
+      return path.size() == Proof.MAX_PATH;
+    }
+
+    /** A client's next try goes on from the waypoints. */
+    private boolean isAbandoned() {
+      return query.span.unit() == Span.Unit.ENTRIES
+          && clock.uptimeMillis() - beganMillis > LogReads.TIMEOUT_MILLIS;
+    }
+
+    private void ask(int count) {
+      int left = count;
+      while (left > 0 && !(unasked.isEmpty() && groups.isEmpty())) {
+        Integer peer = unasked.poll();
+        if (peer == null) {
+          unasked.addAll(groups.remove().get());
+        } else if (waiting.putIfAbsent(peer, anchor) == null) {
+          peers.send(peer, new AskProof(id, query.log, anchor, query.span));
+          askedMillis = clock.uptimeMillis();
+          askedAtMillis.put((int) peer, askedMillis);
+          left--;
+        }
+      }
+      if (left > 0 && (waiting.isEmpty() || clock.uptimeMillis() - askedMillis >= TIMEOUT_MILLIS)) {
+        if (passes < MAX_PASSES && !anchor.equals(anchorOfPass)) {
+          beginPass();
+        } else {
+          finish(List.of());
+        }
+      }
+    }
+
+    private void finish(List<StoredPage> found) {
+      searches.remove(id);
+      if (!found.isEmpty()) {
+        done.accept(new Found(found, 0, false, false, 0));
+        return;
+      }
+      IntList witnesses = sources.witnesses(query.log);
+      long heard = witnesses.intStream().filter(answered::contains).count();
+      long archivedThrough =
+          archived.values().stream()
+              .sorted(Comparator.reverseOrder())
+              .skip(Math.min(sources.liars(), witnesses.size() / 2))
+              .findFirst()
+              .orElse(0L);
+      done.accept(
+          new Found(
+              found,
+              anchor.number(),
+              2 * heard > witnesses.size(),
+              sources.leaveNoHope(query.log, answered),
+              Math.min(archivedThrough, query.anchor.number())));
+    }
+  }
+}

@@ -1,0 +1,443 @@
+package repmesh.core.replication.read;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.IntToLongFunction;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.host.Clock;
+import repmesh.core.host.Diagnostics;
+import repmesh.core.host.Disk;
+import repmesh.core.host.Every;
+import repmesh.core.host.Machine;
+import repmesh.core.host.Signatures;
+import repmesh.core.log.Head;
+import repmesh.core.log.PageHeader;
+import repmesh.core.log.PageStore;
+import repmesh.core.log.StoredPage;
+import repmesh.core.membership.Membership;
+import repmesh.core.replication.KeptPages;
+import repmesh.core.replication.finality.Finality;
+import repmesh.core.roster.Reporter;
+
+/**
+ * Keeps on this disk the node's own log, those that it witnesses, and the stretches for which it
+ * gave receipts. A pass over a stretch fetches what is missing up to the mark, and proves each page
+ * once against a final head. The disk is the first holder that a search asks, so the two are one
+ * step.
+ */
+final class Repair {
+  private static final String FILE = "proved";
+  private static final int MAX_RUNNING = 8;
+  private static final long SAVE_MILLIS = 10_000;
+
+  /** A whole stretch stays so while its newest pages take no longer than this to come. */
+  private static final long GRACE_MILLIS = 3_000;
+
+  /** Pages that nobody has given for so long are warned of, and perhaps no longer waited for. */
+  private static final long GIVE_UP_MILLIS = 20_000;
+
+  /** Liars may have said that pages are archived, so those are sought again this often. */
+  private static final long RECHECK_MILLIS = 600_000;
+
+  /** A search in vain asks every seat, so the time between two grows with the mesh. */
+  private static final long BACKOFF_MILLIS_PER_SEAT = 1_000;
+
+  /**
+   * LACKING -> WHOLE when a pass has got all and is synced; LACKING -> SHORT when passes have long
+   * left nobody to wait for; SHORT -> WHOLE; WHOLE -> LACKING when a page is missing that is not
+   * the newest.
+   */
+  private enum Health {
+    LACKING,
+    WHOLE,
+    SHORT
+  }
+
+  private record Start(int log, long page) {}
+
+  private static final Comparator<Start> ORDER =
+      Comparator.comparingInt(Start::log).thenComparingLong(Start::page);
+
+  private final int self;
+  private final Disk disk;
+  private final Clock clock;
+  private final Signatures signatures;
+  private final Membership membership;
+  private final PageStore pages;
+  private final Finality finality;
+  private final PageSearches searches;
+
+  /** For each log, a page that the mesh has shown it to have. */
+  private final IntToLongFunction extent;
+
+  /** For each log, where it ended as this node came back. */
+  private final IntToLongFunction missedEnd;
+
+  private final Diagnostics diagnostics;
+  private final Map<Start, Duty> duties = new TreeMap<>(ORDER);
+
+  /** For each stretch, the page up to which all that the disk holds is on the final line. */
+  private final Map<Start, Long> proved = new TreeMap<>(ORDER);
+
+  /**
+   * For each log, the lowest page here that was passed over unproved, since the others had archived
+   * it.
+   */
+  private final Map<Integer, Long> passedOver = new TreeMap<>();
+
+  private final Every saves = new Every(SAVE_MILLIS);
+  private byte[] saved;
+  private int running;
+
+  Repair(
+      int self,
+      Machine machine,
+      Signatures signatures,
+      Membership membership,
+      PageStore pages,
+      Finality finality,
+      PageSearches searches,
+      IntToLongFunction extent,
+      IntToLongFunction missedEnd,
+      Diagnostics diagnostics) {
+    this.self = self;
+    this.disk = machine.disk();
+    this.clock = machine.clock();
+    this.signatures = signatures;
+    this.membership = membership;
+    this.pages = pages;
+    this.finality = finality;
+    this.searches = searches;
+    this.extent = extent;
+    this.missedEnd = missedEnd;
+    this.diagnostics = diagnostics;
+    saved = Objects.requireNonNullElse(disk.load(FILE), new byte[0]);
+    var in = new ByteReader(saved);
+    while (in.remaining() > 0) {
+      var start = new Start(Reporter.readNumber(in), in.number());
+      proved.put(start, in.number());
+      searches.holdsUpTo(start.log, Head.read(in));
+      passedOver.put(start.log, in.number());
+      vouch(start);
+    }
+  }
+
+  /** From now on this node is to hold these, of which no two begin alike. */
+  void keep(List<KeptPages.Stretch> stretches) {
+    var starts = new TreeSet<>(ORDER);
+    for (KeptPages.Stretch stretch : stretches) {
+      var start = new Start(stretch.log(), stretch.first());
+      starts.add(start);
+      duties.computeIfAbsent(start, Duty::new).review(stretch.last());
+    }
+    duties.keySet().retainAll(starts);
+    proved.keySet().retainAll(starts);
+    if (saves.isDue(clock.uptimeMillis())) {
+      save();
+    }
+    startPasses();
+  }
+
+  /** The logs of which pages are still waited for. */
+  List<Integer> lacking() {
+    return logsWhere(it -> it.health == Health.LACKING);
+  }
+
+  boolean isShort(int log) {
+    Duty whole = duties.get(new Start(log, 1));
+    return whole != null && whole.health == Health.SHORT;
+  }
+
+  /** The logs with pages that nobody in reach gives. */
+  List<Integer> givenUp() {
+    return logsWhere(Duty::hasLongLacked);
+  }
+
+  private List<Integer> logsWhere(Predicate<Duty> test) {
+    takeDoubts();
+    duties.values().forEach(Duty::checkHealth);
+    return duties.values().stream().filter(test).map(it -> it.log).distinct().toList();
+  }
+
+  private void takeDoubts() {
+    Map<Integer, Long> unproved = finality.takeUnproved();
+    for (Duty duty : duties.values()) {
+      duty.doubtedFrom =
+          Math.min(duty.doubtedFrom, unproved.getOrDefault(duty.log, Long.MAX_VALUE));
+    }
+  }
+
+  private void startPasses() {
+    takeDoubts();
+    List<Duty> due =
+        duties.values().stream()
+            .filter(Duty::isDue)
+            .sorted(Comparator.comparingLong(it -> it.log == self ? Long.MIN_VALUE : it.passMillis))
+            .toList();
+    for (Duty duty : due) {
+      if (running < MAX_RUNNING && disk.failure() == null) {
+        duty.beginPass();
+      }
+    }
+  }
+
+  private void vouch(Start start) {
+    if (start.page == 1) {
+      searches.provedUpTo(
+          start.log,
+          Math.min(
+              proved.getOrDefault(start, 0L),
+              passedOver.getOrDefault(start.log, PageHeader.LIMIT) - 1));
+    }
+  }
+
+  private void save() {
+    var out = new ByteWriter();
+    proved.forEach((start, page) -> {
+      out.number(start.log);
+      out.number(start.page);
+      out.number(page);
+      searches.gapFreeHead(start.log).write(out);
+      out.number(passedOver.getOrDefault(start.log, PageHeader.LIMIT));
+    });
+    if (!Arrays.equals(saved, out.toBytes())) {
+      saved = out.toBytes();
+      disk.save(FILE, saved);
+    }
+  }
+
+  /** One stretch that this node is to hold. */
+  private final class Duty {
+    private final Start start;
+    private final int log;
+    private final Backoff backoff =
+        new Backoff(BACKOFF_MILLIS_PER_SEAT * membership.inForce().seatCount());
+    private Health health = Health.LACKING;
+    private long last;
+    private long doubtedFrom = Long.MAX_VALUE;
+    private @Nullable Pass pass;
+    private long passMillis;
+
+    /** When a pass last got all, and when one last did not. */
+    private long wholeMillis = clock.uptimeMillis();
+
+    private long inVainMillis = wholeMillis;
+
+    /** Earlier pages are on this disk, or in their other holders' archives. */
+    private long owedFrom;
+
+    /** Later pages that are on the shelf may have come by gossip, and not be synced yet. */
+    private long syncedThrough;
+
+    private final Every rechecks = new Every(RECHECK_MILLIS);
+
+    /** When a pass last ended with nothing missing, or with someone to wait for. */
+    private long hopeMillis = clock.uptimeMillis();
+
+    /** The mark at the last two reviews. Later pages are likely on their way from their author. */
+    private Head newerMark;
+
+    private Head olderMark;
+
+    Duty(Start start) {
+      this.start = start;
+      this.log = start.log;
+      this.owedFrom = start.page;
+      this.newerMark = finality.mark(log);
+      this.olderMark = newerMark;
+    }
+
+    void review(long lastPage) {
+      last = lastPage;
+      olderMark = newerMark;
+      newerMark = finality.mark(log);
+      Head settled = finality.finalHead(log);
+      if (start.page == 1 && pages.shelf().firstMissing(log, owedFrom) > settled.number()) {
+        searches.holdsUpTo(log, settled);
+      }
+      checkHealth();
+    }
+
+    void checkHealth() {
+      boolean isLate = pass != null && clock.uptimeMillis() - passMillis > GRACE_MILLIS;
+      // A fork can take the mark back, and no pass goes beyond it.
+      long reached = Math.min(last, finality.mark(log).number());
+      long owed =
+          Math.min(reached, Math.max(extent.applyAsLong(log), isLate ? olderMark.number() : 0));
+      if (health == Health.WHOLE
+          && (doubtedFrom <= last
+              || syncedThrough < Math.min(reached, missedEnd.applyAsLong(log))
+              || pages.shelf().firstMissing(log, owedFrom) <= owed)) {
+        health = Health.LACKING;
+      }
+    }
+
+    boolean hasLongLacked() {
+      return inVainMillis - wholeMillis >= GIVE_UP_MILLIS;
+    }
+
+    boolean isDue() {
+      return pass == null && backoff.isDue(clock.uptimeMillis());
+    }
+
+    void beginPass() {
+      running++;
+      checkHealth();
+      proved.computeIfPresent(start, (_, page) -> Math.min(page, doubtedFrom - 1));
+      doubtedFrom = Long.MAX_VALUE;
+      passMillis = clock.uptimeMillis();
+      boolean mayWait =
+          health == Health.WHOLE
+              && olderMark.number() > finality.finalHead(log).number()
+              && olderMark.equals(finality.onLine(log, olderMark.number()));
+      pass = new Pass(this, mayWait ? olderMark : finality.mark(log));
+      pass.proceed(rechecks.isDue(passMillis) ? start.page : owedFrom);
+    }
+
+    void endPass(Pass ended) {
+      long uptimeMillis = clock.uptimeMillis();
+      running--;
+      pass = null;
+      if (ended.provedThrough >= start.page) {
+        proved.put(start, ended.provedThrough);
+        vouch(start);
+      }
+      if (ended.failures == 0 || ended.unanswered > 0) {
+        hopeMillis = uptimeMillis;
+      }
+      if (ended.failures == 0) {
+        health = Health.WHOLE;
+        wholeMillis = uptimeMillis;
+        backoff.succeeded(uptimeMillis + StoredLogs.REVIEW_MILLIS / 2);
+      } else {
+        // Until then it has refused its own pages if they came without their requests.
+        boolean tookAnyCopy = log != self || hasLongLacked();
+        health =
+            tookAnyCopy && uptimeMillis - hopeMillis >= GIVE_UP_MILLIS
+                ? Health.SHORT
+                : Health.LACKING;
+        inVainMillis = uptimeMillis;
+        backoff.failed(uptimeMillis);
+      }
+    }
+  }
+
+  /** One way up a stretch. */
+  private final class Pass {
+    private final Duty duty;
+    private final int log;
+    private final Head settled;
+    private final Head mark;
+    private final long provedBefore;
+    private long provedThrough;
+    private int searched;
+    private int failures;
+    private int unanswered;
+    private int fetched;
+
+    Pass(Duty duty, Head mark) {
+      this.duty = duty;
+      this.log = duty.log;
+      this.settled = finality.finalHead(log);
+      this.mark = mark;
+      this.provedThrough = Math.min(duty.last, settled.number());
+      long before = proved.getOrDefault(duty.start, duty.start.page - 1);
+      this.provedBefore =
+          log != self && finality.agreesWithDiskFrom(log, before + 1)
+              ? Math.max(before, mark.number())
+              : before;
+    }
+
+    void proceed(long from) {
+      long missing = pages.shelf().firstMissing(log, from);
+      long unproved = pages.shelf().ceiling(log, Math.max(from, provedBefore + 1));
+      // Pages that came one by one were checked against the mark then, and wait for a final head.
+      long provable = Math.max(settled.number(), duty.health == Health.WHOLE ? 0 : mark.number());
+      long first = unproved == 0 || unproved > provable ? missing : Math.min(missing, unproved);
+      Head anchor = first <= settled.number() ? settled : mark;
+      long last = Math.min(duty.last, anchor.number());
+      if (first <= last && disk.failure() == null) {
+        searched++;
+        searches.findInSpareTime(
+            new PageSearches.Query(
+                log,
+                anchor,
+                Span.pages(first, last),
+                PageSearches.Reach.ALL,
+                it -> it.stream().allMatch(this::isFit)),
+            found -> take(first, found));
+        return;
+      }
+      if (first <= last) {
+        leaveOut(first, last, false);
+      }
+      if (fetched > 0 || (duty.health != Health.WHOLE && failures == 0)) {
+        disk.syncSoon(() -> {
+          duty.syncedThrough = failures == 0 ? mark.number() : duty.syncedThrough;
+          end();
+        });
+      } else {
+        end();
+      }
+    }
+
+    private void end() {
+      duty.endPass(this);
+      if (searched > 0) {
+        startPasses();
+      }
+    }
+
+    /** A proof covers neither a page's signature nor that its holder kept the requests' keys. */
+    private boolean isFit(StoredPage stored) {
+      return pages.holds(stored.page())
+          || ((log != self || stored.isWhole() || duty.hasLongLacked())
+              && stored.page().signed().isGenuine(membership.directory(), signatures));
+    }
+
+    private void take(long first, PageSearches.Found found) {
+      if (found.archivedThrough() >= first) {
+        long unproved = pages.shelf().ceiling(log, Math.max(first, provedBefore + 1));
+        if (unproved > 0 && unproved <= found.archivedThrough()) {
+          passedOver.merge(log, unproved, Math::min);
+        }
+        duty.owedFrom =
+            failures == 0 ? Math.max(duty.owedFrom, found.archivedThrough() + 1) : duty.owedFrom;
+        proceed(found.archivedThrough() + 1);
+        return;
+      }
+      if (found.pages().isEmpty()) {
+        leaveOut(first, found.stuckAt(), found.isExhaustive());
+        proceed(found.stuckAt() + 1);
+        return;
+      }
+      for (StoredPage stored : found.pages()) {
+        if (!pages.holds(stored.page())
+            && !pages.isArchived(log, stored.page().number())
+            && !finality.isRival(stored.page())) {
+          pages.put(stored);
+          fetched++;
+          diagnostics.count("pages_repaired");
+        }
+      }
+      proceed(found.pages().getLast().page().number() + 1);
+    }
+
+    private void leaveOut(long first, long last, boolean isExhaustive) {
+      failures++;
+      unanswered += isExhaustive ? 0 : 1;
+      long unproved = pages.shelf().ceiling(log, Math.max(first, provedBefore + 1));
+      if (unproved > 0 && unproved <= last) {
+        provedThrough = Math.min(provedThrough, unproved - 1);
+      }
+    }
+  }
+}

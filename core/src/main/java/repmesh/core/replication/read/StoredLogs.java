@@ -1,0 +1,294 @@
+package repmesh.core.replication.read;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import repmesh.core.gossip.Gossip;
+import repmesh.core.host.Diagnostics;
+import repmesh.core.host.Every;
+import repmesh.core.host.Machine;
+import repmesh.core.host.Peers;
+import repmesh.core.host.Signatures;
+import repmesh.core.host.Timing;
+import repmesh.core.log.Head;
+import repmesh.core.log.Page;
+import repmesh.core.log.PageHeader;
+import repmesh.core.log.PageStore;
+import repmesh.core.log.StoredPage;
+import repmesh.core.membership.Membership;
+import repmesh.core.replication.KeptPages;
+import repmesh.core.replication.Replication;
+import repmesh.core.replication.WantedPages;
+import repmesh.core.replication.finality.Finality;
+import repmesh.core.roster.Reporter;
+import repmesh.core.time.MeshClock;
+
+/** Reads any log, and keeps whole those that this node should hold, its own too. */
+public final class StoredLogs {
+  static final long REVIEW_MILLIS = 1_000;
+
+  private final int self;
+  private final Machine machine;
+  private final Signatures signatures;
+  private final Membership membership;
+  private final PageStore pages;
+  private final Finality finality;
+  private final Replication replication;
+  private final BooleanSupplier isFresh;
+  private final Sources sources;
+  private final PageSearches searches;
+  private final MarkPolls polls;
+  private final LogReads reads;
+  private final MarkCatchUp catchUp;
+  private final HeardPages heardPages;
+  private final MissedEnds missedEnds;
+  private final Repair repair;
+  private final WitnessAudit audit;
+  private final long startedMillis;
+  private final Every reviews = new Every(REVIEW_MILLIS);
+
+  /** This node's own log, and those that it witnesses. */
+  private final Set<Integer> wholeLogs = new TreeSet<>();
+
+  /** Those, and the logs of which it keeps a stretch. */
+  private final Set<Integer> heldLogs = new TreeSet<>();
+
+  /** These are not sought again before the next review. */
+  private final List<WantedPages.Wanted> soughtInVain = new ArrayList<>();
+
+  /** While it is not fresh, a node may miss pages and all word of them. */
+  private long unfreshMillis;
+
+  public StoredLogs(
+      Machine machine,
+      Peers peers,
+      Signatures signatures,
+      Membership membership,
+      MeshClock clock,
+      PageStore pages,
+      Gossip gossip,
+      Finality finality,
+      Replication replication,
+      Diagnostics diagnostics,
+      BooleanSupplier isFresh) {
+    this.self = peers.self();
+    this.machine = machine;
+    this.signatures = signatures;
+    this.membership = membership;
+    this.pages = pages;
+    this.finality = finality;
+    this.replication = replication;
+    this.isFresh = isFresh;
+    sources = new Sources(peers, membership, gossip, clock, machine.random());
+    searches =
+        new PageSearches(
+            peers,
+            machine.clock(),
+            pages,
+            sources,
+            machine.random(),
+            new Waypoints(machine.disk()));
+    polls =
+        new MarkPolls(
+            machine,
+            peers,
+            sources,
+            finality,
+            membership,
+            replication,
+            new ForkSearch(signatures, membership, searches));
+    reads = new LogReads(self, machine, pages, finality, replication, searches, polls);
+    catchUp =
+        new MarkCatchUp(machine.clock(), signatures, membership, finality, searches, polls, pages);
+    missedEnds = new MissedEnds(clock, gossip, finality, polls);
+    heardPages = new HeardPages(machine, pages, finality);
+    repair =
+        new Repair(
+            self,
+            machine,
+            signatures,
+            membership,
+            pages,
+            finality,
+            searches,
+            log -> Math.max(catchUp.extent(log).page(), missedEnds.of(log)),
+            missedEnds::of,
+            diagnostics);
+    audit =
+        new WitnessAudit(
+            self, membership, pages, replication, sources, searches, machine.random(), diagnostics);
+    startedMillis = machine.clock().uptimeMillis();
+    unfreshMillis = startedMillis;
+  }
+
+  /** Reads up to {@code limit} entries of a known reporter's log. Answers once. */
+  public void read(int reporter, long fromSeq, int limit, boolean local, Consumer<Reading> done) {
+    reads.read(reporter, fromSeq, limit, local, done);
+  }
+
+  public RepairStatus repairStatus() {
+    var left = new TreeSet<>(repair.lacking());
+    left.addAll(doubted());
+    wholeLogs.stream().filter(log -> !missedEnds.knows(log)).forEach(left::add);
+    boolean isSound = isFresh.getAsBoolean() && machine.disk().failure() == null;
+    var shortOfCopies = new TreeSet<>(repair.givenUp());
+    boolean hasListened = machine.clock().uptimeMillis() - startedMillis >= Timing.PROMISE_MILLIS;
+    if (hasListened
+        && replication.head().number() > 0
+        && 1 + sources.witnessesInReach(self) < Replication.COPIES) {
+      shortOfCopies.add(self);
+    }
+    return new RepairStatus(isSound && left.isEmpty(), left.size(), List.copyOf(shortOfCopies));
+  }
+
+  /** Whether every seat lacks some pages of this node's own log. */
+  public boolean hasLostOwnPages() {
+    return repair.isShort(self);
+  }
+
+  /** A page that gossip has checked. */
+  public void heard(Page page) {
+    if (page.reporter() != self && wholeLogs.contains(page.reporter())) {
+      heardPages.add(page);
+    }
+  }
+
+  public void membershipChanged() {
+    wholeLogs.clear();
+    for (Reporter author : membership.directory().reporters()) {
+      if (author.number() == self
+          || sources.nearestWitness(author.number()) == self
+          || replication.volunteersFor(author)) {
+        wholeLogs.add(author.number());
+      }
+    }
+    review();
+  }
+
+  /** Who may hold the log's pages, the likeliest first. The stream does its work as it is read. */
+  public Stream<Integer> likelyHolders(int log) {
+    return Stream.<Supplier<List<Integer>>>of(
+            () -> List.of(sources.nearestWitness(log)),
+            () -> pages.shelf().highest(log) > 0 ? List.of(self) : List.of(),
+            () -> sources.holders(log),
+            () -> sources.others(log))
+        .flatMap(group -> group.get().stream())
+        .filter(holder -> holder == self || !sources.isSilent(holder));
+  }
+
+  /** Below its mark a holder stores nothing without a proof. */
+  public boolean holdsOnLine(Page page) {
+    return page.number() <= finality.mark(page.reporter()).number() && pages.holds(page);
+  }
+
+  /** Asks the holders to prove that the page is in the log. Answers once, and later. */
+  public void proveOnLine(int log, Head page, Consumer<Boolean> done) {
+    Head anchor = anchorFor(log, page.number());
+    boolean isInReach = page.number() <= anchor.number();
+    var query =
+        new PageSearches.Query(
+            log,
+            isInReach ? anchor : page,
+            Span.pages(page.number(), page.number()),
+            isInReach ? PageSearches.Reach.HOLDERS_FROM_NEAREST : PageSearches.Reach.NOBODY,
+            _ -> true);
+    searches.find(
+        query,
+        found ->
+            done.accept(
+                isInReach && found.pages().stream().anyMatch(it -> it.page().head().equals(page))));
+  }
+
+  /** The highest page number that this node knows the log to have, whatever its disk holds. */
+  public long lastKnownPage(int log) {
+    return Math.max(finality.mark(log).number(), sources.namedHead(log).number());
+  }
+
+  public void tick() {
+    long uptimeMillis = machine.clock().uptimeMillis();
+    if (!isFresh.getAsBoolean()) {
+      unfreshMillis = uptimeMillis;
+      missedEnds.forget();
+    } else {
+      wholeLogs.forEach(missedEnds::seek);
+      audit.tick(uptimeMillis, finality.finalHead(self).number());
+    }
+    if (wholeLogs.isEmpty()) {
+      membershipChanged();
+    } else if (reviews.isDue(uptimeMillis)) {
+      review();
+    }
+    heardPages.tick();
+    replication.wanted().takeUnsought().forEach(this::seek);
+    searches.tick();
+    var suspected = new ArrayList<>(reads.lagging());
+    suspected.addAll(missedEnds.lagging());
+
+    // A checkpoint usually ends the doubt sooner, and asks nobody.
+    if (uptimeMillis - unfreshMillis >= Timing.PROMISE_MILLIS) {
+      suspected.addAll(doubted());
+    }
+    catchUp.tick(suspected, heldLogs);
+    polls.tick();
+    reads.tick();
+  }
+
+  /** The logs that may have gone on while this node was away. */
+  private List<Integer> doubted() {
+    return wholeLogs.stream()
+        .filter(log -> catchUp.extent(log).uptimeMillis() < unfreshMillis - Timing.SPREAD_MILLIS)
+        .toList();
+  }
+
+  private Head anchorFor(int log, long page) {
+    Head settled = finality.finalHead(log);
+    return page <= settled.number() ? settled : finality.mark(log);
+  }
+
+  private void seek(WantedPages.Wanted wanted) {
+    int log = wanted.log();
+    Head anchor = anchorFor(log, wanted.number());
+    if (anchor.number() < wanted.number()) {
+      soughtInVain.add(wanted);
+      return;
+    }
+    Predicate<StoredPage> isFit =
+        it ->
+            (log != self || it.isWhole())
+                && it.page().signed().isGenuine(membership.directory(), signatures);
+    var query =
+        new PageSearches.Query(
+            log,
+            anchor,
+            Span.pages(wanted.number(), wanted.number()),
+            PageSearches.Reach.HOLDERS,
+            found -> isFit.test(found.getFirst()));
+    searches.find(
+        query,
+        found -> {
+          if (found.pages().isEmpty()) {
+            soughtInVain.add(wanted);
+          } else {
+            replication.wanted().close(wanted);
+            wanted.found().accept(found.pages().getFirst());
+          }
+        });
+  }
+
+  private void review() {
+    soughtInVain.forEach(replication.wanted()::close);
+    soughtInVain.clear();
+    var stretches = new ArrayList<KeptPages.Stretch>();
+    wholeLogs.forEach(log -> stretches.add(new KeptPages.Stretch(log, 1, PageHeader.LIMIT - 1)));
+    replication.kept().stream().filter(it -> !wholeLogs.contains(it.log())).forEach(stretches::add);
+    heldLogs.clear();
+    stretches.forEach(stretch -> heldLogs.add(stretch.log()));
+    repair.keep(stretches);
+  }
+}

@@ -1,0 +1,2 @@
+/** Gets stored pages from their holders and proves them: for clients' reads, and for repair. */
+package repmesh.core.replication.read;

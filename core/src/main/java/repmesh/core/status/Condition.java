@@ -1,0 +1,8 @@
+package repmesh.core.status;
+
+/** How far a node's answers can be relied on. */
+public enum Condition {
+  SYNCING,
+  FRESH,
+  STALE
+}

@@ -1,0 +1,2 @@
+/** What each node says of its own health, for operators. No decision reads it. */
+package repmesh.core.status;

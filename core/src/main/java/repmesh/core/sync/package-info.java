@@ -1,2 +1,0 @@
-/** How current a node is. Pure values. */
-package repmesh.core.sync;

@@ -1,0 +1,126 @@
+package repmesh.core.time;
+
+import static repmesh.core.time.TimeReadings.AGREEMENT_MILLIS;
+
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.host.Timing;
+import repmesh.core.membership.Quorums;
+import repmesh.core.roster.Roster;
+
+/**
+ * Finds the time for a node that starts. Seats that keep it outrank all clocks. A time that is
+ * ahead ends blocks and cannot be taken back, so in a dispute between clocks the earlier one wins.
+ */
+final class FirstTime {
+  /** Clocks that no time service has set can be this far apart, and still start a mesh. */
+  private static final long ROUGH_MILLIS = 60_000;
+
+  /** How long after its start a node waits for seats that could overturn a majority. */
+  private static final long LATECOMERS_MILLIS = Timing.PROMISE_MILLIS;
+
+  private final long startedMillis;
+  private long majoritySinceMillis = Long.MAX_VALUE;
+
+  /** An offset within the range of the honest seats', and what it rests on. */
+  record Step(Certainty certainty, long offset) {}
+
+  FirstTime(long uptimeMillis) {
+    startedMillis = uptimeMillis;
+  }
+
+  /** Null while the readings of all seats allow no step. */
+  @Nullable Step next(
+      Certainty certainty,
+      TimeReadings readings,
+      Roster roster,
+      long term,
+      int liars,
+      long uptimeMillis) {
+    TimeReadings keepers = readings.keepersSince(term);
+    if (keepers.count() > liars) {
+      // Among fewer than 2f + 1 keepers this may be a liar's, however far behind.
+      long offset = keepers.reachedBy(liars + 1);
+      if (keepers.reachedBy(keepers.count() - liars) <= offset + AGREEMENT_MILLIS) {
+        if (!mayHaveSlept(keepers, liars)) {
+          return new Step(Certainty.KEPT, offset);
+        }
+        OptionalLong clocks = byClocks(readings.ofClocks(), roster, liars, uptimeMillis);
+        return clocks.isPresent()
+            ? new Step(
+                Certainty.KEPT, Math.clamp(clocks.getAsLong(), offset, offset + ROUGH_MILLIS))
+            : null;
+      }
+    }
+    if (certainty == Certainty.GUESSED) {
+      OptionalLong offset = byClocks(readings, roster, liars, uptimeMillis);
+      return offset.isPresent() ? new Step(Certainty.PROPOSED, offset.getAsLong()) : null;
+    }
+    return byProposals(readings.where(it -> it.echo().certainty() != Certainty.GUESSED), liars);
+  }
+
+  /**
+   * Keepers who are too few to settle a doubt cannot tell a suspension from a step of all clocks.
+   * The clocks are believed only as far as they may be wrong at any start of all.
+   */
+  private static boolean mayHaveSlept(TimeReadings keepers, int liars) {
+    TimeReadings sure =
+        keepers.where(it ->
+            it.echo().certainty() == Certainty.KEPT
+                || it.echo().wallMillis() - it.echo().timeMillis() <= AGREEMENT_MILLIS
+                || it.echo().wallMillis() - it.echo().timeMillis() > ROUGH_MILLIS);
+    return !keepers.areMost() && sure.count() <= liars;
+  }
+
+  /**
+   * Liars can have each node propose another time. This is approximate agreement: whatever they
+   * say, each round about halves the range of the honest proposals.
+   */
+  private static @Nullable Step byProposals(TimeReadings proposals, int liars) {
+    if (!proposals.areMost()) {
+      return null;
+    }
+    long highest = proposals.reachedBy(liars + 1);
+    long spread =
+        highest - proposals.reachedBy(proposals.count() - liars, TimeReading::latestOffset);
+    return spread <= AGREEMENT_MILLIS
+        ? new Step(Certainty.KEPT, highest)
+        : new Step(Certainty.PROPOSED, highest - spread / 2);
+  }
+
+  private OptionalLong byClocks(
+      TimeReadings readings, Roster roster, int liars, long uptimeMillis) {
+    if (!readings.areMost()) {
+      majoritySinceMillis = Long.MAX_VALUE;
+      return OptionalLong.empty();
+    }
+    majoritySinceMillis = Math.min(majoritySinceMillis, uptimeMillis);
+    // What W have reached, most honest seats have. But the lowest few may be the liars'.
+    long offset = readings.reachedBy(Math.min(Quorums.wide(roster), readings.count() - liars));
+    return haveReached(readings, readings.majority(), offset)
+            && uptimeMillis - majoritySinceMillis >= waitMillis(readings, roster, offset)
+        ? OptionalLong.of(offset)
+        : OptionalLong.empty();
+  }
+
+  private long waitMillis(TimeReadings readings, Roster roster, long offset) {
+    int silent = readings.seats() - readings.count();
+    int wide = Quorums.wide(roster);
+    // A mesh that has never run has no block to end or to bring back.
+    if (silent == 0
+        || (roster.version() == 1 && readings.where(it -> it.echo().hasRun()).count() == 0)) {
+      return 0;
+    }
+    boolean mayBeBehind =
+        readings.reachedBy(Math.max(roster.liarsAtMost() + 1, wide - silent))
+            > offset + ROUGH_MILLIS;
+    // Even if no clock could overturn it, seats that keep the time may be about to answer.
+    return mayBeBehind || !haveReached(readings, wide, offset)
+        ? Math.max(Timing.SPREAD_MILLIS, startedMillis + LATECOMERS_MILLIS - majoritySinceMillis)
+        : Timing.SPREAD_MILLIS;
+  }
+
+  private static boolean haveReached(TimeReadings readings, int count, long offset) {
+    return readings.count() >= count && readings.reachedBy(count) >= offset - ROUGH_MILLIS;
+  }
+}

@@ -1,0 +1,310 @@
+package repmesh.core.time;
+
+import static repmesh.core.time.TimeReadings.AGREEMENT_MILLIS;
+import static repmesh.core.time.TimeReadings.PRECISION_MILLIS;
+
+import java.util.OptionalLong;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.host.Clock;
+import repmesh.core.host.Diagnostics;
+import repmesh.core.host.Every;
+import repmesh.core.host.Machine;
+import repmesh.core.host.Peers;
+import repmesh.core.host.SideRecord;
+import repmesh.core.host.Timing;
+import repmesh.core.membership.Membership;
+import repmesh.core.roster.Roster;
+import repmesh.core.wire.MessageType;
+
+/**
+ * The mesh's time. Running nodes keep it by their uptimes. The machines' clocks set it only when
+ * most start together, and otherwise only slew it, since a fleet's time service can make them all
+ * wrong at once.
+ *
+ * <p>It goes forward to what more seats keep than can be liars, and never back: a node that is
+ * ahead of most lets its time stand still until theirs has come.
+ */
+public final class MeshClock {
+  /** No oscillator drifts by a thousandth. */
+  private static final long SLEW_PERIOD_MILLIS = 1_000;
+
+  /** A sample has so long to settle a doubt, and those who are behind to come forward. */
+  private static final long SETTLING_MILLIS = 3 * Timing.SPREAD_MILLIS;
+
+  private final Clock clock;
+  private final Membership membership;
+  private final Diagnostics diagnostics;
+  private final SideRecord file;
+  private final TimePoll poll;
+  private final FirstTime firstTime;
+  private final Every slew = new Every(SLEW_PERIOD_MILLIS);
+  private final Suspensions suspensions = new Suspensions();
+  private Certainty certainty = Certainty.GUESSED;
+
+  /** The time less the uptime, as each offset is. */
+  private long offset;
+
+  private long wallOffset;
+  private long certifiedOffset;
+  private OptionalLong suspendedMillis;
+
+  /** No answer is earlier: it has been certified, or given out as known. */
+  private long floorMillis;
+
+  private long savedMillis = Timing.NEVER;
+
+  /** The uptime at which the time was last in no dispute. */
+  private long settledMillis;
+
+  /** The term in which this node took its time, or most seats last agreed with it. */
+  private long keptTerm;
+
+  private boolean hasWarnedOfClock;
+
+  public MeshClock(Machine machine, Peers peers, Membership membership, Diagnostics diagnostics) {
+    this.clock = machine.clock();
+    this.membership = membership;
+    this.diagnostics = diagnostics;
+    file = machine.keyFolder().certifiedTime();
+    poll = new TimePoll(peers, clock, machine.random(), roster());
+    settledMillis = clock.uptimeMillis();
+    firstTime = new FirstTime(settledMillis);
+    wallOffset = clock.wallMillis() - settledMillis;
+    suspendedMillis = clock.suspendedMillis();
+    byte[] saved = file.load();
+    if (saved != null) {
+      savedMillis = new ByteReader(saved).number();
+    }
+    floorMillis = savedMillis;
+    certifiedOffset = savedMillis - settledMillis;
+    offset = Math.max(wallOffset, certifiedOffset);
+    peers.on(
+        MessageType.PROBE,
+        Probe::read,
+        (peer, probe) -> peers.send(peer, echo(probe.askedMillis())));
+  }
+
+  /**
+   * For stamps and ages. Until it is first {@link #isKnown} it is a guess, and may jump either way.
+   */
+  public long nowMillis() {
+    long uptimeMillis = watchTheClock();
+    return Math.max(floorMillis, uptimeMillis + offset);
+  }
+
+  /** The machine's, for timeouts. */
+  public long uptimeMillis() {
+    return clock.uptimeMillis();
+  }
+
+  public Suspensions suspensions() {
+    watchTheClock();
+    return suspensions;
+  }
+
+  /** While it is not, the node signs nothing and is not fresh. */
+  public boolean isKnown() {
+    long uptimeMillis = watchTheClock();
+    return certainty == Certainty.KEPT && floorMillis - (uptimeMillis + offset) <= PRECISION_MILLIS;
+  }
+
+  /** The mesh has certified a claim of this time, so the time is no earlier. */
+  public void atLeast(long certifiedMillis) {
+    if (certifiedMillis > floorMillis) {
+      floorMillis = certifiedMillis;
+      long least = certifiedMillis - watchTheClock();
+      certifiedOffset = Math.max(certifiedOffset, least);
+      offset = Math.max(offset, least);
+    }
+    // Beside the key, so that a mesh whose data is put back does not go back in time with it.
+    if (certifiedMillis - savedMillis >= Timing.PROMISE_MILLIS && file.failure() == null) {
+      savedMillis = certifiedMillis;
+      file.save(ByteWriter.encode(out -> out.number(certifiedMillis)), () -> {});
+    }
+  }
+
+  /** The newest certificate's time that is kept beside the key, or NEVER. */
+  public long savedMillis() {
+    return savedMillis;
+  }
+
+  /** How far the machine's clock is from the mesh's. */
+  public long errorMillis() {
+    return clock.wallMillis() - nowMillis();
+  }
+
+  public void linkUp(int peer) {
+    poll.linkUp(peer);
+  }
+
+  public void tick() {
+    long uptimeMillis = watchTheClock();
+    poll.follow(roster());
+    if (!certainty.keepsTheTime()) {
+      start(uptimeMillis);
+    } else {
+      follow(uptimeMillis);
+    }
+    // To ask all is to dial all, which a node that is merely slow to start can least afford.
+    if (uptimeMillis - settledMillis > SETTLING_MILLIS / 2 + poll.askingAllMillis()) {
+      poll.askAll();
+    }
+    poll.tick(
+        certainty == Certainty.KEPT && settledMillis == uptimeMillis
+            ? TimePoll.Pace.IDLE
+            : TimePoll.Pace.URGENT);
+  }
+
+  /** The seats that count, by their newest keys: retired ones cannot answer, and may be most. */
+  private Roster roster() {
+    return membership.directory().roster();
+  }
+
+  /** While a roster that retires seats waits, all the liars may be among those who are left. */
+  private int liars() {
+    return Math.min(membership.inForce().liarsAtMost(), (roster().seatCount() - 1) / 3);
+  }
+
+  private Echo echo(long askedMillis) {
+    long uptimeMillis = watchTheClock();
+    return new Echo(
+        askedMillis,
+        uptimeMillis + wallOffset,
+        uptimeMillis + offset,
+        certainty,
+        savedMillis != Timing.NEVER,
+        keptTerm);
+  }
+
+  private void start(long uptimeMillis) {
+    Echo own = echo(uptimeMillis);
+    FirstTime.Step step =
+        poll.ofSample(own)
+                .keepers()
+                .where(it -> Math.abs(it.offset() - offset) <= PRECISION_MILLIS)
+                .areMost()
+            ? new FirstTime.Step(Certainty.KEPT, offset)
+            : firstTime.next(
+                certainty, poll.ofAll(own), roster(), membership.term(), liars(), uptimeMillis);
+    if (step == null) {
+      return;
+    }
+    // A reading is behind by its delay, so a guess that is just ahead of it is the better.
+    if (offset < step.offset() || offset > step.offset() + PRECISION_MILLIS) {
+      offset = Math.max(step.offset(), certifiedOffset);
+    }
+    certainty = step.certainty();
+    if (certainty == Certainty.KEPT) {
+      settledMillis = uptimeMillis;
+      keptTerm = membership.term();
+    }
+  }
+
+  private void follow(long uptimeMillis) {
+    int liars = liars();
+    TimeReadings keepers = poll.ofAll(echo(uptimeMillis)).keepers();
+    TimeReadings sample = poll.ofSample(echo(uptimeMillis));
+    TimeReadings ahead =
+        keepers
+            .where(it -> it.offset() > offset + PRECISION_MILLIS)
+            .keepersSince(membership.term());
+    // Unless most know of no later roster, the node may be counting on too few liars.
+    if (ahead.count() > liars
+        && sample.where(it -> it.echo().term() <= membership.term()).areMost()) {
+      if (certainty == Certainty.DOUBTED) {
+        suspensions.prolongLast(ahead.reachedBy(liars + 1) - offset);
+      }
+      offset = ahead.reachedBy(liars + 1);
+      keptTerm = membership.term();
+      diagnostics.count("time_steps");
+      return;
+    }
+    TimeReadings agreeing = sample.keepers().near(offset, AGREEMENT_MILLIS);
+    if (agreeing.areMost() || keepers.near(offset, AGREEMENT_MILLIS).areMost()) {
+      certainty = Certainty.KEPT;
+      keptTerm = membership.term();
+    }
+    // Or seats that liars have started behind would follow nobody, and keep the rest from being
+    // most.
+    if (keptTerm < membership.term()
+        && sample.where(it -> it.wallOffset(offset) >= offset - AGREEMENT_MILLIS).areMost()) {
+      keptTerm = membership.term();
+    }
+    int differing = sample.keepers().count() - agreeing.count();
+    if (certainty == Certainty.KEPT && 3 * differing <= sample.seats()) {
+      settledMillis = uptimeMillis;
+    } else if (uptimeMillis - settledMillis > SETTLING_MILLIS) {
+      waitIfAhead(keepers);
+    }
+    if (slew.isDue(uptimeMillis) && sample.areMost()) {
+      long median =
+          sample.reachedBy(sample.count() / 2 + 1, reading -> reading.wallOffset(wallOffset));
+      moveTo(offset + Long.signum(median - offset));
+      warnOfClock();
+    }
+  }
+
+  private void waitIfAhead(TimeReadings keepers) {
+    TimeReadings behind = keepers.where(it -> it.latestOffset() < offset - AGREEMENT_MILLIS);
+    if (behind.areMost()) {
+      long theirs = behind.reachedBy(liars() + 1);
+      diagnostics.warn(
+          "this node's time is %d s ahead of most seats', so it signs nothing until theirs has come"
+              .formatted((offset - theirs) / 1_000));
+      moveTo(theirs);
+    }
+  }
+
+  private void moveTo(long nextOffset) {
+    floorMillis = nowMillis();
+    offset = nextOffset;
+  }
+
+  /**
+   * Returns the uptime. That stands still while the machine is suspended, and only the clock shows
+   * it, so the two are compared before any answer.
+   */
+  private long watchTheClock() {
+    long uptimeMillis = clock.uptimeMillis();
+    long jumpMillis = clock.wallMillis() - uptimeMillis - wallOffset;
+    // A pause between reading the one and the other would look like a jump.
+    if (Math.abs(jumpMillis) > PRECISION_MILLIS
+        && clock.uptimeMillis() - uptimeMillis > PRECISION_MILLIS) {
+      return watchTheClock();
+    }
+    wallOffset += jumpMillis;
+    if (jumpMillis > AGREEMENT_MILLIS) {
+      jumpedAhead(jumpMillis);
+    }
+    if (certainty == Certainty.GUESSED) {
+      offset = Math.max(wallOffset, certifiedOffset);
+    }
+    return uptimeMillis;
+  }
+
+  private void jumpedAhead(long jumpMillis) {
+    OptionalLong total = clock.suspendedMillis();
+    long sleptMillis =
+        total.isPresent() && suspendedMillis.isPresent()
+            ? Math.clamp(total.getAsLong() - suspendedMillis.getAsLong(), 0, jumpMillis)
+            : 0;
+    suspendedMillis = total;
+    offset += sleptMillis > PRECISION_MILLIS ? sleptMillis : 0;
+    suspensions.add(clock.uptimeMillis(), sleptMillis);
+    poll.startOver();
+    if (certainty == Certainty.KEPT && jumpMillis - sleptMillis > AGREEMENT_MILLIS) {
+      certainty = Certainty.DOUBTED;
+    }
+  }
+
+  private void warnOfClock() {
+    boolean isWrong = Math.abs(errorMillis()) > 2 * AGREEMENT_MILLIS;
+    if (isWrong && !hasWarnedOfClock) {
+      diagnostics.warn(
+          "this machine's clock is %d ms from the mesh's; using the mesh's"
+              .formatted(errorMillis()));
+    }
+    hasWarnedOfClock = isWrong;
+  }
+}

@@ -1,0 +1,27 @@
+package repmesh.core.time;
+
+/** An answer, and the uptime at which it came. An offset is a time less this node's uptime. */
+record TimeReading(Echo echo, long answeredMillis) {
+  /** The seat's offset is no less, so delay can never walk the time forward. */
+  long offset() {
+    return echo.timeMillis() - answeredMillis;
+  }
+
+  /** The seat's offset is no more. */
+  long latestOffset() {
+    return echo.timeMillis() - echo.askedMillis();
+  }
+
+  /** Of the seat's machine. A slow answer contradicts {@code own} no further than it must. */
+  long wallOffset(long own) {
+    return Math.clamp(
+        own, echo.wallMillis() - answeredMillis, echo.wallMillis() - echo.askedMillis());
+  }
+
+  TimeReading ofClock() {
+    long wallMillis = echo.wallMillis();
+    return new TimeReading(
+        new Echo(echo.askedMillis(), wallMillis, wallMillis, Certainty.GUESSED, echo.hasRun(), 0),
+        answeredMillis);
+  }
+}

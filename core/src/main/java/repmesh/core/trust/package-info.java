@@ -1,2 +1,0 @@
-/** What a node thinks of a reporter. Pure values. */
-package repmesh.core.trust;

@@ -1,0 +1,264 @@
+package repmesh.core.certification;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static repmesh.core.certification.Story.TARGET;
+
+import java.util.EnumSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.core.decision.state.Block;
+import repmesh.core.decision.state.State;
+import repmesh.core.log.entry.Category;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.Kind;
+import repmesh.core.roster.Roster;
+import repmesh.core.roster.Rules;
+import repmesh.core.testing.TestMesh;
+import repmesh.core.testing.TestNode;
+import repmesh.core.wire.MessageType;
+
+class RosterChangesTest {
+  /** CA4-rest, W6-wiped, and a certified block whose signers and accusers all leave. */
+  @ParameterizedTest
+  @ValueSource(ints = {150, 1_000, 20_000})
+  void aBlockOutlivesAnOutageOfAllAndTheRetirementOfItsAccusers(int millisBeforeTheOutage) {
+    var story = new Story(11, 1);
+    IntStream.range(7, 11).forEach(seat -> story.mesh.node(seat).kill());
+    story.block(0, 3);
+    story.mesh.run(millisBeforeTheOutage);
+    story.mesh.running().forEach(TestNode::cutPower);
+    Roster next = story.mesh.founders().roster();
+    for (int seat = 0; seat < 6; seat++) {
+      next = next.retire("sensor-" + seat);
+    }
+
+    for (int seat = 6; seat < 11; seat++) {
+      story.mesh.node(seat).enrolled(TestMesh.sign(next));
+      story.mesh.node(seat).start();
+    }
+
+    story.always(40_000, Story::blocksIfFresh);
+    story.await(Story::isFresh);
+    story.restartAll(1_000);
+    story.always(20_000, Story::blocksIfFresh);
+    story.await(Story::isFresh);
+  }
+
+  /** N7-undated. */
+  @Test
+  void aBlockStaysIfAnAccuserIsRetiredTheMomentAfter() {
+    var story = new Story(16, 2);
+    story.say(Kind.ATTACK, TARGET, 12, 16);
+    story.mesh.node(15).kill();
+
+    story.publish(story.mesh.founders().roster().retire("sensor-15"));
+
+    story.always(4_000, node -> Story.isFresh(node) && Story.enforces(node));
+    story.always(30_000, node -> Story.isFresh(node) && Story.blocks(node));
+  }
+
+  /** DA3 and N6-quiet. */
+  @Test
+  void aRenewalIsKeptIfAnAccuserIsRetiredTheMomentAfter() {
+    var story = new Story(7, 3, new Rules(0.21, 20_000, 200_000));
+    story.block(0, 2);
+    story.mesh.run(30_000);
+    story.say(Kind.ATTACK, TARGET, 5, 7);
+    story.mesh.node(6).kill();
+
+    story.publish(story.mesh.founders().roster().retire("sensor-6"));
+
+    story.always(219_000, Story::blocks);
+  }
+
+  @Test
+  void thousandsOfRenewalsAreKeptIfAnAccuserIsRetiredTheMomentAfter() {
+    var story = new Story(7, 3);
+    Entry[] verdicts =
+        IntStream.range(0, 3_000)
+            .mapToObj(i -> Story.verdict(Kind.ATTACK, Story.prefix(i)))
+            .toArray(Entry[]::new);
+    IntStream.of(0, 1).forEach(seat -> story.mesh.node(seat).post(null, verdicts));
+    story.mesh.run(30_000);
+    long untilMillis = QuorumTimes.endOf(story.mesh.nowMillis(), Rules.DEFAULT);
+    IntStream.of(5, 6).forEach(seat -> story.mesh.node(seat).post(null, verdicts));
+    story.mesh.run(200);
+    story.mesh.node(6).kill();
+
+    story.publish(story.mesh.founders().roster().retire("sensor-6"));
+
+    story.mesh.run(70_000);
+    List<Block> blocks = story.mesh.node(0).core().decisions().blocksAllowedOrNot();
+    assertThat(blocks.stream().filter(block -> block.untilMillis() > untilMillis - 1_000).count())
+        .isEqualTo(3_000);
+  }
+
+  /** I4. */
+  @Test
+  void seatsThatStartAfterTheirDateTakeOverEveryBlockAndNobodyTurnsStale() {
+    var story = new Story(4, 4);
+    story.block(0, 1);
+    Roster next = story.mesh.founders().roster();
+    for (int seat = 4; seat < 20; seat++) {
+      next = next.add(TestMesh.applicant(seat), story.mesh.nowMillis());
+    }
+    story.publish(next);
+    story.always(15_000, node -> Story.isFresh(node) && Story.blocks(node));
+
+    for (int seat = 4; seat < 20; seat++) {
+      story.mesh.add(seat, TestMesh.sign(next), null).start();
+    }
+
+    story.always(
+        30_000, node -> Story.blocksIfFresh(node) && (node.number() >= 4 || Story.isFresh(node)));
+    story.await(node -> Story.isFresh(node) && node.core().rosterWaitsFor() == null);
+  }
+
+  @Test
+  void aBusyMeshStaysFreshAsItsSmallerRosterStopsCertifying() {
+    var story = new Story(7, 6);
+    Roster next = story.mesh.founders().roster();
+    for (int seat = 7; seat < 15; seat++) {
+      next = next.add(TestMesh.applicant(seat), story.mesh.nowMillis());
+    }
+    story.publish(next);
+    for (int seat = 7; seat < 15; seat++) {
+      story.mesh.add(seat, TestMesh.sign(next), null).start();
+    }
+    story.await(node -> Story.isFresh(node) && node.core().rosterInForce().seatCount() == 15);
+    story.awaitReady();
+
+    for (int block = 0; block < 60; block++) {
+      story.say(Kind.ATTACK, Story.prefix(block), 0, 4);
+      assertThat(story.honest()).allMatch(node -> node.core().unreadyReason() == null);
+    }
+  }
+
+  @Test
+  void aBusyMeshStaysFreshAsItOutgrowsItsCertificates() {
+    var story = new Story(6, 1);
+    Roster next = story.mesh.founders().roster();
+    for (int seat = 6; seat < 16; seat++) {
+      next = next.add(TestMesh.applicant(seat), story.mesh.nowMillis() + 8_000);
+    }
+    story.publish(next);
+    for (int seat = 6; seat < 16; seat++) {
+      story.mesh.add(seat, TestMesh.sign(next), null).start();
+    }
+    story.mesh.filter((_, to, frame) -> to < 6 || MessageType.of(frame) != MessageType.CLAIM);
+    story.mesh.run(6_000);
+
+    for (int block = 0; block < 40; block++) {
+      story.say(Kind.ATTACK, Story.prefix(block), 0, 4);
+      assertThat(story.honest()).allMatch(node -> node.core().unreadyReason() == null);
+    }
+    assertThat(story.honest()).allMatch(node -> node.core().rosterInForce().seatCount() == 16);
+  }
+
+  @Test
+  void anOldBlockOutlivesAPowerLossOfAllAsARosterTakesEffect() {
+    Story story = growWithAnOldBlock();
+
+    story.restartAll(30_000);
+
+    story.always(20_000, Story::blocksIfFresh);
+    story.await(Story::isFresh);
+  }
+
+  @Test
+  void nodesThatRestartAfterARetirementFindNoQuorumInVerdictsThatHadExpired() {
+    var story = new Story(10, 7, new Rules(0.21, 20_000, 600_000));
+    var verdict = new Entry(Kind.ATTACK, TARGET, Category.OTHER, 96);
+    IntStream.of(0, 1).forEach(seat -> story.mesh.node(seat).post(null, verdict));
+    story.mesh.run(24_000);
+    story.mesh.node(9).kill();
+    story.publish(story.mesh.founders().roster().retire("sensor-9"));
+    story.await(node -> node.core().rosterInForce().seatCount() == 9);
+    story.mesh.run(500);
+
+    for (int seat = 0; seat < 4; seat++) {
+      story.mesh.node(seat).kill();
+      story.mesh.node(seat).start();
+    }
+
+    story.always(15_000, node -> !Story.enforces(node));
+    story.awaitReady();
+  }
+
+  /** The newest claim then has a certificate of the outgoing seats alone. */
+  private static Story growWithAnOldBlock() {
+    var story = new Story(4, 8);
+    story.block(0, 1);
+    story.mesh.run(Rules.DEFAULT.memoryMillis() + 150_000);
+    story.say(Kind.ATTACK, Story.prefix(0), 0, 3);
+    Roster next = story.mesh.founders().roster();
+    for (int seat = 4; seat < 9; seat++) {
+      next = next.add(TestMesh.applicant(seat), story.mesh.nowMillis());
+    }
+    story.publish(next);
+    for (int seat = 4; seat < 9; seat++) {
+      story.mesh.add(seat, TestMesh.sign(next), null).start();
+    }
+    story.await(node -> node.core().rosterWaitsFor() == null && Story.isFresh(node));
+    var votes = EnumSet.of(MessageType.RELAY, MessageType.PULLED);
+    story.mesh.filter((from, _, frame) -> from < 4 || !votes.contains(MessageType.of(frame)));
+    story.mesh.node(3).cutPower();
+    story.say(Kind.ATTACK, Story.prefix(1), 0, 3);
+    story.await(node -> node.stateOf(Story.prefix(1)) == State.BLOCK);
+    story.mesh.run(500);
+    story.mesh.filter((_, _, _) -> true);
+    return story;
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {20_000, 600_000})
+  void aBlockOfABareMajorityStaysWhenItsAccuserIsRetired(int lifeMillis) {
+    var story = new Story(11, 9, new Rules(0.21, lifeMillis, 600_000));
+    IntStream.range(6, 11).forEach(seat -> story.mesh.node(seat).kill());
+    blockAndRetireAnAccuser(story);
+  }
+
+  @Test
+  void soDoesOneOfABareMajorityThatHasRestarted() {
+    var story = new Story(11, 9);
+    // A key that has never held a certificate cannot tell what it has missed.
+    story.mesh.run(2_000);
+    IntStream.range(6, 11).forEach(seat -> story.mesh.node(seat).kill());
+    for (int seat = 0; seat < 6; seat++) {
+      story.mesh.node(seat).kill();
+      story.mesh.node(seat).start();
+    }
+    blockAndRetireAnAccuser(story);
+  }
+
+  private static void blockAndRetireAnAccuser(Story story) {
+    story.mesh.run(15_000);
+    story.say(Kind.ATTACK, TARGET, 3, 6);
+    story.await(Story::blocks);
+
+    story.mesh.node(5).kill();
+    story.publish(story.mesh.founders().roster().retire("sensor-5"));
+    story.mesh.run(25_000);
+    story.mesh.node(6).start();
+
+    story.always(20_000, node -> node.number() > 5 || Story.blocks(node));
+    story.await(node -> Story.isFresh(node) && Story.blocks(node));
+  }
+
+  /** PA1-turns. */
+  @Test
+  void aRosterThatComesDuringALiftDelaysItNowhere() {
+    var story = new Story(11, 5);
+    story.block(8, 11);
+    story.say(Kind.CLEAR, TARGET, 0, 3);
+    story.mesh.node(10).kill();
+
+    story.publish(story.mesh.founders().roster().retire("sensor-10"));
+
+    story.await(node -> !Story.blocks(node));
+    story.always(25_000, node -> Story.isFresh(node) && !Story.blocks(node));
+  }
+}

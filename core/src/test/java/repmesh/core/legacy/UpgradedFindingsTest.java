@@ -1,0 +1,158 @@
+package repmesh.core.legacy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static repmesh.core.legacy.OldMesh.MINUTE_MILLIS;
+import static repmesh.core.legacy.OldMesh.STOP_MILLIS;
+import static repmesh.core.legacy.OldMesh.verdict;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import repmesh.core.certification.QuorumTimes;
+import repmesh.core.decision.state.Block;
+import repmesh.core.decision.state.State;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.roster.Rules;
+import repmesh.core.testing.Attacks;
+import repmesh.core.testing.TestNode;
+
+class UpgradedFindingsTest {
+  private static final Prefix TARGET = verdict(1).prefix();
+
+  /** The verdicts of a quorum of this time have long expired. */
+  private static final long OLD_MILLIS = STOP_MILLIS - 40 * MINUTE_MILLIS;
+
+  private final OldMesh old = new OldMesh(7, 1);
+
+  @Test
+  void aBlockKeepsTheHoldThatEnoughDisksBearOutAlsoAtWipedNodes() {
+    for (int node = 0; node < 6; node++) {
+      old.saveQuorums(
+          node, List.of(new LegacyQuorums(TARGET, OLD_MILLIS + node * MINUTE_MILLIS, 0)));
+    }
+    old.mesh.node(6).data().wipe();
+    old.start(_ -> true);
+    Attacks.awaitReadyWith(old.mesh, TARGET);
+    Attacks.staysFresh(old.mesh, 5 * MINUTE_MILLIS);
+    assertThat(old.mesh.running())
+        .allSatisfy(node ->
+            assertThat(node.core().decisions().blocksAllowedOrNot())
+                .extracting(Block::untilMillis)
+                .containsExactly(QuorumTimes.endOf(OLD_MILLIS + 2 * MINUTE_MILLIS, Rules.DEFAULT)));
+  }
+
+  @Test
+  void tooFewOldDisksKeepTheirBlockAndNobodyIsFreshUntilMoreHaveCome() {
+    IntStream.range(0, 4)
+        .forEach(node -> old.saveQuorums(node, List.of(new LegacyQuorums(TARGET, OLD_MILLIS, 0))));
+    old.start(node -> node != 3);
+    old.mesh.run(MINUTE_MILLIS);
+    assertThat(old.mesh.running()).noneMatch(Attacks::isFresh);
+    assertThat(old.mesh.node(0).stateOf(TARGET)).isEqualTo(State.BLOCK);
+    old.mesh.node(0).cutPower();
+    old.start(node -> node == 0 || node == 3);
+    Attacks.awaitReadyWith(old.mesh, TARGET);
+  }
+
+  @Test
+  void theFirstNodesToStartStillListTheirBlocks() {
+    IntStream.range(0, 7)
+        .forEach(node -> old.saveQuorums(node, List.of(new LegacyQuorums(TARGET, OLD_MILLIS, 0))));
+    old.start(node -> node < 3);
+    old.mesh.run(MINUTE_MILLIS);
+    assertThat(old.mesh.running())
+        .hasSize(3)
+        .allMatch(node -> node.stateOf(TARGET) == State.BLOCK && !Attacks.isFresh(node));
+    old.start(node -> node >= 3);
+    Attacks.awaitReadyWith(old.mesh, TARGET);
+  }
+
+  @Test
+  void twoDisksGetNoBlockLiftOrDebtIn() {
+    Prefix framed = verdict(2).prefix();
+    for (int node = 0; node < 7; node++) {
+      old.saveQuorums(
+          node,
+          node < 2
+              ? List.of(
+                  new LegacyQuorums(framed, OLD_MILLIS, 0),
+                  new LegacyQuorums(TARGET, OLD_MILLIS, STOP_MILLIS))
+              : List.of(new LegacyQuorums(TARGET, OLD_MILLIS, 0)));
+      old.saveDebt(node, 6, node < 2 ? 100 : 0);
+    }
+    old.start(_ -> true);
+    Attacks.awaitReadyWith(old.mesh, TARGET);
+    Attacks.staysFresh(old.mesh, 5 * MINUTE_MILLIS);
+    assertThat(old.mesh.running())
+        .allSatisfy(node -> {
+          assertThat(node.stateOf(TARGET)).isEqualTo(State.BLOCK);
+          assertThat(node.changes()).noneMatch(change -> change.prefix().equals(framed));
+          assertThat(weight(node, 6)).isEqualTo(1);
+        });
+  }
+
+  @Test
+  void neitherDisksThatMissedALiftNorTheOldVerdictsBringTheBlockBack() {
+    for (int node = 0; node < 7; node++) {
+      old.saveQuorums(
+          node,
+          List.of(new LegacyQuorums(TARGET, STOP_MILLIS - 9_000, node < 2 ? 0 : STOP_MILLIS)));
+    }
+    IntStream.range(0, 2).forEach(log -> old.store(old.log(log, 10, page -> page == 1)));
+    old.start(_ -> true);
+    old.mesh.awaitAll(20_000, Attacks::isFresh);
+    Attacks.staysFresh(old.mesh, 5 * MINUTE_MILLIS);
+    assertThat(old.mesh.running())
+        .flatMap(TestNode::changes)
+        .noneMatch(change -> change.to() == State.BLOCK);
+  }
+
+  @Test
+  void aSunkSeatStaysSunkAndItsOldVerdictsMakeNoBlock() {
+    IntStream.range(0, 7).forEach(node -> old.saveDebt(node, 0, 95 + node));
+    IntStream.range(0, 2).forEach(log -> old.store(old.log(log, 10, page -> page == 1)));
+    old.mesh.node(6).data().wipe();
+    old.start(_ -> true);
+    old.mesh.awaitAll(20_000, Attacks::isFresh);
+    for (int step = 0; step < 90; step++) {
+      old.mesh.run(10_000);
+      assertThat(old.mesh.running())
+          .allMatch(node -> weight(node, 0) < 0.02 && Attacks.isFresh(node));
+    }
+    assertThat(old.mesh.running())
+        .flatMap(TestNode::changes)
+        .noneMatch(change -> change.to() == State.BLOCK);
+  }
+
+  @Test
+  void aLiveOldVerdictAndANewOneMakeABlock() {
+    old.store(old.log(0, 10, page -> page == 1));
+    old.start(node -> node != 0);
+    old.write(1, 1);
+    old.mesh.awaitAll(10_000, node -> node.stateOf(TARGET) == State.BLOCK);
+  }
+
+  @Test
+  void moreBlocksThanAClaimHoldsAreCertifiedThoughEachDiskHasOtherTimes() {
+    int blocks = 20_000;
+    var random = new SplittableRandom(1);
+    for (int node = 0; node < 6; node++) {
+      old.saveQuorums(
+          node,
+          IntStream.range(0, blocks)
+              .mapToObj(it ->
+                  new LegacyQuorums(
+                      verdict(it).prefix(), OLD_MILLIS + random.nextLong(MINUTE_MILLIS), 0))
+              .toList());
+    }
+    old.mesh.node(6).data().wipe();
+    old.start(_ -> true);
+    old.mesh.awaitAll(20_000 + blocks, Attacks::isFresh);
+    assertThat(old.mesh.node(6).core().decisions().blocksAllowedOrNot()).hasSize(blocks);
+  }
+
+  private static double weight(TestNode node, int seat) {
+    return node.core().credibility().standings().get(seat).credibility();
+  }
+}

@@ -1,0 +1,27 @@
+package repmesh.core.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import repmesh.core.testing.TestMesh;
+
+class SlowReplicationTest {
+  private static final int SEATS = 20;
+
+  /** A page for each post would take more frames than the nodes can read. */
+  @Test
+  void nodesThatAreShortOfCpuSignFewerPagesAndAcknowledgeEveryPost() {
+    TestMesh mesh = TestMesh.ready(SEATS, 1);
+    mesh.nodes().forEach(node -> node.takeForEachFrame(17));
+    var outcomes = new ArrayList<List<Outcome>>();
+
+    for (int post = 0; post < 40 * SEATS; post++) {
+      outcomes.add(mesh.node(post % SEATS).post(null, Writes.verdict(post)));
+      mesh.run(500 / SEATS);
+    }
+
+    assertThat(outcomes).allMatch(it -> Writes.answer(mesh, it) instanceof Outcome.Acknowledged);
+  }
+}

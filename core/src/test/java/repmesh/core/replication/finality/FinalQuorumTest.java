@@ -1,0 +1,31 @@
+package repmesh.core.replication.finality;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.core.membership.Quorums;
+import repmesh.core.roster.Charter;
+import repmesh.core.roster.Roster;
+import repmesh.core.testing.FakeSigner;
+import repmesh.core.testing.TestMesh;
+
+class FinalQuorumTest {
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 5, 6, 7, 10, 11, 16, 21, 40, 100, 3_000})
+  void itSharesAnHonestSeatWithAnotherAndWithEachMajorityAndNeedsNoLiar(int seats) {
+    var charter = new Charter("test", List.of(FakeSigner.numbered(-1).key()), 1);
+    Roster roster =
+        Roster.found(charter, IntStream.range(0, seats).mapToObj(TestMesh::applicant).toList());
+    int liars = roster.liarsAtMost();
+    for (int author = 0; author <= 1; author++) {
+      int quorum = CheckpointTally.finalQuorum(roster, author == 1);
+      int others = seats - author;
+      assertThat(2 * quorum - others).isGreaterThan(liars);
+      assertThat(quorum + Quorums.majority(roster) - author - others).isGreaterThan(liars - author);
+      assertThat(quorum).isLessThanOrEqualTo(others - liars);
+    }
+  }
+}

@@ -1,0 +1,192 @@
+package repmesh.core.testing;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.host.Disk;
+import repmesh.core.host.SegmentLog;
+import repmesh.core.host.Shelf;
+import repmesh.core.host.SideRecord;
+
+/** A folder in memory, behind every storage port. A power cut loses what was not synced. */
+public final class MemoryFolder implements Disk, Shelf, SegmentLog {
+  /** What a folder holds. */
+  public record Content(
+      Map<String, byte[]> values,
+      NavigableMap<Place, byte[]> pages,
+      NavigableMap<Place, byte[]> records) {
+    public static Content empty() {
+      return new Content(new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
+    }
+
+    Content copy() {
+      return new Content(new TreeMap<>(values), new TreeMap<>(pages), new TreeMap<>(records));
+    }
+  }
+
+  /** A page in a log, or a record in a segment. */
+  public record Place(long group, long number) implements Comparable<Place> {
+    @Override
+    public int compareTo(Place other) {
+      return group != other.group
+          ? Long.compare(group, other.group)
+          : Long.compare(number, other.number);
+    }
+  }
+
+  private final Consumer<Runnable> afterSync;
+  private final Deque<Consumer<Content>> unsynced = new ArrayDeque<>();
+  private Content visible = Content.empty();
+  private Content durable = Content.empty();
+  private final Map<Integer, Long> archivedThrough = new TreeMap<>();
+  private long writes;
+
+  public MemoryFolder(Consumer<Runnable> afterSync) {
+    this.afterSync = afterSync;
+  }
+
+  /** What would outlive a power cut now. */
+  public Content backup() {
+    return durable.copy();
+  }
+
+  public void restore(Content backup) {
+    unsynced.clear();
+    durable = backup.copy();
+    visible = backup.copy();
+  }
+
+  /** Moves a log's first pages off this disk, as an operator does. */
+  public void archive(int reporter, long through) {
+    archivedThrough.put(reporter, through);
+    write(content ->
+        content.pages.subMap(new Place(reporter, 0), new Place(reporter, through + 1)).clear());
+    flush();
+  }
+
+  public void wipe() {
+    archivedThrough.clear();
+    restore(Content.empty());
+  }
+
+  public SideRecord sideRecord(String name) {
+    return new SideRecord() {
+      @Override
+      public byte @Nullable [] load() {
+        return MemoryFolder.this.load(name);
+      }
+
+      @Override
+      public void save(byte[] value, Runnable whenDurable) {
+        MemoryFolder.this.save(name, value);
+        sync(whenDurable);
+      }
+
+      @Override
+      public @Nullable String failure() {
+        return null;
+      }
+    };
+  }
+
+  @Override
+  public Shelf vault() {
+    return this;
+  }
+
+  @Override
+  public void save(String name, byte[] value) {
+    write(content -> content.values.put(name, value));
+  }
+
+  @Override
+  public byte @Nullable [] load(String name) {
+    return visible.values.get(name);
+  }
+
+  @Override
+  public void syncWithin(long millis, Runnable done) {
+    long covered = writes;
+    afterSync.accept(() -> {
+      flushUpTo(covered);
+      done.run();
+    });
+  }
+
+  @Override
+  public @Nullable String failure() {
+    return null;
+  }
+
+  @Override
+  public void put(int reporter, long number, byte[] page) {
+    write(content -> content.pages.put(new Place(reporter, number), page));
+  }
+
+  @Override
+  public byte @Nullable [] get(int reporter, long number) {
+    return visible.pages.get(new Place(reporter, number));
+  }
+
+  @Override
+  public long highest(int reporter) {
+    return numberIn(reporter, visible.pages.floorKey(new Place(reporter, Long.MAX_VALUE)));
+  }
+
+  @Override
+  public long ceiling(int reporter, long from) {
+    return numberIn(reporter, visible.pages.ceilingKey(new Place(reporter, from)));
+  }
+
+  @Override
+  public long firstMissing(int reporter, long from) {
+    long number = Math.max(from, archivedThrough.getOrDefault(reporter, 0L) + 1);
+    while (get(reporter, number) != null) {
+      number++;
+    }
+    return number;
+  }
+
+  @Override
+  public void append(long segment, byte[] record) {
+    var place = new Place(segment, writes);
+    write(content -> content.records.put(place, record));
+    sync(() -> {});
+  }
+
+  @Override
+  public void replay(Consumer<byte[]> visitor) {
+    List.copyOf(visible.records.values()).forEach(visitor);
+  }
+
+  @Override
+  public void dropBefore(long segment) {
+    write(content -> content.records.headMap(new Place(segment, 0)).clear());
+  }
+
+  /** The kernel writes out what a killed process has left. */
+  void flush() {
+    flushUpTo(writes);
+  }
+
+  private void flushUpTo(long covered) {
+    while (writes - unsynced.size() < covered) {
+      unsynced.remove().accept(durable);
+    }
+  }
+
+  private void write(Consumer<Content> change) {
+    change.accept(visible);
+    unsynced.add(change);
+    writes++;
+  }
+
+  private static long numberIn(int reporter, @Nullable Place place) {
+    return place != null && place.group == reporter ? place.number : 0;
+  }
+}

@@ -1,2 +1,0 @@
-/** Estimates each seat's debt from confirmations, and turns the certified debts into weights. */
-package repmesh.mesh.credibility;

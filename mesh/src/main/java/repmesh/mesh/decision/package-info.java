@@ -1,2 +1,0 @@
-/** Decides what this node does about each prefix, and announces each change. It sends nothing. */
-package repmesh.mesh.decision;

@@ -1,4 +1,0 @@
-package repmesh.mesh.evidence;
-
-/** The live verdicts on a prefix, as shares of the seats, and how many sites have an accuser. */
-public record Support(double attack, double clear, int sites) {}

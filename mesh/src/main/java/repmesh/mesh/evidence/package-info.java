@@ -1,2 +1,0 @@
-/** Holds every recent verdict in memory and adds them up. It decides nothing. */
-package repmesh.mesh.evidence;

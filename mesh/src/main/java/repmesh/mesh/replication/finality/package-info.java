@@ -1,4 +1,0 @@
-/**
- * Decides which head of each log is final, from the marks that the seats keep beside their keys.
- */
-package repmesh.mesh.replication.finality;

@@ -1,2 +1,0 @@
-/** Makes a log durable: the author's tail, its holders' copies, and their receipts. */
-package repmesh.mesh.replication;

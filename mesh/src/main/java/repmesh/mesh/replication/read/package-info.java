@@ -1,2 +1,0 @@
-/** Gets stored pages from their holders and proves them: for clients' reads, and for repair. */
-package repmesh.mesh.replication.read;

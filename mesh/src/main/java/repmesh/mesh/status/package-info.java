@@ -1,2 +1,0 @@
-/** What each node says of its own health, for operators. No decision reads it. */
-package repmesh.mesh.status;

@@ -1,2 +1,0 @@
-/** Decides the mesh's time, which never goes back, from the peers' and the machine's clocks. */
-package repmesh.mesh.time;

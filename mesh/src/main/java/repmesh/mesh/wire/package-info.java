@@ -1,2 +1,0 @@
-/** How messages are framed. It decides nothing, and knows no message's content. */
-package repmesh.mesh.wire;

@@ -1,2 +1,0 @@
-/** Whole cores on an in-memory network and disks, in simulated time. */
-package repmesh.mesh.testing;
