@@ -44,9 +44,7 @@ final class Backlog {
     heardMillis = waits ? heard.getAsLong() : nowMillis;
     lagMillis = nowMillis - heardMillis;
     long readMillis = heardMillis + Timing.HEARTBEAT_MILLIS;
-    // With just W seats left, the oldest heartbeat is a whole gap old at a node that is on time.
-    long usualMillis = (isBehind() ? 1 : 2) * Timing.HEARTBEAT_MILLIS;
-    long stepMillis = lagMillis > usualMillis ? Timing.TICK_MILLIS : -Timing.TICK_MILLIS;
+    long stepMillis = readMillis < nowMillis ? Timing.TICK_MILLIS : -Timing.TICK_MILLIS;
     graceMillis =
         waits && relayAdvances(relayed.getAsLong())
             ? Math.clamp(graceMillis + stepMillis, 0, Timing.PROMISE_MILLIS)

@@ -217,7 +217,6 @@ public final class Gossip {
     if (isBehind()) {
       diagnostics.count("ticks_behind");
     }
-    patience.tick(clock.uptimeMillis(), peers.backlogMillis() == 0);
     if (mayAsk()) {
       patience.round(partners.roundTrips(), peers.readingMillis(), logs.backlog().ticksPerRound());
       if (!logs.skipsAhead()) {

@@ -12,7 +12,6 @@ final class Patience {
   private static final long MOST_ROUND_TRIP_MILLIS = Timing.PROMISE_MILLIS / 4;
 
   private long nowMillis;
-  private long lastTick = Long.MAX_VALUE;
   private long roundTripMillis;
   private long readingMillis;
 
@@ -30,16 +29,6 @@ final class Patience {
       roundTripMillis =
           Math.min(roundTrips[(roundTrips.length - 1) / 2] / ticks, MOST_ROUND_TRIP_MILLIS);
     }
-  }
-
-  /**
-   * In each tick. One that was missed counts if the node has since read all, or timeouts would
-   * stretch twice on a slow machine: by its round trips, and by its ticks.
-   */
-  void tick(long uptimeMillis, boolean hasReadAll) {
-    long tick = uptimeMillis / Timing.TICK_MILLIS;
-    nowMillis += hasReadAll && tick - lastTick > 1 ? Timing.TICK_MILLIS : 0;
-    lastTick = tick;
   }
 
   long nowMillis() {
