@@ -52,3 +52,53 @@ So a thread now rests for 32 times as long as it has lately waited for a CPU, up
 | first 10 s of load | 286 | 205 |
 | next 10 s | 240 | 147 |
 | idle | 108 | 71 |
+
+Of the three runs that had failed, `hostile` then kept every promise on five cores that a build shared. `roster` and `top-up-restarts` did too, with the slower sweeps below. The slowest acknowledgement of all three took 2.9 s.
+The cores were still 91 to 97% busy in the median.
+
+## Taken out again
+
+- **A sweep every 500 ms up to 144 seats** (`ac7aa43e`) saves a quarter of the frames at 20 seats, by arithmetic. But `RelayTest` and `SlowNodeTest` failed with it, as did one case of `UpgradedLogsTest`, and we loosened none. Its gain in CPU was not measured by itself.
+- **Two changes to gossip's patience** (`6027ef82`). `CheckIT`, eight nodes on two cores with no class cache, still turned stale. We first had a node become `behind` only at 1.5 s, and it failed twice more.
+  A trace then showed three or four ticks a second, so that a timeout of two round trips took 5 s. With missed ticks counted it passed once. But ending a sweep after 2 s of real time (`e85e9f44`) passed twice by itself, and the 1.5 s failed `SlowNodeTest`.
+- **Cloning one digest,** to spare a reflective look-up for each hash (`3b7cded6`). All hashing was under 2% of the profile, and the core may hold no static object that can change.
+
+## Overload
+
+Ten nodes were offered 20,000 to 200,000 verdicts a second, in steps of 30 s, from 2 million prefixes. Three verdicts make a block there, so each step has more blocks to find and renew for each verdict than the last.
+We had blamed the parsing of refused posts. Once a prefix was read without patterns, the whole API was 5% of the profile. Reviewing decisions was 27%: each review took a block out of two trees of 300,000 and put it back.
+
+A block now lies in a hash table, and enters the trees once. A node also refuses heavy posting as soon as a block has waited 2 s for its certificate. On six crowded cores, with a profiler attached, one run each:
+
+| offered, a second | 40,000 | 60,000 | 90,000 | 200,000 | blocks at the end | nodes seen stale |
+|---|--:|--:|--:|--:|--:|--:|
+| acknowledged before | 34,200 | 22,800 | 16,600 | 12,200 | 349,000 | 10 |
+| with both changes, and the slower sweeps | 36,500 | 30,100 | 18,800 | 13,000 | 428,000 | 2 |
+
+Reviewing was then 17%, and the collector 25%. The rest is waiting for memory in a dozen tables that are keyed by the same prefix. One packed row for each prefix would end most of both, and was not built.
+
+The gate also opened fully whenever the lag ended, and the next debt was large before it showed. So a node now resumes at 70% of its rate, and adds a tenth a second.
+In a model with five times the capacity on offer and a signal that is 2 s late (`BackpressureTest`), the debt then stays under 3.5 s, and no capacity is lost.
+
+## The other interfaces
+
+Five nodes on six cores of the crowded machine, with a client in Python. Milliseconds, as the range of two to five tries, or one.
+
+| | 3,000 blocks | 403,000 blocks |
+|---|--:|--:|
+| a post of 1; of 5,000, on a new mesh | 71 to 139; 106 to 252 | |
+| `/v1/blocks` | 26 to 66 | 1,680 to 1,900, for 46 MB |
+| `/v1/blocks/newest` | 17 to 42 | 600 to 840 |
+| events, from the present state | 10 to 15 | 1,150 to 1,390 |
+| 1,000 new blocks, from the post to 1 reader; to 100 | 844; 1,095 | |
+| `/v1/why` | 94 to 120 | 75 to 139 |
+| a log's first 1,000 entries; 100,000 | 8 to 24 | 7 to 18; 230 to 238 |
+| a prefix, the status, the metrics, the console's page | 2 to 63 | 1 to 15 |
+| `repmesh status` | 1,900 to 2,500 | 1,900 to 2,000 |
+| one node killed, from `cluster start` until fresh, with a profiler | | 11,000 |
+| all five | | 18,200 |
+
+The restarts miss their aims of 3 s and 10 s. Of a start's CPU, half is filling those same tables again, and over a quarter is compiling. A bouncer's first pull and the sensor's formats were not timed again.
+
+A command's start was the worst, since every use pays it. The package's runtime had no class archive, the optimising compiler worked for nothing, and the HTTP client's thread was left for the JVM's exit to wait for.
+With all three mended, the packaged `status` took 2.8 to 3.5 s against 4.8 to 8.7, in turn on seven badly overloaded cores. The quick compiler alone saved a tenth. The other two were not measured apart on steady cores.
