@@ -29,7 +29,7 @@ I had expected copied code. A search for runs of six identical lines found, amon
 A scan of the compiled classes listed each method that no other main code calls. It found little: the rig's table of gauges, and a dozen methods.
 Its first version hid every accessor whose name some other record shares, since it followed a call up to `java.lang.Record`.
 
-Over sixty class names were used twice or more. Those of the checker, the sensor and the generator were changed first. The rest touch nearly every file of the simulator, the rig and the benchmark, and are for a commit of their own.
+Over sixty class names were used twice or more. Those of the checker, the sensor and the generator were changed first. The rest touch nearly every file of the simulator, the rig and the benchmark, and got a commit of their own.
 
 ## What is left
 

@@ -41,7 +41,7 @@ final class BlockCheck implements Watcher {
   private final Reach reach;
   private final DueLifts lifts;
   private final HoldCheck holds;
-  private final Map<SimulatedMachine, ShownBlocks> shown = new HashMap<>();
+  private final Map<SimulatedMachine, ShownSince> shown = new HashMap<>();
 
   /** Most nodes list the same blocks, look after look, and then share one set. */
   private final Map<List<Prefix>, Set<Prefix>> listed = new HashMap<>();
@@ -134,8 +134,8 @@ final class BlockCheck implements Watcher {
     return distinct;
   }
 
-  private ShownBlocks shownBy(SimulatedMachine machine) {
-    return shown.computeIfAbsent(machine, _ -> new ShownBlocks(world.nowMillis()));
+  private ShownSince shownBy(SimulatedMachine machine) {
+    return shown.computeIfAbsent(machine, _ -> new ShownSince(world.nowMillis()));
   }
 
   /**

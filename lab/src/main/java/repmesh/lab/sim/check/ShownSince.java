@@ -7,12 +7,12 @@ import java.util.stream.Stream;
 import repmesh.core.log.entry.Prefix;
 
 /** Since when a connected node has shown each prefix as it does now, blocked or not. */
-final class ShownBlocks {
+final class ShownSince {
   private final long firstMillis;
   private final Map<Prefix, Long> changedMillis = new HashMap<>();
   private Set<Prefix> blocks = Set.of();
 
-  ShownBlocks(long nowMillis) {
+  ShownSince(long nowMillis) {
     firstMillis = nowMillis;
   }
 
