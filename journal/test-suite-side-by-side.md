@@ -75,3 +75,4 @@ Fourteen of the classes on real processes ran in turn under `taskset`, with no l
 
 Of its eight seats one lies, one is cut off and one is wiped, so each of the other five is needed for a wide majority. The same command outside Maven passed once, as did the second core's.
 Two shorter runs passed too, and logged the parts of the watermark. Heartbeats were about 1 s late, but a node that was behind ended no sweep for up to 6.4 s. With the certificate, the mesh's watermark was 7.3 s old, of the 9.5 allowed.
+Since `e85e9f44` it has [passed two runs of two](crowded-cores.md), so the margin there is little known.
