@@ -19,6 +19,7 @@ import repmesh.core.roster.Rules;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
+import repmesh.testing.KnownBug;
 
 class RosterChangesTest {
   /** CA4-rest, W6-wiped, and a certified block whose signers and accusers all leave. */
@@ -224,8 +225,17 @@ class RosterChangesTest {
   @Test
   void soDoesOneOfABareMajorityThatHasRestarted() {
     var story = new Story(11, 9);
-    // A key that has never held a certificate cannot tell what it has missed.
     story.mesh.run(2_000);
+    restartABareMajorityFirst(story);
+  }
+
+  @Test
+  @KnownBug("never-fresh")
+  void evenBeforeTheMeshsFirstCertificate() {
+    restartABareMajorityFirst(new Story(11, 9));
+  }
+
+  private static void restartABareMajorityFirst(Story story) {
     IntStream.range(6, 11).forEach(seat -> story.mesh.node(seat).kill());
     for (int seat = 0; seat < 6; seat++) {
       story.mesh.node(seat).kill();
