@@ -4,8 +4,10 @@ import static repmesh.core.host.Timing.NEVER;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.credibility.CertifiedDebts;
@@ -20,6 +22,9 @@ final class ClaimLog {
    * in values that are written in turn.
    */
   private static final int SLOTS = 3;
+
+  /** Half of what a disk takes as one value, and twice the largest certificate. */
+  private static final int MOST_SAVED_BYTES = 32 << 20;
 
   private final SegmentLog claims;
   private final Disk disk;
@@ -60,20 +65,34 @@ final class ClaimLog {
     claims.append(segmentOf(claim.turnMillis()), claim.bytes());
   }
 
-  void saveCertificates(List<ClaimMessage.Certificate> certificates, long newestTurnMillis) {
+  /** Saves the first that fit. A later claim will name the others, and so cover them. */
+  void saveCertificates(Stream<ClaimMessage.Certificate> certificates, long newestTurnMillis) {
     if (newestTurnMillis - slotBeganMillis >= Timing.PROMISE_MILLIS) {
       slotBeganMillis = newestTurnMillis;
       slot++;
     }
     var out = new ByteWriter();
     out.number(newestTurnMillis);
-    out.list(certificates, ClaimMessage.Certificate::write);
+    out.list(firstThatFit(certificates.iterator()), (encoded, to) -> to.raw(encoded));
     disk.save(nameOf(slot), out.toBytes());
     disk.syncSoon(() -> {});
   }
 
   void dropBefore(long floorMillis) {
     claims.dropBefore(segmentOf(floorMillis));
+  }
+
+  private static List<byte[]> firstThatFit(Iterator<ClaimMessage.Certificate> certificates) {
+    var fitting = new ArrayList<byte[]>();
+    for (int left = MOST_SAVED_BYTES; certificates.hasNext(); ) {
+      byte[] encoded = ByteWriter.encode(certificates.next()::write);
+      left -= encoded.length;
+      if (left < 0) {
+        break;
+      }
+      fitting.add(encoded);
+    }
+    return fitting;
   }
 
   private static long segmentOf(long millis) {

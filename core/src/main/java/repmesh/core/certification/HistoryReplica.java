@@ -156,7 +156,7 @@ final class HistoryReplica {
     saveDueUptimeMillis = clock.uptimeMillis() + Math.min(seats * seats / 4, MOST_UNSAVED_MILLIS);
     saved = next;
     log.saveCertificates(
-        next.tips.stream().map(tip -> ballots.certificateOf(tip.id())).toList(),
+        next.tips.reversed().stream().map(tip -> ballots.certificateOf(tip.id())),
         history.newestTurnMillis());
     if (history.floorMillis() > savedFloorMillis) {
       // One floor behind, since the certificates that are surely on the disk still need that much.

@@ -12,7 +12,7 @@ public interface Disk {
   /** Whole pages, kept until an operator archives them. Covered by {@link #sync}. */
   Shelf vault();
 
-  /** Replaces a named value, atomically. Covered by {@link #sync}. Some change with every page. */
+  /** Replaces a named value, atomically. Covered by {@link #sync}. One of 64 MiB fails the disk. */
   void save(String name, byte[] value);
 
   /** The value last saved; after damage to the disk, an earlier one or none. */
