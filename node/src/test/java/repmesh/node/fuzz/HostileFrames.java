@@ -22,6 +22,7 @@ import repmesh.core.certification.ClaimRef;
 import repmesh.core.certification.Finding;
 import repmesh.core.certification.Turns;
 import repmesh.core.certification.Vote;
+import repmesh.core.credibility.JudgedVerdict;
 import repmesh.core.evidence.Stance;
 import repmesh.core.gossip.Item;
 import repmesh.core.legacy.LegacyHeader;
@@ -124,6 +125,7 @@ final class HostileFrames {
       case "Key" -> key(drawn++);
       case "Prefix" -> log.nextPrefix();
       case "Entry" -> FuzzSeats.VERDICTS.getLast();
+      case "JudgedVerdict" -> JudgedVerdict.decode(Math.floorMod(number(), JudgedVerdict.CODES));
       case "Head" -> log.last().head();
       case "Ancestry" -> Ancestry.NONE.after(new Head(1, Hash.NONE));
       case "StoredPage" -> page(Sections.NONE);
