@@ -89,6 +89,10 @@ final class CertifiedOutcomes {
     version += newestFirst.add(finding) ? 1 : 0;
   }
 
+  boolean holds(Finding.Confirmed finding) {
+    return statedMillis.containsKey(finding);
+  }
+
   boolean isNew(Finding.Confirmed finding, long turnMillis) {
     Long stated = statedMillis.get(finding);
     return stated != null

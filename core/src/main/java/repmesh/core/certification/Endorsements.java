@@ -120,7 +120,7 @@ final class Endorsements {
       int index = next < 0 ? each.undecided.nextSetBit(0) : next;
       each.cursor = index + 1;
       Finding finding = each.findings.get(index);
-      if (own.isHopeless(finding)) {
+      if (own.isHopeless(finding, turnMillis)) {
         each.undecided.clear(index);
       } else if (own.isCertified(finding, turnMillis)) {
         // Claims repeat those in flight. To leave these out would make every mask ragged, and long.

@@ -73,11 +73,15 @@ final class OwnFindings {
   }
 
   /**
-   * Seats saved different times before an upgrade, and such refusals must not slow the reading of a
-   * claim.
+   * Whether it is never to be endorsed. Quorums of confirmers merge by union, so one that is not
+   * new may still be false. And seats saved different times before an upgrade: such refusals must
+   * not slow the reading of a claim.
    */
-  boolean isHopeless(Finding finding) {
+  boolean isHopeless(Finding finding, long turnMillis) {
     return finding instanceof Finding.Unknown
+        || (finding instanceof Finding.Confirmed confirmed
+            && !certified.outcomes().holds(confirmed)
+            && !certified.isNew(finding, turnMillis))
         || (!inherited.isEmpty()
             && finding instanceof Finding.Quorum(Stance stance, Prefix prefix, long millis)
             && millis > inherited.millisOf(prefix, stance)

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import repmesh.core.decision.state.State;
 import repmesh.core.host.Timing;
 import repmesh.core.log.entry.Category;
@@ -43,6 +44,11 @@ final class Story {
 
   static Entry verdict(Kind kind, Prefix prefix) {
     return new Entry(kind, prefix, Category.OTHER, Entry.CERTAIN);
+  }
+
+  /** One on each of the first so many prefixes. */
+  static Entry[] verdicts(Kind kind, int count) {
+    return IntStream.range(0, count).mapToObj(i -> verdict(kind, prefix(i))).toArray(Entry[]::new);
   }
 
   Liar capture(int seat) {
