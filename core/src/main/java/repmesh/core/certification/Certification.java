@@ -73,6 +73,9 @@ public final class Certification {
    */
   private long inStepUntilMillis = NEVER;
 
+  /** Since when the mesh has known a debt that is not in this node's weights yet. */
+  private long unweighedSinceMillis = Long.MAX_VALUE;
+
   /** New seats need time to vouch for the last claims, or all would empty their histories. */
   private long recountDueMillis = NEVER;
 
@@ -287,10 +290,13 @@ public final class Certification {
     Weights next = dueWeights();
     if (!next.tallyAs(weights())) {
       long outdatedMillis =
-          next.roster().hasTheSeatsOf(weights().roster()) ? Long.MAX_VALUE : inStepUntilMillis;
+          next.roster().hasTheSeatsOf(weights().roster())
+              ? unweighedSinceMillis
+              : Math.min(unweighedSinceMillis, inStepUntilMillis);
       attacks.weightsWillBe(next, freshness.isWhole() && freshness.isFresh(), outdatedMillis);
       tallies.weigh(next, clock.nowMillis());
     }
+    unweighedSinceMillis = Long.MAX_VALUE;
   }
 
   private Weights dueWeights() {
@@ -329,6 +335,9 @@ public final class Certification {
   private void onCertified(Finding finding, long turnMillis) {
     boolean isNew = certified.isNew(finding, turnMillis);
     certified.merge(finding, turnMillis);
+    if (isNew && finding instanceof Finding.Debt) {
+      unweighedSinceMillis = Math.min(unweighedSinceMillis, turnMillis + Timing.SPREAD_MILLIS);
+    }
     if (isNew && finding instanceof Finding.Quorum quorum) {
       attacks.certified(quorum.prefix(), quorum.stance());
       lifts.certified(quorum.prefix());

@@ -113,7 +113,8 @@ public final class FoundAttacks {
 
   /** Its block is shown without a certificate, which may have to wait for W seats. */
   public void announced(Prefix prefix) {
-    if (due.containsKey(prefix)) {
+    Found found = due.get(prefix);
+    if (found != null && found.lapsesAtMillis > clock.nowMillis()) {
       announced.add(prefix);
     }
   }
@@ -141,7 +142,7 @@ public final class FoundAttacks {
    * Comes just before the weights change. What the next ones do not show becomes due.
    *
    * @param isCurrent false for a node that may have learned of the change long after the others
-   * @param outdatedMillis what was found from then on went by a roster that the mesh had left
+   * @param outdatedMillis what was found from then on went by weights that the mesh had left
    */
   void weightsWillBe(Weights next, boolean isCurrent, long outdatedMillis) {
     if (isCurrent) {

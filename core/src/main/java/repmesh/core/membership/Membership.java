@@ -53,8 +53,8 @@ public final class Membership {
   private boolean isTimeKnown;
   private View told;
 
-  /** Retired keys and guests are left out, or their forks could pass for those of seats. */
-  private int listedForkers;
+  /** Retired keys and guests weigh nothing anyway. */
+  private BitSet listedForkers;
 
   /**
    * @param isReadyFor whether this node holds the mesh's history, so that the roster may count on
@@ -88,7 +88,7 @@ public final class Membership {
     saved.records().filter(saved::accuses).forEach(record -> forkers.set(record.number()));
     exchange = new MembershipExchange(peers, saved, terms, machine.random());
     told = view();
-    listedForkers = countListedForkers();
+    listedForkers = findListedForkers();
     peers.on(MessageType.MEMBERSHIP_UPDATE, Update::read, this::take);
   }
 
@@ -148,7 +148,7 @@ public final class Membership {
     var theirs = MembershipSection.of(heartbeat);
     return terms.proof() != null
         && theirs.due().version() <= newest().roster().version()
-        && theirs.forkers() <= listedForkers
+        && knowsAll(theirs.forkers())
         && !theirs.inForce().isAfter(terms.proven());
   }
 
@@ -362,8 +362,16 @@ public final class Membership {
     }
   }
 
-  private int countListedForkers() {
-    return (int) newest().roster().listed().stream().filter(it -> hasForked(it.number())).count();
+  private boolean knowsAll(BitSet theirForkers) {
+    var unknown = (BitSet) theirForkers.clone();
+    unknown.andNot(forkers);
+    return unknown.isEmpty();
+  }
+
+  private BitSet findListedForkers() {
+    var listed = new BitSet();
+    newest().roster().listed().forEach(it -> listed.set(it.number(), hasForked(it.number())));
+    return listed;
   }
 
   private View view() {
@@ -372,7 +380,7 @@ public final class Membership {
 
   private void tell() {
     told = view();
-    listedForkers = countListedForkers();
+    listedForkers = findListedForkers();
     exchange.changed();
     changed.run();
   }

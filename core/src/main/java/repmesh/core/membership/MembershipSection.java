@@ -1,22 +1,24 @@
 package repmesh.core.membership;
 
+import java.util.BitSet;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.log.Heartbeat;
 import repmesh.core.log.Sections;
+import repmesh.core.roster.Reporter;
 
 /**
  * What a heartbeat says of rosters.
  *
  * @param due the term that its signer would have in force now. Its version is the newest it holds
  * @param readiness for that term, while it has not begun
- * @param forkers how many seats of its newest roster it knows to have forked
+ * @param forkers the seats of its newest roster that it knows to have forked. Never changed
  */
-record MembershipSection(Term inForce, Term due, @Nullable Readiness readiness, int forkers) {
+record MembershipSection(Term inForce, Term due, @Nullable Readiness readiness, BitSet forkers) {
   private static final MembershipSection SILENT =
-      new MembershipSection(Term.NONE, Term.NONE, null, 0);
+      new MembershipSection(Term.NONE, Term.NONE, null, new BitSet());
 
   static MembershipSection of(Heartbeat heartbeat) {
     return Objects.requireNonNullElse(
@@ -28,15 +30,17 @@ record MembershipSection(Term inForce, Term due, @Nullable Readiness readiness, 
         Term.read(in),
         Term.read(in),
         in.optional(Readiness::read),
-        in.remaining() > 0 ? in.integer() : 0);
+        BitSet.valueOf(
+            in.raw(
+                in.remaining() > 0 ? in.upTo(Math.ceilDiv(Reporter.FIRST_GUEST, Byte.SIZE)) : 0)));
   }
 
   void write(ByteWriter out) {
     inForce.write(out);
     due.write(out);
     out.optional(readiness, Readiness::write);
-    if (forkers > 0) {
-      out.number(forkers);
+    if (!forkers.isEmpty()) {
+      out.bytes(forkers.toByteArray());
     }
   }
 }

@@ -135,7 +135,7 @@ final class Terms {
     return millis - changedMillis < Timing.SPREAD_MILLIS;
   }
 
-  MembershipSection section(int forkers) {
+  MembershipSection section(BitSet forkers) {
     return new MembershipSection(proven(), due.term, own, forkers);
   }
 

@@ -8,9 +8,9 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
+import repmesh.core.roster.Rules;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
@@ -107,6 +107,67 @@ class StaleWeightsTest {
     story.await(node -> Story.isFresh(node) && !Story.blocks(node));
   }
 
+  @Test
+  void norIfOneOfThemHasSunkAndShowsItsOwnForkInPlaceOfTheOthers() {
+    sink(9);
+    fork(10, seat -> seat < 5, 1);
+    story.mesh.cut(seat -> seat >= 5);
+    wipeFrom(5);
+    story.mesh.run(30_000);
+    fork(9, seat -> seat >= 5, 6);
+    story.say(Kind.ATTACK, TARGET, 7, 9);
+
+    var proofs = EnumSet.of(MessageType.MEMBERSHIP_UPDATE, MessageType.PROOF, MessageType.LOG_END);
+    story.mesh.filter(
+        (from, to, frame) -> (from >= 5) == (to >= 5) || !proofs.contains(MessageType.of(frame)));
+    story.mesh.connect((one, other) -> (one >= 5) == (other >= 5) || Math.max(one, other) >= 9);
+    story.mesh.run(20_000);
+
+    assertThat(story.mesh.nodes().subList(0, 5)).noneMatch(Story::blocks);
+  }
+
+  @Test
+  void anIslandThatMissedTheFallCertifiesNoneAtTheHeal() {
+    story.mesh.cut(seat -> seat >= 5 && seat < 9);
+    sinkTheLiars();
+    // The liars go over to the island, and tell it nothing.
+    story.mesh.cut(seat -> seat >= 5);
+    wipeFrom(9);
+    story.mesh.run(30_000);
+    story.say(Kind.ATTACK, TARGET, 8, 11);
+    story.mesh.run(15_000);
+
+    story.mesh.heal();
+    story.mesh.run(20_000);
+
+    story.always(1_000, node -> !node.core().decisions().isCertified(TARGET));
+  }
+
+  /** A limit: the island gets the same messages as a mesh that has lost all its disks. */
+  @Test
+  void aWipedWideMajorityThatStartsInACutDoesCertifyOne() {
+    sinkTheLiars();
+    story.mesh.run(Rules.DEFAULT.memoryMillis());
+    story.mesh.cut(seat -> seat >= 4);
+    wipeFrom(4);
+    story.mesh.run(30_000);
+    story.say(Kind.ATTACK, TARGET, 8, 11);
+    story.mesh.run(15_000);
+
+    story.mesh.heal();
+
+    story.await(node -> Story.isFresh(node) && Story.blocks(node));
+  }
+
+  private void fork(int seat, IntPredicate first, int second) {
+    var liar = new Liar(story.mesh, seat);
+    liar.show(first, story.mesh.nowMillis(), Story.verdict(Kind.ATTACK, TARGET));
+    story.mesh.run(3_000);
+    liar.show(
+        to -> to == second, story.mesh.nowMillis(), Story.verdict(Kind.ATTACK, Story.prefix(201)));
+    story.mesh.run(3_000);
+  }
+
   private void forkAndWipeInACut() {
     showAsLiars(seat -> seat < 5, TARGET);
     story.mesh.run(3_000);
@@ -134,10 +195,16 @@ class StaleWeightsTest {
   }
 
   private void sinkTheLiars() {
-    IntStream.of(9, 10).forEach(seat -> story.mesh.node(seat).post(null, hundred(Kind.ATTACK)));
+    sink(9, 10);
+  }
+
+  private void sink(int... liars) {
+    IntStream.of(liars)
+        .forEach(seat -> story.mesh.node(seat).post(null, Story.verdicts(Kind.ATTACK, 100)));
     story.mesh.run(1_000);
     IntStream.range(0, 5)
-        .forEach(seat -> story.mesh.node(seat).post(null, hundred(Kind.CONFIRM_BENIGN)));
+        .forEach(
+            seat -> story.mesh.node(seat).post(null, Story.verdicts(Kind.CONFIRM_BENIGN, 100)));
     story.mesh.run(120_000);
   }
 
@@ -158,11 +225,5 @@ class StaleWeightsTest {
       node.data().wipe();
       node.start();
     }
-  }
-
-  private static Entry[] hundred(Kind kind) {
-    return IntStream.range(0, 100)
-        .mapToObj(number -> Story.verdict(kind, Story.prefix(number)))
-        .toArray(Entry[]::new);
   }
 }

@@ -6,6 +6,7 @@ import static repmesh.core.testing.Attacks.block;
 import static repmesh.core.testing.Attacks.isFresh;
 import static repmesh.core.testing.Attacks.staysFresh;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -210,7 +211,7 @@ class RosterChangeTest {
               wasHeldBack || node.number() < 2 ? terms.proven() : next.term(),
               next.term(),
               null,
-              0);
+              new BitSet());
       terms.heard(
           Heartbeat.sign(
               node.signatures(),
