@@ -122,6 +122,26 @@ final class Ballot {
     return heartbeats;
   }
 
+  /**
+   * The shortest heartbeats that vouch for the first wanted finding, which fit in a frame since its
+   * proof came in one. Takes all that they agree on out of the wanted.
+   */
+  List<Heartbeat> takePart(Roster roster, BitSet wanted) {
+    int first = wanted.nextSetBit(0);
+    Comparator<Voucher> bySize = Comparator.comparingInt(voucher -> bytesOf(List.of(voucher)));
+    List<Voucher> part =
+        bySeat.values().stream()
+            .flatMap(all -> all.stream().filter(it -> it.mask.get(first)).min(bySize).stream())
+            .filter(voucher -> counts(roster, voucher.heartbeat.reporter()))
+            .sorted(bySize)
+            .limit(Quorums.certificate(roster))
+            .toList();
+    var agreed = (BitSet) wanted.clone();
+    part.forEach(voucher -> agreed.and(voucher.mask));
+    wanted.andNot(agreed);
+    return part.stream().map(Voucher::heartbeat).toList();
+  }
+
   private boolean add(Voucher voucher, int mostPerSeat, int mostBytesPerSeat) {
     int seat = voucher.heartbeat.reporter();
     List<Voucher> before = bySeat.get(seat);

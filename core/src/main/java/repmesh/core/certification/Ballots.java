@@ -176,6 +176,13 @@ final class Ballots {
     return new ClaimMessage.Certificate(ballot.claim(), List.copyOf(heartbeats));
   }
 
+  /** Takes some of the wanted findings out, and proves them by the roster in force. */
+  ClaimMessage.Certificate takePartOf(ClaimId tip, BitSet wanted) {
+    Ballot ballot = ofTip(tip);
+    return new ClaimMessage.Certificate(
+        ballot.claim(), ballot.takePart(membership.inForce(), wanted));
+  }
+
   /** Whether the seats that count now vouch for the whole history. */
   boolean certifyEveryTip() {
     return history.uncovered().stream().allMatch(tip -> tip.isWithin(certified(ofTip(tip.id()))));

@@ -237,11 +237,12 @@ public final class Certification {
 
   /** This seat's vote. */
   public byte[] section() {
+    int mostBytes = Vote.mostBytes(membership.inForce());
     Vote vote =
         Vote.within(
-            Vote.mostBytes(membership.inForce()),
+            mostBytes,
             freshness.watermarkMillis(),
-            history.tips().reversed(),
+            Vote.inTurns(mostBytes, history.tips().reversed(), clock.nowMillis()),
             endorsements.outstanding());
     return ByteWriter.encode(vote::write);
   }

@@ -3,11 +3,27 @@ package repmesh.core.certification;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 
 /** Some findings of a claim: a bit for each. The mask is never changed. */
 public record ClaimRef(ClaimId id, BitSet mask) {
+  /** An even share of a full vote. */
+  private static final int BRIEF_BYTES = Vote.MAX_BYTES / Vote.MAX_REFS;
+
+  /** This if it is short, or else the run that has most of its findings, if one does. */
+  @Nullable ClaimRef inBrief() {
+    if (bytesOf(List.of(this)) <= BRIEF_BYTES) {
+      return this;
+    }
+    int half = mask.cardinality() / 2;
+    int middle = mask.stream().skip(half).findFirst().orElseThrow();
+    var run = new BitSet();
+    run.set(mask.previousClearBit(middle) + 1, mask.nextClearBit(middle));
+    return run.cardinality() > half ? new ClaimRef(id, run) : null;
+  }
+
   /** Most masks lie within one run of the other, and then nothing is copied. */
   boolean isWithin(BitSet findings) {
     if (mask.isEmpty() || findings.nextClearBit(mask.nextSetBit(0)) >= mask.length()) {

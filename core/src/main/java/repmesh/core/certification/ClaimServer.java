@@ -1,6 +1,7 @@
 package repmesh.core.certification;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import repmesh.core.host.Peers;
@@ -53,15 +54,34 @@ final class ClaimServer {
 
   private void onAskCertificates(int peer, ClaimMessage.AskCertificates ask) {
     for (ClaimRef tip : history.tips().reversed()) {
-      if (!ask.held().contains(tip) && peers.mayServe(peer)) {
-        ClaimMessage.Certificate certificate = ballots.certificateOf(tip.id());
-        int bytes = certificate.toFrame().length;
-        peers.charge(peer, bytes);
-        // Padded votes under two rosters, or from several certificates, can still be too many.
-        if (bytes <= MessageType.MAX_FRAME_BYTES) {
-          peers.send(peer, certificate);
-        }
+      if (!ask.held().contains(tip)
+          && peers.mayServe(peer)
+          && !sendIfItFits(peer, ballots.certificateOf(tip.id()))) {
+        sendInParts(peer, tip, ask.held());
       }
     }
+  }
+
+  /** Liars can complete each finding of a claim with other heartbeats, and pad those. */
+  private void sendInParts(int peer, ClaimRef tip, List<ClaimRef> held) {
+    var wanted = (BitSet) tip.mask().clone();
+    held.stream()
+        .filter(ref -> ref.id().equals(tip.id()))
+        .forEach(ref -> wanted.andNot(ref.mask()));
+    for (boolean fits = true; fits && !wanted.isEmpty() && peers.mayServe(peer); ) {
+      fits = sendIfItFits(peer, ballots.takePartOf(tip.id(), wanted));
+    }
+    // For the whole, which was put together in vain.
+    peers.charge(peer, MessageType.MAX_FRAME_BYTES);
+  }
+
+  private boolean sendIfItFits(int peer, ClaimMessage.Certificate certificate) {
+    int bytes = certificate.toFrame().length;
+    if (bytes > MessageType.MAX_FRAME_BYTES) {
+      return false;
+    }
+    peers.charge(peer, bytes);
+    peers.send(peer, certificate);
+    return true;
   }
 }

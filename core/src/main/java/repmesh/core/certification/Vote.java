@@ -1,8 +1,11 @@
 package repmesh.core.certification;
 
 import java.util.AbstractList;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
@@ -32,12 +35,44 @@ public record Vote(long watermarkMillis, List<ClaimRef> named, List<ClaimRef> en
    */
   static Vote within(
       int mostBytes, long watermarkMillis, List<ClaimRef> tips, List<ClaimRef> endorsed) {
-    List<ClaimRef> named = ClaimRef.firstWithin(mostBytes * 2 / 3, MAX_REFS, tips);
+    List<ClaimRef> named = named(mostBytes, tips);
     return new Vote(
         named.size() == tips.size() ? watermarkMillis : Timing.NEVER,
         named,
-        ClaimRef.firstWithin(
-            mostBytes - FIXED_BYTES - ClaimRef.bytesOf(named), MAX_REFS, endorsed));
+        endorsed(mostBytes - FIXED_BYTES - ClaimRef.bytesOf(named), endorsed));
+  }
+
+  /**
+   * Tips that do not all fit take turns. Nobody would fetch one that is never named, nor endorse
+   * the claims that have it as a parent.
+   */
+  static List<ClaimRef> inTurns(int mostBytes, List<ClaimRef> tips, long nowMillis) {
+    var turned = new ArrayList<>(tips);
+    if (named(mostBytes, tips).size() < tips.size()) {
+      Collections.rotate(turned, Math.floorMod(nowMillis / Timing.SPREAD_MILLIS, tips.size()));
+    }
+    return turned;
+  }
+
+  private static List<ClaimRef> named(int mostBytes, List<ClaimRef> tips) {
+    return ClaimRef.firstWithin(mostBytes * 2 / 3, MAX_REFS, tips);
+  }
+
+  /** Liars can always have the newest claims, so long masks leave room for the rest in brief. */
+  private static List<ClaimRef> endorsed(int room, List<ClaimRef> all) {
+    if (ClaimRef.firstWithin(room, MAX_REFS, all).size() == all.size()) {
+      return all;
+    }
+    // The newest stays whole, or a vote that names much could endorse no long mask at all.
+    int spare = Math.clamp(room - ClaimRef.bytesOf(all.subList(0, 1)), 0, room / 2);
+    int kept = Math.min(spare, ClaimRef.bytesOf(inBrief(all)));
+    var refs = new ArrayList<>(ClaimRef.firstWithin(room - kept, MAX_REFS, all));
+    refs.addAll(inBrief(all.subList(refs.size(), all.size())));
+    return ClaimRef.firstWithin(room, MAX_REFS, refs);
+  }
+
+  private static List<ClaimRef> inBrief(List<ClaimRef> refs) {
+    return refs.stream().flatMap(ref -> Stream.ofNullable(ref.inBrief())).limit(MAX_REFS).toList();
   }
 
   /** The heartbeat's other sections need room too. */

@@ -68,8 +68,12 @@ record Liar(TestMesh mesh, int seat) {
       IntPredicate to, long floorMillis, List<ClaimRef> parents, Finding... findings) {
     mesh.await(300_000, () -> TurnOrder.first(1, roster(), turnMillis()).contains(seat));
     Claim claim = Claim.of(seat, turnMillis(), floorMillis, parents, List.of(findings));
-    send(to, ClaimMessage.SignedClaim.sign(claim, signatures()));
+    send(to, sign(claim));
     return claim;
+  }
+
+  ClaimMessage.SignedClaim sign(Claim claim) {
+    return ClaimMessage.SignedClaim.sign(claim, signatures());
   }
 
   void send(IntPredicate to, Message message) {
