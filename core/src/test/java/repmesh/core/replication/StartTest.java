@@ -382,6 +382,26 @@ class StartTest {
   }
 
   @Test
+  void lateSeatsLearnTheirMarksThoughAFifthFallSilentOnceTheRosterIsInForce() {
+    TestMesh mesh = written(5);
+    Roster grown = mesh.founders().roster();
+    for (int seat = 5; seat < 11; seat++) {
+      grown = grown.add(TestMesh.applicant(seat), mesh.nowMillis());
+    }
+    SignedRoster signed = TestMesh.sign(grown);
+    mesh.node(0).core().enrol(signed, _ -> {});
+    IntStream.of(5, 6).forEach(seat -> mesh.add(seat, signed, null).start());
+    mesh.awaitAll(30_000, node -> node.core().rosterWaitsFor() == null && Attacks.isFresh(node));
+    IntStream.of(5, 6).forEach(seat -> mesh.node(seat).kill());
+
+    IntStream.range(7, 11).forEach(seat -> mesh.add(seat, signed, null).start());
+    mesh.run(15_000);
+    write(mesh, 0, 2);
+
+    mesh.awaitAll(20_000, node -> node.core().finalHead(0).number() == 2);
+  }
+
+  @Test
   void aKeyThatWasReplacedDuringARebootAndOneSilentSeatDoNotStopTheWrites() {
     TestMesh mesh = TestMesh.ready(7, 1);
     Writes.write(mesh, 0, 1);

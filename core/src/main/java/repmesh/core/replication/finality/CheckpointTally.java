@@ -29,6 +29,9 @@ final class CheckpointTally {
   enum Support {
     /** An honest seat has it. */
     MARKED,
+    /** As many have it as were surely honest among those that were ready for the roster. */
+    COMMON,
+
     /** No later head has long been final. */
     CURRENT,
     FINAL
@@ -117,7 +120,9 @@ final class CheckpointTally {
       if (votes > roster.liarsAtMost() && directory.find(log) != null) {
         finalRows.set(i, isFinal);
         Support unlessFinal =
-            votes >= learningQuorum(roster, seated.get(log)) ? Support.CURRENT : Support.MARKED;
+            votes >= learningQuorum(roster, seated.get(log))
+                ? Support.CURRENT
+                : votes >= Quorums.certificate(roster) ? Support.COMMON : Support.MARKED;
         result.endorsed(log, rows.get(i).head(), isFinal ? Support.FINAL : unlessFinal);
       }
     }

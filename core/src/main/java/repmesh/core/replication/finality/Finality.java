@@ -223,6 +223,10 @@ public final class Finality {
     if (support == CheckpointTally.Support.MARKED) {
       return;
     }
+    if (support == CheckpointTally.Support.COMMON) {
+      marks.learnIfLate(log, head);
+      return;
+    }
     marks.learn(log, head);
     if (support == CheckpointTally.Support.FINAL) {
       adopt(log, head);

@@ -39,6 +39,7 @@ final class Marks {
   private record Waiter(long version, Runnable done) {}
 
   private final int self;
+  private final boolean hasItsTail;
   private final SideRecord file;
   private final Disk disk;
   private final Clock clock;
@@ -69,6 +70,7 @@ final class Marks {
   Marks(
       KeyFolder folder, Disk disk, Clock clock, PageStore pages, Membership membership, int self) {
     this.self = self;
+    this.hasItsTail = folder.tail().load() != null;
     this.file = folder.marks();
     this.disk = disk;
     this.clock = clock;
@@ -149,6 +151,17 @@ final class Marks {
     if (unlearnt.remove(log)) {
       markVersion = ++version;
       line(log).join(head, clock.uptimeMillis());
+    }
+  }
+
+  /**
+   * A new key whose roster took effect without it has endorsed nothing, and nothing rests on its
+   * marks. It is like any seat that has missed a checkpoint, and more endorsers may never come.
+   */
+  void learnIfLate(int log, Head head) {
+    List<Reporter> rows = membership.inForce().rows();
+    if (hasItsTail && self < rows.size() && rows.get(self).isSeated()) {
+      learn(log, head);
     }
   }
 
