@@ -18,12 +18,12 @@
 ## Method
 
 Virtual machines of 8 cores, 20 to 40 ms apart between three regions (two, 30 ms apart, in run 2). Their tunnels and the driver took about 1.5 cores of each.
-`outages-and-restart` with `--selfish`, seed 1, shortened to 150 to 216 timed seconds after 30 to 60 of warm-up. One run each. Every node had a profiler, and from run 4 on a patch that printed the watermark's terms and the bytes by kind.
-Other changes came in between runs 3 and 6, so **no row shows one change alone.** A loss of power kept the page cache.
+Their speed varies from machine to machine. `outages-and-restart` with `--selfish`, seed 1. Up to run 8 it was shortened to 150 to 216 timed seconds after 30 to 60 of warm-up; run 11 had 360 after 80, and run 12 had 720 after 100. One run each. Every node had a profiler, and from run 4 on a patch that printed the watermark's terms and the bytes by kind.
+Several changes came in between runs, so **no row shows one change alone.** A loss of power kept the page cache.
 
 ## The runs
 
-**None kept every promise, none had 12 minutes of load, and 1,000 nodes never ran.**
+**Of the large runs only run 11 passed the judge. The one run of 1,000 nodes failed, and 3,000 never ran.** At two cores a node those need 6,000 cores, and about 2,400 core-hours for one run. 2,048 cores and 1,000 core-hours could be had.
 
 | run | nodes, machines | what happened |
 |---|---|---|
@@ -36,8 +36,71 @@ Other changes came in between runs 3 and 6, so **no row shows one change alone.*
 | 7 | 300, 50 | One try was void, as the command came after its start time. Then judged: 12,669 late, 23 missing and 40 false blocks, 7,687 false and 44 late lifts, 33 wrong when fresh, 4 disagreements, 488 entries never acknowledged. Three wiped nodes were not fresh after two minutes |
 | 8 | 300, 100 | Judged: none of 11,239 timed blocks late or missing, no wrong fresh list, no sampled entry lost. **3 late lifts and 2 false blocks.** The latter were restarted nodes that lifted after 12 to 13 s, and said `stale` meanwhile. p99 2.3 s before the failure, and 6.8 s in all. Fresh 13 s after the first start, 27 s after the power came back, 5 s after the heal and 72 s after the restart of all, by when the load had ended. All turned stale briefly after the heal |
 | 9 | none, 225 | **Lost.** The machines were ready, and the command that starts the run was never sent. They stood idle for 22 minutes, which spent all the machine time that was left: 686 core-hours, where runs 1 to 8 took 314 |
+| 10 | 10, 2 | The sequence worked, with `crash-at-peak` |
+| 11 | 300, 75 | **Passed,** on a draft of `0fa6dbce`: no breach in 18,761 timed blocks. But nobody was fresh after the restart of all until the load had ended. 117 core-hours |
+| 12 | 1,000, 252 | [**Failed**](#a-thousand-nodes), on `0b1f4a9d`. 803 core-hours, where 756 at most were planned: copying, the audit and the fetches took longer |
 
-The lesson of 9: the first command on borrowed machines should start the whole run, and somebody else should know when to give them back.
+The lesson of 9: one unattended sequence must start the run, wait for it, fetch its records and release the machines. Runs 10 to 12 had that.
+
+| | aim | run 11, 300 nodes | run 12, 1,000 nodes |
+|---|---|---|---|
+| Time to block everywhere: p50, p99, longest | p99 1 s, none over 10 | 1.7, 4.7, 7.2 s | 4.2, 9.5, 12.6 s |
+| The same in the six minutes before the burst | | | 3.8, 7.3, 8.6 s |
+| p99 around the loss of power, and around the cut | 2 s | 3.2, 4.1 s | 6.1, 9.7 s |
+| Fresh after the first start | 60 s | 10 s | 40 s |
+| after the power came back | | 19 s | 46 s |
+| after the heal | 10 s | 5 s | 40 s |
+| after a wipe | | 37 s | 29 to 54 s; 8 of 19 not within the 55 s that they had |
+| after the restart of all | | 98 s | not within 170 s |
+| A calm node: cores, Mbit/s in | 0.35 | 0.52, 10 | 0.81, 31 |
+| The worst node's worst minute: cores, Mbit/s in and out | | 1.23, 33, 48 | 1.44, 81, 128 |
+| Peak memory | | 1,052 MiB | 2,348 MiB |
+| Cores a node, as read from outside the median machine, with tunnels and driver | | 1.14, during the loss of power | 1.48, calm |
+
+## A thousand nodes
+
+The record of one host, with four nodes, was written after the main fetch and cut short by the last. So a copy of the judge without its check for all parts judged the other 251.
+It took that host's verdicts for acknowledged. The drivers' clocks agreed within 122 ms.
+
+It found 263 late blocks, 55 late lifts, 4 answers wrong when fresh, 201 false lifts, 5 false blocks, 208 disagreements and no missing block. 597,707 entries were never acknowledged.
+Of the sampled entries none differed, but 20 requests could not be read back at the end: 12 got a 503 and 8 timed out. So those are not shown to be kept.
+
+| what happened | cause | state |
+|---|---|---|
+| **From 3 s after the heal until the restart of all, the mesh acknowledged next to nothing** | 638 nodes gave up their disks within 6 s. The median node then held 37 unjoined claims, each with a certificate of 401 heartbeats of about 4 kB. Those were saved as one value, and a value over 64 MiB fails the disk. The size is by arithmetic: the log does not name the value | Mended: the newest are saved, up to 32 MiB. `ClaimLogTest`; not run again at size |
+| All were stale from 8 s into the cut until 40 s after it. Blocks were still certified, and lifts waited for up to 101 s | The site that had lost power was fresh, but still lacked its evidence, and most of it did so for all the 225 s until the next restart. With 297 cut off, that leaves 538 seats with watermarks, of the 600 needed | Open |
+| Nobody was fresh after the restart of all | [The refill](#the-refill-is-the-limit) | Open |
+| 33 late lifts in the first two minutes, and the p99 of the calm minutes | A few slow machines, where a node took 1.1 cores for the same work. Two of 252 were last for over 70% of the blocks. Their nodes were often stale while the JVM was cold | Open |
+| Late blocks and lifts in the minute after the site's return | Its nodes turned fresh, and then stale again | Open |
+| Wrong when fresh | Two blocks that needed verdicts which a restarted node had not acknowledged yet, [as before](#the-wrong-answers-of-runs-2-7-and-8) | The benchmark's stricter count |
+| The false lifts, and one false block | At three restarted nodes, for about a second, all of them changes of the last 5 s before the loss of power. Each node's own fresh list from just before was right. By reading, the driver applied a list that it had begun to read while the node was stale | Open, in the driver |
+| The other false blocks, and the disagreements | Late lifts at stale nodes, and blocks that may go either way at the end, when all were stale. At 250 nodes the last list also differed from the events; not traced | |
+
+**Counted from the 200, no fresh list is wrong, and in all 3,685 pairs of a node and a late block or lift the node was not fresh.**
+The wipe and the restart of all met a mesh that had stopped writing, so the wipe had less load than it should, and the restart began with a backlog.
+
+## The refill is the limit
+
+A node that starts must fetch, check and file ten minutes of all verdicts before its watermark counts. At 1,000 nodes that is 90 million, on 900,000 pages.
+
+| refilling | verdicts a second, besides the live ones |
+|---|--:|
+| all 300, under load | 175,000 |
+| one site of 165 among 1,000, under load | 110,000 to 150,000 |
+| all 1,000, after the load | 310,000 |
+
+So 1,000 nodes need five minutes without load, and about ten with it. After the load a node took 1.05 cores: 0.25 for signatures, 0.10 for filing, 0.08 for serving pages and 0.09 for offering them to partners, and no thread was full.
+Not tried: checking an old page by its successor's hash and not its signature, offering no refilled pages, and keeping the evidence on the node's own disk. Only the last could reach a minute.
+
+## Three changes between runs 11 and 12
+
+| change | before | after |
+|---|---|---|
+| A block that is lifted already holds no watermark back (`938a3897`). Each further clear had kept it among the open lifts | The calm mesh's watermark was 4.5 s old, of the 9.5 that `fresh` allows | 2.3 s, among three times the nodes |
+| Handovers to the reading thread count even if under 2 ms (`1b2f7feb`), so a node that serves a refill reads from memory | 0.18 core to serve about 1,800 pages a second | 0.08 on the core's thread for 3,000; the reading threads were under 0.03 |
+| The evidence is trimmed twenty times in a life, and not at each step of the horizon (`670a2915`) | 0.021 core of the 0.043 for tallying | Tallying took 0.025 in all |
+
+The runs differ in size, so these are no clean comparisons.
 
 ## The wrong answers of runs 2, 7 and 8
 
@@ -54,7 +117,7 @@ That is when [a block is due](../docs/promise-list.md) by the promises, where th
 | Disagreements | 0, 4, 0 | One of the wiped nodes, still stale at the end, showed four blocks of its own finding. By reading, it lacked the liars' debts |
 
 So no fresh node is shown to have broken a promise. The poll is once a second, and 1.1 s was allowed for it. For the 19,209 pairs the records cannot exclude it; a host now keeps each node's steps around any time that one was stale.
-What is left is one bug: connected nodes are stale for too long, against items 5, 33 and 38. The benchmark keeps its stricter count.
+What was left is one bug: connected nodes are stale for too long, against items 5, 33 and 38. The benchmark keeps its stricter count.
 
 ## Where 1.3 cores and 100 Mbit/s went
 
@@ -83,14 +146,16 @@ Run 8 had this and twice the CPU. The change has no test of its own.
 
 ## Left open
 
-- After a restart of all, a node sent 6.5 MB/s of certificates in run 7, and 1 MB/s in run 8.
+- After a restart of all, a node sent 6.5 MB/s of certificates in run 7, 1 MB/s in run 8 and 0.3 in run 11.
+- Among 1,000 calm nodes, counting votes took 0.13 of the 0.52 core on the core's thread. Half of that is in walks over every seat's newest vote.
 - The JVM's usual compiler settings took 5 to 12% less CPU at 300 nodes than ours, on alternate machines of one mesh. They cost more in the first seconds.
 - `--tricks` liars sign a page for each request and a heartbeat for each peer. They were not run at size.
-- The judge took a minute at 300 nodes, on 8.4 MiB from 100 hosts. Its reference alone takes 157 s for 12 minutes of 1,000 nodes, on 7 shared cores.
+- The judge took a minute at 300 nodes, on 8.4 MiB from 100 hosts. At 1,000 it took six minutes on 7 shared cores, on 58 MiB.
 
 ## Wrong guesses
 
 - That the drawn partners' answers show congestion. The rule passed in simulated time, and was false at half the congested nodes.
+- That 1,000 nodes might collapse in the warm-up, and that the heal was safe once 300 had passed it. A certificate grows with the mesh, and so does the number of claims at a heal.
 - That a short warm-up would do. It met cold JVMs with more load than the full run does.
 
 ## Left unapplied
