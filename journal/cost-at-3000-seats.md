@@ -79,7 +79,36 @@ With `--warmup 70 --seconds 30 --traffic steady`, three rounds in turn on a fres
 | `1a1eca8a`, both rigs | 1.35, 1.32; 1.15, 1.18; 1.09, 1.08 | 3.6, 4.7; 1.43, 1.40; 1.43, 1.65 | broken in the first round, by late lifts; kept |
 | `8fe317f6` with `df7967cf` | 1.23; 1.08; 1.05 | 1.42; 1.42; 1.44 | kept |
 
+## Other traffic, and the second core
+
+`bench rig --nodes 3000 --warmup 45 --seconds 40`, seed 1, four rigs at a time on 8 cores each of a fresh 32-core AMD EPYC VM. Three runs of each; costs are medians. No evidence expires in so short a run.
+The second core ran in turn with `584e5f1c`. Its rig was late in every run, which counts against it, and in the first the VM waited 43 CPU seconds for its host.
+
+| traffic | build | p99, s | p99 to enforce, s | cores | MiB | Mbit/s in | promises |
+|---|---|---|---|---|---|---|---|
+| `burst` | `584e5f1c` | 1.71, 1.58, 1.59 | 0.70 | 1.08 | 1,252 | 46 | kept |
+| | `33831a28` | 2.98, 1.07, 1.21 | | 1.06 | 397 | 13 | kept |
+| `--withhold` | `584e5f1c` | 1.55, 1.54, 1.54 | 0.74 | 1.06 | 1,256 | 46 | kept |
+| | `33831a28` | 2.03, 1.05, 1.31 | | 1.10 | 389 | 14 | kept |
+| `--zipf 0.7` | `584e5f1c` | 1.59, 1.42, 1.48 | 0.72 | 1.09 | 1,348 | 46 | kept |
+| | `33831a28` | 2.17, 1.01, 1.10 | | 1.03 | 383 | 13 | kept |
+| `hot-prefix` | `e85e9f44` | 1.43, 1.39, 1.37 | 0.70 | 0.97 | 1,052 | 43 | kept |
+| | `95dbc3a7`, in turn | 1.50, 1.46, 1.57 | 0.76 | 1.02 | 1,058 | 43 | kept |
+| `all-cross` | `e85e9f44` | 1.54, 1.48, 1.45 | 0.71 | 1.06 | 1,208 | 45 | kept |
+| | `95dbc3a7` | 1.49, 1.47, 1.63 | 0.75 | 1.11 | 1,197 | 46 | kept |
+| `--flood 1000 --keep-warm`, 75 s | `e85e9f44` | 1.43, 1.45, 1.48 | 0.71 | 1.39 | 6,343 | 75 | **broken:** 2, 6 and 6 lifts late or missing |
+| | `95dbc3a7` | 3.08, 1.44, not judged in time | | 1.42 | 6,183 | 76 | **broken:** 1 and 3 |
+
+So a block is enforced sooner than the second core's, and in two runs of three certified later. The CPU is the same, and memory and traffic are three times as much.
+
+One run each of `584e5f1c` shared its cores with other work. `all-cross` kept every promise at a p99 of 4.4 s, and so did a flood of 45 s, at 3.4 s.
+`hot-prefix` broke them, with 778 late blocks, while the rig itself was 14 s behind.
+
+**The flood's late lifts are not traced.** Its evidence was at the cap by then, as far as the memory shows. At 300 seats, with the cap lowered to 300 MiB, one such run kept every promise, though one block took 8.6 s.
+
 ## A wiped node does not catch up
+
+[It does now.](starting-under-load.md)
 
 In three runs with `--wipe-at` on the crowded host, the node took about 24 s to hold the history, and was stale, without its evidence, when we stopped it after 60 to 100 s.
 Its code is cold, it makes 1,600 to 2,100 links, asks for as many marks and proofs, and its ticks take as long as its frames. `PullQueue.prune` alone took up to 0.11 core.
@@ -106,7 +135,7 @@ The first mends a fault found by reading: the link whose bundle completed a batc
 | A certified debt for a seat whose verdicts take over 16 MiB, and only weightless seats lose any | yes | room for 9.4 GiB more, and it sinks an honest seat that names 180 one-off prefixes a second for a whole life, as under a real attack |
 | Move the largest seats' verdicts to the node's disk, and read them back for a prefix that the rest bring to 1% | yes, and nothing is lost | a sorted store on disk. Liars can bring prefixes to 1%, so the 2.4 GB stay |
 
-None is built. The last is the one to try.
+None is built. The last is the one to try. `EvidenceStoreTest` shows that today's rule has the second row's cost too.
 
 One short run of `--flood 1000 --keep-warm` on `35ae998e` failed: p99 16 s, 507 late blocks, 12 late lifts and 104 entries not acknowledged. The rig itself was 2.5 s behind, so it says little about the node's speed.
 The node took 3.5 GiB after 75 s.
@@ -116,4 +145,4 @@ The node took 3.5 GiB after 75 s.
 - Verdicts of 4 bytes that name their page: about 0.5 GB less, for slower tallies.
 - Opinions on the worker, or a sum for each prefix in place of each pair of seats.
 - Relayed headers without the hashes that the page before implies: up to 3 Mbit/s.
-- Not run: `--zipf 0.7`, `--withhold`, `all-cross`, `hot-prefix`, and 10,000 seats, where the core's thread alone would need over two cores.
+- Not run: 10,000 seats, where the core's thread alone would need over two cores.
