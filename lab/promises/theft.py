@@ -320,7 +320,7 @@ async def island_of_stand_ins(m):
     stand_ins = m.others([author] + await m.holders(author))[:20]
     await m.snapshot(author)
     async with m.cut(stand_ins, bridge=[author]), contextlib.AsyncExitStack() as later:
-        async with m.cut([author], bridge=stand_ins):
+        async with m.cut(m.others([author] + stand_ins)):
             await sleep(FINAL)  # until its links have ended, or their sockets would deliver the pages later
             await m.write(author, 2)
             await m.kill(author)
