@@ -91,8 +91,13 @@ final class CertifiedFindings {
 
   void merge(Finding finding, long turnMillis) {
     debts.noteClaim(turnMillis);
-    // Two quorums of confirmers that are certified at once are both kept, whichever comes first.
-    if (!isNew(finding, turnMillis) && !(finding instanceof Finding.Confirmed)) {
+    // The order must not matter: two quorums of confirmers that are certified at once are both
+    // kept,
+    // and a relief that is yet to come can make a debt new.
+    boolean isKeptAnyway =
+        finding instanceof Finding.Confirmed
+            || (finding instanceof Finding.Debt debt && debt.level() > 0);
+    if (!isKeptAnyway && !isNew(finding, turnMillis)) {
       return;
     }
     switch (finding) {

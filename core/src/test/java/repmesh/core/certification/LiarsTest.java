@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.core.certification.Story.TARGET;
 import static repmesh.core.host.Timing.NEVER;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import repmesh.core.bytes.ByteReader;
 import repmesh.core.decision.state.State;
 import repmesh.core.evidence.Stance;
 import repmesh.core.gossip.GossipMessage;
@@ -202,6 +204,46 @@ class LiarsTest {
               story.mesh.node(seat).post(null, new Entry(Kind.ATTACK, edge, Category.SCAN, 81)));
       story.await(node -> node.stateOf(edge) == State.BLOCK);
     }
+  }
+
+  @Test
+  void aDebtThatIsRepeatedAheadOfItsReliefWeighsTheSameAfterARestart() {
+    var story = new Story(7, 1);
+    Liar liar = story.capture(6);
+    story.mesh.run(60_000 - story.mesh.nowMillis() % 60_000);
+    var truth = new Finding.Quorum(Stance.ATTACK, TARGET, story.mesh.nowMillis());
+    List<TestNode> two = story.honest().subList(1, 3);
+    two.forEach(node -> node.post(null, new Entry(Kind.ATTACK, TARGET, Category.SCAN, 71)));
+    story.mesh.node(0).post(null, Story.verdicts(Kind.ATTACK, 1_030));
+    story.mesh.run(1_000);
+    two.forEach(node -> node.post(null, Story.verdicts(Kind.CONFIRM_BENIGN, 30)));
+    story.mesh.run(9_250);
+    Entry[] rights = Arrays.copyOfRange(Story.verdicts(Kind.CONFIRM_ATTACK, 1_030), 30, 1_030);
+    two.forEach(node -> node.post(null, rights));
+
+    var slowClaims = new ArrayList<Runnable>();
+    story.mesh.filter((from, to, frame) -> {
+      if (from == 6 || MessageType.of(frame) != MessageType.CLAIM) {
+        return from != 6;
+      }
+      var in = new ByteReader(frame);
+      in.skip(1);
+      slowClaims.add(() -> story.mesh.inject(from, to, ClaimMessage.SignedClaim.read(in)));
+      return false;
+    });
+    story.mesh.run(1_000);
+    liar.claimInTurn(NEVER, List.of(), truth, new Finding.Debt(0, 230));
+    story.await(Story::blocks);
+    story.mesh.filter((from, _, _) -> from != 6);
+    slowClaims.forEach(Runnable::run);
+    story.mesh.run(20_000);
+    story.mesh.node(5).kill();
+    story.mesh.node(5).start();
+
+    story.awaitReady();
+    assertThat(story.honest())
+        .map(node -> node.core().credibility().standings().getFirst().credibility())
+        .containsOnly(1.0);
   }
 
   /** In heartbeats, and in a certificate that repeats each of them. */

@@ -3,17 +3,23 @@ package repmesh.core.certification;
 import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.core.certification.Story.TARGET;
 
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import repmesh.core.evidence.Stance;
+import repmesh.core.host.Timing;
+import repmesh.core.log.entry.Category;
+import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.roster.Rules;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
+import repmesh.testing.KnownBug;
 
 /**
  * Of 11 seats, 3 are a quorum and 5 a certificate. Seats 9 and 10 lie, and have lost their weight.
@@ -141,6 +147,37 @@ class StaleWeightsTest {
     story.mesh.run(20_000);
 
     story.always(1_000, node -> !node.core().decisions().isCertified(TARGET));
+  }
+
+  @Test
+  @KnownBug("cut-vote")
+  void wipedNodesDoNotTakeVotesThatNameOnlyTheLiarsClaimsForTheHistory() {
+    sinkTheLiars();
+    story.mesh.run(Rules.DEFAULT.memoryMillis());
+    long stampMillis = story.mesh.nowMillis();
+    // At 20% every seat bears a quorum out, and none claims it.
+    var edge = new Entry(Kind.ATTACK, Story.prefix(200), Category.SCAN, 75);
+    IntStream.range(0, 3).forEach(seat -> story.mesh.node(seat).post(null, edge));
+    story.say(Kind.ATTACK, TARGET, 8, 11);
+    // The history is late, and no claim joins the tips, as if the liars kept adding to them.
+    var late = EnumSet.of(MessageType.CERTIFICATE, MessageType.CLAIMS, MessageType.CLAIM);
+    story.mesh.filter((from, _, frame) -> from >= 6 || !late.contains(MessageType.of(frame)));
+    wipeFrom(6);
+    story.mesh.run(2_000);
+
+    for (int age = 3; age > 0; age--) {
+      var findings = new Finding[Claim.MAX_FINDINGS];
+      Arrays.fill(findings, new Finding.Unknown());
+      findings[0] = new Finding.Quorum(Stance.ATTACK, edge.prefix(), stampMillis - age);
+      // Or the refill would bring the old confirmations, and with them the debts.
+      findings[1] = new Finding.Progress(stampMillis - 70_000);
+      findings[findings.length - 1] = findings[0];
+      new Liar(story.mesh, 10).claimInTurn(Timing.NEVER, List.of(), findings);
+      story.mesh.run(Turns.TURN_MILLIS);
+    }
+    story.mesh.run(20_000);
+
+    assertThat(story.mesh.nodes().subList(0, 6)).noneMatch(Story::blocks);
   }
 
   /** A limit: the island gets the same messages as a mesh that has lost all its disks. */
