@@ -25,4 +25,11 @@ public interface Shelf {
 
   /** The lowest number, at least {@code from}, that is neither held nor archived. */
   long firstMissing(int reporter, long from);
+
+  /** The last of the archived pages that begin with this one, or 0. */
+  default long archivedThrough(int reporter, long from) {
+    long held = ceiling(reporter, from);
+    long end = Math.min(firstMissing(reporter, from), held == 0 ? Long.MAX_VALUE : held);
+    return end > from ? end - 1 : 0;
+  }
 }

@@ -25,9 +25,7 @@ public record PageStore(Shelf shelf, Consumer<Page> afterPut) {
 
   /** The last of the archived pages that begin with this one, or 0. */
   public long archivedThrough(int reporter, long from) {
-    long held = shelf.ceiling(reporter, from);
-    long end = Math.min(shelf.firstMissing(reporter, from), held == 0 ? Long.MAX_VALUE : held);
-    return end > from ? end - 1 : 0;
+    return shelf.archivedThrough(reporter, from);
   }
 
   /** The highest old page of the log here. They come before all others, so this bisects. */

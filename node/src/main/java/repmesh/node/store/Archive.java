@@ -117,9 +117,8 @@ public final class Archive {
     }
 
     Moved finish() throws IOException {
-      if (!step.isEmpty()) {
-        to.add(volume, step);
-      }
+      // With nothing to add too: a run that was killed may have written pages and not synced them.
+      to.add(volume, step);
       moved = moved.plus(new Moved(step.size(), stepBytes));
       step.clear();
       stepBytes = 0;

@@ -64,6 +64,13 @@ final class Vault implements Shelf {
     }
   }
 
+  /** A full volume that cannot be read is not missing and shows no page, yet is not archived. */
+  @Override
+  public long archivedThrough(int reporter, long from) {
+    long last = volumes.archivedThrough(reporter, from);
+    return last == 0 ? 0 : Math.min(last, Shelf.super.archivedThrough(reporter, from));
+  }
+
   /** Makes all that still counts in a closed journal file durable elsewhere. */
   void empty(RecordFile file) throws IOException {
     var pages = new ArrayList<StoredRecord>();

@@ -112,6 +112,15 @@ final class Volumes {
     return logOf(volume.reporter).archived.contains(volume.number);
   }
 
+  /** The last page of the archived volumes that begin with that page's, or 0. */
+  synchronized long archivedThrough(int reporter, long from) {
+    LogFolder log = logs.get(reporter);
+    long volume = volumeOf(reporter, from).number;
+    return log == null || !log.archived.contains(volume)
+        ? 0
+        : (log.archived.firstMissing(volume) - 1) * volumePages;
+  }
+
   synchronized byte @Nullable [] get(int reporter, long number) {
     Volume volume = volumeOf(reporter, number);
     Places places = placesIn(volume);

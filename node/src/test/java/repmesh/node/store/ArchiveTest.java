@@ -9,8 +9,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import repmesh.core.log.PageStore;
 
 class ArchiveTest {
   private static final Duration DAY = Duration.ofDays(1);
@@ -73,6 +75,39 @@ class ArchiveTest {
       drive.syncsFail = false;
       assertThat(small.disk.vault().get(1, 1)).isEqualTo(page(1));
       assertThat(small.archiveByAge(archive, DAY).pages()).isEqualTo(24);
+    }
+  }
+
+  @Test
+  void aCopyThatAKillLeftUnsyncedIsSyncedBeforeItsVolumeIsDeleted() throws IOException {
+    try (var small = withOldPages(10)) {
+      drive.isKilledAtSync = true;
+      assertThatThrownBy(() -> small.archiveByAge(archive, DAY)).hasMessage("killed");
+      drive.isKilledAtSync = false;
+      small.restart();
+      assertThat(small.archiveByAge(archive, DAY).pages()).isEqualTo(8);
+    }
+    drive.loseUnsynced(archive, new SplittableRandom(1));
+
+    var reader = new Archive(archive, SmallDisk.SIZES.volumePages());
+    for (int number = 1; number <= 8; number++) {
+      assertThat(reader.get(1, number)).isEqualTo(page(number));
+    }
+  }
+
+  /** An author skips the idempotency keys of archived pages, and would log their retries again. */
+  @Test
+  void aVolumeThatCannotBeOpenedDoesNotPassForArchived() throws IOException {
+    try (var small = withOldPages(30)) {
+      small.disk.archive(archive, DAY, Long.MAX_VALUE, (_, _) -> 2);
+      small.restart();
+      Path volume = small.files("2.full").getFirst();
+      Files.delete(volume);
+      Files.createSymbolicLink(volume, volume);
+      var pages = new PageStore(small.disk.vault());
+
+      assertThat(pages.isArchived(1, 9)).isFalse();
+      assertThat(pages.archivedThrough(1, 1)).isEqualTo(8);
     }
   }
 

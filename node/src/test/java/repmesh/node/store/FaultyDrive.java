@@ -25,6 +25,10 @@ final class FaultyDrive extends Drive {
 
   volatile boolean full;
   volatile boolean syncsFail;
+
+  /** The caller gets no chance to tidy up, and the kernel keeps what was written. */
+  volatile boolean isKilledAtSync;
+
   final AtomicInteger syncs = new AtomicInteger();
 
   /** The drive dies for good at the write or sync that takes this to 0. */
@@ -57,6 +61,9 @@ final class FaultyDrive extends Drive {
 
   @Override
   synchronized void sync(Path path, FileChannel file) throws IOException {
+    if (isKilledAtSync) {
+      throw new IllegalStateException("killed");
+    }
     requirePower();
     Object inode = inodeOf(path);
     Set<Long> dirty = dirtySectors.remove(inode);
