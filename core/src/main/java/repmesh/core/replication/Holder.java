@@ -13,6 +13,7 @@ import repmesh.core.host.Shelf;
 import repmesh.core.host.Signatures;
 import repmesh.core.log.Allowance;
 import repmesh.core.log.ForkProof;
+import repmesh.core.log.Head;
 import repmesh.core.log.Page;
 import repmesh.core.log.PageStore;
 import repmesh.core.log.Sections;
@@ -113,9 +114,9 @@ final class Holder {
     receipts.add(log, receipt);
   }
 
-  /** The lowest page beyond the mark that has a receipt, unless it is off the final line. */
-  long nextReceipt(int log) {
-    long next = kept.ceiling(log, finality.mark(log).number() + 1);
+  /** The lowest page beyond that mark that has a receipt, unless it is off the final line. */
+  long nextReceipt(int log, Head mark) {
+    long next = kept.ceiling(log, mark.number() + 1);
     StoredPage held = next == finality.finalHead(log).number() + 1 ? pages.get(log, next) : null;
     return held != null && finality.isRival(held.page()) ? kept.ceiling(log, next + 1) : next;
   }

@@ -168,6 +168,11 @@ public final class Replication {
     return file.synced();
   }
 
+  /** False while {@link #head} may be that of an old copy of the tail. */
+  public boolean knowsItsEnd() {
+    return recovery.isSettled();
+  }
+
   /** This node's own pages up to this one are stored, and can have been acknowledged. */
   public long storedThrough() {
     return rounds.storedThrough();
@@ -189,9 +194,9 @@ public final class Replication {
     return remembers(log) ? kept.lastPage(log) : PageHeader.LIMIT - 1;
   }
 
-  /** The lowest page beyond its mark that may have been acknowledged on its receipt, or 0. */
-  public long nextReceipt(int log) {
-    return remembers(log) && log != self ? holder.nextReceipt(log) : 0;
+  /** The lowest page beyond that mark that may have been acknowledged on its receipt, or 0. */
+  public long nextReceipt(int log, Head mark) {
+    return remembers(log) && log != self ? holder.nextReceipt(log, mark) : 0;
   }
 
   /** Whether this node keeps that whole log though it is no witness of it. */
@@ -336,6 +341,9 @@ public final class Replication {
     }
     if (author.aheadMillis() > 0) {
       return "its last page is stamped " + Math.ceilDiv(author.aheadMillis(), 1_000) + " s ahead";
+    }
+    if (finality.isLongCutOff()) {
+      return "it has long been cut off from most seats, and may not know the newest roster";
     }
     return knowsKeys() ? null : "it is reading its idempotency keys back from its log";
   }

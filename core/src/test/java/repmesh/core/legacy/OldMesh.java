@@ -35,13 +35,13 @@ import repmesh.core.testing.TestNode;
 /**
  * A stopped mesh, whose folders a test fills as disk version 8 did. Entry n of a log is verdict n.
  */
-final class OldMesh {
+public final class OldMesh {
   static final long MINUTE_MILLIS = 60_000;
   static final long STOP_MILLIS = TestMesh.START_MILLIS - MINUTE_MILLIS;
 
-  final TestMesh mesh;
+  public final TestMesh mesh;
 
-  OldMesh(int seats, long seed) {
+  public OldMesh(int seats, long seed) {
     mesh = new TestMesh(seats, seed, Rules.DEFAULT);
     for (TestNode node : mesh.nodes()) {
       node.cutPower();
@@ -56,13 +56,13 @@ final class OldMesh {
     return new Entry(Kind.ATTACK, Prefix.v4(0x2d000000 + (int) number, 32), Category.SCAN, 100);
   }
 
-  static Reading entries(int first, int last) {
+  public static Reading entries(int first, int last) {
     return new Reading.Entries(
         first, IntStream.rangeClosed(first, last).mapToObj(OldMesh::verdict).toList());
   }
 
   /** A page a second up to the stop. Each of those that are named has one entry, with a key. */
-  List<LegacyPage> log(int author, int pages, IntPredicate hasEntry) {
+  public List<LegacyPage> log(int author, int pages, IntPredicate hasEntry) {
     var log = new ArrayList<LegacyPage>();
     for (int page = 1; page <= pages; page++) {
       LegacyPage before = page == 1 ? null : log.getLast();
@@ -73,6 +73,16 @@ final class OldMesh {
   }
 
   LegacyPage after(int author, @Nullable LegacyPage before, long stampMillis, List<Entry> entries) {
+    return after(mesh, author, before, stampMillis, entries);
+  }
+
+  /** A key of any mesh can sign in the old format. */
+  public static LegacyPage after(
+      TestMesh mesh,
+      int author,
+      @Nullable LegacyPage before,
+      long stampMillis,
+      List<Entry> entries) {
     RequestKey key = RequestKey.of("key-" + nextSeq(before));
     var body = new ByteWriter();
     body.list(entries, Entry::write);
@@ -108,12 +118,12 @@ final class OldMesh {
         own.signer().sign(Domain.SEAL.message(own.mesh(), header::write)));
   }
 
-  boolean holdsWhole(int node, int log) {
+  public boolean holdsWhole(int node, int log) {
     return Finality.holdsWhole(new Directory(mesh.founders().roster()), node, log);
   }
 
   /** With its author and its witnesses, and with the last seal beside the key. */
-  void store(List<LegacyPage> log) {
+  public void store(List<LegacyPage> log) {
     int author = log.getFirst().header().reporter();
     store(log, node -> holdsWhole(node, author));
     seal(log.getLast());
@@ -189,11 +199,11 @@ final class OldMesh {
     mesh.node(node).data().save(LegacyValues.PREFIX + name, ByteWriter.encode(value));
   }
 
-  void start(IntPredicate nodes) {
+  public void start(IntPredicate nodes) {
     nodes(nodes).forEach(TestNode::start);
   }
 
-  void awaitFinal(int log, long page) {
+  public void awaitFinal(int log, long page) {
     mesh.awaitAll(2 * MINUTE_MILLIS, node -> node.core().finalHead(log).number() >= page);
   }
 
@@ -204,7 +214,7 @@ final class OldMesh {
   }
 
   /** Posts verdict n under its key, which is a retry if the log has it, and demands number n. */
-  void write(int node, long seq) {
+  public void write(int node, long seq) {
     mesh.await(MINUTE_MILLIS, () -> mesh.node(node).core().writeObstacle() == null);
     List<Outcome> outcome = mesh.node(node).post("key-" + seq, verdict(seq));
     mesh.await(6_000, () -> !outcome.isEmpty());

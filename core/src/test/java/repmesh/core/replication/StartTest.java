@@ -24,6 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import repmesh.core.log.PageStore;
 import repmesh.core.log.StoredPage;
+import repmesh.core.replication.read.Reading;
 import repmesh.core.roster.Invitation;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
@@ -170,6 +171,20 @@ class StartTest {
     mesh.node(0).kill();
     mesh.node(0).start();
     write(mesh, 0, 2);
+  }
+
+  @Test
+  void aReadThatBeginsWhileASnapshotStillAsksDoesNotEndAtItsOldTail() {
+    TestMesh mesh = written(7);
+    Writes.Snapshot snapshot = Writes.Snapshot.of(mesh.node(0));
+    write(mesh, 0, 2);
+    snapshot.putBack();
+    mesh.node(0).start();
+
+    List<Reading> answer = mesh.node(0).read(0, 1, 10, false);
+    mesh.await(16_000, () -> !answer.isEmpty());
+
+    assertThat(answer).containsExactly(new Reading.Entries(1, List.of(verdicts(1, 2))));
   }
 
   @Test

@@ -81,6 +81,11 @@ public final class Finality {
     return isolation.isCutOff();
   }
 
+  /** Whether it may also have missed a roster that has since lowered its allowance. */
+  public boolean isLongCutOff() {
+    return isolation.isLongCutOff();
+  }
+
   /** Comes before a receipt is synced. False if the key has forked, and so gets none. */
   public boolean pledgeReceipt(int reporter, long page) {
     if (membership.hasForked(reporter)) {
@@ -101,6 +106,11 @@ public final class Finality {
   /** The mark cannot move on without its header, which {@link #heard(Page)} takes. */
   public @Nullable PageHeader markHeader(int reporter) {
     return marks.line(reporter).markHeader();
+  }
+
+  /** Whether the log has old pages, or may have, and this node knows of no new one after them. */
+  public boolean mayEndInOldPages(int reporter) {
+    return marks.mayEndInOldPages(reporter);
   }
 
   public Head finalHead(int reporter) {

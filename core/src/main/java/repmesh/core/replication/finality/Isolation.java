@@ -4,6 +4,7 @@ import repmesh.core.gossip.Gossip;
 import repmesh.core.host.Every;
 import repmesh.core.host.Peers;
 import repmesh.core.host.Timing;
+import repmesh.core.log.Allowance;
 import repmesh.core.log.Heartbeat;
 import repmesh.core.membership.Membership;
 import repmesh.core.membership.Quorums;
@@ -18,6 +19,9 @@ final class Isolation {
   private static final long REVIEW_MILLIS = 500;
   private static final long LINKED = Long.MAX_VALUE;
 
+  /** Well within the time for which readers admit the allowance of the roster before. */
+  private static final long LONG_CUT_MILLIS = Allowance.MOST_BACKDATED_MILLIS;
+
   private final Peers peers;
   private final Membership membership;
   private final Gossip gossip;
@@ -25,6 +29,9 @@ final class Isolation {
   private long majorityMillis = Timing.NEVER;
   private long silentMillis;
   private long returningMillis;
+
+  /** How long the last cut has lasted. */
+  private long cutMillis;
 
   Isolation(Peers peers, Membership membership, Gossip gossip) {
     this.peers = peers;
@@ -35,6 +42,10 @@ final class Isolation {
   /** It stays so after a cut until the pages of the other side, or a fork's proof, have come. */
   boolean isCutOff() {
     return returningMillis > 0;
+  }
+
+  boolean isLongCutOff() {
+    return isCutOff() && cutMillis >= LONG_CUT_MILLIS;
   }
 
   /** The stamp that the newest heartbeats of so many seats have reached. */
@@ -54,6 +65,7 @@ final class Isolation {
         majorityMillis = heardMillis == LINKED ? majorityMillis : heardMillis;
         silentMillis = 0;
       }
+      cutMillis = silentMillis >= Timing.PROMISE_MILLIS ? silentMillis : cutMillis;
       returningMillis =
           silentMillis >= Timing.PROMISE_MILLIS
               ? Timing.SPREAD_MILLIS

@@ -21,6 +21,7 @@ import repmesh.core.legacy.LegacyMembers;
 import repmesh.core.legacy.LegacyValues;
 import repmesh.core.log.Head;
 import repmesh.core.log.Page;
+import repmesh.core.log.PageHeader;
 import repmesh.core.log.PageStore;
 import repmesh.core.membership.Membership;
 import repmesh.core.roster.Reporter;
@@ -112,6 +113,11 @@ final class Marks {
 
   boolean hasLearnt(int log) {
     return !unlearnt.contains(log);
+  }
+
+  boolean mayEndInOldPages(int log) {
+    PageHeader last = line(log).markHeader();
+    return (last == null || last.number() == 0) ? begunElsewhere.contains(log) : last.isLegacy();
   }
 
   void trust() {

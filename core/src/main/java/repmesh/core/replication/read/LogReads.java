@@ -108,11 +108,13 @@ final class LogReads {
     private final boolean local;
     private final Consumer<Reading> done;
     private final long deadlineMillis = machine.clock().uptimeMillis() + TIMEOUT_MILLIS;
-    private final Head ownHead = replication.head();
     private final StampedEntries entries = new StampedEntries();
     private Stage stage = Stage.CHOOSING;
     private @Nullable MarkPoll poll;
     private @Nullable Anchor end;
+
+    /** The first end of its own log that this node has been sure of since the read began. */
+    private @Nullable Head ownHead;
 
     /** The last page that is known to have none of the entries that are still wanted. */
     private Head passed = Head.NONE;
@@ -131,6 +133,7 @@ final class LogReads {
       this.limit = limit;
       this.local = local;
       this.done = done;
+      noteOwnHead();
     }
 
     void proceed() {
@@ -163,7 +166,8 @@ final class LogReads {
       if (settled.number() > Math.max(passed.number(), unshown)) {
         return new Anchor(settled, false);
       }
-      if (log == self && knowsOwnEnd()) {
+      noteOwnHead();
+      if (log == self && ownHead != null && knowsOwnEnd(ownHead)) {
         return new Anchor(ownHead, true);
       }
       if (poll == null) {
@@ -184,8 +188,14 @@ final class LogReads {
       return new Anchor(isEnd || local ? stored : settled, isEnd);
     }
 
+    private void noteOwnHead() {
+      if (ownHead == null && (local || replication.knowsItsEnd())) {
+        ownHead = replication.head();
+      }
+    }
+
     /** An author that may write has had the mesh's word on its end, and has signed the rest. */
-    private boolean knowsOwnEnd() {
+    private boolean knowsOwnEnd(Head ownHead) {
       return finality.mark(log).number() <= replication.head().number()
           && ownHead.equals(finality.onLine(log, ownHead.number()))
           && (local

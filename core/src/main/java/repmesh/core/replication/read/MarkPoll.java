@@ -157,7 +157,9 @@ final class MarkPoll {
     // Until a page has spread, its author's sample may be too small to be missed by these counts.
     long byAuthor = endsBy.get(log);
     if (sources.isSilent(log) || ageMillis() >= Timing.SPREAD_MILLIS) {
-      byAuthor = Math.min(byAuthor, endByHolders());
+      // An old page was acknowledged by its holders alone.
+      long byWitnesses = finality.mayEndInOldPages(log) ? endAmong(witnesses) : 0;
+      byAuthor = Math.min(byAuthor, Math.max(byWitnesses, endByHolders()));
     }
     return Math.max(
         byAuthor, Math.min(endAmong(seats), Math.max(endAmong(witnesses), endAmong(sample))));

@@ -146,7 +146,7 @@ final class MarkPolls {
               Math.max(
                   log == peers.self() ? replication.head().number() : 0,
                   replication.lastReceipt(log)),
-              replication.nextReceipt(log),
+              replication.nextReceipt(log, mark),
               hasSought));
     }
   }

@@ -90,6 +90,7 @@ final class PageSearches {
   private final Sources sources;
   private final RandomGenerator random;
   private final Waypoints waypoints;
+  private final UpgradedPages upgraded;
   private final Map<Long, Search> searches = new TreeMap<>();
 
   /** Their callers run only a few at a time. */
@@ -111,7 +112,9 @@ final class PageSearches {
       PageStore pages,
       Sources sources,
       RandomGenerator random,
-      Waypoints waypoints) {
+      Waypoints waypoints,
+      UpgradedPages upgraded) {
+    this.upgraded = upgraded;
     this.waypoints = waypoints;
     this.peers = peers;
     this.clock = clock;
@@ -179,7 +182,9 @@ final class PageSearches {
         boolean vouchesForLegacy =
             peer != peers.self() && sources.nearestWitness(ask.log()) == peers.self();
         long provedPage = peer == peers.self() ? 0 : provedPages.getOrDefault(ask.log(), 0L);
-        proof = prover.withWordOnPages(proof, gapFreeHead(ask.log()), provedPage, vouchesForLegacy);
+        long lastOldPage =
+            vouchesForLegacy ? Math.max(provedPage, upgraded.lastPage(ask.log())) : 0;
+        proof = prover.withWordOnPages(proof, gapFreeHead(ask.log()), provedPage, lastOldPage);
       }
       if (peer != peers.self()) {
         peers.charge(peer, proof.bytes() + prover.bytesRead() / 16);
@@ -267,7 +272,9 @@ final class PageSearches {
       if (!proof.holds(asked, query.span)) {
         peers.penalize(peer);
       } else if (!proof.pages().isEmpty()) {
-        if (query.accepts.test(proof.pages())) {
+        // Without an anchor, no hash ties them to the log.
+        if (proof.pages().getFirst().page().reporter() == query.log
+            && query.accepts.test(proof.pages())) {
           peers.refund(peer, proof.bytes());
           finish(proof.pages());
           return;

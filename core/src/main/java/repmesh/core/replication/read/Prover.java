@@ -57,18 +57,21 @@ final class Prover {
     return new Proof(ask.id(), toFirst.subList(0, toFirst.size() - 1), run.subList(0, 1));
   }
 
-  /** Adds to a proof without pages what this node knows of them otherwise. */
-  Proof withWordOnPages(
-      Proof partial, Head earlierFinalHead, long provedPage, boolean vouchesForLegacy) {
+  /**
+   * Adds to a proof without pages what this node knows of them otherwise.
+   *
+   * @param lastOldPage it vouches for no old page beyond this one
+   */
+  Proof withWordOnPages(Proof partial, Head earlierFinalHead, long provedPage, long lastOldPage) {
     Span span = ask.span();
-    Head legacy = vouchesForLegacy ? legacyWaypoint() : null;
+    Head legacy = lastOldPage > 0 ? legacyWaypoint() : null;
     List<PageHeader> way = descend(earlierFinalHead, span);
     if (way.isEmpty() || span.beginsBefore(way.getLast())) {
       Head belowGap = endOfRun(provedPage);
       way = belowGap == null ? way : descend(belowGap, span);
     }
     List<Head> vouched =
-        legacy != null
+        legacy != null && legacy.number() <= lastOldPage
             ? List.of(legacy)
             : way.stream()
                 .filter(it -> !it.isLegacy())

@@ -93,7 +93,11 @@ public final class StoredLogs {
             pages,
             sources,
             machine.random(),
-            new Waypoints(machine.disk()));
+            new Waypoints(machine.disk()),
+            new UpgradedPages(
+                machine.disk(),
+                pages,
+                log -> Finality.holdsWhole(membership.directory(), self, log)));
     polls =
         new MarkPolls(
             machine,
