@@ -23,8 +23,18 @@ Each test failed first.
 
 ## A receipt beyond a gap
 
-It counts as a mark, but only its number is kept beside the key. The page on the disk is all that stops the mark from stepping onto a rival.
-At 7 seats, let four acknowledge a page, one of them beyond a gap, and wipe that one. A thief and the three that missed the page then make a rival final, and repair overwrites the true page. This is **gap-wiped**.
+It counts as a mark, but only its number was kept beside the key. The page on the disk was all that stopped the mark from stepping onto a rival.
+At 7 seats, let four acknowledge a page, one of them beyond a gap, and wipe that one. A thief and the three that missed the page then made a rival final, and repair overwrote the true page. With a restart for the wipe they did not (`ReceiptsBeyondAGapTest`).
+
+| option | judged by reading, but for the last |
+|---|---|
+| Count it only as a copy | A seat that returns is of no use to a bare majority until its mark has caught up |
+| Step onto no number whose receipt has no page on the disk | No new bytes, but a wiped seat then refuses the true page too. Where every seat is needed, the log stops for good |
+| Keep only the last hash | A thief forks below it |
+| **Keep half of each page's hash beside the key** | Chosen. Files that have none read as before |
+
+That needs a bound, which is 15 s of pages at the fastest pace: 500 at 7 seats, and 24 at 3,000, or 2 for a guest. By calculation, 599 liars can then add 330 kB to the file, and all their guests 220 kB.
+The price is that a seat whose mark lags for longer stores no more of that log until it has caught up. A restart of a large mesh may meet that. It was not measured.
 
 ## Open
 

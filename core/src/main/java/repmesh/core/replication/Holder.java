@@ -11,6 +11,7 @@ import repmesh.core.host.Diagnostics;
 import repmesh.core.host.Peers;
 import repmesh.core.host.Shelf;
 import repmesh.core.host.Signatures;
+import repmesh.core.host.Timing;
 import repmesh.core.log.Allowance;
 import repmesh.core.log.ForkProof;
 import repmesh.core.log.Head;
@@ -21,6 +22,7 @@ import repmesh.core.log.StoredPage;
 import repmesh.core.membership.Membership;
 import repmesh.core.replication.finality.Finality;
 import repmesh.core.roster.Directory;
+import repmesh.core.roster.Roster;
 import repmesh.core.wire.MessageType;
 
 /**
@@ -36,6 +38,9 @@ final class Holder {
 
   /** Each volume is a file. An author may begin so many more than it could have filled. */
   private static final int VOLUMES_AT_ONCE = 4;
+
+  /** Beyond a gap each receipt takes room beside the key, so it gives those of so long at most. */
+  private static final long BEYOND_GAP_MILLIS = 15_000;
 
   private final Clock clock;
   private final Peers peers;
@@ -141,7 +146,15 @@ final class Holder {
     long mark = finality.mark(page.reporter()).number();
     return page.number() > mark + 1
         && (kept.ceiling(page.reporter(), page.number()) == page.number()
-            || !kept.hasRoomFor(page.reporter(), page.number(), mark));
+            || !kept.hasRoomFor(page.reporter(), page.number(), mark)
+            || finality.receiptsBeyondMark(page.reporter()) >= mostBeyondMark(page.reporter()));
+  }
+
+  private long mostBeyondMark(int log) {
+    Roster roster = membership.directory().roster();
+    return Math.ceilDiv(
+        BEYOND_GAP_MILLIS,
+        Timing.pageMillis(roster.seatCount()) * Allowance.toWrite(roster, log).divisor());
   }
 
   private void onStore(int peer, Store message) {

@@ -76,8 +76,8 @@ final class ReceiptQueue {
     syncDueMillis =
         clock.uptimeMillis()
             + Math.min(MOST_GAP_MILLIS, Timing.pageMillis(membership.inForce().seatCount()) / 2);
-    unsynced.forEach((log, receipts) ->
-        receipts.removeIf(it -> !finality.pledgeReceipt(log, it.page().number())));
+    unsynced.forEach(
+        (log, receipts) -> receipts.removeIf(it -> !finality.pledgeReceipt(log, it.page())));
     syncing.add(unsynced);
     unsynced = new TreeMap<>();
     disk.sync(() -> {

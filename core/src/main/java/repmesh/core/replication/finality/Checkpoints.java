@@ -244,7 +244,7 @@ public final class Checkpoints {
     var except = new BitSet();
     for (int i = 0; i < rows.size(); i++) {
       if (membership.directory().find(rows.get(i).log()) != null) {
-        marks.pledge(rows.get(i).log(), 0);
+        marks.pledge(rows.get(i).log(), Head.NONE);
       }
       except.set(i, !isOnLine(rows.get(i)) || lacksPages(rows.get(i)));
     }

@@ -87,7 +87,7 @@ public final class Finality {
   }
 
   /** Comes before a receipt is synced. False if the key has forked, and so gets none. */
-  public boolean pledgeReceipt(int reporter, long page) {
+  public boolean pledgeReceipt(int reporter, Head page) {
     if (membership.hasForked(reporter)) {
       return false;
     }
@@ -98,7 +98,7 @@ public final class Finality {
   /** The mark as another node may be told it. No fork takes it back from there. */
   public Head pledgeMark(int reporter) {
     if (!isCutOff()) {
-      marks.pledge(reporter, 0);
+      marks.pledge(reporter, Head.NONE);
     }
     return marks.line(reporter).pledged();
   }
@@ -130,6 +130,9 @@ public final class Finality {
   /** Whether the page is known to be off this node's line. Such a page gets no receipt. */
   public boolean isRival(Page page) {
     Line line = marks.line(page.reporter());
+    if (line.hasReceiptedRivalOf(page.head())) {
+      return true;
+    }
     if (page.number() == line.mark().number() + 1) {
       PageHeader last = line.markHeader();
       return !page.header().previous().equals(line.mark().hash())
@@ -184,7 +187,13 @@ public final class Finality {
   }
 
   public SavedMark markToSave(int reporter) {
-    return marks.line(reporter).toSave();
+    Line line = marks.line(reporter);
+    SavedMark mark = line.toSave();
+    return new SavedMark(mark.head(), mark.before(), line.receiptsBeyondMark());
+  }
+
+  public int receiptsBeyondMark(int reporter) {
+    return marks.line(reporter).receiptsBeyondMark().size();
   }
 
   /** Any page whose signature was checked, in any order, and perhaps again. */

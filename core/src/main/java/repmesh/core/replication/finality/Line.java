@@ -1,6 +1,7 @@
 package repmesh.core.replication.finality;
 
 import java.util.ArrayList;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -33,6 +34,9 @@ final class Line {
 
   /** Headers that came before their parents. */
   private final NavigableMap<Long, PageHeader> early = new TreeMap<>();
+
+  /** The pages beyond the pledge that have this node's receipt. Each counts as its mark. */
+  private final NavigableMap<Long, SavedMark.Receipted> receipted = new TreeMap<>();
 
   private Head mark = Head.NONE;
   private @Nullable PageHeader markHeader;
@@ -72,9 +76,26 @@ final class Line {
     return pledged;
   }
 
-  void pledge(long receiptedPage) {
+  void pledge(Head receiptedPage) {
     pledged = mark;
-    receiptedThrough = Math.max(receiptedThrough, receiptedPage);
+    receiptedThrough = Math.max(receiptedThrough, receiptedPage.number());
+    while (!receipted.isEmpty() && receipted.firstKey() <= pledged.number()) {
+      receipted.pollFirstEntry();
+    }
+    if (receiptedPage.number() > pledged.number()) {
+      receipted.putIfAbsent(receiptedPage.number(), SavedMark.Receipted.of(receiptedPage));
+    }
+  }
+
+  List<SavedMark.Receipted> receiptsBeyondMark() {
+    return receipted.isEmpty()
+        ? List.of()
+        : List.copyOf(receipted.tailMap(mark.number(), false).values());
+  }
+
+  boolean hasReceiptedRivalOf(Head page) {
+    SavedMark.Receipted own = page.number() > mark.number() ? receipted.get(page.number()) : null;
+    return own != null && !own.equals(SavedMark.Receipted.of(page));
   }
 
   /** The key has forked. Were the mark to stay, it could keep the other line from turning final. */
@@ -177,6 +198,7 @@ final class Line {
 
   /** Takes a mark that was synced later than the file of marks. */
   void resume(SavedMark saved, long uptimeMillis) {
+    saved.beyond().forEach(page -> receipted.put(page.number(), page));
     long number = saved.head().number();
     if (number > Math.max(mark.number(), abandoned)) {
       jumpTo(saved, uptimeMillis);
@@ -264,7 +286,7 @@ final class Line {
 
   private boolean step(PageHeader next, Head head, long uptimeMillis) {
     PageHeader last = next.number() == mark.number() + 1 ? markHeader() : null;
-    if (last == null || !next.continues(last, mark.hash())) {
+    if (last == null || !next.continues(last, mark.hash()) || hasReceiptedRivalOf(head)) {
       return false;
     }
     // A page on the disk may have this node's receipt, so it was seen first.

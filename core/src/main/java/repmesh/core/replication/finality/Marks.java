@@ -142,8 +142,8 @@ final class Marks {
     change(page.reporter(), line -> line.heard(page, room, clock.uptimeMillis()));
   }
 
-  /** Comes before another node is told of the mark. The page is that of a receipt, or 0. */
-  void pledge(int log, long receiptedPage) {
+  /** Comes before another node is told of the mark. The page is that of a receipt, or none. */
+  void pledge(int log, Head receiptedPage) {
     retreatIfForked(log);
     line(log).pledge(receiptedPage);
   }

@@ -9,13 +9,14 @@ import static repmesh.core.replication.read.Reads.verdict;
 import static repmesh.core.replication.read.Reads.verdicts;
 import static repmesh.core.replication.read.Reads.write;
 
+import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import repmesh.core.log.Head;
+import repmesh.core.replication.Outcome;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
-import repmesh.testing.KnownBug;
 
 /**
  * A bare majority acknowledges entry 3. Its last seat has missed entry 2, so its mark stays at 1.
@@ -51,9 +52,21 @@ class ReceiptsBeyondAGapTest {
   }
 
   @Test
-  @KnownBug("gap-wiped")
   void norIfItIsWiped() {
     assertThatTheTruePageStays(Reads::wipe);
+  }
+
+  @Test
+  void aSeatGivesOnlySoManyUntilItsMarkHasCaughtUp() {
+    TestMesh mesh = acknowledgedBeyondAGap(5);
+    write(mesh, 0, 4, 502);
+    List<Outcome> outcome = mesh.node(0).post("key-503", verdict(503));
+    mesh.run(5_000);
+    assertThat(outcome).singleElement().isInstanceOf(Outcome.NotDurable.class);
+
+    mesh.filter((_, _, _) -> true);
+    mesh.run(10_000);
+    write(mesh, 0, 503, 504);
   }
 
   private static void assertThatTheTruePageStays(Consumer<TestNode> fault) {
