@@ -10,9 +10,9 @@ Each test failed first.
 
 | what a client saw | how | cure | test |
 |---|---|---|---|
-| An honest log held an entry that nobody posted, with no key stolen | At 50 seats, 9 liars are most of a log's witnesses. After the upgrade they gave one of their own old pages as its first mark. Its signature was good, and nothing compared the reporter | A search takes only pages of its log | `OldPagesTest` |
-| A forgery below the final head, in a mesh that was never upgraded | A thief gave two new seats a page 1 in the old format. The true one was archived, so repair left it, and witnesses vouched for any old page on their disks | They vouch only for what they held at the upgrade, or have proved | `OldPagesTest` |
-| An old log read as empty | At 60 seats, those that never held it were enough to say where it ends. Its author and witnesses had not started yet | Without its author, an old log ends only if its witnesses say so too | `OldPagesTest` |
+| An honest log held an entry that nobody posted, with no key stolen | At 50 seats, 9 liars are most of a log's witnesses. After the upgrade they gave one of their own old pages as its first mark. Its signature was good, and nothing compared the reporter | A search takes only pages of its log | `OldFormatPagesTest` |
+| A forgery below the final head, in a mesh that was never upgraded | A thief gave two new seats a page 1 in the old format. The true one was archived, so repair left it, and witnesses vouched for any old page on their disks | They vouch only for what they held at the upgrade, or have proved | `OldFormatPagesTest` |
+| An old log read as empty | At 60 seats, those that never held it were enough to say where it ends. Its author and witnesses had not started yet | Without its author, an old log ends only if its witnesses say so too | `OldFormatPagesTest` |
 | A read ended early at an author that had been put back | It noted its tail as the read began, and took that for the end once it had found its later pages | It notes the tail only once that is settled | `StartTest` |
 | A read ended early after a cut | A seat that had been cut off reported its pledged mark, but only the receipts beyond its newer one | Both go by the pledged mark | `ReceiptsBeyondAGapTest` |
 | A node never wrote again | In a cut of over an hour it missed a growth from 7 seats to 8, and signed a page at the old allowance. Holders refuse that for good, and a page is never withdrawn | After 10 minutes cut off it signs none | `WritingAgainTest` |

@@ -25,7 +25,7 @@ import repmesh.core.wire.Message;
 import repmesh.core.wire.MessageType;
 
 /** Pages of the old format have no marks and no links, so seats take each other's word on them. */
-class OldPagesTest {
+class OldFormatPagesTest {
   @Test
   void lyingWitnessesPassOffNoPageOfTheirOwnAsAnHonestLogs() {
     var old = new OldMesh(50, 1);
