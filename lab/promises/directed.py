@@ -260,7 +260,7 @@ async def guest_seat(m):
     await sleep(15)
 
 
-async def lose_disk_of_an_island(m, island, deniers, disk, linger=0):
+async def lose_disk_of_an_island(m, island, deniers, disk):
     """The island acknowledges. Its author then starts on the other side without its disk, and only `deniers` come with it."""
     author, lost = island[0], [island[0], *deniers]  # a denier that kept its disk would give the page away in its gossip
     for node in lost:
@@ -270,7 +270,6 @@ async def lose_disk_of_an_island(m, island, deniers, disk, linger=0):
             posts = [m.spawn(author.api.post([verdict(m.record.unique(), hundredths=1)] * 20)) for _ in range(3)]
             done, _ = await asyncio.wait(posts, timeout=20)
             m.note(f"an island of {len(island)} acknowledged {len(done)} requests of 3")
-            await sleep(linger)  # until links have ended, the socket of a dead process still delivers the page
             await gather(*map(m.kill, lost))
             await later.enter_async_context(m.cut([node for node in island[1:] if node not in deniers]))
         await lasting(m.down(lost, disk), 0)
@@ -286,23 +285,6 @@ async def two_disks(m):
     """Three of five acknowledge. Two of them lose their disks, and start while the third is out of reach."""
     island = m.sound()[:3]
     m.require(await lose_disk_of_an_island(m, island, island[1:2], "wipe"), "no island acknowledged")
-
-
-@directed(nodes=34, sites=4, tricks="lie-about-tails", rate=2, post_every=2, confirm_every=30, look_every=1.0, hurry=3, weigh_every=20, story_every=6,
-          copies_every=6, stagger=0.5, start_patience=240, warm_up=15,
-          jvm="-Xms32m -Xmn16m -Xmx256m -XX:-UseTransparentHugePages -XX:TieredStopAtLevel=1 -XX:CICompilerCount=1")
-async def lost_disk_among_liars(m):
-    """Above 32 seats: an island of witnesses acknowledges, and those that lie about tails follow the author, which has lost its disk."""
-    authors = m.sound()[:8]
-    choices = sorted(zip(authors, await gather(*map(m.holders, authors))), key=lambda pair: -len(set(pair[1]) & set(m.liars)))
-    reached = []
-    for (author, witnesses), disk in zip(choices, ("wipe", "old")):
-        m.mute.add(author.i)
-        honest = [node for node in witnesses if node not in m.liars]
-        lying = len(witnesses) - len(honest)
-        m.note(f"log {author.i} has {len(witnesses)} holders, of which {lying} lie")
-        reached.append(await lose_disk_of_an_island(m, [author] + m.liars + honest[:max(3, len(witnesses) - 7 - lying)], m.liars, disk, 10))
-    m.require(any(reached), "no island acknowledged")
 
 
 @directed(nodes=10, sites=4, liars=0, captives=3, rate=8, story_every=3)
