@@ -60,12 +60,16 @@ final class PooledBlocks {
   /** Shown for longer than anything bears out now, until the node can be sure of that. */
   private final Set<Prefix> doubted;
 
+  /** Found by weights that the node knows it may have lost, and not enforced until it has them. */
+  private final Set<Prefix> withheld;
+
   PooledBlocks(Rules rules, Certification certification, Salt salt) {
     this.rules = rules;
     this.certification = certification;
     this.blocks = new ShownBlocks(salt);
     this.found = new SaltedSet<>(salt);
     this.overdue = new SaltedSet<>(salt);
+    this.withheld = new SaltedSet<>(salt);
     this.doubted = new SaltedSet<>(salt);
   }
 
@@ -99,6 +103,9 @@ final class PooledBlocks {
                 || certification.attacks().of(shown.prefix) != null)
         .forEach(shown -> due.add(shown.prefix));
     found.stream().takeWhile(prefix -> isOverdue(blocks.get(prefix), nowMillis)).forEach(due::add);
+    if (!lacksWeights()) {
+      due.addAll(withheld);
+    }
     return due;
   }
 
@@ -106,6 +113,8 @@ final class PooledBlocks {
   void review(Prefix prefix, long nowMillis, boolean isTallied) {
     Shown before = blocks.get(prefix);
     Shown after = borneOut(prefix, before, nowMillis);
+    note(withheld, prefix, before == null && after != null && after.isLocal() && lacksWeights());
+    after = withheld.contains(prefix) ? null : after;
     boolean isDoubted = false;
     if (before != null
         && (after == null || after.quorumMillis < before.quorumMillis)
@@ -155,6 +164,10 @@ final class PooledBlocks {
     return shown.isLocal()
         || nowMillis >= QuorumTimes.endOf(shown.quorumMillis, rules)
         || (freshness.isFresh() && (isCleared || (freshness.isWhole() && isTallied)));
+  }
+
+  private boolean lacksWeights() {
+    return certification.mayHaveForgotten() && certification.freshness().lacksHistory();
   }
 
   private boolean isOverdue(@Nullable Shown shown, long nowMillis) {

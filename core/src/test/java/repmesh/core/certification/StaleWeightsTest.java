@@ -45,6 +45,20 @@ class StaleWeightsTest {
   }
 
   @Test
+  void norDoTheyEnforceOne() {
+    sinkTheLiars();
+    story.say(Kind.ATTACK, TARGET, 8, 11);
+    var history = EnumSet.of(MessageType.CERTIFICATE, MessageType.CLAIMS);
+    story.mesh.filter((_, _, frame) -> !history.contains(MessageType.of(frame)));
+
+    story.mesh.node(0).kill();
+    story.mesh.node(0).data().wipe();
+    story.mesh.node(0).start();
+
+    story.always(12_000, node -> node.number() > 0 || !Story.enforces(node));
+  }
+
+  @Test
   void aWipedMajorityThatStartsInACutCertifiesNoneAtTheHeal() {
     sinkTheLiars();
     story.mesh.cut(seat -> seat >= 5);
