@@ -3,7 +3,9 @@ package repmesh.lab.sim.check;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import repmesh.core.replication.Outcome;
 import repmesh.lab.reference.Promises;
@@ -56,6 +58,9 @@ final class VerdictReach implements Clients.Listener {
   private final Map<ClientRequest, Long> delayedUntilMillis = new HashMap<>();
   private final Map<ClientRequest, Bridged> bridged = new HashMap<>();
 
+  /** The looks at which an honest node was fresh or whole. */
+  private final NavigableSet<Long> wholeMillis = new TreeSet<>();
+
   VerdictReach(World world, RosterHistory rosters, Reach reach) {
     this.world = world;
     this.rosters = rosters;
@@ -72,15 +77,17 @@ final class VerdictReach implements Clients.Listener {
 
   /**
    * Whether liars could still keep it from the seat at that time, while the heartbeats that they
-   * relayed let the mesh run on. A quorum that no honest seat has in reach holds back no watermark.
+   * relayed let watermarks move on. A quorum that no honest seat has in reach holds back no
+   * watermark.
    */
   boolean wasKeptFrom(SimulatedMachine seat, ClientRequest request, long millis) {
     Bridged cut = bridged.get(request);
+    Long ranMillis = wholeMillis.ceiling(request.acknowledgedMillis() + BlockCheck.PROMISED_MILLIS);
     return cut != null
         && !cut.side.contains(seat)
         && millis < cut.untilMillis
-        && reach.firstRanMillis(request.acknowledgedMillis() + BlockCheck.PROMISED_MILLIS)
-            < cut.untilMillis;
+        && ranMillis != null
+        && ranMillis < cut.untilMillis;
   }
 
   /**
@@ -151,6 +158,10 @@ final class VerdictReach implements Clients.Listener {
   void measure() {
     List<SimulatedMachine> seats = world.seats();
     long now = world.nowMillis();
+    if (world.honestMembers().stream()
+        .anyMatch(it -> it.keepsUp() || (it.isRunning() && it.core().hasWholeEvidence()))) {
+      wholeMillis.add(now);
+    }
     bridged.replaceAll((request, cut) ->
         cut.untilMillis == NOT_YET && 2 * sideOf(request.machine(), seats).size() > seats.size()
             ? new Bridged(cut.side, now)
