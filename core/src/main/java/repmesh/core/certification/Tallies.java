@@ -74,7 +74,9 @@ final class Tallies {
   void weigh(Weights next, long nowMillis) {
     if (!next.roster().hasTheSeatsOf(weights.roster())) {
       pastTerms.removeIf(past -> isTooLate(past.endMillis - rules.lifeMillis()));
-      pastTerms.add(new PastTerm(weights, nowMillis));
+      // A new node goes by its newest roster until it has a proof, which may be of an older one.
+      long missedMillis = freshness.missedChangeMillis();
+      pastTerms.add(new PastTerm(weights, missedMillis == NEVER ? nowMillis : missedMillis));
     }
     weights = next;
     evidence.weigh(next);

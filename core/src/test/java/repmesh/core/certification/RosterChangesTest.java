@@ -258,6 +258,25 @@ class RosterChangesTest {
     story.await(node -> Story.isFresh(node) && Story.blocks(node));
   }
 
+  @Test
+  void aSeatThatWaitsForItsRosterShowsTheOldBlocksOfABareMajority() {
+    var story = new Story(7, 9, new Rules(0.21, 20_000, 600_000));
+    IntStream.range(4, 7).forEach(seat -> story.mesh.node(seat).kill());
+    story.mesh.run(15_000);
+    story.say(Kind.ATTACK, TARGET, 0, 2);
+    Roster next = story.mesh.founders().roster();
+    for (int seat = 7; seat < 11; seat++) {
+      next = next.add(TestMesh.applicant(seat), story.mesh.nowMillis());
+    }
+    story.publish(next);
+    story.mesh.run(25_000);
+
+    story.mesh.add(7, TestMesh.sign(next), null).start();
+    story.mesh.run(5_000);
+
+    story.await(Story::blocks);
+  }
+
   /** PA1-turns. */
   @Test
   void aRosterThatComesDuringALiftDelaysItNowhere() {
