@@ -63,12 +63,13 @@ The default inlining and trap limits file a verdict in 290 ns against 341, side 
 
 ## Runs
 
-`bench rig --nodes 3000 --seconds 720`, on the crowded host. The rig was not quite prompt in either, which adds to the times.
+`bench rig --nodes 3000 --seconds 720`, on the crowded host. The rig was not quite prompt in any, which adds to the times.
 
 | build | p50, p99, max, s | cores | GiB | Mbit/s in | promises |
 |---|---|---|---|---|---|
 | near `31878344`, with a profiler | 1.36, 2.77, 4.5 | 1.56 | 3.7 | 53 | kept |
 | `8fe317f6` | 1.18, 2.62, 3.9 | 1.52 | 3.4 | 48 | kept |
+| `25ea3e2c` | 1.09, 1.71, 3.3 | 1.28 | 3.5 | 47 | kept |
 
 In the second, the median of the p99s of each 10 s was 1.72 s. A build between the two went stale for 20 s when the host's load reached 150, and recovered. That run was stopped unjudged.
 
