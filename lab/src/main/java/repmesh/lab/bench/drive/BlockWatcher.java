@@ -11,31 +11,35 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.LastHttpContent;
+import java.util.HashSet;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import repmesh.lab.cluster.Api;
 import repmesh.lab.cluster.ClusterException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Follows one node's stream of blocks, through restarts. A block is shown when it is read here. */
+/**
+ * Follows one node's stream of blocks, through restarts. A block is shown when it is read here.
+ *
+ * <p>What a restart has undone is dated from the stream's opening, when a client empties its copy.
+ * A busy node takes seconds to send its state again, and may have turned fresh by then.
+ */
 @SuppressWarnings("FutureReturnValueIgnored") // Any failure closes the connection.
 final class BlockWatcher {
   private static final long BACK_OFF_MILLIS = 100;
+  private static final String RESEND_ID = "0";
 
   private final int sensor;
   private final Dialer dialer;
   private final Sightings sightings;
   private final RunClock clock;
   private final Executor background;
-  private @Nullable String lastId;
-  private volatile int openings;
-
-  /** While the list of blocks is being fetched, the prefixes on which the stream knows better. */
-  private volatile @Nullable Set<String> toldMeanwhile;
+  private String lastId = RESEND_ID;
+  private volatile boolean hasOpened;
 
   BlockWatcher(
       int sensor, Dialer dialer, Sightings sightings, RunClock clock, Executor background) {
@@ -59,54 +63,45 @@ final class BlockWatcher {
   }
 
   boolean hasOpened() {
-    return openings > 0;
+    return hasOpened;
   }
 
   String name() {
     return dialer.member().name();
   }
 
-  /** The prefixes on which the node's list of blocks and its stream disagree. */
-  Set<String> differences() {
-    return sightings.differences(sensor, new Api(dialer.member()).blocks());
-  }
-
-  /** A node that has restarted cannot tell what changed while it was away, so its list is read. */
-  private synchronized void catchUp() {
-    while (!tryToCatchUp()) {
-      clock.sleep(BACK_OFF_MILLIS);
+  /**
+   * The prefixes on which the node's list of blocks and its stream disagree. Either can overtake
+   * the other, so one is let off if the stream changes it meanwhile and a second list agrees.
+   *
+   * @param patienceMillis how long the stream may trail the list
+   */
+  Set<String> differences(long patienceMillis) {
+    var api = new Api(dialer.member());
+    Set<String> before = sightings.blocks(sensor);
+    Set<String> differing = sightings.differences(sensor, api.blocks());
+    if (!differing.isEmpty()) {
+      Predicate<String> hasChanged = p -> sightings.shows(sensor, p) != before.contains(p);
+      clock.await(() -> differing.stream().allMatch(hasChanged), patienceMillis);
+      Set<String> still = sightings.differences(sensor, api.blocks());
+      differing.removeIf(prefix -> hasChanged.test(prefix) && !still.contains(prefix));
     }
-  }
-
-  private boolean tryToCatchUp() {
-    Set<String> told = ConcurrentHashMap.newKeySet();
-    toldMeanwhile = told;
-    try {
-      Set<String> listed = new Api(dialer.member()).blocks();
-      Set<String> differing = sightings.differences(sensor, listed);
-      Runnable correct =
-          () ->
-              differing.stream()
-                  .filter(prefix -> !told.contains(prefix))
-                  .forEach(p -> sightings.saw(sensor, p, listed.contains(p), clock.millis()));
-      dialer.loop().submit(correct).syncUninterruptibly();
-      return true;
-    } catch (ClusterException _) {
-      return false;
-    } finally {
-      toldMeanwhile = null;
-    }
+    return differing;
   }
 
   private final class Stream extends SimpleChannelInboundHandler<HttpObject> {
+    /** What the node enforced before it began to send its state again, and has not named yet. */
+    private final Set<String> unconfirmed = new HashSet<>();
+
     private String partLine = "";
     private @Nullable String id;
+    private long openedMillis;
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
       FullHttpRequest request =
           dialer.request(HttpMethod.GET, "/v1/events?states=block,local", Unpooled.EMPTY_BUFFER);
-      if (lastId != null) {
+      if (hasOpened()) {
         request.headers().set("Last-Event-ID", lastId);
       }
       context.writeAndFlush(request);
@@ -118,7 +113,7 @@ final class BlockWatcher {
         if (response.status().code() != 200) {
           context.close();
         } else {
-          opened();
+          opened(response);
         }
       }
       if (message instanceof HttpContent content && context.channel().isOpen()) {
@@ -134,12 +129,38 @@ final class BlockWatcher {
       context.close();
     }
 
-    private void opened() {
-      int before = openings;
-      openings = before + 1;
-      if (before > 0) {
-        background.execute(BlockWatcher.this::catchUp);
+    private void opened(HttpResponse response) {
+      hasOpened = true;
+      openedMillis = clock.millis();
+      if (RESEND_ID.equals(response.headers().get("Last-Event-ID"))) {
+        unconfirmed.addAll(sightings.enforced(sensor));
+        background.execute(this::checkForEmptyState);
       }
+    }
+
+    /** The state ends with the first event that has a real id, so an empty one has no end. */
+    private void checkForEmptyState() {
+      while (true) {
+        try {
+          if (new Api(dialer.member()).blocks().isEmpty()) {
+            dialer.loop().execute(this::endIfSilent);
+          }
+          return;
+        } catch (ClusterException _) {
+          clock.sleep(BACK_OFF_MILLIS);
+        }
+      }
+    }
+
+    private void endIfSilent() {
+      if (id == null) {
+        endResend();
+      }
+    }
+
+    private void endResend() {
+      unconfirmed.forEach(prefix -> sightings.saw(sensor, prefix, false, openedMillis));
+      unconfirmed.clear();
     }
 
     private void read(String text, long nowMillis) {
@@ -161,15 +182,19 @@ final class BlockWatcher {
 
     private void told(JsonNode data, long nowMillis) {
       String prefix = data.required("prefix").asString();
-      Set<String> told = toldMeanwhile;
-      if (told != null) {
-        told.add(prefix);
-      }
       String state = data.required("state").asString();
+      boolean isResent = RESEND_ID.equals(id);
+      boolean isUndone =
+          isResent && data.required("stale").asBoolean() && sightings.hasShown(sensor, prefix);
+      long atMillis = isUndone ? openedMillis : nowMillis;
       if (state.equals("local")) {
-        sightings.sawLocal(sensor, prefix, nowMillis);
+        sightings.sawLocal(sensor, prefix, atMillis);
       } else {
-        sightings.saw(sensor, prefix, state.equals("block"), nowMillis);
+        sightings.saw(sensor, prefix, state.equals("block"), atMillis);
+      }
+      unconfirmed.remove(prefix);
+      if (!isResent) {
+        endResend();
       }
     }
   }

@@ -223,7 +223,9 @@ final class Driver implements AutoCloseable {
   private List<String> differences(BlockWatcher watcher) {
     try {
       List<String> differing =
-          watcher.differences().stream().filter(p -> terms.judged().test(Prefix.parse(p))).toList();
+          watcher.differences(RunTerms.DEADLINE_MILLIS).stream()
+              .filter(p -> terms.judged().test(Prefix.parse(p)))
+              .toList();
       return differing.isEmpty()
           ? List.of()
           : List.of(

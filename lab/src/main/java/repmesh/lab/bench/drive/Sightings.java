@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.lab.bench.recording.BlockTimeline;
@@ -73,6 +74,33 @@ public final class Sightings {
       seen.steps.add(BlockTimeline.step(seen.lastMillis, showing(seen)));
     }
     return seen;
+  }
+
+  synchronized Set<String> blocks(int sensor) {
+    return shownAmong(byPrefix, sensor);
+  }
+
+  synchronized Set<String> enforced(int sensor) {
+    return shownAmong(enforced, sensor);
+  }
+
+  private Set<String> shownAmong(Map<String, Seen> all, int sensor) {
+    return all.entrySet().stream()
+        .filter(it -> it.getValue().nodes.get(placeOf(sensor)))
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
+  }
+
+  synchronized boolean shows(int sensor, String prefix) {
+    Seen seen = byPrefix.get(prefix);
+    return seen != null && seen.nodes.get(placeOf(sensor));
+  }
+
+  /** Whether the node has ever called it a block. */
+  synchronized boolean hasShown(int sensor, String prefix) {
+    Seen seen = byPrefix.get(prefix);
+    int place = placeOf(sensor);
+    return seen != null && seen.changes.longStream().anyMatch(change -> placeIn(change) == place);
   }
 
   /** The prefixes on which a node's list of blocks differs from what it was seen to show. */
