@@ -18,6 +18,7 @@ import repmesh.core.replication.Outcome;
 import repmesh.core.replication.read.Reading;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Invitation;
+import repmesh.core.roster.Key;
 import repmesh.core.roster.SignedRoster;
 import repmesh.core.roster.Signer;
 import repmesh.core.status.Condition;
@@ -44,6 +45,10 @@ public final class TestNode implements MeshCore.Listener, Clock, PeerLinks {
   private long syncMillis = 2;
   private long frameMillis;
   private long readUntilMillis;
+  private long checks;
+  private double checkMillis;
+  private double checkingUntilMillis;
+  private long idleMillis;
   private long clockErrorMillis;
   private long frozenMillis;
   private long reportedFrozenMillis;
@@ -129,8 +134,7 @@ public final class TestNode implements MeshCore.Listener, Clock, PeerLinks {
             besideKey.sideRecord("policy"),
             bootScoped.sideRecord("marker"));
     var machine =
-        new Machine(
-            this, this, data, data, keyFolder, signer, FakeSigner.VERIFIER, mesh.random().split());
+        new Machine(this, this, data, data, keyFolder, signer, this::verify, mesh.random().split());
     core = new MeshCore(machine, mesh.rules(), roster, invitation, this);
     pollDueMillis = Long.MAX_VALUE;
     pollAt(mesh.nowMillis());
@@ -181,6 +185,32 @@ public final class TestNode implements MeshCore.Listener, Clock, PeerLinks {
     frameMillis = millis;
   }
 
+  /** It does nothing else while it checks a signature. */
+  public void checkEachSecond(double signatures) {
+    checkMillis = 1_000 / signatures;
+  }
+
+  public long signaturesChecked() {
+    return checks;
+  }
+
+  private boolean verify(Key key, byte[] message, byte[] signature) {
+    checks++;
+    if (checkMillis > 0) {
+      if (!isChecking()) {
+        idleMillis = mesh.nowMillis();
+        checkingUntilMillis = (double) idleMillis;
+      }
+      checkingUntilMillis += checkMillis;
+      pausedUntilMillis = Math.max(pausedUntilMillis, (long) checkingUntilMillis);
+    }
+    return FakeSigner.VERIFIER.verify(key, message, signature);
+  }
+
+  private boolean isChecking() {
+    return checkingUntilMillis >= mesh.nowMillis();
+  }
+
   /** Queues a frame, and tells how long it waits to be read. */
   long queueFrame() {
     readUntilMillis = Math.max(readUntilMillis, mesh.nowMillis()) + frameMillis;
@@ -189,7 +219,8 @@ public final class TestNode implements MeshCore.Listener, Clock, PeerLinks {
 
   @Override
   public long backlogMillis() {
-    return Math.max(isFlooded ? 250 : 0, readUntilMillis - mesh.nowMillis());
+    long busyMillis = isChecking() ? mesh.nowMillis() - idleMillis : 0;
+    return Math.max(Math.max(isFlooded ? 250 : 0, busyMillis), readUntilMillis - mesh.nowMillis());
   }
 
   public void stepClock(long millis) {
