@@ -73,11 +73,34 @@ Of the sampled entries none differed, but 20 requests could not be read back at 
 | 33 late lifts in the first two minutes, and the p99 of the calm minutes | A few slow machines, where a node took 1.1 cores for the same work. Two of 252 were last for over 70% of the blocks. Their nodes were often stale while the JVM was cold | Open |
 | Late blocks and lifts in the minute after the site's return | Its nodes turned fresh, and then stale again | Open |
 | Wrong when fresh | Two blocks that needed verdicts which a restarted node had not acknowledged yet, [as before](#the-wrong-answers-of-runs-2-7-and-8) | The benchmark's stricter count |
-| The false lifts, and one false block | At three restarted nodes, for about a second, all of them changes of the last 5 s before the loss of power. Each node's own fresh list from just before was right. By reading, the driver applied a list that it had begun to read while the node was stale | Open, in the driver |
-| The other false blocks, and the disagreements | Late lifts at stale nodes, and blocks that may go either way at the end, when all were stale. At 250 nodes the last list also differed from the events; not traced | |
+| The false lifts, and one false block | At three restarted nodes, for about a second, all of them changes of the last 5 s before the loss of power. Each node's own fresh list from just before was right. [The driver applied an old list](#two-races-in-the-driver) | Mended in the driver; not run again at size |
+| The other false blocks, and the disagreements | Late lifts at stale nodes, and blocks that may go either way at the end, when all were stale. | |
+| At 250 nodes the last list differed from the events | [Blocks came while the driver read the list](#two-races-in-the-driver) | Mended in the driver; not run again at size |
 
 **Counted from the 200, no fresh list is wrong, and in all 3,685 pairs of a node and a late block or lift the node was not fresh.**
 The wipe and the restart of all met a mesh that had stopped writing, so the wipe had less load than it should, and the restart began with a backlog.
+
+## Two races in the driver
+
+Neither the records nor the code show a node whose events and list disagree. The records do not hold those two lists, so the run cannot be judged again.
+
+**The last list.** The driver compared one list with a stream that had moved on, while the refill still brought blocks. The 250 nodes differed on 2,513 prefixes, and each names one.
+Each of those 250 has exactly one event, a block, 0.18 to 1.39 s after the comparing began. Each node has at least as many changes in the next 5 s as differences.
+A prefix is now let off only if the stream changes it between the question and 10 s after the answer, and a second list agrees. To ask again until they agree would have passed a list that trails.
+
+**The false lifts.** A loss of power takes the last 5 s of certificates, so the node comes back `stale` without those blocks. The driver read its list then, and applied it seconds later, dated by the present.
+
+| sensor | seen fresh, s | blocks that the driver dropped at once | its stream's next events |
+|---|--:|---|---|
+| 3 | 520.3 | 189, at 522.5 s | over 1,900 blocks from 523.2 s |
+| 29 | 520.3 | 176, at 520.4 s | over 1,100 from 521.5 s |
+| 80 | 519.5 | 132, at 521.7 s | over 1,600 from 522.6 s |
+
+Those lists added none of the blocks made in the outage, so they were from before the node was fresh. The false block fits the same delay in the stream: sensor-3 sent again a block whose lift it had lost, and that was read at 521.8 s.
+
+The driver now follows the stream alone, as the manual tells clients to. What the resent state lacks is dated from the stream's opening, and so is a `stale` event in it about a prefix that the node had blocked before.
+That can time such a lift or second block earlier than before, but never before the node had it. All else is timed when it is read, and a list no longer hides a missing event.
+Four of `BlockWatcherTest`'s eight cases fail on the old driver. A driver that reads the opening itself late can still count a false lift.
 
 ## The refill is the limit
 
@@ -90,7 +113,7 @@ A node that starts must fetch, check and file ten minutes of all verdicts before
 | all 1,000, after the load | 310,000 |
 
 So 1,000 nodes need five minutes without load, and about ten with it. After the load a node took 1.05 cores: 0.25 for signatures, 0.10 for filing, 0.08 for serving pages and 0.09 for offering them to partners, and no thread was full.
-Not tried: checking an old page by its successor's hash and not its signature, offering no refilled pages, and keeping the evidence on the node's own disk. Only the last could reach a minute.
+[What limits it, and a design](slow-refill.md).
 
 ## Three changes between runs 11 and 12
 

@@ -1,0 +1,75 @@
+# The slow refill, and a design against it
+
+After a restart of all, [1,000 nodes](full-size.md#the-refill-is-the-limit) need an estimated five to ten minutes to be fresh, where item 38 promises 20 s. **Nothing below is built.**
+
+## Why nobody is fresh until the evidence is back
+
+A watermark says that every block in a seat's reach is certified. One new verdict can complete a quorum with others that are nine minutes old, and certificates hold nothing of a prefix that is short of a quorum.
+So a seat without its evidence cannot know that no block is owed. One node can be fresh on the others' watermarks; when over N − W lack theirs, nobody can.
+
+That is no mere caution. In the run, stale nodes were still showing blocks for the first time 80 s after the load had ended. **To call them fresh sooner would be a wrong answer.** The evidence must come back faster.
+
+## What limits it
+
+From the metrics of 920 nodes, at the median, and from the logs' samples. A question brings up to 128 KiB, which is about 14,000 verdicts.
+
+| after the restart of all | verdicts taken a second, live ones too | questions a second | samples that were [behind](late-node.md) | cores |
+|---|--:|--:|--:|--:|
+| under load, and the driver's backlog | 367,000 | 3.6 | 85% | 1.12 |
+| after the load | 304,000 | 21 | 19% | 1.07 |
+
+- **Under load the refill yields.** A node that is behind keeps one question open, and asks only once a round.
+- **After it, the rate is that of the questions:** 21 × 14,000. At most 8 are open, so each place was used once in 0.38 s, on round trips of 20 to 40 ms.
+  How that time splits between idle places, the holder's queue and the asker's was not recorded. So it is not shown that more questions would help.
+- **The next limit is near.** A verdict cost 3.5 µs in all, of which filing is 0.32. The rest treats an old page as news, or is the node's usual upkeep: a signature check, an offer to each partner, and a holder's read.
+  A node sent 1.35 MB/s of offers for 2.26 MB/s of refills. At that cost two whole cores would still need 160 s.
+- The horizon follows the mesh's progress, which stands while nobody is fresh. So nothing expires meanwhile, and the load adds to what must be held.
+
+## The design
+
+**1. Keep the evidence on the node's own disk.** Nearly every start has its disk, and the node has checked all of it once.
+
+- Append each page that is filed to a file for its minute: the signed head and the packed verdicts, under a MAC whose key is derived from the node's. Delete files behind the horizon. Never sync, since what is lost is refilled.
+- At a start, read them on another thread straight into `EvidenceStore` and `HeardLogs`, with no signature check, no offer and no cache. Stop at a bad record. Tally once at the end.
+- The refill then finds only the outage's gaps. **The rules for whole and fresh do not change,** so an old or empty disk costs only time. The heads are kept so that a fork is still proved. Weights are applied at the tally, so they need no saving.
+
+| by arithmetic | 1,000 seats | 3,000 |
+|---|--:|--:|
+| verdicts in a life | 90 million | 270 million |
+| written, at the wire's 9 bytes each | 1.4 MB/s | 4.1 MB/s |
+| read at a start | 0.8 GB | 2.4 GB |
+| filing them on one thread, at 0.32 µs | 29 s | 86 s |
+
+That alone misses 20 s. Filing waits for memory, so sort each closed minute by the prefix's hash: ranges of prefixes then load apart, on all cores and in cache.
+If that is not enough, save the store's slabs themselves once a minute and replay only the rest. That is bound by the disk, but writes the whole store each minute, and needs a consistent copy without a pause.
+
+**2. Fetch the past in bulk,** for a wiped node and a long outage. Ask for a run of one log's pages below a head that is checked already, and prove the run by its hash chain.
+Offer none of it, and never serve such a page as checked. Decode on another thread. That removes at most the 0.25 core of signatures and the 0.09 of offers, so expect minutes still.
+This matters less: others keep the node fresh.
+
+**3. For a slow node,** read the newest heartbeats first. Sensor-235's mesh watermark aged from 4.9 to 13.5 s in 25 s, so it read two thirds of what came, in order.
+To be fresh it needs only W heartbeats and what they name. [Skipping ahead](starting-under-load.md) does that, but only once the node is out of touch. It must then give up its own watermark, so this helps only while W others keep up.
+
+| rejected, by reading | why |
+|---|---|
+| A watermark for only the verdicts since the start | A fresh node would lack a block that crossed over 10 s ago |
+| Each seat refills a share of the prefixes | Each prefix needs W seats, so it saves 40% at most. Fewer would rest on a sample's odds |
+| Peers' tallies, or only the prefixes that they call close | That is hearsay, and after a restart of all no peer has any |
+| Certifying the tallies that are short of a quorum | Millions of prefixes, and each seat counts once, so each needs its accusers and their times |
+
+## The tests
+
+In `BusyNodesTest` seven whole cores can check only so many signatures a second, as a multiple of what the live load takes. One seed.
+
+| case | speed | result |
+|---|--:|---|
+| restart of all after 5 s of load | 2.4 | fresh in 5 s |
+| after 60 s, **the known bug** | 2.4 | 33 s |
+| after 60 s | 100 | 3 s |
+| one slow node | 1.5 | stays fresh |
+| one slow node, **the known bug** | 0.67 | stale after 17 s |
+
+The model has two limits.
+
+- Among seven, each node witnesses every log, and pages come from their authors. A scratch build that skips ahead whenever it is behind was stale after the same 17 s. A cure for the relay alone needs a larger mesh to show it.
+- One answer of 128 KiB is up to 7 s of work here, and 50 ms at size. So a single restarted node turned stale again, as the real ones did, but for a reason that they do not have. That case was left out.
