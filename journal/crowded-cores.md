@@ -80,6 +80,22 @@ Reviewing was then 17%, and the collector 25%. The rest is waiting for memory in
 The gate also opened fully whenever the lag ended, and the next debt was large before it showed. So a node now resumes at 70% of its rate, and adds a tenth a second.
 In a model with five times the capacity on offer and a signal that is 2 s late (`BackpressureTest`), the debt then stays under 3.5 s, and no capacity is lost.
 
+Ten nodes then had ten cores of an idle EPYC VM, which they shared with their clients. Three runs each, in turn. The later commit has that rule, a 429 that is repeated without parsing, and others' changes too.
+
+| | before, `0b1f4a9d` | after, `25ea3e2c` |
+|---|---|---|
+| acknowledged of 60,000 a second | 59,100; 59,700; 59,300 | 58,400; 59,300; 59,100 |
+| of 90,000 | 52,600; 52,000; 50,100 | 50,000; 49,300; 49,100 |
+| of 200,000 | 45,300; 41,200; 40,900 | 40,300; 40,100; 43,800 |
+| in that step: median block, s | 2.7; 3.2; 2.5 | 2.0; 1.9; 1.8 |
+| slowest block, s | 4.8; 4.8; 5.5 | 4.7; 3.6; 7.3 |
+| nodes seen stale | 1; 7; 0 | 0; 0; 10 |
+| posts that got a 503 | 1; 1; 0 | 0; 1; 0 |
+
+Every run ended with about 1.1 million blocks, the same at all nodes, in 1.8 to 1.9 GiB, and all nodes were ready within 0.1 s of the load's end.
+**The check of overload still fails in every run,** since the rate falls by over a fifth. The rule takes a third off the median block and costs about 3% of the rate. It does not end the staleness.
+Our guess, not checked: all nodes double their tables together as they pass 2^20 blocks, and stall. The only run of the three that passed that number well before its end is the stale one.
+
 ## The other interfaces
 
 Five nodes on six cores of the crowded machine, with a client in Python. Milliseconds, as the range of two to five tries, or one.
