@@ -93,6 +93,7 @@ The core was written three times, and "the third core" is today's. **Start with 
 - [Many nodes on few cores](small-nodes.md)
 - [Cold code on crowded cores](crowded-cores.md)
 - [Running the third core on many machines](full-size.md)
+- [Why a start of all is slow, and a design to mend it](slow-refill.md)
 - [Pauses, and the choice of collector](pauses.md)
 - [Starting a hundred JVMs on one machine](node-start.md)
 
@@ -115,6 +116,8 @@ The core was written three times, and "the third core" is today's. **Start with 
 - [Stolen keys and lost folders, on the third core](third-core-stolen-keys.md)
 - [Sweeping the third core](third-core-sweeps.md)
 - [A review of the last rules](review-of-the-last-rules.md)
+- [Attacking the decisions, with the source and the liars' keys](review-of-decisions.md)
+- [Attacking the logs and the upgrade in the same way](review-of-logs.md)
 - [The old bugs on the third core](old-bugs-on-the-third-core.md)
 - [The policy, tried by someone who did not write it](policy-as-a-user.md)
 - [The fleet's features, tried as a user](fleet-as-a-user.md)
