@@ -115,6 +115,8 @@ The core was written three times, and "the third core" is today's. **Start with 
 - [The third black-box check of the third core](third-core-third-check.md)
 - [Stolen keys and lost folders, on the third core](third-core-stolen-keys.md)
 - [Sweeping the third core](third-core-sweeps.md)
+- [New seeds](new-seeds.md)
+- [Frozen watermarks](frozen-watermarks.md)
 - [A review of the last rules](review-of-the-last-rules.md)
 - [Attacking the decisions, with the source and the liars' keys](review-of-decisions.md)
 - [Attacking the logs and the upgrade in the same way](review-of-logs.md)

@@ -51,7 +51,7 @@ I know of none now. Going by *f* + 1 watermarks would end it, but would let liar
 
 ## Open
 
-These fail on `55d3ceb6`.
+These fail on `55d3ceb6`. [A later page](new-seeds.md) has their causes.
 
 | seed | what happens |
 |---|---|
