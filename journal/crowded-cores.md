@@ -63,6 +63,21 @@ The cores were still 91 to 97% busy in the median.
   A trace then showed three or four ticks a second, so that a timeout of two round trips took 5 s. With missed ticks counted it passed once. But ending a sweep after 2 s of real time (`e85e9f44`) passed twice by itself, and the 1.5 s failed `SlowNodeTest`.
 - **Cloning one digest,** to spare a reflective look-up for each hash (`3b7cded6`). All hashing was under 2% of the profile, and the core may hold no static object that can change.
 
+## A hundred nodes
+
+`bench burst --nodes 100 --seed 11 --warmup 50 --seconds 30`, three runs each in turn, on a fresh 32-core EPYC VM for each half of the table. The runs are too short for evidence to expire.
+
+| | p99, s | worst node, cores | promises | CPU seconds waited for the host |
+|---|---|---|---|---|
+| second core, `33831a28` | 19.7; 2.6; 2.9 | 0.33 to 0.34 | 310 late blocks and 20 late lifts; a late lift; kept | 149; 37; 10 |
+| third, with the slower sweeps | 2.4; 1.5; 1.5 | 0.26 to 0.28 | kept | 31; 7; 3 |
+| second core | 60.4; 4.2; 35.4 | 0.28 to 0.31 | over 1,600 late blocks, and more, in two; a late lift in the other | 1,702; 186; 340 |
+| third as it is, `92f80510` | 6.3; 4.9; 3.6 | 0.24 to 0.31 | kept | 287; 183; 116 |
+
+The second VM's host was busy, and most during the second core's runs. In the one pair with like waits, the third core was the slower, 4.9 s against 4.2, and kept a promise that the second broke.
+**The code as it is has not run on a quiet host,** so how much of the first half's gain left with the slower sweeps is not known. The third core takes about 90 MiB more.
+In that half a node's 0.25 core was 0.15 for the core's thread, 0.035 for the API's, 0.02 for the compilers and 0.01 each for the collector and for signatures checked ahead.
+
 ## Overload
 
 Ten nodes were offered 20,000 to 200,000 verdicts a second, in steps of 30 s, from 2 million prefixes. Three verdicts make a block there, so each step has more blocks to find and renew for each verdict than the last.
