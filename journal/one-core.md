@@ -5,8 +5,8 @@
 With two cores, every part that met one had two sides: three interfaces with a choice behind them in the node, two programs in the simulator, two sets of seats in the rig, and two judges in the checker.
 Worse, most tests of the node ran only on the default. So the third core had passed its own judges while nobody knew whether the console, the alerts or the runbook worked with it.
 
-The second core's last commit is `33831a28`. **The deletion is built but not applied,** since the third core has not passed its judges. It is `62646ef4`, and `git revert -m 2 7a679273` applies it.
-There the old manual and the past runs are in `journal/second-core/`, and `scripts/merge-modules` moves `mesh` into `core`.
+The second core's last commit is `33831a28`. The deletion is `95dbc3a7`, and `e35b61a8` moved `mesh` into `core`. [Why then.](third-core.md#why-it-became-the-only-core)
+The old manual and the past runs are in `journal/second-core/`.
 
 ## How it was cut
 
@@ -46,10 +46,9 @@ The search for cost needs well-formed frames, since a malformed one only silence
 Two fixed recipes for each kind found every kind of message paid for. Heartbeats that were padded to 48 KiB scored 9.85 times the limit on what is spread.
 They have a budget of their own, which the search did not know, and it now counts that as allowed. By arithmetic, that budget lets f liars cost each node 77 Mbit/s.
 
-## What is left before it can be applied
+## What is left
 
 - The whole suite first ran at `95dbc3a7`. It found two faults of lint, and two cases of `DailyCommandsIT` that assumed the second core: one read a weight before its certificate, and one's proof was too small. A longer list had not helped that, since a page takes only 1,000 of it.
 - Jazzer and the search for cost have not been run on the new targets, only their everyday slices.
-- Lost with the second core: a test that pins the bytes of every message, the arena's studies of cost and divergence, and spot checks of holders.
-- The manual is still over 40,000 words, against an aim of 25,000. The page on credibility has no figures.
-- No second reader has seen the changes to `RecoverIT`, `HiddenPageIT`, `HostilePeersIT`, `HostilePeerTest`, `DiskStateTest`, `ApiTest`, `OneKeyOneLogTest`, `FreeAPartnerIT` and `CostRegressionTest`. The last had a bound raised after a failure.
+- Lost with the second core: the arena's studies of cost and divergence.
+- A second reader found the changed tests as strict, but for `HiddenPageIT`, which no longer hides an acknowledged page. The checker's `put-back-barely-stored` has that case.

@@ -32,22 +32,28 @@ That run also showed slowness being answered with more work: one node had receiv
 | Rosters and time | [proofs of rosters](roster-proofs.md), [a time that never goes back](time-that-never-goes-back.md) |
 | Checks by those who wrote none of it | [real processes](third-core-check.md), [stolen keys](third-core-stolen-keys.md), [the simulator](third-core-simulator.md), [the second check](third-core-second-check.md), [the third](third-core-third-check.md), [the old bugs](old-bugs-on-the-third-core.md), [the policy](policy-as-a-user.md) |
 
-## Why it is not the default yet
+## Why it became the only core
 
-It opens old data, and [the deletion of the second core](one-core.md) is built. But it has not passed all its judges, and at full size it is worse in two ways: a wiped node is slow to return, and a node takes over three times the memory.
+It stayed beside the second for as long as it was worse for a user: a wiped node among 3,000 did not catch up, twenty nodes on six cores turned stale, and late outcomes sank honest seats.
+[Each](starting-under-load.md) [of those](crowded-cores.md) [was mended](order-of-outcomes.md). **It has still not met every aim that was set for the switch.** We switched because the second core has 56 known bugs, of the same kinds or worse, and none of the new features.
 
 | judge | result |
 |---|---|
-| The second core's scenarios, as far as [they are ported](old-bugs-on-the-third-core.md) | pass |
-| The rig, 3,000 seats for 12 minutes | [every promise kept](cost-at-3000-seats.md#runs), twice |
-| 100 real nodes | [every promise kept](small-nodes.md), and a quarter slower than the second core |
-| The black-box suite | [26 of 29](third-core-third-check.md). The three are staleness and 503s on full cores |
-| The arena | [nearly the same](late-outcomes.md). A caught liar falls up to a second later |
-| The simulator | [22 of 1,811 runs failed](third-core-sweeps.md), and 4 of the last 560. A new kind of failure comes about every 200 seeds, and some were wrong answers |
+| The second core's scenarios, as far as [they are ported](old-bugs-on-the-third-core.md) | pass, but for L6 |
+| The black-box suite | [see the final check](final-check.md) |
+| The simulator | [about 3,000 new seeds of the 10,000 intended](third-core-sweeps.md), on changing code. One in 200 failed, and each of those was traced. That rate had not fallen to zero |
+| The rig, 3,000 seats for 12 minutes | [every promise kept](cost-at-3000-seats.md#runs). In short runs `block` takes 1.6 s against the second core's 1.2, enforcement 0.7 s, and memory and traffic are three times as much |
+| 100 real nodes | [every promise kept](crowded-cores.md) |
+| The arena | [nearly the same](order-of-outcomes.md). A caught liar falls about a second later |
+| Many machines | [300 nodes passed, and 1,000 failed](full-size.md). The second core had failed at 330 |
 
-Three lessons. The old scenarios were the cheapest source of bugs, since most could be copied by a script, and they should have been ported before any new test was written.
-One machine cannot carry sweeps, the rig, the checker and builds at once: the suite first ran to its end when it had its cores alone for half an hour.
-And most collapses at size had one shape: a node that is late asks for more. Each was mended where it showed, with a rule of its own, and the next run found another. One budget for all that a node asks for might replace those rules. It was not tried.
+## Lessons
+
+- The old scenarios were a cheap source of bugs, since most could be copied by a script. They should have been ported before any new test was written.
+- **Readers who had written none of it found more wrong answers than the sweeps did, on next to no CPU.** [Three](review-of-the-last-rules.md) [such](review-of-decisions.md) [reviews](review-of-logs.md) confirmed 26 bugs, after thousands of seeds. The simulator's liars play only the moves that somebody has thought of. Each review ended with suspicions that it had not played.
+- A rule that was added for one seed, that a node stands by a block which it has shown, opened three ways to a false block. Its argument had forgotten that a node can hold old weights. Every new rule needs such a reader before it lands.
+- Most collapses at size had one shape: a node that is late asks for more. Each got a rule of its own, and the next run found another. [What helped](starting-under-load.md) was one pace for all asking, and three faults in the network layer that had hidden the backlog.
+- One machine cannot carry sweeps, the rig, the checker and builds at once.
 
 ## What is open
 
@@ -55,12 +61,11 @@ The README has [a row for each known bug](../README.md#known-issues). In the ord
 
 | gap | what is known | left to try |
 |---|---|---|
-| **Wrong answers on many machines** | [Runs 2 and 7](full-size.md#the-runs) had fresh nodes with wrong lists. Not traced | The same outages on one machine, with throttled nodes |
-| **An honest seat can lose its weight** (late-errors-alone, mistakes-last) | [Its late record can hold only its errors](late-outcomes.md#open). Seen on real nodes, at 0.24 | A certified count of each day's right verdicts. A liar has right verdicts too, so that needs the arena. Failing that, let only signed outcomes look back |
-| **The simulator** | Seeds 2614, 2666 and 4083 fail at `55d3ceb6`. A finding that enough seats hold and the rest refuse freezes freshness. A seed takes 11 CPU seconds, so 10,000 need 32 cores for an hour | Sweeps alone on the machine, with more meshes of over 30 seats |
-| **Starting under load, at size** | [A wiped node among 3,000](cost-at-3000-seats.md#a-wiped-node-does-not-catch-up), and [a site or all among hundreds](full-size.md) | The one budget above. Fewer dials for marks |
-| Cold starts on full cores (V3), and overload | [Milder, and not gone](small-nodes.md) | |
-| Cost | 1.05 to 1.5 cores and 3.4 GiB at 3,000 seats, against 0.35 and 1.5. The profile is flat | |
-| The quota does not fit the heap | [No rule costs only the flooder](cost-at-3000-seats.md#floods-no-rule-costs-only-the-flooder) | A smaller quota, or a larger machine |
-| Copies | There is [no erasure code](disk-growth.md) (L6). No Java library was found for over 256 shares | |
-| Size | About 32,000 lines, against an aim of 15,000. The protocol's page has grown by a rule for most fixes, to 3,600 words | |
+| **Votes that liars fill** (vote-drip, cut-vote) | [A finding is certified by itself, so liars can make more tips than a vote can name](review-of-decisions.md#open) | That page's cures. Both have this root |
+| **Bugs not yet found** | The reviews' suspicions, and new seeds | Play the suspicions, and teach the simulator's liars the reviews' moves. Its reference still has the second core's slack for falls and lives |
+| **The refill** (slow-refill, stale-at-size) | It failed the run of 1,000 nodes. A wiped node among 3,000 on a crowded host was fresh after 17 s, where the rig allows 15 | [Evidence on the node's own disk](slow-refill.md) |
+| Fixes that have not run at size | The cap on saved certificates, and the bound on receipts beyond a gap, which may hold up writes after a restart of all | 300 and 1,000 nodes again |
+| The quota does not fit the heap (flood) | [No rule costs only the flooder](cost-at-3000-seats.md#floods-no-rule-costs-only-the-flooder). Its late lifts are not traced | |
+| Copies (L6) | There is no erasure code | [The design](disk-growth.md) |
+| Cost | 1.1 to 1.3 cores and 3.5 GiB at 3,000 seats, against 0.35 and 1.5. The profile is flat | |
+| Size | 36,400 lines, against an aim of 15,000. [The protocol's details](../docs/protocol-details.md) have grown by a rule for most fixes | |
