@@ -4,8 +4,8 @@
 
 [The earlier sweeps](third-core-sweeps.md) left three seeds failing, and had met a new kind of failure about every 200 seeds. The aim was 10,000 new seeds that pass.
 
-**The aim is missed.** On the idle time of a busy machine 3,280 ran, and 16 failed. Only 109 ran on the last commit.
-Each was traced, and its cause removed. But new kinds came at the same rate to the end, so more are to be expected.
+**The aim is missed.** On the idle time of a busy machine 3,374 ran, and 17 failed. Only 203 ran on the last commit.
+Each was traced. Two led to changes of the judges, one is [open](#open), and the rest led to fixes of the core. But new kinds came at the same rate to the end, so more are to be expected.
 
 ## Sweeps
 
@@ -27,8 +27,8 @@ Seeds from 10000 draw their size. Those from 100000 have 3 + seed mod 5 founding
 | `6a03812e` | 72, from 11561 | 105, from 100997 | 2 | 71 | 0 |  |
 | `048c57ed` | 107, from 11633 | 249, from 101102 | 2 | 97 | 0 | 101155, 11704 |
 | `9e9d87f4` | 36, from 11740 | 44, from 101351 | 0 | 28 | 0 | 11763 |
-| `fb05bd4b` | 35, from 11776 | 74, from 101395 | 0 | 26 | 3 |  |
-| all | 1,811 | 1,469 | 16 | 97 | 3 | 16 |
+| `fb05bd4b` | 67, from 11776 | 136, from 101395 | 2 | 95 | 1 | 101528 |
+| all | 1,843 | 1,531 | 18 | 97 | 1 | 17 |
 
 At `6a03812e` the 37 scripted scenarios also passed with seeds 11 to 20, at 11 seats for odd seeds and 7 for even.
 
@@ -55,7 +55,7 @@ Each has a test that was seen to fail without the fix. Wrong answers are in bold
 | 101155 | **A wiped node enforced a quorum that only full weights made** | Pages came before the debts | `StaleWeightsTest` |
 | 11763 | New seats lacked a bare majority's blocks | They asked a roster that was never in force to bear them out | `RosterChangesTest` |
 
-Seeds 4083, 10050, 10228, 10338, 11243 and 11253 were not run again: their tests stand for them.
+Seeds 4083, 10050, 10228, 10338, 11243 and 11253 were not run again, and 2614 had been reshuffled. Their tests stand for them.
 None of these needed a large mesh. Most are where two of a start, a change of roster and a bare majority meet.
 
 ## Changes of the judges
@@ -86,10 +86,15 @@ I first guarded that by when the node learnt of the change. That fails for a nod
 A cut of all at that moment should lose the history too, but my two tries at a test passed without the fix.
 
 **Standing by a shown block.** I argued that liars gain nothing, since they could as well have kept their fall from being certified. **That was wrong:** wiped nodes lack a fall that was certified long ago, and [a review](review-of-the-last-rules.md) made them certify a false block.
-Over 2,000 seeds had not. Only nodes that have been fresh, or whose disk is intact, stand by one now.
+Over 1,400 seeds had not. Only nodes that have been fresh, or whose disk is intact, stand by one now.
 
 **A new key's first start.** No rule is exact, since a key writes while its roster still waits. It now asks only the present roster once all but *f* have answered, and new seats never asked the earlier ones.
 The price is in [limits](../docs/limits.md): a snapshot from before the first page, of a key that wrote only on an island of the old roster, repeats a number.
+
+## Open
+
+Seed 101528 at 6 seats came after the code was frozen. Of 7 seats 5 run, and two of those are new and have not learnt their marks. The 3 others are too few to teach them, so a roster that retires a liar waits.
+The fix for 100834 covers silent liars, but not honest seats that are away as well. By reading, it ends when they return.
 
 ## Not tested
 

@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import repmesh.lab.sim.world.EventLog;
+import repmesh.testing.KnownBug;
 
 /** The everyday slice of the seeds. docs/testing.md has the command for more. */
 class SeedSweepTest {
@@ -42,6 +43,12 @@ class SeedSweepTest {
   @Test
   void foundersWhoAreCapturedJustAfterAGrowthCertifyNothing() {
     assertThat(simulation(Scenario.RANDOM, null, EventLog.NONE).run(812).failure()).isNull();
+  }
+
+  @Test
+  @KnownBug("unlearnt-seats")
+  void aRetirementDoesNotWaitForSeatsThatAreAway() {
+    assertThat(simulation(Scenario.RANDOM, 6, EventLog.NONE).run(101_528).failure()).isNull();
   }
 
   @Test
