@@ -40,8 +40,8 @@ It stayed beside the second for as long as it was worse for a user: a wiped node
 | judge | result |
 |---|---|
 | The second core's scenarios, as far as [they are ported](old-bugs-on-the-third-core.md) | pass, but for L6 |
-| The black-box suite | [see the final check](final-check.md) |
-| The simulator | [3,374 new seeds of the 10,000 intended](third-core-sweeps.md), on changing code. Of the 17 that failed, 14 led to a fix, 2 to a change of the judge, and 1 is open. On the last code 1 of 203 failed |
+| The black-box suite | [29 of 29](final-check.md), after the last change |
+| The simulator | [3,374 new seeds of the 10,000 intended](new-seeds.md), on changing code. Of the 17 that failed, 14 led to a fix, 2 to a change of the judge, and 1 is open. On the last code 1 of 203 failed |
 | The rig, 3,000 seats for 12 minutes | [every promise kept](cost-at-3000-seats.md#runs). In short runs `block` takes 1.6 s against the second core's 1.2, enforcement 0.7 s, and memory and traffic are three times as much |
 | 100 real nodes | [every promise kept](crowded-cores.md) |
 | The arena | [nearly the same](order-of-outcomes.md). A caught liar falls about a second later |
