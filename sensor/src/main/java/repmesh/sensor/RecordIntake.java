@@ -40,6 +40,7 @@ final class RecordIntake {
   /** The header at the bookmark, until the replay is over. That may pass by an older one. */
   private @Nullable String savedHeader;
 
+  private final RepeatedRecords repeats = new RepeatedRecords();
   private long lastNumber;
   private long records;
   private long badLines;
@@ -56,6 +57,9 @@ final class RecordIntake {
 
   /** Takes the columns from where an earlier run stopped. */
   void resume(@Nullable Bookmark from) {
+    if (from != null) {
+      repeats.resume(from);
+    }
     savedHeader = from == null ? null : from.header();
     if (savedHeader != null) {
       readHeader(savedHeader);
@@ -65,7 +69,7 @@ final class RecordIntake {
   /** Where to resume after the lines that were read last. */
   @Nullable Bookmark bookmarkAfter(Lines lines) {
     Bookmark after = lines.after();
-    return after == null ? null : after.withHeader(reader.header());
+    return after == null ? null : after.withHeader(reader.header()).withExtent(repeats.extent());
   }
 
   /**
@@ -79,9 +83,13 @@ final class RecordIntake {
     int counted = lines.isReplay() ? 0 : 1;
     Consumer<Sighting> out =
         sighting -> {
+          if (!lines.isReplay()) {
+            repeats.saw(sighting.atMillis());
+          }
           if (sighting.atMillis() < sinceMillis) {
             oldRecords += counted;
-          } else if (lines.isReplay()) {
+            detectors.seeOld(sighting);
+          } else if (lines.isReplay() || repeats.isRepeat()) {
             detectors.seeAgain(sighting);
           } else {
             detectors.see(sighting);
@@ -91,6 +99,15 @@ final class RecordIntake {
     long number = lines.firstNumber() + lines.texts().size() - texts.size();
     for (String line : texts) {
       String fault = null;
+      // As it stands in the file, whatever was carried to it.
+      String own =
+          lines.isReplay() || number < lines.firstNumber()
+              ? null
+              : lines.texts().get((int) (number - lines.firstNumber()));
+      if (own != null && repeats.atLine(number, own)) {
+        notes.accept(
+            "the log begins as it did before, so the records that were read then are not posted again");
+      }
       if (number == 1) {
         requireLines(line);
       }
@@ -99,7 +116,11 @@ final class RecordIntake {
       } else if (!line.isBlank()) {
         try {
           detectors.atLine(number, line);
-          records += reader.read(withoutMark(line), out) ? counted : 0;
+          boolean isRecord = reader.read(withoutMark(line), out);
+          records += isRecord ? counted : 0;
+          if (isRecord && own != null) {
+            repeats.wasRecord(own);
+          }
         } catch (BadLine e) {
           fault = e.getMessage();
           // One in the middle of a log must not stop the sensor at every start.

@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.decision.state.Allowlist;
 import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.Prefix;
 import repmesh.sensor.detect.Detectors;
 import repmesh.sensor.detect.Networks;
 import repmesh.sensor.detect.SecondLook;
@@ -30,6 +32,7 @@ public final class SensorPipeline {
   private final Consumer<String> notes;
   private final Outlet outlet;
   private @Nullable Liveness liveness;
+  private @Nullable NodeFollower policyAwaitedFrom;
   private long verdicts;
   private long secondLooks;
   private long confirmations;
@@ -63,9 +66,12 @@ public final class SensorPipeline {
   public Figures run(RecordSource source, NodeApi node, boolean takesSecondLook)
       throws IOException, InterruptedException {
     SecondLook secondLook = takesSecondLook ? detectors.secondLook() : null;
-    try (var _ =
+    try (var follower =
         new NodeFollower(
             node, secondLook, detectors.suspicions(), detectors.vouching(), detectors::spare)) {
+      outlet.holdForPolicy();
+      policyAwaitedFrom = follower;
+      releaseIfPolicyIsKnown();
       Input.Counts counts = read(source, nowMillis -> nowMillis - Detectors.WINDOW_MILLIS);
       finish(secondLook);
       return figures(counts);
@@ -117,7 +123,16 @@ public final class SensorPipeline {
     }
   }
 
+  private void releaseIfPolicyIsKnown() throws IOException {
+    List<Prefix> allowed = policyAwaitedFrom == null ? null : policyAwaitedFrom.allowedByPolicy();
+    if (allowed != null) {
+      outlet.release(new Allowlist(allowed), System.currentTimeMillis());
+      policyAwaitedFrom = null;
+    }
+  }
+
   private void tick() throws IOException {
+    releaseIfPolicyIsKnown();
     long nowMillis = System.currentTimeMillis();
     if (outlet.hasRoom()) {
       long before = verdicts;

@@ -1,6 +1,8 @@
 package repmesh.sensor;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -10,11 +12,17 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.sensor.detect.Networks;
 import repmesh.sensor.follow.LineSource;
 import repmesh.sensor.read.Format;
@@ -30,6 +38,7 @@ class SensorPipelineTest {
 
   private final StandInNode node;
   private final List<String> notes = new ArrayList<>();
+  private @Nullable Path oldDir;
 
   SensorPipelineTest() throws IOException {
     node = new StandInNode();
@@ -170,10 +179,108 @@ class SensorPipelineTest {
     assertThat("[" + printed.toString().strip() + "]").isEqualTo(SCAN);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 10, 200})
+  void aLogThatAPowerCutLeftShorterPostsNothingTwiceAndAllThatIsNew(int lostLines)
+      throws Exception {
+    String earlier = String.valueOf(System.currentTimeMillis() - 60_000);
+    String synced = probes("198.51.100.77", 0, 25).replaceAll("(?m)^\\d+", earlier);
+    append(synced + probes("10.0.0.1", 0, lostLines).replaceAll("(?m)^\\d+", earlier));
+    run();
+    Files.writeString(log(), synced + probes("192.0.2.77", 0, 20));
+    run();
+    assertThat(node.logged()).containsExactly(SCAN, SCAN.replace("198.51.100", "192.0.2"));
+  }
+
+  @Test
+  void anotherLogInTheSameFileIsNewThoughItsRecordsAreOlder() throws Exception {
+    String older = probes("192.0.2.77", 0, 25);
+    append(probes("198.51.100.77", 0, 30));
+    run();
+    Files.writeString(log(), older);
+    run();
+    assertThat(node.logged()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"flows.csv.1", "flows.csv.old", "flows.csv.1.gz", "flows-20270108.csv.gz"})
+  void whatIsWrittenAndRotatedAfterARunOnAnEmptyLogIsRead(String name) throws Exception {
+    append(probes("192.0.2.77", 0, 25));
+    rotateTo(folder.resolve("flows-20270107.csv.gz"));
+    run();
+    append(probes("198.51.100.77", 0, 20));
+    rotateTo(folder.resolve(name));
+    append(probes("10.0.0.1", 0, 1));
+    run();
+    assertThat(node.logged()).containsExactly(SCAN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100})
+  void anArchiveInADatedFolderBelowTheOldDirIsRead(int linesRead, @TempDir Path archive)
+      throws Exception {
+    oldDir = archive;
+    append(probes("10.0.0.1", 0, linesRead));
+    run();
+    append(probes("198.51.100.77", 0, 20));
+    rotateTo(
+        Files.createDirectory(archive.resolve("2027-01-08"))
+            .resolve("flows.19:00:00-20:00:00.csv.gz"));
+    append(probes("10.0.0.2", 0, 1));
+    run();
+    assertThat(node.logged()).containsExactly(SCAN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ".gz"})
+  void aScanThatStraddlesRotationsAndRestartsIsFound(String ending) throws Exception {
+    for (int file = 0; file < 4; file++) {
+      append(probes("198.51.100.77", 5 * file, 5));
+      run();
+      rotateTo(folder.resolve("flows.csv-2027010" + file + ending));
+    }
+    assertThat(node.logged()).containsExactly(SCAN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"192.0.2.0/24", "192.0.2.77/32"})
+  void nothingIsPostedUntilThePolicyIsKnownAndThenNothingThatItAllows(String allowed)
+      throws Exception {
+    node.answerPolicyWith(503);
+    append(probes("192.0.2.77", 0, 25) + probes("198.51.100.77", 0, 25));
+    try (var threads = Executors.newSingleThreadExecutor()) {
+      Future<Figures> figures = threads.submit(this::run);
+      await().until(() -> Files.exists(folder.resolve("state")));
+      node.answerPolicyWith(200, allowed);
+      assertThat(figures.get().waiting()).isZero();
+    }
+    assertThat(node.logged()).containsExactly(SCAN);
+  }
+
+  @Test
+  void aTokenThatMayNotReadThePolicyStopsTheSensor() throws Exception {
+    node.answerPolicyWith(401);
+    append(probes("198.51.100.77", 0, 25));
+    assertThatThrownBy(this::run).hasMessageContaining("the token");
+  }
+
+  private void rotateTo(Path file) throws IOException {
+    if (file.toString().endsWith(".gz")) {
+      try (var out = new GZIPOutputStream(Files.newOutputStream(file))) {
+        Files.copy(log(), out);
+      }
+      Files.delete(log());
+    } else {
+      Files.move(log(), file);
+    }
+    append("");
+  }
+
   private Figures run() throws IOException, InterruptedException {
     NodeApi api = node.api();
     try (var outbox = new DurableOutbox(api, folder.resolve("state"), notes::add)) {
-      LineSource feed = LineSource.open(log(), null, false, false, outbox.bookmark(), notes::add);
+      LineSource feed = LineSource.open(log(), oldDir, false, false, outbox.bookmark(), notes::add);
       return new SensorPipeline(Networks.usual(), outbox, notes::add)
           .run(new RecordSource.Log(Format.FLOWS, feed), api, true);
     }

@@ -10,6 +10,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
 import repmesh.sensor.report.NodeApi;
 
 /** Enough of a node's API to see every byte that a sensor sends, and to fail on demand. */
@@ -20,6 +21,8 @@ public final class StandInNode implements AutoCloseable {
   private final List<Request> requests = new CopyOnWriteArrayList<>();
   private final HttpServer server;
   private volatile int status = 200;
+  private volatile int policyStatus = 200;
+  private volatile List<String> allowed = List.of();
 
   public StandInNode() throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -37,6 +40,11 @@ public final class StandInNode implements AutoCloseable {
   /** A status of 0 hangs up after taking the request. */
   public void answerPostsWith(int next) {
     status = next;
+  }
+
+  public void answerPolicyWith(int next, String... networks) {
+    allowed = List.of(networks);
+    policyStatus = next;
   }
 
   public List<Request> requests() {
@@ -71,14 +79,23 @@ public final class StandInNode implements AutoCloseable {
       String path = exchange.getRequestURI().toString();
       String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
       String key = String.valueOf(exchange.getRequestHeaders().getFirst("Idempotency-Key"));
-      int answer = method.equals("POST") ? status : 200;
+      boolean isPolicy = path.startsWith("/v1/policy");
+      int answer = method.equals("POST") ? status : isPolicy ? policyStatus : 200;
       requests.add(
           new Request(
               method, path, key, body, path + exchange.getRequestHeaders().entrySet() + body));
       if (answer != 0) {
         exchange.sendResponseHeaders(answer, 0);
-        exchange.getResponseBody().write("{\"state\":\"none\"}".getBytes(UTF_8));
+        exchange
+            .getResponseBody()
+            .write((isPolicy ? policy() : "{\"state\":\"none\"}").getBytes(UTF_8));
       }
     }
+  }
+
+  private String policy() {
+    return allowed.stream()
+        .map("{\"kind\":\"allow\",\"prefix\":\"%s\"}"::formatted)
+        .collect(Collectors.joining(",", "{\"tag\":\"\",\"entries\":[", "]}"));
   }
 }

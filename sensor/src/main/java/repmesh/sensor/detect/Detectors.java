@@ -141,13 +141,27 @@ public final class Detectors {
     }
   }
 
+  /** A record that is too old to be evidence still shows who is a customer, and of what. */
+  public void seeOld(Sighting sighting) {
+    if (sighting instanceof Flow flow && flow.fate().gotThrough()) {
+      Prefix suspect = networks.around(flow.source());
+      if (suspect != null) {
+        if (!(flow.fate().isSession() && Guesses.looksLikeOne(flow))) {
+          suspicions.conversed(suspect, flow.atMillis());
+        }
+        synFloods.sawUser(suspect, flow);
+        scans.sawService(flow);
+      }
+    }
+  }
+
   /** When each entry was last made. The log does not show that, and renewals count from it. */
-  public Map<String, Long> toldTimes(long nowMillis) {
+  public Stream<Map.Entry<String, Long>> toldTimes(long nowMillis) {
     return told.times(nowMillis);
   }
 
   /** Takes the {@link #toldTimes} of an earlier run. */
-  public void recall(Map<String, Long> toldTimes) {
+  public void recall(Stream<Map.Entry<String, Long>> toldTimes) {
     told.recall(toldTimes);
   }
 

@@ -46,10 +46,12 @@ final class LastSeen {
 
   private void file(long hash, long atMillis) {
     long count = Math.min(filed(hash, atMillis) + 1, MAX_COUNT);
+    int second = (int) (atMillis / 1000);
+    int last = (int) slots[slot(hash)];
+    // Records come out of order.
+    int newest = count > 1 && last - second > 0 ? last : second;
     slots[slot(hash)] =
-        (hash >>> HASH_SHIFT << HASH_SHIFT)
-            | (count << 32)
-            | Integer.toUnsignedLong((int) (atMillis / 1000));
+        (hash >>> HASH_SHIFT << HASH_SHIFT) | (count << 32) | Integer.toUnsignedLong(newest);
   }
 
   private int filed(long hash, long atMillis) {

@@ -4,7 +4,12 @@ import static repmesh.sensor.detect.SensorSalt.SALT;
 
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.MalformedException;
+import repmesh.core.log.entry.Category;
+import repmesh.core.log.entry.Kind;
+import repmesh.core.log.entry.Prefix;
 import repmesh.core.table.SaltedMap;
 import repmesh.sensor.detect.Detection.Subject;
 
@@ -14,14 +19,19 @@ final class RecentReports {
   private static final long RENEWAL_MILLIS = 300_000;
 
   private static final int LEAST_RISE = 5;
-  private static final int CAPACITY = 100_000;
+  static final int CAPACITY = 100_000;
 
-  private record Said(int confidence, long atMillis) {}
+  /** In place of a confidence: only an earlier run said it, so any finding is a rise. */
+  private static final int UNKNOWN = -LEAST_RISE;
+
+  private static final long NEVER = Long.MIN_VALUE;
+
+  /**
+   * {@code earlierMillis} is when an earlier run said it. That can only bring a renewal forward.
+   */
+  private record Said(int confidence, long atMillis, long earlierMillis) {}
 
   private final SequencedMap<Subject, Said> said = new SaltedMap<>(SALT);
-
-  /** When an earlier run said each thing, by {@link #name}. It can only bring a renewal forward. */
-  private final Map<String, Long> earlier = new TreeMap<>();
 
   boolean isNews(Detection finding) {
     Said before = said.get(finding.subject());
@@ -35,7 +45,7 @@ final class RecentReports {
     if (!isNews(finding)) {
       return false;
     }
-    put(finding.subject(), new Said(finding.entry().confidence(), finding.atMillis()));
+    put(finding.subject(), new Said(finding.entry().confidence(), finding.atMillis(), NEVER));
     return true;
   }
 
@@ -44,33 +54,40 @@ final class RecentReports {
    * time, only its first alarm is sure to have been told.
    */
   void assume(Detection finding) {
-    Said before = said.get(finding.subject());
+    Said known = said.get(finding.subject());
+    long earlierMillis = known == null ? NEVER : known.earlierMillis();
+    Said before = known == null || known.confidence() == UNKNOWN ? null : known;
     long firstMillis = before == null ? finding.atMillis() : before.atMillis();
-    long atMillis = earlier.getOrDefault(name(finding.subject()), firstMillis);
+    long atMillis = earlierMillis == NEVER ? firstMillis : earlierMillis;
     // What was found before the last verdict says nothing about how sure that was.
     boolean isReplaced =
         before != null && before.atMillis() < atMillis && atMillis <= finding.atMillis();
     int confidence =
         Math.max(
             finding.entry().confidence(), before == null || isReplaced ? 0 : before.confidence());
-    put(finding.subject(), new Said(confidence, Math.min(atMillis, finding.atMillis())));
+    put(
+        finding.subject(),
+        new Said(confidence, Math.min(atMillis, finding.atMillis()), earlierMillis));
   }
 
-  void recall(Map<String, Long> times) {
-    earlier.putAll(times);
+  void recall(Stream<Map.Entry<String, Long>> times) {
+    times
+        .filter(time -> time.getValue() != null)
+        .sorted(Map.Entry.comparingByValue())
+        .forEach(time -> {
+          Subject subject = subject(time.getKey());
+          if (subject != null) {
+            put(subject, new Said(UNKNOWN, time.getValue(), time.getValue()));
+          }
+        });
   }
 
   /** When each thing was said, as far as a later run can meet it again in the log. */
-  Map<String, Long> times(long nowMillis) {
+  Stream<Map.Entry<String, Long>> times(long nowMillis) {
     long oldestMillis = nowMillis - Tries.WINDOW_MILLIS - RENEWAL_MILLIS;
-    earlier.values().removeIf(atMillis -> atMillis < oldestMillis);
-    var times = new TreeMap<>(earlier);
-    said.forEach((subject, last) -> {
-      if (last.atMillis() >= oldestMillis) {
-        times.put(name(subject), last.atMillis());
-      }
-    });
-    return times;
+    return said.entrySet().stream()
+        .filter(one -> one.getValue().atMillis() >= oldestMillis)
+        .map(one -> Map.entry(name(one.getKey()), one.getValue().atMillis()));
   }
 
   private void put(Subject subject, Said last) {
@@ -82,5 +99,17 @@ final class RecentReports {
 
   private static String name(Subject subject) {
     return subject.kind() + " " + subject.prefix() + " " + subject.category();
+  }
+
+  /** Null if the name is damaged, which costs no more than a late renewal. */
+  private static @Nullable Subject subject(String name) {
+    String[] words = name.split(" ", -1);
+    try {
+      return words.length == 3
+          ? new Subject(Kind.valueOf(words[0]), Prefix.parse(words[1]), Category.valueOf(words[2]))
+          : null;
+    } catch (IllegalArgumentException | MalformedException _) {
+      return null;
+    }
   }
 }

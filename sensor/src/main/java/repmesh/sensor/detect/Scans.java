@@ -64,10 +64,15 @@ final class Scans {
     };
   }
 
-  private void gotThrough(@Nullable ScanEvidence evidence, Flow flow, int weight) {
+  /** Takes a flow that got through. */
+  void sawService(Flow flow) {
     if (!Ports.isEphemeral(flow.port())) {
       services.add(service(flow), flow.atMillis());
     }
+  }
+
+  private void gotThrough(@Nullable ScanEvidence evidence, Flow flow, int weight) {
+    sawService(flow);
     clients.add(flow.source().hash(SALT), flow.atMillis());
     if (evidence != null) {
       evidence.succeeded(flow, weight);

@@ -40,6 +40,10 @@ final class SynFloods {
   private final Recent<FloodKey, Count> counts = new Recent<>(60_000, Count::new);
   private final LastSeen users = new LastSeen();
 
+  void sawUser(Prefix suspect, Flow flow) {
+    users.add(new FloodKey(suspect, Scans.target(flow)).hash(SALT), flow.atMillis());
+  }
+
   /** Takes a flow that is a session, or a part of one. */
   void sawSession(Prefix suspect, Flow flow) {
     var key = new FloodKey(suspect, Scans.target(flow));

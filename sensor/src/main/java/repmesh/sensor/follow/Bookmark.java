@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param unfinished what had been read beyond {@code offsetBytes}, in case this file is lost
  * @param liveKey the key of the file that was last read under the log's own name. If it is not
  *     {@code fileKey}, this file may be a copy, which lacks what was written last
+ * @param extent by which the file is known if it comes back without its end
+ * @param previous the ends of the last few files before this one, oldest first
  */
 public record Bookmark(
     String fileKey,
@@ -28,9 +30,21 @@ public record Bookmark(
     @Nullable List<Long> earlier,
     @Nullable String carried,
     @Nullable String unfinished,
-    @Nullable String liveKey) {
+    @Nullable String liveKey,
+    @Nullable Extent extent,
+    @Nullable List<Bookmark> previous) {
+
+  /**
+   * The records that were read of a file.
+   *
+   * @param firstLine the number of the first one's line, and {@code firstHash} is of its text
+   * @param repeatedLines the file has come back changed, and so many lines may have been read
+   *     before
+   */
+  public record Extent(long firstLine, int firstHash, long newestMillis, long repeatedLines) {}
+
   public Bookmark(String fileKey, long offsetBytes, long lines, long checksum) {
-    this(fileKey, offsetBytes, lines, checksum, null, null, null, null, null, null);
+    this(fileKey, offsetBytes, lines, checksum, null, null, null, null, null, null, null, null);
   }
 
   public Bookmark withHeader(@Nullable String line) {
@@ -44,7 +58,59 @@ public record Bookmark(
         earlier,
         carried,
         unfinished,
-        liveKey);
+        liveKey,
+        extent,
+        previous);
+  }
+
+  public Bookmark withExtent(@Nullable Extent records) {
+    return new Bookmark(
+        fileKey,
+        offsetBytes,
+        lines,
+        checksum,
+        headChecksum,
+        header,
+        earlier,
+        carried,
+        unfinished,
+        liveKey,
+        records,
+        previous);
+  }
+
+  Bookmark withPrevious(List<Bookmark> ends) {
+    return new Bookmark(
+        fileKey,
+        offsetBytes,
+        lines,
+        checksum,
+        headChecksum,
+        header,
+        earlier,
+        carried,
+        unfinished,
+        liveKey,
+        extent,
+        ends);
+  }
+
+  /** No more than it takes to find the file and read it again. */
+  Bookmark forReplay() {
+    String cut = carried == null ? null : Lines.GAP;
+    return new Bookmark(
+        fileKey,
+        offsetBytes,
+        lines,
+        checksum,
+        headChecksum,
+        null,
+        null,
+        cut,
+        null,
+        null,
+        null,
+        null);
   }
 
   Bookmark asLive() {
@@ -58,7 +124,9 @@ public record Bookmark(
         earlier,
         carried,
         unfinished,
-        fileKey);
+        fileKey,
+        extent,
+        previous);
   }
 
   Bookmark withEarlier(List<Long> files) {
@@ -72,7 +140,9 @@ public record Bookmark(
         files,
         carried,
         unfinished,
-        liveKey);
+        liveKey,
+        extent,
+        previous);
   }
 
   Bookmark withUnfinished(String start) {
@@ -86,7 +156,9 @@ public record Bookmark(
         earlier,
         carried,
         start,
-        liveKey);
+        liveKey,
+        extent,
+        previous);
   }
 
   Bookmark withCarried(@Nullable String start) {
@@ -100,6 +172,8 @@ public record Bookmark(
         earlier,
         start,
         unfinished,
-        liveKey);
+        liveKey,
+        extent,
+        previous);
   }
 }

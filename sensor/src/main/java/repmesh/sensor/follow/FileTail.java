@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -29,7 +30,11 @@ final class FileTail implements LineSource {
   private final boolean follow;
   private final boolean isFinal;
   private final Consumer<String> notes;
+  private final PreviousFiles previous;
   private OpenLog log;
+
+  /** Without one, the next run would not look for what was written and rotated meanwhile. */
+  private boolean needsBookmark;
 
   /** Where reading stopped, once nothing more is to be had from {@link #log}. */
   private @Nullable Bookmark spentAt;
@@ -54,6 +59,8 @@ final class FileTail implements LineSource {
     this.follow = follow;
     this.isFinal = isFinal;
     this.notes = notes;
+    previous = new PreviousFiles(places, from);
+    needsBookmark = from == null || from.offsetBytes() == 0;
     log = OpenLog.live(file);
     if (from != null) {
       // So few bytes may be only a header, with which the new file begins too.
@@ -73,6 +80,16 @@ final class FileTail implements LineSource {
 
   @Override
   public @Nullable Lines next() throws IOException, InterruptedException {
+    Lines lines = previous.replay();
+    if (lines != null) {
+      return lines;
+    }
+    lines = awaitLines();
+    needsBookmark = false;
+    return lines == null ? null : previous.noteIn(lines);
+  }
+
+  private @Nullable Lines awaitLines() throws IOException, InterruptedException {
     while (true) {
       Lines lines = read(false);
       if (lines != null) {
@@ -92,7 +109,10 @@ final class FileTail implements LineSource {
         }
       } else if (successor != null) {
         successor.carry(lineToCarry());
+        previous.add(spentAt == null ? log.mark() : spentAt);
         switchTo(successor);
+      } else if (needsBookmark && isLive()) {
+        return withEarlierFiles(new Lines(List.of(), 1, false, log.mark(), null));
       } else if (follow) {
         caughtUpNanos = System.nanoTime();
         Thread.sleep(POLL);
@@ -107,7 +127,9 @@ final class FileTail implements LineSource {
 
   @Override
   public void close() throws IOException {
-    log.close();
+    try (previous) {
+      log.close();
+    }
   }
 
   /** Only a renaming shows that no bytes lie between the two files. */
@@ -236,7 +258,7 @@ final class FileTail implements LineSource {
     if (between == null) {
       if (live != null && isLost) {
         notes.accept(
-            ("%s was rotated or replaced, and what was being read cannot be found. Records from"
+            ("%s was rotated, replaced or cut short, and what was being read cannot be found. Records from"
                     + " before the present file may be skipped; if it is rotated to another folder, give --olddir")
                 .formatted(file));
       }

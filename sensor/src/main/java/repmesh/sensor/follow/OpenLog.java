@@ -74,7 +74,9 @@ final class OpenLog implements Closeable {
               from.earlier(),
               from.carried(),
               from.unfinished(),
-              mark.liveKey() == null ? from.liveKey() : mark.liveKey());
+              mark.liveKey() == null ? from.liveKey() : mark.liveKey(),
+              null,
+              null);
       positionBytes = withReplay ? 0 : from.offsetBytes();
     }
     return fits;
@@ -189,9 +191,13 @@ final class OpenLog implements Closeable {
     return mark;
   }
 
+  boolean isReplaying() {
+    return positionBytes < mark.offsetBytes();
+  }
+
   /** Null if no whole line is left for now. */
   @Nullable Lines next() throws IOException {
-    if (positionBytes < mark.offsetBytes()) {
+    if (isReplaying()) {
       return replay();
     }
     while (read(Splitter.PIECE_BYTES) > 0) {
@@ -298,7 +304,9 @@ final class OpenLog implements Closeable {
             null,
             mark.carried(),
             splitter.unfinishedBytes() == 0 ? null : splitter.unfinished(),
-            mark.liveKey());
+            mark.liveKey(),
+            null,
+            null);
     return new Lines(texts, firstNumber, false, mark, firstNumber == 1 ? mark.carried() : null);
   }
 

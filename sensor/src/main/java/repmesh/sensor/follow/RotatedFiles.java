@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class RotatedFiles {
   private static final int MOST_TRIES = 20;
 
+  /** An archive may hold years of dated files, and its newest show where it ended. */
+  private static final int DATED_PRINTS = 8;
+
   private final Places places;
   private final String liveName;
   private final Path home;
@@ -49,8 +52,8 @@ final class RotatedFiles {
   }
 
   /**
-   * Rotated files are looked for beside the log, in the folders directly below, and in {@code
-   * oldDir}.
+   * Rotated files are looked for beside the log, in {@code oldDir}, and in the folders directly
+   * below either.
    */
   record Places(Path live, @Nullable Path oldDir, ToLongFunction<List<String>> middleMillis) {}
 
@@ -66,14 +69,16 @@ final class RotatedFiles {
     Set<Path> beside = list(home);
     add(beside);
     var others = new TreeSet<Path>();
-    for (Path path : beside) {
+    var below = new TreeSet<>(beside);
+    if (places.oldDir != null && Files.isDirectory(home.resolve(places.oldDir))) {
+      others.add(home.resolve(places.oldDir).toRealPath());
+      below.addAll(list(home.resolve(places.oldDir)));
+    }
+    for (Path path : below) {
       // A folder with a log of the same name has that one's rotated files.
       if (Files.isDirectory(path) && !Files.exists(path.resolve(liveName))) {
         others.add(path.toRealPath());
       }
-    }
-    if (places.oldDir != null && Files.isDirectory(home.resolve(places.oldDir))) {
-      others.add(home.resolve(places.oldDir).toRealPath());
     }
     others.remove(home.toRealPath());
     for (Path folder : others) {
@@ -147,7 +152,11 @@ final class RotatedFiles {
   /** The file of the bookmark itself, under another name. */
   @Nullable Neighbour renamed(Bookmark mark) throws IOException {
     for (Neighbour other : neighbours) {
-      if (other.key.equals(mark.fileKey()) && passes(other, log -> log.beginsLike(mark))) {
+      // Any file begins like an empty one, and may have been given its inode.
+      boolean mayBeIt = mark.offsetBytes() > 0 || other.name.startsWith(names.stem());
+      if (mayBeIt
+          && other.key.equals(mark.fileKey())
+          && passes(other, log -> log.beginsLike(mark))) {
         return other;
       }
     }
@@ -165,7 +174,8 @@ final class RotatedFiles {
     String start = isDistinct ? names.stem() : liveName;
     var alike = new ArrayList<Neighbour>();
     for (Neighbour other : neighbours) {
-      if (other.name.startsWith(start) && passes(other, log -> log.beginsLike(mark))) {
+      if ((other.name.startsWith(start) || names.isDated(other))
+          && passes(other, log -> log.beginsLike(mark))) {
         alike.add(other);
       }
     }
@@ -191,9 +201,17 @@ final class RotatedFiles {
               passes(other, log -> addPrints(log, found));
             }
           }
+          for (Neighbour other : files.dated().limit(DATED_PRINTS).toList()) {
+            passes(other, log -> !other.key.equals(ownKey) && addPrints(log, found));
+          }
           return null;
         });
     return found;
+  }
+
+  /** Newest first, and none that is numbered. */
+  private Stream<Neighbour> dated() {
+    return neighbours.stream().filter(other -> names.isDated(other) && !names.isNumbered(other));
   }
 
   /** A writer may add to a file after its rotation. */
@@ -227,6 +245,7 @@ final class RotatedFiles {
     Check isNew =
         log ->
             log.holds(mark)
+                && !log.isEmpty()
                 && !isEarlier(log, earlier, mark, live)
                 && log.fingerprint() != live.fingerprint()
                 && !log.isStartOf(live);
@@ -235,7 +254,15 @@ final class RotatedFiles {
         return other;
       }
     }
-    return null;
+    // A bookmark with any bytes before it finds a dated file by those.
+    Neighbour first = null;
+    for (Neighbour other : mark.offsetBytes() == 0 ? dated().toList() : List.<Neighbour>of()) {
+      if (passes(other, log -> !log.isEmpty() && isEarlier(log, earlier, mark, live))) {
+        break;
+      }
+      first = passes(other, isNew) ? other : first;
+    }
+    return first;
   }
 
   /**

@@ -31,10 +31,14 @@ record RotatedNames(Path home, String liveName) {
    * With a date before its extension, or anything after. Any other name may be that of another log.
    */
   private boolean isNamedAfterTheLog(Neighbour file) {
+    return isDated(file)
+        || (!stem().equals(liveName) && file.name().matches(Pattern.quote(liveName) + "[-._].+"));
+  }
+
+  boolean isDated(Neighbour file) {
     String extension = liveName.substring(stem().length());
-    String dated = Pattern.quote(stem()) + "[-._]([0-9][-._:T]?){6,}" + Pattern.quote(extension);
-    return file.name().matches(dated)
-        || (!extension.isEmpty() && file.name().matches(Pattern.quote(liveName) + "[-._].+"));
+    return file.name()
+        .matches(Pattern.quote(stem()) + "[-._]([0-9][-._:T]?){6,}" + Pattern.quote(extension));
   }
 
   /**

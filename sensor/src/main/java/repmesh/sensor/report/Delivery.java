@@ -1,9 +1,9 @@
 package repmesh.sensor.report;
 
+import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +13,14 @@ final class Delivery {
   private static final long LONGEST_PAUSE_MILLIS = 10_000;
 
   /** How one try ended. A status of 0 is no answer. */
-  record Answer(int status, String detail, long retryAfterMillis) {}
+  record Answer(int status, String detail, long retryAfterMillis) {
+    /** No retry cures these. */
+    void requireAccess() throws IOException {
+      if (status == 401 || status == 403 || status == 404 || status == 405) {
+        throw new IOException(detail + " Check the address of the API, and the token.");
+      }
+    }
+  }
 
   final OutgoingBatch batch;
 
@@ -45,19 +52,20 @@ final class Delivery {
 
   /** A time further off than any pause means that the clock was set back. */
   boolean isDue(long nowMillis) {
-    return sent == null && (nowMillis >= dueMillis || dueMillis - nowMillis > pauseMillis);
+    return sent == null
+        && !batch.awaitsPolicy()
+        && (nowMillis >= dueMillis || dueMillis - nowMillis > pauseMillis);
   }
 
-  void send(NodeApi node) {
+  void send(NodeApi node) throws IOException {
     HttpRequest request =
         node.request(batch.path())
             .header("Content-Type", "application/json")
             .header("Idempotency-Key", batch.key())
-            .POST(BodyPublishers.ofString(batch.body()))
+            .POST(BodyPublishers.ofString(batch.text()))
             .build();
     sent =
-        node.http()
-            .sendAsync(request, BodyHandlers.ofString())
+        node.sendAsync(request)
             .thenApply(Delivery::answer)
             .exceptionally(_ -> new Answer(0, "no answer from " + node, 0));
   }
@@ -76,7 +84,7 @@ final class Delivery {
     return answer;
   }
 
-  private static Answer answer(HttpResponse<String> response) {
+  static Answer answer(HttpResponse<String> response) {
     String detail = NodeApi.field(response.body(), "detail");
     String seconds = response.headers().firstValue("Retry-After").orElse("");
     return new Answer(

@@ -5,10 +5,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.ListIterator;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.decision.state.Allowlist;
 import repmesh.core.log.entry.Entry;
 import repmesh.sensor.detect.Detectors;
 import repmesh.sensor.follow.Bookmark;
@@ -31,6 +34,10 @@ public final class DurableOutbox implements Outlet {
   static final long LIFE_MILLIS = 600_000;
 
   static final int MAX_ENTRIES = 50_000;
+
+  /** Of a live source: a burst of 400,000 prefixes on top of a whole life's ordinary verdicts. */
+  static final int MAX_WEAK_ENTRIES = 600_000;
+
   private static final int BATCH_ENTRIES = 1_000;
   private static final int MAX_UNDER_WAY = 64;
 
@@ -51,9 +58,10 @@ public final class DurableOutbox implements Outlet {
   private final List<Delivery> deliveries = new ArrayList<>();
   private @Nullable Bookmark bookmark;
   private boolean keepsUp;
+  private boolean awaitsPolicy;
   private boolean isUnsaved;
   private long savedMillis;
-  private LongFunction<Map<String, Long>> toldTimes = _ -> Map.of();
+  private LongFunction<Stream<Map.Entry<String, Long>>> toldTimes = _ -> Stream.empty();
   private boolean hasUnsavedTimes;
   private long timesSavedMillis;
   private long dropped;
@@ -86,9 +94,10 @@ public final class DurableOutbox implements Outlet {
   }
 
   @Override
-  public Map<String, Long> keepToldTimes(LongFunction<Map<String, Long>> times) {
+  public Stream<Map.Entry<String, Long>> keepToldTimes(
+      LongFunction<Stream<Map.Entry<String, Long>>> times) {
     toldTimes = times;
-    return stateFile == null ? Map.of() : stateFile.readToldTimes();
+    return stateFile == null ? Stream.empty() : stateFile.readToldTimes().entrySet().stream();
   }
 
   @Override
@@ -104,6 +113,28 @@ public final class DurableOutbox implements Outlet {
       bookmark = after;
       isUnsaved = true;
     }
+  }
+
+  @Override
+  public void holdForPolicy() {
+    awaitsPolicy = true;
+  }
+
+  @Override
+  public void release(Allowlist allowed, long nowMillis) throws IOException {
+    batchAll(nowMillis);
+    awaitsPolicy = false;
+    if (deliveries.stream().noneMatch(next -> next.batch.awaitsPolicy())) {
+      return;
+    }
+    for (ListIterator<Delivery> each = deliveries.listIterator(); each.hasNext(); ) {
+      OutgoingBatch batch = each.next().batch;
+      if (batch.awaitsPolicy()) {
+        each.set(new Delivery(batch.sparing(allowed)));
+      }
+    }
+    deliveries.removeIf(next -> next.batch.size() == 0);
+    save(nowMillis);
   }
 
   @Override
@@ -126,6 +157,9 @@ public final class DurableOutbox implements Outlet {
     }
     if (Math.abs(nowMillis - timesSavedMillis) >= TOLD_PACE_MILLIS) {
       saveToldTimes(nowMillis);
+    }
+    if (awaitsPolicy && !deliveries.isEmpty() && deliveries.getLast().batch.awaitsPolicy()) {
+      setFailing(true, "will retry, since the node has not yet said what the policy allows");
     }
     send(nowMillis);
   }
@@ -167,12 +201,16 @@ public final class DurableOutbox implements Outlet {
     }
   }
 
-  private void save(long nowMillis) throws IOException {
+  private void batchAll(long nowMillis) throws IOException {
     batch(unbatched.stream().filter(entry -> entry.kind().isVerdict()).toList(), false, nowMillis);
     batch(unbatched.stream().filter(entry -> !entry.kind().isVerdict()).toList(), false, nowMillis);
     batch(unbatchedForgeable, true, nowMillis);
     unbatched.clear();
     unbatchedForgeable.clear();
+  }
+
+  private void save(long nowMillis) throws IOException {
+    batchAll(nowMillis);
     if (keepsUp) {
       dropOldestForgeable();
     }
@@ -183,11 +221,12 @@ public final class DurableOutbox implements Outlet {
     savedMillis = nowMillis;
   }
 
-  private void batch(List<Entry> entries, boolean isForgeable, long nowMillis) {
+  private void batch(List<Entry> entries, boolean isForgeable, long nowMillis) throws IOException {
     for (int from = 0; from < entries.size(); from += BATCH_ENTRIES) {
       int to = Math.min(entries.size(), from + BATCH_ENTRIES);
       deliveries.add(
-          new Delivery(OutgoingBatch.of(entries.subList(from, to), isForgeable, nowMillis)));
+          new Delivery(
+              OutgoingBatch.of(entries.subList(from, to), isForgeable, awaitsPolicy, nowMillis)));
     }
   }
 
@@ -201,7 +240,7 @@ public final class DurableOutbox implements Outlet {
   }
 
   private void dropOldestForgeable() {
-    int excess = forgeable() - MAX_ENTRIES;
+    int excess = forgeable() - MAX_WEAK_ENTRIES;
     int gone = 0;
     for (Iterator<Delivery> each = deliveries.iterator(); gone < excess && each.hasNext(); ) {
       Delivery next = each.next();
@@ -216,7 +255,7 @@ public final class DurableOutbox implements Outlet {
   }
 
   /** While others wait for the node's allowance, forgeable verdicts must not use it up. */
-  private void send(long nowMillis) {
+  private void send(long nowMillis) throws IOException {
     send(false, nowMillis);
     if (deliveries.stream().noneMatch(next -> !next.isForgeable && next.isOverAllowance())) {
       send(true, nowMillis);
@@ -224,7 +263,7 @@ public final class DurableOutbox implements Outlet {
   }
 
   /** Retries leave half the connections to what the node has not heard yet. */
-  private void send(boolean forgeable, long nowMillis) {
+  private void send(boolean forgeable, long nowMillis) throws IOException {
     long underWay =
         deliveries.stream()
             .filter(next -> next.isUnderWay() && (forgeable || !next.isForgeable))
@@ -252,11 +291,11 @@ public final class DurableOutbox implements Outlet {
   }
 
   private boolean isSettledBy(Answer answer, OutgoingBatch batch) throws IOException {
+    answer.requireAccess();
     switch (answer.status()) {
       case 200 -> setFailing(false, "the node acknowledges again");
       case 400, 413, 422 -> drop(batch.size(), answer.detail());
-      case 401, 403, 404, 405 ->
-          throw new IOException(answer.detail() + " Check the address of the API, and the token.");
+
       default -> {
         setFailing(true, "will retry, since " + answer.detail());
         return false;

@@ -2,7 +2,6 @@ package repmesh.sensor.report;
 
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import tools.jackson.databind.json.JsonMapper;
@@ -38,7 +37,7 @@ public final class Liveness {
               .header("Content-Type", "application/json")
               .POST(BodyPublishers.ofString(body))
               .build();
-      sent = node.http().sendAsync(request, BodyHandlers.discarding());
+      sent = node.sendAsync(request);
     }
   }
 }

@@ -1,15 +1,21 @@
 package repmesh.sensor.report;
 
+import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The API of the sensor's own node. */
 public record NodeApi(URI url, String token, HttpClient http) {
-  private static final Duration PATIENCE = Duration.ofSeconds(20);
+  static final Duration PATIENCE = Duration.ofSeconds(20);
 
   /** A client for nodes that need no TLS. */
   public static HttpClient plainHttp() {
@@ -29,6 +35,25 @@ public record NodeApi(URI url, String token, HttpClient http) {
     return HttpRequest.newBuilder(url.resolve(path))
         .header("Authorization", "Bearer " + token)
         .timeout(PATIENCE);
+  }
+
+  /**
+   * The request's timeout holds for the whole answer. The client's own ends with the headers, and a
+   * machine that loses power closes no connection.
+   */
+  CompletableFuture<HttpResponse<String>> sendAsync(HttpRequest request) {
+    var sent = http.sendAsync(request, BodyHandlers.ofString());
+    return sent.copy()
+        .orTimeout(request.timeout().orElse(PATIENCE).toMillis(), TimeUnit.MILLISECONDS)
+        .whenComplete((_, _) -> sent.cancel(true));
+  }
+
+  HttpResponse<String> send(HttpRequest request) throws IOException, InterruptedException {
+    try {
+      return sendAsync(request).get();
+    } catch (ExecutionException e) {
+      throw new IOException("no answer from " + this, e);
+    }
   }
 
   /** A text field of a JSON object, or "" if the body is anything else. */

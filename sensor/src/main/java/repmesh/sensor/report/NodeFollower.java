@@ -54,6 +54,7 @@ public final class NodeFollower implements AutoCloseable {
   private final NodeApi node;
   private final @Nullable SecondLook secondLook;
   private final Vouching vouching;
+  private final PolicyPartners policy;
   private final List<Thread> threads = new ArrayList<>();
   private String lastEventId = FROM_SCRATCH;
   private volatile InputStream events = InputStream.nullInputStream();
@@ -73,7 +74,7 @@ public final class NodeFollower implements AutoCloseable {
     this.node = node;
     this.secondLook = secondLook;
     this.vouching = vouching;
-    var policy = new PolicyPartners(node, allowedByPolicy);
+    policy = new PolicyPartners(node, allowedByPolicy);
     var _ = succeeds(policy::poll);
     threads.add(repeat(policy::poll, BETWEEN_POLICIES));
     threads.add(repeat(this::listen, AFTER_FAILURE));
@@ -82,6 +83,11 @@ public final class NodeFollower implements AutoCloseable {
       threads.add(repeat(() -> ask(secondLook), BETWEEN_QUESTIONS));
       threads.add(repeat(() -> tell(suspicions.take()), BETWEEN_SUSPICIONS));
     }
+  }
+
+  /** What the policy allows, or null while the node has not said. Fails if it never will. */
+  public @Nullable List<Prefix> allowedByPolicy() throws IOException {
+    return policy.allowed();
   }
 
   @Override
@@ -168,7 +174,7 @@ public final class NodeFollower implements AutoCloseable {
             .header("Content-Type", "application/json")
             .POST(HttpRequest.BodyPublishers.ofString(body))
             .build();
-    int status = node.http().send(request, BodyHandlers.discarding()).statusCode();
+    int status = node.send(request).statusCode();
     if (status != 200) {
       throw new IOException("the node answered " + status);
     }
@@ -176,8 +182,7 @@ public final class NodeFollower implements AutoCloseable {
 
   private void ask(SecondLook asker) throws IOException, InterruptedException {
     Prefix prefix = asker.awaitQuestion();
-    HttpResponse<String> answer =
-        node.http().send(node.request("/v1/prefixes/" + prefix).build(), BodyHandlers.ofString());
+    HttpResponse<String> answer = node.send(node.request("/v1/prefixes/" + prefix).build());
     if (answer.statusCode() != 200 && answer.statusCode() != 400) {
       throw new IOException("the node answered " + answer.statusCode());
     }

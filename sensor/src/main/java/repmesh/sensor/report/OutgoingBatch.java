@@ -1,31 +1,91 @@
 package repmesh.sensor.report;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
-import java.util.stream.Collectors;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.decision.state.Allowlist;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
+import repmesh.core.log.entry.Prefix;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
  * One request, fixed before it is first sent, so that every retry has the same key and body.
  *
+ * @param body as an older version saved it
+ * @param zippedBody a twentieth of the size, so that the verdicts of an outage fit in the heap
  * @param forgeable whether forged packets could have caused it. An older version did not save this.
+ * @param unchecked whether it was made before the policy was known. It has then never been sent
  */
+@SuppressWarnings("ArrayRecordComponent") // Batches are never compared.
 record OutgoingBatch(
-    String key, String path, String body, int size, long madeMillis, @Nullable Boolean forgeable) {
+    String key,
+    String path,
+    @Nullable String body,
+    byte @Nullable [] zippedBody,
+    int size,
+    long madeMillis,
+    @Nullable Boolean forgeable,
+    @Nullable Boolean unchecked) {
+
   /** {@code entries} are all verdicts or all confirmations. */
-  static OutgoingBatch of(List<Entry> entries, boolean forgeable, long nowMillis) {
+  static OutgoingBatch of(List<Entry> entries, boolean forgeable, boolean unchecked, long nowMillis)
+      throws IOException {
     return new OutgoingBatch(
         UUID.randomUUID().toString(),
         entries.getFirst().kind().isVerdict() ? "/v1/verdicts" : "/v1/confirmations",
-        entries.stream().map(OutgoingBatch::json).collect(Collectors.joining(",", "[", "]")),
+        null,
+        zip(entries.stream().map(OutgoingBatch::json).toList()),
         entries.size(),
         nowMillis,
-        forgeable);
+        forgeable,
+        unchecked);
+  }
+
+  boolean awaitsPolicy() {
+    return Boolean.TRUE.equals(unchecked);
+  }
+
+  /** Without what may accuse an allowed host. An entry does not say which of its hosts it means. */
+  OutgoingBatch sparing(Allowlist allowed) throws IOException {
+    var kept = new ArrayList<String>();
+    for (JsonNode entry : JsonMapper.shared().readTree(text())) {
+      Prefix prefix = Prefix.parse(entry.required("prefix").asString());
+      if (entry.path("outcome").asString("").equals("benign")
+          || allowed.subtractFrom(prefix).equals(List.of(prefix))) {
+        kept.add(entry.toString());
+      }
+    }
+    return new OutgoingBatch(key, path, null, zip(kept), kept.size(), madeMillis, forgeable, false);
+  }
+
+  String text() throws IOException {
+    if (zippedBody == null) {
+      return requireNonNull(body);
+    }
+    try (var in = new GZIPInputStream(new ByteArrayInputStream(zippedBody))) {
+      return new String(in.readAllBytes(), UTF_8);
+    }
+  }
+
+  private static byte[] zip(List<String> entries) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    try (var out = new GZIPOutputStream(bytes)) {
+      out.write(("[" + String.join(",", entries) + "]").getBytes(UTF_8));
+    }
+    return bytes.toByteArray();
   }
 
   static String json(Entry entry) {

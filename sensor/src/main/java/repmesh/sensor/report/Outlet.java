@@ -5,7 +5,9 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.decision.state.Allowlist;
 import repmesh.core.log.entry.Entry;
 import repmesh.sensor.follow.Bookmark;
 
@@ -15,9 +17,16 @@ public interface Outlet extends Closeable {
   @Nullable Bookmark bookmark();
 
   /** Returns when the last run made its entries, and from now on saves what {@code times} gives. */
-  default Map<String, Long> keepToldTimes(LongFunction<Map<String, Long>> times) {
-    return Map.of();
+  default Stream<Map.Entry<String, Long>> keepToldTimes(
+      LongFunction<Stream<Map.Entry<String, Long>>> times) {
+    return Stream.empty();
   }
+
+  /** New entries wait for {@link #release}, in this run or a later one. */
+  default void holdForPolicy() {}
+
+  /** Lets the entries go that were held, but for those against what the policy allows. */
+  default void release(Allowlist allowed, long nowMillis) throws IOException {}
 
   /** Takes all that the log gave up to {@code after}. */
   void add(List<Entry> entries, @Nullable Bookmark after);

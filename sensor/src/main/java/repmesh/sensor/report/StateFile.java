@@ -16,9 +16,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.sensor.follow.Bookmark;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.type.TypeReference;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -72,26 +75,35 @@ final class StateFile implements Closeable {
     }
   }
 
-  void writeToldTimes(Map<String, Long> times) throws IOException {
-    replace(Path.of(file + ".told"), times);
+  void writeToldTimes(Stream<Map.Entry<String, Long>> times) throws IOException {
+    replace(
+        Path.of(file + ".told"),
+        json -> {
+          json.writeStartObject();
+          times.forEach(time -> json.writeNumberProperty(time.getKey(), time.getValue()));
+          json.writeEndObject();
+        });
   }
 
   void write(State state) throws IOException {
-    replace(file, state);
+    replace(file, json -> json.writePOJO(state));
   }
 
-  private static void replace(Path file, Object content) throws IOException {
+  /** As a stream, since a full heap has no room for a copy. */
+  private static void replace(Path file, Consumer<JsonGenerator> content) throws IOException {
     Path draft = Path.of(file + ".new");
     try {
-      try (FileChannel out = FileChannel.open(draft, CREATE, WRITE, TRUNCATE_EXISTING)) {
-        Channels.newOutputStream(out).write(JsonMapper.shared().writeValueAsBytes(content));
+      try (FileChannel out = FileChannel.open(draft, CREATE, WRITE, TRUNCATE_EXISTING);
+          JsonGenerator json = JsonMapper.shared().createGenerator(Channels.newOutputStream(out))) {
+        content.accept(json);
+        json.flush();
         out.force(false);
       }
       Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
       try (FileChannel folder = FileChannel.open(file.getParent())) {
         folder.force(true);
       }
-    } catch (IOException e) {
+    } catch (IOException | JacksonException e) {
       throw new IOException("cannot write " + file + ": " + e.getMessage(), e);
     }
   }

@@ -133,7 +133,7 @@ class DurableOutboxTest {
       outbox.addAnswers(List.of(new Entry(Kind.ATTACK, proven, Category.BRUTEFORCE, 65)));
       tickUntil(outbox, () -> node.posts().size() >= 2);
 
-      outbox.add(verdicts(DurableOutbox.MAX_ENTRIES + 3_000), MARK);
+      outbox.add(verdicts(DurableOutbox.MAX_WEAK_ENTRIES + 3_000), MARK);
       assertThat(outbox.hasRoom()).isTrue();
       tickUntil(outbox, () -> node.posts().size() >= 5);
       assertThat(node.logged()).singleElement().asString().contains("0.95", "0.65");

@@ -1,0 +1,27 @@
+package repmesh.sensor.detect;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import repmesh.core.log.entry.Category;
+import repmesh.core.log.entry.Prefix;
+import repmesh.sensor.detect.Detection.Strength;
+
+class RecentReportsTest {
+  private static final long NOW = 1_800_000_000_000L;
+
+  @Test
+  void whatEarlierRunsSaidAndWhatThisOneSaysShareOneBound() {
+    var last = new RecentReports();
+    for (int run = 0; run < 3; run++) {
+      var next = new RecentReports();
+      next.recall(last.times(NOW));
+      for (int i = 0; i < 80_000; i++) {
+        Prefix prefix = Prefix.v4((run * 80_000 + i) << 8, 24);
+        next.tell(Detection.attack(prefix, Category.SCAN, 70, Strength.ALARM, NOW));
+      }
+      last = next;
+    }
+    assertThat(last.times(NOW).count()).isEqualTo(RecentReports.CAPACITY);
+  }
+}
