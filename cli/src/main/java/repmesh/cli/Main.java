@@ -89,6 +89,11 @@ public final class Main {
       CommandLine root = commandLine(args);
       status = root.execute(args);
       disconnect(root);
+      if (status == 0 && isOutputCut(root)) {
+        root.getErr()
+            .println("repmesh: the output is cut short; is the disk full, or the pipe closed?");
+        status = 1;
+      }
     } finally {
       if (status != 0) {
         StopHook.remove();
@@ -109,6 +114,13 @@ public final class Main {
     return root.setCaseInsensitiveEnumValuesAllowed(true)
         .setParameterExceptionHandler((mistake, _) -> advise(mistake))
         .setExecutionExceptionHandler((failure, command, _) -> report(failure, command));
+  }
+
+  /** Java's printers swallow their errors until they are asked. */
+  private static boolean isOutputCut(CommandLine command) {
+    return command.getOut().checkError()
+        || command.getSubcommands().values().stream().anyMatch(Main::isOutputCut)
+        || System.out.checkError();
   }
 
   private static void disconnect(CommandLine command) {

@@ -1,7 +1,5 @@
 package repmesh.cli.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
@@ -10,7 +8,7 @@ import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpResponse.BodySubscribers;
 import java.net.http.HttpTimeoutException;
 import java.nio.channels.UnresolvedAddressException;
 import java.security.InvalidAlgorithmParameterException;
@@ -36,6 +34,7 @@ public final class NodeClient implements AutoCloseable {
   private final RunningNode.Endpoint endpoint;
   private final JsonMapper json = new JsonMapper();
   private final HttpClient http;
+  private final Duration bodyPatience;
 
   /** The node answered, and said no. */
   public static final class Refusal extends IOException {
@@ -60,6 +59,11 @@ public final class NodeClient implements AutoCloseable {
   }
 
   NodeClient(RunningNode.Endpoint endpoint) {
+    this(endpoint, PATIENCE);
+  }
+
+  NodeClient(RunningNode.Endpoint endpoint, Duration bodyPatience) {
+    this.bodyPatience = bodyPatience;
     this.endpoint = endpoint;
     var client =
         HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(DIALLING);
@@ -89,17 +93,20 @@ public final class NodeClient implements AutoCloseable {
     return parse(send(posting(path, body).header("Idempotency-Key", key).timeout(PATIENCE)));
   }
 
-  /** Opens a stream of events. */
+  /** Opens a stream of events. The caller must watch it for silence. */
   public HttpResponse<InputStream> follow(String path, String lastId)
       throws IOException, InterruptedException {
+    var body = new TimedBody(bodyPatience);
     HttpResponse<InputStream> answer =
         exchange(
             request(path).header("Last-Event-ID", lastId).timeout(PATIENCE),
-            BodyHandlers.ofInputStream());
+            body,
+            head ->
+                head.statusCode() == 200
+                    ? BodySubscribers.ofInputStream()
+                    : BodySubscribers.mapping(body.start(), _ -> InputStream.nullInputStream()));
     if (answer.statusCode() != 200) {
-      try (InputStream body = answer.body()) {
-        throw refusal(answer.statusCode(), new String(body.readAllBytes(), UTF_8));
-      }
+      throw refusal(answer.statusCode(), body.text());
     }
     return answer;
   }
@@ -130,18 +137,19 @@ public final class NodeClient implements AutoCloseable {
   }
 
   private String send(HttpRequest.Builder request) throws IOException, InterruptedException {
-    HttpResponse<String> answer = exchange(request, BodyHandlers.ofString());
-    if (answer.statusCode() != 200) {
-      throw refusal(answer.statusCode(), answer.body());
+    var body = new TimedBody(bodyPatience);
+    int status = exchange(request, body, _ -> body.start()).statusCode();
+    if (status != 200) {
+      throw refusal(status, body.text());
     }
-    return answer.body();
+    return body.text();
   }
 
   private <T> HttpResponse<T> exchange(
-      HttpRequest.Builder request, HttpResponse.BodyHandler<T> body)
+      HttpRequest.Builder request, TimedBody body, HttpResponse.BodyHandler<T> handler)
       throws IOException, InterruptedException {
     try {
-      return http.send(request.build(), body);
+      return body.await(http.sendAsync(request.build(), handler));
     } catch (IOException e) {
       throw new IOException(silence(e), e);
     }

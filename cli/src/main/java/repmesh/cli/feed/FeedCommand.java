@@ -44,6 +44,9 @@ public final class FeedCommand implements Callable<Integer> {
   private static final int BATCH = 64;
   private static final Duration PAUSE = Duration.ofSeconds(1);
 
+  /** A reset skips the changes that are still to be told, so it waits for them. */
+  private static final Duration SETTLING = Duration.ofSeconds(3);
+
   @Spec private CommandSpec command;
 
   @Option(
@@ -75,6 +78,9 @@ public final class FeedCommand implements Callable<Integer> {
   private long saveAtNanos = System.nanoTime();
   private String complaint = "";
 
+  /** How many of the collector's failures a reset has made good. */
+  private int failuresMended;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (syslog != null && !SyslogSender.isTarget(syslog)) {
@@ -86,6 +92,8 @@ public final class FeedCommand implements Callable<Integer> {
       List<String> lines = TextFile.read("position", stateFile, FeedCommand::position);
       lastId = lines.getFirst();
       toldAllowed.addAll(lines.subList(1, lines.size()));
+      // The last run may have stopped before it could learn of one.
+      failuresMended = -1;
     }
     savePosition();
     try (SyslogSender sender = syslog == null ? null : new SyslogSender(syslog)) {
@@ -117,10 +125,16 @@ public final class FeedCommand implements Callable<Integer> {
                 .put("reason", "All that is in force follows. Anything else has ended.");
         emit(List.of(reset), name, sender);
         toldAllowed = Set.of();
+        lastId = EventFollower.FROM_SCRATCH;
+        failuresMended = sender == null ? 0 : sender.failures();
       }
+      long settledNanos = System.nanoTime() + SETTLING.toNanos();
       while (!isOutputClosed()) {
         if (System.nanoTime() - saveAtNanos >= 0) {
           tellOfAllows(client, name, sender);
+          if (isOutputClosed()) {
+            return;
+          }
           savePosition();
           saveAtNanos = System.nanoTime() + PAUSE.toNanos();
         }
@@ -128,6 +142,13 @@ public final class FeedCommand implements Callable<Integer> {
         if (!some.isEmpty()) {
           emit(explained(some, name, client), name, sender);
           lastId = some.getLast().id();
+        }
+        if (sender != null && some.size() < BATCH) {
+          sender.check();
+          if (sender.failures() > failuresMended && System.nanoTime() - settledNanos >= 0) {
+            lastId = EventFollower.FROM_SCRATCH;
+            return;
+          }
         }
       }
     }
@@ -173,7 +194,7 @@ public final class FeedCommand implements Callable<Integer> {
     complaint = "";
   }
 
-  /** This also flushes it. */
+  /** This also flushes it, which must come before the position is saved. */
   private boolean isOutputClosed() {
     return command.commandLine().getOut().checkError() || System.out.checkError();
   }

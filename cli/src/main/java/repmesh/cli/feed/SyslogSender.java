@@ -7,14 +7,22 @@ import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.PortUnreachableException;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Sends lines as in RFC 5424. Over TCP, a line break ends each. */
+/**
+ * Sends lines as in RFC 5424. Over TCP, a line break ends each. Syslog has no acknowledgements, and
+ * a failure shows only after the lines that it cost, so the recent ones are kept and sent again.
+ */
 final class SyslogSender implements AutoCloseable {
   /** The facility local0, and the severity notice. */
   private static final int PRIORITY = 16 * 8 + 5;
@@ -22,12 +30,30 @@ final class SyslogSender implements AutoCloseable {
   private static final int USUAL_PORT = 514;
   private static final int DIALLING_MILLIS = 5_000;
 
+  /** Longer than Linux sends unacknowledged bytes again before it reports a failure. */
+  private static final Duration TCP_DOUBT = Duration.ofMinutes(20);
+
+  /** A closed port is reported within a round trip, or not at all. */
+  private static final Duration UDP_DOUBT = Duration.ofSeconds(10);
+
+  private static final Duration LEAST_IDLE = Duration.ofSeconds(5);
+
+  /** More than the socket buffers of both ends hold. */
+  private static final int MOST_KEPT = 50_000;
+
+  private record Sent(String message, long atNanos, boolean isRepeat) {}
+
   private final URI target;
+  private final boolean isTcp;
+  private final Deque<Sent> recent = new ArrayDeque<>();
+  private int failures;
+  private long openAtNanos;
   private @Nullable Socket stream;
   private @Nullable DatagramSocket datagrams;
 
   SyslogSender(URI target) {
     this.target = target;
+    this.isTcp = target.getScheme().equals("tcp");
   }
 
   static boolean isTarget(URI target) {
@@ -38,41 +64,48 @@ final class SyslogSender implements AutoCloseable {
 
   /** After a failure, some of them may have been sent. */
   void send(String sender, List<ObjectNode> lines) throws IOException {
-    var address =
-        new InetSocketAddress(
-            InetAddress.getAllByName(target.getHost())[0],
-            target.getPort() < 0 ? USUAL_PORT : target.getPort());
+    check();
     String host = sender.replaceAll("[^!-~]", "_");
-    List<String> messages =
-        lines.stream()
-            .map(line ->
-                "<"
-                    + PRIORITY
-                    + ">1 "
-                    + line.required("time").asString()
-                    + " "
-                    + host
-                    + " repmesh - "
-                    + line.required("event").asString()
-                    + " - "
-                    + line)
-            .toList();
+    List<Sent> messages =
+        lines.stream().map(line -> new Sent(format(host, line), System.nanoTime(), false)).toList();
     try {
-      if (target.getScheme().equals("tcp")) {
-        connected(address)
-            .getOutputStream()
-            .write((String.join("\n", messages) + "\n").getBytes(UTF_8));
-        return;
+      write(messages);
+    } catch (IOException e) {
+      throw failed(e);
+    }
+    recent.addAll(messages);
+  }
+
+  /** Throws if the collector is away. Once it is back, sends it what it may have missed. */
+  void check() throws IOException {
+    try {
+      if (hasHungUp()) {
+        close();
+        // A collector that closes idle connections must not get the same lines for ever. A proxy
+        // with nobody behind it closes at once.
+        recent.removeIf(sent -> sent.isRepeat && openAtNanos - sent.atNanos > LEAST_IDLE.toNanos());
       }
-      datagrams = datagrams == null ? new DatagramSocket() : datagrams;
-      for (String message : messages) {
-        byte[] bytes = message.getBytes(UTF_8);
-        datagrams.send(new DatagramPacket(bytes, bytes.length, address));
+      openAtNanos = System.nanoTime();
+      if (stream == null && datagrams == null && !recent.isEmpty()) {
+        List<Sent> again =
+            recent.stream().map(sent -> new Sent(sent.message, System.nanoTime(), true)).toList();
+        write(again);
+        recent.clear();
+        recent.addAll(again);
       }
     } catch (IOException e) {
-      close();
-      throw new IOException("cannot send to %s: %s".formatted(target, e.getMessage()), e);
+      throw failed(e);
     }
+    long sureNanos = System.nanoTime() - (isTcp ? TCP_DOUBT : UDP_DOUBT).toNanos();
+    while (!recent.isEmpty()
+        && (recent.size() > MOST_KEPT || recent.element().atNanos - sureNanos < 0)) {
+      recent.remove();
+    }
+  }
+
+  /** After each, the collector may lack lines that are too old to be sent again. */
+  int failures() {
+    return failures;
   }
 
   @Override
@@ -84,9 +117,41 @@ final class SyslogSender implements AutoCloseable {
     }
   }
 
-  private Socket connected(InetSocketAddress address) throws IOException {
-    if (stream == null || hasHungUp(stream)) {
-      close();
+  private static String format(String host, ObjectNode line) {
+    return "<"
+        + PRIORITY
+        + ">1 %s %s repmesh - %s - %s"
+            .formatted(
+                line.required("time").asString(), host, line.required("event").asString(), line);
+  }
+
+  private IOException failed(IOException cause) throws IOException {
+    failures++;
+    close();
+    String why =
+        cause instanceof PortUnreachableException ? "its port is closed" : cause.getMessage();
+    return new IOException("cannot send to %s: %s".formatted(target, why), cause);
+  }
+
+  private void write(List<Sent> messages) throws IOException {
+    var address =
+        new InetSocketAddress(
+            InetAddress.getAllByName(target.getHost())[0],
+            target.getPort() < 0 ? USUAL_PORT : target.getPort());
+    if (isTcp) {
+      String text =
+          messages.stream().map(sent -> sent.message + "\n").collect(Collectors.joining());
+      streamTo(address).getOutputStream().write(text.getBytes(UTF_8));
+      return;
+    }
+    for (Sent sent : messages) {
+      byte[] bytes = sent.message.getBytes(UTF_8);
+      datagramsTo(address).send(new DatagramPacket(bytes, bytes.length));
+    }
+  }
+
+  private Socket streamTo(InetSocketAddress address) throws IOException {
+    if (stream == null) {
       stream = new Socket();
       stream.connect(address, DIALLING_MILLIS);
       stream.setSoTimeout(1);
@@ -94,10 +159,24 @@ final class SyslogSender implements AutoCloseable {
     return stream;
   }
 
-  /** The first write to a collector that has restarted would succeed, and be lost. */
-  private static boolean hasHungUp(Socket socket) throws IOException {
+  /** Only a connected socket hears of a closed port. */
+  private DatagramSocket datagramsTo(InetSocketAddress address) throws IOException {
+    if (datagrams == null || !address.equals(datagrams.getRemoteSocketAddress())) {
+      close();
+      datagrams = new DatagramSocket();
+      datagrams.connect(address);
+      datagrams.setSoTimeout(1);
+    }
+    return datagrams;
+  }
+
+  /** Whether the collector has closed in good order. Any other end is thrown. */
+  private boolean hasHungUp() throws IOException {
     try {
-      return socket.getInputStream().read() < 0;
+      if (datagrams != null) {
+        datagrams.receive(new DatagramPacket(new byte[1], 1));
+      }
+      return stream != null && stream.getInputStream().read() < 0;
     } catch (SocketTimeoutException _) {
       return false;
     }

@@ -1,0 +1,155 @@
+package repmesh.cli.feed;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+import tools.jackson.databind.node.JsonNodeFactory;
+
+/** The feed, against a stand-in for a node that allows one network and decides nothing. */
+final class FeedCommandTest {
+  private static final String PARTNER = "198.51.100.64/26";
+  private static final int PATIENCE_MILLIS = 30_000;
+
+  private final ExecutorService threads = Executors.newCachedThreadPool();
+  private final HttpServer node;
+
+  FeedCommandTest() throws IOException {
+    byte[] answer =
+        "{'name':'a','state':'fresh','mesh_time':'2027-01-01T00:00:00Z','allowlist':[{'prefix':'%s'}]}"
+            .formatted(PARTNER)
+            .replace('\'', '"')
+            .getBytes(UTF_8);
+    node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    node.createContext(
+        "/",
+        exchange -> {
+          exchange.sendResponseHeaders(200, answer.length);
+          exchange.getResponseBody().write(answer);
+          exchange.close();
+        });
+    node.createContext(
+        "/v1/events",
+        exchange -> {
+          exchange.getResponseHeaders().add("Last-Event-ID", "0");
+          exchange.sendResponseHeaders(200, 0);
+          exchange.getResponseBody().flush();
+        });
+    node.start();
+  }
+
+  @AfterEach
+  void stop() {
+    threads.shutdownNow();
+    threads.close();
+    node.stop(0);
+  }
+
+  @Test
+  void noPlaceIsSavedPastALineThatWasNotFlushed(@TempDir Path folder) {
+    Path place = folder.resolve("place");
+    var full =
+        new StringWriter() {
+          @Override
+          public void flush() {
+            if (toString().contains(PARTNER)) {
+              throw new IllegalStateException("stopped");
+            }
+          }
+        };
+
+    assertThat(feed(full, "--state", place.toString())).isNotZero();
+
+    assertThat(full.toString()).contains(PARTNER);
+    assertThat(place).content().doesNotContain(PARTNER);
+  }
+
+  @Test
+  void aCollectorThatCrashedGetsTheLastLinesAgainAndThenAReset() throws IOException {
+    try (var collector = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      collector.setSoTimeout(PATIENCE_MILLIS);
+      threads.execute(() ->
+          feed(new StringWriter(), "--syslog", "tcp://127.0.0.1:" + collector.getLocalPort()));
+      try (Socket first = collector.accept()) {
+        assertThat(events(first, 2)).containsExactly("reset", "allow");
+        first.setSoLinger(true, 0);
+      }
+
+      try (Socket second = collector.accept()) {
+        assertThat(events(second, 4)).containsExactly("reset", "allow", "reset", "allow");
+      }
+    }
+  }
+
+  @Test
+  void aDatagramThatMetAClosedPortIsSentAgain() throws IOException {
+    int port;
+    try (var free = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
+      port = free.getLocalPort();
+    }
+    try (var sender = new SyslogSender(URI.create("udp://127.0.0.1:" + port))) {
+      sender.send(
+          "a",
+          List.of(JsonNodeFactory.instance.objectNode().put("event", "allow").put("time", "-")));
+      assertThatThrownBy(
+              () -> {
+                for (int millis = 0; millis < PATIENCE_MILLIS; millis++) {
+                  sender.check();
+                }
+              })
+          .hasMessageContaining("its port is closed");
+
+      try (var collector = new DatagramSocket(port, InetAddress.getLoopbackAddress())) {
+        collector.setSoTimeout(PATIENCE_MILLIS);
+        sender.check();
+        var packet = new DatagramPacket(new byte[200], 200);
+        collector.receive(packet);
+        assertThat(new String(packet.getData(), UTF_8)).contains("allow");
+      }
+    }
+  }
+
+  private int feed(StringWriter out, String option, String value) {
+    return new CommandLine(new FeedCommand())
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setOut(new PrintWriter(out))
+        .setErr(new PrintWriter(new StringWriter()))
+        .execute(
+            "--api",
+            "http://127.0.0.1:" + node.getAddress().getPort(),
+            "--token",
+            "a-token",
+            option,
+            value);
+  }
+
+  private static List<String> events(Socket link, int count) throws IOException {
+    link.setSoTimeout(PATIENCE_MILLIS);
+    return new BufferedReader(new InputStreamReader(link.getInputStream(), UTF_8))
+        .lines()
+        .limit(count)
+        .map(line -> line.split(" ", -1)[5])
+        .toList();
+  }
+}
