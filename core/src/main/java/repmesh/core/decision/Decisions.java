@@ -1,8 +1,9 @@
 package repmesh.core.decision;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
-import java.util.Iterator;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -13,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.certification.Certification;
 import repmesh.core.decision.state.Allowlist;
 import repmesh.core.decision.state.Block;
-import repmesh.core.decision.state.BlockList;
 import repmesh.core.decision.state.Decision;
 import repmesh.core.decision.state.State;
 import repmesh.core.evidence.Support;
@@ -57,7 +57,7 @@ public final class Decisions {
   private final SensorAccusations likely;
   private final SensorAccusations possible;
   private final SensorAccusations suspected;
-  private final Set<Prefix> watched;
+  private final SaltedSet<Prefix> watched;
   private @Nullable EarlyBlocks early;
   private RepeatOffenders repeats;
   private List<Prefix> allowedHere = List.of();
@@ -118,7 +118,7 @@ public final class Decisions {
   public boolean isCertified(Prefix prefix) {
     for (Prefix whole = prefix; whole.isReportable(); whole = whole.wider()) {
       if (certification.certified(whole).blocks(rules, clock.nowMillis())
-          && (whole.equals(prefix) || allowlist.subtractFrom(whole).contains(prefix))) {
+          && (whole.equals(prefix) || allowlist.isPiece(prefix))) {
         return true;
       }
     }
@@ -131,15 +131,9 @@ public final class Decisions {
     return shown == null ? null : pooled.blockOf(shown);
   }
 
-  /** The blocks among so many decisions, less what is allowed, for a walk in short steps. */
-  public BlockList blocksAfter(@Nullable Prefix after, int decisions) {
-    var some = new ArrayList<PooledBlocks.Shown>();
-    Iterator<PooledBlocks.Shown> rest = pooled.after(after).iterator();
-    while (rest.hasNext() && some.size() < decisions) {
-      some.add(rest.next());
-    }
-    return new BlockList(
-        lessAllowed(pooledAmong(some.stream())), rest.hasNext() ? some.getLast().prefix() : null);
+  /** The pooled blocks, less what is allowed. */
+  public List<Block> blocks() {
+    return lessAllowed(pooledAmong(pooled.after(null)));
   }
 
   /** All pooled blocks, with what this node's allowlist overrides. */
@@ -149,43 +143,70 @@ public final class Decisions {
 
   /** What only this node blocks, less what is allowed. */
   public List<Block> localBlocks() {
-    var prefixes = new SaltedSet<>(likely.prefixes(), salt);
-    prefixes.addAll(pooled.local());
-    repeats.prefixesHeld().forEach(prefixes::add);
-    return lessAllowed(
-        prefixes.stream().filter(prefix -> stateOf(prefix) == State.LOCAL).map(this::localBlockOf));
+    return blocksIn(State.LOCAL);
   }
 
   /** What this node rate-limits, less what is allowed. */
   public List<Block> limits() {
-    var prefixes = new SaltedSet<Prefix>(salt);
-    Stream.concat(possible.prefixes().stream(), suspected.prefixes().stream())
-        .filter(prefix -> watched.contains(prefix) && stateOf(prefix) == State.LIMIT)
-        .forEach(prefixes::add);
-    return lessAllowed(prefixes.stream().map(this::limitOf));
+    return blocksIn(State.LIMIT);
   }
 
   /** What the early tier blocks, less what is allowed. */
   public List<Block> earlyBlocks() {
-    return early == null
-        ? List.of()
-        : lessAllowed(early.all().stream().filter(it -> stateOf(it.prefix()) == State.EARLY));
+    return blocksIn(State.EARLY);
   }
 
-  /** What the policy denies, less what is allowed. */
-  public List<Block> deniedBlocks() {
-    return lessAllowed(denied.values().stream());
+  /** What this node and the policy allow. */
+  public Allowlist allowlist() {
+    return allowlist;
+  }
+
+  /**
+   * Visits the whole blocks of exactly this prefix, each with the state that it stands for. A
+   * pooled block and a deny are visited even if something overrides them.
+   */
+  public void forEachBlockOf(Prefix prefix, BiConsumer<State, Block> visitor) {
+    if (isPooledBlock(prefix)) {
+      visitIfHolds(State.BLOCK, pooledBlock(prefix), visitor);
+    }
+    visitIfHolds(State.DENIED, denied.get(prefix), visitor);
+    State state = stateOf(prefix);
+    Block own =
+        switch (state) {
+          case LOCAL -> localBlockOf(prefix);
+          case EARLY -> Objects.requireNonNull(early).get(prefix);
+          case LIMIT -> limitOf(prefix);
+          default -> null;
+        };
+    visitIfHolds(state, own, visitor);
+  }
+
+  /** Has every prefix that is now in one of these states, other than NONE, and perhaps more. */
+  public PrefixSnapshot snapshot(Set<State> wanted) {
+    var tables = new ArrayList<Collection<Prefix>>(List.of(pooled.snapshot(), denied.keySet()));
+    if (!EnumSet.of(State.BLOCK, State.DENIED).containsAll(wanted)) {
+      tables.add(certain.snapshot());
+      // Watches are many times more than the rest, which all lie among them.
+      if (wanted.contains(State.WATCH) || wanted.contains(State.ALLOWED)) {
+        tables.add(watched.clone());
+      } else {
+        tables.addAll(List.of(likely.snapshot(), possible.snapshot(), suspected.snapshot()));
+        tables.add(early == null ? Set.of() : early.snapshot());
+      }
+      tables.add(repeats.prefixesHeld().toList());
+    }
+    return new PrefixSnapshot(tables);
   }
 
   /** Visits every prefix that is in one of these states, other than NONE. */
   public void forEachIn(Set<State> wanted, BiConsumer<Prefix, State> visitor) {
-    // Most clients want only blocks, and there are many times more watches.
-    for (Prefix prefix : known(wanted.equals(Set.of(State.BLOCK)))) {
-      State state = stateOf(prefix);
-      if (state != State.NONE && wanted.contains(state)) {
-        visitor.accept(prefix, state);
-      }
-    }
+    snapshot(wanted)
+        .visitAll(prefix -> {
+          State state = stateOf(prefix);
+          if (state != State.NONE && wanted.contains(state)) {
+            visitor.accept(prefix, state);
+          }
+        });
   }
 
   /**
@@ -329,12 +350,18 @@ public final class Decisions {
     var next =
         new Allowlist(Stream.concat(allowedHere.stream(), allowedByPolicy.stream()).toList());
     var before = new SaltedMap<Prefix, State>(salt);
-    if (!next.coversAll(allowlist) || !allowlist.coversAll(next)) {
-      for (Prefix prefix : known(false)) {
-        if (allowlist.covers(prefix) != next.covers(prefix)) {
-          before.put(prefix, stateOf(prefix));
-        }
-      }
+    Allowlist changed = next.differenceFrom(allowlist);
+    if (!changed.isEmpty()) {
+      Stream.of(
+              pooled.after(null).map(PooledBlocks.Shown::prefix),
+              certain.snapshot().stream(),
+              watched.stream(),
+              denied.keySet().stream(),
+              repeats.prefixesHeld())
+          .flatMap(known -> known)
+          .filter(
+              prefix -> changed.covers(prefix) && allowlist.covers(prefix) != next.covers(prefix))
+          .forEach(prefix -> before.put(prefix, stateOf(prefix)));
     }
     Stream.concat(denied.keySet().stream(), nextDenied.keySet().stream())
         .forEach(prefix -> before.put(prefix, stateOf(prefix)));
@@ -420,16 +447,24 @@ public final class Decisions {
     return new Block(accusation.prefix(), madeMillis, madeMillis + lifeMillis);
   }
 
-  private Set<Prefix> known(boolean onlyPooled) {
-    var prefixes = new SaltedSet<Prefix>(salt);
-    pooled.after(null).forEach(shown -> prefixes.add(shown.prefix()));
-    if (!onlyPooled) {
-      prefixes.addAll(certain.prefixes());
-      prefixes.addAll(watched);
-      prefixes.addAll(denied.keySet());
-      repeats.prefixesHeld().forEach(prefixes::add);
+  private List<Block> blocksIn(State wanted) {
+    var whole = new ArrayList<Block>();
+    snapshot(Set.of(wanted))
+        .visitAll(prefix ->
+            forEachBlockOf(
+                prefix,
+                (state, block) -> {
+                  if (state == wanted) {
+                    whole.add(block);
+                  }
+                }));
+    return lessAllowed(whole.stream());
+  }
+
+  private void visitIfHolds(State state, @Nullable Block block, BiConsumer<State, Block> visitor) {
+    if (block != null && holds(block)) {
+      visitor.accept(state, block);
     }
-    return prefixes;
   }
 
   private Stream<Block> pooledAmong(Stream<PooledBlocks.Shown> some) {

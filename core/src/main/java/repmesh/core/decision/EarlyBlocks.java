@@ -2,7 +2,6 @@ package repmesh.core.decision;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayDeque;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.Map;
@@ -42,7 +41,7 @@ final class EarlyBlocks {
   private final SaltedSet<Prefix> newest;
   private final Deque<Prefix> roundOfAll = new ArrayDeque<>();
   private final Deque<Prefix> roundOfNewest = new ArrayDeque<>();
-  private final Map<Prefix, Block> byPrefix;
+  private final SaltedMap<Prefix, Block> byPrefix;
   private final NavigableSet<Block> byEnd =
       new TreeSet<>(Comparator.comparingLong(Block::untilMillis).thenComparing(Block::prefix));
   private final Map<String, Integer> seatsBySite = new TreeMap<>();
@@ -74,8 +73,12 @@ final class EarlyBlocks {
     return byPrefix.containsKey(prefix);
   }
 
-  Collection<Block> all() {
-    return byPrefix.values();
+  @Nullable Block get(Prefix prefix) {
+    return byPrefix.get(prefix);
+  }
+
+  Set<Prefix> snapshot() {
+    return byPrefix.keySnapshot();
   }
 
   void watched(Prefix prefix, boolean isWatched) {

@@ -81,8 +81,8 @@ final class PooledBlocks {
     return blocks.after(prefix);
   }
 
-  Set<Prefix> local() {
-    return found;
+  Set<Prefix> snapshot() {
+    return blocks.snapshot();
   }
 
   boolean hasUnsure() {

@@ -1,7 +1,6 @@
 package repmesh.core.decision;
 
 import java.util.Comparator;
-import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
@@ -24,7 +23,7 @@ final class SensorAccusations {
   /** Verdicts count here even if they cannot be logged, so the allowance does not bound them. */
   private final int capacity;
 
-  private final Map<Prefix, Accusation> byPrefix;
+  private final SaltedMap<Prefix, Accusation> byPrefix;
   private final NavigableSet<Accusation> byAge =
       new TreeSet<>(
           Comparator.comparingLong(Accusation::uptimeMillis).thenComparing(Accusation::prefix));
@@ -43,7 +42,8 @@ final class SensorAccusations {
     if (takes(entry)) {
       removeIfBefore(entry.prefix(), uptimeMillis);
       byAge.add(
-          byPrefix.computeIfAbsent(entry.prefix(), prefix -> new Accusation(prefix, uptimeMillis)));
+          byPrefix.computeIfAbsent(
+              entry.prefix(), (Prefix prefix) -> new Accusation(prefix, uptimeMillis)));
     }
   }
 
@@ -59,8 +59,8 @@ final class SensorAccusations {
     return byPrefix.get(prefix);
   }
 
-  Set<Prefix> prefixes() {
-    return byPrefix.keySet();
+  Set<Prefix> snapshot() {
+    return byPrefix.keySnapshot();
   }
 
   /** The oldest, if it is from before then or there are too many. */

@@ -5,6 +5,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.Spliterator;
 import java.util.Spliterators;
 import java.util.TreeMap;
@@ -83,6 +84,10 @@ final class ShownBlocks {
       inOrder.remove(prefix);
       byTime.remove(row);
     }
+  }
+
+  Set<Prefix> snapshot() {
+    return rows.keySnapshot();
   }
 
   /** In the order of the prefixes. */

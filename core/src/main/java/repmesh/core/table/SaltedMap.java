@@ -3,6 +3,7 @@ package repmesh.core.table;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenCustomHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** A salted hash map, in the order of insertion. It has no reversed view. */
@@ -19,6 +20,11 @@ public final class SaltedMap<K extends Salted, V>
   @Override
   public V putLast(K key, V value) {
     return putAndMoveToLast(key, value);
+  }
+
+  /** The keys as they are now. It copies the table's arrays, and visits no key. */
+  public Set<K> keySnapshot() {
+    return clone().keySet();
   }
 
   /** The newest values, back to the last that fails the test, oldest first. */

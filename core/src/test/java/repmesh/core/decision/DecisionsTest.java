@@ -110,7 +110,7 @@ class DecisionsTest {
     Decisions decisions = node.core().decisions();
 
     decisions.allow(List.of(Prefix.parse("198.51.100.64/26")));
-    assertThat(decisions.blocksAfter(null, 10).blocks())
+    assertThat(decisions.blocks())
         .extracting(Block::prefix)
         .containsExactly(Prefix.parse("198.51.100.0/26"), Prefix.parse("198.51.100.128/25"))
         .allMatch(decisions::isCertified);
@@ -120,7 +120,7 @@ class DecisionsTest {
     assertThat(node.changes())
         .extracting(TestNode.Change::to)
         .endsWith(State.LOCAL, State.BLOCK, State.ALLOWED);
-    assertThat(decisions.blocksAfter(null, 10).blocks()).isEmpty();
+    assertThat(decisions.blocks()).isEmpty();
     assertThat(decisions.blocksAllowedOrNot()).hasSize(1);
   }
 

@@ -14,6 +14,7 @@ import repmesh.node.enforce.Enforcement;
 import repmesh.node.enforce.LiveAllowlist;
 import repmesh.node.http.Answer;
 import repmesh.node.http.Budget;
+import repmesh.node.http.ByToken;
 import repmesh.node.http.Fields;
 import repmesh.node.http.Listing;
 import repmesh.node.http.Problem;
@@ -28,9 +29,9 @@ final class AllowlistRoutes {
   private final Enforcement enforcement;
   private final LiveAllowlist allowlist;
   private final Executor apiThread;
-  private final Budget answers;
+  private final ByToken<Budget> answers;
 
-  AllowlistRoutes(Enforcement enforcement, Executor apiThread, Budget answers) {
+  AllowlistRoutes(Enforcement enforcement, Executor apiThread, ByToken<Budget> answers) {
     this.enforcement = enforcement;
     this.allowlist = enforcement.allowlist();
     this.apiThread = apiThread;
@@ -39,14 +40,14 @@ final class AllowlistRoutes {
 
   List<Route> routes() {
     return List.of(
-        Route.get("/v1/allowlist", _ -> CompletableFuture.completedFuture(list())),
+        Route.get("/v1/allowlist", request -> CompletableFuture.completedFuture(list(request))),
         Route.post("/v1/allowlist", this::add),
         Route.delete("/v1/allowlist/{prefix}", this::remove));
   }
 
-  private Answer list() {
+  private Answer list(Request request) {
     return Listing.answer(
-        answers,
+        answers.of(request),
         out -> out.writeStringProperty("problem", allowlist.problem()),
         "allowlist",
         allowlist.entries(),

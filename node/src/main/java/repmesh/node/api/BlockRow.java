@@ -1,27 +1,28 @@
 package repmesh.node.api;
 
 import java.time.Instant;
-import java.util.List;
 import java.util.Optional;
 import repmesh.core.decision.state.Block;
 import repmesh.core.log.entry.Prefix;
-import repmesh.node.seam.Core;
 import tools.jackson.core.JsonGenerator;
 
 /** A block as it is listed. Only a pooled one can have a certificate. */
 record BlockRow(Prefix prefix, long sinceMillis, long untilMillis, Optional<Boolean> certified) {
-  private BlockRow(Block block, Optional<Boolean> certified) {
-    this(block.prefix(), block.sinceMillis(), block.untilMillis(), certified);
+  BlockRow cutTo(Prefix piece) {
+    return piece.equals(prefix) ? this : new BlockRow(piece, sinceMillis, untilMillis, certified);
   }
 
-  static List<BlockRow> pooled(List<Block> blocks, Core node) {
-    return blocks.stream()
-        .map(block -> new BlockRow(block, Optional.of(node.isCertified(block.prefix()))))
-        .toList();
+  /** The one row for two blocks of the same prefix that both hold now. */
+  BlockRow joinedWith(BlockRow other) {
+    return new BlockRow(
+        prefix,
+        Math.min(sinceMillis, other.sinceMillis),
+        Math.max(untilMillis, other.untilMillis),
+        certified.orElse(false) ? certified : other.certified);
   }
 
-  static List<BlockRow> unpooled(List<Block> blocks) {
-    return blocks.stream().map(block -> new BlockRow(block, Optional.empty())).toList();
+  Block block() {
+    return new Block(prefix, sinceMillis, untilMillis);
   }
 
   void write(JsonGenerator out) {

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ import repmesh.node.enforce.device.Bouncers;
 import repmesh.node.enforce.device.Uptime;
 import repmesh.node.http.Answer;
 import repmesh.node.http.Budget;
+import repmesh.node.http.Gate;
 import repmesh.node.http.Json;
 import repmesh.node.http.Listing;
 import repmesh.node.http.Problem;
@@ -34,7 +36,9 @@ final class BouncerRoutes {
 
   private final @Nullable Bouncers bouncers;
   private final @Nullable BouncerLimits limits;
+  private final Offload offload;
   private final Budget answers;
+  private final Gate oneList = new Gate(1);
 
   /** The decisions of one type. */
   private record Offer(String type, long firstId, Bouncers source, UnaryOperator<List<Ban>> shown) {
@@ -59,6 +63,8 @@ final class BouncerRoutes {
     }
   }
 
+  private record News(List<Listed> deleted, List<Listed> added, Runnable undelivered) {}
+
   private record Watched(Source source, Runnable ifCutShort) implements Source {
     @Override
     public byte @Nullable [] next() {
@@ -79,7 +85,12 @@ final class BouncerRoutes {
     }
   }
 
-  BouncerRoutes(@Nullable Bouncers bouncers, @Nullable BouncerLimits limits, Budget answers) {
+  BouncerRoutes(
+      @Nullable Bouncers bouncers,
+      @Nullable BouncerLimits limits,
+      Offload offload,
+      Budget answers) {
+    this.offload = offload;
     this.limits = limits;
     this.bouncers = bouncers;
     this.answers = answers;
@@ -87,7 +98,7 @@ final class BouncerRoutes {
 
   List<Route> routes() {
     return List.of(
-        Route.open("/v1/decisions/stream", asked -> CompletableFuture.completedFuture(poll(asked))),
+        Route.open("/v1/decisions/stream", this::poll),
         Route.open("HEAD", "/v1/decisions/stream", asked -> acknowledge(asked, 200)),
         Route.open("HEAD", "/v1/decisions", asked -> acknowledge(asked, 200)),
         Route.open("POST", "/v1/usage-metrics", asked -> acknowledge(asked, 201)),
@@ -101,10 +112,16 @@ final class BouncerRoutes {
         new Answer.Whole(status, "text/plain", Map.of(), new byte[0]));
   }
 
-  private Answer poll(Request request) {
+  private CompletableFuture<Answer> poll(Request request) {
     Bouncers.Client bouncer = client(request);
     var filter = new DecisionFilter(request);
     boolean startup = "true".equalsIgnoreCase(request.parameter("startup"));
+    return oneList
+        .pass(request, () -> offload.run(() -> news(bouncer, filter, startup)))
+        .thenApply(this::tell);
+  }
+
+  private News news(Bouncers.Client bouncer, DecisionFilter filter, boolean startup) {
     var rewinds = new ArrayList<Runnable>();
     var deleted = new ArrayList<Listed>();
     var added = new ArrayList<Listed>();
@@ -114,20 +131,23 @@ final class BouncerRoutes {
       offer.list(poll.deleted()).forEach(deleted::add);
       offer.list(poll.added()).forEach(added::add);
     }
-    Runnable undelivered = () -> rewinds.forEach(Runnable::run);
+    return new News(deleted, added, () -> rewinds.forEach(Runnable::run));
+  }
+
+  private Answer tell(News news) {
     try {
       Answer answer =
           Listing.answer(
               answers,
               _ -> {},
               List.of(
-                  new Listing.Part<>("deleted", deleted, (gone, out) -> gone.write(0, out)),
-                  new Listing.Part<>("new", added, Listed::write)));
+                  new Listing.Part<>("deleted", news.deleted, (gone, out) -> gone.write(0, out)),
+                  new Listing.Part<>("new", news.added, Listed::write)));
       return answer instanceof Answer.Streamed(var type, var headers, Source source)
-          ? new Answer.Streamed(type, headers, new Watched(source, undelivered))
+          ? new Answer.Streamed(type, headers, new Watched(source, news.undelivered))
           : answer;
     } catch (Problem refusal) {
-      undelivered.run();
+      news.undelivered.run();
       throw refusal;
     }
   }
@@ -146,24 +166,26 @@ final class BouncerRoutes {
   private CompletableFuture<Answer> lookUp(Request request) {
     var filter = new DecisionFilter(request);
     List<Offer> offers = offers(client(request), filter);
-    // Listing needs the API's thread, which loading does not finish on.
-    boolean isLoaded = bouncers().whenLoaded().isDone();
+    Supplier<List<Listed>> search =
+        () ->
+            filter.page(
+                offers.stream()
+                    .flatMap(offer -> offer.list(filter.matching(offer.source).toList())));
     return bouncers()
         .whenLoaded()
-        .thenApply(_ -> {
-          Stream<Listed> found =
-              offers.stream().flatMap(offer -> offer.list(filter.matching(offer.source).toList()));
-          return array(filter.page(found), isLoaded);
-        });
+        .thenComposeAsync(
+            _ ->
+                !offers.isEmpty() && filter.readsAll()
+                    ? oneList.pass(request, () -> offload.run(search))
+                    : CompletableFuture.completedFuture(search.get()),
+            offload.apiThread())
+        .thenApply(this::array);
   }
 
   /** Some bouncers take anything but the word null for a ban. */
-  private Answer array(List<Listed> bans, boolean mayBeLong) {
+  private Answer array(List<Listed> bans) {
     if (bans.isEmpty()) {
       return Answer.ok(Answer.JSON, Json.value(JsonGenerator::writeNull));
-    }
-    if (!mayBeLong && bans.size() > Listing.SHORT_LIST) {
-      throw Problem.unavailable("The node was still loading its bans. Ask again.");
     }
     return Listing.array(answers, bans, Listed::write);
   }

@@ -35,13 +35,17 @@ record DecisionFilter(Request request) {
     return decisions.skip(count("offset", 0)).limit(count("limit", Long.MAX_VALUE)).toList();
   }
 
+  boolean readsAll() {
+    return network() == null || "false".equalsIgnoreCase(request.parameter("contains"));
+  }
+
   /** An address is banned by the ranges around it, whichever scope is asked for. */
   Stream<Ban> matching(Bouncers bouncers) {
     Prefix asked = network();
     if (asked == null) {
       return bouncers.all().stream();
     }
-    return "false".equalsIgnoreCase(request.parameter("contains"))
+    return readsAll()
         ? bouncers.all().stream().filter(ban -> asked.contains(ban.prefix()))
         : bouncers.covering(asked).stream();
   }

@@ -12,14 +12,13 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.decision.state.Block;
-import repmesh.core.decision.state.BlockList;
 import repmesh.core.decision.state.Decision;
 import repmesh.core.decision.state.State;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.status.Condition;
 import repmesh.node.http.Answer;
 import repmesh.node.http.Budget;
+import repmesh.node.http.ByToken;
 import repmesh.node.http.Fields;
 import repmesh.node.http.Gate;
 import repmesh.node.http.Json;
@@ -36,19 +35,17 @@ final class DecisionRoutes {
   private static final int USUAL_NEWEST = 100;
   private static final int MOST_NEWEST = 1_000;
 
-  private static final int DECISIONS_PER_STEP = 4_000;
-
-  /** One walk of the pool at a time, so that the core sees to its peers between them. */
-  private final Gate wholePool = new Gate(1);
-
-  private final Gate slicedPool = new Gate(1);
+  // A walk holds its rows before any budget is charged for them, so each kind goes one at a time.
+  private final ByToken<Gate> listings = ByToken.each(() -> new Gate(1));
+  private final ByToken<Gate> searches = ByToken.each(() -> new Gate(1));
+  private final ByToken<Gate> resends = ByToken.each(() -> new Gate(1));
 
   private final CoreCalls core;
+  private final DecisionWalks walks;
+  private final Offload offload;
   private final Events events;
   private final EventStreams streams;
-  private final Budget answers;
-
-  private record Step(List<BlockRow> blocks, @Nullable Prefix resumeAfter) {}
+  private final ByToken<Budget> answers;
 
   private record Marked<T>(T value, boolean stale) {}
 
@@ -64,7 +61,15 @@ final class DecisionRoutes {
     }
   }
 
-  DecisionRoutes(CoreCalls core, Events events, EventStreams streams, Budget answers) {
+  DecisionRoutes(
+      CoreCalls core,
+      DecisionWalks walks,
+      Offload offload,
+      Events events,
+      EventStreams streams,
+      ByToken<Budget> answers) {
+    this.walks = walks;
+    this.offload = offload;
     this.core = core;
     this.events = events;
     this.streams = streams;
@@ -100,21 +105,29 @@ final class DecisionRoutes {
     // Off, so that the list is the mesh's blocks that are in force here. Ask for local to mirror a
     // firewall (journal/bugs-found-from-outside.md), and for allowed to see what the allowlist
     // hides (journal/bugs/o7-why-forgot-retired-accusers.md). The gains were not measured.
-    boolean withLocal = request.flag("local");
-    Function<Core, List<Block>> pooled =
-        request.flag("allowed") ? Core::blocksAllowedOrNot : Core::blocks;
-    return wholePool
+    Set<UnpooledList> others = UnpooledList.asked(request.flag("local"));
+    boolean uncut = request.flag("allowed");
+    Budget budget = answers.of(request);
+    return listings
+        .of(request)
         .pass(
-            1,
-            () ->
-                decided(node ->
-                    lists(
-                        BlockRow.pooled(pooled.apply(node), node),
-                        UnpooledList.asked(withLocal),
-                        list -> list.rows(node))))
+            request,
+            () -> {
+              long expected = events.census().prefixesIn(statesOf(others));
+              if (expected > Listing.SHORT_LIST) {
+                budget.checkRoomFor(expected * Listing.ITEM_BYTES);
+              }
+              return fromBlocks(
+                  others,
+                  found ->
+                      lists(
+                          uncut ? found.whole(State.BLOCK) : found.pieces(State.BLOCK),
+                          others,
+                          list -> found.pieces(list.state())));
+            })
         .thenApply(lists ->
             Listing.answer(
-                answers, out -> out.writeBooleanProperty("stale", lists.stale), lists.value));
+                budget, out -> out.writeBooleanProperty("stale", lists.stale), lists.value));
   }
 
   private CompletableFuture<Answer> newestBlocks(Request request) {
@@ -126,30 +139,30 @@ final class DecisionRoutes {
     var others = new EnumMap<UnpooledList, NewestBlocks>(UnpooledList.class);
     UnpooledList.asked(request.flag("local"))
         .forEach(list -> others.put(list, new NewestBlocks(limit, network)));
-    return slicedPool
+    return searches
+        .of(request)
         .pass(
-            1,
-            () -> {
-              CompletableFuture<Void> done = walk(null, pooled);
-              for (var other : others.entrySet()) {
-                done =
-                    done.thenCompose(_ -> decided(other.getKey()::rows))
-                        .thenAccept(all -> other.getValue().add(all.value, all.stale));
-              }
-              return done;
-            })
-        .thenApply(_ -> {
+            request,
+            () ->
+                fromBlocks(
+                    others.keySet(),
+                    found -> {
+                      pooled.add(found.pieces(State.BLOCK));
+                      others.forEach((list, newest) -> newest.add(found.pieces(list.state())));
+                      return pooled.newestFirst();
+                    }))
+        .thenApply(rows -> {
           others.entrySet().removeIf(it -> !it.getKey().isShown(it.getValue().total()));
           return Listing.answer(
-              answers,
+              answers.of(request),
               out -> {
-                out.writeBooleanProperty("stale", pooled.isStale());
+                out.writeBooleanProperty("stale", rows.stale);
                 out.writeNumberProperty("total", pooled.total());
                 others.forEach((list, newest) ->
                     out.writeNumberProperty(Json.word(list) + "_total", newest.total()));
               },
               lists(
-                  pooled.newestFirst(),
+                  rows.value,
                   others.keySet(),
                   list -> Objects.requireNonNull(others.get(list)).newestFirst()));
         });
@@ -170,47 +183,46 @@ final class DecisionRoutes {
     return lists;
   }
 
-  /** The core sees to its peers between the steps. */
-  private CompletableFuture<Void> walk(@Nullable Prefix after, NewestBlocks newest) {
-    return decided(
-            node -> {
-              BlockList list = node.blocksAfter(after, DECISIONS_PER_STEP);
-              return new Step(BlockRow.pooled(list.blocks(), node), list.resumeAfter());
-            })
-        .thenCompose(step -> {
-          newest.add(step.value.blocks(), step.stale);
-          Prefix next = step.value.resumeAfter();
-          return next == null ? CompletableFuture.completedFuture(null) : walk(next, newest);
-        });
+  private <T> CompletableFuture<Marked<T>> fromBlocks(
+      Set<UnpooledList> others, Function<BlockLists, T> longWork) {
+    return BlockLists.gather(walks, statesOf(others))
+        .thenCompose(
+            found -> offload.run(() -> new Marked<>(longWork.apply(found), found.isStale())));
+  }
+
+  private static Set<State> statesOf(Set<UnpooledList> others) {
+    Set<State> states = EnumSet.of(State.BLOCK);
+    others.forEach(list -> states.add(list.state()));
+    return states;
   }
 
   private CompletableFuture<Answer> events(Request request) {
     Set<State> states = states(request.parameter("states"));
     String lastId = request.header("Last-Event-ID");
-    return wholePool
-        .pass(1, () -> decided(node -> start(node, states, lastId)))
+    return decided(_ ->
+            lastId == null || lastId.isEmpty()
+                ? OptionalLong.of(events.end())
+                : events.positionOf(lastId))
+        .thenCompose(position -> start(request, states, position.value))
         .thenApply(start ->
             request.mayReport()
-                ? streams.openForSensor(states, start.value)
-                : streams.open(states, start.value));
+                ? streams.openForSensor(states, start)
+                : streams.open(states, start));
   }
 
-  /** On the core's thread, so that the state and the position are of one moment. */
-  private EventStreams.Start start(Core node, Set<State> states, @Nullable String lastId) {
-    OptionalLong position =
-        lastId == null || lastId.isEmpty()
-            ? OptionalLong.of(events.end())
-            : events.positionOf(lastId);
+  private CompletableFuture<EventStreams.Start> start(
+      Request request, Set<State> states, OptionalLong position) {
     if (position.isPresent()) {
-      return new EventStreams.Start(position.getAsLong(), null);
+      return CompletableFuture.completedFuture(new EventStreams.Start(position.getAsLong(), null));
     }
-    var current = new ArrayList<Change>();
-    long nowMillis = node.meshMillis();
-    boolean stale = node.condition() == Condition.STALE;
-    node.forEachDecided(
-        states,
-        (prefix, state) -> current.add(new Change(prefix, State.NONE, state, stale, nowMillis)));
-    return new EventStreams.Start(events.end(), current);
+    return resends
+        .of(request)
+        .pass(
+            request,
+            () -> {
+              streams.checkRoom(request, events.census().prefixesIn(states));
+              return StateResend.gather(walks, events, states);
+            });
   }
 
   private <T> CompletableFuture<Marked<T>> decided(Function<Core, T> question) {

@@ -35,7 +35,7 @@ final class EnforcerRoutes {
 
   Route route() {
     return Route.get(
-        "/v1/enforcers/{name}", request -> oneAtATime.pass(1, () -> list(request.subject())));
+        "/v1/enforcers/{name}", request -> oneAtATime.pass(request, () -> list(request.subject())));
   }
 
   void writeStatus(JsonGenerator out) {

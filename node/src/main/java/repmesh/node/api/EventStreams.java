@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.decision.state.State;
 import repmesh.node.http.Answer;
@@ -18,6 +19,7 @@ import repmesh.node.http.Json;
 import repmesh.node.http.Limits;
 import repmesh.node.http.Listing;
 import repmesh.node.http.Problem;
+import repmesh.node.http.Request;
 import repmesh.node.http.Source;
 
 /** Tells changes to clients as server-sent events. For the API's thread only. */
@@ -59,10 +61,13 @@ final class EventStreams {
     return open(states, start, sensors);
   }
 
+  /** Refuses a stream that could not be opened, before its resend of so many events is gathered. */
+  void checkRoom(Request request, long resent) {
+    (request.mayReport() ? sensors : readers).checkFor(resent);
+  }
+
   private Answer open(Set<State> states, Start start, Room room) {
-    if (room.streams >= MAX_STREAMS) {
-      throw Problem.unavailable("The node already serves " + MAX_STREAMS + " event streams.");
-    }
+    room.checkFor(0);
     List<Change> resend = start.resend();
     Map<String, String> headers = new LinkedHashMap<>();
     headers.put("Cache-Control", "no-store");
@@ -103,6 +108,15 @@ final class EventStreams {
 
     Room(Budget answers) {
       this.answers = answers;
+    }
+
+    void checkFor(long resent) {
+      if (streams >= MAX_STREAMS) {
+        throw Problem.unavailable("The node already serves " + MAX_STREAMS + " event streams.");
+      }
+      if (resent > 0) {
+        answers.checkRoomFor(resent * Listing.ITEM_BYTES);
+      }
     }
   }
 

@@ -38,6 +38,14 @@ public final class Events {
     long prefixesIn(State state) {
       return prefixesByState[state.ordinal()];
     }
+
+    /** Leaves out NONE and ALLOWED, which a prefix can be in without an event. */
+    long prefixesIn(Set<State> states) {
+      return states.stream()
+          .filter(state -> state != State.NONE && state != State.ALLOWED)
+          .mapToLong(this::prefixesIn)
+          .sum();
+    }
   }
 
   /** {@code clock} dates the changes, on the core's thread. */

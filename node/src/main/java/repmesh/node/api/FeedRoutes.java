@@ -3,8 +3,10 @@ package repmesh.node.api;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,7 @@ import repmesh.core.log.entry.Prefix;
 import repmesh.core.policy.PolicyChange;
 import repmesh.core.policy.PolicyView;
 import repmesh.core.roster.Rules;
+import repmesh.node.feed.Indicator;
 import repmesh.node.feed.IndicatorTable;
 import repmesh.node.feed.MispEvent;
 import repmesh.node.http.Answer;
@@ -34,16 +37,22 @@ import tools.jackson.core.JsonGenerator;
  */
 final class FeedRoutes {
   private static final int MOST_PREFIXES = 64;
-  private static final int DECISIONS_PER_STEP = 4_000;
 
   /** MISP's timestamps are whole seconds. */
   private static final long LEAST_REUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** Clients together keep the node walking its blocks for a tenth of the time at most. */
+  /** A slow walk, as across a pause, must not leave the feeds behind for many times as long. */
+  private static final long MOST_REUSE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** Between those, clients together keep the node walking its blocks for a tenth of the time. */
   private static final int REUSE_PER_WALK = 9;
 
+  /** The table belongs to whichever thread works for the request that is within this gate. */
   private final Gate oneAtATime = new Gate(1);
+
   private final CoreCalls core;
+  private final DecisionWalks walks;
+  private final Offload offload;
   private final Budget answers;
   private @Nullable IndicatorTable table;
   private long walkAtNanos = System.nanoTime();
@@ -54,7 +63,9 @@ final class FeedRoutes {
       @Nullable Block repeatHold,
       List<PolicyView.InForce> policy) {}
 
-  FeedRoutes(CoreCalls core, Budget answers) {
+  FeedRoutes(CoreCalls core, DecisionWalks walks, Offload offload, Budget answers) {
+    this.walks = walks;
+    this.offload = offload;
     this.core = core;
     this.answers = answers;
   }
@@ -67,8 +78,8 @@ final class FeedRoutes {
             "/taxii2/{resource}",
             request ->
                 core.ask(node -> node.roster().roster())
-                    .thenCompose(
-                        roster -> new TaxiiAnswer(request, roster, this::current).make())));
+                    .thenCompose(roster ->
+                        new TaxiiAnswer(request, roster, search -> find(request, search)).make())));
   }
 
   private CompletableFuture<Answer> reasons(Request request, double threshold) {
@@ -166,57 +177,53 @@ final class FeedRoutes {
           if (!request.subject().equals(event.id() + ".json")) {
             throw new Problem(404, "The feed has manifest.json, and the event that it names.");
           }
-          return current()
+          return find(request, all -> List.copyOf(all.after(0)))
               .thenApply(indicators ->
                   Listing.answer(
                       answers,
                       out -> event.writeFields(out.writeObjectPropertyStart("Event")),
                       "Attribute",
-                      List.copyOf(indicators.after(0)),
+                      indicators,
                       MispEvent::writeAttribute));
         });
   }
 
-  private CompletableFuture<IndicatorTable> current() {
+  private CompletableFuture<List<Indicator>> find(
+      Request request, Function<IndicatorTable, List<Indicator>> search) {
     return oneAtATime.pass(
-        1,
-        () -> {
-          long startNanos = System.nanoTime();
-          if (table != null && startNanos - walkAtNanos < 0) {
-            return CompletableFuture.completedFuture(table);
-          }
-          return core.ask(node -> Map.entry(node.roster().roster().meshId(), node.meshMillis()))
-              .thenCompose(now -> {
-                table = table == null ? new IndicatorTable(now.getKey()) : table;
-                table.beginWalk(now.getValue());
-                return walk(table, null);
-              })
-              .whenComplete((_, failure) -> {
-                long endNanos = System.nanoTime();
-                walkAtNanos =
-                    endNanos
-                        + (failure != null
-                            ? 0
-                            : Math.max(
-                                LEAST_REUSE_NANOS, REUSE_PER_WALK * (endNanos - startNanos)));
-              });
+        request, () -> current().thenCompose(all -> offload.run(() -> search.apply(all))));
+  }
+
+  private CompletableFuture<IndicatorTable> current() {
+    long startNanos = System.nanoTime();
+    if (table != null && startNanos - walkAtNanos < 0) {
+      return CompletableFuture.completedFuture(table);
+    }
+    return core.ask(node -> Map.entry(node.roster().roster().meshId(), node.meshMillis()))
+        .thenCompose(now -> {
+          table = table == null ? new IndicatorTable(now.getKey()) : table;
+          return update(table, now.getValue());
+        })
+        .thenApply(updated -> {
+          long endNanos = System.nanoTime();
+          walkAtNanos =
+              endNanos
+                  + Math.clamp(
+                      REUSE_PER_WALK * (endNanos - startNanos),
+                      LEAST_REUSE_NANOS,
+                      MOST_REUSE_NANOS);
+          return updated;
         });
   }
 
-  /** The core sees to its peers between the steps. */
-  private CompletableFuture<IndicatorTable> walk(IndicatorTable into, @Nullable Prefix after) {
-    return core.ask(
-            node -> {
-              DecisionRoutes.refuseWhileSyncing(node);
-              return node.blocksAfter(after, DECISIONS_PER_STEP);
-            })
-        .thenCompose(step -> {
-          step.blocks().forEach(into::see);
-          if (step.resumeAfter() != null) {
-            return walk(into, step.resumeAfter());
-          }
-          into.endWalk();
-          return CompletableFuture.completedFuture(into);
-        });
+  private CompletableFuture<IndicatorTable> update(IndicatorTable into, long nowMillis) {
+    return BlockLists.gather(walks, Set.of(State.BLOCK))
+        .thenCompose(found ->
+            offload.run(() -> {
+              into.beginWalk(nowMillis);
+              found.pieces(State.BLOCK).forEach(piece -> into.see(piece.block()));
+              into.endWalk();
+              return into;
+            }));
   }
 }

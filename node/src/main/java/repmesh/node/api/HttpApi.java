@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -19,6 +21,7 @@ import repmesh.node.config.Tokens;
 import repmesh.node.enforce.Enforcement;
 import repmesh.node.history.DecisionHistory;
 import repmesh.node.http.Budget;
+import repmesh.node.http.ByToken;
 import repmesh.node.http.Https;
 import repmesh.node.http.Limits;
 import repmesh.node.http.Route;
@@ -34,6 +37,8 @@ public final class HttpApi implements AutoCloseable {
   private static final int KEEP_ALIVE_TICKS = 5;
 
   private final Server server = new Server(Limits.DEFAULT.withinOpenFileLimit());
+  private final ExecutorService workers =
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("api-worker").factory());
   private final Metrics metrics = new Metrics();
   private final Budget answers = new Budget(Limits.DEFAULT.answerBytes());
   private final CoreCalls core;
@@ -117,29 +122,36 @@ public final class HttpApi implements AutoCloseable {
   @Override
   public void close() {
     server.close();
+    workers.shutdown();
   }
 
   private List<Route> routes(Backing backing, double threshold) {
     Events events = backing.events();
     Enforcement enforcement = backing.enforcement();
+    var offload = new Offload(workers, server);
+    var walks = new DecisionWalks(core, DecisionWalks.PREFIXES_PER_STEP);
+    // A sensor reads these two lists to know whom to spare.
+    ByToken<Budget> partnerLists = withRoomForReporters();
     List<Route> routes = new ArrayList<>();
     routes.addAll(
         new LogRoutes(core, answers, metrics::acknowledged, server::gatherRequests).routes());
-    routes.addAll(new DecisionRoutes(core, events, streams, answers).routes());
+    routes.addAll(
+        new DecisionRoutes(core, walks, offload, events, streams, withRoomForReporters()).routes());
     routes.addAll(new StatusRoutes(core, threshold, enforcers, sensors, answers).routes());
     routes.add(new WhyRoute(core, backing.history(), answers).route());
     routes.addAll(new RosterRoutes(core).routes());
-    routes.addAll(new PolicyRoutes(core, answers).routes());
+    routes.addAll(new PolicyRoutes(core, partnerLists).routes());
     routes.add(new RecoveryRoute(core).route());
     routes.add(enforcers.route());
     routes.add(fleet.route());
-    routes.addAll(new FeedRoutes(core, answers).routes(threshold));
+    routes.addAll(new FeedRoutes(core, walks, offload, answers).routes(threshold));
     routes.addAll(sensors.routes());
-    routes.addAll(new AllowlistRoutes(enforcement, server, answers).routes());
+    routes.addAll(new AllowlistRoutes(enforcement, server, partnerLists).routes());
     // Of their own, or a read token that takes its lists slowly would keep bans from the bouncers.
     var bouncersAnswers = new Budget(Limits.DEFAULT.answerBytes());
     routes.addAll(
-        new BouncerRoutes(enforcement.bouncers(), enforcement.bouncerLimits(), bouncersAnswers)
+        new BouncerRoutes(
+                enforcement.bouncers(), enforcement.bouncerLimits(), offload, bouncersAnswers)
             .routes());
     routes.add(new ArchiveRoute(backing.archiver(), server).route());
     routes.addAll(new MeshRoutes(surveyor, events).routes());
@@ -155,6 +167,10 @@ public final class HttpApi implements AutoCloseable {
             .route(backing.gauges(), out -> putGauges(threshold, out)));
     routes.addAll(new StaticRoutes().routes());
     return routes;
+  }
+
+  private ByToken<Budget> withRoomForReporters() {
+    return new ByToken<>(answers, new Budget(Limits.DEFAULT.answerBytes()));
   }
 
   private void listenWithTls(ApiTls tls, Router router) throws IOException {

@@ -16,15 +16,13 @@ final class NewestBlocks {
   private final int limit;
   private final @Nullable Prefix network;
   private long total;
-  private boolean stale;
 
   NewestBlocks(int limit, @Nullable Prefix network) {
     this.limit = limit;
     this.network = network;
   }
 
-  void add(List<BlockRow> blocks, boolean fromStaleNode) {
-    stale |= fromStaleNode;
+  void add(List<BlockRow> blocks) {
     for (BlockRow block : blocks) {
       if (network == null || network.overlaps(block.prefix())) {
         total++;
@@ -39,10 +37,6 @@ final class NewestBlocks {
 
   long total() {
     return total;
-  }
-
-  boolean isStale() {
-    return stale;
   }
 
   private void keep(BlockRow block) {

@@ -22,6 +22,7 @@ import repmesh.node.config.ConfigException;
 import repmesh.node.config.PolicyFile;
 import repmesh.node.http.Answer;
 import repmesh.node.http.Budget;
+import repmesh.node.http.ByToken;
 import repmesh.node.http.Fields;
 import repmesh.node.http.Listing;
 import repmesh.node.http.Problem;
@@ -32,13 +33,13 @@ import tools.jackson.core.JsonGenerator;
 /** The fleet's policy. A token only carries a change here: its signatures are what counts. */
 final class PolicyRoutes {
   private final CoreCalls core;
-  private final Budget answers;
+  private final ByToken<Budget> answers;
 
   private record Shown(PolicyView view, boolean stale) {}
 
   private record Scored(LateOutcomes.Reports reports, Roster roster, boolean stale) {}
 
-  PolicyRoutes(CoreCalls core, Budget answers) {
+  PolicyRoutes(CoreCalls core, ByToken<Budget> answers) {
     this.core = core;
     this.answers = answers;
   }
@@ -86,7 +87,8 @@ final class PolicyRoutes {
               };
           return tag.equals(known)
               ? Answer.object(head)
-              : Listing.answer(answers, head, "entries", shown.view.entries(), PolicyRoutes::write);
+              : Listing.answer(
+                  answers.of(request), head, "entries", shown.view.entries(), PolicyRoutes::write);
         });
   }
 
@@ -99,7 +101,7 @@ final class PolicyRoutes {
             })
         .thenApply(scored ->
             Listing.answer(
-                answers,
+                answers.readers(),
                 out -> {
                   out.writeBooleanProperty("stale", scored.stale);
                   out.writeStringProperty("searched_until", time(scored.reports.searchedMillis()));
@@ -144,7 +146,7 @@ final class PolicyRoutes {
             })
         .thenApply(held ->
             Listing.answer(
-                answers,
+                answers.readers(),
                 out -> out.writeStringProperty("mesh", held.mesh().toString()),
                 "changes",
                 held.changes().stream()

@@ -7,13 +7,14 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -29,8 +30,12 @@ import repmesh.node.http.Request;
 import tools.jackson.core.JsonGenerator;
 
 /** Answers one request of TAXII 2.1. There is one API root, with one collection to read. */
-record TaxiiAnswer(
-    Request request, Roster roster, Supplier<CompletableFuture<IndicatorTable>> table) {
+record TaxiiAnswer(Request request, Roster roster, Finder finder) {
+  /** Runs a search of the table where it may take long. */
+  interface Finder {
+    CompletableFuture<List<Indicator>> find(Function<IndicatorTable, List<Indicator>> search);
+  }
+
   private static final String MEDIA_TYPE = "application/taxii+json;version=2.1";
   private static final String ALIAS = "blocks";
   private static final int MAX_LIMIT = 1_000;
@@ -83,11 +88,9 @@ record TaxiiAnswer(
             // Only the newest version is kept, which is thus also the first.
             .and(match("version", Indicator::added, "first", "last", "all"))
             .and(it -> id == null || id.equals(Stix.idOf(it)));
-    return table
-        .get()
-        .thenApply(indicators -> {
-          List<Indicator> found =
-              indicators.after(afterMicros).stream().filter(wanted).limit(limit + 1L).toList();
+    return finder
+        .find(all -> all.after(afterMicros).stream().filter(wanted).limit(limit + 1L).toList())
+        .thenApply(found -> {
           if (found.isEmpty() && id != null && request.query().isEmpty()) {
             throw new Problem(404, "The collection has no such object.");
           }
@@ -98,7 +101,7 @@ record TaxiiAnswer(
   private Predicate<Indicator> match(
       String field, Function<Indicator, String> value, String... any) {
     String list = request.parameter("match[" + field + "]");
-    List<String> words = list == null ? List.of() : List.of(list.split(",", -1));
+    Set<String> words = list == null ? Set.of() : new TreeSet<>(List.of(list.split(",", -1)));
     return list == null || Stream.of(any).anyMatch(words::contains)
         ? _ -> true
         : it -> words.contains(value.apply(it));

@@ -1,9 +1,8 @@
 package repmesh.node.api;
 
 import java.util.EnumSet;
-import java.util.List;
 import java.util.Set;
-import repmesh.node.seam.Core;
+import repmesh.core.decision.state.State;
 
 /** The lists that are kept apart from the pooled blocks, which clients compare between nodes. */
 enum UnpooledList {
@@ -20,13 +19,12 @@ enum UnpooledList {
     return rows > 0 || this == LOCAL;
   }
 
-  List<BlockRow> rows(Core node) {
-    return BlockRow.unpooled(
-        switch (this) {
-          case LOCAL -> node.localBlocks();
-          case EARLY -> node.earlyBlocks();
-          case LIMITED -> node.limits();
-          case DENIED -> node.deniedBlocks();
-        });
+  State state() {
+    return switch (this) {
+      case LOCAL -> State.LOCAL;
+      case EARLY -> State.EARLY;
+      case LIMITED -> State.LIMIT;
+      case DENIED -> State.DENIED;
+    };
   }
 }

@@ -51,11 +51,11 @@ final class WhyRoute {
     if (request.parameter("at") == null) {
       return answer(new Question(asked, exact, proof));
     }
-    return lookUp(asked, request.timeMillis("at", 0))
+    return lookUp(request, asked, request.timeMillis("at", 0))
         .thenCompose(past -> answer(new Question(asked, exact, proof, past)));
   }
 
-  private CompletableFuture<PastState> lookUp(Prefix asked, long atMillis) {
+  private CompletableFuture<PastState> lookUp(Request request, Prefix asked, long atMillis) {
     if (atMillis < EARLIEST_MILLIS) {
       throw Problem.badField("at", "is before any mesh ran");
     }
@@ -75,7 +75,7 @@ final class WhyRoute {
                     .completeOnTimeout(true, Math.max(0, aheadMillis + 10), TimeUnit.MILLISECONDS)))
         .thenCompose(_ ->
             oneLookup.pass(
-                1,
+                request,
                 () ->
                     core.resume(history.lookUp(asked, atMillis))
                         .exceptionally(_ -> {

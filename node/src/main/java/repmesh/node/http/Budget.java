@@ -11,10 +11,15 @@ public final class Budget {
 
   /** Refuses with a 503 if there is no room. One taker alone always fits, or it never would. */
   public void take(long bytes) {
+    checkRoomFor(bytes);
+    takenBytes += bytes;
+  }
+
+  /** Refuses as {@link #take} would, so that no work is done for an answer that cannot be sent. */
+  public void checkRoomFor(long bytes) {
     if (takenBytes > 0 && takenBytes + bytes > limitBytes) {
       throw Problem.unavailable("The node is busy with other requests and did not take this one.");
     }
-    takenBytes += bytes;
   }
 
   public void giveBack(long bytes) {

@@ -129,6 +129,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof ChannelInputShutdownEvent) {
       clientFinished = true;
+      unanswered.forEach(Exchange::inputEnded);
       refuseIncoming(Problem.badRequest("The request ended before its body did."));
       sendSoon();
     }

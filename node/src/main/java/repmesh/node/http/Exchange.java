@@ -58,6 +58,7 @@ final class Exchange {
   private boolean isWithRoute;
   private boolean isClosed;
   private boolean last;
+  private boolean hasInputEnded;
 
   Exchange(HttpRequest head, InetAddress client, Limits limits, Runnable onAnswer) {
     this.head = head;
@@ -114,7 +115,13 @@ final class Exchange {
     isWithRoute = true;
     var request =
         new Request(
-            match.subject(), match.query(), head.headers(), body.toByteArray(), mayReport, client);
+            match.subject(),
+            match.query(),
+            head.headers(),
+            body.toByteArray(),
+            mayReport,
+            client,
+            this::presence);
     body = new ByteArrayOutputStream(0);
     CompletableFuture<Answer> outcome;
     try {
@@ -146,6 +153,10 @@ final class Exchange {
     last = true;
   }
 
+  void inputEnded() {
+    hasInputEnded = true;
+  }
+
   boolean isLast() {
     return last;
   }
@@ -175,6 +186,13 @@ final class Exchange {
 
   @Nullable Answer answer() {
     return answer;
+  }
+
+  private Presence presence() {
+    if (step == Step.ANSWERED) {
+      return Presence.GONE;
+    }
+    return hasInputEnded ? Presence.UNSURE : Presence.WAITING;
   }
 
   private void routeAnswered(Answer given) {

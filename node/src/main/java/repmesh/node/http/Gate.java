@@ -19,6 +19,23 @@ public final class Gate {
     this.room = capacity;
   }
 
+  /**
+   * Makes a call of weight 1, unless its client has left by its turn. One that may have left is
+   * served only if nobody waits behind it.
+   */
+  public <T> CompletableFuture<T> pass(Request request, Supplier<CompletableFuture<T>> call) {
+    return pass(
+        1,
+        () -> {
+          Presence presence = request.presence().get();
+          if (presence == Presence.GONE || (presence == Presence.UNSURE && !line.isEmpty())) {
+            throw Problem.unavailable(
+                "The node is busy. Ask again, and keep the connection open until it answers.");
+          }
+          return call.get();
+        });
+  }
+
   /** Makes the call when there is room for it. No weight may exceed the capacity. */
   public <T> CompletableFuture<T> pass(long weight, Supplier<CompletableFuture<T>> call) {
     var turn = new Turn(weight, new CompletableFuture<>());

@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param subject the rest of the path after its route's, decoded: a prefix or a reporter's id
  * @param mayReport whether its token is a sensor's or a full one
+ * @param presence for the API's thread only
  */
 public record Request(
     String subject,
@@ -21,7 +23,8 @@ public record Request(
     HttpHeaders headers,
     byte[] body,
     boolean mayReport,
-    InetAddress client) {
+    InetAddress client,
+    Supplier<Presence> presence) {
   public @Nullable String header(String name) {
     return atMostOne(name, headers.getAll(name));
   }

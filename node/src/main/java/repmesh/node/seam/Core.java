@@ -13,8 +13,9 @@ import repmesh.core.Status;
 import repmesh.core.bytes.Hash;
 import repmesh.core.credibility.Conduct;
 import repmesh.core.credibility.Standing;
+import repmesh.core.decision.PrefixSnapshot;
+import repmesh.core.decision.state.Allowlist;
 import repmesh.core.decision.state.Block;
-import repmesh.core.decision.state.BlockList;
 import repmesh.core.decision.state.Decision;
 import repmesh.core.decision.state.State;
 import repmesh.core.explain.EntryQuery;
@@ -138,13 +139,24 @@ public final class Core {
     return core.decisions().decide(prefix);
   }
 
-  /** The pooled blocks among so many decisions, less what is allowed, for a walk in short steps. */
-  public BlockList blocksAfter(@Nullable Prefix after, int decisions) {
-    return core.decisions().blocksAfter(after, decisions);
+  /** Has every prefix that is now in one of these states, for a walk in short steps. */
+  public PrefixSnapshot snapshot(Set<State> wanted) {
+    return core.decisions().snapshot(wanted);
   }
 
+  /** Visits the whole blocks of exactly this prefix, each with the state that it stands for. */
+  public void forEachBlockOf(Prefix prefix, BiConsumer<State, Block> visitor) {
+    core.decisions().forEachBlockOf(prefix, visitor);
+  }
+
+  /** What this node and the policy allow. */
+  public Allowlist allowlist() {
+    return core.decisions().allowlist();
+  }
+
+  /** The pooled blocks, less what is allowed. It takes too long for a request to wait on. */
   public List<Block> blocks() {
-    return blocksAfter(null, Integer.MAX_VALUE).blocks();
+    return core.decisions().blocks();
   }
 
   /** The same, with what this node's allowlist overrides. */
@@ -155,14 +167,6 @@ public final class Core {
   /** What only this node blocks. */
   public List<Block> localBlocks() {
     return core.decisions().localBlocks();
-  }
-
-  public List<Block> limits() {
-    return core.decisions().limits();
-  }
-
-  public List<Block> earlyBlocks() {
-    return core.decisions().earlyBlocks();
   }
 
   public void suspect(List<Prefix> prefixes) {
@@ -201,11 +205,6 @@ public final class Core {
 
   public boolean hasVerdictFor(Entry confirmation) {
     return core.hasVerdictFor(confirmation);
-  }
-
-  /** What the policy denies, less what is allowed. */
-  public List<Block> deniedBlocks() {
-    return core.decisions().deniedBlocks();
   }
 
   /** All its changes that this node holds, with removals and what has ended. */

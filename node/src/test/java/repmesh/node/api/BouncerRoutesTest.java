@@ -22,6 +22,7 @@ import repmesh.node.enforce.device.Bouncers;
 import repmesh.node.enforce.device.Uptime;
 import repmesh.node.http.Answer;
 import repmesh.node.http.Budget;
+import repmesh.node.http.Presence;
 import repmesh.node.http.Problem;
 import repmesh.node.http.Request;
 import tools.jackson.databind.JsonNode;
@@ -52,7 +53,7 @@ final class BouncerRoutesTest {
   @Test
   void aRefusedPollSkipsNothing() {
     answers.take(1);
-    assertThatThrownBy(this::poll).isInstanceOf(Problem.class);
+    assertThatThrownBy(this::poll).hasCauseInstanceOf(Problem.class);
     assertThat(bouncers.poll(CLIENT, false, Uptime.millis()).added()).hasSize(BANS);
   }
 
@@ -176,8 +177,16 @@ final class BouncerRoutesTest {
     var headers = new DefaultHttpHeaders().add("X-Api-Key", key).add("User-Agent", agent);
     var request =
         new Request(
-            "", target.parameters(), headers, new byte[0], false, InetAddress.ofLiteral(address));
-    var routes = new BouncerRoutes(bouncers, limits, answers).routes();
+            "",
+            target.parameters(),
+            headers,
+            new byte[0],
+            false,
+            InetAddress.ofLiteral(address),
+            () -> Presence.WAITING);
+    var routes =
+        new BouncerRoutes(bouncers, limits, new Offload(Runnable::run, Runnable::run), answers)
+            .routes();
     return routes.stream()
         .filter(route -> route.method().equals("GET") && route.path().equals(target.path()))
         .findAny()

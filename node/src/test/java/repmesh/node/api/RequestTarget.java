@@ -18,6 +18,7 @@ import repmesh.core.log.entry.Prefix;
 import repmesh.core.roster.Key;
 import repmesh.node.fuzz.Target;
 import repmesh.node.http.Fields;
+import repmesh.node.http.Presence;
 import repmesh.node.http.Problem;
 import repmesh.node.http.Request;
 import repmesh.node.http.Route;
@@ -63,7 +64,8 @@ public final class RequestTarget implements Target {
               head.headers(),
               new byte[0],
               true,
-              InetAddress.getLoopbackAddress());
+              InetAddress.getLoopbackAddress(),
+              () -> Presence.WAITING);
       mayRefuse(() -> request.positiveNumber("from", 1));
       mayRefuse(() -> request.flag("local"));
       Fields.parse("prefix", match.subject(), Prefix::parse);

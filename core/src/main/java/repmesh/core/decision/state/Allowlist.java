@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import repmesh.core.log.entry.Prefix;
 
 /** The networks that a node never blocks. Immutable. */
@@ -36,18 +37,46 @@ public final class Allowlist {
     return other.networks.stream().allMatch(this::covers);
   }
 
+  /** The networks that are on only one of the two. Outside them, both cover the same. */
+  public Allowlist differenceFrom(Allowlist other) {
+    return new Allowlist(
+        Stream.concat(
+                networks.stream().filter(network -> !other.networks.contains(network)),
+                other.networks.stream().filter(network -> !networks.contains(network)))
+            .toList());
+  }
+
+  public boolean isEmpty() {
+    return networks.isEmpty();
+  }
+
   /** The fewest prefixes that make up what is not allowed of {@code blocked}, in order. */
   public List<Prefix> subtractFrom(Prefix blocked) {
-    if (covers(blocked)) {
-      return List.of();
-    }
-    Prefix after = networks.higher(blocked);
-    if (after == null || !blocked.contains(after)) {
+    if (!overlaps(blocked)) {
       return List.of(blocked);
     }
-    var rest = new ArrayList<>(subtractFrom(half(blocked, 0)));
-    rest.addAll(subtractFrom(half(blocked, 1)));
-    return rest;
+    var pieces = new ArrayList<Prefix>();
+    addPieces(blocked, pieces);
+    return pieces;
+  }
+
+  /** Whether {@link #subtractFrom} leaves just this prefix of every wider one around it. */
+  public boolean isPiece(Prefix prefix) {
+    return !overlaps(prefix) && overlaps(prefix.wider());
+  }
+
+  private void addPieces(Prefix blocked, List<Prefix> pieces) {
+    if (!overlaps(blocked)) {
+      pieces.add(blocked);
+    } else if (!covers(blocked)) {
+      addPieces(half(blocked, 0), pieces);
+      addPieces(half(blocked, 1), pieces);
+    }
+  }
+
+  private boolean overlaps(Prefix prefix) {
+    Prefix after = networks.higher(prefix);
+    return (after != null && prefix.contains(after)) || covers(prefix);
   }
 
   private static Prefix half(Prefix whole, long bit) {
