@@ -1,17 +1,24 @@
 package repmesh.node.enforce;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import repmesh.core.log.entry.Prefix;
 import repmesh.node.config.ConfigException;
 import repmesh.node.config.NetworkList;
@@ -19,37 +26,65 @@ import repmesh.node.config.NetworkList.Line;
 import repmesh.node.config.TextFile;
 
 /**
- * A {@link NetworkList}. People edit it too, so a change leaves their other lines alone. A missing
- * file is an empty list. Every failure is a {@link ConfigException}.
+ * A {@link NetworkList}. People edit it too, at any moment, so a change leaves their lines and
+ * their link alone. A missing file has no lines. Every failure is a {@link ConfigException}.
  */
 record AllowlistFile(Path path) {
   static final int MOST_LINES = 100_000;
 
-  List<Allowed> read() {
-    var entries = new ArrayList<Allowed>();
-    for (Line line : lines()) {
-      if (line.network() != null) {
-        entries.add(new Allowed(line.network(), line.note(), false));
-      }
-    }
-    return List.copyOf(entries);
+  private static final int REWRITE_TRIES = 5;
+
+  static String format(List<Allowed> entries) {
+    return entries.stream()
+        .map(it -> it.network() + (it.note().isBlank() ? "" : "  # " + it.note().strip()) + "\n")
+        .collect(Collectors.joining());
   }
 
-  /** Drops the lines that name exactly this network, and with a note adds a new one. */
-  void replace(Prefix network, @Nullable String note) {
-    var kept = new ArrayList<String>();
-    for (Line line : lines()) {
-      if (!network.equals(line.network())) {
-        kept.add(line.text());
+  static List<Allowed> entriesOf(List<Line> lines) {
+    return lines.stream()
+        .flatMap(line ->
+            Stream.ofNullable(line.network()).map(it -> new Allowed(it, line.note(), false)))
+        .toList();
+  }
+
+  static void sync(Path fileOrFolder) throws IOException {
+    try (var channel = FileChannel.open(fileOrFolder, READ)) {
+      channel.force(true);
+    }
+  }
+
+  List<Allowed> read() {
+    return Files.notExists(path) ? List.of() : readExisting();
+  }
+
+  List<Allowed> readExisting() {
+    return entriesOf(TextFile.read("allowlist", path, this::parse));
+  }
+
+  /**
+   * Drops the lines of the removed networks, and leaves one line for each added one. Synced, since
+   * the operator is then told that the change will last.
+   */
+  void change(List<Prefix> removed, List<Allowed> added) {
+    var dropped = new TreeSet<>(removed);
+    added.forEach(it -> dropped.add(it.network()));
+    try {
+      if (Files.notExists(path)) {
+        Files.write(path, new byte[0], CREATE, APPEND);
       }
+      for (int i = 0; i < REWRITE_TRIES; i++) {
+        Path real = path.toRealPath();
+        if (tryChange(real, dropped, added)) {
+          sync(real.resolveSibling("."));
+          return;
+        }
+      }
+    } catch (IOException e) {
+      throw TextFile.failure("write the allowlist", path, e);
+    } catch (ConfigException e) {
+      throw new ConfigException(path + ": " + e.getMessage());
     }
-    if (note != null) {
-      kept.add(network + (note.isBlank() ? "" : "  # " + note.strip()));
-    }
-    if (kept.size() > MOST_LINES) {
-      throw new ConfigException(path + " is full; merge its networks into wider ones");
-    }
-    write(kept);
+    throw new ConfigException("something else keeps rewriting " + path);
   }
 
   /** Differs whenever the content may. */
@@ -66,8 +101,45 @@ record AllowlistFile(Path path) {
     }
   }
 
-  private List<Line> lines() {
-    return Files.notExists(path) ? List.of() : TextFile.read("allowlist", path, this::parse);
+  /** False if somebody has meanwhile done more than append to the file. */
+  private boolean tryChange(Path real, Set<Prefix> dropped, List<Allowed> added)
+      throws IOException {
+    Object inode = inodeOf(real);
+    try (InputStream old = Files.newInputStream(real)) {
+      byte[] before = old.readAllBytes();
+      String text = UTF_8.newDecoder().decode(ByteBuffer.wrap(before)).toString();
+      List<Line> lines = parse(text);
+      List<String> kept =
+          lines.stream()
+              .filter(line -> line.network() == null || !dropped.contains(line.network()))
+              .map(line -> line.text() + "\n")
+              .toList();
+      if (kept.size() + added.size() > MOST_LINES) {
+        throw new ConfigException("it is full; merge its networks into wider ones");
+      }
+      // Another user's file can still be replaced, if the folder is ours.
+      if (kept.size() == lines.size() && Files.isWritable(real)) {
+        String lineBreak = text.isEmpty() || text.endsWith("\n") ? "" : "\n";
+        append(real, (lineBreak + format(added)).getBytes(UTF_8));
+        return true;
+      }
+      Path next = real.resolveSibling(real.getFileName() + ".new");
+      Files.deleteIfExists(next);
+      Files.writeString(next, String.join("", kept) + format(added));
+      Files.setPosixFilePermissions(next, Files.getPosixFilePermissions(real));
+      sync(next);
+      int firstChange = Arrays.mismatch(before, Files.readAllBytes(real));
+      if ((firstChange >= 0 && firstChange < before.length) || !inode.equals(inodeOf(real))) {
+        return false;
+      }
+      Files.move(next, real, StandardCopyOption.ATOMIC_MOVE);
+      sync(real.resolveSibling("."));
+      byte[] appendedMeanwhile = old.readAllBytes();
+      if (appendedMeanwhile.length > 0) {
+        append(real, appendedMeanwhile);
+      }
+      return true;
+    }
   }
 
   private List<Line> parse(String content) {
@@ -78,22 +150,19 @@ record AllowlistFile(Path path) {
     return lines;
   }
 
-  /** Synced, since the operator is then told that the change will last. */
-  private void write(List<String> lines) {
-    Path next = path.resolveSibling(path.getFileName() + ".new");
-    try {
-      Files.write(next, lines, UTF_8);
-      sync(next);
-      Files.move(next, path, StandardCopyOption.ATOMIC_MOVE);
-      sync(path.resolveSibling("."));
-    } catch (IOException e) {
-      throw TextFile.failure("write the allowlist", path, e);
+  /** In one write, and all or nothing, since half a line can name a wider network. */
+  private static void append(Path file, byte[] bytes) throws IOException {
+    try (var channel = FileChannel.open(file, APPEND)) {
+      int written = channel.write(ByteBuffer.wrap(bytes));
+      if (written < bytes.length) {
+        channel.truncate(channel.size() - written);
+        throw new IOException("No space left on device");
+      }
+      channel.force(true);
     }
   }
 
-  private static void sync(Path fileOrFolder) throws IOException {
-    try (var channel = FileChannel.open(fileOrFolder, StandardOpenOption.READ)) {
-      channel.force(true);
-    }
+  private static Object inodeOf(Path file) throws IOException {
+    return Files.getAttribute(file, "unix:ino");
   }
 }

@@ -51,7 +51,7 @@ public final class Enforcement implements AutoCloseable {
   /** Reads the allowlist and what the last run enforced. Touches no device yet. */
   public Enforcement(Config config, Executor coreThread) {
     this.coreThread = coreThread;
-    this.allowlist = new LiveAllowlist(config.allowlist(), config.allowlistFile());
+    this.allowlist = LiveAllowlist.of(config);
     long leaseMillis = config.enforcing().leaseMillis();
     long limitLeaseMillis = Math.min(leaseMillis, LIMIT_LEASE_MILLIS);
     for (Enforcing.Plan plan : config.enforcing().plans()) {

@@ -17,7 +17,9 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.entry.Prefix;
+import repmesh.node.config.Config;
 import repmesh.node.config.ConfigException;
+import repmesh.node.config.SideFile;
 import repmesh.node.logbook.Logbook;
 
 /**
@@ -38,7 +40,7 @@ public final class LiveAllowlist {
 
   private final Map<Prefix, Allowed> unsaved = new TreeMap<>();
   private final List<Allowed> fixed;
-  private final AllowlistFile file;
+  private final KeptAllowlist kept;
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("allowlist").factory());
@@ -56,22 +58,28 @@ public final class LiveAllowlist {
   private Consumer<List<Prefix>> apply = _ -> {};
   private String readVersion;
   private String seenVersion;
-  private List<Allowed> inFile;
   private long looks;
   private volatile List<Allowed> entries;
   private volatile @Nullable String saveProblem;
   private volatile Future<?> overdueSave = CompletableFuture.completedFuture(true);
   private volatile @Nullable String problem;
 
-  /** Throws {@link ConfigException} if the file is bad, since there is no last good list yet. */
-  LiveAllowlist(List<Prefix> configured, Path path) {
+  /** Throws {@link ConfigException} if the file has a bad line. */
+  LiveAllowlist(List<Prefix> configured, KeptAllowlist kept) {
     fixed = configured.stream().map(network -> new Allowed(network, "", true)).toList();
-    file = new AllowlistFile(path);
-    readVersion = file.version();
+    this.kept = kept;
+    check(kept.file().path());
+    readVersion = kept.file().version();
     seenVersion = readVersion;
-    inFile = file.read();
+    read();
     settled = all();
     entries = settled;
+  }
+
+  static LiveAllowlist of(Config config) {
+    Path besideKey = SideFile.beside(config.keyFile(), "allowlist");
+    return new LiveAllowlist(
+        config.allowlist(), new KeptAllowlist(config.allowlistFile(), besideKey, config.dataDir()));
   }
 
   /** Throws {@link ConfigException} if a node could not start with this file. */
@@ -124,8 +132,7 @@ public final class LiveAllowlist {
   void follow(Consumer<List<Prefix>> apply) {
     this.apply = apply;
     apply.accept(networks());
-    var _ =
-        thread.scheduleWithFixedDelay(this::look, LOOK_MILLIS, LOOK_MILLIS, TimeUnit.MILLISECONDS);
+    var _ = thread.scheduleWithFixedDelay(this::look, 0, LOOK_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   void close() {
@@ -159,28 +166,29 @@ public final class LiveAllowlist {
   }
 
   private boolean drop(Prefix network) {
-    List<Allowed> lines = unsaved.containsKey(network) ? inFile : file.read();
-    boolean listed = lines.stream().anyMatch(line -> line.network().equals(network));
+    if (!unsaved.containsKey(network)) {
+      kept.read();
+    }
+    boolean listed = kept.lastGood().stream().anyMatch(line -> line.network().equals(network));
     if (listed) {
-      file.replace(network, null);
-      read();
+      kept.change(List.of(network), List.of());
     }
     if (unsaved.remove(network) == null && !listed) {
       return false;
     }
-    saveProblem = unsaved.isEmpty() ? null : saveProblem;
     publish();
+    save();
     LOG.info("{} is off the allowlist", network);
     return true;
   }
 
   private void save() {
     try {
-      for (Allowed entry : List.copyOf(unsaved.values())) {
-        file.replace(entry.network(), entry.note());
-        read();
-        unsaved.remove(entry.network());
+      if (!unsaved.isEmpty()) {
+        kept.change(List.of(), List.copyOf(unsaved.values()));
       }
+      kept.copy();
+      unsaved.clear();
       saveProblem = null;
     } catch (ConfigException e) {
       saveProblem = e.getMessage();
@@ -190,31 +198,33 @@ public final class LiveAllowlist {
 
   /** Waits for two looks to agree, since a file that is being written is empty for a moment. */
   private void look() {
-    if (!unsaved.isEmpty() && ++looks % LOOKS_PER_SAVE == 0) {
-      save();
-    }
-    String version = file.version();
+    String version = kept.file().version();
     boolean settled = version.equals(seenVersion);
     seenVersion = version;
-    if (!settled || (version.equals(readVersion) && problem == null)) {
-      return;
-    }
-    try {
+    if (settled && (!version.equals(readVersion) || problem != null)) {
+      readVersion = version;
       read();
-      publish();
-      LOG.info("read the allowlist again: it has {} networks", entries.size());
+      if (problem == null) {
+        publish();
+        LOG.info("read the allowlist again: it has {} networks", entries.size());
+      }
+    }
+    boolean isDue = saveProblem == null ? !kept.isCopied() : ++looks % LOOKS_PER_SAVE == 0;
+    if (isDue && problem == null) {
+      save();
+    }
+  }
+
+  private void read() {
+    try {
+      kept.read();
+      problem = null;
     } catch (ConfigException e) {
       if (!String.valueOf(e.getMessage()).equals(problem)) {
         LOG.warn("the allowlist stays as it was: {}", e.getMessage());
       }
       problem = e.getMessage();
     }
-  }
-
-  private void read() {
-    readVersion = file.version();
-    inFile = file.read();
-    problem = null;
   }
 
   private synchronized void publish() {
@@ -235,7 +245,8 @@ public final class LiveAllowlist {
   }
 
   private List<Allowed> all() {
-    Stream<Allowed> saved = inFile.stream().filter(line -> !unsaved.containsKey(line.network()));
+    Stream<Allowed> saved =
+        kept.lastGood().stream().filter(line -> !unsaved.containsKey(line.network()));
     return Stream.concat(Stream.concat(fixed.stream(), saved), unsaved.values().stream()).toList();
   }
 

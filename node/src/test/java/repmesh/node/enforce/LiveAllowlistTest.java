@@ -8,10 +8,14 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,6 +29,8 @@ final class LiveAllowlistTest {
   private final List<LiveAllowlist> opened = new ArrayList<>();
 
   @TempDir Path folder;
+  @TempDir Path keyFolder;
+  @TempDir Path elsewhere;
 
   @AfterEach
   void close() {
@@ -58,14 +64,14 @@ final class LiveAllowlistTest {
     assertThat(applied.get()).containsExactly(OWN, PARTNER);
     assertThatThrownBy(this::open).hasMessageContaining("line 2");
 
-    Files.delete(file());
+    Files.writeString(file(), "");
     soon(() -> assertThat(applied.get()).containsExactly(OWN));
     assertThat(allowlist.problem()).isNull();
   }
 
   @Test
   void whatCannotBeSavedIsInForceAllTheSameAndIsSavedLater() throws IOException {
-    Path obstacle = Files.createDirectory(folder.resolve("allowlist.txt.new"));
+    Path obstacle = Files.createDirectory(keyFolder.resolve("allowlist.new"));
     Prefix all = Prefix.parseAnyLength("0.0.0.0/0");
     LiveAllowlist allowlist = open();
     assertThat(allowlist.add(all, "").join()).isFalse();
@@ -92,7 +98,7 @@ final class LiveAllowlistTest {
   /** Opening a pipe that nobody reads hangs, as a disk may. */
   @Test
   void whileTheDiskHangsEveryNetworkIsAllowedAndTheLastWordIsSavedLater() throws Exception {
-    Path pipe = folder.resolve("allowlist.txt.new");
+    Path pipe = keyFolder.resolve("allowlist.new");
     assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
     Prefix all = Prefix.parseAnyLength("0.0.0.0/0");
     LiveAllowlist allowlist = open();
@@ -115,12 +121,126 @@ final class LiveAllowlistTest {
     assertThat(applied.get()).containsExactlyInAnyOrder(OWN, all, PARTNER);
   }
 
+  @Test
+  void aListFromBeforeThereWereCopiesAndWhatWasAddedOutlastAWipe() throws IOException {
+    Files.writeString(file(), "10.0.0.0/16 # office\n");
+    LiveAllowlist allowlist = open();
+    soon(() -> assertThat(keyFolder.resolve("allowlist")).content().contains("10.0.0.0/16"));
+    assertThat(allowlist.add(PARTNER, "ticket").join()).isTrue();
+    allowlist.close();
+
+    wipe();
+
+    assertThat(open().entries()).hasSize(3).isEqualTo(allowlist.entries());
+    assertThat(file()).content().contains("office", "ticket");
+  }
+
+  @Test
+  void aDataFolderThatIsPutBackUndoesNoChangeAndALaterEditCounts() throws IOException {
+    Prefix former = Prefix.parse("203.0.113.0/24");
+    LiveAllowlist allowlist = open();
+    allowlist.add(former, "").join();
+    copyAll(folder, elsewhere);
+    allowlist.remove(former).join();
+    allowlist.add(PARTNER, "").join();
+    allowlist.close();
+
+    wipe();
+    copyAll(elsewhere, folder);
+    Files.writeString(file(), "10.0.0.0/16\n", StandardOpenOption.APPEND);
+    open();
+
+    assertThat(applied.get()).containsExactlyInAnyOrder(OWN, PARTNER, Prefix.parse("10.0.0.0/16"));
+  }
+
+  @Test
+  void aFileThatIsGoneLeavesTheLastGoodListAlsoAfterARestart() throws IOException {
+    Path deployed = Files.writeString(elsewhere.resolve("partners.txt"), "198.51.100.7\n");
+    LiveAllowlist allowlist = open(deployed);
+    soon(() -> assertThat(keyFolder.resolve("allowlist")).exists());
+
+    Files.delete(deployed);
+
+    soon(() -> assertThat(allowlist.problem()).contains("no such file"));
+    assertThat(applied.get()).containsExactly(OWN, PARTNER);
+    allowlist.close();
+    assertThat(open(deployed).problem()).contains("no such file");
+    assertThat(applied.get()).containsExactly(OWN, PARTNER);
+  }
+
+  @Test
+  void changesGoThroughALinkAndKeepTheMode() throws IOException {
+    Path deployed = Files.writeString(elsewhere.resolve("partners.txt"), "10.0.0.0/16\n");
+    var mode = PosixFilePermissions.fromString("rw-rw----");
+    Files.setPosixFilePermissions(deployed, mode);
+    Files.createSymbolicLink(file(), deployed);
+    LiveAllowlist allowlist = open();
+
+    assertThat(allowlist.add(PARTNER, "").join()).isTrue();
+    assertThat(allowlist.remove(Prefix.parse("10.0.0.0/16")).join()).isTrue();
+
+    assertThat(file()).isSymbolicLink();
+    assertThat(deployed).hasContent("198.51.100.7/32");
+    assertThat(Files.getPosixFilePermissions(deployed)).isEqualTo(mode);
+  }
+
+  @Test
+  void aLineFromSomebodyWhoHadTheFileOpenDuringAnAdditionCounts() throws IOException {
+    LiveAllowlist allowlist = open();
+    try (var other =
+        Files.newBufferedWriter(file(), StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
+      assertThat(allowlist.add(PARTNER, "").join()).isTrue();
+      other.write("10.0.0.0/16\n");
+    }
+    assertThat(Files.readAllLines(file())).containsExactly("198.51.100.7/32", "10.0.0.0/16");
+  }
+
+  @Test
+  void linesThatAreAppendedDuringARemovalStay() throws IOException {
+    var lines = new ArrayList<String>();
+    IntStream.range(0, 20_000).forEach(i -> lines.add(Prefix.v4(i, 32).toString()));
+    Files.write(file(), lines);
+    var removal = open().remove(Prefix.parse(lines.removeFirst()));
+
+    while (!removal.isDone() && lines.size() < 90_000) {
+      lines.add(Prefix.v4(lines.size() + 1, 32).toString());
+      Files.writeString(file(), lines.getLast() + "\n", StandardOpenOption.APPEND);
+    }
+
+    assertThat(removal.join()).isTrue();
+    soon(() ->
+        assertThat(new TreeSet<>(applied.get().stream().skip(1).map(Prefix::toString).toList()))
+            .isEqualTo(new TreeSet<>(lines)));
+  }
+
+  private void wipe() throws IOException {
+    try (var files = Files.list(folder)) {
+      for (Path each : files.toList()) {
+        Files.delete(each);
+      }
+    }
+  }
+
+  private static void copyAll(Path from, Path to) throws IOException {
+    try (var files = Files.list(from)) {
+      for (Path each : files.toList()) {
+        Files.copy(each, to.resolve(each.getFileName()));
+      }
+    }
+  }
+
   private Path file() {
     return folder.resolve("allowlist.txt");
   }
 
   private LiveAllowlist open() {
-    var allowlist = new LiveAllowlist(List.of(OWN), file());
+    return open(file());
+  }
+
+  private LiveAllowlist open(Path file) {
+    var allowlist =
+        new LiveAllowlist(
+            List.of(OWN), new KeptAllowlist(file, keyFolder.resolve("allowlist"), folder));
     opened.add(allowlist);
     allowlist.follow(applied::set);
     return allowlist;
