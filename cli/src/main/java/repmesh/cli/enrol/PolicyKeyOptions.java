@@ -1,24 +1,29 @@
 package repmesh.cli.enrol;
 
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import repmesh.cli.client.NodePolicy;
 import repmesh.cli.client.RunningNode;
-import repmesh.core.policy.PolicyChange;
+import repmesh.core.host.Timing;
+import repmesh.core.policy.HeldPolicy;
 import repmesh.core.policy.PolicyKeys;
 import repmesh.core.policy.SignedChange;
 import repmesh.core.roster.Roster;
 import repmesh.node.config.ConfigException;
-import repmesh.node.config.PolicyFile;
 import repmesh.node.crypto.Ed25519;
 
 /** A change of the keys that sign the policy. */
 @Command
 final class PolicyKeyOptions {
+  private static final int MOST_NAMED = 10;
+
   @Option(
       names = "--key",
       paramLabel = "NAME=ID",
@@ -88,53 +93,58 @@ final class PolicyKeyOptions {
 
   /**
    * Throws if the roster would end entries in passing, or void a change and not what that replaced.
-   * What a removed key has allowed alone is meant to end.
+   * With {@code mayDrop} it warns of those, and throws only for what cannot be meant.
    */
-  static void checkNothingIsLost(Roster next, Roster current, RunningNode node)
+  static void checkNothingIsLost(
+      Roster next, Roster current, RunningNode node, boolean mayDrop, Consumer<String> warn)
       throws IOException, InterruptedException {
     PolicyKeys keys = PolicyKeys.of(next);
     PolicyKeys before = PolicyKeys.of(current);
-    if (before.keys().isEmpty() || keys.equals(before) || next.version() <= current.version()) {
+    if (keys.equals(before) || next.version() <= current.version()) {
       return;
     }
-    List<SignedChange> held = PolicyFile.parse(node.get("/v1/policy/changes")).changes();
-    var inForce = new TreeSet<>(node.getJson("/v1/policy").findValuesAsString("id"));
-    if (keys.takesOutcomes()) {
-      inForce.addAll(unrenewedOutcomes(held, keys));
-    }
-    List<String> lost =
-        held.stream()
-            .filter(signed -> keys.objection(signed) != null)
-            .map(SignedChange::change)
-            .filter(change -> !change.onCall() || keys.find(change.author()).isPresent())
-            .filter(change ->
-                inForce.contains(change.id().toString())
-                    || change.replacesUpToMillis() >= Math.max(1, keys.floorMillis()))
-            .map(change -> change.kind() + " " + change.subject())
-            .toList();
-    if (!lost.isEmpty()) {
+    Instant now = NodePolicy.meshTime(node);
+    if (keys.floorMillis()
+        > Math.max(before.floorMillis(), now.toEpochMilli() + Timing.SPREAD_MILLIS)) {
       throw new ConfigException(
-          ("this roster would void %d of the policy's changes, such as `%s`; first run `repmesh policy renew` with keys"
-                  + " that stay and repeat what is still named here, or give --drop-policy. After a theft, renew only with --except-signed-by NAME")
-              .formatted(lost.size(), lost.getFirst()));
+          ("its change of policy keys is dated %s, and the mesh's time is %s, so it would void changes that are yet to be made."
+                  + " Set the clock where `roster policy` ran, and make the roster again")
+              .formatted(Instant.ofEpochMilli(keys.floorMillis()), now));
     }
+    if (!keys.mayVoidChangesOf(before)) {
+      return;
+    }
+    // Nothing may hold up taking a stolen key away, so a stale node will do for that.
+    HeldPolicy held =
+        (mayDrop ? NodePolicy.read(node, null) : NodePolicy.readComplete(node)).held();
+    List<SignedChange> lost = held.lostUnder(keys);
+    if (lost.isEmpty()) {
+      return;
+    }
+    if (!mayDrop) {
+      throw new ConfigException(
+          ("this roster would void %s; first run `repmesh policy renew` with keys"
+                  + " that stay and repeat what is still named here, or give --drop-policy. After a theft, renew only with --except-signed-by NAME")
+              .formatted(described(lost)));
+    }
+    List<SignedChange> mistaken = held.lostByMistakeUnder(keys, current.version());
+    if (!mistaken.isEmpty()) {
+      throw new ConfigException(
+          ("the last renewal came too early for this roster, which is dated %s and would void %s;"
+                  + " run `repmesh policy renew` again, after a theft with --except-signed-by NAME")
+              .formatted(Instant.ofEpochMilli(keys.floorMillis()), described(mistaken)));
+    }
+    warn.accept("this roster voids " + described(lost));
   }
 
-  /** Their ids. A renewal says the same, and stands beside what it renews. */
-  private static List<String> unrenewedOutcomes(List<SignedChange> held, PolicyKeys keys) {
-    List<SignedChange> outcomes =
-        held.stream().filter(it -> it.change().kind().equals(PolicyChange.OUTCOME)).toList();
-    var staying =
-        new TreeSet<>(
-            outcomes.stream()
-                .filter(it -> keys.objection(it) == null)
-                .map(it -> it.change().outcome())
-                .toList());
-    return outcomes.stream()
-        .map(SignedChange::change)
-        .filter(change -> !staying.contains(change.outcome()))
-        .map(change -> change.id().toString())
-        .toList();
+  private static String described(List<SignedChange> changes) {
+    return "%d of the policy's changes, such as %s"
+        .formatted(
+            changes.size(),
+            changes.stream()
+                .limit(MOST_NAMED)
+                .map(it -> "`%s %s`".formatted(it.change().kind(), it.change().subject()))
+                .collect(Collectors.joining(", ")));
   }
 
   private static PolicyKeys.Named parse(String text, boolean onCallOnly) {

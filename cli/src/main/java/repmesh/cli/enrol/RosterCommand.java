@@ -324,8 +324,9 @@ public final class RosterCommand {
     signed.check(Ed25519.verifier());
     JsonNode status = node.getJson("/v1/status");
     Roster current = RosterFile.parse(node.get("/v1/roster")).roster();
-    if (!again && !dropPolicy) {
-      PolicyKeyOptions.checkNothingIsLost(signed.roster(), current, node);
+    if (!again) {
+      PolicyKeyOptions.checkNothingIsLost(
+          signed.roster(), current, node, dropPolicy, target.result::warn);
     }
     if (!again && status.required("state").asString().equals("fresh")) {
       checkNotOverdue(

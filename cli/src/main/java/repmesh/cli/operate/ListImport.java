@@ -1,6 +1,5 @@
 package repmesh.cli.operate;
 
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -10,8 +9,8 @@ import java.util.function.Consumer;
 import repmesh.core.decision.state.Allowlist;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.policy.PolicyChange;
+import repmesh.core.policy.PolicyView;
 import repmesh.sensor.detect.Networks;
-import tools.jackson.databind.JsonNode;
 
 /**
  * The changes that make the policy deny just what a published list names. A list's entries are
@@ -27,20 +26,14 @@ final class ListImport {
 
   private final Map<Prefix, Long> ofOthers = new TreeMap<>();
 
-  /** {@code policy} is the node's list of what is in force. */
-  ListImport(String name, JsonNode policy, PolicyDrafting drafting, Consumer<String> warn) {
+  ListImport(String name, PolicyDrafting drafting, Consumer<String> warn) {
     this.note = "list " + name;
     this.drafting = drafting;
     this.warn = warn;
-    for (JsonNode entry : policy.required("entries")) {
-      boolean isOwn =
-          entry.required("kind").asString().equals(PolicyChange.DENY)
-              && entry.required("note").asString().equals(note);
+    for (PolicyView.InForce entry : drafting.policy().view().entries()) {
+      boolean isOwn = !entry.allows() && entry.change().note().equals(note);
       (isOwn ? imported : ofOthers)
-          .merge(
-              Prefix.parseAnyLength(entry.required("prefix").asString()),
-              Instant.parse(entry.required("since").asString()).toEpochMilli(),
-              isOwn ? Math::max : Math::min);
+          .merge(entry.prefix(), entry.change().placeMillis(), isOwn ? Math::max : Math::min);
     }
   }
 
@@ -56,14 +49,12 @@ final class ListImport {
     for (Prefix prefix : differing) {
       Long ownMillis = imported.get(prefix);
       if (ownMillis != null && ownMillis < ofOthers.getOrDefault(prefix, 0L)) {
-        changes.add(drafting.removalUpTo(prefix, ownMillis, note));
+        changes.add(drafting.changeUpTo(PolicyChange.REMOVE, prefix, ownMillis, note));
       } else if (ofOthers.containsKey(prefix)) {
         warn.accept(prefix + " is left as it is, since it has another entry");
-      } else if (wanted.contains(prefix)) {
-
-        changes.add(drafting.change(PolicyChange.DENY, prefix, false, null, note));
       } else {
-        changes.add(drafting.change(PolicyChange.REMOVE, prefix, false, null, note));
+        String kind = wanted.contains(prefix) ? PolicyChange.DENY : PolicyChange.REMOVE;
+        changes.add(drafting.changeUpTo(kind, prefix, drafting.lastPlaceOf(prefix), note));
       }
     }
     drafting.checkRoomFor(changes);

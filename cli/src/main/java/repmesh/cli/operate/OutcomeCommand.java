@@ -98,6 +98,7 @@ final class OutcomeCommand implements Callable<Integer> {
         prefixes.stream()
             .map(prefix -> drafting.outcome(prefix, outcome.equals("attack"), from, to, note))
             .toList();
+    drafting.checkRoomFor(changes);
     signing.finish(drafting.sign(changes), node, result);
     return 0;
   }

@@ -1,17 +1,14 @@
 package repmesh.cli.operate;
 
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -20,11 +17,11 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
-import repmesh.cli.client.NodeClient;
+import repmesh.cli.client.NodePolicy;
 import repmesh.cli.client.RunningNode;
 import repmesh.cli.print.Result;
 import repmesh.core.log.entry.Prefix;
-import repmesh.core.policy.Policy;
+import repmesh.core.policy.HeldPolicy;
 import repmesh.core.policy.PolicyChange;
 import repmesh.core.policy.SignedChange;
 import repmesh.core.roster.Verifier;
@@ -79,14 +76,24 @@ public final class PolicyCommand {
     PolicyDrafting begin(RunningNode node, @Nullable Prefix prefix)
         throws IOException, InterruptedException {
       node.preferFresh();
-      List<Path> files =
-          keyFiles.isEmpty()
-              ? node.localCluster()
-                  .orElseThrow(() -> misuse("Name your policy key: --with KEYFILE."))
-                  .folder()
-                  .policySigners()
-              : keyFiles;
-      return new PolicyDrafting(node, files, prefix);
+      List<Path> files = keyFiles(node);
+      return PolicyDrafting.withKeyFiles(NodePolicy.read(node, prefix), files);
+    }
+
+    /** For changes that are worked out from the whole policy. */
+    PolicyDrafting beginComplete(RunningNode node) throws IOException, InterruptedException {
+      node.preferFresh();
+      List<Path> files = keyFiles(node);
+      return PolicyDrafting.withKeyFiles(NodePolicy.readComplete(node), files);
+    }
+
+    private List<Path> keyFiles(RunningNode node) {
+      return keyFiles.isEmpty()
+          ? node.localCluster()
+              .orElseThrow(() -> misuse("Name your policy key: --with KEYFILE."))
+              .folder()
+              .policySigners()
+          : keyFiles;
     }
 
     void needSeveralFor(String what) {
@@ -204,18 +211,8 @@ public final class PolicyCommand {
       @Mixin Result result)
       throws IOException, InterruptedException {
     signing.needSeveralFor("renew the policy");
-    PolicyDrafting drafting = signing.begin(node, null);
-    var inForce = new TreeSet<>(node.getJson("/v1/policy").findValuesAsString("id"));
-    var isTrusted = drafting.signedByNoneOf(stolen == null ? List.of() : stolen);
-    List<PolicyChange> renewals =
-        Stream.concat(
-                drafting.outcomes(isTrusted).stream(),
-                drafting.held().stream()
-                    .filter(isTrusted)
-                    .map(SignedChange::change)
-                    .filter(change -> !change.onCall() && inForce.contains(change.id().toString())))
-            .map(drafting::renewal)
-            .toList();
+    PolicyDrafting drafting = signing.beginComplete(node);
+    List<PolicyChange> renewals = drafting.renewals(stolen == null ? List.of() : stolen);
     if (renewals.isEmpty()) {
       result.print("There is nothing to renew.", Map.of("changes", renewals));
     } else {
@@ -274,12 +271,8 @@ public final class PolicyCommand {
       throw new ConfigException(
           file + " names no network. If its download did not fail, add --allow-empty");
     }
-    PolicyDrafting drafting = signing.begin(node, null);
-    PrintWriter err = signing.command.commandLine().getErr();
-    List<PolicyChange> changes =
-        new ListImport(
-                name, node.getJson("/v1/policy"), drafting, line -> err.println("WARNING: " + line))
-            .changesTo(networks);
+    PolicyDrafting drafting = signing.beginComplete(node);
+    List<PolicyChange> changes = new ListImport(name, drafting, result::warn).changesTo(networks);
     if (changes.isEmpty()) {
       result.print("There is nothing to change.", Map.of("changes", changes));
     } else {
@@ -315,7 +308,7 @@ public final class PolicyCommand {
       throws IOException, InterruptedException {
     PolicyFile file = checked(draft);
     node.preferFresh();
-    send(file, node, result);
+    send(withoutReplaced(file, node, result), node, result);
   }
 
   @Command(description = "Show the entries that are in force.")
@@ -333,6 +326,25 @@ public final class PolicyCommand {
     node.preferFresh();
     JsonNode outcomes = node.getJson("/v1/outcomes");
     result.print(OutcomeCommand.table(outcomes), outcomes);
+  }
+
+  /** A later change of one network keeps out only that part of a draft. */
+  private static PolicyFile withoutReplaced(PolicyFile file, RunningNode node, Result result)
+      throws IOException, InterruptedException {
+    if (file.changes().stream().filter(it -> !it.change().isRenewal()).count() < 2) {
+      return file;
+    }
+    HeldPolicy held = NodePolicy.read(node, null).held();
+    Predicate<SignedChange> isLate =
+        it -> !it.change().isRenewal() && held.hasReplaced(it.change());
+    if (file.changes().stream().allMatch(isLate)) {
+      return file;
+    }
+    file.changes().stream()
+        .filter(isLate)
+        .map(it -> it.change().subject())
+        .forEach(it -> result.warn(it + " is left as it is, since it has a later change"));
+    return new PolicyFile(file.mesh(), file.changes().stream().filter(isLate.negate()).toList());
   }
 
   private static PolicyFile checked(Path draft) {
@@ -359,16 +371,15 @@ public final class PolicyCommand {
   private static void send(PolicyFile file, RunningNode node, Result result)
       throws IOException, InterruptedException {
     JsonNode before = node.getJson("/v1/policy");
-    int seats = Integer.MAX_VALUE;
-    for (List<SignedChange> some :
-        file.changes().stream().gather(Gatherers.windowFixed(Policy.MAX_REQUEST)).toList()) {
-      try {
-        String answer = node.post("/v1/policy/changes", new PolicyFile(file.mesh(), some).format());
-        seats = Math.min(seats, node.client().parse(answer).required("seats").asInt());
-      } catch (NodeClient.Refusal e) {
-        throw e.status() == 503 ? new IOException(e.detail(), e) : e;
-      }
-    }
+    int seats =
+        new PolicyPublication(
+                file.changes(),
+                batch -> {
+                  String body = new PolicyFile(file.mesh(), batch).format();
+                  String answer = node.post("/v1/policy/changes", body);
+                  return node.client().parse(answer).required("seats").asInt();
+                })
+            .run();
     JsonNode after = node.getJson("/v1/policy");
     var warnings = new ArrayList<>(PolicyReport.reversals(file, before, after));
     warnings.addAll(PolicyReport.warnings(file, after));

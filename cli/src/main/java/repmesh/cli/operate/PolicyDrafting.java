@@ -1,20 +1,19 @@
 package repmesh.cli.operate;
 
-import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import repmesh.cli.client.RunningNode;
+import repmesh.cli.client.NodePolicy;
 import repmesh.core.bytes.MalformedException;
 import repmesh.core.credibility.LateOutcome;
 import repmesh.core.log.entry.Prefix;
+import repmesh.core.policy.HeldPolicy;
 import repmesh.core.policy.Policy;
 import repmesh.core.policy.PolicyChange;
 import repmesh.core.policy.PolicyKeys;
@@ -22,27 +21,42 @@ import repmesh.core.policy.SignedChange;
 import repmesh.core.roster.Key;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
+import repmesh.core.roster.Signer;
 import repmesh.node.config.ConfigException;
 import repmesh.node.config.KeyFile;
 import repmesh.node.config.PolicyFile;
-import repmesh.node.config.RosterFile;
 import repmesh.node.crypto.Ed25519;
 
 /** Writes and signs changes, by what one node knows of the roster, the time and the policy. */
 final class PolicyDrafting {
-  private final List<Ed25519> signers;
+  private final List<? extends Signer> signers;
   private final Roster roster;
   private final PolicyKeys keys;
   private final PolicyFile held;
+  private final HeldPolicy policy;
   private final long nowMillis;
   private final Map<String, Long> newestMillis = new TreeMap<>();
+  private final Map<String, Long> lastPlaceMillis = new TreeMap<>();
 
-  /** With a prefix it asks only about that one. The first key is the author's. */
-  PolicyDrafting(RunningNode node, List<Path> keyFiles, @Nullable Prefix prefix)
-      throws IOException, InterruptedException {
-    signers = keyFiles.stream().map(KeyFile::read).toList();
-    roster = RosterFile.parse(node.get("/v1/roster")).roster();
+  /** The first key is the author's. */
+  PolicyDrafting(NodePolicy known, List<? extends Signer> signers) {
+    this.signers = signers;
+    roster = known.roster();
     keys = PolicyKeys.of(roster);
+    held = known.file();
+    policy = known.held();
+    nowMillis = known.nowMillis();
+    for (SignedChange signed : held.changes()) {
+      PolicyChange change = signed.change();
+      String topic = (change.prefix() == null ? change.kind() : "") + change.subject();
+      newestMillis.merge(topic, change.timeMillis(), Math::max);
+      lastPlaceMillis.merge(topic, change.placeMillis(), Math::max);
+    }
+  }
+
+  static PolicyDrafting withKeyFiles(NodePolicy known, List<Path> keyFiles) {
+    List<Ed25519> signers = keyFiles.stream().map(KeyFile::read).toList();
+    PolicyKeys keys = PolicyKeys.of(known.roster());
     for (int i = 0; i < signers.size(); i++) {
       if (keys.find(signers.get(i).key()).isEmpty()) {
         throw new ConfigException(
@@ -50,16 +64,11 @@ final class PolicyDrafting {
                 .formatted(keyFiles.get(i)));
       }
     }
-    held =
-        PolicyFile.parse(
-            node.get("/v1/policy/changes" + (prefix == null ? "" : "?prefix=" + prefix)));
-    nowMillis =
-        Instant.parse(node.getJson("/v1/status").required("mesh_time").asString()).toEpochMilli();
-    held()
-        .forEach(
-            it -> newestMillis.merge(it.change().subject(), it.change().timeMillis(), Math::max));
-    outcomes(_ -> true)
-        .forEach(it -> newestMillis.merge(it.kind() + it.subject(), it.timeMillis(), Math::max));
+    return new PolicyDrafting(known, signers);
+  }
+
+  HeldPolicy policy() {
+    return policy;
   }
 
   /** The allows, denies and removals that the node holds, in force or not. */
@@ -68,7 +77,7 @@ final class PolicyDrafting {
   }
 
   /** A thief chooses a change's date, so only its signers tell whether it can be the thief's. */
-  Predicate<SignedChange> signedByNoneOf(List<String> names) {
+  private Predicate<SignedChange> signedByNoneOf(List<String> names) {
     var stolen = new TreeSet<Key>();
     for (String name : names) {
       stolen.add(
@@ -103,20 +112,20 @@ final class PolicyDrafting {
 
   /** Many changes take several requests, so the node would refuse only the last of them. */
   void checkRoomFor(List<PolicyChange> changes) {
-    var subjects = new TreeSet<>(changes.stream().map(PolicyChange::subject).toList());
-    long kept =
-        held.changes().stream()
-            .map(SignedChange::change)
-            .filter(it -> !it.onCall() && !subjects.contains(it.subject()))
-            .count();
-    if (kept + changes.size() > Policy.MAX_JOINT) {
+    long taken = policy.roomWith(changes);
+    if (taken > Policy.MAX_JOINT) {
+      boolean areOutcomes = changes.getFirst().kind().equals(PolicyChange.OUTCOME);
       throw new ConfigException(
-          "that makes %,d entries and removals, and the policy holds %,d; nothing has changed"
-              .formatted(kept + changes.size(), Policy.MAX_JOINT));
+          "that makes %,d %s, and the policy holds %,d; nothing has changed"
+              .formatted(
+                  taken, areOutcomes ? "outcomes" : "entries and removals", Policy.MAX_JOINT));
     }
   }
 
-  /** With no duration it lasts as long as it may. */
+  /**
+   * It replaces all that is dated before it, whether or not this node has seen that. With no
+   * duration it lasts as long as it may.
+   */
   PolicyChange change(
       String kind, Prefix prefix, boolean onCall, @Nullable Duration duration, String note) {
     String subject = prefix.toString();
@@ -129,7 +138,7 @@ final class PolicyDrafting {
         onCall,
         timeMillis,
         duration == null ? longestMillis : timeMillis + duration.toMillis(),
-        onCall && kind.equals(PolicyChange.ALLOW) ? 0 : newestOf(subject),
+        onCall && kind.equals(PolicyChange.ALLOW) ? 0 : timeMillis - 1,
         note,
         "");
   }
@@ -173,36 +182,21 @@ final class PolicyDrafting {
         PolicyChange.detailOf(attack, from, to.isAfter(now) ? now : to));
   }
 
-  /** Each outcome once, however often it has been renewed. */
-  Collection<PolicyChange> outcomes(Predicate<SignedChange> isWanted) {
-    var outcomes = new TreeMap<LateOutcome, PolicyChange>();
-    held.changes().stream()
-        .filter(isWanted)
-        .map(SignedChange::change)
-        .filter(it -> it.kind().equals(PolicyChange.OUTCOME) && it.untilMillis() > nowMillis)
-        .forEach(it -> outcomes.put(it.outcome(), it));
-    return outcomes.values();
+  List<PolicyChange> renewals(List<String> exceptSignedBy) {
+    return policy.renewals(
+        signedByNoneOf(exceptSignedBy), signers.getFirst().key(), roster.version());
   }
 
-  /** The same entry with today's date. An allow that one key has put over it stays. */
-  PolicyChange renewal(PolicyChange old) {
-    return new PolicyChange(
-        old.kind(),
-        old.subject(),
-        signers.getFirst().key(),
-        false,
-        timeFor(old.subject()),
-        old.untilMillis(),
-        old.kind().equals(PolicyChange.OUTCOME) ? 0 : old.timeMillis(),
-        old.note(),
-        old.detail());
+  /** The place of the last change of that prefix that the node holds, or 0. */
+  long lastPlaceOf(Prefix prefix) {
+    return lastPlaceMillis.getOrDefault(prefix.toString(), 0L);
   }
 
-  /** Entries that were made later stay. */
-  PolicyChange removalUpTo(Prefix prefix, long upToMillis, String note) {
+  /** A change for good that leaves the entries after that place. */
+  PolicyChange changeUpTo(String kind, Prefix prefix, long upToMillis, String note) {
     String subject = prefix.toString();
     return new PolicyChange(
-        PolicyChange.REMOVE,
+        kind,
         subject,
         signers.getFirst().key(),
         false,
@@ -215,7 +209,7 @@ final class PolicyDrafting {
 
   PolicyFile sign(List<PolicyChange> changes) {
     var file = new PolicyFile(held.mesh(), changes.stream().map(SignedChange::unsigned).toList());
-    for (Ed25519 signer : signers) {
+    for (Signer signer : signers) {
       file = file.signedBy(signer);
     }
     return file;

@@ -27,6 +27,11 @@ public final class Result {
     command.commandLine().getOut().println(json ? snakeCase().writeValueAsString(fields) : text);
   }
 
+  /** At once and on stderr, so that it can come before what it warns of. */
+  public void warn(String warning) {
+    command.commandLine().getErr().println("WARNING: " + warning);
+  }
+
   private static JsonMapper snakeCase() {
     return JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
   }

@@ -6,7 +6,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.Hash;
 import repmesh.core.bytes.MalformedException;
@@ -24,6 +26,9 @@ import repmesh.core.time.MeshClock;
 
 /**
  * The policy at one node: which changes it takes, what is in force, and whether that is current.
+ *
+ * <p>A roster can come before the renewals that were made for it. So what it voids stays in force
+ * until this node holds all that W seats have held since.
  */
 public final class Policy {
   /** The most changes in one request. */
@@ -65,6 +70,7 @@ public final class Policy {
   private boolean wasTimeKnown;
   private long metMillis = NEVER;
   private long vouchedMillis = NEVER;
+  private long doubtedUptimeMillis;
 
   /** Reads the disk. Nothing is in force before the first tick. */
   public Policy(
@@ -80,7 +86,8 @@ public final class Policy {
     this.diagnostics = diagnostics;
     site = membership.directory().get(peers.self()).site();
     startedUptimeMillis = clock.uptimeMillis();
-    replica = new PolicyReplica(set, machine, peers, signatures, it -> objection(it) == null);
+    doubtedUptimeMillis = startedUptimeMillis;
+    replica = new PolicyReplica(set, machine, peers, signatures, this::isAdmissible);
   }
 
   public PolicyView view() {
@@ -107,13 +114,17 @@ public final class Policy {
         changes.size() <= MAX_REQUEST
             && heldBack.size() + unpublished.size() + waiting.size() < MOST_WAITING,
         "that is too many changes at once");
-    int changesHeldBack = heldBack.stream().mapToInt(it -> it.changes.size()).sum();
-    int added = 0;
+    long added = 0;
+    long slotsHeldBack =
+        heldBack.stream()
+            .flatMap(it -> it.changes.stream())
+            .filter(it -> set.needsRoom(it.change()))
+            .count();
     for (SignedChange signed : changes) {
       PolicyChange change = signed.change();
       check(signed);
-      if (!set.holds(change) && set.replacedBy(change).isEmpty()) {
-        checkRoom(change, ++added + (change.onCall() ? 0 : changesHeldBack));
+      if (!set.holds(change) && set.needsRoom(change)) {
+        checkRoom(change, ++added + (change.onCall() ? 0 : slotsHeldBack));
       }
     }
     var request = new Request(List.copyOf(changes), done);
@@ -126,8 +137,7 @@ public final class Policy {
 
   /** Whether operators have vouched for this node's disk since it started. */
   public boolean vouchesForDisk() {
-    return clock.isKnown()
-        && vouchedMillis > clock.nowMillis() - (clock.uptimeMillis() - startedUptimeMillis);
+    return isAfter(vouchedMillis, startedUptimeMillis);
   }
 
   public byte[] section() {
@@ -158,7 +168,12 @@ public final class Policy {
     if (clock.isKnown()) {
       replica.tick(membership.directory(), clock.uptimeMillis());
     }
-    metMillis = replica.seats().metMillis(membership.inForce());
+    metMillis = replica.seats().metMillis(membership.inForce(), !keys.keys().isEmpty());
+    if (!replica.doubts().equals(PolicyReplica.Doubts.NONE)
+        && isAfter(metMillis, doubtedUptimeMillis)) {
+      replica.endDoubts();
+      review();
+    }
     answerWaiting();
     return !view.tag().equals(before);
   }
@@ -170,6 +185,11 @@ public final class Policy {
   private boolean isSettling() {
     long ageMillis = clock.nowMillis() - metMillis;
     return ageMillis > 2 * Timing.SPREAD_MILLIS && ageMillis < Timing.PROMISE_MILLIS;
+  }
+
+  private boolean isAfter(long meshMillis, long uptimeMillis) {
+    return clock.isKnown()
+        && meshMillis > clock.nowMillis() - (clock.uptimeMillis() - uptimeMillis);
   }
 
   private void take(Request request) {
@@ -184,12 +204,17 @@ public final class Policy {
     reviewedVersion = keysVersion;
     reviewAtMillis = Long.MAX_VALUE;
     boolean hasVoided = false;
+    var renewable = new ArrayList<SignedChange>();
     for (SignedChange signed : set.all()) {
       PolicyChange change = signed.change();
       long forgetAtMillis = PolicySet.forgetAtMillis(change);
       if (keys.objection(signed) != null) {
-        set.remove(change);
         hasVoided = true;
+        if (keys.mayTakeAgain(change)) {
+          renewable.add(signed);
+        } else {
+          set.remove(change);
+        }
       } else if (wasTimeKnown && nowMillis >= forgetAtMillis) {
         set.remove(change);
       } else if (nowMillis < forgetAtMillis) {
@@ -197,6 +222,17 @@ public final class Policy {
         reviewAtMillis = Math.min(reviewAtMillis, nextMillis);
       }
     }
+    if (!renewable.isEmpty()) {
+      replica.holdOver(renewable);
+      doubtedUptimeMillis = clock.uptimeMillis();
+    }
+    List<SignedChange> heldOver =
+        replica.doubts().voided().stream().filter(it -> keys.mayTakeAgain(it.change())).toList();
+    reviewAtMillis =
+        heldOver.stream()
+            .mapToLong(it -> it.change().untilMillis())
+            .filter(untilMillis -> untilMillis > nowMillis)
+            .reduce(reviewAtMillis, Math::min);
     replica.publish();
     vouchedMillis =
         set.all().stream()
@@ -208,7 +244,11 @@ public final class Policy {
       replica.seats().forgetEarlier();
     }
     List<String> told = view.warnings();
-    view = PolicyView.of(set, keys, nowMillis);
+    PolicySet shown =
+        heldOver.isEmpty()
+            ? set
+            : PolicySet.of(Stream.concat(set.all().stream(), heldOver.stream()).toList());
+    view = PolicyView.of(shown, keys, nowMillis);
     view.warnings().stream().filter(it -> !told.contains(it)).forEach(diagnostics::warn);
   }
 
@@ -254,14 +294,25 @@ public final class Policy {
     RefusedException.unless(
         signed.isAuthentic(signatures.mesh(), signatures.verifier()),
         "a signature does not match: the change was edited after it, or is of another mesh");
+    // Digests leave out signatures, so other ones would never spread.
+    SignedChange held = set.find(change);
     RefusedException.unless(
-        !set.isReplaced(change), "a later change of " + change.subject() + " has replaced it");
-    RefusedException.unless(clock.nowMillis() < change.untilMillis(), "it has expired");
+        held == null || new TreeSet<>(held.signers()).equals(new TreeSet<>(signed.signers())),
+        "it was published with other signatures, which cannot be changed; make a new draft, and publish it once all have signed");
+    // A renewal promises nothing of its own, so one whose entry has ended keeps out no other.
+    if (!change.isRenewal()) {
+      RefusedException.unless(
+          !set.isReplaced(change), "a later change of " + change.subject() + " has replaced it");
+      RefusedException.unless(clock.nowMillis() < change.untilMillis(), "it has expired");
+    }
+    RefusedException.unless(
+        held != null || change.onCall() || set.copiesBeside(change) < PolicySet.MOST_COPIES,
+        "the policy is full of changes; see `repmesh roster policy --forget`");
     RefusedException.unless(!set.isVoid(change), "its key's changes of that day are void");
   }
 
-  private void checkRoom(PolicyChange change, int added) {
-    int count = set.countBeside(change) + added;
+  private void checkRoom(PolicyChange change, long added) {
+    long count = set.countBeside(change) + added;
     if (change.onCall()) {
       RefusedException.unless(
           count <= PolicySet.ON_CALL_PER_DAY,
@@ -283,8 +334,11 @@ public final class Policy {
     if (signed.change().timeMillis() > clock.nowMillis() + Timing.PROMISE_MILLIS) {
       return "it is dated ahead of the mesh's time";
     }
-    return clock.nowMillis() >= PolicySet.forgetAtMillis(signed.change())
-        ? "it has expired"
-        : keys().objection(signed);
+    return keys().objection(signed);
+  }
+
+  private boolean isAdmissible(SignedChange signed) {
+    return objection(signed) == null
+        && clock.nowMillis() < PolicySet.forgetAtMillis(signed.change());
   }
 }

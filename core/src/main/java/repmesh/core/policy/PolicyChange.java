@@ -24,9 +24,9 @@ import repmesh.core.roster.Key;
  * @param subject for those four, a prefix
  * @param onCall whether its author signs alone. Such a removal ends only what that key has allowed
  *     alone
- * @param replacesUpToMillis it replaces the changes of its subject up to this time: the newest that
- *     its author saw. So two changes that are made at once replace what was before, and both stand
- * @param detail of an outcome, {@code attack} or {@code benign} and two times
+ * @param replacesUpToMillis it replaces the changes of its subject whose place is up to this time
+ * @param detail of an outcome, {@code attack} or {@code benign} and two times. See also {@link
+ *     Renewal}
  */
 public record PolicyChange(
     String kind,
@@ -51,6 +51,10 @@ public record PolicyChange(
   public static final long DAY_MILLIS = 86_400_000;
 
   private static final int LONGEST_NOTE = 200;
+
+  /** With a fraction that is then zero, which a time is written without. */
+  private static final Pattern BELOW_A_MILLISECOND =
+      Pattern.compile("\\.000\\d*|(?<=\\.\\d{3})\\d+");
 
   /** Controls, line breaks, and the marks that reverse what follows them. */
   private static final Pattern BREAKS_A_LINE =
@@ -151,6 +155,49 @@ public record PolicyChange(
   /** It leaves out the signatures, so more of them do not make another change. */
   public Hash id() {
     return Hash.of(ByteWriter.encode(this::write));
+  }
+
+  /** Its place in the order of changes: its date, or for a renewal that of its entry. */
+  public long placeMillis() {
+    if (kind.equals(OUTCOME)) {
+      return untilMillis - LateOutcome.LIFE_MILLIS;
+    }
+    Renewal renewal = Renewal.of(this);
+    return renewal == null ? timeMillis : renewal.placeMillis();
+  }
+
+  public boolean isRenewal() {
+    return Renewal.of(this) != null;
+  }
+
+  /** Of a change of its topic. One key alone ends only what it has signed alone. */
+  boolean mayReplace(PolicyChange other) {
+    return !onCall || (other.onCall && author.equals(other.author));
+  }
+
+  /** Of a change of its topic. */
+  boolean replaces(PolicyChange other) {
+    return replacesUpToMillis > 0 && mayReplace(other) && other.placeMillis() <= replacesUpToMillis;
+  }
+
+  /** Of a change of its slot: whether the two are one entry, as a renewal and its original are. */
+  boolean isCopyOf(PolicyChange other) {
+    return equals(other)
+        || (!onCall
+            && !other.onCall
+            && kind.equals(other.kind)
+            && untilMillis == other.untilMillis
+            && replacesUpToMillis == other.replacesUpToMillis
+            && note.equals(other.note)
+            && placeMillis() == other.placeMillis());
+  }
+
+  /** What takes room in the policy: a topic, or one outcome however often it is renewed. */
+  String slot() {
+    if (!kind.equals(OUTCOME)) {
+      return topic();
+    }
+    return topic() + " " + untilMillis + " " + BELOW_A_MILLISECOND.matcher(detail).replaceAll("");
   }
 
   boolean vouchesFor(String site) {

@@ -92,6 +92,14 @@ public record PolicyKeys(List<Named> keys, int needed, long floorMillis, boolean
     return find(key).map(Named::name).orElseGet(key::toString);
   }
 
+  /** The names of those who signed the entry before any renewal. */
+  List<String> firstSignersOf(SignedChange signed) {
+    Renewal renewal = Renewal.of(signed.change());
+    return renewal == null
+        ? signed.signers().stream().map(this::nameOf).toList()
+        : renewal.firstSigners();
+  }
+
   public Optional<Named> find(Key key) {
     return keys.stream().filter(named -> named.key.equals(key)).findAny();
   }
@@ -128,6 +136,22 @@ public record PolicyKeys(List<Named> keys, int needed, long floorMillis, boolean
         ? null
         : "it is short of signatures: it has %d and needs %d, not counting on-call keys"
             .formatted(count, needed);
+  }
+
+  /** Whether they may void an allow, a deny or a removal that those before took. */
+  public boolean mayVoidChangesOf(PolicyKeys before) {
+    return !before.keys.isEmpty()
+        && (floorMillis > before.floorMillis
+            || needed > before.needed
+            || !keys.containsAll(before.keys));
+  }
+
+  /** Whether these keys could renew or repeat a change that they void. */
+  boolean mayTakeAgain(PolicyChange change) {
+    if (change.onCall()) {
+      return find(change.author()).isPresent();
+    }
+    return !keys.isEmpty() && (takesOutcomes || !change.kind().equals(PolicyChange.OUTCOME));
   }
 
   private List<String> lines(boolean onCallOnly) {

@@ -48,7 +48,7 @@ sealed interface PolicyMessage extends Message {
     }
   }
 
-  /** Some of the shards that differ, whole. */
+  /** Of some shards that differ, all that the asker may lack. */
   record PolicyChanges(List<SignedChange> changes) implements PolicyMessage {
     static final int MAX_CHANGES = 1_024;
 

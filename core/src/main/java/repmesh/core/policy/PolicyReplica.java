@@ -2,11 +2,14 @@ package repmesh.core.policy;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.Hash;
 import repmesh.core.host.Disk;
 import repmesh.core.host.Machine;
 import repmesh.core.host.Peers;
@@ -32,6 +35,16 @@ final class PolicyReplica {
   /** What it costs to read one change and look it up. */
   private static final int CHANGE_BYTES = 300;
 
+  /**
+   * What is open until this node has met W seats. It is saved after the set.
+   *
+   * @param isLost the node may have acknowledged changes that it no longer holds
+   * @param voided changes that a roster has voided, and whose renewals may be on their way
+   */
+  record Doubts(boolean isLost, List<SignedChange> voided) {
+    static final Doubts NONE = new Doubts(false, List.of());
+  }
+
   private final PolicySet set;
   private final Disk disk;
   private final SideRecord file;
@@ -45,6 +58,8 @@ final class PolicyReplica {
   private long syncedVersion;
   private boolean isSyncing;
   private boolean hasNews;
+  private Doubts doubts;
+  private Doubts savedDoubts;
 
   /** Reads the disk into the set, which is empty. */
   PolicyReplica(
@@ -61,8 +76,15 @@ final class PolicyReplica {
     this.random = machine.random();
     this.isAdmissible = isAdmissible;
     seats = new SeatPolicies(new AskPolicy(set.digests()).digest());
-    load(file.load());
-    load(disk.load(COPY));
+    byte[] saved = file.load();
+    savedDoubts = load(saved);
+    byte[] copy = disk.load(COPY);
+    Doubts ofCopy = load(copy);
+    // An empty policy is never saved. The tail is made with the key, so it tells new from lost.
+    doubts =
+        saved != null
+            ? savedDoubts
+            : new Doubts(copy != null || machine.keyFolder().tail().load() == null, ofCopy.voided);
     held = new AskPolicy(set.digests());
     flood = new DigestFlood<>(peers, random, offer -> !seats.hasHad(offer.digest()), () -> held);
     peers.on(MessageType.POLICY_DIGEST, PolicyDigest::read, flood::offered);
@@ -75,7 +97,23 @@ final class PolicyReplica {
   }
 
   byte[] section() {
-    return seats.section(syncedVersion == seats.version());
+    return seats.section(syncedVersion == seats.version(), doubts.isLost);
+  }
+
+  Doubts doubts() {
+    return doubts;
+  }
+
+  /** Takes the changes out of the set, and keeps them among the doubts. */
+  void holdOver(List<SignedChange> voided) {
+    voided.forEach(it -> set.remove(it.change()));
+    doubts =
+        new Doubts(doubts.isLost, Stream.concat(doubts.voided.stream(), voided.stream()).toList());
+  }
+
+  void endDoubts() {
+    doubts = Doubts.NONE;
+    hasNews = true;
   }
 
   void linkUp(int peer) {
@@ -107,9 +145,15 @@ final class PolicyReplica {
 
   void tick(Directory directory, long uptimeMillis) {
     long version = seats.version();
-    if (syncedVersion < version && !isSyncing) {
+    if (!isSyncing && (syncedVersion < version || !doubts.equals(savedDoubts))) {
+      savedDoubts = doubts;
       isSyncing = true;
-      byte[] bytes = ByteWriter.encode(out -> out.list(set.all(), SignedChange::write));
+      byte[] bytes =
+          ByteWriter.encode(out -> {
+            out.list(set.all(), SignedChange::write);
+            out.flag(doubts.isLost);
+            out.list(doubts.voided, SignedChange::write);
+          });
       disk.save(COPY, bytes);
       file.save(
           bytes,
@@ -121,14 +165,20 @@ final class PolicyReplica {
     flood.tick(directory, uptimeMillis);
   }
 
-  private void load(byte @Nullable [] saved) {
-    if (saved != null) {
-      new ByteReader(saved).list(Integer.MAX_VALUE, SignedChange::read).forEach(this::add);
+  private Doubts load(byte @Nullable [] saved) {
+    if (saved == null) {
+      return Doubts.NONE;
     }
+    var in = new ByteReader(saved);
+    in.list(Integer.MAX_VALUE, SignedChange::read).forEach(this::add);
+    return in.remaining() > 0
+        ? new Doubts(in.flag(), in.list(Integer.MAX_VALUE, SignedChange::read))
+        : Doubts.NONE;
   }
 
   /**
-   * From a shard drawn by lot, since the first that differ may be those in which the asker leads.
+   * First what the asker certainly lacks. Then whole shards, from one drawn by lot, since the first
+   * that differ may be those in which the asker leads.
    */
   private void answer(int peer, AskPolicy theirs) {
     if (!peers.mayServe(peer)) {
@@ -136,11 +186,21 @@ final class PolicyReplica {
     }
     var changes = new ArrayList<SignedChange>();
     int first = random.nextInt(PolicySet.SHARDS);
+    List<Hash> own = set.digests();
+    var unknown = new ArrayList<Integer>();
     for (int i = 0; i < PolicySet.SHARDS && changes.size() < ANSWER_CHANGES; i++) {
       int shard = (first + i) % PolicySet.SHARDS;
-      if (!held.shards().get(shard).equals(theirs.shards().get(shard))) {
-        changes.addAll(set.shard(shard));
+      Hash digest = theirs.shards().get(shard);
+      List<SignedChange> gained =
+          own.get(shard).equals(digest) ? List.of() : set.gainedSince(shard, digest);
+      if (gained == null) {
+        unknown.add(shard);
+      } else {
+        changes.addAll(gained);
       }
+    }
+    for (int i = 0; i < unknown.size() && changes.size() < ANSWER_CHANGES; i++) {
+      changes.addAll(set.shard(unknown.get(i)));
     }
     if (changes.size() > PolicyChanges.MAX_CHANGES) {
       Collections.shuffle(changes, random);

@@ -20,6 +20,9 @@ import repmesh.core.roster.Key;
  * The changes that a node holds. Whatever the order in which the same ones come, the digest and
  * what is in force end up the same.
  *
+ * <p>A change is dropped once another replaces all up to its date. A renewal whose place alone is
+ * replaced is kept, though not in force: it shows that what ended it must outlast the next floor.
+ *
  * <p>A key that signs too many changes alone for one day voids them all, and the digest then says
  * only that. To keep the best few instead would let a thief change the digest without end.
  */
@@ -29,13 +32,25 @@ final class PolicySet {
   /** What a node takes from clients. From peers it takes twice that, since changes can cross. */
   static final int ON_CALL_PER_DAY = 32;
 
+  /** How many slots a node lets clients fill in each room. */
   static final int MOST_JOINT = 10_000;
+
+  /** The changes in those slots, with renewals. From peers it takes twice that. */
+  static final int MOST_COPIES = 5 * MOST_JOINT;
+
+  /**
+   * Of each entry, the newest. So a node that keeps them all agrees after a repeated renewal too.
+   */
+  private static final int RENEWALS_KEPT = 2;
 
   static final Comparator<Hash> BY_BITS =
       Comparator.comparingLong(Hash::a)
           .thenComparingLong(Hash::b)
           .thenComparingLong(Hash::c)
           .thenComparingLong(Hash::d);
+
+  private static final Comparator<PolicyChange> BY_DATE =
+      Comparator.comparingLong(PolicyChange::timeMillis).thenComparing(PolicyChange::id, BY_BITS);
 
   private record KeyDay(Key key, long day) {
     KeyDay(PolicyChange change) {
@@ -49,13 +64,27 @@ final class PolicySet {
 
   private final List<Map<Hash, SignedChange>> shards =
       Stream.<Map<Hash, SignedChange>>generate(() -> new TreeMap<>(BY_BITS)).limit(SHARDS).toList();
+  private final List<ShardHistory> histories =
+      Stream.generate(ShardHistory::new).limit(SHARDS).toList();
   private final @Nullable Hash[] digests = new Hash[SHARDS];
-  private final Map<String, List<PolicyChange>> jointByTopic = new TreeMap<>();
+  private final Map<String, List<PolicyChange>> bySlot = new TreeMap<>();
   private final Map<KeyDay, Integer> onCallCounts =
       new TreeMap<>(Comparator.comparing(KeyDay::key).thenComparingLong(KeyDay::day));
 
   /** Outcomes have a room of their own, so that they cannot keep out a deny. */
-  private final int[] jointCounts = new int[2];
+  private final int[] slotCounts = new int[2];
+
+  private final int[] copyCounts = new int[2];
+
+  static PolicySet of(List<SignedChange> changes) {
+    var set = new PolicySet();
+    for (SignedChange signed : changes) {
+      if (set.lacks(signed.change())) {
+        set.add(signed);
+      }
+    }
+    return set;
+  }
 
   /**
    * When a change can be forgotten, since to replay it would do nothing. One that replaces others
@@ -69,24 +98,55 @@ final class PolicySet {
   }
 
   boolean holds(PolicyChange change) {
-    return shards.get(shardOf(change)).containsKey(change.id());
+    return find(change) != null;
+  }
+
+  /** The change with the signatures that it is held under. */
+  @Nullable SignedChange find(PolicyChange change) {
+    return shards.get(shardOf(change)).get(change.id());
+  }
+
+  /** All that is held in its slot. */
+  List<PolicyChange> rivalsOf(PolicyChange change) {
+    return bySlot.getOrDefault(change.slot(), List.of());
   }
 
   boolean isReplaced(PolicyChange change) {
-    return Stream.concat(
-            jointByTopic.getOrDefault(change.topic(), List.of()).stream(), bySameKeyAlone(change))
-        .anyMatch(other -> change.timeMillis() <= other.replacesUpToMillis());
+    return !change.kind().equals(PolicyChange.OUTCOME)
+        && rivalsOf(change).stream().anyMatch(other -> other.replaces(change) && !isVoid(other));
+  }
+
+  /** Whether it is an allow, a deny or an outcome that nothing has ended. */
+  boolean isInForce(PolicyChange change, long nowMillis) {
+    return switch (change.kind()) {
+      case PolicyChange.ALLOW, PolicyChange.DENY, PolicyChange.OUTCOME ->
+          nowMillis < change.untilMillis() && !isVoid(change) && !isReplaced(change);
+      default -> false;
+    };
+  }
+
+  boolean isNewestCopy(PolicyChange change) {
+    return newerCopiesOf(change).findAny().isEmpty();
   }
 
   boolean isVoid(PolicyChange change) {
     return change.onCall() && countBeside(change) > 2 * ON_CALL_PER_DAY;
   }
 
-  /** How many changes count against the same limit as this one. */
+  /** How much is taken of the limit that this one counts against. */
   int countBeside(PolicyChange change) {
     return change.onCall()
         ? onCallCounts.getOrDefault(new KeyDay(change), 0)
-        : jointCounts[roomOf(change)];
+        : slotCounts[roomOf(change)];
+  }
+
+  int copiesBeside(PolicyChange change) {
+    return copyCounts[roomOf(change)];
+  }
+
+  /** Whether it would add to {@link #countBeside}. */
+  boolean needsRoom(PolicyChange change) {
+    return change.onCall() || rivalsOf(change).stream().allMatch(PolicyChange::onCall);
   }
 
   /** An on-call change counts against its key even if it is replaced. */
@@ -94,38 +154,30 @@ final class PolicySet {
     return !holds(change)
         && (change.onCall()
             ? !isVoid(change)
-            : !isReplaced(change) && countBeside(change) < 2 * MOST_JOINT);
-  }
-
-  /** The joint changes whose room this one takes. */
-  List<PolicyChange> replacedBy(PolicyChange change) {
-    return jointByTopic.getOrDefault(change.topic(), List.of()).stream()
-        .filter(old -> !change.onCall() && old.timeMillis() <= change.replacesUpToMillis())
-        .toList();
+            : !isDropped(change) && copiesBeside(change) < 2 * MOST_COPIES);
   }
 
   /** Only what it {@link #lacks}. */
   void add(SignedChange signed) {
     PolicyChange change = signed.change();
-    if (change.onCall()) {
-      onCallCounts.merge(new KeyDay(change), 1, Integer::sum);
-    } else {
-      replacedBy(change).forEach(this::remove);
-      jointByTopic.computeIfAbsent(change.topic(), _ -> new ArrayList<>()).add(change);
-      jointCounts[roomOf(change)]++;
-    }
-    shards.get(shardOf(change)).put(change.id(), signed);
+    count(change, 1);
+    List<PolicyChange> rivals = bySlot.computeIfAbsent(change.slot(), _ -> new ArrayList<>());
+    rivals.add(change);
+    Hash id = change.id();
+    shards.get(shardOf(change)).put(id, signed);
+    histories.get(shardOf(change)).added(id);
     digests[shardOf(change)] = null;
+    rivals.stream()
+        .filter(old -> drops(change, old) || (change.isCopyOf(old) && isSpareRenewal(old)))
+        .toList()
+        .forEach(this::remove);
   }
 
   void remove(PolicyChange change) {
-    if (change.onCall()) {
-      onCallCounts.computeIfPresent(new KeyDay(change), (_, count) -> count > 1 ? count - 1 : null);
-    } else {
-      Objects.requireNonNull(jointByTopic.get(change.topic())).remove(change);
-      jointByTopic.remove(change.topic(), List.of());
-      jointCounts[roomOf(change)]--;
-    }
+    String slot = change.slot();
+    Objects.requireNonNull(bySlot.get(slot)).remove(change);
+    bySlot.remove(slot, List.of());
+    count(change, -1);
     shards.get(shardOf(change)).remove(change.id());
     digests[shardOf(change)] = null;
   }
@@ -138,18 +190,46 @@ final class PolicySet {
     return shards.get(shard).values();
   }
 
+  /** What a shard has gained since it had that digest, or null if that is not known. */
+  @Nullable List<SignedChange> gainedSince(int shard, Hash digest) {
+    List<Hash> ids = histories.get(shard).addedSince(digest);
+    return ids == null
+        ? null
+        : ids.stream().flatMap(id -> Stream.ofNullable(shards.get(shard).get(id))).toList();
+  }
+
   List<Hash> digests() {
     return IntStream.range(0, SHARDS).mapToObj(this::digest).toList();
   }
 
-  private Stream<PolicyChange> bySameKeyAlone(PolicyChange change) {
-    if (!change.onCall()) {
-      return Stream.empty();
+  /** While the change is not in its slot. */
+  private void count(PolicyChange change, int step) {
+    if (change.onCall()) {
+      onCallCounts.merge(new KeyDay(change), step, Integer::sum);
+      onCallCounts.remove(new KeyDay(change), 0);
+    } else {
+      copyCounts[roomOf(change)] += step;
+      slotCounts[roomOf(change)] += needsRoom(change) ? step : 0;
     }
-    return shard(shardOf(change)).stream()
-        .map(SignedChange::change)
-        .filter(other -> other.onCall() && other.author().equals(change.author()))
-        .filter(other -> other.topic().equals(change.topic()) && !isVoid(other));
+  }
+
+  private boolean isDropped(PolicyChange change) {
+    return rivalsOf(change).stream().anyMatch(other -> drops(other, change))
+        || isSpareRenewal(change);
+  }
+
+  private static boolean drops(PolicyChange change, PolicyChange old) {
+    return !change.onCall() && !old.onCall() && old.timeMillis() <= change.replacesUpToMillis();
+  }
+
+  private boolean isSpareRenewal(PolicyChange change) {
+    return newerCopiesOf(change).filter(PolicyChange::isRenewal).count() >= RENEWALS_KEPT
+        && change.isRenewal();
+  }
+
+  private Stream<PolicyChange> newerCopiesOf(PolicyChange change) {
+    return rivalsOf(change).stream()
+        .filter(it -> !it.equals(change) && it.isCopyOf(change) && BY_DATE.compare(it, change) > 0);
   }
 
   private Hash digest(int shard) {
@@ -161,6 +241,7 @@ final class PolicySet {
           .forEach((id, it) -> ids.add(isVoid(it.change()) ? new KeyDay(it.change()).id() : id));
       digest = Hash.of(ByteWriter.encode(out -> out.list(ids, Hash::write)));
       digests[shard] = digest;
+      histories.get(shard).had(digest);
     }
     return digest;
   }

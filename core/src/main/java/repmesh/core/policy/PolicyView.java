@@ -24,8 +24,17 @@ public record PolicyView(
     List<InForce> entries, List<InForce> outcomes, List<String> misusedKeys, Hash tag) {
   public static final PolicyView EMPTY = of(new PolicySet(), PolicyKeys.NONE, 0);
 
-  /** An allow, a deny or an outcome, with the names of its author and of all who signed. */
-  public record InForce(Prefix prefix, PolicyChange change, String author, List<String> signers) {
+  /**
+   * An allow, a deny or an outcome, with the names of its author and of all who signed.
+   *
+   * @param firstSigners who signed it before any renewal. Empty for a renewed outcome
+   */
+  public record InForce(
+      Prefix prefix,
+      PolicyChange change,
+      String author,
+      List<String> signers,
+      List<String> firstSigners) {
     public boolean allows() {
       return change.kind().equals(PolicyChange.ALLOW);
     }
@@ -51,26 +60,24 @@ public record PolicyView(
     var misused = new TreeSet<String>();
     for (SignedChange signed : set.all()) {
       PolicyChange change = signed.change();
-      boolean isOutcome = change.kind().equals(PolicyChange.OUTCOME);
-      Prefix prefix = isOutcome ? Prefix.parse(change.subject()) : change.prefix();
-      String author = keys.nameOf(change.author());
       if (set.isVoid(change)) {
-        misused.add(author);
-      } else if (prefix != null
-          && !change.kind().equals(PolicyChange.REMOVE)
-          && nowMillis < change.untilMillis()
-          && !set.isReplaced(change)) {
-        (isOutcome ? outcomes : entries)
+        misused.add(keys.nameOf(change.author()));
+      } else if (set.isInForce(change, nowMillis) && set.isNewestCopy(change)) {
+        (change.kind().equals(PolicyChange.OUTCOME) ? outcomes : entries)
             .add(
                 new InForce(
-                    prefix, change, author, signed.signers().stream().map(keys::nameOf).toList()));
+                    Prefix.parseAnyLength(change.subject()),
+                    change,
+                    keys.nameOf(change.author()),
+                    signed.signers().stream().map(keys::nameOf).toList(),
+                    keys.firstSignersOf(signed)));
       }
     }
     entries.sort(
         Comparator.comparing(InForce::prefix)
-            .thenComparingLong(entry -> entry.change.timeMillis()));
+            .thenComparingLong(entry -> entry.change.placeMillis()));
     outcomes.sort(
-        Comparator.<InForce>comparingLong(entry -> entry.change.timeMillis())
+        Comparator.<InForce>comparingLong(entry -> entry.change.placeMillis())
             .thenComparing(InForce::prefix));
     byte[] all = ByteWriter.encode(out -> entries.forEach(entry -> entry.change.write(out)));
     return new PolicyView(
@@ -88,7 +95,7 @@ public record PolicyView(
       if (!entry.allows()) {
         denied.merge(
             entry.prefix,
-            new Block(entry.prefix, entry.change.timeMillis(), entry.change.untilMillis()),
+            new Block(entry.prefix, entry.change.placeMillis(), entry.change.untilMillis()),
             (one, other) -> one.untilMillis() >= other.untilMillis() ? one : other);
       }
     }

@@ -20,18 +20,21 @@ import repmesh.core.roster.Roster;
  * Which policy each seat's heartbeat names. This node's own only grows, so it holds all of any that
  * it has had. A digest that it has never had counts as silence, whether or not such a policy
  * exists.
+ *
+ * <p>A seat that has lost its policy may have acknowledged more than it names, and says so.
  */
 final class SeatPolicies {
   /** More than there are ticks in the time for which a heartbeat counts. */
   private static final int REMEMBERED = 256;
 
   /** A heartbeat's section. It is left out while the policy has always been empty. */
-  private record Section(Hash digest, boolean isSynced) {}
+  private record Section(Hash digest, boolean isSynced, boolean isLost) {}
 
   private static final class Seat {
     @Nullable Section named;
     long stampMillis = NEVER;
     long metMillis = NEVER;
+    long metIntactMillis = NEVER;
   }
 
   private final Hash empty;
@@ -72,11 +75,14 @@ final class SeatPolicies {
     return versions.containsKey(digest);
   }
 
-  byte[] section(boolean isSynced) {
+  byte[] section(boolean isSynced, boolean isLost) {
     var out = new ByteWriter();
-    if (version() > 0) {
+    if (version() > 0 || isLost) {
       digest().write(out);
       out.flag(isSynced);
+    }
+    if (isLost) {
+      out.flag(true);
     }
     return out.toBytes();
   }
@@ -87,8 +93,10 @@ final class SeatPolicies {
         Objects.requireNonNullElse(
             heartbeat
                 .sections()
-                .get(Sections.Tag.POLICY, in -> new Section(Hash.read(in), in.flag())),
-            new Section(empty, true));
+                .get(
+                    Sections.Tag.POLICY,
+                    in -> new Section(Hash.read(in), in.flag(), in.remaining() > 0 && in.flag())),
+            new Section(empty, true, false));
     if (heartbeat.stampMillis() >= seat.stampMillis) {
       meet(seat);
       seat.stampMillis = heartbeat.stampMillis();
@@ -96,9 +104,24 @@ final class SeatPolicies {
     }
   }
 
-  /** This node holds all that W seats held at that time. */
-  long metMillis(Roster roster) {
-    return Quorums.reachedBy(Quorums.wide(roster), roster, number -> meet(seat(number)));
+  /**
+   * This node holds all that W seats held at that time. So many of them are intact that an honest
+   * one is among any W that acknowledged a change, or else no seat at all holds more.
+   *
+   * @param hasKeys without policy keys there is no policy to lose
+   */
+  long metMillis(Roster roster, boolean hasKeys) {
+    int all = roster.seats().size();
+    int wide = Quorums.wide(roster);
+    long ofWide = Quorums.reachedBy(wide, roster, number -> meet(seat(number)));
+    if (!hasKeys
+        || seats.values().stream().allMatch(seat -> seat.metIntactMillis == seat.metMillis)) {
+      return ofWide;
+    }
+    int intact = all - wide + roster.liarsAtMost() + 1;
+    long ofIntact = Quorums.reachedBy(intact, roster, number -> seat(number).metIntactMillis);
+    long ofAll = Quorums.reachedBy(all, roster, number -> seat(number).metMillis);
+    return Math.min(ofWide, Math.max(ofIntact, ofAll));
   }
 
   /** How many seats say that they have synced that version or a later one. */
@@ -113,6 +136,9 @@ final class SeatPolicies {
   private long meet(Seat seat) {
     if (seat.metMillis < seat.stampMillis && seat.named != null && hasHad(seat.named.digest)) {
       seat.metMillis = seat.stampMillis;
+      if (!seat.named.isLost) {
+        seat.metIntactMillis = seat.stampMillis;
+      }
     }
     return seat.metMillis;
   }

@@ -35,7 +35,7 @@ final class PolicyRoutes {
   private final CoreCalls core;
   private final ByToken<Budget> answers;
 
-  private record Shown(PolicyView view, boolean stale) {}
+  private record Shown(PolicyView view, long completeMillis, boolean stale) {}
 
   private record Scored(LateOutcomes.Reports reports, Roster roster, boolean stale) {}
 
@@ -58,11 +58,16 @@ final class PolicyRoutes {
     out.writeStringProperty("kind", change.kind());
     out.writeStringProperty("author", entry.author());
     out.writeStringProperty("note", change.note());
-    out.writeStringProperty("since", time(change.timeMillis()));
+    out.writeStringProperty("since", time(change.placeMillis()));
     out.writeStringProperty("until", time(change.untilMillis()));
     out.writeArrayPropertyStart("signers");
     entry.signers().forEach(out::writeString);
     out.writeEndArray();
+    if (change.isRenewal() && !entry.firstSigners().isEmpty()) {
+      out.writeArrayPropertyStart("first_signers");
+      entry.firstSigners().forEach(out::writeString);
+      out.writeEndArray();
+    }
     out.writeStringProperty("id", change.id().toString());
   }
 
@@ -76,7 +81,8 @@ final class PolicyRoutes {
     return core.ask(
             node -> {
               DecisionRoutes.refuseWhileSyncing(node);
-              return new Shown(node.policy(), node.condition() == Condition.STALE);
+              return new Shown(
+                  node.policy(), node.policyMetMillis(), node.condition() == Condition.STALE);
             })
         .thenApply(shown -> {
           String tag = shown.view.tag().toString();
@@ -84,6 +90,7 @@ final class PolicyRoutes {
               out -> {
                 out.writeBooleanProperty("stale", shown.stale);
                 out.writeStringProperty("tag", tag);
+                out.writeStringProperty("complete_until", time(shown.completeMillis));
               };
           return tag.equals(known)
               ? Answer.object(head)

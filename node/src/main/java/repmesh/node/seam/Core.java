@@ -194,6 +194,11 @@ public final class Core {
     core.decisions().allow(allowlist);
   }
 
+  /** The policy has every change that was acknowledged by this time. */
+  public long policyMetMillis() {
+    return core.policy().metMillis();
+  }
+
   /** What the fleet's policy has in force. */
   public PolicyView policy() {
     return core.policy().view();

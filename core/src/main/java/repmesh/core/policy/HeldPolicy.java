@@ -1,0 +1,163 @@
+package repmesh.core.policy;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import repmesh.core.roster.Key;
+
+/**
+ * The changes that a node held at one moment, for a command that plans a renewal or a change of
+ * keys.
+ */
+public final class HeldPolicy {
+  private final PolicySet set;
+  private final PolicyKeys keys;
+  private final long nowMillis;
+
+  public HeldPolicy(List<SignedChange> changes, PolicyKeys keys, long nowMillis) {
+    this.set = PolicySet.of(changes);
+    this.keys = keys;
+    this.nowMillis = nowMillis;
+  }
+
+  public PolicyView view() {
+    return PolicyView.of(set, keys, nowMillis);
+  }
+
+  public boolean hasReplaced(PolicyChange change) {
+    return set.isReplaced(change);
+  }
+
+  /** The entries in force that the change would end. */
+  public List<PolicyChange> endedBy(PolicyChange change) {
+    return set.rivalsOf(change).stream()
+        .filter(it -> change.replaces(it) && isInForce(it) && set.isNewestCopy(it))
+        .toList();
+  }
+
+  /** How much of their room would be taken with these changes, which are all outcomes or none. */
+  public long roomWith(List<PolicyChange> changes) {
+    List<String> added =
+        changes.stream().filter(set::needsRoom).map(PolicyChange::slot).distinct().toList();
+    return added.isEmpty() ? 0 : (long) set.countBeside(changes.getFirst()) + added.size();
+  }
+
+  /**
+   * A renewal of each trusted entry that several keys have signed, with outcomes last. What has
+   * ended an entry is renewed too if a renewal of that entry is dated after it, since a floor could
+   * then void the one and spare the other.
+   */
+  public List<PolicyChange> renewals(
+      Predicate<SignedChange> isTrusted, Key author, long rosterVersion) {
+    PolicySet trusted = PolicySet.of(set.all().stream().filter(isTrusted).toList());
+    return trusted.all().stream()
+        .filter(it -> !it.change().onCall() && trusted.isNewestCopy(it.change()))
+        .filter(it -> outlastsRenewal(it.change()) || endsALaterRenewal(it.change()))
+        .map(it -> renewal(it, author, rosterVersion))
+        .sorted(Comparator.comparing(it -> it.kind().equals(PolicyChange.OUTCOME)))
+        .toList();
+  }
+
+  /**
+   * The changes that those keys would void, and that would be missed: entries in force, and what
+   * keeps an ended one from returning. What a removed key has allowed alone is meant to end, and so
+   * are outcomes that are turned off.
+   */
+  public List<SignedChange> lostUnder(PolicyKeys next) {
+    PolicySet kept = keptUnder(next);
+    return set.all().stream()
+        .filter(it -> !kept.holds(it.change()) && set.isNewestCopy(it.change()))
+        .filter(it -> !it.change().onCall() || next.find(it.change().author()).isPresent())
+        .filter(it -> next.takesOutcomes() || !it.change().kind().equals(PolicyChange.OUTCOME))
+        .filter(it -> isMissedIn(kept, it.change()) || mayBeUndoneIn(kept, it.change(), next))
+        .toList();
+  }
+
+  /**
+   * Of the {@link #lostUnder lost}, those that nobody can mean to drop, since only the floor's date
+   * voids them: a renewal that was made to outlast this removal of a key, and what ends an entry
+   * whose renewal stays.
+   */
+  public List<SignedChange> lostByMistakeUnder(PolicyKeys next, long rosterVersion) {
+    PolicySet kept = keptUnder(next);
+    var undated = new PolicyKeys(next.keys(), next.needed(), 0, next.takesOutcomes());
+    boolean removesAKey = keys.keys().stream().anyMatch(it -> next.find(it.key()).isEmpty());
+    return lostUnder(next).stream()
+        .filter(it -> undated.objection(it) == null)
+        .filter(it -> {
+          Renewal renewal = Renewal.of(it.change());
+          return (removesAKey && renewal != null && renewal.rosterVersion() == rosterVersion)
+              || isUndoneIn(kept, it.change());
+        })
+        .toList();
+  }
+
+  private PolicySet keptUnder(PolicyKeys next) {
+    return PolicySet.of(set.all().stream().filter(it -> next.objection(it) == null).toList());
+  }
+
+  private boolean isInForce(PolicyChange change) {
+    return set.isInForce(change, nowMillis);
+  }
+
+  /** What one key has allowed cannot be renewed, only said again. */
+  private boolean isMissedIn(PolicySet kept, PolicyChange voided) {
+    Predicate<PolicyChange> repeats =
+        it ->
+            voided.onCall()
+                && it.kind().equals(PolicyChange.ALLOW)
+                && (it.untilMillis() >= voided.untilMillis()
+                    || (it.author().equals(voided.author())
+                        && it.placeMillis() > voided.placeMillis()));
+    return isInForce(voided)
+        && kept.rivalsOf(voided).stream()
+            .filter(this::isInForce)
+            .noneMatch(repeats.or(voided::isCopyOf));
+  }
+
+  /** An absent node may hold anything that it replaced, and the floor keeps out only the older. */
+  private boolean mayBeUndoneIn(PolicySet kept, PolicyChange voided, PolicyKeys next) {
+    return isUndoneIn(kept, voided)
+        || (voided.replacesUpToMillis() >= Math.max(1, next.floorMillis())
+            && kept.rivalsOf(voided).stream()
+                .filter(it -> it.mayReplace(voided))
+                .noneMatch(it -> it.replacesUpToMillis() >= voided.replacesUpToMillis()));
+  }
+
+  private boolean isUndoneIn(PolicySet kept, PolicyChange voided) {
+    return kept.rivalsOf(voided).stream()
+        .anyMatch(it -> voided.replaces(it) && kept.isInForce(it, nowMillis));
+  }
+
+  private boolean outlastsRenewal(PolicyChange change) {
+    return set.isInForce(change, dateOfRenewal(change));
+  }
+
+  private boolean endsALaterRenewal(PolicyChange change) {
+    return change.prefix() != null
+        && !set.isReplaced(change)
+        && set.rivalsOf(change).stream()
+            .anyMatch(it -> change.replaces(it) && it.timeMillis() > change.placeMillis());
+  }
+
+  private long dateOfRenewal(PolicyChange change) {
+    return Math.max(Math.max(nowMillis, keys.floorMillis()), change.timeMillis() + 1);
+  }
+
+  /** An entry that has expired is renewed as the removal that it amounts to. */
+  private PolicyChange renewal(SignedChange signed, Key author, long rosterVersion) {
+    PolicyChange old = signed.change();
+    boolean lasts = outlastsRenewal(old);
+    var renewal = new Renewal(old.placeMillis(), rosterVersion, keys.firstSignersOf(signed));
+    return new PolicyChange(
+        lasts ? old.kind() : PolicyChange.REMOVE,
+        old.subject(),
+        author,
+        false,
+        dateOfRenewal(old),
+        lasts ? old.untilMillis() : PolicyChange.FOR_GOOD,
+        old.replacesUpToMillis(),
+        old.note(),
+        renewal.detailFor(old));
+  }
+}
