@@ -106,9 +106,9 @@ public final class HeldPolicy {
         it ->
             voided.onCall()
                 && it.kind().equals(PolicyChange.ALLOW)
+                && it.placeMillis() > voided.placeMillis()
                 && (it.untilMillis() >= voided.untilMillis()
-                    || (it.author().equals(voided.author())
-                        && it.placeMillis() > voided.placeMillis()));
+                    || it.author().equals(voided.author()));
     return isInForce(voided)
         && kept.rivalsOf(voided).stream()
             .filter(this::isInForce)

@@ -32,10 +32,16 @@ public final class Operators {
   }
 
   public void enrol(PolicyKeys keys) {
+    long version = publishRoster(keys);
+    mesh.awaitAll(10_000, node -> node.core().rosterInForce().version() == version);
+  }
+
+  /** Gives its version, and does not wait for it to spread. */
+  long publishRoster(PolicyKeys keys) {
     MeshCore core = mesh.running().getFirst().core();
     Roster next = keys.applyTo(core.roster().roster());
     core.enrol(TestMesh.sign(next), _ -> {});
-    mesh.awaitAll(10_000, node -> node.core().rosterInForce().version() == next.version());
+    return next.version();
   }
 
   /** It replaces all that the node holds of the prefix. */
@@ -78,6 +84,22 @@ public final class Operators {
       signed = signed.signedBy(signer, mesh.founders().roster().meshId());
     }
     return signed;
+  }
+
+  HeldPolicy held() {
+    MeshCore core = mesh.running().getFirst().core();
+    return new HeldPolicy(
+        core.policy().changes(), PolicyKeys.of(core.roster().roster()), mesh.nowMillis());
+  }
+
+  long rosterVersion() {
+    return mesh.running().getFirst().core().roster().roster().version();
+  }
+
+  List<SignedChange> renewals(Signer... signers) {
+    return held().renewals(_ -> true, signers[0].key(), rosterVersion()).stream()
+        .map(change -> sign(change, signers))
+        .toList();
   }
 
   /** The list gets the answer once there is one. */

@@ -1,0 +1,282 @@
+package repmesh.core.policy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static repmesh.core.policy.Operators.ALICE;
+import static repmesh.core.policy.Operators.BOB;
+import static repmesh.core.policy.Operators.CAROL;
+import static repmesh.core.policy.Operators.ON_CALL;
+import static repmesh.core.policy.PolicyChange.ALLOW;
+import static repmesh.core.policy.PolicyChange.DAY_MILLIS;
+import static repmesh.core.policy.PolicyChange.DENY;
+import static repmesh.core.policy.PolicyChange.REMOVE;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.core.credibility.LateOutcome;
+import repmesh.core.decision.state.State;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.testing.Attacks;
+import repmesh.core.testing.TestMesh;
+import repmesh.core.testing.TestNode;
+import repmesh.core.wire.MessageType;
+
+/** Carol's key is replaced, in a mesh of five seats, of which three are a wide majority. */
+class KeyReplacementTest {
+  private static final Prefix NETWORK = Prefix.parse("198.51.100.0/24");
+
+  private final TestMesh mesh = TestMesh.ready(5, 1);
+  private final Operators operators = new Operators(mesh);
+  private final TestNode away = mesh.node(4);
+
+  @Test
+  void aRenewalsDraftUndoesNothingThatWasConfirmedMeanwhile() {
+    Prefix other = Prefix.parse("203.0.113.0/24");
+    operators.publish(operators.joint(DENY, NETWORK), operators.joint(DENY, other));
+    PolicyKeys next = withoutCarol();
+    SignedChange[] draft = renewals();
+    operators.publish(operators.joint(REMOVE, NETWORK));
+
+    operators.publish(draft);
+    publishIfNothingIsLost(next);
+
+    assertEverywhere(NETWORK, State.NONE);
+    assertEverywhere(other, State.DENIED);
+  }
+
+  @Test
+  void aRemovalThatWasDraftedBeforeARenewalEndsItAndIsRenewedInTurn() {
+    operators.publish(operators.joint(DENY, NETWORK));
+    SignedChange draft = operators.joint(REMOVE, NETWORK);
+    PolicyKeys next = withoutCarol();
+    operators.publish(renewals());
+
+    operators.publish(draft);
+
+    assertEverywhere(NETWORK, State.NONE);
+    assertThat(operators.held().lostByMistakeUnder(next, operators.rosterVersion()))
+        .containsExactly(draft);
+    operators.publish(renewals());
+    publishIfNothingIsLost(next);
+    assertEverywhere(NETWORK, State.NONE);
+  }
+
+  @Test
+  void renewalsEndNoOnCallAllowKeepDateAndSignersAndDoNotPileUp() {
+    SignedChange deny = operators.sign(operators.draft(0, DENY, NETWORK, CAROL), CAROL, BOB);
+    operators.publish(deny);
+    operators.publish(operators.alone(ON_CALL, ALLOW, NETWORK, DAY_MILLIS));
+
+    for (int i = 0; i < 5; i++) {
+      operators.publish(renewals());
+      assertEverywhere(NETWORK, State.ALLOWED);
+    }
+
+    PolicyView.InForce shown = away.core().policy().view().entries().getFirst();
+    assertThat(shown.change().placeMillis()).isEqualTo(deny.change().timeMillis());
+    assertThat(shown.signers()).containsExactly("alice", "bob");
+    assertThat(shown.firstSigners()).containsExactly("carol", "bob");
+    assertThat(away.core().policy().changes()).hasSize(4);
+  }
+
+  @Test
+  void anOnCallAllowIsMissedOnlyUntilItIsRepeated() {
+    SignedChange allow = operators.alone(ON_CALL, ALLOW, NETWORK, DAY_MILLIS);
+    operators.publish(allow);
+    PolicyKeys next = withoutCarol();
+    assertThat(operators.held().lostUnder(next)).containsExactly(allow);
+
+    operators.publish(operators.alone(ON_CALL, ALLOW, NETWORK, DAY_MILLIS));
+
+    publishIfNothingIsLost(next);
+    assertEverywhere(NETWORK, State.ALLOWED);
+  }
+
+  @Test
+  void aFloorAfterTheRenewalIsAMistakeAndDroppingWhatNobodyRenewedIsNot() {
+    operators.publish(operators.joint(ALLOW, NETWORK));
+    long version = operators.rosterVersion();
+    assertThat(operators.held().lostByMistakeUnder(withoutCarol(), version)).isEmpty();
+    SignedChange[] renewals = renewals();
+    operators.publish(renewals);
+
+    assertThat(operators.held().lostByMistakeUnder(withoutCarol(), version))
+        .containsExactly(renewals);
+  }
+
+  @Test
+  void aSignatureThatWouldNotBeKeptIsRefused() {
+    SignedChange allow = operators.joint(ALLOW, NETWORK);
+    operators.publish(allow);
+
+    assertThatThrownBy(() -> operators.submit(0, operators.sign(allow.change(), ALICE, BOB, CAROL)))
+        .hasMessageContaining("other signatures");
+    operators.publish(operators.sign(allow.change(), BOB, ALICE));
+  }
+
+  @Test
+  void aFullRoomOfOutcomesIsRenewedAfterTheEntries() {
+    operators.enrol(new PolicyKeys(Operators.KEYS, 2, 0, true));
+    operators.publish(operators.joint(ALLOW, NETWORK));
+    IntStream.range(0, PolicySet.MOST_JOINT)
+        .mapToObj(this::outcome)
+        .gather(Gatherers.windowFixed(Policy.MAX_REQUEST))
+        .forEach(part -> operators.submit(0, part.toArray(SignedChange[]::new)));
+
+    SignedChange[] renewals = renewals();
+    Stream.of(renewals)
+        .gather(Gatherers.windowFixed(Policy.MAX_REQUEST))
+        .forEach(part -> operators.submit(0, part.toArray(SignedChange[]::new)));
+
+    assertThat(renewals[0].change().kind()).isEqualTo(ALLOW);
+    assertThat(operators.held().view().outcomes())
+        .hasSize(PolicySet.MOST_JOINT)
+        .allMatch(it -> it.change().isRenewal());
+  }
+
+  @Test
+  void outcomesCountOnceHoweverOftenTheyAreRenewedAndOutlastTheKey() {
+    operators.enrol(new PolicyKeys(Operators.KEYS, 2, 0, true));
+    mesh.run(1_000 - mesh.nowMillis() % 1_000);
+    operators.publish(outcome(0), outcome(1));
+    List<LateOutcome> before = outcomesAt(mesh.node(0));
+    PolicyKeys next = withoutCarol();
+
+    for (int i = 0; i < 3; i++) {
+      operators.publish(renewals());
+      assertThat(outcomesAt(away)).isEqualTo(before);
+    }
+    publishIfNothingIsLost(next);
+
+    assertThat(outcomesAt(away)).hasSize(2).isEqualTo(before);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEntryHoldsAtANodeThatGetsTheRosterBeforeTheRenewal(boolean restarts) {
+    operators.publish(operators.sign(operators.draft(0, DENY, NETWORK, CAROL), CAROL, BOB));
+    PolicyKeys next = withoutCarol();
+    mesh.filter((_, to, frame) ->
+        to != away.number() || MessageType.of(frame) != MessageType.POLICY_CHANGES);
+    operators.publish(renewals());
+    publishIfNothingIsLost(next);
+    if (restarts) {
+      away.kill();
+      away.start();
+      mesh.run(2_000);
+    }
+    assertEverywhere(NETWORK, State.DENIED);
+
+    mesh.filter((_, _, _) -> true);
+    mesh.run(10_000);
+
+    assertThat(away.changes()).extracting(TestNode.Change::to).containsOnly(State.DENIED);
+    assertThat(mesh.nodes()).allMatch(Attacks::isFresh);
+  }
+
+  @Test
+  void whatNobodyRenewedEndsWithinTwoSecondsOfTheRoster() {
+    operators.publish(operators.joint(DENY, NETWORK));
+    operators.enrol(withoutCarol());
+    assertThat(mesh.awaitAll(10_000, node -> node.stateOf(NETWORK) == State.NONE))
+        .isLessThan(2_000);
+  }
+
+  @Test
+  void aSeatThatHasLostItsPolicyMakesNobodyFreshUntilItHasCaughtUp() {
+    List<TestNode> missed = mesh.nodes().subList(3, 5);
+    missed.forEach(TestNode::kill);
+    operators.publish(operators.joint(ALLOW, NETWORK));
+    TestNode wiped = mesh.node(2);
+    wiped.kill();
+    wiped.data().wipe();
+    wiped.besideKey().wipe();
+    mesh.cut(node -> node < 2);
+    missed.forEach(TestNode::start);
+
+    for (int start = 0; start < 2; start++) {
+      wiped.start();
+      mesh.run(30_000);
+      assertThat(missed).noneMatch(Attacks::isFresh);
+      wiped.kill();
+    }
+
+    wiped.start();
+    mesh.heal();
+    mesh.awaitAll(30_000, Attacks::isFresh);
+    mesh.cut(node -> node < 2);
+    mesh.run(15_000);
+    assertThat(missed).allMatch(Attacks::isFresh);
+    assertEverywhere(NETWORK, State.ALLOWED);
+  }
+
+  @Test
+  void eachRequestOfAFullImportIsSavedInTimeOverSlowLinks() {
+    mesh.delay(50);
+    publishInParts(
+        IntStream.range(0, PolicySet.MOST_JOINT)
+            .mapToObj(i -> operators.joint(DENY, Prefix.v4(i, 32)))
+            .toList()
+            .stream());
+    assertThat(away.core().policy().view().entries()).hasSize(PolicySet.MOST_JOINT);
+  }
+
+  private SignedChange outcome(int number) {
+    long now = mesh.nowMillis();
+    Instant to = Instant.ofEpochMilli(now - number);
+    return operators.sign(
+        new PolicyChange(
+            PolicyChange.OUTCOME,
+            Prefix.v4(number, 32).toString(),
+            ALICE.key(),
+            false,
+            now,
+            now + LateOutcome.LIFE_MILLIS,
+            0,
+            "",
+            PolicyChange.detailOf(true, to.minusSeconds(60), to)),
+        ALICE,
+        BOB);
+  }
+
+  private static List<LateOutcome> outcomesAt(TestNode node) {
+    return node.core().policy().view().outcomes().stream()
+        .map(it -> it.change().outcome())
+        .toList();
+  }
+
+  private void publishInParts(Stream<SignedChange> changes) {
+    changes
+        .gather(Gatherers.windowFixed(Policy.MAX_REQUEST))
+        .forEach(part -> operators.publish(part.toArray(SignedChange[]::new)));
+  }
+
+  private PolicyKeys withoutCarol() {
+    mesh.run(10);
+    return new PolicyKeys(
+        Operators.KEYS.stream().filter(it -> !it.name().equals("carol")).toList(),
+        2,
+        mesh.nowMillis(),
+        true);
+  }
+
+  private SignedChange[] renewals() {
+    return operators.renewals(ALICE, BOB).toArray(SignedChange[]::new);
+  }
+
+  private void publishIfNothingIsLost(PolicyKeys next) {
+    assertThat(operators.held().lostUnder(next)).isEmpty();
+    operators.enrol(next);
+    mesh.run(3_000);
+  }
+
+  private void assertEverywhere(Prefix prefix, State state) {
+    assertThat(mesh.running()).extracting(node -> node.stateOf(prefix)).containsOnly(state);
+  }
+}
