@@ -1,6 +1,7 @@
 package repmesh.core.policy;
 
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -35,7 +36,7 @@ record Renewal(long placeMillis, long rosterVersion, List<String> firstSigners) 
         return null;
       }
       Instant to = Instant.parse(detail.substring(detail.lastIndexOf(' ') + 1));
-      int version = to.getNano() % NANOS_PER_MILLI;
+      long version = ChronoUnit.NANOS.between(to.truncatedTo(ChronoUnit.MILLIS), to);
       return version == 0 ? null : new Renewal(placeMillis, version, List.of());
     }
     if (detail.isEmpty() || change.onCall()) {
