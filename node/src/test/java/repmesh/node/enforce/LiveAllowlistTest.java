@@ -13,6 +13,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
@@ -209,7 +210,12 @@ final class LiveAllowlistTest {
 
     assertThat(removal.join()).isTrue();
     soon(() ->
-        assertThat(new TreeSet<>(applied.get().stream().skip(1).map(Prefix::toString).toList()))
+        assertThat(
+                new TreeSet<>(
+                    Objects.requireNonNull(applied.get()).stream()
+                        .skip(1)
+                        .map(Prefix::toString)
+                        .toList()))
             .isEqualTo(new TreeSet<>(lines)));
   }
 
