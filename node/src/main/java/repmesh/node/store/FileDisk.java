@@ -47,6 +47,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   private final Volumes volumes;
   private final Vault vault;
   private final Upkeep upkeep;
+  private final JournalScrub journalScrub;
 
   private final FileSegmentLog segments;
   private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
@@ -105,6 +106,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     vault = new Vault(journal, volumes);
     upkeep = new Upkeep(store, files, vault, volumes);
 
+    journalScrub = new JournalScrub(journal, reads, cache);
     segments = new FileSegmentLog(store);
   }
 
@@ -127,10 +129,11 @@ public final class FileDisk implements Disk, AutoCloseable {
   public byte @Nullable [] load(String name) {
     try {
       return journal.get(RecordLabel.value(name));
-    } catch (HungException _) {
+    } catch (HungException | IOException _) {
       // The core takes this for no value, so nothing that it goes on to save may be kept.
       journal.giveUp(
-          "a read from %s has hung. Mend the disk, and restart the node.".formatted(dataDir));
+          "a read from %s has failed or hung. Mend the disk, and restart the node."
+              .formatted(dataDir));
       return null;
     }
   }
@@ -147,12 +150,13 @@ public final class FileDisk implements Disk, AutoCloseable {
       return "a read from %s hangs. Mend the disk; the node goes on once it answers"
           .formatted(dataDir);
     }
+    failure = failure == null ? journal.readFailure() : failure;
     return failure == null ? volumes.failure() : failure;
   }
 
   @Override
   public boolean mayHidePages() {
-    return volumes.failure() != null || reads.isHung();
+    return journal.readFailure() != null || volumes.failure() != null || reads.isHung();
   }
 
   /**
@@ -221,9 +225,15 @@ public final class FileDisk implements Disk, AutoCloseable {
   }
 
   void doChores(long scrubBytes) throws IOException {
+    try {
+      files.requireGrowingInPlace();
+    } catch (JournalFiles.GoneException e) {
+      journal.giveUp(String.valueOf(e.getMessage()));
+    }
+    journalScrub.run(scrubBytes);
     volumes.retryUnreadable();
     upkeep.scrub(scrubBytes);
-    if (journal.failure() == null) {
+    if (journal.failure() == null && journal.readFailure() == null) {
       upkeep.emptyJournal();
     }
   }

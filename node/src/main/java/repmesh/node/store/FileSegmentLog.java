@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -51,6 +52,7 @@ final class FileSegmentLog implements SegmentLog, AutoCloseable {
     var item = new StoredRecord(RECORD, record);
     if (waitingBytes + item.size() > MAX_WAITING_BYTES) {
       LOG.warn("{} is too slow, so some of what the mesh has certified is not saved here", folder);
+      queueWrite();
       return;
     }
     waitingBytes += item.size();
@@ -60,12 +62,15 @@ final class FileSegmentLog implements SegmentLog, AutoCloseable {
 
   @Override
   public void replay(Consumer<byte[]> visitor) {
-    for (long segment : present()) {
-      try (RecordFile file = store.open(pathOf(segment), READ)) {
-        file.scan((item, _) -> visitor.accept(item.content()));
-      } catch (IOException e) {
-        LOG.warn("cannot read {}: {}", pathOf(segment), e.getMessage());
+    try {
+      for (long segment : present()) {
+        try (RecordFile file = store.open(pathOf(segment), READ)) {
+          file.scan((item, _) -> visitor.accept(item.content()));
+        }
       }
+    } catch (IOException e) {
+      // The node must not start on a part of its history, and vote as if that were all.
+      throw new UncheckedIOException(e.getMessage(), e);
     }
   }
 
@@ -80,6 +85,9 @@ final class FileSegmentLog implements SegmentLog, AutoCloseable {
   @Override
   public void close() {
     synchronized (this) {
+      if (!waiting.isEmpty()) {
+        queueWrite();
+      }
       writer.shutdown();
     }
     try {
@@ -97,7 +105,7 @@ final class FileSegmentLog implements SegmentLog, AutoCloseable {
   }
 
   private void writeWaiting() {
-    Map<Long, List<StoredRecord>> batch;
+    NavigableMap<Long, List<StoredRecord>> batch;
     long firstKept;
     synchronized (this) {
       batch = waiting;
@@ -108,41 +116,54 @@ final class FileSegmentLog implements SegmentLog, AutoCloseable {
       isWriteQueued = false;
     }
     // A record may restate what is dropped, so it is durable first.
-    batch.forEach((segment, items) -> write(pathOf(segment), items));
-    if (firstKept > 0) {
-      for (long segment : present().headSet(firstKept)) {
-        if (!batch.containsKey(segment) && !pathOf(segment).toFile().delete()) {
-          LOG.warn("cannot delete {}", pathOf(segment));
+    var written = new TreeSet<Long>();
+    try {
+      for (; !batch.isEmpty(); written.add(batch.pollFirstEntry().getKey())) {
+        write(pathOf(batch.firstKey()), batch.firstEntry().getValue());
+      }
+      if (firstKept > 0) {
+        for (long segment : present().headSet(firstKept)) {
+          if (!written.contains(segment)) {
+            Files.deleteIfExists(pathOf(segment));
+          }
         }
       }
+    } catch (IOException e) {
+      LOG.warn("cannot write to {}: {}", folder, e.getMessage());
+      putBack(batch, firstKept);
     }
   }
 
-  private void write(Path path, List<StoredRecord> items) {
-    try {
-      boolean isNew = Files.notExists(path);
-      if (Files.notExists(folder)) {
-        store.makeFolder(folder);
-      }
-      try (RecordFile file = store.open(path, CREATE, WRITE)) {
-        file.write(items, file.end());
+  /** For the next write to try again. */
+  private synchronized void putBack(Map<Long, List<StoredRecord>> unwritten, long firstKept) {
+    dropBefore = Math.max(dropBefore, firstKept);
+    unwritten.forEach((segment, items) -> {
+      waiting.computeIfAbsent(segment, _ -> new ArrayList<>()).addAll(0, items);
+      waitingBytes += items.stream().mapToLong(StoredRecord::size).sum();
+    });
+  }
+
+  private void write(Path path, List<StoredRecord> items) throws IOException {
+    if (Files.notExists(folder)) {
+      store.makeFolder(folder);
+    }
+    try (RecordFile file = store.open(path, CREATE, WRITE)) {
+      long end = file.end();
+      try {
+        file.write(items, end);
         file.sync();
+        if (end == 0) {
+          store.drive().syncFolder(folder);
+        }
+      } catch (IOException e) {
+        file.cutBack(end);
+        throw e;
       }
-      if (isNew) {
-        store.drive().syncFolder(folder);
-      }
-    } catch (IOException e) {
-      LOG.warn("cannot write {}: {}", path, e.getMessage());
     }
   }
 
-  private NavigableSet<Long> present() {
-    try {
-      return StoreFolder.numbered(StoreFolder.names(folder), SUFFIX);
-    } catch (IOException e) {
-      LOG.warn("cannot list {}: {}", folder, e.getMessage());
-      return new TreeSet<>();
-    }
+  private NavigableSet<Long> present() throws IOException {
+    return StoreFolder.numbered(StoreFolder.names(folder), SUFFIX);
   }
 
   private Path pathOf(long segment) {

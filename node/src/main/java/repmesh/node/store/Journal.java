@@ -7,10 +7,10 @@ import static repmesh.node.crypto.NodeSalt.SALT;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +33,7 @@ final class Journal {
 
   private static final long NEVER = Long.MAX_VALUE;
 
-  private record Place(RecordFile file, long offset, int size) {}
+  record Place(RecordFile file, long offset, int size) {}
 
   private record Batch(List<StoredRecord> items, long ticket) {}
 
@@ -64,6 +64,7 @@ final class Journal {
   private boolean stopped;
   private volatile long durableTicket;
   private volatile @Nullable String failure;
+  private volatile @Nullable String readFailure;
   private volatile long committingSinceNanos = NEVER;
 
   Journal(Path root, JournalFiles files, Sizes sizes, WatchedReads reads, KernelPageCache cache)
@@ -93,7 +94,7 @@ final class Journal {
     }
   }
 
-  synchronized byte @Nullable [] get(RecordLabel label) {
+  synchronized byte @Nullable [] get(RecordLabel label) throws IOException {
     StoredRecord waiting = backlog.get(label);
     StoredRecord inMemory = waiting == null ? recent.get(label) : waiting;
     if (inMemory != null) {
@@ -168,8 +169,48 @@ final class Journal {
         .toList();
   }
 
+  synchronized Map<RecordLabel, Place> durablePlaces() {
+    var durable = new SaltedMap<RecordLabel, Place>(SALT);
+    places.forEach((label, place) -> {
+      if (place != null) {
+        durable.put(label, place);
+      }
+    });
+    return durable;
+  }
+
+  /** Writes a damaged record again if it is still in memory. Otherwise it counts as missing. */
+  synchronized void dropDamaged(RecordLabel label, Place place) {
+    if (!place.equals(places.get(label)) || backlog.containsKey(label)) {
+      return;
+    }
+    LOG.warn("{} is damaged at byte {}", place.file.path(), place.offset);
+    StoredRecord inMemory = recent.get(label);
+    if (inMemory == null) {
+      forget(label);
+    } else {
+      note(inMemory);
+    }
+  }
+
+  /** Why a record that is held could not be given, or null. Writing may still work. */
+  @Nullable String readFailure() {
+    return readFailure;
+  }
+
+  synchronized void couldNotRead(IOException cause) {
+    if (readFailure == null) {
+      readFailure = Objects.requireNonNullElse(cause.getMessage(), "cannot read " + root);
+      LOG.error("{}", readFailure);
+    }
+  }
+
+  void wasReadThrough() {
+    readFailure = null;
+  }
+
   /** Notes a value once more, unless a later one has been put. Returns the bytes that wait. */
-  synchronized long carryOver(RecordLabel label, RecordFile from) {
+  synchronized long carryOver(RecordLabel label, RecordFile from) throws IOException {
     byte[] content = isOnlyIn(label, from) ? get(label) : null;
     if (content != null) {
       note(new StoredRecord(label, content));
@@ -191,6 +232,9 @@ final class Journal {
         long liveBytes = finish(batch, files.append(batch.items));
         committed.run();
         files.closeAt(sizes.journalBytes() + 2 * liveBytes);
+      } catch (JournalFiles.GoneException e) {
+        committingSinceNanos = NEVER;
+        giveUp(String.valueOf(e.getMessage()));
       } catch (IOException e) {
         fail(e);
       } catch (RuntimeException | Error e) {
@@ -270,7 +314,7 @@ final class Journal {
     }
   }
 
-  private byte @Nullable [] read(Place place, RecordLabel label) {
+  private byte @Nullable [] read(Place place, RecordLabel label) throws IOException {
     try {
       return reads
           .run(
@@ -278,7 +322,8 @@ final class Journal {
               _ -> Optional.ofNullable(place.file.read(place.offset, label)))
           .orElse(null);
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      couldNotRead(e);
+      throw e;
     }
   }
 

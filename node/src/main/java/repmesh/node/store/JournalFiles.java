@@ -6,7 +6,9 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Queue;
@@ -20,12 +22,38 @@ final class JournalFiles implements AutoCloseable {
 
   record Place(RecordFile file, long offset) {}
 
+  private record Identity(Path path, @Nullable Object inode) {
+    static Identity of(Path path) throws IOException {
+      return new Identity(path, Files.readAttributes(path, BasicFileAttributes.class).fileKey());
+    }
+
+    boolean isGone() throws IOException {
+      try {
+        return !equals(of(path));
+      } catch (NoSuchFileException _) {
+        return true;
+      }
+    }
+  }
+
+  /** What this process takes to be on the disk is not, so only a new start can go on. */
+  static final class GoneException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    GoneException(Path path) {
+      super(path + " has been deleted or replaced under the running node. Restart the node.");
+    }
+  }
+
   private final StoreFolder store;
   private final Path folder;
   private final Queue<RecordFile> closed = new ConcurrentLinkedQueue<>();
   private long lastNumber;
   private @Nullable RecordFile growing;
   private long end;
+
+  /** Which file the growing one is. A deleted file still takes writes and syncs. */
+  private volatile @Nullable Identity growingIdentity;
 
   JournalFiles(StoreFolder store) throws IOException {
     this.store = store;
@@ -67,13 +95,23 @@ final class JournalFiles implements AutoCloseable {
       growing.sync();
       if (end == 0) {
         store.drive().syncFolder(folder);
+        growingIdentity = Identity.of(growing.path());
       }
+      requireGrowingInPlace();
       end = newEnd;
       return start;
     } catch (IOException e) {
       growing.cutBack(end);
       closeGrowing();
       throw e;
+    }
+  }
+
+  /** Safe on any thread. */
+  void requireGrowingInPlace() throws IOException {
+    Identity identity = growingIdentity;
+    if (identity != null && identity.isGone() && identity.equals(growingIdentity)) {
+      throw new GoneException(identity.path);
     }
   }
 
@@ -86,7 +124,7 @@ final class JournalFiles implements AutoCloseable {
 
   /** Durably, or its old values could come back after a crash. Safe on any thread. */
   void delete(RecordFile emptied) throws IOException {
-    emptied.requireOpen();
+
     Files.deleteIfExists(emptied.path());
     store.drive().syncFolder(folder);
     closed.remove(emptied);
@@ -100,6 +138,7 @@ final class JournalFiles implements AutoCloseable {
   }
 
   private void closeGrowing() {
+    growingIdentity = null;
     if (growing != null && end == 0 && growing.path().toFile().delete()) {
       growing.close();
     } else if (growing != null) {

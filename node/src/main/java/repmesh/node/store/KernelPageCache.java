@@ -34,6 +34,7 @@ final class KernelPageCache {
   private static final long RESOLVE_CACHED = 0x20;
   private static final int SEEK_END = 2;
   private static final int RWF_NOWAIT = 8;
+  private static final int POSIX_FADV_DONTNEED = 4;
 
   /** Enough to get most pages in one call. */
   private static final int GUESS_BYTES = 2 << 10;
@@ -57,9 +58,7 @@ final class KernelPageCache {
       return Optional.empty();
     }
     try (var arena = Arena.ofConfined()) {
-      MemorySegment how = arena.allocateFrom(JAVA_LONG, O_NOATIME_CLOEXEC, 0, RESOLVE_CACHED);
-      long name = arena.allocateFrom(path.toString()).address();
-      int file = (int) Libc.syscall(OPENAT2, AT_FDCWD, name, how.address(), how.byteSize());
+      int file = open(arena, path);
       if (file < 0) {
         return Optional.empty();
       }
@@ -71,6 +70,26 @@ final class KernelPageCache {
         Libc.close(file);
       }
     }
+  }
+
+  /** Has the next read of a file go to the disk, whose rot a copy in memory would hide. */
+  void evict(Path path) {
+    if (!isUsable()) {
+      return;
+    }
+    try (var arena = Arena.ofConfined()) {
+      int file = open(arena, path);
+      if (file >= 0) {
+        Libc.evict(file);
+        Libc.close(file);
+      }
+    }
+  }
+
+  private static int open(Arena arena, Path path) {
+    MemorySegment how = arena.allocateFrom(JAVA_LONG, O_NOATIME_CLOEXEC, 0, RESOLVE_CACHED);
+    long name = arena.allocateFrom(path.toString()).address();
+    return (int) Libc.syscall(OPENAT2, AT_FDCWD, name, how.address(), how.byteSize());
   }
 
   private @Nullable StoredRecord itemAt(Arena arena, int file, long offset) {
@@ -121,7 +140,7 @@ final class KernelPageCache {
     }
   }
 
-  /** Linked at the first read, which most nodes never make. */
+  /** Linked at the first use, so a start does not wait for it. */
   @SuppressWarnings("restricted")
   private static final class Libc {
     static final MethodHandle CLOSE = link("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
@@ -131,6 +150,10 @@ final class KernelPageCache {
         link(
             "preadv2",
             FunctionDescriptor.of(JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_INT));
+    static final MethodHandle FADVISE =
+        link(
+            "posix_fadvise",
+            FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
     static final MethodHandle SYSCALL =
         link(
             "syscall",
@@ -156,6 +179,10 @@ final class KernelPageCache {
 
     static long read(int file, long vector, long offset, int flags) {
       return call(() -> (long) PREADV2.invokeExact(file, vector, 1, offset, flags));
+    }
+
+    static void evict(int file) {
+      call(() -> (int) FADVISE.invokeExact(file, 0L, 0L, POSIX_FADV_DONTNEED));
     }
 
     static void close(int file) {

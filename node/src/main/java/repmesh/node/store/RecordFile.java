@@ -25,6 +25,18 @@ final class RecordFile implements AutoCloseable {
     void visit(StoredRecord item, long offset) throws IOException;
   }
 
+  /** The drive would not give some bytes, which says nothing of whether they are sound. */
+  static final class UnreadableException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    UnreadableException(Path path, long offset, IOException cause) {
+      super(
+          "cannot read %s at byte %d (%s). Mend the disk, or stop the node and move that file away to have it repaired"
+              .formatted(path, offset, cause.getMessage()),
+          cause);
+    }
+  }
+
   private final Path path;
   private final long mark;
   private final Drive drive;
@@ -84,8 +96,8 @@ final class RecordFile implements AutoCloseable {
   }
 
   /** The content of the record at {@code offset}, or null unless it is whole and has that label. */
-  byte @Nullable [] read(long offset, RecordLabel label) {
-    ByteBuffer start = bytesAt(offset, GUESS_BYTES);
+  byte @Nullable [] read(long offset, RecordLabel label) throws UnreadableException {
+    ByteBuffer start = bytesAt(offset, StoredRecord.HEADER_BYTES, GUESS_BYTES);
     int length = StoredRecord.length(start, 0, mark);
     StoredRecord item = length == 0 ? null : decode(start, 0, length, offset);
     if (item == null || !item.label().equals(label)) {
@@ -95,24 +107,35 @@ final class RecordFile implements AutoCloseable {
     return item.content();
   }
 
-  /** Visits every whole record in order, and passes over all else. */
+  /**
+   * Visits every whole record in order, and passes over damage. If some sectors cannot be read, it
+   * throws once it has visited the rest.
+   */
   void scan(Visitor visitor) throws IOException {
     long size = channel.size();
     long windowOffset = 0;
     ByteBuffer window = ByteBuffer.allocate(0);
+    UnreadableException firstError = null;
     for (long offset = 0; offset + StoredRecord.HEADER_BYTES <= size; ) {
-      if (offset + StoredRecord.HEADER_BYTES > windowOffset + window.limit()) {
-        windowOffset = offset;
-        window = bytesAt(offset, (int) Math.min(size - offset, CALL_BYTES));
-        if (window.limit() < StoredRecord.HEADER_BYTES) {
-          offset = (offset / SECTOR_BYTES + 1) * SECTOR_BYTES;
-          continue;
+      StoredRecord item;
+      int length;
+      try {
+        if (offset + StoredRecord.HEADER_BYTES > windowOffset + window.limit()) {
+          window =
+              bytesAt(offset, StoredRecord.HEADER_BYTES, (int) Math.min(size - offset, CALL_BYTES));
+          windowOffset = offset;
+          if (window.limit() < StoredRecord.HEADER_BYTES) {
+            break;
+          }
         }
+        int at = (int) (offset - windowOffset);
+        length = StoredRecord.length(window, at, mark);
+        item = length == 0 || length > size - offset ? null : decode(window, at, length, offset);
+      } catch (UnreadableException e) {
+        firstError = firstError == null ? e : firstError;
+        offset = (offset / SECTOR_BYTES + 1) * SECTOR_BYTES;
+        continue;
       }
-      int at = (int) (offset - windowOffset);
-      int length = StoredRecord.length(window, at, mark);
-      StoredRecord item =
-          length == 0 || length > size - offset ? null : decode(window, at, length, offset);
       if (item == null) {
         offset += StoredRecord.ALIGNMENT;
       } else {
@@ -120,13 +143,12 @@ final class RecordFile implements AutoCloseable {
         offset += StoredRecord.align(length);
       }
     }
-    requireOpen();
-  }
-
-  /** An interrupted reader closes the file for everyone. From then on, all of it looks damaged. */
-  void requireOpen() throws IOException {
+    // An interrupted reader closes the file, and then no sector is at fault.
     if (!channel.isOpen()) {
       throw new IOException(path + " was closed while it was being read");
+    }
+    if (firstError != null) {
+      throw firstError;
     }
   }
 
@@ -139,14 +161,15 @@ final class RecordFile implements AutoCloseable {
     }
   }
 
-  private @Nullable StoredRecord decode(ByteBuffer window, int at, int length, long offset) {
+  private @Nullable StoredRecord decode(ByteBuffer window, int at, int length, long offset)
+      throws UnreadableException {
     ByteBuffer record =
-        length <= window.limit() - at ? window.slice(at, length) : bytesAt(offset, length);
+        length <= window.limit() - at ? window.slice(at, length) : bytesAt(offset, length, length);
     return record.limit() == length ? StoredRecord.decode(record, offset, mark) : null;
   }
 
-  /** Fewer bytes than asked for if the file ends, or a sector cannot be read. */
-  private ByteBuffer bytesAt(long offset, int count) {
+  /** Up to {@code count} bytes. Fewer than {@code needed} only if the file ends. */
+  private ByteBuffer bytesAt(long offset, int needed, int count) throws UnreadableException {
     var bytes = ByteBuffer.allocate(count);
     try {
       for (int read = 0; read >= 0 && bytes.position() < count; ) {
@@ -154,7 +177,9 @@ final class RecordFile implements AutoCloseable {
         read = drive.read(channel, bytes, offset + bytes.position());
       }
     } catch (IOException e) {
-      LOG.warn("cannot read {} at byte {}: {}", path, offset + bytes.position(), e.getMessage());
+      if (bytes.position() < needed) {
+        throw new UnreadableException(path, offset + bytes.position(), e);
+      }
     }
     return bytes.flip();
   }

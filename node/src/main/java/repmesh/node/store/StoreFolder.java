@@ -1,7 +1,10 @@
 package repmesh.node.store;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -96,13 +99,14 @@ record StoreFolder(Path root, long mark, Drive drive) {
     return numbers;
   }
 
-  /** Empty if there is no such folder. */
+  /** Empty if there is no such folder. Throws if that cannot be told. */
   static List<String> names(Path folder) throws IOException {
-    if (!Files.isDirectory(folder)) {
-      return List.of();
-    }
     try (var files = Files.list(folder)) {
       return files.map(file -> file.getFileName().toString()).toList();
+    } catch (NoSuchFileException | NotDirectoryException _) {
+      return List.of();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
     }
   }
 }

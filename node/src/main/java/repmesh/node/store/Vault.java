@@ -35,7 +35,8 @@ final class Vault implements Shelf {
     try {
       byte[] page = journal.get(RecordLabel.page(reporter, number));
       return page != null ? page : volumes.get(reporter, number);
-    } catch (HungException _) {
+    } catch (HungException | IOException _) {
+      // The disk now says that it may hide pages.
       return null;
     }
   }

@@ -82,10 +82,12 @@ final class Volumes {
   synchronized void retryUnreadable() {
     while (!unreadable.isEmpty()) {
       Volume volume = unreadable.first();
-      if (scan(volume, pathOf(volume)) == null) {
+      Places found = scan(volume, pathOf(volume));
+      if (found == null) {
         noteUnreadable(volume);
         return;
       }
+      index(volume, found);
       unreadable.removeFirst();
     }
     failure = null;
@@ -237,10 +239,13 @@ final class Volumes {
   /** Reads a volume through, so that what has rotted counts as missing. Returns its size. */
   long scrub(Volume volume) {
     Path path = pathOf(volume);
+    cache.evict(path);
     Places found = scan(volume, path);
     synchronized (this) {
-      // A reader that found damage meanwhile has renamed the file, and knows better.
-      if (found != null && path.equals(pathOf(volume))) {
+      if (found == null) {
+        noteUnreadable(volume);
+      } else if (path.equals(pathOf(volume))) {
+        // Otherwise a reader has found damage meanwhile and renamed the file, and knows better.
         index(volume, found);
       }
     }
@@ -320,7 +325,7 @@ final class Volumes {
   private void noteUnreadable(Volume volume) {
     String advice = "Mend that, or move it away to have it repaired";
     unreadable.add(volume);
-    failure = pathOf(volume) + " cannot be opened, and the log says why. " + advice;
+    failure = pathOf(volume) + " cannot be opened or read, and the log says why. " + advice;
   }
 
   private byte @Nullable [] read(Path path, long offset, RecordLabel label) throws IOException {
@@ -329,15 +334,16 @@ final class Volumes {
             () -> cache.read(path, offset, label),
             _ -> {
               try (RecordFile file = store.open(path, READ)) {
-                byte[] page = file.read(offset, label);
-                file.requireOpen();
-                return Optional.ofNullable(page);
+                return Optional.ofNullable(file.read(offset, label));
               }
             });
     return found.orElse(null);
   }
 
-  /** Null if the file cannot be opened just now, which says nothing about what it holds. */
+  /**
+   * Null if none of the file can be read just now, which says nothing about what it holds. Pages in
+   * single bad sectors count as missing, so that repair adds them again. The file is never cut.
+   */
   private @Nullable Places scan(Volume volume, Path path) {
     var places = new Places();
     try {
@@ -354,6 +360,9 @@ final class Volumes {
       });
     } catch (NoSuchFileException _) {
       LOG.warn("{} is gone; its pages count as missing", path);
+    } catch (RecordFile.UnreadableException e) {
+      LOG.warn("{}", e.getMessage());
+      return places.size() == 0 ? null : places;
     } catch (IOException e) {
       LOG.warn("cannot read {} just now: {}", path, e.getMessage());
       return null;

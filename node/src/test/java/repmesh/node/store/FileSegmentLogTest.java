@@ -44,6 +44,21 @@ class FileSegmentLogTest {
     assertThat(replay()).containsExactly(1, 3);
   }
 
+  @Test
+  void nothingIsDroppedUntilWhatRestatesItIsWritten() throws IOException {
+    try (var log = open()) {
+      log.append(1, new byte[] {1});
+    }
+    var drive = new FaultyDrive();
+    drive.full = true;
+    try (var log = new FileSegmentLog(StoreFolder.in(folder, drive))) {
+      log.append(2, new byte[] {2});
+      log.dropBefore(2);
+    }
+
+    assertThat(replay()).containsExactly(1);
+  }
+
   private List<Integer> replay() throws IOException {
     var found = new ArrayList<Integer>();
     try (var log = open()) {
