@@ -12,7 +12,6 @@ import repmesh.core.host.Peers;
 import repmesh.core.host.Signatures;
 import repmesh.core.host.Timing;
 import repmesh.core.log.PageIndex;
-import repmesh.core.log.PageStore;
 import repmesh.core.membership.Membership;
 import repmesh.core.replication.read.StoredLogs;
 import repmesh.core.roster.RefusedException;
@@ -68,8 +67,7 @@ public final class Inquiries {
       Decisions decisions) {
     self = peers.self();
     clock = machine.clock();
-    scanner =
-        new LogScanner(peers, new PageStore(machine.disk().vault()), index, logs::lastKnownPage);
+    scanner = new LogScanner(peers, machine.disk(), index, logs::lastKnownPage);
     context =
         new SearchRounds.Context(
             peers,

@@ -5,11 +5,11 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.IntToLongFunction;
+import repmesh.core.host.Disk;
 import repmesh.core.host.Peers;
 import repmesh.core.log.Page;
 import repmesh.core.log.PageHeader;
 import repmesh.core.log.PageIndex;
-import repmesh.core.log.PageStore;
 import repmesh.core.log.PrefixScan;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.wire.MessageType;
@@ -24,7 +24,7 @@ final class LogScanner {
   private record Waiting(int peer, AskScan ask) {}
 
   private final Peers peers;
-  private final PageStore pages;
+  private final Disk disk;
   private final PageIndex index;
   private final IntToLongFunction lastPage;
   private final Deque<Waiting> queue = new ArrayDeque<>();
@@ -34,9 +34,9 @@ final class LogScanner {
   private long owedBytes;
 
   /** {@code lastPage} gives the highest number that a log is known to have reached. */
-  LogScanner(Peers peers, PageStore pages, PageIndex index, IntToLongFunction lastPage) {
+  LogScanner(Peers peers, Disk disk, PageIndex index, IntToLongFunction lastPage) {
     this.peers = peers;
-    this.pages = pages;
+    this.disk = disk;
     this.index = index;
     this.lastPage = lastPage;
     peers.on(MessageType.ASK_SCAN, AskScan::read, this::onAsk);
@@ -107,13 +107,13 @@ final class LogScanner {
     owedBytes += scan.readBytes();
     boolean lacksTheEnd =
         scan.isDone()
-            && scan.nextPage() > pages.shelf().highest(ask.log())
+            && scan.nextPage() > disk.vault().highest(ask.log())
             && scan.nextPage() <= lastPage.applyAsLong(ask.log());
     return new Scanned(
         ask.id(),
         bestPage,
         scan.isDone() ? 0 : scan.nextPage(),
-        !scan.hasGap() && !lacksTheEnd,
+        !scan.hasGap() && !lacksTheEnd && !disk.mayHidePages(),
         hasOtherStance);
   }
 }

@@ -31,6 +31,7 @@ import repmesh.core.testing.Attacks;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
+import repmesh.testing.KnownBug;
 
 class InquiriesTest {
   private static final Prefix TARGET = Prefix.parse("198.51.100.0/24");
@@ -296,6 +297,38 @@ class InquiriesTest {
     assertThat(provenAccusers(whyAt.apply(heldMillis))).containsExactly(0, 1);
     assertThat(whyAt.apply(heldMillis).subject().decision().support()).isZero();
     assertThat(provenAccusers(whyAt.apply(renewedMillis))).containsExactly(2, 3, 4);
+  }
+
+  @Test
+  void holdersThatCannotReadTheirDisksCallNoScanComplete() {
+    TestMesh mesh = ready(3, 12);
+    say(mesh, Kind.ATTACK, 10, 0, 1);
+    mesh.run(1_000);
+    mesh.nodes().forEach(node -> node.data().makeUnreadable());
+
+    assertThat(search(mesh, 2).isComplete()).isFalse();
+  }
+
+  @Test
+  @KnownBug("search-complete-in-a-cut")
+  void aNodeThatIsCutOffCallsNoSearchComplete() {
+    TestMesh mesh = ready(5, 13);
+    say(mesh, Kind.ATTACK, 10, 0, 1);
+    mesh.run(2_000);
+    mesh.cut(seat -> seat == 4);
+    say(mesh, Kind.ATTACK, 20, 0, 1);
+    mesh.run(35_000);
+
+    assertThat(search(mesh, 4).isComplete()).isFalse();
+  }
+
+  private static EntryQuery.Matches search(TestMesh mesh, int node) {
+    var answers = new ArrayList<EntryQuery.Matches>();
+    mesh.node(node)
+        .core()
+        .search(new EntryQuery(0, TARGET, 0, mesh.nowMillis(), 0, 100), answers::add);
+    mesh.await(16_000, () -> !answers.isEmpty());
+    return answers.getFirst();
   }
 
   private static TestMesh ready(int seats, long seed) {

@@ -45,6 +45,7 @@ public final class MemoryFolder implements Disk, Shelf, SegmentLog {
   private Content durable = Content.empty();
   private final Map<Integer, Long> archivedThrough = new TreeMap<>();
   private long writes;
+  private boolean isUnreadable;
 
   public MemoryFolder(Consumer<Runnable> afterSync) {
     this.afterSync = afterSync;
@@ -67,6 +68,16 @@ public final class MemoryFolder implements Disk, Shelf, SegmentLog {
     write(content ->
         content.pages.subMap(new Place(reporter, 0), new Place(reporter, through + 1)).clear());
     flush();
+  }
+
+  /** From now on it shows no page, as a disk whose files cannot be opened. */
+  public void makeUnreadable() {
+    isUnreadable = true;
+  }
+
+  @Override
+  public boolean mayHidePages() {
+    return isUnreadable;
   }
 
   public void wipe() {
@@ -130,7 +141,7 @@ public final class MemoryFolder implements Disk, Shelf, SegmentLog {
 
   @Override
   public byte @Nullable [] get(int reporter, long number) {
-    return visible.pages.get(new Place(reporter, number));
+    return isUnreadable ? null : visible.pages.get(new Place(reporter, number));
   }
 
   @Override

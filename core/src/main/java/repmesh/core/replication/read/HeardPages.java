@@ -37,7 +37,7 @@ final class HeardPages {
   void add(Page page) {
     if (isMissing(page)) {
       queue.add(new Waiting(page, machine.clock().uptimeMillis() + WAIT_MILLIS));
-      bytes += HEADER_BYTES + page.content().length;
+      bytes += bytesOf(page);
       tick();
     }
   }
@@ -47,7 +47,7 @@ final class HeardPages {
     while (!queue.isEmpty()
         && (bytes > MAX_BYTES || queue.element().dueMillis <= machine.clock().uptimeMillis())) {
       Page page = queue.remove().page;
-      bytes -= HEADER_BYTES + page.content().length;
+      bytes -= bytesOf(page);
       if (isMissing(page)
           && machine.disk().failure() == null
           && page.head().equals(finality.onLine(page.reporter(), page.number()))) {
@@ -58,6 +58,11 @@ final class HeardPages {
     if (hasPut) {
       machine.disk().syncSoon(() -> {});
     }
+  }
+
+  /** About what it takes in memory. */
+  static int bytesOf(Page page) {
+    return HEADER_BYTES + page.content().length;
   }
 
   private boolean isMissing(Page page) {

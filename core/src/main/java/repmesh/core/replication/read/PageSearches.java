@@ -28,6 +28,7 @@ import repmesh.core.log.Page;
 import repmesh.core.log.PageHeader;
 import repmesh.core.log.PageStore;
 import repmesh.core.log.StoredPage;
+import repmesh.core.replication.Replication;
 import repmesh.core.wire.MessageType;
 
 /**
@@ -373,10 +374,18 @@ final class PageSearches {
       }
       IntList witnesses = sources.witnesses(query.log);
       long heard = witnesses.intStream().filter(answered::contains).count();
+      // Too few archives are no reason to leave out what a silent holder may have.
+      boolean allAnswered =
+          answered.containsAll(
+              sources.holders(query.log).stream().filter(sources::isSeat).toList());
+      int tooFew =
+          Math.max(
+              Math.min(sources.liars(), witnesses.size() / 2),
+              allAnswered ? 0 : Replication.COPIES - 1);
       long archivedThrough =
           archived.values().stream()
               .sorted(Comparator.reverseOrder())
-              .skip(Math.min(sources.liars(), witnesses.size() / 2))
+              .skip(tooFew)
               .findFirst()
               .orElse(0L);
       done.accept(

@@ -38,6 +38,9 @@ final class Repair {
   private static final int MAX_RUNNING = 8;
   private static final long SAVE_MILLIS = 10_000;
 
+  /** A pass waits for a sync after so much, or a disk that stalls would run out of memory. */
+  private static final int MAX_UNSYNCED_BYTES = 1 << 20;
+
   /** A whole stretch stays so while its newest pages take no longer than this to come. */
   private static final long GRACE_MILLIS = 3_000;
 
@@ -342,6 +345,7 @@ final class Repair {
     private int failures;
     private int unanswered;
     private int fetched;
+    private long unsyncedBytes;
 
     Pass(Duty duty, Head mark) {
       this.duty = duty;
@@ -425,10 +429,17 @@ final class Repair {
             && !finality.isRival(stored.page())) {
           pages.put(stored);
           fetched++;
+          unsyncedBytes += HeardPages.bytesOf(stored.page());
           diagnostics.count("pages_repaired");
         }
       }
-      proceed(found.pages().getLast().page().number() + 1);
+      long next = found.pages().getLast().page().number() + 1;
+      if (unsyncedBytes < MAX_UNSYNCED_BYTES) {
+        proceed(next);
+      } else {
+        unsyncedBytes = 0;
+        disk.sync(() -> proceed(next));
+      }
     }
 
     private void leaveOut(long first, long last, boolean isExhaustive) {

@@ -14,6 +14,7 @@ import static repmesh.core.replication.read.Reads.witnesses;
 import static repmesh.core.replication.read.Reads.write;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -22,7 +23,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.log.PageStore;
 import repmesh.core.log.StoredPage;
+import repmesh.core.log.entry.Category;
 import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.Kind;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.replication.Outcome;
 import repmesh.core.roster.Roster;
 import repmesh.core.testing.MemoryFolder;
 import repmesh.core.testing.TestMesh;
@@ -328,5 +333,47 @@ class RepairTest {
     mesh.await(20_000, () -> isRepaired(mesh.node(4)));
 
     assertThat(synced(mesh.node(4), 0)).isEqualTo(verdicts(1, 4));
+  }
+
+  @Test
+  void repairFetchesOnlyAFewMegabytesWhileItsDiskStalls() {
+    TestMesh mesh = TestMesh.ready(3, 13);
+    var entries = new Entry[5_000];
+    Arrays.fill(
+        entries, new Entry(Kind.ATTACK, Prefix.parse("2001:db8::1/128"), Category.SCAN, 10));
+    for (int page = 0; page < 50; page++) {
+      List<Outcome> outcome = mesh.node(0).post(null, entries);
+      mesh.await(5_000, () -> !outcome.isEmpty());
+      assertThat(outcome).singleElement().isInstanceOf(Outcome.Acknowledged.class);
+      mesh.run(1_000);
+    }
+    // Until then gossip would bring them too.
+    mesh.run(900_000);
+    TestNode node = mesh.node(1);
+    wipe(node);
+    node.takeForEachSync(8_000);
+
+    mesh.await(60_000, () -> node.data().highest(0) > 0);
+    mesh.run(7_000);
+    assertThat(
+            IntStream.rangeClosed(1, 50).filter(page -> node.data().get(0, page) != null).count())
+        .isLessThan(40);
+    mesh.await(60_000, () -> node.data().firstMissing(0, 1) == 51);
+  }
+
+  @Test
+  void oneArchiveDoesNotExcusePagesThatASilentHolderHas() {
+    TestMesh mesh = TestMesh.ready(3, 14);
+    write(mesh, 0, 1, 20);
+    mesh.run(FINAL_MILLIS);
+    mesh.node(0).data().archive(0, 8);
+    mesh.node(2).kill();
+    wipe(mesh.node(1));
+    mesh.run(30_000);
+    assertThat(isRepaired(mesh.node(1))).isFalse();
+
+    mesh.node(2).start();
+    mesh.awaitAll(30_000, Reads::isRepaired);
+    assertThat(synced(mesh.node(1), 0)).isEqualTo(verdicts(1, 20));
   }
 }
