@@ -9,6 +9,8 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -35,6 +37,35 @@ class LogCommandTest {
           .satisfiesExactly(
               entries -> assertThat(entries.get("incomplete").asBoolean()).isTrue(),
               last -> assertThat(last.get("error").asString()).contains("holds entry 2"));
+    } finally {
+      node.stop(0);
+    }
+  }
+
+  @Test
+  void allGoesOnBeyondWhatTheNodeHadHeardOf() throws IOException {
+    HttpServer node =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    node.createContext("/", LogCommandTest::answer);
+    node.createContext(
+        "/v1/logs/",
+        call -> {
+          int from =
+              Integer.parseInt(call.getRequestURI().getQuery().replaceAll("from=(\\d+).*", "$1"));
+          List<String> entries =
+              IntStream.rangeClosed(from, 10_005)
+                  .limit(10_000)
+                  .mapToObj("{'seq':%d,'outcome':'attack','prefix':'192.0.2.0/24'}"::formatted)
+                  .toList();
+          send(call, 200, "{'entries':" + entries + "}");
+        });
+    node.start();
+    try {
+      String api = "http://127.0.0.1:" + node.getAddress().getPort();
+      Run run = repmesh("log", "liar", "--all", "--json", "--api", api, "--token", "token");
+
+      assertThat(JsonMapper.shared().readTree(run.succeeds().out()).get("entries").size())
+          .isEqualTo(10_005);
     } finally {
       node.stop(0);
     }

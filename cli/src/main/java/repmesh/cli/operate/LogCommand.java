@@ -127,7 +127,7 @@ public final class LogCommand implements Callable<Integer> {
             .noneMatch(reporter -> reporter.required("id").asString().equalsIgnoreCase(id));
   }
 
-  /** A log that is being written has no end, so this stops once it has passed {@code lastSeq}. */
+  /** Only a short batch shows the end. {@code lastSeq} is merely what the node had heard of. */
   private void print(String id, long first, long most, long lastSeq)
       throws IOException, InterruptedException {
     PrintWriter out = command.commandLine().getOut();
@@ -150,7 +150,7 @@ public final class LogCommand implements Callable<Integer> {
         }
         out.flush();
         progress.at(shown, Math.clamp(lastSeq - first + 1, shown, most));
-        if (shown == most || (first + shown > lastSeq && lastSeq > 0 && !isCutShort)) {
+        if (shown == most || (entries.size() < BATCH && !isCutShort)) {
           break;
         }
         entries = read(id, first + shown, most - shown);

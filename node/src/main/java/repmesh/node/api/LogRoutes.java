@@ -21,6 +21,7 @@ import repmesh.core.replication.read.Reading;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Key;
 import repmesh.core.roster.Reporter;
+import repmesh.core.status.Condition;
 import repmesh.node.http.Answer;
 import repmesh.node.http.Budget;
 import repmesh.node.http.Fields;
@@ -30,6 +31,7 @@ import repmesh.node.http.Listing;
 import repmesh.node.http.Problem;
 import repmesh.node.http.Request;
 import repmesh.node.http.Route;
+import repmesh.node.seam.Core;
 import repmesh.node.seam.LogId;
 import tools.jackson.core.JsonGenerator;
 
@@ -152,7 +154,8 @@ final class LogRoutes {
   private CompletableFuture<Answer> read(Request request) {
     Function<Directory, List<Reporter>> named = named(request.subject());
     long fromSeq = request.positiveNumber("from", 1);
-    int limit = (int) Math.min(MAX_LIMIT, request.positiveNumber("limit", DEFAULT_LIMIT));
+    // One more than an answer holds shows whether it would be cut.
+    int limit = (int) Math.min(MAX_LIMIT + 1, request.positiveNumber("limit", DEFAULT_LIMIT));
     // Answers with no peer in reach. Off, since no peer bears the answer out. Ask for it in a cut,
     // or to count copies. The gain was not measured: journal/bugs/c4-short-reads.md.
     boolean local = request.flag("local");
@@ -225,7 +228,13 @@ final class LogRoutes {
 
   private CompletableFuture<Reporter> choose(List<Reporter> logs, boolean local) {
     if (logs.isEmpty()) {
-      throw new Problem(404, "No reporter has that id. See /v1/reporters.");
+      return core.ask(Core::condition)
+          .thenCompose(condition ->
+              CompletableFuture.failedFuture(
+                  condition == Condition.FRESH
+                      ? new Problem(404, "No reporter has that id. See /v1/reporters.")
+                      : unavailable(
+                          "this node knows no reporter with that id, but it is not fresh")));
     }
     if (logs.size() == 1) {
       return completedFuture(logs.getFirst());
@@ -296,6 +305,11 @@ final class LogRoutes {
     return switch (reading) {
       case Reading.Unavailable(String reason) -> unavailable(reason).toAnswer();
       case Reading.Entries(long firstSeq, List<Entry> entries) -> {
+        if (entries.size() > MAX_LIMIT) {
+          throw Problem.badField(
+              "limit",
+              "an answer holds at most 100,000 entries, and the log has more. Read it in parts");
+        }
         var seq = new AtomicLong(firstSeq);
         yield Listing.answer(
             answers,

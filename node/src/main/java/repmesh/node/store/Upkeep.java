@@ -2,6 +2,7 @@ package repmesh.node.store;
 
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -90,7 +91,11 @@ final class Upkeep {
       throws IOException {
     // An archive of two formats could not be read.
     var _ = StoreFolder.allIn(folder, store.drive());
-    var archive = new Volumes(StoreFolder.make(folder, store.mark(), store.drive()), volumePages);
+    StoreFolder target = StoreFolder.make(folder, store.mark(), store.drive());
+    if (Files.isSameFile(target.root(), store.root())) {
+      throw new IOException("it is the data folder under another name");
+    }
+    var archive = new Volumes(target, volumePages);
     var moved = Moved.NOTHING;
     var keptFrom = new TreeMap<Integer, Long>();
     List<VolumeFile> oldestFirst = volumeFiles();

@@ -346,6 +346,31 @@ final class ApiTest {
     }
   }
 
+  @Test
+  void aReadIsRefusedRatherThanCutAtTheMostThatAnAnswerHolds(@TempDir Path folder)
+      throws IOException {
+    try (var own = new SmallMesh(folder, 3)) {
+      own.startAll();
+      CheckedClient client = own.client(0);
+      String body = Collections.nCopies(5_000, verdict("192.0.2.9/32", 0.1)).toString();
+      for (int request = 0; request < 21; request++) {
+        var _ = lastSeq(client.post("/v1/verdicts", body));
+      }
+
+      assertThat(client.get("/v1/logs/0?limit=200000").status()).isEqualTo(400);
+      assertThat(client.read("/v1/logs/0?limit=200000&from=104991").get("entries")).hasSize(10);
+    }
+  }
+
+  @Test
+  void onlyAFreshNodeSaysThatALogDoesNotExist(@TempDir Path folder) throws IOException {
+    try (var own = new SmallMesh(folder, 3)) {
+      own.start(0);
+
+      assertThat(own.client(0).get("/v1/logs/" + "0".repeat(64)).status()).isEqualTo(503);
+    }
+  }
+
   private void block(String prefix) {
     assertThat(attack(0, prefix, 0.9).status()).isEqualTo(200);
     assertThat(attack(1, prefix, 0.9).status()).isEqualTo(200);

@@ -120,6 +120,19 @@ class ArchiveTest {
     }
   }
 
+  /** A bind mount shows the same files under a path that gives no hint of it. */
+  @Test
+  void aStoreIsNotItsOwnArchiveUnderAnotherName() throws IOException {
+    try (var small = withOldPages(30)) {
+      Path store = StoreFolder.in(folder, drive).root();
+      Files.createSymbolicLink(archive.resolve(store.getFileName()), store);
+
+      assertThatThrownBy(() -> small.archiveByAge(archive, DAY))
+          .hasMessageContaining("data folder");
+      assertThat(small.disk.vault().get(1, 1)).isEqualTo(page(1));
+    }
+  }
+
   private long archiveDownTo(SmallDisk small, long bytes) throws IOException {
     return small
         .disk
