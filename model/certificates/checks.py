@@ -1,0 +1,127 @@
+"""checks.py everyday|full JOBS [TEXT]: plays each case, or those with TEXT in their title.
+
+A case `holds` if it shows no violation, and is `safe` if it shows neither of the first two:
+
+  false    a history has the false block
+  lacks    a fresh seat lacks what W - f honest seats found 10 s ago
+  differs  a fresh seat lacks what another held 10 s ago
+  stale    a seat is stale
+  cut      an honest vote names no whole history
+  fetches  a seat needs a certificate sent, though it has missed no heartbeat
+
+The last four count only once W honest seats have been connected for 20 s.
+"""
+import sys
+from collections import Counter
+from functools import partial
+from multiprocessing import Pool
+
+from cures import CountingSeat, VouchingSeat, varied
+from plays import Play
+from seat import Seat
+
+SEEDS = 20
+EVERYDAY_SEEDS = 2  # one quiet mesh and one busy
+EVERYDAY_SIZES = [16]
+FULL_SIZES = [7, 11, 16, 21]
+
+present = partial(varied, Seat)
+vouching = partial(varied, VouchingSeat)
+counting = partial(varied, CountingSeat)
+
+CASES = [
+    ("holds", "present", present(), Play.silence),
+    ("holds", "present", present(), Play.even_drip),
+    ("stale", "present", present(), Play.vote_drip),
+    ("stale", "present", present(), Play.short_drip),
+    ("stale", "present", present(), Play.new_roster),
+    ("false", "present", present(), Play.wiped_island),
+    ("safe", "present", present(), Play.cut_vote),
+    ("false", "present, but a cut vote does not say so", present(says_cut=False, joins_unwhole=False), Play.cut_vote),
+    ("stale", "present, but a cut vote does not say so", present(says_cut=False, joins_unwhole=False), Play.vote_drip),
+    ("stale", "present, with short masks", present(short_masks=True), Play.short_drip),
+
+    ("holds", "vouching", vouching(), Play.vote_drip),
+    ("holds", "vouching", vouching(), Play.short_drip),
+    ("holds", "vouching", vouching(), Play.cut_vote),
+    ("holds", "vouching", vouching(), Play.new_roster),
+    ("safe", "vouching", vouching(), Play.restart_all),
+    ("safe", "vouching", vouching(), Play.under_wide),
+    ("stale", "vouching", vouching(), Play.crowd),
+    ("stale", "vouching", vouching(), Play.flood),
+    ("stale", "vouching, and makers prove parents", vouching(proves_parents=True), Play.crowd),
+
+    *[("holds", "counting", counting(), play) for play in (
+        Play.flood, Play.mixed, Play.silence, Play.vote_drip, Play.short_drip, Play.cut_vote,
+        Play.burst, Play.crowd, Play.split, Play.poison, Play.private_tips, Play.falls_behind,
+        Play.wiped_island, Play.fooled_seat, Play.restart_all, Play.one_disk, Play.late_seat,
+        Play.under_wide, Play.new_roster, Play.split_roster)],
+    ("stale", "broken: a late certificate is counted", counting(counts_in_time=False), Play.burst),
+    ("false", "broken: no second round", counting(second_round=False), Play.fooled_seat),
+    ("stale", "broken: history at W - 1", counting(hold_short_by=1), Play.split),
+    ("stale", "broken: makers list only their tips", counting(lists=False), Play.private_tips),
+    ("stale", "broken: makers list at W - f + 1", counting(list_short_by=-1), Play.private_tips),
+    ("fetches", "broken: makers list at W - f - 1", counting(list_short_by=1), Play.poison),
+    ("fetches", "broken: a good parent at f + 2", counting(accept_short_by=-1), Play.poison),
+    ("false", "broken: a good parent at f", counting(accept_short_by=1), Play.fooled_seat),
+    ("stale", "broken: names bring no history", counting(takes_named=False), Play.late_seat),
+    ("stale", "broken: makers prove no parents", counting(proves_parents=False), Play.restart_all),
+    ("stale", "broken: only whole seats join", counting(joins_unwhole=False), Play.restart_all),
+    ("stale", "broken: no earlier history is named", counting(names_earlier=False), Play.flood),
+    ("stale", "broken: short masks in its place", counting(names_earlier=False, short_masks=True), Play.flood),
+    ("lacks", "broken: an earlier history is not dated", counting(dates_earlier=False), Play.falls_behind),
+    ("false", "broken: a wiped seat votes", counting(waits_if_wiped=False), Play.wiped_island),
+    ("stale", "limit: counting", counting(), Play.lossy_split),
+    ("holds", "counting, with short masks", counting(short_masks=True), Play.lossy_split),
+]
+
+
+def title_of(case):
+    _, rules_title, _, play = case
+    return f"{rules_title}: {play.__name__}"
+
+
+def check(is_full, index):
+    expected, _, rules, play = CASES[index]
+    must_fail = expected not in ("holds", "safe")
+    meshes, shown = [], Counter()
+    for size in FULL_SIZES if is_full else EVERYDAY_SIZES:
+        for seed in range(SEEDS if is_full or must_fail else EVERYDAY_SEEDS):
+            if is_full or expected not in shown:
+                run = Play(rules, size, seed)
+                play(run)
+                meshes.append((size, seed, run.mesh.violations, run.mesh.figures))
+                shown.update(run.mesh.violations.keys())
+    if must_fail:
+        passed = expected in shown
+    else:
+        passed = not (shown if expected == "holds" else shown.keys() & {"false", "lacks"})
+    return passed, describe(CASES[index], passed, meshes, shown)
+
+
+def describe(case, passed, meshes, shown):
+    def most(figure):
+        return max(figures[figure] for *_, figures in meshes)
+
+    counts = "".join(f", {count} {violation}" for violation, count in sorted(shown.items()))
+    line = (f"{title_of(case)} ({len(meshes)} runs{counts}; rounds: lag {most('lag')},"
+            f" last stale {most('last stale')})")
+    if passed:
+        return f"certificates: {case[0]:8} {line}"
+    failures = [(size, seed, violations) for size, seed, violations, _ in meshes if violations]
+    return f"[ERROR] certificates: expected '{case[0]}' of {line}. Seats, seed and rounds: {failures[:3]}"
+
+
+def main(bounds, jobs, text=""):
+    chosen = [index for index, case in enumerate(CASES) if text in title_of(case)]
+    failed = 0
+    with Pool(int(jobs)) as pool:
+        for passed, line in pool.imap(partial(check, bounds == "full"), chosen):
+            print(line, flush=True)
+            failed += not passed
+    print(f"certificates: {len(chosen) - failed} passed, {failed} failed")
+    return 1 if failed or not chosen else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main(*sys.argv[1:]) if len(sys.argv) in (3, 4) else __doc__)
