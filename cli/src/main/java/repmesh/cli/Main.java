@@ -112,6 +112,7 @@ public final class Main {
     var root = new CommandLine(new Main());
     (named.isEmpty() ? COMMANDS : named).forEach(root::addSubcommand);
     return root.setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
         .setParameterExceptionHandler((mistake, _) -> advise(mistake))
         .setExecutionExceptionHandler((failure, command, _) -> report(failure, command));
   }

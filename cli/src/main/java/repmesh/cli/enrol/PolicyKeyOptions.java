@@ -84,11 +84,14 @@ final class PolicyKeyOptions {
         several > before.needed()
             || before.keys().stream().anyMatch(key -> !key.onCallOnly() && !keys.contains(key));
     boolean movesFloor = !before.keys().isEmpty() && (forget || voidsRemovals);
+    boolean takesOutcomes = outcomes == null ? before.takesOutcomes() : outcomes;
+    boolean voidsOutcomes = before.takesOutcomes() && !takesOutcomes;
     return new PolicyKeys(
         keys,
         several,
         Math.max(before.floorMillis(), movesFloor ? nowMillis : 0),
-        outcomes == null ? before.takesOutcomes() : outcomes);
+        takesOutcomes,
+        Math.max(before.outcomesSinceMillis(), voidsOutcomes ? nowMillis : 0));
   }
 
   /**
@@ -104,12 +107,17 @@ final class PolicyKeyOptions {
       return;
     }
     Instant now = NodePolicy.meshTime(node);
-    if (keys.floorMillis()
-        > Math.max(before.floorMillis(), now.toEpochMilli() + Timing.SPREAD_MILLIS)) {
+    long datedMillis =
+        Math.max(
+            keys.floorMillis() > before.floorMillis() ? keys.floorMillis() : 0,
+            keys.outcomesSinceMillis() > before.outcomesSinceMillis()
+                ? keys.outcomesSinceMillis()
+                : 0);
+    if (datedMillis > now.toEpochMilli() + Timing.SPREAD_MILLIS) {
       throw new ConfigException(
           ("its change of policy keys is dated %s, and the mesh's time is %s, so it would void changes that are yet to be made."
                   + " Set the clock where `roster policy` ran, and make the roster again")
-              .formatted(Instant.ofEpochMilli(keys.floorMillis()), now));
+              .formatted(Instant.ofEpochMilli(datedMillis), now));
     }
     if (!keys.mayVoidChangesOf(before)) {
       return;
@@ -117,6 +125,13 @@ final class PolicyKeyOptions {
     // Nothing may hold up taking a stolen key away, so a stale node will do for that.
     HeldPolicy held =
         (mayDrop ? NodePolicy.read(node, null) : NodePolicy.readComplete(node)).held();
+    if (!keys.takesOutcomes()
+        && held.view().outcomes().stream()
+            .anyMatch(it -> it.change().placeMillis() >= keys.outcomesSinceMillis())) {
+      throw new ConfigException(
+          "some outcomes are dated after this roster, and could return if outcomes are turned on again."
+              + " Check the clock where `roster policy` ran, and make the roster again");
+    }
     List<SignedChange> lost = held.lostUnder(keys);
     if (lost.isEmpty()) {
       return;

@@ -44,7 +44,12 @@ public final class AllowCommand {
   void add(
       @Parameters(paramLabel = "NETWORK", converter = Network.class, description = "Of any width.")
           Prefix network,
-      @Option(names = "--note", defaultValue = "", paramLabel = "TEXT", description = "Why.")
+      @Option(
+              names = "--note",
+              converter = NoteConverter.class,
+              defaultValue = "",
+              paramLabel = "TEXT",
+              description = "Why.")
           String note,
       @Mixin RunningNode node,
       @Mixin Result result)

@@ -79,7 +79,11 @@ final class OutcomeCommand implements Callable<Integer> {
       description = "And up to this one, or to now if that is sooner.")
   private Instant to;
 
-  @Option(names = "--note", paramLabel = "TEXT", description = "Why.")
+  @Option(
+      names = "--note",
+      converter = NoteConverter.class,
+      paramLabel = "TEXT",
+      description = "Why.")
   private String note = "";
 
   @Mixin private PolicyCommand.Signing signing;

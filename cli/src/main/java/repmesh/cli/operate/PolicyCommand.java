@@ -23,6 +23,7 @@ import repmesh.cli.print.Result;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.policy.HeldPolicy;
 import repmesh.core.policy.PolicyChange;
+import repmesh.core.policy.PolicyKeys;
 import repmesh.core.policy.SignedChange;
 import repmesh.core.roster.Verifier;
 import repmesh.node.config.ConfigException;
@@ -30,6 +31,7 @@ import repmesh.node.config.KeyFile;
 import repmesh.node.config.NetworkList;
 import repmesh.node.config.PolicyFile;
 import repmesh.node.crypto.Ed25519;
+import repmesh.sensor.detect.Networks;
 import tools.jackson.databind.JsonNode;
 
 /** {@code repmesh policy}: what every node allows and denies, whatever the mesh has found. */
@@ -102,6 +104,13 @@ public final class PolicyCommand {
       }
     }
 
+    void finish(PolicyDrafting drafting, PolicyChange change, RunningNode node, Result result)
+        throws IOException, InterruptedException {
+      PolicyReport.endings(List.of(change), drafting.policy(), drafting.keys())
+          .forEach(result::warn);
+      finish(drafting.sign(List.of(change)), node, result);
+    }
+
     void finish(PolicyFile file, RunningNode node, Result result)
         throws IOException, InterruptedException {
       if (draft == null) {
@@ -127,7 +136,11 @@ public final class PolicyCommand {
         description = "A network or an address.")
     private Prefix prefix;
 
-    @Option(names = "--note", paramLabel = "TEXT", description = "Why.")
+    @Option(
+        names = "--note",
+        converter = NoteConverter.class,
+        paramLabel = "TEXT",
+        description = "Why.")
     private String note = "";
   }
 
@@ -159,7 +172,7 @@ public final class PolicyCommand {
     PolicyChange change =
         drafting.change(
             PolicyChange.ALLOW, about.prefix, signing.isAlone(), expiry.duration, about.note);
-    signing.finish(drafting.sign(List.of(change)), node, result);
+    signing.finish(drafting, change, node, result);
   }
 
   @Command(description = "Block a network at every node. It takes several keys.")
@@ -173,9 +186,12 @@ public final class PolicyCommand {
     signing.needSeveralFor("deny");
     PolicyDrafting drafting = signing.begin(node, about.prefix);
     drafting.checkHoldsNoSeat(List.of(about.prefix));
+    if (Networks.PRIVATE.stream().anyMatch(about.prefix::overlaps)) {
+      result.warn(about.prefix + " has private addresses, which are other machines at each site");
+    }
     PolicyChange change =
         drafting.change(PolicyChange.DENY, about.prefix, false, expiry.duration, about.note);
-    signing.finish(drafting.sign(List.of(change)), node, result);
+    signing.finish(drafting, change, node, result);
   }
 
   @Command(description = "End the entries of exactly that network. One key ends only its own.")
@@ -194,7 +210,7 @@ public final class PolicyCommand {
     }
     PolicyChange change =
         drafting.change(PolicyChange.REMOVE, about.prefix, signing.isAlone(), null, about.note);
-    signing.finish(drafting.sign(List.of(change)), node, result);
+    signing.finish(drafting, change, node, result);
   }
 
   @Command(
@@ -308,7 +324,15 @@ public final class PolicyCommand {
       throws IOException, InterruptedException {
     PolicyFile file = checked(draft);
     node.preferFresh();
-    send(withoutReplaced(file, node, result), node, result);
+    NodePolicy known = NodePolicy.read(node, null);
+    HeldPolicy held = known.held();
+    PolicyFile timely = withoutReplaced(file, held, result);
+    PolicyReport.endings(
+            timely.changes().stream().map(SignedChange::change).toList(),
+            held,
+            PolicyKeys.of(known.roster()))
+        .forEach(result::warn);
+    send(timely, node, result);
   }
 
   @Command(description = "Show the entries that are in force.")
@@ -329,12 +353,7 @@ public final class PolicyCommand {
   }
 
   /** A later change of one network keeps out only that part of a draft. */
-  private static PolicyFile withoutReplaced(PolicyFile file, RunningNode node, Result result)
-      throws IOException, InterruptedException {
-    if (file.changes().stream().filter(it -> !it.change().isRenewal()).count() < 2) {
-      return file;
-    }
-    HeldPolicy held = NodePolicy.read(node, null).held();
+  private static PolicyFile withoutReplaced(PolicyFile file, HeldPolicy held, Result result) {
     Predicate<SignedChange> isLate =
         it -> !it.change().isRenewal() && held.hasReplaced(it.change());
     if (file.changes().stream().allMatch(isLate)) {

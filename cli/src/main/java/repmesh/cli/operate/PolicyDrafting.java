@@ -1,5 +1,7 @@
 package repmesh.cli.operate;
 
+import java.net.InetAddress;
+import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -8,18 +10,19 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.cli.client.NodePolicy;
-import repmesh.core.bytes.MalformedException;
 import repmesh.core.credibility.LateOutcome;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.policy.HeldPolicy;
 import repmesh.core.policy.Policy;
 import repmesh.core.policy.PolicyChange;
 import repmesh.core.policy.PolicyKeys;
+import repmesh.core.policy.SeatAddresses;
 import repmesh.core.policy.SignedChange;
 import repmesh.core.roster.Key;
-import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.Signer;
 import repmesh.node.config.ConfigException;
@@ -29,6 +32,9 @@ import repmesh.node.crypto.Ed25519;
 
 /** Writes and signs changes, by what one node knows of the roster, the time and the policy. */
 final class PolicyDrafting {
+  /** So many fit in a detail. */
+  private static final int REVERSALS_NAMED = 4;
+
   private final List<? extends Signer> signers;
   private final Roster roster;
   private final PolicyKeys keys;
@@ -67,6 +73,10 @@ final class PolicyDrafting {
     return new PolicyDrafting(known, signers);
   }
 
+  PolicyKeys keys() {
+    return keys;
+  }
+
   HeldPolicy policy() {
     return policy;
   }
@@ -97,17 +107,8 @@ final class PolicyDrafting {
         .anyMatch(it -> it.onCall() && it.author().equals(signers.getFirst().key()));
   }
 
-  /** Firewalls would drop the links over which a removal has to spread. */
   void checkHoldsNoSeat(List<Prefix> networks) {
-    for (Reporter seat : roster.seats()) {
-      String host = seat.address().replaceAll("^\\[|]?:\\d+$", "");
-      Prefix denied = around(host, networks);
-      if (denied != null) {
-        throw new ConfigException(
-            "a deny of %s would cut off the seat %s at %s; deny less, or retire the seat first"
-                .formatted(denied, seat.name(), host));
-      }
-    }
+    networks.forEach(new SeatAddresses(roster, PolicyDrafting::resolve)::checkNoneIn);
   }
 
   /** Many changes take several requests, so the node would refuse only the last of them. */
@@ -140,7 +141,7 @@ final class PolicyDrafting {
         duration == null ? longestMillis : timeMillis + duration.toMillis(),
         onCall && kind.equals(PolicyChange.ALLOW) ? 0 : timeMillis - 1,
         note,
-        "");
+        onCall ? "" : reversalBy(kind, prefix));
   }
 
   /** It lasts an hour, for the other signers and for nodes that are cut off. */
@@ -215,13 +216,25 @@ final class PolicyDrafting {
     return file;
   }
 
-  private static @Nullable Prefix around(String host, List<Prefix> networks) {
+  /** A name that this machine cannot resolve is no reason to refuse every deny. */
+  private static List<Prefix> resolve(String host) {
     try {
-      Prefix address = Prefix.parseAnyLengthOrAddress(host);
-      return networks.stream().filter(it -> it.contains(address)).findFirst().orElse(null);
-    } catch (MalformedException _) {
-      return null; // A name, which each node resolves for itself.
+      return Stream.of(InetAddress.getAllByName(host))
+          .map(it -> Prefix.parseAnyLengthOrAddress(it.getHostAddress().replaceFirst("%.*", "")))
+          .toList();
+    } catch (UnknownHostException _) {
+      return List.of();
     }
+  }
+
+  /** For those who sign its draft, and have no node to ask. */
+  private String reversalBy(String kind, Prefix prefix) {
+    return policy.view().entries().stream()
+        .filter(it -> it.prefix().equals(prefix) && !it.change().kind().equals(kind))
+        .map(it -> "(ends the %s by %s)".formatted(it.change().kind(), it.author()))
+        .distinct()
+        .limit(REVERSALS_NAMED)
+        .collect(Collectors.joining(" "));
   }
 
   private long newestOf(String subject) {

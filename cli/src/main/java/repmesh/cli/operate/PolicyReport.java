@@ -1,5 +1,6 @@
 package repmesh.cli.operate;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
@@ -7,7 +8,9 @@ import java.util.stream.Collectors;
 import repmesh.cli.print.Show;
 import repmesh.cli.print.Table;
 import repmesh.core.log.entry.Prefix;
+import repmesh.core.policy.HeldPolicy;
 import repmesh.core.policy.PolicyChange;
+import repmesh.core.policy.PolicyKeys;
 import repmesh.node.config.PolicyFile;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -22,11 +25,13 @@ final class PolicyReport {
 
   static String table(PolicyFile file) {
     var table = new Table("CHANGE", "PREFIX", "DATED", "UNTIL", "SIGNATURES", "NOTE");
-    for (JsonNode change : json(file)) {
+    JsonNode rows = json(file);
+    for (int i = 0; i < rows.size(); i++) {
+      JsonNode change = rows.required(i);
+      PolicyChange signed = file.changes().get(i).change();
       table.row(
-          change.required("kind").asString(),
-          (change.required("subject").asString() + " " + change.path("detail").asString(""))
-              .strip(),
+          signed.kind(),
+          (signed.subject() + " " + detail(signed)).strip(),
           Show.time(change.required("time")),
           until(change),
           change.required("signatures").size(),
@@ -97,6 +102,23 @@ final class PolicyReport {
       }
     }
     return reversals;
+  }
+
+  /** The entries that its allows and denies would end, in sentences. A removal says so itself. */
+  static List<String> endings(List<PolicyChange> changes, HeldPolicy held, PolicyKeys keys) {
+    return changes.stream()
+        .filter(change -> !change.kind().equals(PolicyChange.REMOVE))
+        .flatMap(change -> held.endedBy(change).stream())
+        .map(it ->
+            "this will end the %s of %s by %s for good"
+                .formatted(it.kind(), it.subject(), keys.nameOf(it.author())))
+        .toList();
+  }
+
+  private static String detail(PolicyChange change) {
+    return change.isRenewal() && change.prefix() != null
+        ? "(renews that of %s)".formatted(Instant.ofEpochMilli(change.placeMillis()))
+        : change.detail();
   }
 
   private static String until(JsonNode row) {

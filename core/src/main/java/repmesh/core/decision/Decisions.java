@@ -340,7 +340,8 @@ public final class Decisions {
   private boolean isOnlyWithinADeny(Prefix prefix) {
     for (Prefix whole = prefix; !denied.isEmpty() && whole.isReportable(); whole = whole.wider()) {
       if (denied.containsKey(whole)) {
-        return stateOf(prefix) == State.NONE;
+        State own = stateOf(prefix);
+        return own == State.NONE || own == State.WATCH || own == State.LIMIT;
       }
     }
     return false;

@@ -80,7 +80,9 @@ public final class HeldPolicy {
    */
   public List<SignedChange> lostByMistakeUnder(PolicyKeys next, long rosterVersion) {
     PolicySet kept = keptUnder(next);
-    var undated = new PolicyKeys(next.keys(), next.needed(), 0, next.takesOutcomes());
+    var undated =
+        new PolicyKeys(
+            next.keys(), next.needed(), 0, next.takesOutcomes(), next.outcomesSinceMillis());
     boolean removesAKey = keys.keys().stream().anyMatch(it -> next.find(it.key()).isEmpty());
     return lostUnder(next).stream()
         .filter(it -> undated.objection(it) == null)

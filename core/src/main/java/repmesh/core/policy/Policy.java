@@ -18,6 +18,7 @@ import repmesh.core.host.Peers;
 import repmesh.core.host.Signatures;
 import repmesh.core.host.Timing;
 import repmesh.core.log.Heartbeat;
+import repmesh.core.log.entry.Prefix;
 import repmesh.core.membership.Membership;
 import repmesh.core.membership.Quorums;
 import repmesh.core.roster.RefusedException;
@@ -114,6 +115,7 @@ public final class Policy {
         changes.size() <= MAX_REQUEST
             && heldBack.size() + unpublished.size() + waiting.size() < MOST_WAITING,
         "that is too many changes at once");
+    var seats = new SeatAddresses(membership.newest().roster(), _ -> List.of());
     long added = 0;
     long slotsHeldBack =
         heldBack.stream()
@@ -122,7 +124,7 @@ public final class Policy {
             .count();
     for (SignedChange signed : changes) {
       PolicyChange change = signed.change();
-      check(signed);
+      check(signed, seats);
       if (!set.holds(change) && set.needsRoom(change)) {
         checkRoom(change, ++added + (change.onCall() ? 0 : slotsHeldBack));
       }
@@ -285,7 +287,7 @@ public final class Policy {
     }
   }
 
-  private void check(SignedChange signed) {
+  private void check(SignedChange signed, SeatAddresses seats) {
     PolicyChange change = signed.change();
     String objection = objection(signed);
     if (objection != null) {
@@ -304,6 +306,9 @@ public final class Policy {
       RefusedException.unless(
           !set.isReplaced(change), "a later change of " + change.subject() + " has replaced it");
       RefusedException.unless(clock.nowMillis() < change.untilMillis(), "it has expired");
+      if (change.kind().equals(PolicyChange.DENY)) {
+        seats.checkNoneIn(Prefix.parse(change.subject()));
+      }
     }
     RefusedException.unless(
         held != null || change.onCall() || set.copiesBeside(change) < PolicySet.MOST_COPIES,

@@ -17,8 +17,15 @@ import repmesh.core.roster.Roster;
  * @param floorMillis older changes are void. It moves when a key is taken away: that voids the
  *     removals which the key signed, and what they removed must not come back
  * @param takesOutcomes whether several keys may also say how prefixes turned out
+ * @param outcomesSinceMillis older outcomes are void. It moves when outcomes are turned off, so
+ *     that a node which misses that roster cannot bring them back
  */
-public record PolicyKeys(List<Named> keys, int needed, long floorMillis, boolean takesOutcomes) {
+public record PolicyKeys(
+    List<Named> keys,
+    int needed,
+    long floorMillis,
+    boolean takesOutcomes,
+    long outcomesSinceMillis) {
   public static final PolicyKeys NONE = new PolicyKeys(List.of(), 2, 0);
 
   static final int MAX_KEYS = 32;
@@ -28,6 +35,7 @@ public record PolicyKeys(List<Named> keys, int needed, long floorMillis, boolean
   private static final String NEEDED = "policy_signatures_needed";
   private static final String FLOOR = "policy_floor_millis";
   private static final String OUTCOMES = "policy_outcomes";
+  private static final String OUTCOMES_SINCE = "policy_outcomes_since_millis";
 
   /** Any key may allow alone. One that is {@code onCallOnly} is never one of several. */
   public record Named(String name, Key key, boolean onCallOnly) {
@@ -59,6 +67,10 @@ public record PolicyKeys(List<Named> keys, int needed, long floorMillis, boolean
     this(keys, needed, floorMillis, false);
   }
 
+  public PolicyKeys(List<Named> keys, int needed, long floorMillis, boolean takesOutcomes) {
+    this(keys, needed, floorMillis, takesOutcomes, 0);
+  }
+
   /** Throws {@code MalformedException} if the settings are. */
   public static PolicyKeys of(Roster roster) {
     return new PolicyKeys(
@@ -68,7 +80,8 @@ public record PolicyKeys(List<Named> keys, int needed, long floorMillis, boolean
             .toList(),
         (int) roster.wholeSetting(NEEDED, MAX_KEYS).orElse(NONE.needed),
         roster.wholeSetting(FLOOR, ByteReader.MAX_NUMBER).orElse(0),
-        roster.setting(OUTCOMES).contains("on"));
+        roster.setting(OUTCOMES).contains("on"),
+        roster.wholeSetting(OUTCOMES_SINCE, ByteReader.MAX_NUMBER).orElse(0));
   }
 
   /** The next version of the roster, with these keys. */
@@ -83,6 +96,8 @@ public record PolicyKeys(List<Named> keys, int needed, long floorMillis, boolean
             List.of("" + needed),
             OUTCOMES,
             takesOutcomes ? List.of("on") : List.of(),
+            OUTCOMES_SINCE,
+            outcomesSinceMillis == 0 ? List.of() : List.of("" + outcomesSinceMillis),
             FLOOR,
             floorMillis == 0 ? List.of() : List.of("" + floorMillis)));
   }
@@ -124,6 +139,9 @@ public record PolicyKeys(List<Named> keys, int needed, long floorMillis, boolean
     if (change.kind().equals(PolicyChange.OUTCOME) && !takesOutcomes) {
       return "this mesh takes no outcomes from policy keys; opt in with `repmesh roster policy --outcomes`";
     }
+    if (change.kind().equals(PolicyChange.OUTCOME) && change.placeMillis() < outcomesSinceMillis) {
+      return "it was given before outcomes were last turned off";
+    }
     if (change.onCall()) {
       return signed.approvals().size() == 1 ? null : "an on-call change has only one signature";
     }
@@ -138,11 +156,13 @@ public record PolicyKeys(List<Named> keys, int needed, long floorMillis, boolean
             .formatted(count, needed);
   }
 
-  /** Whether they may void an allow, a deny or a removal that those before took. */
+  /** Whether they may void a change that those before took. */
   public boolean mayVoidChangesOf(PolicyKeys before) {
     return !before.keys.isEmpty()
         && (floorMillis > before.floorMillis
             || needed > before.needed
+            || outcomesSinceMillis > before.outcomesSinceMillis
+            || (before.takesOutcomes && !takesOutcomes)
             || !keys.containsAll(before.keys));
   }
 

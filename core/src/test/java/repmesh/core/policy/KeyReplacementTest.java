@@ -26,6 +26,7 @@ import repmesh.core.testing.Attacks;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
+import repmesh.testing.KnownBug;
 
 /** Carol's key is replaced, in a mesh of five seats, of which three are a wide majority. */
 class KeyReplacementTest {
@@ -225,6 +226,67 @@ class KeyReplacementTest {
             .toList()
             .stream());
     assertThat(away.core().policy().view().entries()).hasSize(PolicySet.MOST_JOINT);
+  }
+
+  @Test
+  void aNodeThatWasAwayBringsNoVoidedOutcomeBack() {
+    operators.enrol(new PolicyKeys(Operators.KEYS, 2, 0, true));
+    SignedChange outcome = outcome(0);
+    operators.publish(outcome);
+    long since = mesh.nowMillis();
+
+    enrolWhileOneIsAway(
+        new PolicyKeys(Operators.KEYS, 2, 0, false, since),
+        new PolicyKeys(Operators.KEYS, 2, 0, true, since));
+
+    assertThat(mesh.nodes()).allMatch(node -> outcomesAt(node).isEmpty());
+    assertThatThrownBy(() -> operators.submit(0, outcome)).hasMessageContaining("turned off");
+  }
+
+  @Test
+  @KnownBug("readded-key-allows-return")
+  void norTheAllowsOfAnOnCallKeyThatIsAddedAgain() {
+    operators.publish(operators.alone(ON_CALL, ALLOW, NETWORK, DAY_MILLIS));
+
+    enrolWhileOneIsAway(
+        new PolicyKeys(Operators.KEYS.subList(0, 3), 2, 0), new PolicyKeys(Operators.KEYS, 2, 0));
+
+    assertEverywhere(NETWORK, State.NONE);
+  }
+
+  @Test
+  @KnownBug("late-renewal-undoes-removal")
+  void aRenewalThatIsPublishedAfterItsRosterBringsNothingBack() {
+    operators.publish(operators.joint(DENY, NETWORK));
+    SignedChange removal = operators.joint(REMOVE, NETWORK);
+    PolicyKeys next = withoutCarol();
+    SignedChange[] draft = renewals();
+    operators.publish(removal);
+    publishIfNothingIsLost(next);
+
+    operators.publish(draft);
+
+    assertEverywhere(NETWORK, State.NONE);
+  }
+
+  @Test
+  @KnownBug("renew-hides-signers")
+  void aRenewedOutcomeNamesItsFirstSigners() {
+    operators.enrol(new PolicyKeys(Operators.KEYS, 2, 0, true));
+    operators.publish(outcome(0));
+    operators.publish(operators.renewals(ALICE, CAROL).getFirst());
+
+    assertThat(operators.held().view().outcomes().getFirst().firstSigners())
+        .containsExactly("alice", "bob");
+  }
+
+  private void enrolWhileOneIsAway(PolicyKeys first, PolicyKeys second) {
+    away.kill();
+    operators.enrol(first);
+    operators.enrol(second);
+    away.start();
+    mesh.awaitAll(20_000, Attacks::isFresh);
+    mesh.run(3_000);
   }
 
   private SignedChange outcome(int number) {

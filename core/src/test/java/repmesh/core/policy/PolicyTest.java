@@ -19,12 +19,17 @@ import repmesh.core.bytes.Hash;
 import repmesh.core.decision.Decisions;
 import repmesh.core.decision.state.Block;
 import repmesh.core.decision.state.State;
+import repmesh.core.log.entry.Category;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.roster.RefusedException;
+import repmesh.core.roster.Roster;
 import repmesh.core.testing.Attacks;
 import repmesh.core.testing.FakeSigner;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
+import repmesh.testing.KnownBug;
 
 /** What keys may change, and what then holds. */
 class PolicyTest {
@@ -200,6 +205,39 @@ class PolicyTest {
       assertThatThrownBy(() ->
               new PolicyChange(DENY, NETWORK.toString(), ON_CALL.key(), false, 1, 2, 0, note, ""))
           .hasMessageContaining("one line");
+    }
+  }
+
+  @Test
+  void aWatchedPrefixInsideADenyIsDenied() {
+    operators.publish(operators.joint(DENY, NETWORK.widenedTo(16)));
+    mesh.nodes()
+        .forEach(node -> node.post(null, new Entry(Kind.ATTACK, NETWORK, Category.SCAN, 10)));
+    mesh.awaitAll(10_000, node -> node.core().decisions().stateOf(NETWORK) == State.WATCH);
+
+    assertThat(mesh.node(0).core().decisions().decide(NETWORK).state()).isEqualTo(State.DENIED);
+  }
+
+  @Test
+  void aNodeTakesNoDenyOfASeatsAddressFromAClient() {
+    Roster next = mesh.node(0).core().roster().roster().move("sensor-3", "198.51.100.7:7300");
+    mesh.node(0).core().enrol(TestMesh.sign(next), _ -> {});
+    mesh.run(2_000);
+
+    assertThatThrownBy(() -> operators.submit(0, operators.joint(DENY, NETWORK)))
+        .hasMessageContaining("would cut off the seat sensor-3");
+  }
+
+  @Test
+  @KnownBug("policy-burst-stale")
+  void aThiefsBurstOverSlowLinksMakesNobodyStale() {
+    mesh.delay(400);
+    Attacks.staysFresh(mesh, 20_000);
+    for (int i = 0; i < 150; i++) {
+      SignedChange stolen = operators.alone(ON_CALL, ALLOW, Prefix.v4(i << 16, 16), DAY_MILLIS);
+      mesh.inject(6, i % 6, new PolicyMessage.PolicyChanges(List.of(stolen)));
+      mesh.run(200);
+      assertThat(mesh.nodes()).as("after %d changes", i).allMatch(Attacks::isFresh);
     }
   }
 

@@ -1,0 +1,44 @@
+package repmesh.core.policy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import repmesh.core.bytes.MalformedException;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.roster.RefusedException;
+import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Roster;
+
+/** What no deny may hold, since firewalls would drop the links over which its removal spreads. */
+public final class SeatAddresses {
+  private record Seat(String name, String host, Prefix address) {}
+
+  private final List<Seat> seats = new ArrayList<>();
+
+  /** {@code resolve} gives what is known of the addresses of a host's name. */
+  public SeatAddresses(Roster roster, Function<String, List<Prefix>> resolve) {
+    for (Reporter seat : roster.listed()) {
+      String host = seat.address().replaceAll("^\\[|]?:\\d+$", "");
+      addressesOf(host, resolve).forEach(it -> seats.add(new Seat(seat.name(), host, it)));
+    }
+  }
+
+  /** Throws {@link RefusedException}. */
+  public void checkNoneIn(Prefix denied) {
+    for (Seat seat : seats) {
+      if (denied.contains(seat.address)) {
+        throw new RefusedException(
+            "a deny of %s would cut off the seat %s at %s; deny less, or retire the seat first"
+                .formatted(denied, seat.name, seat.host));
+      }
+    }
+  }
+
+  private static List<Prefix> addressesOf(String host, Function<String, List<Prefix>> resolve) {
+    try {
+      return List.of(Prefix.parseAnyLengthOrAddress(host));
+    } catch (MalformedException _) {
+      return resolve.apply(host);
+    }
+  }
+}
