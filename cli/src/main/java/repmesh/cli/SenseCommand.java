@@ -2,6 +2,7 @@ package repmesh.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -188,10 +189,8 @@ final class SenseCommand implements Callable<Integer> {
       if (isLive() || name != null) {
         sensor.announce(new Liveness(api, name == null ? sourceName() : name));
       }
-      Path stateFile = stateFile(api);
-      if (stateFile != null) {
-        sensor.keepSources(new SourceLog(stateFile, sourceName(), this::note));
-      }
+      Path stateFile = requireNonNullElse(stateFile(api), defaultStateFile(api));
+      sensor.keepSources(new SourceLog(stateFile, sourceName(), this::note));
       return sensor.run(source, api, !noSecondLook);
     }
   }
@@ -247,12 +246,17 @@ final class SenseCommand implements Callable<Integer> {
             this::note);
   }
 
-  /** By default, one for each pair of a source and a node. */
+  /** None by default for a pipe, which cannot be resumed. */
   private @Nullable Path stateFile(NodeApi api) {
     if (state != null
         || (!routers.isWanted() && (file.equals(STDIN) || !Files.isRegularFile(file)))) {
       return state;
     }
+    return defaultStateFile(api);
+  }
+
+  /** One for each pair of a source and a node. */
+  private Path defaultStateFile(NodeApi api) {
     String pair = sourceName() + " " + api.url().getAuthority();
     return stateFolder().resolve("sense-" + UUID.nameUUIDFromBytes(pair.getBytes(UTF_8)) + ".json");
   }

@@ -139,6 +139,7 @@ class PackageIT {
     return """
     {"timestamp":"%s","event_type":"alert","src_ip":"203.0.113.7","dest_ip":"192.0.2.1",\
     "proto":"TCP","app_proto":"http","flow":{"pkts_toserver":5,"pkts_toclient":4},\
+    "http":{"hostname":"shop.example"},\
     "alert":{"signature":"ET EXPLOIT x","category":"Web Application Attack","severity":1}}
     """
         .formatted(time);

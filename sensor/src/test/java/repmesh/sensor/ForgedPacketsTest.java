@@ -177,7 +177,7 @@ class ForgedPacketsTest {
         "alert",
         victim,
         """
-        'app_proto':'http','direction':'%s','alert':{'signature':'%s','severity':1},\
+        'app_proto':'http','http':{},'direction':'%s','alert':{'signature':'%s','severity':1},\
         'flow':{'pkts_toserver':5,'pkts_toclient':5,'bytes_toserver':%d,'bytes_toclient':%d}\
         """
             .formatted(

@@ -15,6 +15,9 @@ final class DatagramFloods {
   private static final int LEAST_STREAM_PACKET_BYTES = 1_000;
   private static final int QUIC = 443;
 
+  /** Some logs give durations in whole seconds, which would make a shorter burst look faster. */
+  private static final long LEAST_TIMED_MILLIS = 3_000;
+
   private static final class Count implements Recent.Reusable {
     long sinceMillis;
     long startMillis;
@@ -22,6 +25,7 @@ final class DatagramFloods {
     long samples;
     long packets;
     int lastPort;
+    boolean areTimed;
 
     @Override
     public void reset() {
@@ -45,6 +49,7 @@ final class DatagramFloods {
       count.endMillis = flow.atMillis();
       count.samples = 0;
       count.packets = 0;
+      count.areTimed = true;
       count.lastPort = flow.port();
     }
     long packets =
@@ -54,8 +59,10 @@ final class DatagramFloods {
     count.samples += flow.samples();
     count.packets += packets;
     count.lastPort = flow.port();
+    count.areTimed &= flow.durationMillis() >= LEAST_TIMED_MILLIS && !flow.isSampled();
     // Records with no times of their own come in batches, so they may be of the whole window.
-    long spanMillis = Math.max(FloodKey.WINDOW_MILLIS, count.endMillis - count.startMillis);
+    long spanMillis =
+        Math.max(count.areTimed ? 0 : FloodKey.WINDOW_MILLIS, count.endMillis - count.startMillis);
     return isFlood(flow.samples(), packets, flow.durationMillis())
             || isFlood(count.samples, count.packets, spanMillis)
         ? key.alarm(flow.atMillis())

@@ -12,6 +12,7 @@ import repmesh.core.table.SaltedMap;
 import repmesh.sensor.read.Flow;
 import repmesh.sensor.read.Flow.Fate;
 import repmesh.sensor.read.HalfSession;
+import repmesh.sensor.read.Ports;
 
 /**
  * Joins the two directions of a connection to a honeypot, for logs that have a record for each. The
@@ -62,6 +63,14 @@ final class HoneypotSessions {
       SequencedMap<Ends, HalfSession> otherWay) {
     HalfSession other = otherWay.remove(ends);
     if (other != null && beginsBeforeEndOf(half, other) && beginsBeforeEndOf(other, half)) {
+      HalfSession visit = half.source().equals(ends.visitor) ? half : other;
+      HalfSession answer = half.source().equals(ends.visitor) ? other : half;
+      // From such a port the honeypot may have called out, and then only the order tells.
+      if (Ports.isEphemeral(ends.port)
+          && visit.atMillis() - visit.durationMillis()
+              >= answer.atMillis() - answer.durationMillis()) {
+        return null;
+      }
       // With no size it is not counted as a guess a second time.
       return new Flow(
           half.atMillis(), ends.visitor, ends.honeypot, ends.port, Fate.COMPLETED, 0, 0, 0);

@@ -23,11 +23,25 @@ final class LastSeen {
     waiting[waitingCount] = hash;
     waitingMillis[waitingCount++] = atMillis;
     if (waitingCount == BATCH) {
-      for (int i = 0; i < BATCH; i++) {
-        file(waiting[i], waitingMillis[i]);
-      }
-      waitingCount = 0;
+      fileAll();
     }
+  }
+
+  /** Keeps a known key for another hour without counting it, and tells whether it was known. */
+  boolean renew(long hash, long atMillis) {
+    fileAll();
+    boolean isKnown = filed(hash, atMillis) > 0;
+    if (isKnown) {
+      file(hash, atMillis, 0);
+    }
+    return isKnown;
+  }
+
+  private void fileAll() {
+    for (int i = 0; i < waitingCount; i++) {
+      file(waiting[i], waitingMillis[i], 1);
+    }
+    waitingCount = 0;
   }
 
   boolean has(long hash, long atMillis) {
@@ -44,12 +58,13 @@ final class LastSeen {
     return Math.min(count, MAX_COUNT);
   }
 
-  private void file(long hash, long atMillis) {
-    long count = Math.min(filed(hash, atMillis) + 1, MAX_COUNT);
+  private void file(long hash, long atMillis, int more) {
+    int before = filed(hash, atMillis);
+    long count = Math.min(before + more, MAX_COUNT);
     int second = (int) (atMillis / 1000);
     int last = (int) slots[slot(hash)];
     // Records come out of order.
-    int newest = count > 1 && last - second > 0 ? last : second;
+    int newest = before > 0 && last - second > 0 ? last : second;
     slots[slot(hash)] =
         (hash >>> HASH_SHIFT << HASH_SHIFT) | (count << 32) | Integer.toUnsignedLong(newest);
   }

@@ -26,11 +26,14 @@ final class Scans {
    */
   private static final int SYNS_PER_OTHER_SAMPLE = 8;
 
-  /** A health check hangs up on open ports as a scanner does, but finds few closed ones. */
+  /** A health check hangs up on open ports as a scanner does, but comes back to them. */
   private static final int CLOSED_PER_OPEN_PORT = 4;
 
   /** Where honest pollers ask hundreds of hosts, only one host in so many counts. */
   private static final int HOSTS_PER_TRY = 256;
+
+  /** Many hosts drop pings, so their silence shows nothing. */
+  private static final int PING = 0;
 
   private static final int DNS = 53;
   private static final int SIP = 5_060;
@@ -59,7 +62,9 @@ final class Scans {
       case UNANSWERED ->
           Ports.expectsSilence(flow.port()) || isInUse(flow)
               ? null
-              : tried(suspect, flow, target(flow));
+              : flow.port() == PING
+                  ? ofUnknownFate(suspect, flow)
+                  : tried(suspect, flow, target(flow));
       case ONE_WAY -> ofUnknownFate(suspect, flow);
     };
   }
@@ -80,7 +85,12 @@ final class Scans {
   }
 
   private boolean isInUse(Flow flow) {
-    return services.has(service(flow), flow.atMillis());
+    boolean isInUse = services.has(service(flow), flow.atMillis());
+    // An outage lasts for as long as the service's clients retry.
+    if (isInUse && clients.renew(flow.source().hash(SALT), flow.atMillis())) {
+      services.renew(service(flow), flow.atMillis());
+    }
+    return isInUse;
   }
 
   private static long service(Flow flow) {
@@ -112,7 +122,9 @@ final class Scans {
     int target = Ports.isOftenClosed(flow.port()) ? flow.port() : itsTarget;
     ScanEvidence evidence = suspects.use(suspect);
     if (flow.fate() == Fate.ABORTED) {
-      gotThrough(evidence, flow, CLOSED_PER_OPEN_PORT);
+      long check = SALT.mix(service(flow), flow.source().hash(SALT));
+      gotThrough(evidence, flow, clients.has(check, flow.atMillis()) ? CLOSED_PER_OPEN_PORT : 1);
+      clients.add(check, flow.atMillis());
       evidence.hungUp(flow, target, 2 * TRIES_PER_TARGET);
     } else {
       boolean isSure = !flow.isSampled() && flow.fate() != Fate.ONE_WAY;

@@ -24,6 +24,12 @@ final class SynFloods {
     double tries;
     long sessions;
 
+    /** A second window, since one router may export a minute later than another. */
+    long otherSinceMillis;
+
+    long otherSamples;
+    double otherTries;
+
     /** Kept here, since {@link #users} may forget it while the service is down. */
     boolean isUser;
 
@@ -34,6 +40,22 @@ final class SynFloods {
       tries = 0;
       sessions = 0;
       isUser = false;
+      otherSinceMillis = 0;
+    }
+
+    /** Goes to the other window if the time is in it, or else to a new one. */
+    void moveTo(long atMillis) {
+      boolean isInOther = Math.abs(atMillis - otherSinceMillis) <= FloodKey.WINDOW_MILLIS;
+      long nextMillis = isInOther ? otherSinceMillis : atMillis;
+      long nextSamples = isInOther ? otherSamples : 0;
+      double nextTries = isInOther ? otherTries : 0;
+      otherSinceMillis = sinceMillis;
+      otherSamples = samples;
+      otherTries = tries;
+      sinceMillis = nextMillis;
+      samples = nextSamples;
+      tries = nextTries;
+      sessions /= isInOther ? 1 : 2;
     }
   }
 
@@ -60,10 +82,7 @@ final class SynFloods {
     Count count = counts.use(key);
     long ageMillis = Math.abs(flow.atMillis() - count.sinceMillis);
     if (ageMillis > FloodKey.WINDOW_MILLIS) {
-      count.sinceMillis = flow.atMillis();
-      count.samples = 0;
-      count.tries = 0;
-      count.sessions /= 2;
+      count.moveTo(flow.atMillis());
       count.isUser &= ageMillis < Tries.WINDOW_MILLIS;
     }
     count.isUser |=

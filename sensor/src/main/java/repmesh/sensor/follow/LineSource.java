@@ -39,7 +39,7 @@ public interface LineSource extends Closeable {
   }
 
   /**
-   * A file can be resumed, and followed unless it is compressed. A pipe is read once.
+   * A file can be resumed, and followed unless it is compressed. A named pipe can only be followed.
    *
    * @param oldDir where it is rotated to, unless that is its own folder or one directly below
    * @param middleMillis the time of some lines' records, or the least long if they have none
@@ -62,6 +62,9 @@ public interface LineSource extends Closeable {
       if (Files.isRegularFile(file)) {
         return new FileTail(
             new RotatedFiles.Places(file, oldDir, middleMillis), follow, isFinal, from, notes);
+      }
+      if (follow && FollowedPipe.isNamedPipe(file)) {
+        return new FollowedPipe(file);
       }
       InputStream in = Files.newInputStream(file);
       return of(file.toString().endsWith(".gz") ? new GZIPInputStream(in) : in);

@@ -3,8 +3,8 @@ package repmesh.sensor.listen;
 import java.nio.ByteBuffer;
 import repmesh.core.log.entry.Prefix;
 
-/** What an exporter sent, and when it arrived by the sensor's clock. */
-public record Datagram(Prefix exporter, ByteBuffer bytes, long atMillis) {
+/** What an exporter sent, from which port, and when it arrived by the sensor's clock. */
+public record Datagram(Prefix exporter, int port, ByteBuffer bytes, long atMillis) {
   private static final long MAX_AGE_MILLIS = 600_000;
 
   /**

@@ -36,6 +36,7 @@ enum Element {
   /** The first bytes of a sampled packet. */
   FRAME,
   IP_PACKET,
+  FIREWALL_EVENT,
   INTERFACE,
   SAMPLER,
   RATE,
@@ -93,6 +94,7 @@ enum Element {
       case 154, 156 -> START_NTP;
       case 155, 157 -> END_NTP;
       case 161 -> DURATION_MILLIS;
+      case 233 -> FIREWALL_EVENT;
       case 10 -> INTERFACE;
       case 48, 302 -> SAMPLER;
       case 34, 50 -> RATE;

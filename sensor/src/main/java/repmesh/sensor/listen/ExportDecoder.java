@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import repmesh.core.bytes.MalformedException;
 import repmesh.sensor.read.RouterFlows;
 import repmesh.sensor.read.RouterRecord;
+import repmesh.sensor.read.SeenFlows;
 import repmesh.sensor.read.Sighting;
 
 /** Datagrams of any protocol in, sightings out. No flow of a malformed datagram counts. */
@@ -31,6 +32,8 @@ public final class ExportDecoder {
   private final Consumer<String> caveats;
   private final Ipfix ipfix;
   private final ScopeTable<Stream> streams = new ScopeTable<>();
+  private final SeenFlows seen = new SeenFlows();
+  private int streamCount;
   private long records;
   private long malformed;
   private long withoutTemplate;
@@ -89,7 +92,10 @@ public final class ExportDecoder {
     Stream stream = streams.get(domain);
     if (stream == null) {
       String name = domain.exporter() + ": ";
-      stream = new Stream(new RouterFlows(statedRate, caveat -> caveats.accept(name + caveat)));
+      stream =
+          new Stream(
+              new RouterFlows(
+                  statedRate, seen, streamCount++, caveat -> caveats.accept(name + caveat)));
       streams.put(domain, stream);
     }
     return stream;

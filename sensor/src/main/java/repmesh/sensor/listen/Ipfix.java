@@ -13,10 +13,12 @@ final class Ipfix {
   static final int NETFLOW_9 = 9;
   static final int VERSION = 10;
 
+  private static final int FLOW_CREATED = 1;
   private static final int FIRST_DATA_SET = 256;
   private static final int ID_AND_LENGTH_BYTES = 4;
 
   private final ScopeTable<Template> templates = new ScopeTable<>();
+  private final ExporterRuns runs = new ExporterRuns();
   private final SamplingRates rates = new SamplingRates();
   private final DataRecord record = new DataRecord();
   private final Consumer<String> caveats;
@@ -36,7 +38,8 @@ final class Ipfix {
     Integer uptimeMillis = isIpfix ? null : Integer.valueOf(in.getInt());
     long exportMillis = u32(in) * 1000;
     int sequence = in.getInt();
-    Scope domain = Scope.ofDomain(datagram.exporter(), version, u32(in));
+    Scope sender = Scope.ofDomain(datagram, version, u32(in));
+    Scope domain = runs.find(sender, sequence, uptimeMillis);
     var flows = new ArrayList<RouterRecord>();
     int records = 0;
     boolean lacksTemplate = false;
@@ -58,6 +61,14 @@ final class Ipfix {
             flows.add(packet.sampledAt(datagram.atMillis(), rates.of(domain, record)));
           }
         } else if (record.hasAddresses() && record.hasService()) {
+          // A firewall tells of a session at its first packet, and of its outcome later.
+          if (record.get(Element.FIREWALL_EVENT) == FLOW_CREATED
+              && record.get(Element.PACKETS)
+                      + record.get(Element.OTHER_PACKETS)
+                      + record.get(Element.FLAGS)
+                  > 0) {
+            continue;
+          }
           long endMillis = datagram.endMillis(record.ageMillis(exportMillis, uptimeMillis));
           RouterRecord flow = record.toFlow(endMillis, rates.of(domain, record));
           flows.add(flow);
@@ -74,7 +85,9 @@ final class Ipfix {
         }
       }
     }
-    return new Export(domain, sequence, isIpfix ? records : 1, isIpfix, lacksTemplate, flows);
+    int step = isIpfix ? records : 1;
+    runs.heard(sender, domain.run(), sequence + step, uptimeMillis);
+    return new Export(domain, sequence, step, isIpfix, lacksTemplate, flows);
   }
 
   private void readTemplates(ByteBuffer set, int setId, Scope domain) {

@@ -33,12 +33,7 @@ final class Netflow5 {
       records.add(record(datagram, uptimeMillis, rate));
     }
     return new Export(
-        Scope.ofDomain(datagram.exporter(), VERSION, engine),
-        sequence,
-        count,
-        true,
-        false,
-        records);
+        Scope.ofDomain(datagram, VERSION, engine).inRun(0), sequence, count, true, false, records);
   }
 
   private static RouterRecord record(Datagram datagram, int uptimeMillis, int rate) {

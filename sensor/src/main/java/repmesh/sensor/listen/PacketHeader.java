@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.entry.Prefix;
 import repmesh.sensor.read.RouterRecord;
+import repmesh.sensor.read.Sampling;
 
 /** The outer IP and transport headers of one packet. */
 record PacketHeader(
@@ -36,9 +37,6 @@ record PacketHeader(
 
   /** The sequence numbers and the header's length. */
   private static final int BYTES_BEFORE_FLAGS = 9;
-
-  /** Even if every packet is sent, each comes alone, and a SYN says nothing of what followed. */
-  private static final int LEAST_RATE = 2;
 
   /** Null if it is not IP, is a later fragment, or was cut before its ports. */
   static @Nullable PacketHeader parse(ByteBuffer in, boolean isEthernet) {
@@ -69,7 +67,7 @@ record PacketHeader(
         flags,
         1,
         bytes,
-        rate == 1 ? LEAST_RATE : rate);
+        rate == 1 ? Sampling.EACH_PACKET : rate);
   }
 
   private static boolean skipToIp(ByteBuffer in) {

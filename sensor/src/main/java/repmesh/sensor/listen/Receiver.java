@@ -111,7 +111,7 @@ public final class Receiver implements Closeable {
           unlisted.incrementAndGet();
         } else if (room.tryAcquire(cost(buffer.flip()))) {
           ByteBuffer copy = ByteBuffer.allocate(buffer.limit()).put(buffer).flip();
-          queue.add(new Datagram(sender, copy, System.currentTimeMillis()));
+          queue.add(new Datagram(sender, from.getPort(), copy, System.currentTimeMillis()));
         } else {
           overflowed.incrementAndGet();
         }

@@ -13,6 +13,7 @@ final class SamplingRates {
 
   private static final long ANY_SAMPLER = FIRST_INTERFACE - 1;
 
+  private static final long ANY_INTERFACE = FIRST_INTERFACE - 2;
   private static final long NONE = -1;
 
   private record Question(Scope domain, long sampler, long port) {}
@@ -37,6 +38,11 @@ final class SamplingRates {
     } else if (options.has(Element.INTERFACE)) {
       knowsInterfaces = true;
       put(domain.with(FIRST_INTERFACE + options.get(Element.INTERFACE)), rate);
+      // Interface 0 stands for all.
+      if (options.get(Element.INTERFACE) != 0) {
+        put(domain.with(ANY_INTERFACE), rate);
+        return;
+      }
     }
     // For flows that name neither.
     put(domain, rate);
@@ -69,7 +75,10 @@ final class SamplingRates {
     if (rate == Sampling.UNSTATED && flow.has(Element.INTERFACE)) {
       rate = find(domain.with(FIRST_INTERFACE + flow.get(Element.INTERFACE)));
     }
-    return rate == Sampling.UNSTATED ? find(domain) : rate;
+    rate = rate == Sampling.UNSTATED ? find(domain) : rate;
+    return rate == Sampling.UNSTATED && !flow.has(Element.INTERFACE)
+        ? find(domain.with(ANY_INTERFACE))
+        : rate;
   }
 
   private void put(Scope scope, int rate) {

@@ -57,7 +57,7 @@ final class Sflow {
       }
     }
     return new Export(
-        Scope.ofDomain(datagram.exporter(), 0, agent), sequence, 1, false, false, records);
+        Scope.ofDomain(datagram, 0, agent).inRun(0), sequence, 1, false, false, records);
   }
 
   private static @Nullable RouterRecord sample(ByteBuffer in, boolean isExpanded, long atMillis) {

@@ -18,6 +18,7 @@ final class EveAlerts {
       """
       alert.signature alert.category alert.severity alert.source.ip
       alert.metadata.signature_severity xff http.xff http.hostname tls.sni
+      http tls http.http_port tunnel tunnel.depth
       """;
 
   /** A SYN-ACK with the usual options, over IPv6 and a VLAN. */
@@ -81,14 +82,29 @@ final class EveAlerts {
           (!isAnswer || answersAnAttack(rule, declared != null || isAtHome(ends.server())))
               && !mayActForAnother(row, rule, ends)
               && !(proofPercent == FORGEABLE_PERCENT && rule.mayMatchAReflection() && !isAnswer)
-              && !proxies.mayHaveForwarded(row);
+              && !proxies.mayHaveForwarded(row)
+              && !proxies.mayBeFromTheHeader(row, ends.client());
     }
     Prefix attacker = pointsAtServer ? ends.server() : ends.client();
     if (accuses && attacker != null) {
       Prefix victim = pointsAtServer ? ends.client() : ends.server();
       int confidence = gravity(row, rule) * proofPercent / 100;
+      if (!pointsAtServer
+          && confidence > Alert.VAGUE
+          && hidesItsHeaders(row)
+          && proxies.mayBeUnlisted()) {
+        confidence = Alert.VAGUE;
+      }
       out.accept(new Alert(atMillis, attacker, victim, rule.category(), confidence));
     }
+  }
+
+  /**
+   * Suricata writes a protocol's object only for a rule with that protocol's keywords. It lists the
+   * headers of HTTP/2 in a form that is not read here.
+   */
+  private static boolean hidesItsHeaders(Row row) {
+    return speaks(row, "http2") || (speaks(row, "http") && row.find("http") == null);
   }
 
   /** Rule sets call most scans informational too, since they do no harm by themselves. */
@@ -109,6 +125,8 @@ final class EveAlerts {
         || SHARED_PORTS.contains(ends.serverPort())
         || SHARED_PROTOCOLS.contains(row.textOr("app_proto", ""))
         || wasAskedForByName(row, ends)
+        || hidesItsHeaders(row)
+        || (speaks(row, "tls") && row.find("tls") == null)
         || rule.mayMatchAnHonestServer();
   }
 
@@ -159,7 +177,8 @@ final class EveAlerts {
    * came from the accused may be forged too, a request that Suricata has parsed included.
    */
   private static int proofPercent(Row row, String victimsWay) {
-    if (!EveReader.isTcp(row)) {
+    // Within a tunnel, both directions get past a border filter.
+    if (!EveReader.isTcp(row) || row.find("tunnel") != null) {
       return FORGEABLE_PERCENT;
     }
     String packetsField = "flow.pkts_" + victimsWay;

@@ -14,7 +14,7 @@ final class EveFlows {
   private final TapSides tap;
 
   EveFlows(int statedRate, Consumer<String> caveats) {
-    sampling = new Sampling(statedRate, caveats);
+    sampling = Sampling.ofOwnCounts(statedRate, caveats);
     tap = new TapSides(caveats);
   }
 
@@ -23,11 +23,14 @@ final class EveFlows {
     Prefix destination = row.address("dest_ip");
     long packets = row.count("flow.pkts_toserver");
     long answers = row.count("flow.pkts_toclient");
+    row.text("proto");
+    // ICMP errors count among the packets to the client, but leave the flow new.
+    boolean isAnswered =
+        answers > 0 && (row.find("icmp_type") != null || !"new".equals(row.find("flow.state")));
     Fate fate =
-        switch (row.text("proto")) {
-          case "TCP", "tcp", "6" -> ofTcp(row, packets, answers);
-          default -> isQuestion(row) ? tap.ofDatagrams(packets, answers > 0) : null;
-        };
+        EveReader.isTcp(row)
+            ? ofTcp(row, packets, answers)
+            : isQuestion(row) ? tap.ofDatagrams(packets, isAnswered) : null;
     if (fate != null) {
       long bytes = Math.max(0, row.count("flow.bytes_toserver") - packets * ETHERNET_BYTES);
       out.accept(

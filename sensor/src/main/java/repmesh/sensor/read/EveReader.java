@@ -12,7 +12,7 @@ final class EveReader implements LogReader {
           """
           event_type timestamp src_ip src_port dest_ip dest_port proto app_proto icmp_type direction
           flow.src_ip flow.pkts_toserver flow.pkts_toclient flow.bytes_toserver flow.age
-          flow.bytes_toclient tcp.tcp_flags_ts tcp.tcp_flags_tc
+          flow.bytes_toclient flow.state tcp.tcp_flags_ts tcp.tcp_flags_tc
           """
               + EveAlerts.FIELDS);
 
@@ -44,10 +44,24 @@ final class EveReader implements LogReader {
     String client = row.find("flow.src_ip");
     return client != null
         ? !client.equals(row.find("src_ip"))
-        : Packets.isAnswer(row.port("src_port"), row.port("dest_port"));
+        : mayBeAnAnswer(row, row.port("src_port"), row.port("dest_port"));
   }
 
+  /** For a version that does not say. An answer accuses far less often, so doubt counts as one. */
+  private static boolean mayBeAnAnswer(Row row, int sourcePort, int port) {
+    String asked = row.textOr("http.http_port", "");
+    return Packets.isAnswer(sourcePort, port)
+        || (!Ports.isUsualForServices(port)
+            && !asked.equals(String.valueOf(port))
+            && sourcePort > 0
+            && (Ports.isEphemeral(port)
+                || Ports.isUsualForServices(sourcePort)
+                || asked.equals(String.valueOf(sourcePort))));
+  }
+
+  /** Where /etc/protocols is missing, older versions write the number. */
   static boolean isTcp(Row row) {
-    return row.textOr("proto", "").equalsIgnoreCase("TCP");
+    String protocol = row.textOr("proto", "");
+    return protocol.equalsIgnoreCase("TCP") || protocol.equals("6") || protocol.equals("006");
   }
 }

@@ -14,7 +14,7 @@ import tools.jackson.databind.json.JsonMapper;
 /**
  * Picks some plain values out of a JSON object, and passes over the rest without decoding them. A
  * name with dots, such as {@code flow.age}, is found both as it stands and nested. A list stands
- * for its first text.
+ * for its first text. An object that is named beside its fields shows only that it is there.
  */
 final class JsonFields {
   private static final JsonMapper JSON = JsonMapper.shared();
@@ -69,6 +69,11 @@ final class JsonFields {
       if (token == JsonToken.START_ARRAY && wanted.places().containsKey(name)) {
         values[wanted.places().get(name)] = firstText(in);
       } else if (token.isStructStart()) {
+        if (token == JsonToken.START_OBJECT
+            && wanted.objects().containsKey(name)
+            && wanted.places().containsKey(name)) {
+          values[wanted.places().get(name)] = "{}";
+        }
         Wanted within = token == JsonToken.START_OBJECT ? wanted.objects().get(name) : null;
         if (within == null) {
           in.skipChildren();

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class NfdumpReader implements LogReader {
   private static final Pattern CLOCK =
       Pattern.compile("(?:(\\d{1,5})d\\s*)?(\\d\\d):(\\d\\d):(\\d\\d(?:\\.\\d+)?)");
-  private static final Pattern SCALED = Pattern.compile("(\\d{1,9}(?:\\.\\d+)?) ?([MGT])");
+  private static final Pattern SCALED = Pattern.compile("(\\d{1,9}(?:\\.\\d+)?) ?([KMGT])");
   private static final Pattern TYPE_AND_CODE = Pattern.compile("(\\d{1,3})\\.(\\d{1,3})");
   private static final int OTHER_PROTOCOL = 255;
 
@@ -129,6 +129,6 @@ final class NfdumpReader implements LogReader {
       return row.count(name);
     }
     return (long)
-        (Double.parseDouble(scaled.group(1)) * Math.pow(1000, "MGT".indexOf(scaled.group(2)) + 2));
+        (Double.parseDouble(scaled.group(1)) * Math.pow(1000, "KMGT".indexOf(scaled.group(2)) + 1));
   }
 }

@@ -71,7 +71,8 @@ public final class Ports {
     return sourcePort == 20 && !isPrivileged(port);
   }
 
+  /** The classic program counts up from 33,434, and mtr from 33,000 for as long as it runs. */
   private static boolean isTraceroute(int port) {
-    return port >= 33_434 && port < 33_434 + 256;
+    return port >= 33_000;
   }
 }

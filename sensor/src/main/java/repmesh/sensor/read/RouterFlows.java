@@ -3,6 +3,7 @@ package repmesh.sensor.read;
 import static repmesh.sensor.read.Packets.ACK;
 import static repmesh.sensor.read.Packets.FIN;
 import static repmesh.sensor.read.Packets.PSH;
+import static repmesh.sensor.read.Packets.RST;
 import static repmesh.sensor.read.Packets.SYN;
 
 import java.util.function.Consumer;
@@ -22,25 +23,44 @@ public final class RouterFlows {
   private static final int LEAST_RETRY_MILLIS = 400;
 
   private static final int FLAGLESS_BEFORE_CAVEAT = 20;
+  private static final int LEAST_FLOOD_PACKETS = 1_000;
+
+  /** From this rate on, hardly any connection has both its first and its last packet sampled. */
+  private static final int LEAST_TELLING_RATE = 8;
+
+  private static final int LEAST_WHOLE_SESSIONS = 5;
+  private static final int OTHERS_PER_WHOLE_SESSION = 8;
   private static final int LEAST_STREAM_PACKETS = 20;
   private static final long LONGEST_ACTIVE_TIMEOUT_MILLIS = 30 * 60_000;
 
   private final Sampling sampling;
   private final Consumer<String> caveats;
+  private final SeenFlows seen;
+  private final int exporter;
+  private final Proportion wholeAmongSampled = new Proportion();
   private long flaglessInARow;
+  private boolean sendsFirstFlagsOnly;
 
   /** {@code statedRate} is for records that state none. */
   public RouterFlows(int statedRate, Consumer<String> caveats) {
+    this(statedRate, new SeenFlows(), 0, caveats);
+  }
+
+  /** For one of several exporters, each with its own number, that may see the same packets. */
+  public RouterFlows(int statedRate, SeenFlows seen, int exporter, Consumer<String> caveats) {
+    this.seen = seen;
+    this.exporter = exporter;
     sampling = new Sampling(statedRate, caveats);
     this.caveats = caveats;
   }
 
-  public void read(RouterRecord record, Consumer<Sighting> out) {
+  public void read(RouterRecord stated, Consumer<Sighting> out) {
+    RouterRecord record = samplesWholeFlows(stated) ? stated.unsampled() : stated;
     if (record.packets() == 0 && record.flags() == 0) {
       caveats.accept("records that count no packets, such as a firewall's events, say nothing");
       return;
     }
-    Fate fate = fate(record);
+    Fate fate = countedOnce(record, fate(record));
     // A handshake and whatever follows it are never one packet.
     if (record.protocol() == RouterRecord.TCP
         && has(record.flags(), SYN | ACK)
@@ -69,10 +89,46 @@ public final class RouterFlows {
               record.bytes(),
               durationMillis(record, fate));
       out.accept(
-          record.statesRate()
-              ? Sampling.scaled(flow, record.sampling(), record.sampling())
-              : sampling.estimate(flow));
+          switch (record.sampling()) {
+            case Sampling.UNSTATED -> sampling.estimate(flow);
+            case Sampling.EACH_PACKET -> Sampling.scaled(flow, Sampling.UNKNOWN_RATE, 1);
+            default -> Sampling.scaled(flow, record.sampling(), record.sampling());
+          });
     }
+  }
+
+  /**
+   * NetFlow v9 states a rate of flows as it does one of packets. Their counts are not to be scaled.
+   */
+  private boolean samplesWholeFlows(RouterRecord record) {
+    if (record.sampling() < LEAST_TELLING_RATE) {
+      return false;
+    }
+    if (record.protocol() == RouterRecord.TCP && has(record.flags(), ACK)) {
+      wholeAmongSampled.add(has(record.flags(), SYN | FIN) && record.packets() > MAX_SYNS);
+    }
+    boolean doesSo =
+        wholeAmongSampled.hits()
+            >= LEAST_WHOLE_SESSIONS + wholeAmongSampled.misses() / OTHERS_PER_WHOLE_SESSION;
+    if (doesSo) {
+      caveats.accept("whole sessions come, so the stated rate is taken to be one of flows");
+    }
+    return doesSo;
+  }
+
+  private @Nullable Fate countedOnce(RouterRecord record, @Nullable Fate fate) {
+    if (fate == null) {
+      return null;
+    }
+    return switch (seen.add(record, exporter)) {
+      case NEW -> fate;
+      case COPY -> null;
+      // With no flags, a keep-alive looks like a try.
+      case MORE ->
+          record.flags() == 0 && (fate == Fate.REFUSED || fate == Fate.ABORTED) && !areSyns(record)
+              ? Fate.PARTIAL
+              : fate;
+    };
   }
 
   /** Only its rate tells a flood from a long call, so one of unknown length is taken to be slow. */
@@ -92,10 +148,17 @@ public final class RouterFlows {
       case RouterRecord.TCP -> ofTcp(record);
       case RouterRecord.UDP ->
           Ports.isDatagramAnswer(record.sourcePort(), record.port()) ? null : Fate.ONE_WAY;
-      case RouterRecord.ICMP, RouterRecord.ICMP6 ->
-          Packets.isPing(record.port() >> 8) ? Fate.ONE_WAY : null;
+      case RouterRecord.ICMP, RouterRecord.ICMP6 -> ofIcmp(record);
       default -> null;
     };
+  }
+
+  private @Nullable Fate ofIcmp(RouterRecord record) {
+    if (record.port() == 0 && samples(record) >= LEAST_FLOOD_PACKETS) {
+      caveats.accept(
+          "ICMP of type 0, or of no type, may be a reflector's answers and accuses nobody; to find ping floods, export the type");
+    }
+    return Packets.isPing(record.port() >> 8) ? Fate.ONE_WAY : null;
   }
 
   private @Nullable Fate ofTcp(RouterRecord record) {
@@ -106,13 +169,58 @@ public final class RouterFlows {
     if (Ports.isFtpData(record.sourcePort(), record.port())) {
       return null;
     }
-    boolean isSampled = record.statesRate() ? record.sampling() > 1 : sampling.isSampled();
+    boolean isSampled = record.statesRate() ? record.sampling() != 1 : sampling.isSampled();
     Fate fate =
         record.flags() == 0
             ? bySize(record, isSampled)
-            : byFlags(record.flags(), record.sourcePort() > record.port());
+            : (record.flags() & (SYN | ACK | RST | PSH | FIN)) == SYN
+                ? ofSynAlone(record)
+                : byFlags(record.flags(), record.sourcePort() > record.port());
     // Among samples, every packet that is no SYN speaks for its sender.
     return isSampled && (fate == null || fate == Fate.ABORTED) ? Fate.PARTIAL : fate;
+  }
+
+  /**
+   * RouterOS exports the flags of a flow's first packet, so there only sizes tell what followed.
+   */
+  private @Nullable Fate ofSynAlone(RouterRecord record) {
+    long samples = samples(record);
+    if (samples <= 1) {
+      return Fate.REFUSED;
+    }
+    long size = meanBytes(record);
+    boolean areAlike = record.bytes() % record.packets() == 0;
+    if (areAlike
+        && (samples >= LEAST_FLOOD_PACKETS
+            || (size <= MAX_SYN_BYTES && size % Integer.BYTES == 0))) {
+      return Fate.REFUSED;
+    }
+    if (size > MAX_SYN_BYTES) {
+      if (samples < MAX_SYNS) {
+        return Fate.REFUSED; // A SYN may carry data.
+      }
+      sendsFirstFlagsOnly = true;
+      caveats.accept(
+          "some records have only their first packet's TCP flags, so tries are told from sessions by size");
+      return Fate.CLAIMED;
+    }
+    if (!sendsFirstFlagsOnly) {
+      return Fate.REFUSED;
+    }
+    // Slow, small packets may be retries whose options change, or an idle session.
+    return samples < MAX_SYNS
+        ? Fate.ABORTED
+        : record.durationMillis() >= samples * 1_000 ? null : Fate.CLAIMED;
+  }
+
+  private static long meanBytes(RouterRecord record) {
+    return record.bytes() / record.packets() - (record.source().v6() ? V6_EXTRA_BYTES : 0);
+  }
+
+  /** With these sizes of options a packet is a SYN. One of 40, 52 or 64 bytes may be a bare ACK. */
+  private static boolean areSyns(RouterRecord record) {
+    long size = meanBytes(record);
+    return record.bytes() % record.packets() == 0 && (size == 44 || size == 48 || size == 60);
   }
 
   /**
@@ -128,10 +236,8 @@ public final class RouterFlows {
       return isSampled || Ports.isEphemeral(record.sourcePort()) ? null : Fate.REPLY;
     }
     long samples = samples(record);
-    long size = record.bytes() / record.packets() - (record.source().v6() ? V6_EXTRA_BYTES : 0);
-    // With these sizes of options a packet is a SYN. One of 40, 52 or 64 bytes may be a bare ACK.
-    boolean areSyns =
-        record.bytes() % record.packets() == 0 && (size == 44 || size == 48 || size == 60);
+    long size = meanBytes(record);
+    boolean areSyns = areSyns(record);
     if (isSampled || samples < record.packets()) {
       return areSyns
           ? Fate.REFUSED
@@ -141,7 +247,9 @@ public final class RouterFlows {
       // A short session's mean size can be that of a SYN, but it is neither as slow as retries nor
       // as long as a flood.
       boolean areRetries = record.durationMillis() >= samples * 1_000;
-      return areSyns && (areRetries || samples >= 1_000) ? Fate.REFUSED : Fate.CLAIMED;
+      return areSyns && (areRetries || samples >= LEAST_FLOOD_PACKETS)
+          ? Fate.REFUSED
+          : Fate.CLAIMED;
     }
     if (size > MAX_SYN_BYTES) {
       return samples == MAX_SYNS ? Fate.CLAIMED : Fate.PARTIAL;

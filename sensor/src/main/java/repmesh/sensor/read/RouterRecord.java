@@ -32,4 +32,19 @@ public record RouterRecord(
   boolean statesRate() {
     return sampling != Sampling.UNSTATED;
   }
+
+  RouterRecord unsampled() {
+    return new RouterRecord(
+        endMillis,
+        durationMillis,
+        protocol,
+        source,
+        sourcePort,
+        destination,
+        port,
+        flags,
+        packets,
+        bytes,
+        1);
+  }
 }

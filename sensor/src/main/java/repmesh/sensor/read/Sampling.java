@@ -1,5 +1,7 @@
 package repmesh.sensor.read;
 
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.function.Consumer;
 import repmesh.sensor.read.Flow.Fate;
 
@@ -15,10 +17,15 @@ public final class Sampling {
   /** In place of a rate: nobody has stated one. */
   public static final int UNSTATED = 0;
 
+  /**
+   * In place of a rate: every packet is sent, but each alone, so it shows no more than a sample.
+   */
+  public static final int EACH_PACKET = -1;
+
   public static final int MAX_RATE = 1 << 24;
 
   /** Stands for a rate that the records do not show. It never overstates a flood. */
-  private static final int UNKNOWN_RATE = 2;
+  static final int UNKNOWN_RATE = 2;
 
   /** Fewer equal packets at one instant may be real, and no router samples one in more. */
   private static final int LEAST_SHOWN_RATE = 8;
@@ -29,6 +36,7 @@ public final class Sampling {
     500, 256, 200, 128, 100
   };
 
+  private static final int MOST_SHOWN_RATES = 32;
   private static final int LEAST_LONE_PACKETS = 3;
   private static final int LONE_PACKETS_PER_SESSION = 4;
 
@@ -38,12 +46,25 @@ public final class Sampling {
   private final int statedRate;
   private final Consumer<String> caveats;
   private final Proportion lonePackets = new Proportion();
-  private int shownRate = 1;
+  private final boolean mayBeMultiplied;
+
+  /** The last that lone packets showed. Some are multiples of a real rate. */
+  private final SequencedSet<Integer> shownRates = new LinkedHashSet<>();
 
   /** {@code caveats} hears what is found out about the source, perhaps many times. */
   public Sampling(int statedRate, Consumer<String> caveats) {
+    this(statedRate, true, caveats);
+  }
+
+  private Sampling(int statedRate, boolean mayBeMultiplied, Consumer<String> caveats) {
     this.statedRate = statedRate;
+    this.mayBeMultiplied = mayBeMultiplied;
     this.caveats = caveats;
+  }
+
+  /** For an IDS, which logs the packets that it saw and never multiplies them. */
+  static Sampling ofOwnCounts(int statedRate, Consumer<String> caveats) {
+    return new Sampling(statedRate, false, caveats);
   }
 
   boolean isSampled() {
@@ -54,6 +75,9 @@ public final class Sampling {
 
   /** What a record's counts have been multiplied by already. */
   int appliedRate(long packets, long bytes, long durationMillis) {
+    if (!mayBeMultiplied) {
+      return 1;
+    }
     if (statedRate != UNSTATED) {
       return divides(statedRate, packets, bytes) ? statedRate : 1;
     }
@@ -63,17 +87,21 @@ public final class Sampling {
     if (durationMillis == 0 && packets <= MOST_SHOWN_RATE && bytes % packets == 0) {
       return (int) packets;
     }
-    if (isSampled() && shownRate > 1 && divides(shownRate, packets, bytes)) {
-      return shownRate;
+    // Of the rates that fit, the highest claims the fewest samples.
+    int highest = 1;
+    if (isSampled()) {
+      for (int rate : shownRates) {
+        highest = divides(rate, packets, bytes) ? Math.max(highest, rate) : highest;
+      }
     }
-    if (isSampled() || lonePackets.misses() == 0) {
+    if (highest == 1 && (isSampled() || lonePackets.misses() == 0)) {
       for (int rate : USUAL_RATES) {
         if (divides(rate, packets, bytes)) {
           return rate;
         }
       }
     }
-    return 1;
+    return highest;
   }
 
   /** Takes a flow with its record's counts, and gives it with its rate and estimated counts. */
@@ -87,7 +115,10 @@ public final class Sampling {
       return scaled(flow, statedRate, statedRate / applied);
     }
     if (applied > 1 && applied == flow.packets()) {
-      shownRate = applied;
+      shownRates.addLast(applied);
+      if (shownRates.size() > MOST_SHOWN_RATES) {
+        shownRates.removeFirst();
+      }
     }
     if (isSession || (flow.fate() == Fate.PARTIAL && flow.packets() <= 2L * applied)) {
       learn(!isSession, applied > 1);

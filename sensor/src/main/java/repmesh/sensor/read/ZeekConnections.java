@@ -13,9 +13,11 @@ final class ZeekConnections {
 
   private final Sampling sampling;
   private final TapSides tap;
+  private final Consumer<String> caveats;
 
   ZeekConnections(int statedRate, Consumer<String> caveats) {
-    sampling = new Sampling(statedRate, caveats);
+    sampling = Sampling.ofOwnCounts(statedRate, caveats);
+    this.caveats = caveats;
     tap = new TapSides(caveats);
   }
 
@@ -26,6 +28,11 @@ final class ZeekConnections {
     long durationMillis = row.millis("duration");
     long packets = row.count("orig_pkts");
     Fate fate = fate(row, port, packets);
+    if (fate == Fate.COMPLETED && !row.textOr("tunnel_parents", "(empty)").equals("(empty)")) {
+      caveats.accept(
+          "a connection within a tunnel proves no handshake, since both its directions can be forged");
+      fate = Fate.CLAIMED;
+    }
     if (fate != null) {
       // The count of payload comes from sequence numbers, and is wild where packets are missing.
       long bytes = row.count(row.find("orig_ip_bytes") == null ? "orig_bytes" : "orig_ip_bytes");
@@ -35,7 +42,7 @@ final class ZeekConnections {
                   startMillis + durationMillis,
                   source,
                   destination,
-                  port,
+                  "icmp".equals(row.find("proto")) ? 0 : port,
                   fate,
                   packets,
                   bytes,

@@ -13,7 +13,7 @@ final class ZeekReader implements LogReader {
       new JsonFields(
           """
           ts id.orig_h id.orig_p id.resp_h id.resp_p proto duration conn_state history
-          orig_bytes orig_ip_bytes orig_pkts resp_pkts note src dst
+          orig_bytes orig_ip_bytes orig_pkts resp_pkts note src dst tunnel_parents
           """);
 
   /** Zeek's test tool hides times so. Such a record is as old as can be. */

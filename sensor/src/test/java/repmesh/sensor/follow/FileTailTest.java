@@ -9,8 +9,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executors;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -372,6 +374,22 @@ class FileTailTest {
 
     public static void main(String[] args) throws IOException {
       RotatedFiles.fingerprints(new RotatedFiles.Places(Path.of("log"), null, _ -> 0), "");
+    }
+  }
+
+  @Test
+  void aFollowedPipeGoesOnWithItsNextWriter() throws Exception {
+    assertThat(new ProcessBuilder("mkfifo", log().toString()).start().waitFor()).isZero();
+    try (var writer = Executors.newSingleThreadExecutor()) {
+      var _ = writer.submit(() -> Files.writeString(log(), "one"));
+      try (LineSource feed = follow()) {
+        // A line with no break is given only once its writer has gone.
+        assertThat(next(feed).texts()).containsExactly("one");
+        var second = writer.submit(feed::next);
+        assertThat(second).failsWithin(Duration.ofMillis(200));
+        Files.writeString(log(), "two\n");
+        assertThat(requireNonNull(second.get()).texts()).containsExactly("two");
+      }
     }
   }
 

@@ -166,7 +166,7 @@ class ExportDecoderTest {
   private List<Flow> decode(Prefix exporter, String hex) {
     var flows = new ArrayList<Flow>();
     decoder.decode(
-        new Datagram(exporter, ByteBuffer.wrap(Exports.bytes(hex)), NOW),
+        new Datagram(exporter, 2_055, ByteBuffer.wrap(Exports.bytes(hex)), NOW),
         seen -> flows.add((Flow) seen));
     return flows;
   }

@@ -44,7 +44,7 @@ public class ExportFuzzTest {
   private void take(byte[] bytes) {
     long before = decoder.records();
     decoder.decode(
-        new Datagram(ROUTER, ByteBuffer.wrap(bytes), 1_800_000_000_000L),
+        new Datagram(ROUTER, 2_055, ByteBuffer.wrap(bytes), 1_800_000_000_000L),
         sighting -> {
           if (sighting instanceof Flow flow) {
             assertThat(flow.packets() | flow.bytes() | flow.durationMillis()).isNotNegative();

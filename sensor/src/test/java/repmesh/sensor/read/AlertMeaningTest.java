@@ -159,6 +159,7 @@ class AlertMeaningTest {
     boolean isFromOutside = how.endsWith("s");
     boolean isAnswer = how.contains("answer");
     List<String> words = List.of(service.split(" ", -1));
+    String object = "'" + words.get(2) + "':";
     String line =
         """
         {'timestamp':'2026-01-01T10:00:00.000000+0000','event_type':'alert',\
@@ -176,7 +177,7 @@ class AlertMeaningTest {
                 words.get(2),
                 CLASSES.get(ruleClass),
                 nameAndMore,
-                more);
+                more.contains(object) ? more : "," + object + "{}" + more);
     return Read.of(Format.EVE, line.replace('\'', '"')).alerts().stream()
         .filter(alert -> !Read.HOME.contains(alert.attacker()))
         .toList();

@@ -21,7 +21,7 @@ class EveReaderTest {
   private static final String TROJAN = "A Network Trojan was detected";
   private static final String EXPLOIT = "Web Application Attack";
   private static final String TALKED =
-      ",'proto':'TCP','app_proto':'http','flow':{'pkts_toserver':5,'pkts_toclient':4,"
+      ",'proto':'TCP','app_proto':'http','http':{},'flow':{'pkts_toserver':5,'pkts_toclient':4,"
           + "'bytes_toserver':900,'bytes_toclient':900}";
 
   @Test
@@ -131,8 +131,8 @@ class EveReaderTest {
             Stream.of(
                     flow.formatted(148),
                     flow.formatted(900),
-                    ",'app_proto':'http'" + flow.formatted(148),
-                    ",'app_proto':'http'" + flow.formatted(900))
+                    ",'app_proto':'http','http':{}" + flow.formatted(148),
+                    ",'app_proto':'http','http':{}" + flow.formatted(900))
                 .map(how -> alerts(INBOUND + how, EXPLOIT, "Some rule").getFirst().confidence()))
         .containsExactly(63, 72, 72, 90);
   }
