@@ -14,6 +14,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -144,6 +145,29 @@ class SenseIT {
             "--token",
             "wrong")
         .failsWith(1, "token");
+  }
+
+  @Test
+  void theRecordsBehindAVerdictFromAPipeAreKept() throws IOException {
+    Map<String, String> home = Map.of("STATE_DIRECTORY", folder.toString());
+    Process sensor =
+        Run.start(
+            home,
+            List.of(),
+            "sense",
+            "--format",
+            "flows",
+            "-",
+            "--cluster",
+            MESH.cluster().dir(),
+            "--node",
+            MESH.node(3).name());
+    try (OutputStream stdin = sensor.getOutputStream()) {
+      stdin.write(guesses("17.1.1.7", 20).getBytes(UTF_8));
+    }
+    Run.finish(sensor).succeeds();
+    assertThat(Run.finish(Run.start(home, List.of(), "sources", "17.1.1.7")).succeeds().out())
+        .contains("203.0.113.5");
   }
 
   private static Run dryRun(String input, String option, String value) throws IOException {

@@ -24,8 +24,8 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * One request, fixed before it is first sent, so that every retry has the same key and body.
  *
- * @param body as an older version saved it
- * @param zippedBody a twentieth of the size, so that the verdicts of an outage fit in the heap
+ * @param body of a few entries, which zipping would hardly shrink
+ * @param zippedBody in place of a longer body, so that the verdicts of an outage fit in the heap
  * @param forgeable whether forged packets could have caused it. An older version did not save this.
  * @param unchecked whether it was made before the policy was known. It has then never been sent
  */
@@ -40,16 +40,37 @@ record OutgoingBatch(
     @Nullable Boolean forgeable,
     @Nullable Boolean unchecked) {
 
+  private static final int MOST_PLAIN_ENTRIES = 4;
+
   /** {@code entries} are all verdicts or all confirmations. */
   static OutgoingBatch of(List<Entry> entries, boolean forgeable, boolean unchecked, long nowMillis)
       throws IOException {
-    return new OutgoingBatch(
+    return of(
         UUID.randomUUID().toString(),
         entries.getFirst().kind().isVerdict() ? "/v1/verdicts" : "/v1/confirmations",
-        null,
-        zip(entries.stream().map(OutgoingBatch::json).toList()),
-        entries.size(),
+        entries.stream().map(OutgoingBatch::json).toList(),
         nowMillis,
+        forgeable,
+        unchecked);
+  }
+
+  private static OutgoingBatch of(
+      String key,
+      String path,
+      List<String> entries,
+      long madeMillis,
+      @Nullable Boolean forgeable,
+      boolean unchecked)
+      throws IOException {
+    String text = "[" + String.join(",", entries) + "]";
+    boolean isPlain = entries.size() <= MOST_PLAIN_ENTRIES;
+    return new OutgoingBatch(
+        key,
+        path,
+        isPlain ? text : null,
+        isPlain ? null : zip(text),
+        entries.size(),
+        madeMillis,
         forgeable,
         unchecked);
   }
@@ -68,7 +89,7 @@ record OutgoingBatch(
         kept.add(entry.toString());
       }
     }
-    return new OutgoingBatch(key, path, null, zip(kept), kept.size(), madeMillis, forgeable, false);
+    return of(key, path, kept, madeMillis, forgeable, false);
   }
 
   String text() throws IOException {
@@ -80,10 +101,10 @@ record OutgoingBatch(
     }
   }
 
-  private static byte[] zip(List<String> entries) throws IOException {
+  private static byte[] zip(String text) throws IOException {
     var bytes = new ByteArrayOutputStream();
     try (var out = new GZIPOutputStream(bytes)) {
-      out.write(("[" + String.join(",", entries) + "]").getBytes(UTF_8));
+      out.write(text.getBytes(UTF_8));
     }
     return bytes.toByteArray();
   }
