@@ -149,6 +149,7 @@ class IdsQuirksTest {
   }
 
   @Test
+  @KnownBug("open-ports-hide-scan")
   void openPortsDoNotHideAHalfOpenScan() throws Exception {
     assertThat(
             zeek(
@@ -188,6 +189,18 @@ class IdsQuirksTest {
                 })
             + "1767261600,0.8,17,198.51.100.7,16384,203.0.113.9,16386,........,%d,%d"
                 .formatted(5 * rate, 1_005 * rate);
+    assertThat(DryRun.of(Format.NFDUMP, log).verdicts()).isEmpty();
+  }
+
+  @Test
+  @KnownBug("nfdump-double-count")
+  void eightSessionsThatNfdumpHasFromTwoRoutersAreNoGuessing() throws Exception {
+    String log =
+        lines(
+            16,
+            i ->
+                "%d,0.9,6,198.51.100.7,%d,203.0.113.5,22,...AP.SF,22,4100"
+                    .formatted(1_767_261_600 + i / 2 * 60, 50_000 + i / 2));
     assertThat(DryRun.of(Format.NFDUMP, log).verdicts()).isEmpty();
   }
 

@@ -26,7 +26,7 @@ final class Scans {
    */
   private static final int SYNS_PER_OTHER_SAMPLE = 8;
 
-  /** A health check hangs up on open ports as a scanner does, but comes back to them. */
+  /** A health check hangs up on open ports as a scanner does, but finds few closed ones. */
   private static final int CLOSED_PER_OPEN_PORT = 4;
 
   /** Where honest pollers ask hundreds of hosts, only one host in so many counts. */
@@ -122,9 +122,7 @@ final class Scans {
     int target = Ports.isOftenClosed(flow.port()) ? flow.port() : itsTarget;
     ScanEvidence evidence = suspects.use(suspect);
     if (flow.fate() == Fate.ABORTED) {
-      long check = SALT.mix(service(flow), flow.source().hash(SALT));
-      gotThrough(evidence, flow, clients.has(check, flow.atMillis()) ? CLOSED_PER_OPEN_PORT : 1);
-      clients.add(check, flow.atMillis());
+      gotThrough(evidence, flow, CLOSED_PER_OPEN_PORT);
       evidence.hungUp(flow, target, 2 * TRIES_PER_TARGET);
     } else {
       boolean isSure = !flow.isSampled() && flow.fate() != Fate.ONE_WAY;

@@ -43,7 +43,7 @@ public final class RouterFlows {
 
   /** {@code statedRate} is for records that state none. */
   public RouterFlows(int statedRate, Consumer<String> caveats) {
-    this(statedRate, new SeenFlows(), 0, caveats);
+    this(statedRate, new SeenFlows(), SeenFlows.UNKNOWN_EXPORTER, caveats);
   }
 
   /** For one of several exporters, each with its own number, that may see the same packets. */

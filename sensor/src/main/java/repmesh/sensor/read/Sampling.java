@@ -1,7 +1,7 @@
 package repmesh.sensor.read;
 
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.function.Consumer;
 import repmesh.sensor.read.Flow.Fate;
 
@@ -49,7 +49,7 @@ public final class Sampling {
   private final boolean mayBeMultiplied;
 
   /** The last that lone packets showed. Some are multiples of a real rate. */
-  private final SequencedSet<Integer> shownRates = new LinkedHashSet<>();
+  private final Deque<Integer> shownRates = new ArrayDeque<>();
 
   /** {@code caveats} hears what is found out about the source, perhaps many times. */
   public Sampling(int statedRate, Consumer<String> caveats) {
@@ -115,6 +115,7 @@ public final class Sampling {
       return scaled(flow, statedRate, statedRate / applied);
     }
     if (applied > 1 && applied == flow.packets()) {
+      shownRates.removeLastOccurrence(applied);
       shownRates.addLast(applied);
       if (shownRates.size() > MOST_SHOWN_RATES) {
         shownRates.removeFirst();

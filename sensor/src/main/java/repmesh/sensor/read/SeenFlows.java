@@ -16,6 +16,9 @@ public final class SeenFlows {
     MORE
   }
 
+  /** For records that do not name theirs. None of those is taken for a copy. */
+  static final int UNKNOWN_EXPORTER = -1;
+
   private static final Salt SALT = Salt.draw(new SecureRandom());
   private static final int SLOTS = 1 << 18;
 
@@ -39,6 +42,7 @@ public final class SeenFlows {
     boolean isKnown = slots[at] == check && Math.abs(end - slots[at + 3]) <= MEMORY_MILLIS;
     int middle = start + (end - start) / 2;
     if (isKnown
+        && exporter != UNKNOWN_EXPORTER
         && (slots[at + 1] != exporter || isWholeSession(record))
         && middle - slots[at + 2] >= -SLACK_MILLIS
         && middle - slots[at + 3] <= SLACK_MILLIS) {

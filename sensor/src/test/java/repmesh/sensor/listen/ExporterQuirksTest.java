@@ -35,7 +35,8 @@ class ExporterQuirksTest {
 
   private static final String CALL = flow(16_384, 17, 0, 3_001, 600_200, 60_000, 0);
 
-  private final ExportDecoder decoder = new ExportDecoder(Sampling.UNSTATED, _ -> {});
+  private final List<String> caveats = new ArrayList<>();
+  private final ExportDecoder decoder = new ExportDecoder(Sampling.UNSTATED, caveats::add);
   private final Allowlist none = new Allowlist(List.of());
   private final Detectors detectors =
       new Detectors(new Networks(none, none, new Allowlist(List.of(HONEYPOT)), 24, 48));
@@ -167,6 +168,16 @@ class ExporterQuirksTest {
       send(flow(40_000 + i, 6, SYN, 1, 60, 0, i % 2 == 0 ? 15_000 : 60_000));
     }
     assertThat(detectors.conclude()).hasSize(1);
+  }
+
+  @Test
+  void aFloodOfIcmpWithNoTypeAccusesNobodyAndSaysWhy() {
+    assertThat(
+            send(
+                TEMPLATE
+                    + flow(0, 1, 0, 3_000_001, 252_000_084, 60_000, 0).replace(" 0016 ", " 0000 ")))
+        .isEmpty();
+    assertThat(caveats).singleElement().asString().contains("export the type");
   }
 
   @Test
