@@ -64,6 +64,8 @@ class DailyCommandsIT {
         .contains("3 reporters", "40.0% support against a threshold of 21.0%", "expires")
         .containsPattern("sensor-2 +site-\\d +attack +ddos +0.80 +1.00 +13.3%");
 
+    Path marked = Files.writeString(folder.resolve("marked"), "\uFEFF" + Files.readString(proof));
+    Run.repmesh("verify", marked, "--roster", roster()).failsWith(1, "altered");
     Files.writeString(proof, Files.readString(proof).replace("0.7,", "0.9,"));
     Run.repmesh("verify", proof, "--roster", roster()).failsWith(1, "proof.json", "altered");
   }

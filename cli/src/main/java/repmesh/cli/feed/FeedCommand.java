@@ -1,5 +1,6 @@
 package repmesh.cli.feed;
 
+import java.io.Flushable;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -81,6 +82,16 @@ public final class FeedCommand implements Callable<Integer> {
   /** How many of the collector's failures a reset has made good. */
   private int failuresMended;
 
+  private final Flushable syncOutput;
+
+  public FeedCommand() {
+    this(StdoutFile::sync);
+  }
+
+  FeedCommand(Flushable syncOutput) {
+    this.syncOutput = syncOutput;
+  }
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (syslog != null && !SyslogSender.isTarget(syslog)) {
@@ -96,6 +107,9 @@ public final class FeedCommand implements Callable<Integer> {
       failuresMended = -1;
     }
     savePosition();
+    if (syslog == null && StdoutFile.endsInALine()) {
+      command.commandLine().getOut().print("\n");
+    }
     try (SyslogSender sender = syslog == null ? null : new SyslogSender(syslog)) {
       while (!isOutputClosed()) {
         try {
@@ -119,9 +133,11 @@ public final class FeedCommand implements Callable<Integer> {
     String wanted = states.stream().map(Json::word).collect(Collectors.joining(","));
     try (var events = new EventFollower(client, wanted, lastId)) {
       if (events.startsOver()) {
+        status = client.getJson("/v1/status");
         ObjectNode reset =
             line("reset", name)
                 .put("time", status.required("mesh_time").asString())
+                .put("stale", !status.required("state").asString().equals("fresh"))
                 .put("reason", "All that is in force follows. Anything else has ended.");
         emit(List.of(reset), name, sender);
         toldAllowed = Set.of();
@@ -230,9 +246,10 @@ public final class FeedCommand implements Callable<Integer> {
     return lines;
   }
 
-  private void savePosition() {
+  private void savePosition() throws IOException {
     String text = (lastId + "\n" + String.join("\n", toldAllowed)).strip() + "\n";
     if (stateFile != null && !text.equals(saved)) {
+      syncOutput.flush();
       TextFile.replace("position", stateFile, text);
       saved = text;
     }

@@ -15,6 +15,7 @@ import repmesh.cli.print.Result;
 import repmesh.cli.print.Show;
 import repmesh.cli.print.Table;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** {@code repmesh reporters}: whom a node believes. */
 @Command(
@@ -44,26 +45,33 @@ public final class ReportersCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    JsonNode answer = node.getJson("/v1/reporters");
+    boolean stale = answer.path("stale").asBoolean(false);
+    String mark = stale ? "\n" + Show.STALE : "";
     if (who != null) {
-      JsonNode reporter = find(who, node);
-      result.print(details(reporter).toString(), reporter);
+      var reporter = (ObjectNode) find(who, answer);
+      result.print(details(reporter) + mark, reporter.put("stale", stale));
       return 0;
     }
     List<JsonNode> listed =
-        all(node).stream()
+        all(answer).stream()
             .filter(each -> site == null || each.required("site").asString().equals(site))
             .sorted(Comparator.comparingDouble(each -> each.required("credibility").asDouble()))
             .toList();
     if (listed.isEmpty()) {
       throw new IOException("no reporter is at '%s'; leave out --site to see them".formatted(site));
     }
-    result.print(table(listed).toString(), Map.of("reporters", listed));
+    result.print(table(listed) + mark, Map.of("reporters", listed, "stale", stale));
     return 0;
   }
 
   /** A seat outranks a guest, whose sponsor may have given it any name. */
   static JsonNode find(String who, RunningNode node) throws IOException, InterruptedException {
-    List<JsonNode> matches = all(node).stream().filter(each -> matches(each, who)).toList();
+    return find(who, node.getJson("/v1/reporters"));
+  }
+
+  private static JsonNode find(String who, JsonNode answer) throws IOException {
+    List<JsonNode> matches = all(answer).stream().filter(each -> matches(each, who)).toList();
     List<JsonNode> seats = matches.stream().filter(each -> !isGuest(each)).toList();
     List<JsonNode> best = seats.isEmpty() ? matches : seats;
     if (best.size() != 1) {
@@ -75,8 +83,8 @@ public final class ReportersCommand implements Callable<Integer> {
     return best.getFirst();
   }
 
-  private static List<JsonNode> all(RunningNode node) throws IOException, InterruptedException {
-    return node.getJson("/v1/reporters").required("reporters").valueStream().toList();
+  private static List<JsonNode> all(JsonNode answer) {
+    return answer.required("reporters").valueStream().toList();
   }
 
   private static boolean matches(JsonNode reporter, String who) {

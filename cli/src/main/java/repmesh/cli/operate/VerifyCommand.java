@@ -69,7 +69,7 @@ public final class VerifyCommand implements Callable<Integer> {
       lifeSeconds = (int) (RosterRules.of(roster).lifeMillis() / 1_000);
     }
     var check = new ProofCheck(roster, Ed25519.verifier(), lifeSeconds * 1_000L);
-    TextFile.read("proof", file, text -> show(ProofFile.parse(text), check, roster));
+    TextFile.readExactly("proof", file, text -> show(ProofFile.parse(text), check, roster));
     return 0;
   }
 

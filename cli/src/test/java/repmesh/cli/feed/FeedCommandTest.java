@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
 import java.io.BufferedReader;
+import java.io.Flushable;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.PrintWriter;
@@ -23,6 +24,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -34,6 +36,7 @@ final class FeedCommandTest {
 
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final HttpServer node;
+  private Flushable sync = () -> {};
 
   FeedCommandTest() throws IOException {
     byte[] answer =
@@ -86,6 +89,23 @@ final class FeedCommandTest {
   }
 
   @Test
+  @Timeout(30)
+  void norPastOneThatWasNotSynced(@TempDir Path folder) {
+    Path place = folder.resolve("place");
+    var out = new StringWriter();
+    sync =
+        () -> {
+          if (out.toString().contains(PARTNER)) {
+            throw new IllegalStateException("no power");
+          }
+        };
+
+    assertThat(feed(out, "--state", place.toString())).isNotZero();
+
+    assertThat(place).content().doesNotContain(PARTNER);
+  }
+
+  @Test
   void aCollectorThatCrashedGetsTheLastLinesAgainAndThenAReset() throws IOException {
     try (var collector = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       collector.setSoTimeout(PATIENCE_MILLIS);
@@ -131,7 +151,7 @@ final class FeedCommandTest {
   }
 
   private int feed(StringWriter out, String option, String value) {
-    return new CommandLine(new FeedCommand())
+    return new CommandLine(new FeedCommand(sync))
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setOut(new PrintWriter(out))
         .setErr(new PrintWriter(new StringWriter()))

@@ -13,6 +13,7 @@ import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
+import repmesh.testing.KnownBug;
 
 class DecisionsTest {
   private static final Prefix TARGET = Prefix.parse("198.51.100.0/24");
@@ -122,6 +123,18 @@ class DecisionsTest {
         .endsWith(State.LOCAL, State.BLOCK, State.ALLOWED);
     assertThat(decisions.blocks()).isEmpty();
     assertThat(decisions.blocksAllowedOrNot()).hasSize(1);
+  }
+
+  @Test
+  @KnownBug("events-miss-end-of-allow")
+  void theEndOfAnAllowIsAnnouncedEvenIfItsBlockWasLifted() {
+    say(verdict(Kind.ATTACK, 100), 0, 1);
+    node.core().decisions().allow(List.of(TARGET));
+    say(verdict(Kind.CLEAR, 100), 4, 12);
+
+    node.core().decisions().allow(List.of());
+
+    assertThat(node.changes().getLast().to()).isEqualTo(node.stateOf(TARGET));
   }
 
   private void restart() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import repmesh.core.decision.state.Block;
 import repmesh.core.decision.state.State;
@@ -14,6 +15,7 @@ import repmesh.core.log.entry.Prefix;
 import repmesh.core.roster.Reporter;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
+import repmesh.testing.KnownBug;
 
 /** Sixteen seats, so three can be liars. */
 class FirstSightTest {
@@ -96,6 +98,25 @@ class FirstSightTest {
     decisions.allow(List.of(OTHER));
     assertThat(node.stateOf(OTHER)).isEqualTo(State.ALLOWED);
     assertThat(decisions.earlyBlocks()).isEmpty();
+  }
+
+  @Test
+  @KnownBug("restart-sweeps-too-soon")
+  void aNodeHasItsEarlyBlocksBackWhenItSaysThatItHasCaughtUp() {
+    Entry[] verdicts =
+        IntStream.range(0, 5_000)
+            .mapToObj(i ->
+                new Entry(Kind.ATTACK, Prefix.v4((45 << 24) + (i << 8), 24), Category.DDOS, 20))
+            .toArray(Entry[]::new);
+    Arrays.stream(seatsOfThreeSites()).forEach(seat -> mesh.node(seat).post(null, verdicts));
+    mesh.run(10_000);
+    node.kill();
+    node.start();
+    Decisions restarted = node.core().decisions();
+    restarted.blockEarly(new EarlyRule(3, 0.2, 120_000, verdicts.length));
+    mesh.await(60_000, () -> node.core().hasCaughtUp());
+
+    assertThat(restarted.earlyBlocks().size()).isEqualTo(verdicts.length);
   }
 
   private int[] seatsOfThreeSites() {

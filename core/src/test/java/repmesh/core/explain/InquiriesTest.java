@@ -39,6 +39,20 @@ class InquiriesTest {
   private static final Rules RULES = new Rules(0.21, 20_000, 3_600_000);
 
   @Test
+  @KnownBug("true-proof-fails")
+  void aRenewedBlockIsExplainedByTheQuorumThatRenewedIt() {
+    TestMesh mesh = blocked(7, 1, 2);
+    long firstMillis = mesh.nowMillis();
+    mesh.run(10_000);
+    say(mesh, Kind.ATTACK, 100, 2, 3);
+    mesh.run(firstMillis + 25_000 - mesh.nowMillis());
+    say(mesh, Kind.ATTACK, 100, 3, 4);
+    mesh.run(30_000);
+
+    assertThat(provenAccusers(why(mesh, 6))).contains(2, 3);
+  }
+
+  @Test
   void aLiveBlockIsExplainedFromItsAccusersLogsAlone() {
     TestMesh mesh = blocked(11, 1, 3);
     mesh.node(5).post(null, Entry.confirmation(TARGET, false));

@@ -17,6 +17,7 @@ import repmesh.core.log.entry.Prefix;
 import repmesh.core.policy.PolicyChange;
 import repmesh.core.policy.PolicyView;
 import repmesh.core.roster.Rules;
+import repmesh.core.status.Condition;
 import repmesh.node.feed.Indicator;
 import repmesh.node.feed.IndicatorTable;
 import repmesh.node.feed.MispEvent;
@@ -63,6 +64,8 @@ final class FeedRoutes {
       @Nullable Block repeatHold,
       List<PolicyView.InForce> policy) {}
 
+  private record Explained(List<Reason> reasons, boolean stale) {}
+
   FeedRoutes(CoreCalls core, DecisionWalks walks, Offload offload, Budget answers) {
     this.walks = walks;
     this.offload = offload;
@@ -92,11 +95,17 @@ final class FeedRoutes {
     return core.ask(
             node -> {
               DecisionRoutes.refuseWhileSyncing(node);
-              return prefixes.stream().map(prefix -> reason(node.decide(prefix), node)).toList();
+              return new Explained(
+                  prefixes.stream().map(prefix -> reason(node.decide(prefix), node)).toList(),
+                  node.condition() == Condition.STALE);
             })
         .thenApply(all ->
             Listing.answer(
-                answers, _ -> {}, "reasons", all, (reason, out) -> write(reason, threshold, out)));
+                answers,
+                out -> out.writeBooleanProperty("stale", all.stale),
+                "reasons",
+                all.reasons,
+                (reason, out) -> write(reason, threshold, out)));
   }
 
   private static Reason reason(Decision decision, Core node) {
@@ -191,7 +200,19 @@ final class FeedRoutes {
   private CompletableFuture<List<Indicator>> find(
       Request request, Function<IndicatorTable, List<Indicator>> search) {
     return oneAtATime.pass(
-        request, () -> current().thenCompose(all -> offload.run(() -> search.apply(all))));
+        request,
+        () ->
+            core.ask(Core::condition)
+                .thenAccept(now -> refuseIf(now != Condition.FRESH))
+                .thenCompose(_ -> current())
+                .thenCompose(all -> offload.run(() -> search.apply(all))));
+  }
+
+  /** Neither format has a mark that its clients would heed, and a revocation is for good. */
+  private static void refuseIf(boolean isStale) {
+    if (isStale) {
+      throw Problem.unavailable("The node is not fresh. Keep the indicators that you have.");
+    }
   }
 
   private CompletableFuture<IndicatorTable> current() {
@@ -220,6 +241,7 @@ final class FeedRoutes {
     return BlockLists.gather(walks, Set.of(State.BLOCK))
         .thenCompose(found ->
             offload.run(() -> {
+              refuseIf(found.isStale());
               into.beginWalk(nowMillis);
               found.pieces(State.BLOCK).forEach(piece -> into.see(piece.block()));
               into.endWalk();

@@ -61,6 +61,8 @@ final class StatusRoutes {
 
   private record Row(Standing standing, Conduct conduct, boolean forked, long lastSeq) {}
 
+  private record Rows(List<Row> rows, boolean stale) {}
+
   StatusRoutes(
       CoreCalls core,
       double threshold,
@@ -79,7 +81,11 @@ final class StatusRoutes {
         Route.get(
             "/v1/status",
             _ -> core.ask(Glance::new).thenApply(at -> Answer.object(out -> write(at, out)))),
-        Route.get("/v1/reporters", _ -> core.ask(StatusRoutes::standings).thenApply(this::list)));
+        Route.get(
+            "/v1/reporters",
+            _ ->
+                core.ask(node -> new Rows(standings(node), node.condition() != Condition.FRESH))
+                    .thenApply(this::list)));
   }
 
   private void write(Glance at, JsonGenerator out) {
@@ -207,8 +213,13 @@ final class StatusRoutes {
         .toList();
   }
 
-  private Answer list(List<Row> rows) {
-    return Listing.answer(answers, _ -> {}, "reporters", rows, StatusRoutes::writeRow);
+  private Answer list(Rows all) {
+    return Listing.answer(
+        answers,
+        out -> out.writeBooleanProperty("stale", all.stale),
+        "reporters",
+        all.rows,
+        StatusRoutes::writeRow);
   }
 
   private static void writeRow(Row row, JsonGenerator out) {

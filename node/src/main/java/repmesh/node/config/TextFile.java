@@ -27,8 +27,13 @@ public final class TextFile {
 
   /** Reads a file that holds {@code what}, such as "roster". */
   public static <T> T read(String what, Path file, Function<String, T> parse) {
+    return readExactly(what, file, text -> parse.apply(text.replaceFirst(BYTE_ORDER_MARK, "")));
+  }
+
+  /** The same, for a file of which every byte is signed. */
+  public static <T> T readExactly(String what, Path file, Function<String, T> parse) {
     try {
-      return parse.apply(Files.readString(file).replaceFirst(BYTE_ORDER_MARK, ""));
+      return parse.apply(Files.readString(file));
     } catch (IOException e) {
       throw failure("read the " + what, file, e);
     } catch (ConfigException | MalformedException | RefusedException e) {

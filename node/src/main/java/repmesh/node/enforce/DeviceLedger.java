@@ -6,6 +6,7 @@ import static repmesh.node.crypto.NodeSalt.SALT;
 
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -27,10 +28,11 @@ import repmesh.node.logbook.Logbook;
  * What a device has been given, in a file, so that the next run can keep it in force and take it
  * back. A line is {@code +PREFIX;}, {@code -PREFIX@MILLIS;}, or {@code @MILLIS;} for a time at
  * which the node stood behind all of it. {@code shadow;} says that none of it was enforced, and
- * {@code @-1;} that the device may hold more, from before a ledger was lost. Nothing is synced, and
- * a failure stops no enforcing: without a ledger, the next run leaves the device as it is until it
- * can sweep. A second copy outlasts the data folder, which may be lost or put back. A change is
- * written before the device gets it, unless the disk is slow: then it follows.
+ * {@code @-1;} that the device may hold more, from before a ledger was lost. It is synced only for
+ * a device that cannot be swept, where nothing else could name what a power cut loses. A failure
+ * stops no enforcing: without a ledger, the next run leaves the device as it is until it can sweep.
+ * A second copy outlasts the data folder, which may be lost or put back. A change is written before
+ * the device gets it, unless the disk is slow: then it follows.
  */
 final class DeviceLedger {
   private static final Logbook LOG = Logbook.of(DeviceLedger.class);
@@ -279,13 +281,17 @@ final class DeviceLedger {
 
     /** On the disk's thread. */
     private boolean store(CharSequence text, boolean isWhole) {
+      boolean syncs = liftsKeptMillis > 0 && (isWhole || text.chars().anyMatch(it -> it == '+'));
       try {
         if (isWhole) {
           Path next = file.resolveSibling(file.getFileName() + ".new");
           Files.writeString(next, text, ISO_8859_1);
+          syncIf(syncs, next);
           Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
+          syncIf(syncs, file.resolveSibling("."));
         } else {
           Files.writeString(file, text, ISO_8859_1, APPEND);
+          syncIf(syncs, file);
         }
         return true;
       } catch (IOException e) {
@@ -293,6 +299,14 @@ final class DeviceLedger {
         retryAtMillis = Uptime.millis() + RETRY_MILLIS;
         hasFailed = true;
         return false;
+      }
+    }
+
+    private static void syncIf(boolean syncs, Path path) throws IOException {
+      if (syncs) {
+        try (FileChannel channel = FileChannel.open(path)) {
+          channel.force(true);
+        }
       }
     }
 

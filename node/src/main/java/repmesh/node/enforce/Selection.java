@@ -145,7 +145,8 @@ final class Selection {
   }
 
   private State stateOf(Prefix prefix) {
-    return inherited.contains(prefix) ? State.BLOCK : decided.getOrDefault(prefix, State.NONE);
+    State state = decided.getOrDefault(prefix, State.NONE);
+    return state != State.DENIED && inherited.contains(prefix) ? State.BLOCK : state;
   }
 
   private void rerank(Prefix prefix, State before) {

@@ -56,6 +56,14 @@ public final class DecisionHistory implements AutoCloseable {
   private record Batch(
       List<Consumer<HistoryWriter>> changes, Condition condition, long untilMillis) {}
 
+  private record ConditionChange(long atMillis, Condition condition)
+      implements Consumer<HistoryWriter> {
+    @Override
+    public void accept(HistoryWriter to) {
+      to.became(atMillis, condition);
+    }
+  }
+
   public DecisionHistory(Path folder, Rules rules, Executor coreThread) {
     this.folder = folder;
     this.rules = rules;
@@ -83,8 +91,7 @@ public final class DecisionHistory implements AutoCloseable {
   }
 
   public void conditionChanged(Condition condition) {
-    long atMillis = nowMillis();
-    queue(to -> to.became(atMillis, condition));
+    queue(new ConditionChange(nowMillis(), condition));
   }
 
   /** Takes this node's own allowlist. */
@@ -169,6 +176,8 @@ public final class DecisionHistory implements AutoCloseable {
       boolean wasPaused = batch.untilMillis - collectedMillis > Timing.PROMISE_MILLIS;
       if (wasPaused) {
         writer.became(collectedMillis, Condition.SYNCING);
+        // One from just before the pause would seem to hold all through it.
+        batch.changes.removeIf(ConditionChange.class::isInstance);
       }
       batch.changes.forEach(change -> change.accept(writer));
       if (wasPaused) {

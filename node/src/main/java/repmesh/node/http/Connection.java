@@ -46,6 +46,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   interface Admission {
     /** Returns the budget for one request, or refuses it with a {@link Problem}. */
     Budget admit(Connection connection, Access access);
+
+    /** It has no token, but a route has checked its key, and sends it a long answer. */
+    void shelter(Connection connection);
   }
 
   private final SocketChannel channel;
@@ -345,6 +348,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     Source source = streamed.source();
     if (streaming == null) {
       streaming = source;
+      if (!showedToken) {
+        admission.shelter(this);
+      }
       var response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
       boolean isChunked = !exchange.head().protocolVersion().equals(HttpVersion.HTTP_1_0);
       HttpUtil.setTransferEncodingChunked(response, isChunked);

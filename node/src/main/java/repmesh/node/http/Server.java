@@ -55,6 +55,9 @@ final class Server implements Executor, AutoCloseable {
   /** Those whose last token may only read. */
   private final Set<Connection> readers = new LinkedHashSet<>();
 
+  /** Bouncers that take a long list. Newer strangers do not push them out. */
+  private final Set<Connection> sheltered = new LinkedHashSet<>();
+
   private final CpuWait cpuWait = new CpuWait();
   private final Semaphore tasksHanded = new Semaphore(0);
   private final Limits limits;
@@ -175,7 +178,7 @@ final class Server implements Executor, AutoCloseable {
       channel.close();
       return;
     }
-    var connection = new Connection(channel, router, limits, statusSent, this::admit);
+    var connection = new Connection(channel, router, limits, statusSent, new Rooms());
     connections.add(connection);
     channel
         .closeFuture()
@@ -184,6 +187,7 @@ final class Server implements Executor, AutoCloseable {
           strangers.leave(connection);
           localStrangers.remove(connection);
           readers.remove(connection);
+          sheltered.remove(connection);
         });
     if (https != null) {
       channel.pipeline().addLast(https.newHandler(channel.alloc()));
@@ -204,16 +208,28 @@ final class Server implements Executor, AutoCloseable {
     return localStrangers.size() > limits.lesserConnections() ? localStrangers.removeFirst() : null;
   }
 
-  /** Read tokens have connections and memory of their own, and take none from the sensor. */
-  private Budget admit(Connection connection, Access access) {
-    if (access != Access.READ) {
-      readers.remove(connection);
-    } else if (readers.add(connection) && readers.size() > limits.lesserConnections()) {
-      readers.remove(connection);
-      throw Problem.unavailable("Too many connections with a read token are open. Close some.");
+  private final class Rooms implements Connection.Admission {
+    @Override
+    public void shelter(Connection connection) {
+      if (sheltered.size() < limits.lesserConnections()) {
+        sheltered.add(connection);
+        strangers.leave(connection);
+        localStrangers.remove(connection);
+      }
     }
-    strangers.leave(connection);
-    localStrangers.remove(connection);
-    return access == Access.READ ? readersRequests : requests;
+
+    /** Read tokens have connections and memory of their own, and take none from the sensor. */
+    @Override
+    public Budget admit(Connection connection, Access access) {
+      if (access != Access.READ) {
+        readers.remove(connection);
+      } else if (readers.add(connection) && readers.size() > limits.lesserConnections()) {
+        readers.remove(connection);
+        throw Problem.unavailable("Too many connections with a read token are open. Close some.");
+      }
+      strangers.leave(connection);
+      localStrangers.remove(connection);
+      return access == Access.READ ? readersRequests : requests;
+    }
   }
 }

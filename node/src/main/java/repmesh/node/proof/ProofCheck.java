@@ -138,7 +138,9 @@ public final class ProofCheck {
         Exhibit.aliveTogether(accusations, lifeMillis + format.roundingMillis());
     double support = Exhibit.support(together, true, roster.seatCount());
     double threshold =
-        Math.max(Rules.DEFAULT.threshold(), proof.required("threshold").doubleValue());
+        Math.max(
+            Math.max(Rules.DEFAULT.threshold(), RosterRules.of(roster).threshold()),
+            proof.required("threshold").doubleValue());
     return new Shown(
         prefix,
         maker,

@@ -25,6 +25,7 @@ import repmesh.node.http.Budget;
 import repmesh.node.http.Presence;
 import repmesh.node.http.Problem;
 import repmesh.node.http.Request;
+import repmesh.testing.KnownBug;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -155,6 +156,18 @@ final class BouncerRoutesTest {
     limits = limits(new Limiting(1, 1, 1, type));
     limits.device().change(List.of(Prefix.parse("198.51.100.0/24")), List.of(), Uptime.millis());
     assertThat(types("ip=198.51.100.7", agent)).isEqualTo(isTold ? List.of(type) : List.of());
+  }
+
+  @Test
+  @KnownBug("bouncer-new-and-deleted")
+  void aBanThatBecomesALimitIsNotInBothLists() {
+    List<Prefix> one = List.of(Prefix.v4(1 << 8, 24));
+    bouncers.change(List.of(), one, Uptime.millis());
+    limits.device().change(one, List.of(), Uptime.millis());
+
+    JsonNode poll = json(ask("/v1/decisions/stream", "key", "php-bouncer", "192.0.2.1").join());
+
+    assertThat(poll.findValuesAsString("value")).filteredOn("0.0.1.0/24"::equals).hasSize(1);
   }
 
   private BouncerLimits limits(Limiting limiting) {

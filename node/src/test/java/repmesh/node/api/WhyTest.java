@@ -7,6 +7,7 @@ import static repmesh.node.http.Served.await;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -26,6 +27,7 @@ import repmesh.core.roster.Roster;
 import repmesh.core.roster.Rules;
 import repmesh.core.roster.Signer;
 import repmesh.node.config.KeyFile;
+import repmesh.node.config.RosterRules;
 import repmesh.node.crypto.Ed25519;
 import repmesh.node.http.RawClient;
 import repmesh.node.proof.ProofCheck;
@@ -144,6 +146,14 @@ class WhyTest {
   void aProofPassesForNoOtherFormat() {
     assertRefused(signedAgain(why -> why.withObject("proof").put("format", 1)), "malformed");
     assertRefused(signedAgain(why -> why.withObject("proof").put("format", 3)), "newer repmesh");
+  }
+
+  @Test
+  void aProofMustReachTheRostersThreshold() {
+    Roster stricter =
+        RosterRules.set(mesh.roster(), List.of(RosterRules.NAMES.getFirst() + "=0.6"));
+
+    assertThat(check(proof, stricter, Rules.DEFAULT.lifeMillis()).quorum()).isFalse();
   }
 
   @Test

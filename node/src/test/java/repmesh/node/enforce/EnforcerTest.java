@@ -38,6 +38,7 @@ import repmesh.node.enforce.device.Bouncers;
 import repmesh.node.enforce.device.CidrList;
 import repmesh.node.enforce.device.Device;
 import repmesh.node.enforce.device.Uptime;
+import repmesh.testing.KnownBug;
 
 /** An enforcer and its thread, with a device in memory. */
 final class EnforcerTest {
@@ -79,6 +80,37 @@ final class EnforcerTest {
       assertThat(each.pieces().join()).hasSameElementsAs(one.limits() ? List.of(A) : List.of(B, C));
       each.stop();
     }
+  }
+
+  @Test
+  @KnownBug("local-frees-early")
+  void anEarlyBlockStaysWhenTheSensorAccusesItToo() {
+    var plan =
+        new Enforcing.Plan(
+            "test",
+            false,
+            Set.of(BLOCK, State.EARLY),
+            Enforcing.NO_CAP,
+            new Enforcing.ToNftables(""));
+    var ledger = new DeviceLedger(folder.resolve("ledger"), folder.resolve("spare"));
+    var enforcer =
+        new Enforcer(plan, device, ledger, HOUR_MILLIS, new Weigher.Scales(Runnable::run, _ -> 0));
+    started.add(enforcer);
+    enforcer.changed(A, WATCH, State.EARLY);
+    enforcer.changed(A, State.EARLY, LOCAL);
+    enforcer.start();
+    assertThat(enforcer.pieces().join()).containsExactly(A);
+  }
+
+  /** The policy arrives after the start, so its allows come as additions. */
+  @Test
+  @KnownBug("policy-allow-flushes-at-start")
+  void afterALostDiskAnUnrelatedAllowOfThePolicyFlushesNothing() throws InterruptedException {
+    device.held.add(A);
+    Enforcer enforcer = start();
+    enforcer.allow(new Allowlist(List.of(C)), List.of(C));
+    enforcer.stop();
+    assertThat(device.held).containsOnly(A);
   }
 
   @Test

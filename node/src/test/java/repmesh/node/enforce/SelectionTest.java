@@ -18,6 +18,7 @@ import repmesh.core.decision.state.Allowlist;
 import repmesh.core.decision.state.State;
 import repmesh.core.log.entry.Prefix;
 import repmesh.node.config.Enforcing;
+import repmesh.testing.KnownBug;
 
 final class SelectionTest {
   private static final Prefix A = Prefix.parse("10.0.1.0/24");
@@ -60,6 +61,35 @@ final class SelectionTest {
     selection.disinherit();
     assertThat(selection.takeDifference())
         .isEqualTo(new Selection.Difference(List.of(), List.of(B)));
+  }
+
+  @Test
+  void anInheritedDenyKeepsItsPlaceUnderAFullCap() {
+    var selection = new Selection(1, List.of(A));
+    selection.decide(A, State.DENIED);
+    selection.decide(B, State.BLOCK);
+    selection.weigh(B, 30);
+    assertThat(selection.pieces()).containsExactly(A);
+  }
+
+  @Test
+  @KnownBug("cap-counts-pieces-twice")
+  void anInheritedPieceAndItsBlockTakeRoomOnce() {
+    Prefix half = Prefix.parse("10.0.1.128/25");
+    var selection = new Selection(2, List.of(half, B));
+    selection.allow(new Allowlist(List.of(Prefix.parse("10.0.1.0/25"))));
+    selection.decide(A, State.BLOCK);
+    selection.weigh(A, 30);
+    assertThat(selection.pieces()).containsOnly(half, B);
+  }
+
+  @Test
+  @KnownBug("allow-empties-capped-device")
+  void aBlockWhosePiecesDoNotFitEvictsNothing() {
+    var selection = new Selection(3, List.of());
+    List.of(A, B, C).forEach(prefix -> selection.decide(prefix, State.BLOCK));
+    selection.allow(new Allowlist(List.of(Prefix.parse("10.0.2.0/27"))));
+    assertThat(selection.pieces()).hasSizeGreaterThan(1);
   }
 
   @ParameterizedTest
