@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.evidence.Stance;
 import repmesh.core.evidence.Weights;
+import repmesh.core.host.Every;
 import repmesh.core.host.Timing;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.roster.Rules;
@@ -24,7 +25,7 @@ import repmesh.core.time.MeshClock;
  * <pre>
  * nothing new   --a quorum that makes a block-->             due
  * nothing new   --a newer quorum of a certified block-->     renewal
- * renewal       --clears, a fall or the block's end near-->  due
+ * renewal       --clears, a fall, or it can wait no more-->  due
  * due           --an older quorum is certified-->            renewal
  * due, renewal  --certified, outdone, or no longer there-->  nothing new
  * </pre>
@@ -62,6 +63,9 @@ public final class FoundAttacks {
 
   /** Those of the due that clients have been shown as blocks. */
   private final SaltedSet<Prefix> announced;
+
+  /** Far more often than a renewal may wait, and at once after a pause. */
+  private final Every queueReviews = new Every(Timing.PROMISE_MILLIS);
 
   private long weighedMillis = NEVER;
 
@@ -178,14 +182,19 @@ public final class FoundAttacks {
         .map(Map.Entry::getKey)
         .toList()
         .forEach(this::lookAgain);
+    // The queue holds no watermark back, and stands still while the mesh does.
+    if (queueReviews.isDue(clock.nowMillis())) {
+      oldRenewals()
+          .filter(each -> !mayWait(each.getValue().quorumMillis) || !outlastsAWait(each.getKey()))
+          .map(Map.Entry::getKey)
+          .toList()
+          .forEach(this::refresh);
+    }
   }
 
   /** All that is due, and then the renewals whose turn it is. */
   Stream<Finding> toClaim() {
-    long longAgoMillis = clock.nowMillis() - pace().waitMillis();
-    long old =
-        renewals.values().stream().takeWhile(found -> found.foundMillis <= longAgoMillis).count();
-    long share = Math.clamp(old, pace().leastPerClaim(), Claim.MAX_FINDINGS / 2);
+    long share = Math.clamp(oldRenewals().count(), pace().leastPerClaim(), Claim.MAX_FINDINGS / 2);
     renewals.keySet().stream().limit(share).toList().forEach(this::refresh);
     return Stream.concat(due.entrySet().stream(), renewals.entrySet().stream().limit(share))
         .map(
@@ -259,13 +268,13 @@ public final class FoundAttacks {
       return;
     }
     Found found = due.getOrDefault(prefix, foundNow(quorumMillis)).withQuorum(quorumMillis);
-    RenewalPace pace = pace();
+
     boolean isRenewal =
         found.lapsesAtMillis == Long.MAX_VALUE
-            && times.blocks(rules, nowMillis + 2 * pace.certifiedWithinMillis())
+            && outlastsAWait(prefix)
             && tallies.quorumMillis(prefix, Stance.CLEAR) <= times.attackMillis();
-    long stepMillis = times.attackMillis() + pace.leastGainMillis();
-    if (isRenewal && !tallies.isTooLate(quorumMillis - pace.certifiedWithinMillis())) {
+    long stepMillis = times.attackMillis() + pace().leastGainMillis();
+    if (isRenewal && mayWait(quorumMillis)) {
       due.remove(prefix);
       announced.remove(prefix);
       renewals.put(prefix, renewals.getOrDefault(prefix, found).withQuorum(quorumMillis));
@@ -277,6 +286,24 @@ public final class FoundAttacks {
       due.put(prefix, mayLapse ? found.lapsingBy(nowMillis + STAND_BY_MILLIS) : found);
     }
     changed.accept(prefix);
+  }
+
+  private Stream<Map.Entry<Prefix, Found>> oldRenewals() {
+    long longAgoMillis = clock.nowMillis() - pace().waitMillis();
+    return renewals.entrySet().stream()
+        .takeWhile(each -> each.getValue().foundMillis <= longAgoMillis);
+  }
+
+  /** By the clock, since a watermark that has stood still can catch up with it in one step. */
+  private boolean mayWait(long quorumMillis) {
+    return clock.nowMillis() + pace().certifiedWithinMillis()
+        <= tallies.deadlineMillis(quorumMillis);
+  }
+
+  private boolean outlastsAWait(Prefix prefix) {
+    return certified
+        .of(prefix)
+        .blocks(rules, clock.nowMillis() + 2 * pace().certifiedWithinMillis());
   }
 
   private RenewalPace pace() {

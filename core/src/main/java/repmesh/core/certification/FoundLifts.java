@@ -3,6 +3,7 @@ package repmesh.core.certification;
 import static repmesh.core.host.Timing.NEVER;
 
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.evidence.Stance;
@@ -20,7 +21,7 @@ import repmesh.core.time.MeshClock;
  * The clear quorums that this node's evidence shows and no certificate does, and which may lift.
  */
 public final class FoundLifts {
-  /** A lift that takes longer is waiting for something, and must not make the mesh stale. */
+  /** A log that takes longer to come in reach is waited for in vain. */
   private static final long USUAL_MILLIS = 2 * Timing.SPREAD_MILLIS;
 
   /** Why a quorum of clears lifts nothing yet: these shares of the seats could have outdone it. */
@@ -39,6 +40,11 @@ public final class FoundLifts {
     long provenMillis = NEVER;
 
     long provenAtMillis = Long.MAX_VALUE;
+
+    /** As of the last review. */
+    long newerAccusers;
+
+    boolean needsNoLiar;
 
     Lift(long quorumMillis, long nowMillis, long sinceMillis) {
       this.quorumMillis = quorumMillis;
@@ -129,14 +135,41 @@ public final class FoundLifts {
         .orElse(Long.MAX_VALUE);
   }
 
-  /** Every lift that was in reach by this time is certified, or is waiting for something. */
+  /**
+   * Every lift that was in reach by this time is certified, or is waiting for something. One that
+   * the other seats cannot prove must not make the mesh stale, even if this seat once could.
+   */
   long settledUntilMillis() {
+    if (lifts.isEmpty()) {
+      return Long.MAX_VALUE;
+    }
     long usualMillis = clock.nowMillis() - USUAL_MILLIS;
-    return lifts.entrySet().stream()
-        .filter(each -> each.getValue().foundMillis > usualMillis && !isLifted(each.getKey()))
-        .mapToLong(each -> each.getValue().sinceMillis)
-        .min()
-        .orElse(Long.MAX_VALUE);
+    long room = tallies.weights().findBar() - outOfReach(usualMillis);
+    long settledMillis = Long.MAX_VALUE;
+    for (Map.Entry<Prefix, Lift> each : lifts.entrySet()) {
+      Lift lift = each.getValue();
+      if (lift.sinceMillis < settledMillis
+          && (lift.foundMillis > usualMillis || isOwed(lift, room))
+          && !isLifted(each.getKey())) {
+        settledMillis = lift.sinceMillis;
+      }
+    }
+    return settledMillis;
+  }
+
+  private boolean isOwed(Lift lift, long roomForAccusers) {
+    return (lift.needsNoLiar || lift.newerAccusers < roomForAccusers)
+        && tallies.isFoundByAll(lift.provenMillis == NEVER ? lift.quorumMillis : lift.provenMillis);
+  }
+
+  /** The most that logs can hide of which some part since the oldest clears is missing. */
+  private long outOfReach(long untilMillis) {
+    long fromMillis = lifts.values().stream().mapToLong(it -> it.quorumMillis).min().orElseThrow();
+    Weights weights = tallies.weights();
+    return weights.roster().seats().stream()
+        .filter(seat -> gossip.completeUntilMillis(seat.number(), fromMillis) < untilMillis)
+        .mapToLong(seat -> (long) weights.of(seat.number()) * Entry.CERTAIN)
+        .sum();
   }
 
   /** Newer clears then change no answer, until a newer attack holds the watermark back itself. */
@@ -161,8 +194,10 @@ public final class FoundLifts {
     long bar = tallies.weights().findBar();
     Against against = against(prefix, lift, bar);
     boolean mayBeOutdone = against.accusers + against.outOfReach >= bar;
-    long provenMillis =
-        Math.max(mayBeOutdone ? NEVER : lift.quorumMillis, tallies.clearWithoutLiarsMillis(prefix));
+    long withoutLiarsMillis = tallies.clearWithoutLiarsMillis(prefix);
+    long provenMillis = Math.max(mayBeOutdone ? NEVER : lift.quorumMillis, withoutLiarsMillis);
+    lift.newerAccusers = against.accusers;
+    lift.needsNoLiar = withoutLiarsMillis > toBeatMillis && withoutLiarsMillis >= lift.provenMillis;
     if (provenMillis > toBeatMillis) {
       lift.provenMillis = Math.max(lift.provenMillis, provenMillis);
       lift.provenAtMillis = Math.min(lift.provenAtMillis, nowMillis);

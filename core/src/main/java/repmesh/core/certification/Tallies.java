@@ -127,8 +127,20 @@ final class Tallies {
 
   /** Whether the mesh ran on past the quorum's life before it came into this node's reach. */
   boolean isTooLate(long quorumMillis) {
-    return quorumMillis + rules.lifeMillis() + Timing.PROMISE_MILLIS
+    return deadlineMillis(quorumMillis)
         < Math.max(freshness.meshWatermarkMillis(), certified.countedMillis());
+  }
+
+  /** A quorum that has no certificate is lost once the mesh's watermark passes this time. */
+  long deadlineMillis(long quorumMillis) {
+    return quorumMillis + rules.lifeMillis() + Timing.PROMISE_MILLIS;
+  }
+
+  /** Whether a seat that started now would still find the quorum. */
+  boolean isFoundByAll(long quorumMillis) {
+    return !isTooLateToFind(quorumMillis)
+        && (pastTerms.isEmpty()
+            || pastTerms.getLast().endMillis <= quorumMillis + rules.lifeMillis());
   }
 
   /** The same, or it needs the word of an earlier roster, whose weights a start has lost. */
