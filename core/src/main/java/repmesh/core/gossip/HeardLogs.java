@@ -177,6 +177,10 @@ final class HeardLogs {
         && !isUnread(reporter, clock.nowMillis());
   }
 
+  long memoryMillis() {
+    return rules.memoryMillis();
+  }
+
   long horizonMillis() {
     return horizonMillis;
   }
@@ -224,6 +228,11 @@ final class HeardLogs {
         changed(log);
       }
     }
+  }
+
+  /** A wide majority has heartbeats here that are as new as this. */
+  long heardWideMillis() {
+    return reachedByWide(HeardIndex.Stamp.NEWEST);
   }
 
   private boolean awaitsRefill() {

@@ -5,6 +5,8 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +50,9 @@ final class PageSearch {
   /** Those that have said that they have no more. They are not asked again until the next retry. */
   private final IntSet exhausted = new IntOpenHashSet();
 
+  /** The likely holders, as last listed. Null until they are. */
+  private @Nullable IntList listed;
+
   private Phase phase = Phase.WAITING;
   private long dueMillis;
   private long backoffMillis = LEAST_BACKOFF_MILLIS;
@@ -85,9 +90,33 @@ final class PageSearch {
     behindMillis = Math.max(behindMillis, mostMillis);
     long limitMillis = Math.max(2 * patience.timeoutMillis(), BUSIEST_LOG_FACTOR * behindMillis);
     patienceMillis = Math.max(patienceMillis, 3 * Math.min(manyMillis, limitMillis) / 2);
-    return shortfall != null && patience.nowMillis() - shortfall.sinceMillis < patienceMillis
+    return shortfall != null && !isOverdue(patience.nowMillis())
         ? shortfall.sweptMillis
         : Long.MAX_VALUE;
+  }
+
+  /** Whether the shortfall has had the time that even a liar's log gets. */
+  boolean isOverdue(long nowMillis) {
+    return shortfall != null && nowMillis - shortfall.sinceMillis >= patienceMillis;
+  }
+
+  /** Whether this node's disk, or more live holders than are taken to lie, may have more pages. */
+  boolean isUnfinished(int self, int liars, IntPredicate isLive) {
+    if (listed == null || (listed.contains(self) && !exhausted.contains(self))) {
+      return true;
+    }
+    return listed.intStream().filter(it -> !exhausted.contains(it) && isLive.test(it)).count()
+        > Math.min(liars, listed.size() / 3);
+  }
+
+  /** The shortfall reaches further than was known, so every holder is worth asking again. */
+  void widen(long last) {
+    if (shortfall != null) {
+      shortfall =
+          new Shortfall(shortfall.first, last, shortfall.sweptMillis, shortfall.sinceMillis);
+      holders.addAll(exhausted);
+      exhausted.clear();
+    }
   }
 
   /** Pages beyond those that were known of are missing. Anyone may have them. */
@@ -133,13 +162,18 @@ final class PageSearch {
     return phase == Phase.WAITING && nowMillis >= dueMillis;
   }
 
-  /** Whom to ask now, or -1. */
-  int next(long nowMillis, Supplier<IntList> likelyHolders) {
+  /**
+   * Whom to ask now, or -1.
+   *
+   * @param isAwaited whether the shortfall stays when the holders have been tried in vain
+   */
+  int next(long nowMillis, Supplier<IntList> likelyHolders, BooleanSupplier isAwaited) {
     if (isToBegin(nowMillis)) {
       if (shortfall == null) {
         exhausted.clear();
       }
-      var likely = new ArrayList<>(likelyHolders.get());
+      listed = likelyHolders.get();
+      var likely = new ArrayList<>(listed);
       likely.removeAll(exhausted);
       likely
           .subList(0, Math.min(NEAR_HOLDERS, likely.size()))
@@ -149,7 +183,7 @@ final class PageSearch {
       phase = Phase.READY;
     }
     if (phase == Phase.READY && holders.isEmpty()) {
-      shortfall = null;
+      shortfall = isAwaited.getAsBoolean() ? shortfall : null;
       restart(nowMillis + backoffMillis);
       backoffMillis = Math.min(2 * backoffMillis, MOST_BACKOFF_MILLIS);
     }
@@ -178,6 +212,7 @@ final class PageSearch {
 
   private void open(Shortfall found, long startMillis) {
     shortfall = found;
+    listed = null;
     patienceMillis = 0;
     behindMillis = 0;
     holders.clear();

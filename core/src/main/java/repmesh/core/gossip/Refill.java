@@ -37,6 +37,9 @@ import repmesh.core.wire.MessageType;
  * #sweptMillis} without limit only while so many logs lack some that the node is out of touch
  * anyway. The others get a time in proportion to that, and the last few, which may all be liars',
  * half as long again.
+ *
+ * <p>What the node missed while it was itself away is different, since liars cannot add to it. That
+ * is waited for as long as honest holders are likely to have more of it.
  */
 final class Refill {
   private static final int MAX_QUESTIONS = 8;
@@ -84,6 +87,10 @@ final class Refill {
 
   private long offersSweptMillis = NEVER;
   private long sweptMillis = NEVER;
+
+  /** The last moment at which this node had not swept, or not heard a wide majority, for 10 s. */
+  private long awayMillis = NEVER;
+
   private long lagMillis;
   private boolean isOutOfTouch;
   private int roundsSinceReview;
@@ -151,6 +158,9 @@ final class Refill {
       return;
     }
     roundsSinceReview = 0;
+    if (meshMillis - Math.min(offersSweptMillis, logs.heardWideMillis()) > Timing.PROMISE_MILLIS) {
+      awayMillis = meshMillis;
+    }
     logs.all().forEach(this::notice);
     offersSweptMillis = offersMillis;
     searches.values().removeIf(search -> !logs.lacksAny(search.log(), 1, Long.MAX_VALUE));
@@ -164,6 +174,10 @@ final class Refill {
     PageSearch.Shortfall shortfall = search == null ? null : search.shortfall();
     if (search != null && shortfall != null) {
       if (logs.lacksAny(log, shortfall.first(), shortfall.last())) {
+        if (wasAwayAt(offersSweptMillis)
+            && logs.lacksAny(log, shortfall.last() + 1, log.highest())) {
+          search.widen(log.highest());
+        }
         return;
       }
       search.settle();
@@ -195,8 +209,29 @@ final class Refill {
     long owedMillis = Long.MAX_VALUE;
     for (PageSearch search : searches.values()) {
       owedMillis = Math.min(owedMillis, search.holdsSweepsAt(patience, manyMillis, mostMillis));
+      PageSearch.Shortfall shortfall = search.shortfall();
+      if (shortfall != null && shortfall.sweptMillis() < owedMillis && isAwaited(search)) {
+        owedMillis = shortfall.sweptMillis();
+      }
     }
     return owedMillis;
+  }
+
+  /** Liars who hold most copies of a log are not waited for longer than its pages matter. */
+  private boolean isAwaited(PageSearch search) {
+    PageSearch.Shortfall shortfall = search.shortfall();
+    return shortfall != null
+        && wasAwayAt(shortfall.sweptMillis())
+        && patience.nowMillis() - shortfall.sinceMillis() < logs.memoryMillis()
+        && search.isUnfinished(
+            peers.self(),
+            membership.directory().roster().liarsAtMost(),
+            holder -> peers.isUp(holder) && !logs.isSilent(holder));
+  }
+
+  /** The last logs may take a moment longer to be heard of than a wide majority's. */
+  private boolean wasAwayAt(long millis) {
+    return millis <= awayMillis + Timing.HEARTBEAT_MILLIS;
   }
 
   private static long oldestBut(int skipped, long[] sortedAges) {
@@ -213,7 +248,8 @@ final class Refill {
       if (search.isToBegin(patience.nowMillis()) && begun++ >= room * BEGUN_PER_QUESTION) {
         continue;
       }
-      int holder = search.next(patience.nowMillis(), () -> holdersOf(reporter));
+      int holder =
+          search.next(patience.nowMillis(), () -> holdersOf(reporter), () -> isAwaited(search));
       if (holder < 0
           || questions.containsKey(holder)
           || (fresh.size() == room && !fresh.containsKey(holder))) {
@@ -291,7 +327,14 @@ final class Refill {
 
   private void close(int holder, IntFunction<Answer> answerForLog) {
     for (PageSearch search : Objects.requireNonNull(questions.remove(holder)).searches) {
-      search.answered(holder, answerForLog.apply(search.log().reporter()));
+      Answer answer = answerForLog.apply(search.log().reporter());
+      // Or a liar that serves its own pages would keep the others from saying that they have none.
+      boolean takesTurns =
+          answer == Answer.MORE
+              && holder != peers.self()
+              && search.isOverdue(patience.nowMillis())
+              && isAwaited(search);
+      search.answered(holder, takesTurns ? Answer.SLOW : answer);
     }
   }
 

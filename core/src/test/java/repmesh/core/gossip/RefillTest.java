@@ -117,6 +117,56 @@ class RefillTest {
     assertSweptOnlyWith(mesh, seat -> seat == 5, List.of(page));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneBusyLogIsWaitedForWhileItsHoldersServeIt(boolean wasCutOff) {
+    var mesh = GossipMesh.running(7, 15);
+    mesh.cut(seat -> seat == 5);
+    List<Page> pages = mesh.write(150_000, seat -> seat == 3, 4_000);
+    mesh.run(FORGOTTEN_MILLIS);
+    if (!wasCutOff) {
+      mesh.node(5).restartWiped();
+    }
+
+    mesh.farMillis = 150;
+    mesh.heal();
+    long healedMillis = mesh.nowMillis();
+
+    mesh.await(60_000, () -> mesh.node(5).gossip().sweptMillis() > healedMillis + 1_000);
+    assertThat(mesh.node(5).hasHeard(pages)).isTrue();
+  }
+
+  @Test
+  void alsoWhileAllItsHoldersAreTooBusyToAnswer() {
+    var mesh = GossipMesh.running(7, 16);
+    List<Page> pages = mesh.write(20_000, seat -> seat == 3, 1);
+    mesh.run(FORGOTTEN_MILLIS);
+    mesh.tamperer = (_, _, frame) -> MessageType.of(frame) == MessageType.REFILL ? null : frame;
+
+    mesh.node(5).restartWiped();
+    long startMillis = mesh.nowMillis();
+    mesh.run(30_000);
+
+    assertThat(mesh.node(5).gossip().sweptMillis()).isLessThan(startMillis);
+    mesh.tamperer = (_, _, frame) -> frame;
+    assertSweptOnlyWith(mesh, seat -> seat == 5, pages);
+  }
+
+  @Test
+  void pagesThatOnlyLiarsMayHaveDoNotHoldUpAStart() {
+    var mesh = GossipMesh.running(16, 17);
+    mesh.withhold(LIARS);
+    for (int liar = 0; liar < 3; liar++) {
+      mesh.node(liar).signer.next(mesh.nowMillis(), 1);
+      mesh.slip((liar + 1) % 3, 6, mesh.node(liar).signer.next(mesh.nowMillis(), 1));
+    }
+    mesh.run(FORGOTTEN_MILLIS);
+
+    mesh.node(5).restartWiped();
+
+    mesh.await(10_000, () -> mesh.node(5).sweepLagMillis() < Timing.SPREAD_MILLIS);
+  }
+
   @Test
   void holdersThatAreBusyAreAskedAgain() {
     var mesh = GossipMesh.running(16, 7);
