@@ -188,9 +188,12 @@ final class Ballots {
     return history.uncovered().stream().allMatch(tip -> tip.isWithin(certified(ofTip(tip.id()))));
   }
 
-  /** On this node's own word that the claim was certified, so the history must be emptied next. */
-  void holdAncestorsOf(Claim claim) {
-    hold(new Ballot(claim, clock.uptimeMillis()), new BitSet(), new TreeMap<>());
+  /** On this node's own word that it was certified, so the history must be emptied next. */
+  void holdUnproved(ClaimRef ref) {
+    Claim claim = find(ref.id());
+    if (claim != null) {
+      hold(new Ballot(claim, clock.uptimeMillis()), (BitSet) ref.mask().clone(), new TreeMap<>());
+    }
   }
 
   /** Empties the history. What the seats that count now vouch for comes back as it is settled. */

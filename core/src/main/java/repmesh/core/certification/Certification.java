@@ -107,7 +107,16 @@ public final class Certification {
     certified = new CertifiedFindings(rules, debts, credibility, inheritedDebts, salt);
     history = new CertifiedHistory(rules, this::onCertified);
     var votes = new SeatVotes(history, membership::holdsRosterOf);
-    replica = new HistoryReplica(machine, peers, signatures, membership, clock, history, votes);
+    replica =
+        new HistoryReplica(
+            machine,
+            peers,
+            signatures,
+            membership,
+            clock,
+            history,
+            votes,
+            () -> certified.progressMillis() != NEVER);
     freshness = new Freshness(peers, votes, gossip, membership, clock);
     tallies = new Tallies(rules, evidence, first, freshness, certified);
 
@@ -134,6 +143,7 @@ public final class Certification {
             this::onClaim);
     if (replica.load(signatures)) {
       startOver();
+      replica.settle();
     }
     startedIntact =
         clock.savedMillis() != NEVER

@@ -2,8 +2,11 @@ package repmesh.core.certification;
 
 import static repmesh.core.host.Timing.NEVER;
 
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import java.util.Iterator;
+import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import repmesh.core.credibility.CertifiedDebts;
 import repmesh.core.credibility.Credibility;
 import repmesh.core.credibility.InheritedDebts;
@@ -23,6 +26,12 @@ final class CertifiedFindings {
 
   /** In the order of their last change, which is nearly that in which they end. */
   private final SaltedMap<Prefix, QuorumTimes> quorums;
+
+  /**
+   * Once the history has been emptied, its debts still weigh until the next has some progress.
+   * Meanwhile these are the debts of the next alone.
+   */
+  private @Nullable CertifiedDebts restated;
 
   private long progressMillis = NEVER;
   private long progressTurnMillis = NEVER;
@@ -76,12 +85,18 @@ final class CertifiedFindings {
         >= millis / CertifiedDebts.MINUTE_MILLIS;
   }
 
+  /** Whether progress would now erase a debt of an emptied history that this seat still finds. */
+  boolean awaitsDebts(Int2IntMap estimates) {
+    return restated != null && restated.fallsShortOf(debts, estimates);
+  }
+
   /** Whether a certificate for the finding, in a claim of that turn, would change anything. */
   boolean isNew(Finding finding, long turnMillis) {
     return switch (finding) {
       case Finding.Quorum(Stance stance, Prefix prefix, long millis) ->
           millis > (stance == Stance.ATTACK ? of(prefix).attackMillis() : of(prefix).clearMillis());
-      case Finding.Debt(int account, int level) -> level > debts.statedAt(turnMillis, account);
+      case Finding.Debt(int account, int level) ->
+          level > Objects.requireNonNullElse(restated, debts).statedAt(turnMillis, account);
       case Finding.Progress(long millis) -> millis > progressMillis;
       case Finding.Confirmed confirmed -> outcomes.isNew(confirmed, turnMillis);
       case Finding.Rights counts -> rights.isNew(counts, turnMillis);
@@ -91,6 +106,9 @@ final class CertifiedFindings {
 
   void merge(Finding finding, long turnMillis) {
     debts.noteClaim(turnMillis);
+    if (restated != null) {
+      restated.noteClaim(turnMillis);
+    }
     // The order must not matter: two quorums of confirmers that are certified at once are both
     // kept,
     // and a relief that is yet to come can make a debt new.
@@ -103,11 +121,20 @@ final class CertifiedFindings {
     switch (finding) {
       case Finding.Quorum quorum ->
           quorums.putAndMoveToLast(quorum.prefix(), raised(quorum, turnMillis));
-      case Finding.Debt(int account, int level) -> debts.add(turnMillis, account, level);
+      case Finding.Debt(int account, int level) -> {
+        debts.add(turnMillis, account, level);
+        if (restated != null) {
+          restated.add(turnMillis, account, level);
+        }
+      }
       case Finding.Progress(long millis) -> {
         progressMillis = millis;
         progressTurnMillis = Math.max(progressTurnMillis, turnMillis);
         forgetEnded();
+        if (restated != null) {
+          debts.replaceWith(restated);
+          restated = null;
+        }
       }
       case Finding.Confirmed confirmed -> outcomes.certified(confirmed, turnMillis);
       case Finding.Rights counts -> rights.certified(counts, turnMillis);
@@ -119,8 +146,8 @@ final class CertifiedFindings {
     quorums.clear();
     outcomes.clear();
     rights.clear();
-    debts.dropBefore(Long.MAX_VALUE);
-    inheritedDebts.stateIn(debts);
+    restated = new CertifiedDebts();
+    inheritedDebts.stateIn(restated);
     progressMillis = NEVER;
     progressTurnMillis = NEVER;
   }

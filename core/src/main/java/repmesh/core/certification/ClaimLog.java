@@ -3,19 +3,26 @@ package repmesh.core.certification;
 import static repmesh.core.host.Timing.NEVER;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
-import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.credibility.CertifiedDebts;
 import repmesh.core.host.Disk;
 import repmesh.core.host.SegmentLog;
 import repmesh.core.host.Timing;
+import repmesh.core.log.Heartbeat;
+import repmesh.core.log.Sections;
 
-/** The history on disk: every certified claim, and the certificates of the newest. */
+/**
+ * The history on disk: every certified claim, the certificates of the newest, and the tips of a
+ * history that has yet to be certified again.
+ */
 final class ClaimLog {
   /**
    * A certificate can reach the disk before its claim's ancestors do. So older ones are kept too,
@@ -23,8 +30,13 @@ final class ClaimLog {
    */
   private static final int SLOTS = 3;
 
-  /** Half of what a disk takes as one value, and twice the largest certificate. */
+  /** Half of what a disk takes as one value, and more than the largest certificate. */
   private static final int MOST_SAVED_BYTES = 32 << 20;
+
+  private static final String INHERITED = "inherited-tips";
+
+  /** A certificate, and what it proved under the roster of its time. */
+  record SavedTip(ClaimRef ref, ClaimMessage.Certificate certificate) {}
 
   private final SegmentLog claims;
   private final Disk disk;
@@ -41,8 +53,8 @@ final class ClaimLog {
   }
 
   /** Newest first. The next save replaces the oldest slot. */
-  List<ClaimMessage.Certificate> loadCertificates() {
-    var all = new ArrayList<ClaimMessage.Certificate>();
+  List<SavedTip> loadTips() {
+    var all = new ArrayList<SavedTip>();
     long oldestMillis = Long.MAX_VALUE;
     for (int each = 0; each < SLOTS; each++) {
       byte[] saved = disk.load(nameOf(each));
@@ -50,14 +62,14 @@ final class ClaimLog {
       if (saved != null) {
         var in = new ByteReader(saved);
         savedMillis = in.number();
-        all.addAll(in.list(Integer.MAX_VALUE, ClaimMessage.Certificate::read));
+        all.addAll(readTips(in, each));
       }
       if (savedMillis < oldestMillis) {
         oldestMillis = savedMillis;
         slot = each + SLOTS - 1;
       }
     }
-    all.sort(Comparator.comparing(certificate -> certificate.claim().id()));
+    all.sort(Comparator.comparing(tip -> tip.ref.id()));
     return all.reversed();
   }
 
@@ -65,38 +77,90 @@ final class ClaimLog {
     claims.append(segmentOf(claim.turnMillis()), claim.bytes());
   }
 
-  /** Saves the first that fit. A later claim will name the others, and so cover them. */
-  void saveCertificates(Stream<ClaimMessage.Certificate> certificates, long newestTurnMillis) {
+  /** As many as fit share the slot's value, and each of the others gets its own. */
+  void saveTips(List<SavedTip> tips, long newestTurnMillis) {
     if (newestTurnMillis - slotBeganMillis >= Timing.PROMISE_MILLIS) {
       slotBeganMillis = newestTurnMillis;
       slot++;
     }
+    var fitting = new ArrayList<byte[]>();
+    int left = MOST_SAVED_BYTES;
+    int others = 0;
+    for (SavedTip tip : tips) {
+      byte[] encoded = ByteWriter.encode(tip.certificate::write);
+      if (encoded.length <= left) {
+        left -= encoded.length;
+        fitting.add(encoded);
+      } else {
+        disk.save(nameOf(slot, others++), encoded);
+      }
+    }
     var out = new ByteWriter();
     out.number(newestTurnMillis);
-    out.list(firstThatFit(certificates.iterator()), (encoded, to) -> to.raw(encoded));
+    out.list(fitting, (encoded, to) -> to.raw(encoded));
+    out.list(tips, (tip, to) -> tip.ref.write(to));
     disk.save(nameOf(slot), out.toBytes());
+    while (load(nameOf(slot, others)).length > 0) {
+      disk.save(nameOf(slot, others++), new byte[0]);
+    }
     disk.syncSoon(() -> {});
+  }
+
+  List<ClaimRef> loadInherited() {
+    byte[] saved = load(INHERITED);
+    return saved.length == 0
+        ? List.of()
+        : new ByteReader(saved).list(Integer.MAX_VALUE, ClaimRef::read);
+  }
+
+  /** Reaches the disk no later than the certificates that are saved after it. */
+  void saveInherited(List<ClaimRef> tips) {
+    disk.save(INHERITED, ByteWriter.encode(out -> out.list(tips, ClaimRef::write)));
   }
 
   void dropBefore(long floorMillis) {
     claims.dropBefore(segmentOf(floorMillis));
   }
 
-  private static List<byte[]> firstThatFit(Iterator<ClaimMessage.Certificate> certificates) {
-    var fitting = new ArrayList<byte[]>();
-    for (int left = MOST_SAVED_BYTES; certificates.hasNext(); ) {
-      byte[] encoded = ByteWriter.encode(certificates.next()::write);
-      left -= encoded.length;
-      if (left < 0) {
-        break;
-      }
-      fitting.add(encoded);
+  private List<SavedTip> readTips(ByteReader in, int ofSlot) {
+    var certificates = new ArrayList<>(in.list(Integer.MAX_VALUE, ClaimMessage.Certificate::read));
+    var refs = new TreeMap<ClaimId, ClaimRef>();
+    if (in.remaining() > 0) {
+      in.list(Integer.MAX_VALUE, ClaimRef::read).forEach(ref -> refs.put(ref.id(), ref));
     }
-    return fitting;
+    IntStream.range(0, refs.size() - certificates.size())
+        .mapToObj(other -> load(nameOf(ofSlot, other)))
+        .filter(saved -> saved.length > 0)
+        .forEach(saved -> certificates.add(ClaimMessage.Certificate.read(new ByteReader(saved))));
+    return certificates.stream()
+        .map(each ->
+            new SavedTip(refs.computeIfAbsent(each.claim().id(), _ -> unanimousIn(each)), each))
+        .toList();
+  }
+
+  /** An earlier version saved no masks. What all signers vouch for was certified by any count. */
+  private static ClaimRef unanimousIn(ClaimMessage.Certificate certificate) {
+    Claim claim = certificate.claim();
+    var agreed = new BitSet();
+    agreed.set(0, certificate.heartbeats().isEmpty() ? 0 : claim.findingCount());
+    for (Heartbeat heartbeat : certificate.heartbeats()) {
+      Vote vote = heartbeat.sections().get(Sections.Tag.CERTIFICATION, Vote::read);
+      BitSet mask = vote == null ? null : vote.maskFor(claim.id());
+      agreed.and(mask == null ? new BitSet() : mask);
+    }
+    return new ClaimRef(claim.id(), agreed);
+  }
+
+  private byte[] load(String name) {
+    return Objects.requireNonNullElse(disk.load(name), new byte[0]);
   }
 
   private static long segmentOf(long millis) {
     return millis / CertifiedDebts.MINUTE_MILLIS;
+  }
+
+  private static String nameOf(int slot, int other) {
+    return nameOf(slot) + "-" + other;
   }
 
   private static String nameOf(int slot) {

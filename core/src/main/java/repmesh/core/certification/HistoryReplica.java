@@ -3,7 +3,10 @@ package repmesh.core.certification;
 import static repmesh.core.host.Timing.NEVER;
 
 import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Machine;
 import repmesh.core.host.Peers;
@@ -35,6 +38,11 @@ final class HistoryReplica {
   /** The seats whose certificates the history was last known to rest on. */
   private Roster countedBy;
 
+  /** The tips of emptied histories. They stay on disk until a history with progress is there. */
+  private final Set<ClaimRef> inherited = new LinkedHashSet<>();
+
+  private final BooleanSupplier hasProgress;
+
   private @Nullable Saved saved;
   private long savedFloorMillis = NEVER;
   private long saveDueUptimeMillis;
@@ -46,7 +54,9 @@ final class HistoryReplica {
       Membership membership,
       MeshClock clock,
       CertifiedHistory history,
-      SeatVotes votes) {
+      SeatVotes votes,
+      BooleanSupplier hasProgress) {
+    this.hasProgress = hasProgress;
     this.membership = membership;
     this.clock = clock;
     this.history = history;
@@ -61,24 +71,36 @@ final class HistoryReplica {
   }
 
   /**
-   * The disk is trusted no more than a peer: its certificates are counted again. If only an earlier
-   * roster's count, the listener hears what they cover, and this tells that it was emptied again.
+   * The disk is trusted no more than a peer: its certificates are counted again. Unless those that
+   * count have some progress, the listener also hears what the others covered, and this tells that
+   * the history was emptied again. {@link #settle} then brings back what counts.
    */
   boolean load(Signatures signatures) {
     log.replay(claim -> ballots.stage(claim, true));
-    List<ClaimMessage.Certificate> certificates = log.loadCertificates();
-    for (ClaimMessage.Certificate each : certificates) {
+    inherited.addAll(log.loadInherited());
+    List<ClaimLog.SavedTip> tips = log.loadTips();
+    for (ClaimLog.SavedTip tip : tips) {
+      ballots.stage(tip.certificate().claim(), history.find(tip.ref().id()) != null);
       ballots.take(
-          each, heartbeat -> heartbeat.signed().isGenuine(membership.directory(), signatures));
+          tip.certificate(),
+          heartbeat -> heartbeat.signed().isGenuine(membership.directory(), signatures));
       ballots.settle();
     }
     saved = toSave();
-    if (!saved.tips.isEmpty() || certificates.isEmpty()) {
+    List<ClaimRef> unproved =
+        tips.stream().map(ClaimLog.SavedTip::ref).filter(ref -> !history.holds(ref)).toList();
+    if (hasProgress.getAsBoolean() || (unproved.isEmpty() && inherited.isEmpty())) {
       return false;
     }
-    certificates.forEach(each -> ballots.holdAncestorsOf(each.claim()));
+    inherit(unproved);
+    inherited.forEach(ballots::holdUnproved);
     ballots.emptyHistory();
+    ballots.countAgain();
     return true;
+  }
+
+  void settle() {
+    ballots.settle();
   }
 
   void countVotesOn(Claim claim) {
@@ -112,6 +134,7 @@ final class HistoryReplica {
     }
     boolean isNeeded = !ballots.certifyEveryTip();
     if (isNeeded) {
+      inherit(history.tips());
       ballots.emptyHistory();
       votes.startOver();
     }
@@ -129,6 +152,12 @@ final class HistoryReplica {
     }
     saveIfDue();
     return fetcher.sweptMillis();
+  }
+
+  private void inherit(List<ClaimRef> tips) {
+    if (inherited.addAll(tips)) {
+      log.saveInherited(List.copyOf(inherited));
+    }
   }
 
   private Saved toSave() {
@@ -155,9 +184,15 @@ final class HistoryReplica {
     long seats = membership.inForce().seatCount();
     saveDueUptimeMillis = clock.uptimeMillis() + Math.min(seats * seats / 4, MOST_UNSAVED_MILLIS);
     saved = next;
-    log.saveCertificates(
-        next.tips.reversed().stream().map(tip -> ballots.certificateOf(tip.id())),
+    log.saveTips(
+        next.tips.reversed().stream()
+            .map(tip -> new ClaimLog.SavedTip(tip, ballots.certificateOf(tip.id())))
+            .toList(),
         history.newestTurnMillis());
+    if (!inherited.isEmpty() && hasProgress.getAsBoolean()) {
+      inherited.clear();
+      log.saveInherited(List.of());
+    }
     if (history.floorMillis() > savedFloorMillis) {
       // One floor behind, since the certificates that are surely on the disk still need that much.
       log.dropBefore(savedFloorMillis);

@@ -137,7 +137,9 @@ final class OwnFindings {
   }
 
   private long progressMillis() {
-    return Math.min(freshness.meshWatermarkMillis(), credibility.scoredUntilMillis());
+    return certified.awaitsDebts(credibility.estimates())
+        ? Timing.NEVER
+        : Math.min(freshness.meshWatermarkMillis(), credibility.scoredUntilMillis());
   }
 
   private boolean isProgressDue(long turnMillis) {

@@ -128,6 +128,21 @@ public final class CertifiedDebts {
     return version;
   }
 
+  /** Whether a level is lower here than both there and in the estimates, by more than it fades. */
+  public boolean fallsShortOf(CertifiedDebts former, Int2IntMap estimates) {
+    return former.levels().int2IntEntrySet().stream()
+        .anyMatch(debt ->
+            Math.min(debt.getIntValue(), estimates.get(debt.getIntKey()))
+                > levels().get(debt.getIntKey()) + FADE_PER_MINUTE);
+  }
+
+  /** The other is not to be used again. */
+  public void replaceWith(CertifiedDebts other) {
+    dropBefore(Long.MAX_VALUE);
+    minutes.addAll(other.minutes);
+    bySlot.putAll(other.bySlot);
+  }
+
   public void dropBefore(long millis) {
     minutes.headSet(millis / MINUTE_MILLIS).clear();
     bySlot.headMap(startOf(millis, MINUTE_MILLIS)).clear();

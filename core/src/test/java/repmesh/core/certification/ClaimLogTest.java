@@ -2,10 +2,12 @@ package repmesh.core.certification;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import repmesh.core.bytes.ByteWriter;
 import repmesh.core.certification.ClaimMessage.Certificate;
 import repmesh.core.log.Head;
 import repmesh.core.log.Heartbeat;
@@ -19,9 +21,41 @@ class ClaimLogTest {
 
   /** What the nodes of a mesh of 1,000 held as a cut healed. */
   @Test
-  void ofMoreCertificatesThanADiskTakesTheNewestAreSaved() {
-    assertThat(saveAndLoad(37)).startsWith(37L).hasSize(17).endsWith(21L);
+  void moreCertificatesThanOneValueTakesAreAllSaved() {
+    assertThat(saveAndLoad(37)).startsWith(37L).hasSize(37).endsWith(1L);
     assertThat(folder.load("certificates-0")).hasSizeLessThan(33 << 20);
+  }
+
+  @Test
+  void aValueWithoutMasksGivesWhatAllItsSignersVouchFor() {
+    Claim claim = Claim.of(0, 1, 0, List.of(), Collections.nCopies(3, new Finding.Progress(1)));
+    var certificate =
+        new Certificate(claim, List.of(vouching(claim, 0b011), vouching(claim, 0b110)));
+    folder.save(
+        "certificates-0",
+        ByteWriter.encode(out -> {
+          out.number(1);
+          out.list(List.of(certificate), Certificate::write);
+        }));
+
+    assertThat(new ClaimLog(folder, folder).loadTips())
+        .map(ClaimLog.SavedTip::ref)
+        .containsExactly(ref(claim, 0b010));
+  }
+
+  private static Heartbeat vouching(Claim claim, long mask) {
+    var vote = new Vote(0, List.of(), List.of(ref(claim, mask)));
+    return heartbeat(ByteWriter.encode(vote::write));
+  }
+
+  private static Heartbeat heartbeat(byte[] vote) {
+    Sections sections = Sections.NONE.with(Sections.Tag.CERTIFICATION, vote);
+    return Heartbeat.sign(
+        new TestMesh(3, 1, Rules.DEFAULT).node(0).signatures(), 0, 1, Head.NONE, sections);
+  }
+
+  private static ClaimRef ref(Claim claim, long mask) {
+    return new ClaimRef(claim.id(), BitSet.valueOf(new long[] {mask}));
   }
 
   @Test
@@ -31,17 +65,17 @@ class ClaimLogTest {
 
   /** Each has 401 full heartbeats. Returns the turns of those that a start finds. */
   private List<Long> saveAndLoad(int tips) {
-    Sections sections = Sections.NONE.with(Sections.Tag.CERTIFICATION, new byte[4_600]);
-    var heartbeat =
-        Heartbeat.sign(
-            new TestMesh(3, 1, Rules.DEFAULT).node(0).signatures(), 0, 1, Head.NONE, sections);
+    Heartbeat heartbeat = heartbeat(new byte[4_600]);
     new ClaimLog(folder, folder)
-        .saveCertificates(
+        .saveTips(
             LongStream.range(0, tips)
                 .mapToObj(age -> Claim.of(0, tips - age, 0, List.of(), List.of()))
-                .map(claim -> new Certificate(claim, Collections.nCopies(401, heartbeat))),
+                .map(claim ->
+                    new ClaimLog.SavedTip(
+                        ref(claim, 1), new Certificate(claim, Collections.nCopies(401, heartbeat))))
+                .toList(),
             tips);
     return new ClaimLog(folder, folder)
-        .loadCertificates().stream().map(each -> each.claim().turnMillis()).toList();
+        .loadTips().stream().map(each -> each.certificate().claim().turnMillis()).toList();
   }
 }

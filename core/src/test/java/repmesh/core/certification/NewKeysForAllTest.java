@@ -1,0 +1,98 @@
+package repmesh.core.certification;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.Kind;
+import repmesh.core.roster.Roster;
+import repmesh.core.roster.Rules;
+import repmesh.core.testing.FakeSigner;
+import repmesh.core.testing.TestMesh;
+import repmesh.core.testing.TestNode;
+
+/** No saved certificate counts once every seat has a new key, so all is certified again. */
+class NewKeysForAllTest {
+  private static final int SEATS = 7;
+
+  private final Story story = new Story(SEATS, 1);
+
+  @Test
+  void aBlockOfTheNewestClaimStays() {
+    story.block(0, 2);
+    story.mesh.run(2_000);
+
+    rotateAll();
+
+    story.always(30_000, Story::blocksIfFresh);
+    story.await(Story::isFresh);
+  }
+
+  @Test
+  void soDoesALift() {
+    story.block(0, 2);
+    story.mesh.run(70_000);
+    story.say(Kind.CLEAR, Story.TARGET, 2, 5);
+    story.await(node -> !Story.blocks(node));
+    story.mesh.run(2_000);
+
+    rotateAll();
+
+    story.always(30_000, node -> !Story.blocks(node));
+    story.await(Story::isFresh);
+  }
+
+  @Test
+  void blocksOutlastACrashOfAllWhileTheyAreCertifiedAgain() {
+    int count = 3 * Claim.MAX_FINDINGS;
+    Entry[] verdicts = Story.verdicts(Kind.ATTACK, count);
+    for (int from = 0; from < count; from += 4_096) {
+      story.mesh.node(0).post(null, Arrays.copyOfRange(verdicts, from, from + 4_096));
+      story.mesh.node(1).post(null, Arrays.copyOfRange(verdicts, from, from + 4_096));
+      story.mesh.run(1_000);
+    }
+    story.mesh.run(70_000);
+    rotateAll();
+    story.mesh.awaitAll(30_000, node -> !Ring.voteOf(node).named().isEmpty());
+    story.mesh.run(100);
+
+    story.restartAll(1_000);
+
+    story.awaitReady();
+    assertThat(story.honest().stream().map(it -> it.core().decisions().blocksAllowedOrNot().size()))
+        .containsOnly(count);
+  }
+
+  @Test
+  void aDebtStays() {
+    new Ring(story, 1).sink(1);
+    story.mesh.run(Rules.DEFAULT.memoryMillis());
+
+    rotateAll();
+    story.awaitReady();
+
+    story.always(70_000, NewKeysForAllTest::hasADebtor);
+    story.restartAll(1_000);
+    story.awaitReady();
+    story.always(5_000, NewKeysForAllTest::hasADebtor);
+  }
+
+  private static boolean hasADebtor(TestNode node) {
+    return node.core().credibility().standings().stream()
+        .anyMatch(it -> it.reporter().number() == 2 * SEATS - 1 && it.share() < 0.01);
+  }
+
+  private void rotateAll() {
+    Roster next = story.mesh.founders().roster();
+    for (int seat = 0; seat < SEATS; seat++) {
+      next = next.rotate("sensor-" + seat, FakeSigner.numbered(SEATS + seat).key());
+      story.mesh.node(seat).kill();
+    }
+    for (int seat = 0; seat < SEATS; seat++) {
+      TestNode node = story.mesh.add(SEATS + seat, TestMesh.sign(next), null);
+      node.data().restore(story.mesh.node(seat).data().backup());
+      node.start();
+    }
+  }
+}
