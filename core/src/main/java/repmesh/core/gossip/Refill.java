@@ -55,6 +55,9 @@ final class Refill {
   /** A holder that is busy says nothing, so it is given up only after so many timeouts in a row. */
   private static final int MAX_TIMEOUTS = 3;
 
+  /** Holders that are merely busy or far away have answered by then. */
+  private static final long MOST_UNSERVED_MILLIS = 6 * Timing.PROMISE_MILLIS;
+
   /** What came of asking a holder. */
   enum Answer {
     MORE,
@@ -90,6 +93,9 @@ final class Refill {
 
   /** The last moment at which this node had not swept, or not heard a wide majority, for 10 s. */
   private long awayMillis = NEVER;
+
+  /** When a holder last gave a full answer, in time or not. */
+  private long servedMillis;
 
   private long lagMillis;
   private boolean isOutOfTouch;
@@ -223,6 +229,8 @@ final class Refill {
     return shortfall != null
         && wasAwayAt(shortfall.sweptMillis())
         && patience.nowMillis() - shortfall.sinceMillis() < logs.memoryMillis()
+        && patience.nowMillis() - Math.max(shortfall.sinceMillis(), servedMillis)
+            < MOST_UNSERVED_MILLIS
         && search.isUnfinished(
             peers.self(),
             membership.directory().roster().liarsAtMost(),
@@ -299,6 +307,10 @@ final class Refill {
         refilled.pages().stream().map(page -> Item.of(page, null)).toList(),
         item -> intake.take(peer, item, ItemIntake.Source.FETCHED));
 
+    if (refilled.pages().stream().mapToLong(Item::wireBytes).sum()
+        >= GossipMessage.Refilled.FULL_BYTES) {
+      servedMillis = patience.nowMillis();
+    }
     Question question = questions.get(peer);
     if (question == null || question.nonce != refilled.nonce()) {
       return;
