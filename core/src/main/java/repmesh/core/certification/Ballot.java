@@ -7,7 +7,9 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import repmesh.core.log.Heartbeat;
 import repmesh.core.log.Sections;
 import repmesh.core.membership.Quorums;
@@ -26,16 +28,18 @@ final class Ballot {
 
   private record Voucher(Heartbeat heartbeat, BitSet mask) {}
 
-  private record Count(Roster roster, BitCounter counter) {}
+  private record Count(Roster roster, SignerCount counter) {}
 
   private final Claim claim;
   private final long openedUptimeMillis;
+  private final IntPredicate hasForked;
   private final Int2ObjectMap<List<Voucher>> bySeat = new Int2ObjectLinkedOpenHashMap<>();
 
   /** For the rosters last asked about, oldest first. */
   private final List<Count> counts = new ArrayList<>();
 
-  Ballot(Claim claim, long uptimeMillis) {
+  Ballot(Claim claim, long uptimeMillis, IntPredicate hasForked) {
+    this.hasForked = hasForked;
     this.claim = claim;
     this.openedUptimeMillis = uptimeMillis;
   }
@@ -81,6 +85,11 @@ final class Ballot {
     counts.clear();
   }
 
+  /** Another key has forked. */
+  void countAgain() {
+    counts.clear();
+  }
+
   /** The findings for which W - f seats of that roster vouch. */
   @SuppressWarnings("ReferenceEquality")
   BitSet certifiedBy(Roster roster) {
@@ -89,10 +98,10 @@ final class Ballot {
         return count.counter.enough();
       }
     }
-    var counter = new BitCounter(claim.findingCount(), Quorums.certificate(roster));
+    var counter = new SignerCount(claim.findingCount(), roster);
     bySeat.forEach((seat, vouchers) -> {
       if (counts(roster, seat)) {
-        counter.add(union(vouchers));
+        counter.add(union(vouchers), hasForked.test(seat));
       }
     });
     if (counts.size() == MOST_ROSTERS) {
@@ -105,7 +114,7 @@ final class Ballot {
   /** As few heartbeats as prove that much, the shortest first, since liars can pad theirs. */
   List<Heartbeat> certificate(Roster roster) {
     BitSet certified = certifiedBy(roster);
-    var counter = new BitCounter(claim.findingCount(), Quorums.certificate(roster));
+    var counter = new SignerCount(claim.findingCount(), roster);
     record Sized(List<Voucher> vouchers, int bytes) {}
     List<Sized> seats =
         bySeat.int2ObjectEntrySet().stream()
@@ -116,7 +125,7 @@ final class Ballot {
     var heartbeats = new ArrayList<Heartbeat>();
     for (int i = 0; !counter.enough().equals(certified); i++) {
       List<Voucher> vouchers = seats.get(i).vouchers;
-      counter.add(union(vouchers));
+      counter.add(union(vouchers), isOfAForker(vouchers.getFirst()));
       vouchers.forEach(voucher -> heartbeats.add(voucher.heartbeat));
     }
     return heartbeats;
@@ -129,10 +138,16 @@ final class Ballot {
   List<Heartbeat> takePart(Roster roster, BitSet wanted) {
     int first = wanted.nextSetBit(0);
     Comparator<Voucher> bySize = Comparator.comparingInt(voucher -> bytesOf(List.of(voucher)));
-    List<Voucher> part =
+    List<Voucher> signers =
         bySeat.values().stream()
             .flatMap(all -> all.stream().filter(it -> it.mask.get(first)).min(bySize).stream())
             .filter(voucher -> counts(roster, voucher.heartbeat.reporter()))
+            .sorted(bySize)
+            .toList();
+    List<Voucher> part =
+        Stream.concat(
+                signers.stream().filter(this::isOfAForker).limit(SignerCount.mostForked(roster)),
+                signers.stream().filter(voucher -> !isOfAForker(voucher)))
             .sorted(bySize)
             .limit(Quorums.certificate(roster))
             .toList();
@@ -167,9 +182,13 @@ final class Ballot {
     bySeat.put(seat, vouchers);
     boolean certifiesMore = false;
     for (Count count : counts) {
-      certifiesMore |= counts(count.roster, seat) && count.counter.add(added);
+      certifiesMore |= counts(count.roster, seat) && count.counter.add(added, hasForked.test(seat));
     }
     return certifiesMore;
+  }
+
+  private boolean isOfAForker(Voucher voucher) {
+    return hasForked.test(voucher.heartbeat.reporter());
   }
 
   private boolean isWithin(BitSet some, BitSet all) {
@@ -195,10 +214,14 @@ final class Ballot {
     return all;
   }
 
+  static int bytesOf(Heartbeat heartbeat) {
+    return SIGNED_HEAD_BYTES + heartbeat.sections().bytes().length;
+  }
+
   private static int bytesOf(List<Voucher> vouchers) {
     int bytes = 0;
     for (Voucher voucher : vouchers) {
-      bytes += SIGNED_HEAD_BYTES + voucher.heartbeat.sections().bytes().length;
+      bytes += bytesOf(voucher.heartbeat);
     }
     return bytes;
   }

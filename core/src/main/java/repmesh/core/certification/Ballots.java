@@ -62,7 +62,7 @@ final class Ballots {
     return open.computeIfAbsent(
         claim.id(),
         id -> {
-          var ballot = new Ballot(claim, clock.uptimeMillis());
+          var ballot = new Ballot(claim, clock.uptimeMillis(), membership::hasForked);
           votes.forEachNewest(signed -> {
             if (signed.vote().maskFor(id) != null) {
               add(signed, ballot);
@@ -106,7 +106,7 @@ final class Ballots {
 
   /** Takes a certificate that proves something new. Only then are its signatures checked. */
   boolean take(ClaimMessage.Certificate certificate, Predicate<Heartbeat> isGenuine) {
-    var ballot = new Ballot(certificate.claim(), clock.uptimeMillis());
+    var ballot = new Ballot(certificate.claim(), clock.uptimeMillis(), membership::hasForked);
     for (Heartbeat heartbeat : certificate.heartbeats()) {
       Vote vote = heartbeat.sections().get(Sections.Tag.CERTIFICATION, Vote::read);
       if (vote != null && membership.countsVoteOf(heartbeat)) {
@@ -176,6 +176,17 @@ final class Ballots {
     return new ClaimMessage.Certificate(ballot.claim(), List.copyOf(heartbeats));
   }
 
+  /**
+   * Liars can pad a certificate without limit. One part of it still proves all the ancestors, and
+   * the evidence for the claim's own findings has not expired.
+   */
+  ClaimMessage.Certificate certificateToSave(ClaimRef tip) {
+    ClaimMessage.Certificate whole = certificateOf(tip.id());
+    return whole.heartbeats().stream().mapToLong(Ballot::bytesOf).sum() <= ClaimLog.MOST_SAVED_BYTES
+        ? whole
+        : takePartOf(tip.id(), (BitSet) tip.mask().clone());
+  }
+
   /** Takes some of the wanted findings out, and proves them by the roster in force. */
   ClaimMessage.Certificate takePartOf(ClaimId tip, BitSet wanted) {
     Ballot ballot = ofTip(tip);
@@ -192,13 +203,24 @@ final class Ballots {
   void holdUnproved(ClaimRef ref) {
     Claim claim = find(ref.id());
     if (claim != null) {
-      hold(new Ballot(claim, clock.uptimeMillis()), (BitSet) ref.mask().clone(), new TreeMap<>());
+      hold(
+          new Ballot(claim, clock.uptimeMillis(), membership::hasForked),
+          (BitSet) ref.mask().clone(),
+          new TreeMap<>());
     }
   }
 
   /** Empties the history. What the seats that count now vouch for comes back as it is settled. */
   void emptyHistory() {
     history.clear().forEach(claim -> stage(claim, true));
+  }
+
+  /** A key may have forked. That changes no count until more have than a certificate may have. */
+  void followForks() {
+    if (membership.forkers().size() > SignerCount.mostForked(membership.inForce())) {
+      open.values().forEach(Ballot::countAgain);
+      countAgain();
+    }
   }
 
   /** Other seats count now. */

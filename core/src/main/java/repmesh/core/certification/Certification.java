@@ -95,7 +95,7 @@ public final class Certification {
     this.gossip = gossip;
     this.listener = listener;
     Salt salt = Salt.draw(machine.random());
-    Weights first = dueWeights();
+    Weights first = weightsOf(membership.inForce());
     evidence = new EvidenceStore(rules, first, salt, machine.worker());
     LegacyValues legacy = machine.disk()::load;
     inheritedDebts =
@@ -231,6 +231,7 @@ public final class Certification {
   }
 
   public void membershipChanged() {
+    replica.followForks();
     Roster next = membership.inForce();
     if (!next.hasTheSeatsOf(weights().roster())) {
       inStepUntilMillis =
@@ -279,7 +280,7 @@ public final class Certification {
     inherited.tick(freshness.isFresh());
     freshness.advanceWatermark(Math.min(tallies.talliedMillis(), findings.certifiedUntilMillis()));
     turns.tick();
-    endorsements.tick(clock.nowMillis(), freshness.isWhole());
+    endorsements.tick(clock.nowMillis());
   }
 
   /**
@@ -298,7 +299,8 @@ public final class Certification {
     debts.dropBefore(
         Math.max(history.floorMillis(), inherited.isOver() ? inheritedDebts.savedMillis() : NEVER));
     weighedVersion = debts.version();
-    Weights next = dueWeights();
+    clock.weigh(weightsOf(membership.directory().roster()));
+    Weights next = weightsOf(membership.inForce());
     if (!next.tallyAs(weights())) {
       long outdatedMillis =
           next.roster().hasTheSeatsOf(weights().roster())
@@ -310,10 +312,10 @@ public final class Certification {
     unweighedSinceMillis = Long.MAX_VALUE;
   }
 
-  private Weights dueWeights() {
+  private Weights weightsOf(Roster roster) {
     return DebtWeights.of(
         debts,
-        membership.inForce(),
+        roster,
         rules,
         membership::hasForked,
         key -> membership.directory().get(key).retired());
@@ -340,7 +342,7 @@ public final class Certification {
 
   private void onClaim(Claim claim) {
     replica.countVotesOn(claim);
-    endorsements.consider(claim, clock.nowMillis(), freshness.isWhole());
+    endorsements.consider(claim, clock.nowMillis());
   }
 
   private void onCertified(Finding finding, long turnMillis) {

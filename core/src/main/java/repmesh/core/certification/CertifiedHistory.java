@@ -116,7 +116,7 @@ final class CertifiedHistory {
   /** Takes certified findings of a claim whose parents are held. */
   void add(Claim claim, BitSet mask) {
     if (held.putIfAbsent(claim.id(), new Held(claim, new BitSet(), new BitSet())) == null) {
-      minutes.add(claim.turnMillis() / CertifiedDebts.MINUTE_MILLIS);
+
       claim.parents().forEach(this::cover);
     }
     Held entry = get(claim.id());
@@ -127,7 +127,12 @@ final class CertifiedHistory {
     List<Finding> findings = claim.findings();
     added.stream()
         .filter(i -> i < findings.size())
-        .forEach(i -> listener.certified(findings.get(i), claim.turnMillis()));
+        .mapToObj(findings::get)
+        .filter(finding -> !finding.equals(Finding.Progress.NONE))
+        .forEach(finding -> {
+          minutes.add(claim.turnMillis() / CertifiedDebts.MINUTE_MILLIS);
+          listener.certified(finding, claim.turnMillis());
+        });
   }
 
   /** Forgets all, and returns the claims that were held. */

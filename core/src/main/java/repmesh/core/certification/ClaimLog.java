@@ -30,8 +30,8 @@ final class ClaimLog {
    */
   private static final int SLOTS = 3;
 
-  /** Half of what a disk takes as one value, and more than the largest certificate. */
-  private static final int MOST_SAVED_BYTES = 32 << 20;
+  /** Half of what a disk takes as one value. */
+  static final int MOST_SAVED_BYTES = 32 << 20;
 
   private static final String INHERITED = "inherited-tips";
 

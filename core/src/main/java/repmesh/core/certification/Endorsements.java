@@ -54,19 +54,17 @@ final class Endorsements {
     this.own = own;
   }
 
-  void consider(Claim claim, long nowMillis, boolean isWhole) {
+  void consider(Claim claim, long nowMillis) {
     var fresh = new Open(claim);
-    if (open.putIfAbsent(claim.id(), fresh) == null && isWhole) {
+    if (open.putIfAbsent(claim.id(), fresh) == null) {
       read(fresh, nowMillis);
     }
   }
 
-  void tick(long nowMillis, boolean isWhole) {
+  void tick(long nowMillis) {
     open.keySet().removeIf(id -> nowMillis - id.turnMillis() > Timing.PROMISE_MILLIS);
     open.values().forEach(each -> settle(each, nowMillis));
-    if (isWhole) {
-      open.values().forEach(each -> read(each, nowMillis));
-    }
+    open.values().forEach(each -> read(each, nowMillis));
   }
 
   /** What has no certificate here yet, newest first. */
@@ -106,6 +104,7 @@ final class Endorsements {
     long turnMillis = each.claim.turnMillis();
     // A turn that has yet to come is left alone, since its certificate would move the time.
     if (each.undecided.isEmpty()
+        || !own.mayEndorse(each.findings)
         || turnMillis > nowMillis
         || !history.holdsAll(each.claim.parents())
         || !hasRightFloor(each.claim)) {

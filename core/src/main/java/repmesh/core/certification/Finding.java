@@ -6,6 +6,7 @@ import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.credibility.Period;
 import repmesh.core.evidence.Stance;
+import repmesh.core.host.Timing;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.roster.Reporter;
 
@@ -17,7 +18,10 @@ public sealed interface Finding {
   record Debt(int account, int level) implements Finding {}
 
   /** W seats have counted all that was in their reach by this time, so older evidence may go. */
-  record Progress(long millis) implements Finding {}
+  record Progress(long millis) implements Finding {
+    /** Says nothing, so its claim only joins tips. That does not show that the mesh has run. */
+    static final Finding NONE = new Progress(Timing.NEVER);
+  }
 
   /**
    * A quorum confirmed the prefix at this time, and no earlier one judges verdicts since {@code

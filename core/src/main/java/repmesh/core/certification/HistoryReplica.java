@@ -99,6 +99,10 @@ final class HistoryReplica {
     return true;
   }
 
+  void followForks() {
+    ballots.followForks();
+  }
+
   void settle() {
     ballots.settle();
   }
@@ -186,7 +190,7 @@ final class HistoryReplica {
     saved = next;
     log.saveTips(
         next.tips.reversed().stream()
-            .map(tip -> new ClaimLog.SavedTip(tip, ballots.certificateOf(tip.id())))
+            .map(tip -> new ClaimLog.SavedTip(tip, ballots.certificateToSave(tip)))
             .toList(),
         history.newestTurnMillis());
     if (!inherited.isEmpty() && hasProgress.getAsBoolean()) {

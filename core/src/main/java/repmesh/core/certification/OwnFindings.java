@@ -14,6 +14,8 @@ final class OwnFindings {
   /** With more old tips than this, a claim is made only to join them. */
   private static final int MOST_LOOSE_TIPS = 4;
 
+  private static final List<Finding> JOIN = List.of(Finding.Progress.NONE);
+
   private final FoundAttacks attacks;
   private final FoundLifts lifts;
   private final InheritedFindings inherited;
@@ -42,8 +44,21 @@ final class OwnFindings {
     this.membership = membership;
   }
 
+  /** Cut votes keep every seat from being whole, so one that is not still joins its tips. */
+  boolean mayClaim() {
+    return freshness.isWhole()
+        || !Vote.canName(Vote.mostBytes(membership.inForce()), history.tips());
+  }
+
+  boolean mayEndorse(List<Finding> claimed) {
+    return freshness.isWhole() || (claimed.equals(JOIN) && mayClaim());
+  }
+
   /** The few kinds come first, so that a burst of blocks cannot crowd them out. */
   List<Finding> toClaim(long turnMillis) {
+    if (!freshness.isWhole()) {
+      return JOIN;
+    }
     Stream<Finding> progress =
         isProgressDue(turnMillis)
             ? Stream.of(new Finding.Progress(progressMillis()))

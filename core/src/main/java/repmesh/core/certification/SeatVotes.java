@@ -153,6 +153,7 @@ final class SeatVotes {
     int seat = signed.reporter;
     long stampMillis = signed.stampMillis;
     if (stampMillis > met[seat]
+        && !signed.vote.isCut()
         && history.holdsAll(signed.vote.named())
         && holdsRosterOf.test(signed.heartbeat)) {
       met[seat] = stampMillis;

@@ -81,7 +81,7 @@ public final class Turns {
 
   /** What that seat would claim in the turn, if it knew what this node knows. */
   @Nullable Claim claimOf(int seat, long turnMillis) {
-    if (!freshness.isWhole() || !isTurnOf(seat, turnMillis)) {
+    if (!findings.mayClaim() || !isTurnOf(seat, turnMillis)) {
       return null;
     }
     List<Finding> found = findings.toClaim(turnMillis);

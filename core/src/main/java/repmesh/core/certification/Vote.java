@@ -18,16 +18,24 @@ import repmesh.core.roster.Roster;
  * @param watermarkMillis every block in its reach by this time is certified, in what it names
  * @param named its newest certified claims
  * @param endorsed findings that its own evidence bears out, and that have no certificate yet
+ * @param isCut whether it has more tips than it names, so that nobody can tell from it what it
+ *     holds
  */
-public record Vote(long watermarkMillis, List<ClaimRef> named, List<ClaimRef> endorsed) {
+public record Vote(
+    long watermarkMillis, List<ClaimRef> named, List<ClaimRef> endorsed, boolean isCut) {
   /** In each list. */
   public static final int MAX_REFS = 64;
 
   /** The same in a small mesh as at 3,000 seats, so that it meets the same limits. */
   static final int MAX_BYTES = 4 << 10;
 
-  /** The watermark, and the lengths of the lists. */
+  /** The watermark or the mark of a cut, and the lengths of the lists. */
   private static final int FIXED_BYTES = 10;
+
+  /** One that names all its seat's tips. */
+  public Vote(long watermarkMillis, List<ClaimRef> named, List<ClaimRef> endorsed) {
+    this(watermarkMillis, named, endorsed, false);
+  }
 
   /**
    * The first of both lists that fit. A third of the room is kept for endorsements, since only they
@@ -36,10 +44,16 @@ public record Vote(long watermarkMillis, List<ClaimRef> named, List<ClaimRef> en
   static Vote within(
       int mostBytes, long watermarkMillis, List<ClaimRef> tips, List<ClaimRef> endorsed) {
     List<ClaimRef> named = named(mostBytes, tips);
+    boolean isCut = named.size() < tips.size();
     return new Vote(
-        named.size() == tips.size() ? watermarkMillis : Timing.NEVER,
+        isCut ? Timing.NEVER : watermarkMillis,
         named,
-        endorsed(mostBytes - FIXED_BYTES - ClaimRef.bytesOf(named), endorsed));
+        endorsed(mostBytes - FIXED_BYTES - ClaimRef.bytesOf(named), endorsed),
+        isCut);
+  }
+
+  static boolean canName(int mostBytes, List<ClaimRef> tips) {
+    return named(mostBytes, tips).size() == tips.size();
   }
 
   /**
@@ -48,7 +62,7 @@ public record Vote(long watermarkMillis, List<ClaimRef> named, List<ClaimRef> en
    */
   static List<ClaimRef> inTurns(int mostBytes, List<ClaimRef> tips, long nowMillis) {
     var turned = new ArrayList<>(tips);
-    if (named(mostBytes, tips).size() < tips.size()) {
+    if (!canName(mostBytes, tips)) {
       Collections.rotate(turned, Math.floorMod(nowMillis / Timing.SPREAD_MILLIS, tips.size()));
     }
     return turned;
@@ -118,12 +132,18 @@ public record Vote(long watermarkMillis, List<ClaimRef> named, List<ClaimRef> en
 
   static Vote readAfter(long watermarkMillis, ByteReader in) {
     return new Vote(
-        watermarkMillis, in.list(MAX_REFS, ClaimRef::read), in.list(MAX_REFS, ClaimRef::read));
+        watermarkMillis,
+        in.list(MAX_REFS, ClaimRef::read),
+        in.list(MAX_REFS, ClaimRef::read),
+        in.remaining() > 0 && in.flag());
   }
 
   public void write(ByteWriter out) {
     out.number(watermarkMillis);
     out.list(named, ClaimRef::write);
     out.list(endorsed, ClaimRef::write);
+    if (isCut) {
+      out.flag(true);
+    }
   }
 }

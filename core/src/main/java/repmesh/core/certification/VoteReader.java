@@ -30,6 +30,6 @@ final class VoteReader {
       known = new Known(refs, Vote.readAfter(watermarkMillis, new ByteReader(refs)));
       places[place] = known;
     }
-    return new Vote(watermarkMillis, known.vote.named(), known.vote.endorsed());
+    return new Vote(watermarkMillis, known.vote.named(), known.vote.endorsed(), known.vote.isCut());
   }
 }

@@ -65,6 +65,11 @@ public final class Weights {
     return findBar() + roster.liarsAtMost() * FULL_VOTE;
   }
 
+  /** Whether keys of that weight together hold 20% of what all seats can. */
+  public boolean isAFifth(long weight) {
+    return 5 * weight >= (long) roster.seatCount() * FULL;
+  }
+
   /** 1%. */
   public long watchBar() {
     return bar(POINT);

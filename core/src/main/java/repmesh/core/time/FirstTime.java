@@ -35,13 +35,13 @@ final class FirstTime {
       TimeReadings readings,
       Roster roster,
       long term,
-      int liars,
+      LiarBound liars,
       long uptimeMillis) {
     TimeReadings keepers = readings.keepersSince(term);
-    if (keepers.count() > liars) {
+    if (liars.isExceededBy(keepers)) {
       // Among fewer than 2f + 1 keepers this may be a liar's, however far behind.
-      long offset = keepers.reachedBy(liars + 1);
-      if (keepers.reachedBy(keepers.count() - liars) <= offset + AGREEMENT_MILLIS) {
+      long offset = liars.highest(keepers);
+      if (liars.lowest(keepers, TimeReading::offset) <= offset + AGREEMENT_MILLIS) {
         if (!mayHaveSlept(keepers, liars)) {
           return new Step(Certainty.KEPT, offset);
         }
@@ -63,40 +63,42 @@ final class FirstTime {
    * Keepers who are too few to settle a doubt cannot tell a suspension from a step of all clocks.
    * The clocks are believed only as far as they may be wrong at any start of all.
    */
-  private static boolean mayHaveSlept(TimeReadings keepers, int liars) {
+  private static boolean mayHaveSlept(TimeReadings keepers, LiarBound liars) {
     TimeReadings sure =
         keepers.where(it ->
             it.echo().certainty() == Certainty.KEPT
                 || it.echo().wallMillis() - it.echo().timeMillis() <= AGREEMENT_MILLIS
                 || it.echo().wallMillis() - it.echo().timeMillis() > ROUGH_MILLIS);
-    return !keepers.areMost() && sure.count() <= liars;
+    return !keepers.areMost() && !liars.isExceededBy(sure);
   }
 
   /**
    * Liars can have each node propose another time. This is approximate agreement: whatever they
    * say, each round about halves the range of the honest proposals.
    */
-  private static @Nullable Step byProposals(TimeReadings proposals, int liars) {
-    if (!proposals.areMost()) {
+  private static @Nullable Step byProposals(TimeReadings proposals, LiarBound liars) {
+    if (!proposals.areMost() || !liars.isExceededBy(proposals)) {
       return null;
     }
-    long highest = proposals.reachedBy(liars + 1);
-    long spread =
-        highest - proposals.reachedBy(proposals.count() - liars, TimeReading::latestOffset);
+    long highest = liars.highest(proposals);
+    long spread = highest - liars.lowest(proposals, TimeReading::latestOffset);
     return spread <= AGREEMENT_MILLIS
         ? new Step(Certainty.KEPT, highest)
         : new Step(Certainty.PROPOSED, highest - spread / 2);
   }
 
   private OptionalLong byClocks(
-      TimeReadings readings, Roster roster, int liars, long uptimeMillis) {
-    if (!readings.areMost()) {
+      TimeReadings readings, Roster roster, LiarBound liars, long uptimeMillis) {
+    if (!readings.areMost() || !liars.isExceededBy(readings)) {
       majoritySinceMillis = Long.MAX_VALUE;
       return OptionalLong.empty();
     }
     majoritySinceMillis = Math.min(majoritySinceMillis, uptimeMillis);
     // What W have reached, most honest seats have. But the lowest few may be the liars'.
-    long offset = readings.reachedBy(Math.min(Quorums.wide(roster), readings.count() - liars));
+    long offset =
+        Math.min(
+            liars.highest(readings),
+            readings.reachedBy(Math.min(Quorums.wide(roster), readings.count() - liars.seats())));
     return haveReached(readings, readings.majority(), offset)
             && uptimeMillis - majoritySinceMillis >= waitMillis(readings, roster, offset)
         ? OptionalLong.of(offset)

@@ -4,8 +4,10 @@ import static repmesh.core.time.TimeReadings.AGREEMENT_MILLIS;
 import static repmesh.core.time.TimeReadings.PRECISION_MILLIS;
 
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
+import repmesh.core.evidence.Weights;
 import repmesh.core.host.Clock;
 import repmesh.core.host.Diagnostics;
 import repmesh.core.host.Every;
@@ -61,6 +63,7 @@ public final class MeshClock {
   private long keptTerm;
 
   private boolean hasWarnedOfClock;
+  private @Nullable Weights weights;
 
   public MeshClock(Machine machine, Peers peers, Membership membership, Diagnostics diagnostics) {
     this.clock = machine.clock();
@@ -134,6 +137,11 @@ public final class MeshClock {
     return clock.wallMillis() - nowMillis();
   }
 
+  /** Takes the weights of the seats by their newest keys, whenever those change. */
+  public void weigh(Weights next) {
+    weights = next;
+  }
+
   public void linkUp(int peer) {
     poll.linkUp(peer);
   }
@@ -162,8 +170,9 @@ public final class MeshClock {
   }
 
   /** While a roster that retires seats waits, all the liars may be among those who are left. */
-  private int liars() {
-    return Math.min(membership.inForce().liarsAtMost(), (roster().seatCount() - 1) / 3);
+  private LiarBound liars() {
+    return new LiarBound(
+        Math.min(membership.inForce().liarsAtMost(), (roster().seatCount() - 1) / 3), weights);
   }
 
   private Echo echo(long askedMillis) {
@@ -202,7 +211,7 @@ public final class MeshClock {
   }
 
   private void follow(long uptimeMillis) {
-    int liars = liars();
+    LiarBound liars = liars();
     TimeReadings keepers = poll.ofAll(echo(uptimeMillis)).keepers();
     TimeReadings sample = poll.ofSample(echo(uptimeMillis));
     TimeReadings ahead =
@@ -210,12 +219,12 @@ public final class MeshClock {
             .where(it -> it.offset() > offset + PRECISION_MILLIS)
             .keepersSince(membership.term());
     // Unless most know of no later roster, the node may be counting on too few liars.
-    if (ahead.count() > liars
+    if (liars.isExceededBy(ahead)
         && sample.where(it -> it.echo().term() <= membership.term()).areMost()) {
       if (certainty == Certainty.DOUBTED) {
-        suspensions.prolongLast(ahead.reachedBy(liars + 1) - offset);
+        suspensions.prolongLast(liars.highest(ahead) - offset);
       }
-      offset = ahead.reachedBy(liars + 1);
+      offset = liars.highest(ahead);
       keptTerm = membership.term();
       diagnostics.count("time_steps");
       return;
@@ -247,8 +256,8 @@ public final class MeshClock {
 
   private void waitIfAhead(TimeReadings keepers) {
     TimeReadings behind = keepers.where(it -> it.latestOffset() < offset - AGREEMENT_MILLIS);
-    if (behind.areMost()) {
-      long theirs = behind.reachedBy(liars() + 1);
+    if (behind.areMost() && liars().isExceededBy(behind)) {
+      long theirs = liars().highest(behind);
       diagnostics.warn(
           "this node's time is %d s ahead of most seats', so it signs nothing until theirs has come"
               .formatted((offset - theirs) / 1_000));

@@ -144,7 +144,7 @@ final class TimePoll {
       }
     });
     if (group.get(peers.self())) {
-      found.add(new TimeReading(own, own.askedMillis()));
+      found.add(new TimeReading(peers.self(), own, own.askedMillis()));
     }
     return new TimeReadings(found, group.cardinality());
   }
@@ -154,7 +154,7 @@ final class TimePoll {
     if (seats.get(peer)
         && echo.askedMillis() <= now
         && echo.askedMillis() >= Math.max(sinceMillis, now - PATIENCE_MILLIS)) {
-      readings.put(peer, new TimeReading(echo, now));
+      readings.put(peer, new TimeReading(peer, echo, now));
     }
     // A slow answer waits for the repeat too, or probes would take all that a slow mesh has.
     if (now - echo.askedMillis() <= periodMillis) {

@@ -1,7 +1,7 @@
 package repmesh.core.time;
 
 /** An answer, and the uptime at which it came. An offset is a time less this node's uptime. */
-record TimeReading(Echo echo, long answeredMillis) {
+record TimeReading(int seat, Echo echo, long answeredMillis) {
   /** The seat's offset is no less, so delay can never walk the time forward. */
   long offset() {
     return echo.timeMillis() - answeredMillis;
@@ -21,6 +21,7 @@ record TimeReading(Echo echo, long answeredMillis) {
   TimeReading ofClock() {
     long wallMillis = echo.wallMillis();
     return new TimeReading(
+        seat,
         new Echo(echo.askedMillis(), wallMillis, wallMillis, Certainty.GUESSED, echo.hasRun(), 0),
         answeredMillis);
   }

@@ -122,7 +122,8 @@ class CrowdedVotesTest {
     Vote manyTips = Vote.within(Vote.MAX_BYTES, 7, refs, refs);
 
     assertThat(twoTips).isEqualTo(new Vote(7, refs.subList(0, 2), refs.subList(0, 1)));
-    assertThat(manyTips).isEqualTo(new Vote(Timing.NEVER, refs.subList(0, 2), refs.subList(0, 1)));
+    assertThat(manyTips)
+        .isEqualTo(new Vote(Timing.NEVER, refs.subList(0, 2), refs.subList(0, 1), true));
   }
 
   private void accuse(IntStream prefixes, int confidence) {

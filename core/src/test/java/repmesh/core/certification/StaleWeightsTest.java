@@ -19,7 +19,6 @@ import repmesh.core.roster.Rules;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
-import repmesh.testing.KnownBug;
 
 /**
  * Of 11 seats, 3 are a quorum and 5 a certificate. Seats 9 and 10 lie, and have lost their weight.
@@ -164,7 +163,6 @@ class StaleWeightsTest {
   }
 
   @Test
-  @KnownBug("cut-vote")
   void wipedNodesDoNotTakeVotesThatNameOnlyTheLiarsClaimsForTheHistory() {
     sinkTheLiars();
     story.mesh.run(Rules.DEFAULT.memoryMillis());
