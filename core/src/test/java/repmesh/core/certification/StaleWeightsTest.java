@@ -19,6 +19,7 @@ import repmesh.core.roster.Rules;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
+import repmesh.testing.KnownBug;
 
 /**
  * Of 11 seats, 3 are a quorum and 5 a certificate. Seats 9 and 10 lie, and have lost their weight.
@@ -192,9 +193,10 @@ class StaleWeightsTest {
     assertThat(story.mesh.nodes().subList(0, 6)).noneMatch(Story::blocks);
   }
 
-  /** A limit: the island gets the same messages as a mesh that has lost all its disks. */
+  /** The island gets the same messages as a mesh that has lost all its disks. */
   @Test
-  void aWipedWideMajorityThatStartsInACutDoesCertifyOne() {
+  @KnownBug("wiped-majority")
+  void aWipedWideMajorityThatStartsInACutCertifiesNoneEither() {
     sinkTheLiars();
     story.mesh.run(Rules.DEFAULT.memoryMillis());
     story.mesh.cut(seat -> seat >= 4);
@@ -205,7 +207,8 @@ class StaleWeightsTest {
 
     story.mesh.heal();
 
-    story.await(node -> Story.isFresh(node) && Story.blocks(node));
+    story.mesh.run(20_000);
+    assertThat(story.honest()).as("nodes after the heal").noneMatch(Story::blocks);
   }
 
   private void fork(int seat, IntPredicate first, int second) {
