@@ -31,6 +31,6 @@ Only the chosen design was built. The others were rejected by argument, and have
 ## What is left
 
 An older node orders a renewal by its own date, so it keeps the old faults. It also holds a third renewal of an entry, and no more than 20,000 changes in a room. Then digests differ, and a side with fewer than W seats is stale.
-No mesh of both versions was run.
+In one run of two new nodes and two older ones, a key was replaced after two renewals. All ended fresh, with the allow and the deny. The older ones listed the outcome twice.
 
 A renewal's draft that is published after its roster can bring back an entry whose removal that roster voided. To refuse it would also refuse the only rescue after a hasty `--drop-policy`.

@@ -2,6 +2,7 @@ package repmesh.core.policy;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import repmesh.core.roster.Key;
 
@@ -37,8 +38,8 @@ public final class HeldPolicy {
 
   /** How much of their room would be taken with these changes, which are all outcomes or none. */
   public long roomWith(List<PolicyChange> changes) {
-    List<String> added =
-        changes.stream().filter(set::needsRoom).map(PolicyChange::slot).distinct().toList();
+    var added =
+        new TreeSet<>(changes.stream().filter(set::needsRoom).map(PolicyChange::slot).toList());
     return added.isEmpty() ? 0 : (long) set.countBeside(changes.getFirst()) + added.size();
   }
 
