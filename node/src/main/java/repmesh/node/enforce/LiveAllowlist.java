@@ -135,9 +135,15 @@ public final class LiveAllowlist {
     var _ = thread.scheduleWithFixedDelay(this::look, 0, LOOK_MILLIS, TimeUnit.MILLISECONDS);
   }
 
+  /** Waits for a write that is under way, unless the disk hangs. */
   void close() {
     reception.shutdownNow();
     thread.shutdownNow();
+    try {
+      var _ = thread.awaitTermination(1, TimeUnit.SECONDS);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   private CompletableFuture<Boolean> inTurn(Supplier<CompletableFuture<Boolean>> change) {
