@@ -8,6 +8,6 @@
 
 **Fix.** The batch that spans a pause records no condition until its end.
 
-**Test.** `AnswersAfterFaultsTest`
+**Test.** The tester's script. `AnswersAfterFaultsTest` checks the answer, but it does not force the order of the two records, and passed without the fix too.
 
 **Cost.** Up to a second on either side of a pause is `unknown`.
