@@ -139,6 +139,28 @@ class OperatorTest {
   }
 
   @Test
+  void aSignerWithNothingToCompareWithIsShownTheWholeRoster() throws IOException {
+    sign("roster");
+    run("roster set ./roster threshold=0.3").succeeds();
+    Files.copy(folder.resolve("roster"), folder.resolve("mailed"));
+
+    assertThat(run("roster sign ./mailed --with ./e1.key").succeeds().out())
+        .contains("seat a,", "seat b,", "threshold=0.3");
+  }
+
+  @Test
+  void aDraftNamesTheRosterThatItWasMadeFrom() throws IOException {
+    sign("roster");
+    Files.copy(folder.resolve("roster"), folder.resolve("other"));
+    run("roster set ./other threshold=0.3").succeeds();
+    sign("other");
+    run("roster move ./roster --name a --address 192.0.2.8:7300").succeeds();
+    run("roster move ./roster --name b --address 192.0.2.9:7300").succeeds();
+
+    run("roster diff ./roster --against ./other").failsWith(1, "not made from version 2");
+  }
+
+  @Test
   void signingShowsWhatChangesAgainstASignedRosterOnly() throws IOException {
     sign("roster");
     run("roster move ./roster --name a --address 192.0.2.9:7300").succeeds();

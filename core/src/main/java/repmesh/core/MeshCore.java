@@ -105,7 +105,7 @@ public final class MeshCore {
   private final LateOutcomes lateOutcomes;
   private long tickDueMillis;
   private boolean hasMore;
-  private long announcedVersion;
+  private SignedRoster announced;
   private @Nullable HostHealth health;
 
   /**
@@ -230,7 +230,7 @@ public final class MeshCore {
             certification,
             pool.decisions());
 
-    announcedVersion = membership.newest().roster().version();
+    announced = membership.newest();
     links.admit(membership.directory());
   }
 
@@ -394,6 +394,11 @@ public final class MeshCore {
     return replication.attestDisk();
   }
 
+  /** Whether it is asking where its log ends, and most seats have yet to answer. */
+  public boolean lacksMostAnswers() {
+    return replication.lacksMostAnswers();
+  }
+
   public Status status() {
     return new Status(
         directory().get(peers.self()),
@@ -433,7 +438,8 @@ public final class MeshCore {
 
   /** Takes a newer roster, or throws {@code RefusedException}. Answers once it is on the disk. */
   public void enrol(SignedRoster next, Consumer<SignedRoster> done) {
-    membership.enrol(next, clock.nowMillis(), done);
+    membership.enrol(
+        next, clock.nowMillis(), it -> storedLogs.checkKeepsCopies(it, this::isFetching), done);
   }
 
   /** Sponsors a guest, or throws {@code RefusedException}. Answers once that is on the disk. */
@@ -512,8 +518,18 @@ public final class MeshCore {
   private byte[] statusSection() {
     return health == null
         ? new byte[0]
-        : new StatusSection(condition(), writeObstacle() == null, pool.lagMillis(), health)
+        : new StatusSection(
+                condition(),
+                writeObstacle() == null,
+                pool.lagMillis(),
+                health,
+                storedLogs.isFetching())
             .toBytes();
+  }
+
+  private boolean isFetching(int seat) {
+    StatusSection said = StatusSection.in(sectionsOf(seat));
+    return said != null && said.fetching();
   }
 
   private void stored(Page page) {
@@ -544,11 +560,12 @@ public final class MeshCore {
   }
 
   private void membershipChanged() {
+    // It looks at the links of retired keys, so it comes before they are closed.
+    storedLogs.membershipChanged();
     links.admit(membership.directory());
     certification.membershipChanged();
-    storedLogs.membershipChanged();
-    if (roster().roster().version() > announcedVersion) {
-      announcedVersion = roster().roster().version();
+    if (!roster().equals(announced)) {
+      announced = roster();
       listener.enrolled(roster());
     }
   }

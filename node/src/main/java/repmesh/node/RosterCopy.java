@@ -23,14 +23,17 @@ final class RosterCopy implements AutoCloseable {
   private static final Logbook LOG = Logbook.of(RosterCopy.class);
 
   private final Path file;
-  private final long startVersion;
+
+  /** The text of the roster from which the next start would begin. The writer owns it. */
+  private String kept;
+
   private final ExecutorService writer =
       Executors.newSingleThreadExecutor(Thread.ofVirtual().name("roster-copy").factory());
 
   /** {@code atStart} is from {@link #orGiven}. */
   RosterCopy(Config config, SignedRoster atStart) {
+    this.kept = RosterFile.format(atStart);
     this.file = fileOf(config);
-    this.startVersion = atStart.roster().version();
   }
 
   /** The copy, if it is a newer version of the roster that the operator gave. */
@@ -57,9 +60,7 @@ final class RosterCopy implements AutoCloseable {
 
   /** Does not wait for the disk. */
   void keep(SignedRoster roster) {
-    if (roster.roster().version() > startVersion) {
-      writer.execute(() -> write(roster));
-    }
+    writer.execute(() -> write(roster));
   }
 
   @Override
@@ -68,9 +69,14 @@ final class RosterCopy implements AutoCloseable {
   }
 
   private void write(SignedRoster roster) {
+    String text = RosterFile.format(roster);
+    if (text.equals(kept)) {
+      return;
+    }
     try {
       makeFolder();
       RosterFile.write(file, roster);
+      kept = text;
     } catch (ConfigException e) {
       LOG.warn(
           "{}. Put version {} in roster_file yourself, or after a loss of its data this node starts"

@@ -24,6 +24,7 @@ import repmesh.core.policy.PolicyKeys;
 import repmesh.core.roster.Charter;
 import repmesh.core.roster.EnrolmentKeys;
 import repmesh.core.roster.Key;
+import repmesh.core.roster.Lineage;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.Roster.Applicant;
@@ -340,6 +341,10 @@ public final class RosterCommand {
       Thread.sleep(250);
       after = node.getJson("/v1/status");
     }
+    if (!Lineage.includes(RosterFile.parse(node.get("/v1/roster")).roster(), signed.roster())) {
+      throw new ConfigException(
+          "another roster was published at the same time, and the mesh took that one; run `repmesh roster fetch`, and make your changes again");
+    }
     boolean waits = after.has("roster_waits");
     List<String> warnings =
         after.required("warnings").valueStream().map(JsonNode::asString).toList();
@@ -370,7 +375,12 @@ public final class RosterCommand {
 
   private static void change(Target target, UnaryOperator<Roster> change) {
     SignedRoster before = RosterFile.read(target.file);
-    SignedRoster next = unsigned(change.apply(before.roster()));
+    Roster draft = change.apply(before.roster());
+    SignedRoster next =
+        unsigned(
+            isShort(before)
+                ? Lineage.carry(draft, before.roster())
+                : Lineage.begin(draft, before.roster()));
     if (!isShort(before)) {
       RosterFile.write(RosterDiff.before(target.file), before);
     }

@@ -12,6 +12,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import repmesh.core.roster.Charter;
 import repmesh.core.roster.EnrolmentKeys;
+import repmesh.core.roster.Lineage;
 import repmesh.core.roster.RefusedException;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
@@ -39,20 +40,29 @@ final class RosterDiff {
   List<String> of(Path file, Roster next) {
     Path base = against != null ? against : before(file);
     if (against == null && (next.version() == 1 || !Files.exists(base))) {
-      return next.version() == 1
-          ? List.of()
-          : List.of("To see what it changes, give the roster in force with --against.");
+      return next.version() == 1 ? List.of() : whole(next);
     }
     SignedRoster earlier = RosterFile.read(base);
     try {
       earlier.check(Ed25519.verifier());
-      next.checkSucceeds(earlier.roster());
+      Lineage.check(next, earlier.roster());
     } catch (RefusedException e) {
       throw new ConfigException(
           "%s cannot be compared with %s: %s. Name the roster in force with --against"
               .formatted(file, base, e.getMessage()));
     }
     return between(earlier.roster(), next);
+  }
+
+  /** A signer who has no earlier roster must still see all that the signature will cover. */
+  private static List<String> whole(Roster roster) {
+    var lines =
+        new ArrayList<>(
+            List.of(
+                "To see what it changes, give the roster in force with --against. This is all of it:"));
+    roster.rows().forEach(row -> lines.add("  " + describe(row)));
+    rules(roster).forEach(line -> lines.add("  " + line));
+    return lines;
   }
 
   private static List<String> between(Roster earlier, Roster next) {
@@ -90,7 +100,8 @@ final class RosterDiff {
     return Stream.of(
             keys.enrolmentKeys().stream().map(key -> "enrolment key " + key),
             Stream.of("enrolment keys needed: " + keys.needed()),
-            roster.settings().stream().filter(line -> !line.startsWith("handover_")))
+            roster.settings().stream()
+                .filter(line -> !line.startsWith("handover_") && !line.startsWith(Lineage.PREFIX)))
         .flatMap(Function.identity())
         .toList();
   }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.roster.Lineage;
 import repmesh.core.roster.RefusedException;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
@@ -46,7 +47,10 @@ final class RosterReport {
   }
 
   String settings() {
-    return roster.settings().stream().map("%s%n"::formatted).collect(Collectors.joining());
+    return roster.settings().stream()
+        .filter(line -> !line.startsWith(Lineage.PREFIX))
+        .map("%s%n"::formatted)
+        .collect(Collectors.joining());
   }
 
   Map<String, Object> fields() {

@@ -7,6 +7,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import repmesh.cli.client.RunningNode;
 import repmesh.cli.print.Result;
+import repmesh.node.config.ConfigException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 
@@ -47,12 +48,26 @@ public final class RecoverCommand implements Callable<Integer> {
             .put("disk_is_current", status.required("id").asString())
             .toString();
     JsonNode answer = node.client().parse(node.post("/v1/recovery", request));
+    if (answer.required("was_waiting").asBoolean()) {
+      awaitWritable();
+    }
     result.print(
         status.required("name").asString()
             + (answer.required("was_waiting").asBoolean()
-                ? " goes by its own disk, and takes verdicts again in a moment."
+                ? " goes by its own disk, and takes verdicts again."
                 : " was not waiting for answers. Nothing has changed."),
         answer);
     return 0;
+  }
+
+  /** It has to save the end of its log, and to have its last page stored again. */
+  private void awaitWritable() throws IOException, InterruptedException {
+    for (int tries = 0; !node.getJson("/v1/status").required("writable").asBoolean(); tries++) {
+      if (tries == 40) {
+        throw new ConfigException(
+            "the node has taken your word, but takes no verdicts yet, and `repmesh status` says why. If it had lost last-seal and now waits for seats that stay down, run this once more");
+      }
+      Thread.sleep(250);
+    }
   }
 }

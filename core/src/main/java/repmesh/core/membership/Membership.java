@@ -1,6 +1,7 @@
 package repmesh.core.membership;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,6 +23,7 @@ import repmesh.core.membership.MembershipMessage.Update;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Invitation;
 import repmesh.core.roster.Key;
+import repmesh.core.roster.Lineage;
 import repmesh.core.roster.RefusedException;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
@@ -33,6 +35,8 @@ public final class Membership {
   /** What can change without a new roster or record. */
   private record View(Term proven, int seatsMade, boolean hasOutgoing) {}
 
+  private static final String FIRST_KEY = "first-key";
+
   private final SavedMembership saved;
   private final Disk disk;
   private final Clock clock;
@@ -41,6 +45,7 @@ public final class Membership {
   private final Diagnostics diagnostics;
   private final Runnable changed;
   private final Terms terms;
+  private final boolean hasNewDisk;
   private final MembershipExchange exchange;
   private final BitSet forkers = new BitSet();
 
@@ -77,6 +82,11 @@ public final class Membership {
     this.signatures = signatures;
     this.diagnostics = diagnostics;
     this.changed = changed;
+    byte[] self = ByteWriter.encode(out -> out.number(peers.self()));
+    if (saved.wasBlank()) {
+      disk.save(FIRST_KEY, self);
+    }
+    hasNewDisk = Arrays.equals(self, disk.load(FIRST_KEY));
     terms =
         new Terms(
             peers.self(),
@@ -87,6 +97,7 @@ public final class Membership {
     saved.list(saved.roster(), terms.counting());
     saved.records().filter(saved::accuses).forEach(record -> forkers.set(record.number()));
     exchange = new MembershipExchange(peers, saved, terms, machine.random());
+    saved.passedOver().forEach(it -> diagnostics.warn(dropped(it, saved.roster().roster())));
     told = view();
     listedForkers = findListedForkers();
     peers.on(MessageType.MEMBERSHIP_UPDATE, Update::read, this::take);
@@ -130,6 +141,28 @@ public final class Membership {
     return terms.changedMillis();
   }
 
+  /** The earlier terms whose logs this node has yet to take over, the oldest first. */
+  public List<PastTerm> pastTerms() {
+    return terms.past();
+  }
+
+  /** This node's synced marks have all that was acknowledged before that term. */
+  public void tookOverBefore(long term) {
+    terms.dropPast(term);
+  }
+
+  /** Whether most seats of an earlier term may still go by it, unheard by most present ones. */
+  public boolean mayHaveRival() {
+    return terms.mayHaveRival();
+  }
+
+  /**
+   * Whether the data folder began under this key, and so has nothing of the seat's earlier ones.
+   */
+  public boolean hasNewDisk() {
+    return hasNewDisk;
+  }
+
   /** The newest roster that this node holds. */
   public SignedRoster newest() {
     return saved.roster();
@@ -147,9 +180,15 @@ public final class Membership {
   public boolean holdsRosterOf(Heartbeat heartbeat) {
     var theirs = MembershipSection.of(heartbeat);
     return terms.proof() != null
+        && !terms.mayHaveRival()
         && theirs.due().version() <= newest().roster().version()
         && knowsAll(theirs.forkers())
         && !theirs.inForce().isAfter(terms.proven());
+  }
+
+  /** Whether its signer went by the term in force here, or a later one. */
+  public boolean isOfThisTerm(Heartbeat heartbeat) {
+    return !terms.proven().isAfter(MembershipSection.of(heartbeat).inForce());
   }
 
   /** Whether its signer went by a roster that could still certify then. */
@@ -177,16 +216,23 @@ public final class Membership {
     }
   }
 
-  /** Takes a newer roster, or throws {@code RefusedException}. Answers once it is on the disk. */
-  public void enrol(SignedRoster next, long nowMillis, Consumer<SignedRoster> done) {
+  /**
+   * Takes a newer roster, or throws {@code RefusedException}. Answers once it is on the disk.
+   *
+   * @param lastCheck may refuse a roster that is in order otherwise
+   */
+  public void enrol(
+      SignedRoster next, long nowMillis, Consumer<Roster> lastCheck, Consumer<SignedRoster> done) {
     RefusedException.unless(
         next.roster().listed().stream().filter(seat -> seat.countsFromMillis() <= nowMillis).count()
             >= Roster.MIN_SEATS,
         "fewer than 3 of its seats count now; retire the old seats once the new ones count");
     // Not for a roster from a peer: nodes that knew different guests would keep different rosters.
     directory().checkSeatsNoGuest(next.roster());
-    next.roster().checkSucceeds(newest().roster());
+    Lineage.check(next.roster(), newest().roster());
     next.check(signatures.verifier());
+    terms.checkDates(next.roster(), nowMillis);
+    lastCheck.accept(next.roster());
     list(next);
     saved.save(disk);
     disk.sync(() -> done.accept(next));
@@ -219,7 +265,7 @@ public final class Membership {
     isTimeKnown = isKnown;
     terms.aimAt(newest(), dateMillis());
     if (isKnown) {
-      terms.review(nowMillis, hasAsked());
+      terms.review(nowMillis, hasAsked(), saved.isUpgraded());
     }
     noteTerm();
     exchange.tick(clock.uptimeMillis());
@@ -280,8 +326,15 @@ public final class Membership {
         next.roster().meshId().equals(signatures.mesh()), "the roster is of another mesh");
     peers.chargeSignatures(peer, next.signatureCount());
     next.check(signatures.verifier());
+    Roster held = newest().roster();
+    TermProof proof = terms.proof();
+    // Of two that wait, the higher version wins. Else neither might ever have W seats.
+    boolean mayPassOver =
+        Lineage.keepsSignersOf(next.roster(), held)
+            && !Lineage.revivesKeyOf(next.roster(), held)
+            && hasOwnRow(next.roster());
     try {
-      next.roster().checkSucceeds(newest().roster());
+      Lineage.check(next.roster(), proof != null && mayPassOver ? proof.signed().roster() : held);
     } catch (RefusedException e) {
       // That is its signers' doing, and not the peer's.
       diagnostics.warn(
@@ -297,9 +350,28 @@ public final class Membership {
         && (terms.proof() != null || hasAsked() || proof.term().equals(terms.wholeTerm()))) {
       peers.chargeSignatures(peer, proof.ready().size() + proof.signed().signatureCount());
       proof.check(signatures);
+      if (displacesNewest(proof.signed().roster())) {
+        list(proof.signed());
+      }
       terms.take(proof);
       noteTerm();
     }
+  }
+
+  /** Whether the mesh has put that roster in force in place of one that only waits here. */
+  private boolean displacesNewest(Roster proven) {
+    TermProof own = terms.proof();
+    return !Lineage.includes(newest().roster(), proven)
+        && Lineage.keepsSignersOf(proven, newest().roster())
+        && (own == null || Lineage.includes(proven, own.signed().roster()))
+        && hasOwnRow(proven);
+  }
+
+  /** A node cannot run under a roster in which its number is another's, or nobody's. */
+  private boolean hasOwnRow(Roster roster) {
+    int row = directory().get(peers.self()).sponsor();
+    return row < roster.rows().size()
+        && roster.rows().get(row).key().equals(directory().get(row).key());
   }
 
   private void check(int peer, MemberRecord record) {
@@ -319,12 +391,17 @@ public final class Membership {
   }
 
   private void list(SignedRoster next) {
+    if (!Lineage.includes(next.roster(), newest().roster())) {
+      diagnostics.warn(dropped(newest().roster(), next.roster()));
+    }
+    List<Reporter> rows = next.roster().rows();
     // Or, if they were a majority, those who leave would go on as a mesh of their own.
     var leaving =
         IntArrayList.toList(
             newest().roster().listed().stream()
                 .mapToInt(Reporter::number)
-                .filter(seat -> next.roster().rows().get(seat).retired() && peers.isUp(seat)));
+                .filter(
+                    seat -> seat < rows.size() && rows.get(seat).retired() && peers.isUp(seat)));
     peers.send(leaving, new Update(next, null, List.of()));
     terms.aimAt(next, dateMillis());
     saved.list(next, terms.counting());
@@ -332,6 +409,12 @@ public final class Membership {
       diagnostics.warn("this node's key has been retired, so the mesh no longer listens to it");
     }
     tell();
+  }
+
+  private static String dropped(Roster loser, Roster winner) {
+    return ("a roster of version %d is dropped: the mesh has version %d, which was made without it."
+            + " Fetch the roster, and make those changes again")
+        .formatted(loser.version(), winner.version());
   }
 
   private void add(List<MemberRecord> records) {

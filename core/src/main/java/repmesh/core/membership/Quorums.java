@@ -16,7 +16,11 @@ public final class Quorums {
 
   /** W: any two such groups share an honest seat. */
   public static int wide(Roster roster) {
-    return (roster.seatCount() + roster.liarsAtMost()) / 2 + 1;
+    return wide(roster.seatCount());
+  }
+
+  public static int wide(int seats) {
+    return (seats + Roster.liarsAmong(seats)) / 2 + 1;
   }
 
   /** W - f: so many endorsements are a certificate. Any W seats include one of them. */

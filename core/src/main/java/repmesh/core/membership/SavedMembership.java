@@ -13,8 +13,10 @@ import repmesh.core.host.Machine;
 import repmesh.core.legacy.LegacyMembers;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Invitation;
+import repmesh.core.roster.Lineage;
 import repmesh.core.roster.RefusedException;
 import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Roster;
 import repmesh.core.roster.SignedRoster;
 import repmesh.core.roster.Verifier;
 
@@ -31,9 +33,12 @@ public final class SavedMembership {
 
   private final List<MemberRecord> records = new ArrayList<>();
   private final SortedMap<Integer, MemberRecord> byId = new TreeMap<>();
+  private final List<Roster> passedOver = new ArrayList<>();
+  private final boolean isUpgraded;
+  private final boolean wasBlank;
   private SignedRoster roster;
   private Directory directory;
-  private long savedVersion;
+  private @Nullable SignedRoster savedRoster;
   private int savedRecords;
 
   /** Throws {@code RefusedException} if the roster or the invitation is not properly signed. */
@@ -44,24 +49,36 @@ public final class SavedMembership {
     return new SavedMembership(
         machine.disk()::load,
         machine.verifier(),
-        proof == null ? given : newer(given, proof.signed()),
+        given,
+        proof == null ? null : proof.signed(),
         invitation);
   }
 
   /** The same from the values of a data folder alone. */
   public SavedMembership(
       Values values, Verifier verifier, SignedRoster given, @Nullable Invitation invitation) {
+    this(values, verifier, given, null, invitation);
+  }
+
+  private SavedMembership(
+      Values values,
+      Verifier verifier,
+      SignedRoster given,
+      @Nullable SignedRoster proven,
+      @Nullable Invitation invitation) {
     given.check(verifier);
     byte[] bytes = values.load(ROSTER);
     LegacyMembers legacy = LegacyMembers.in(values::load);
+    isUpgraded = legacy.roster() != null;
     SignedRoster saved = bytes == null ? legacy.roster() : SignedRoster.read(new ByteReader(bytes));
-    roster = given;
+    wasBlank = saved == null;
+    roster = orProven(given, proven);
     if (saved != null) {
       RefusedException.unless(
           saved.roster().meshId().equals(given.roster().meshId()),
           "the data folder belongs to another mesh than the roster file does");
-      savedVersion = bytes == null ? 0 : saved.roster().version();
-      roster = newer(saved, given);
+      savedRoster = bytes == null ? null : saved;
+      roster = newer(orProven(saved, proven), roster);
     }
     directory = new Directory(roster.roster());
     var known = new ArrayList<MemberRecord>();
@@ -103,6 +120,20 @@ public final class SavedMembership {
     return records.stream().filter(record -> record.equals(byId.get(record.id())));
   }
 
+  /** The rosters that the start found, and that would have undone the one in force. */
+  List<Roster> passedOver() {
+    return passedOver;
+  }
+
+  /** Whether the start found a data folder that had never been used. */
+  boolean wasBlank() {
+    return wasBlank;
+  }
+
+  boolean isUpgraded() {
+    return isUpgraded;
+  }
+
   List<Integer> ids() {
     return List.copyOf(byId.keySet());
   }
@@ -138,16 +169,20 @@ public final class SavedMembership {
 
   void list(SignedRoster next, Term counting) {
     roster = next;
+    if (records.removeIf(record -> !isOfAKnownRow(record))) {
+      byId.values().removeIf(record -> !isOfAKnownRow(record));
+      savedRecords = 0;
+    }
     directory = directory.with(counting.applyTo(next.roster()));
   }
 
   /** Tells whether there was anything to save. */
   boolean save(Disk disk) {
-    boolean hasNewRoster = savedVersion < roster.roster().version();
+    boolean hasNewRoster = !roster.equals(savedRoster);
     boolean hasNewRecords = savedRecords < records.size();
     if (hasNewRoster) {
       disk.save(ROSTER, ByteWriter.encode(roster::write));
-      savedVersion = roster.roster().version();
+      savedRoster = roster;
     }
     while (savedRecords < records.size()) {
       int value = savedRecords / RECORDS_PER_VALUE;
@@ -162,6 +197,16 @@ public final class SavedMembership {
     Invitation invitation = record.invitation();
     return (invitation == null ? record.number() : invitation.sponsor())
         < roster.roster().rows().size();
+  }
+
+  private SignedRoster orProven(SignedRoster found, @Nullable SignedRoster proven) {
+    if (proven == null || Lineage.includes(found.roster(), proven.roster())) {
+      return found;
+    }
+    if (found.roster().version() >= proven.roster().version()) {
+      passedOver.add(found.roster());
+    }
+    return proven;
   }
 
   private static SignedRoster newer(SignedRoster held, SignedRoster other) {

@@ -15,6 +15,7 @@ import repmesh.core.host.SideRecord;
 import repmesh.core.host.Signatures;
 import repmesh.core.host.Timing;
 import repmesh.core.log.Heartbeat;
+import repmesh.core.roster.RefusedException;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.SignedRoster;
@@ -40,11 +41,18 @@ final class Terms {
   /** The seats whose newest readiness has been checked. */
   private final BitSet checked = new BitSet();
 
+  /** The earlier terms whose logs this node has yet to take over, the oldest first. */
+  private final List<PastTerm> past = new ArrayList<>();
+
   private SignedRoster newest;
   private @Nullable TermProof proof;
   private Roster inForce;
   private @Nullable Roster replaced;
   private long changedMillis;
+
+  /** No majority goes by a term before this one. */
+  private long abandonedThrough;
+
   private Due due;
   private @Nullable Readiness own;
 
@@ -76,6 +84,9 @@ final class Terms {
       var in = new ByteReader(Objects.requireNonNull(file.load()));
       changedMillis =
           Math.max(TermProof.read(in).stampMillis(), in.remaining() > 0 ? in.number() : 0);
+      if (in.remaining() > 0) {
+        past.addAll(in.list(in.remaining(), PastTerm::read));
+      }
     }
     due = new Due(proof == null ? wholeTerm() : dueAt(0), newest);
   }
@@ -151,9 +162,10 @@ final class Terms {
 
   /** Works out which term is due, with the seats that are dated up to that time. */
   void aimAt(SignedRoster roster, long dateMillis) {
+    boolean isAnother = !roster.roster().equals(newest.roster());
     newest = roster;
     Term term = dueAt(dateMillis);
-    if (!term.equals(due.term)) {
+    if (isAnother || !term.equals(due.term)) {
       due = new Due(term, newest);
       own = null;
       checked.clear();
@@ -167,13 +179,14 @@ final class Terms {
    * Says whether this seat is ready, and begins the due term if W are.
    *
    * @param hasAsked whether the seats in reach have had time to show a proof
+   * @param isUpgraded whether this disk ran in the mesh before rosters had proofs
    */
-  void review(long nowMillis, boolean hasAsked) {
+  void review(long nowMillis, boolean hasAsked, boolean isUpgraded) {
     if (!due.term.isAfter(proven())) {
       own = null;
       return;
     }
-    if (!isReady(nowMillis, hasAsked)) {
+    if (!isReady(nowMillis, hasAsked, isUpgraded)) {
       own = null;
     } else if (own == null || nowMillis - own.stampMillis() >= Timing.HEARTBEAT_MILLIS) {
       own = Readiness.sign(signatures, due.subject, self, nowMillis);
@@ -194,6 +207,10 @@ final class Terms {
     if (!leadsToNewest(next)) {
       return;
     }
+    PastTerm ended = proof == null ? PastTerm.before(next) : PastTerm.of(inForce, next.term());
+    if (!ended.seats().equals(PastTerm.of(next.roster(), next.term()).seats())) {
+      past.add(ended);
+    }
     replaced = proof == null ? null : inForce;
     proof = next;
     inForce = next.roster();
@@ -202,9 +219,47 @@ final class Terms {
     long unchangedMillis =
         Quorums.reachedBy(Quorums.wide(inForce), inForce, seat -> lastBefore(next.term(), seat));
     changedMillis = Math.max(next.stampMillis(), unchangedMillis);
+    save();
+  }
+
+  /**
+   * Whether a majority of an earlier term may still go by it, and share no seat with a majority of
+   * the present one. Both could then be fresh, and acknowledge pages, on two sides of a cut.
+   */
+  boolean mayHaveRival() {
+    List<Reporter> rows = newest.roster().rows();
+    for (PastTerm ended : past) {
+      if (ended.endedBy() > abandonedThrough) {
+        int majority = ended.seats().cardinality() / 2 + 1;
+        long staying =
+            ended.seats().stream()
+                .filter(seat -> !rows.get(seat).retired() && seat != self)
+                .filter(seat -> termOf(seat).rank() < ended.endedBy())
+                .count();
+        if (Math.min(staying, inForce.seatCount() - Quorums.majority(inForce)) >= majority) {
+          return true;
+        }
+        abandonedThrough = ended.endedBy();
+      }
+    }
+    return false;
+  }
+
+  List<PastTerm> past() {
+    return List.copyOf(past);
+  }
+
+  void dropPast(long throughTerm) {
+    if (past.removeIf(it -> it.endedBy() <= throughTerm)) {
+      save();
+    }
+  }
+
+  private void save() {
     var out = new ByteWriter();
-    next.write(out);
+    Objects.requireNonNull(proof).write(out);
     out.number(changedMillis);
+    out.list(past, PastTerm::write);
     file.save(out.toBytes(), () -> {});
   }
 
@@ -224,6 +279,21 @@ final class Terms {
                     .formatted(inForce.version(), inForce.seatCount()));
   }
 
+  /** A term says only how many seats count, so those that do must stay the first by date. */
+  void checkDates(Roster next, long nowMillis) {
+    int seatsMade = Math.max(proven().seatsMade(), next.seatsMadeBy(nowMillis));
+    var counting = new BitSet();
+    inForce.seats().forEach(seat -> counting.set(seat.seat()));
+    for (Reporter seat : new Term(seatsMade, next.version()).applyTo(next).listed()) {
+      RefusedException.unless(
+          proof == null
+              || seat.isSeated()
+                  == (counting.get(seat.seat()) || seat.countsFromMillis() <= nowMillis),
+          "the roster puts off a seat that counts already; run `repmesh roster fetch`, and"
+              + " schedule only the seats that still wait");
+    }
+  }
+
   /** A seat that counts never waits again, whatever date it is given. */
   private Term dueAt(long dateMillis) {
     Roster roster = newest.roster();
@@ -241,7 +311,7 @@ final class Terms {
                 && (!row.retired() || rows.get(row.number()).retired()));
   }
 
-  private boolean isReady(long nowMillis, boolean hasAsked) {
+  private boolean isReady(long nowMillis, boolean hasAsked, boolean isUpgraded) {
     if (Reporter.isGuest(self) || !due.roster.rows().get(self).isSeated()) {
       return false;
     }
@@ -251,10 +321,16 @@ final class Terms {
     // New seats that reach only each other must not found the mesh again, without its history.
     Roster oldest = newest.roster().at(0);
     return due.term.version() == 1
+        || (hasAsked && isUpgraded)
         || (hasAsked
             && nowMillis
                     - Quorums.reachedBy(Quorums.majority(oldest), oldest, this::lastWithoutProof)
                 <= Timing.PROMISE_MILLIS);
+  }
+
+  private Term termOf(int seat) {
+    Heard last = heard.get(seat);
+    return last == null ? Term.NONE : last.section.inForce();
   }
 
   private long lastWithoutProof(int seat) {

@@ -23,6 +23,7 @@ import repmesh.core.membership.Membership;
 import repmesh.core.membership.Quorums;
 import repmesh.core.roster.RefusedException;
 import repmesh.core.roster.Roster;
+import repmesh.core.roster.SignedRoster;
 import repmesh.core.time.MeshClock;
 
 /**
@@ -65,8 +66,8 @@ public final class Policy {
   private final long startedUptimeMillis;
   private PolicyKeys keys = PolicyKeys.NONE;
   private PolicyView view = PolicyView.EMPTY;
-  private long keysVersion;
-  private long reviewedVersion;
+  private @Nullable SignedRoster keysRoster;
+  private @Nullable SignedRoster reviewedRoster;
   private long reviewAtMillis;
   private boolean wasTimeKnown;
   private long metMillis = NEVER;
@@ -164,7 +165,7 @@ public final class Policy {
     if (replica.hasNews()
         || clock.nowMillis() >= reviewAtMillis
         || clock.isKnown() != wasTimeKnown
-        || membership.newest().roster().version() != reviewedVersion) {
+        || !membership.newest().equals(reviewedRoster)) {
       review();
     }
     if (clock.isKnown()) {
@@ -203,7 +204,7 @@ public final class Policy {
     long nowMillis = clock.nowMillis();
     wasTimeKnown = clock.isKnown();
     PolicyKeys keys = keys();
-    reviewedVersion = keysVersion;
+    reviewedRoster = keysRoster;
     reviewAtMillis = Long.MAX_VALUE;
     boolean hasVoided = false;
     var renewable = new ArrayList<SignedChange>();
@@ -257,8 +258,8 @@ public final class Policy {
   /** Of the newest roster, so that nothing can hold up taking a stolen key away. */
   private PolicyKeys keys() {
     Roster roster = membership.newest().roster();
-    if (roster.version() != keysVersion) {
-      keysVersion = roster.version();
+    if (!membership.newest().equals(keysRoster)) {
+      keysRoster = membership.newest();
       try {
         keys = PolicyKeys.of(roster);
       } catch (MalformedException e) {

@@ -123,6 +123,12 @@ public final class KeptPages {
     }
   }
 
+  void saveIfMissing() {
+    if (file.load() == null) {
+      save(_ -> SavedMark.NONE, () -> {});
+    }
+  }
+
   void save(IntFunction<SavedMark> markOf, Runnable whenDurable) {
     var out = new ByteWriter();
     for (var logs = byLog.entrySet().iterator(); logs.hasNext(); ) {

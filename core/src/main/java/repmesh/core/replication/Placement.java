@@ -97,6 +97,11 @@ final class Placement {
     return new IntArrayList(seats);
   }
 
+  /** What the sample would be if those were the seats. */
+  IntList sampleOf(IntSet seats) {
+    return new PrivateSample(Keepers.inOrder(seats, secret)).seats();
+  }
+
   PrivateSample sample() {
     return layout().sample;
   }

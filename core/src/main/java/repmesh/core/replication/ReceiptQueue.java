@@ -67,7 +67,10 @@ final class ReceiptQueue {
 
   /** Begins one sync for all that waits, and returns the uptime at which to call again. */
   long poll() {
-    if (unsynced.isEmpty() || syncing.size() >= MAX_BATCHES || finality.isCutOff()) {
+    if (unsynced.isEmpty()
+        || syncing.size() >= MAX_BATCHES
+        || finality.isCutOff()
+        || membership.mayHaveRival()) {
       return Long.MAX_VALUE;
     }
     if (clock.uptimeMillis() < syncDueMillis) {

@@ -82,6 +82,7 @@ final class Recovery {
   private final Placement placement;
   private final Rounds rounds;
   private final Diagnostics diagnostics;
+  private final IntSet answered = new IntOpenHashSet();
   private final IntSet agreeing = new IntOpenHashSet();
   private final IntSet forgetful = new IntOpenHashSet();
   private final Int2LongMap askAgainMillis = new Int2LongOpenHashMap();
@@ -174,12 +175,27 @@ final class Recovery {
         !hasLostPages(),
         "this disk has lost pages of the node's log, so it is empty or an old copy;"
             + " start more seats, or give this seat a new key");
+    // One word stands in for the tail or for the answers. Both take two, and a majority.
+    boolean isForAnswers = phase == Phase.ASKING;
+    RefusedException.unless(
+        !isForAnswers || file.found() == TailFile.Found.OWN || isMostOfSample(this::agrees),
+        "this node has lost last-seal, and no majority bears out the end of its log; start more seats");
     diagnostics.warn(
         "an operator has attested that this node's disk is neither new nor an old copy");
-    // The word stands in for the tail or for the answers, never for both.
-    isVouchedFor = file.found() == TailFile.Found.OWN;
+    isVouchedFor = isForAnswers;
     phase = Phase.ASKING;
     return true;
+  }
+
+  /** Whether it is asking where its log ends, and most seats have yet to answer. */
+  boolean lacksMostAnswers() {
+    return phase == Phase.ASKING
+        && !isMostOfSample(seat -> agrees(seat) || answered.contains(seat));
+  }
+
+  private boolean isMostOfSample(IntPredicate test) {
+    IntList sample = placement.sample().seats();
+    return 2 * sample.intStream().filter(test).count() > sample.size();
   }
 
   /** A word for many nodes is taken only by those that know of nothing against their disks. */
@@ -221,6 +237,7 @@ final class Recovery {
 
   private void settle() {
     phase = Phase.SAVING;
+    answered.clear();
     agreeing.clear();
     askAgainMillis.clear();
     isVouchedFor = false;
@@ -305,6 +322,7 @@ final class Recovery {
     if (phase != Phase.ASKING || !askAgainMillis.containsKey(peer)) {
       return;
     }
+    answered.add(peer);
     SignedHead newest = end.newest();
     if (newest != null && newest.head().number() > provenPage) {
       check(peer, newest);
@@ -367,6 +385,9 @@ final class Recovery {
   }
 
   private void onAskEnd(int peer, AskEnd question) {
+    if (membership.mayHaveRival()) {
+      return;
+    }
     Heartbeat newest = gossip.newest(peer);
     List<StoredPage> next =
         peers.mayServe(peer) ? after(peer, question.afterPage(), ANSWER_BYTES) : List.of();

@@ -1,6 +1,7 @@
 package repmesh.core.replication;
 
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -46,6 +47,7 @@ public final class Replication {
 
   private final TailFile file;
   private final KeptPages kept;
+  private final LostReceipts lostReceipts;
   private final Finality finality;
   private final ReceiptQueue receipts;
   private final MarkReceipts markReceipts;
@@ -90,6 +92,7 @@ public final class Replication {
     Directory directory = membership.directory();
     file = new TailFile(machine, directory.get(self), it -> it.isGenuine(directory, signatures));
     startPage = file.synced().number();
+    lostReceipts = new LostReceipts(machine, file, directory, self, diagnostics);
     kept = new KeptPages(machine.keyFolder().keptPages(), finality::resume);
     if (file.tail().lacksLastPage()) {
       kept.inherit(
@@ -98,6 +101,10 @@ public final class Replication {
                   directory.reporters().stream()
                       .mapToInt(Reporter::number)
                       .filter(log -> !Finality.holdsWhole(directory, self, log))));
+    }
+    // From now on a list that is missing has been lost.
+    if (machine.keyFolder().keptPages().load() == null) {
+      machine.disk().sync(kept::saveIfMissing);
     }
     receipts = new ReceiptQueue(machine, peers, membership, finality, kept);
     markReceipts = new MarkReceipts(peers, finality, receipts);
@@ -209,6 +216,11 @@ public final class Replication {
     return placement.sample().seats();
   }
 
+  /** What the sample would be if those were the seats. */
+  public IntList sampleOf(IntStream seats) {
+    return placement.sampleOf(IntOpenHashSet.toSet(seats));
+  }
+
   /** While a witness is in doubt, the next seat of its cell gets each new page too. */
   public void doubt(int witness, boolean isDoubted) {
     placement.doubt(witness, isDoubted);
@@ -217,6 +229,10 @@ public final class Replication {
   /** Whether storing takes so long that pages are signed further apart. */
   public boolean isSlow() {
     return rounds.paceMillis() > 0;
+  }
+
+  public LostReceipts lostReceipts() {
+    return lostReceipts;
   }
 
   public WantedPages wanted() {
@@ -272,7 +288,12 @@ public final class Replication {
     return wasWaiting;
   }
 
-  /** The same for the policy's word, which never stands in for a lost tail. */
+  /** Whether it is asking where its log ends, and most seats have yet to answer. */
+  public boolean lacksMostAnswers() {
+    return recovery.lacksMostAnswers();
+  }
+
+  /** Like {@link #attestDisk} for the policy's word, which never stands in for a lost tail. */
   public void attestDiskIfIntact() {
     recovery.attestIfIntact();
   }
@@ -309,7 +330,7 @@ public final class Replication {
   }
 
   private boolean remembers(int log) {
-    return file.found() == TailFile.Found.OWN
+    return !lostReceipts.of(log)
         && !mayHaveLostLegacyPages(log)
         && (log == self ? recovery.isSettled() : finality.hasLearnt(log));
   }

@@ -21,7 +21,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.log.PageStore;
 import repmesh.core.log.StoredPage;
 import repmesh.core.replication.read.Reading;
@@ -36,6 +36,7 @@ import repmesh.core.testing.FakeSigner;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
+import repmesh.testing.KnownBug;
 
 class StartTest {
   @Test
@@ -346,24 +347,32 @@ class StartTest {
     Writes.write(mesh, 11, 1);
   }
 
-  /** The second is a limit: the new seats cannot tell that key from one that has never written. */
   @ParameterizedTest
-  @CsvSource({"false, 2", "true, 1"})
-  void aSnapshotFromBeforeTheFirstPageRepeatsANumberOnlyIfNoNewSeatHeardOfIt(
-      boolean areFoundersCutOff, int seq) {
-    var mesh = new TestMesh(3, 1, Rules.DEFAULT);
+  @ValueSource(booleans = {false, true})
+  void aSnapshotFromBeforeTheFirstPageRepeatsNoNumber(boolean areHoldersCutOff) {
+    putBackToBeforeTheFirstPage(3, areHoldersCutOff);
+  }
+
+  @Test
+  @KnownBug("first-page-fork")
+  void itRepeatsNoneEitherIfMostFoundersHaveJoinedTheNewSeats() {
+    putBackToBeforeTheFirstPage(5, true);
+  }
+
+  private static void putBackToBeforeTheFirstPage(int founders, boolean areHoldersCutOff) {
+    var mesh = new TestMesh(founders, 1, Rules.DEFAULT);
     Writes.Snapshot blank = Writes.Snapshot.of(mesh.node(0));
     mesh.awaitAll(10_000, Attacks::isFresh);
     Roster grown = mesh.founders().roster();
-    for (int seat = 3; seat < 11; seat++) {
+    for (int seat = founders; seat < 11; seat++) {
       grown = grown.add(TestMesh.applicant(seat), mesh.nowMillis() + 15_000);
     }
     mesh.node(1).core().enrol(TestMesh.sign(grown), _ -> {});
-    for (int seat = 3; seat < 11; seat++) {
+    for (int seat = founders; seat < 11; seat++) {
       mesh.add(seat, TestMesh.sign(grown), null).start();
     }
     mesh.run(14_000);
-    mesh.cut(seat -> areFoundersCutOff && seat < 3);
+    mesh.cut(seat -> areHoldersCutOff && seat < 3);
     write(mesh, 0, 1);
     mesh.run(5_000);
 
@@ -372,12 +381,10 @@ class StartTest {
     mesh.node(0).start();
 
     mesh.run(15_000);
-    if (!areFoundersCutOff) {
-      assertThat(refusal(mesh, 0)).contains("may have been put back");
-      mesh.heal();
-    }
+    assertThat(refusal(mesh, 0)).contains("may have been put back");
+    mesh.heal();
     Writes.awaitWritable(mesh, 0);
-    assertThat(Writes.post(mesh, 0, null, verdict(7))).isEqualTo(Writes.numbers(seq, seq));
+    assertThat(Writes.post(mesh, 0, null, verdict(7))).isEqualTo(Writes.numbers(2, 2));
   }
 
   @Test

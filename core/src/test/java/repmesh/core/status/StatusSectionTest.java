@@ -16,7 +16,7 @@ class StatusSectionTest {
 
   @Test
   void aHealthyNodeSpendsSeventeenBytesOnIt() {
-    var said = new StatusSection(Condition.FRESH, true, 2_300, HEALTH);
+    var said = new StatusSection(Condition.FRESH, true, 2_300, HEALTH, false);
     assertThat(sections(said).bytes()).hasSize(17);
     assertThat(StatusSection.in(sections(said))).isEqualTo(said);
   }
@@ -24,7 +24,8 @@ class StatusSectionTest {
   @ParameterizedTest
   @ValueSource(strings = {"1\u001b[2J", "1\n2", "\u202e1", "123456789012345678901234567890123"})
   void aVersionThatCouldSteerATerminalVoidsIt(String version) {
-    var said = new StatusSection(Condition.FRESH, true, 0, new HostHealth(version, 0, 0, 0, null));
+    var said =
+        new StatusSection(Condition.FRESH, true, 0, new HostHealth(version, 0, 0, 0, null), false);
     assertThat(StatusSection.in(sections(said))).isNull();
   }
 

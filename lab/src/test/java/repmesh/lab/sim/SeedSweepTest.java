@@ -11,7 +11,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import repmesh.lab.sim.world.EventLog;
-import repmesh.testing.KnownBug;
 
 /** The everyday slice of the seeds. docs/testing.md has the command for more. */
 class SeedSweepTest {
@@ -46,7 +45,6 @@ class SeedSweepTest {
   }
 
   @Test
-  @KnownBug("unlearnt-seats")
   void aRetirementDoesNotWaitForSeatsThatAreAway() {
     assertThat(simulation(Scenario.RANDOM, 6, EventLog.NONE).run(101_528).failure()).isNull();
   }

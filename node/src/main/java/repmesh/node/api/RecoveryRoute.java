@@ -32,6 +32,9 @@ final class RecoveryRoute {
 
   private static boolean attest(Core node, Key id) {
     RefusedException.unless(node.status().self().key().equals(id), "that is another node's id");
+    RefusedException.unless(
+        !node.lacksMostAnswers(),
+        "no majority of the seats has answered this node since its start; start more seats, and try again");
     return node.attestDisk();
   }
 }

@@ -24,10 +24,10 @@ public final class RosterRules {
         .rules();
   }
 
-  /** The next version of the roster, with each {@code NAME=VALUE} applied. It states all three. */
+  /** The next version of the roster, with each {@code NAME=VALUE} applied. */
   public static Roster set(Roster roster, List<String> assignments) {
     for (String assignment : assignments) {
-      if (!NAMES.contains(assignment.split("=", 2)[0].strip())) {
+      if (!NAMES.contains(nameIn(assignment))) {
         throw new ConfigException(
             "cannot set %s; a roster sets %s".formatted(assignment, String.join(", ", NAMES)));
       }
@@ -38,6 +38,7 @@ public final class RosterRules {
       String[] parts = line.split("=", 2);
       values.put(parts[0], List.of(parts[1]));
     }
+    values.keySet().retainAll(assignments.stream().map(RosterRules::nameIn).toList());
     return roster.set(values);
   }
 
@@ -46,8 +47,11 @@ public final class RosterRules {
    * may have it, and to go by the default would then change the mesh.
    */
   static void checkStated(Rules configured, Roster roster) {
-    List<String> own = overridden(configured, roster);
-    if (!own.isEmpty() && NAMES.stream().allMatch(name -> roster.setting(name).isEmpty())) {
+    List<String> own =
+        overridden(configured, roster).stream()
+            .filter(line -> roster.setting(nameIn(line)).isEmpty())
+            .toList();
+    if (!own.isEmpty()) {
       throw new ConfigException(
           ("the config has %s, but that is for the roster to say. If it is meant for the whole mesh, run"
                   + " `repmesh roster set ROSTER %<s`, sign the roster, and make it every node's roster_file."
@@ -76,6 +80,10 @@ public final class RosterRules {
     return overridden(configured, roster).stream()
         .map("The config has %s, which is ignored: the roster decides. Take it out."::formatted)
         .toList();
+  }
+
+  private static String nameIn(String assignment) {
+    return assignment.split("=", 2)[0].strip();
   }
 
   private static List<String> overridden(Rules configured, Roster roster) {

@@ -134,6 +134,10 @@ public final class Core {
     return core.attestDisk();
   }
 
+  public boolean lacksMostAnswers() {
+    return core.lacksMostAnswers();
+  }
+
   /** No decision is to be shown to anyone while syncing. */
   public Decision decide(Prefix prefix) {
     return core.decisions().decide(prefix);

@@ -11,13 +11,13 @@ import repmesh.node.config.RosterRules;
 public final class RunningRules {
   private final Rules rules;
   private final List<String> ignored;
-  private long version;
+  private List<String> settings;
   private @Nullable String drift;
 
   public RunningRules(Rules configured, Roster atStart) {
     rules = RosterRules.of(atStart);
     ignored = RosterRules.ignored(configured, atStart);
-    version = atStart.version();
+    settings = atStart.settings();
   }
 
   public Rules rules() {
@@ -26,8 +26,8 @@ public final class RunningRules {
 
   /** Why the node needs a restart, or null. */
   @Nullable String drift(Roster newest) {
-    if (newest.version() != version) {
-      version = newest.version();
+    if (!newest.settings().equals(settings)) {
+      settings = newest.settings();
       drift = RosterRules.drift(rules, newest);
     }
     return drift;

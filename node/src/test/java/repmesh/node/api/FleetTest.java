@@ -127,7 +127,7 @@ final class FleetTest {
     return new FleetRow(
         node,
         node.site().equals("site-7") ? 120_000 : 400,
-        new StatusSection(Condition.FRESH, true, 1_500, host));
+        new StatusSection(Condition.FRESH, true, 1_500, host, false));
   }
 
   /** Node 0, but for its list of the fleet. */

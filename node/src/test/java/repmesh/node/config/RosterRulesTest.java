@@ -43,6 +43,14 @@ class RosterRulesTest {
   }
 
   @Test
+  void aRosterThatStatesOneValueDoesNotPutTheOthersBackToTheirDefaults() {
+    Roster roster = RosterRules.set(silent, List.of("threshold=0.3"));
+
+    assertThatThrownBy(() -> config("threshold=0.3", "block_hold_seconds=86400").under(roster))
+        .hasMessageContaining("roster set ROSTER block_hold_seconds=86400");
+  }
+
+  @Test
   void noRosterLowersTheThreshold() {
     assertThatThrownBy(() -> RosterRules.set(silent, List.of("threshold=0.1")))
         .hasMessageContaining("from 0.21");

@@ -176,6 +176,16 @@ public final class Finality {
     return marks.hasLearnt(reporter);
   }
 
+  /** All that is left of the mesh has shown nothing off this node's line of that log. */
+  public void learn(int reporter) {
+    marks.learn(reporter, mark(reporter));
+  }
+
+  /** Calls back once the present marks would outlive a power cut. A hung disk drops calls. */
+  public void syncMarks(Runnable done) {
+    marks.sync(done);
+  }
+
   /** On an operator's word. Where half the seats have lost their marks, nobody can teach them. */
   public void trustMarks() {
     marks.trust();

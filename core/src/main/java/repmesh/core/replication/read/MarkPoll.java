@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import repmesh.core.host.Clock;
 import repmesh.core.host.Peers;
@@ -16,6 +17,7 @@ import repmesh.core.host.Timing;
 import repmesh.core.log.Head;
 import repmesh.core.membership.Quorums;
 import repmesh.core.replication.finality.Finality;
+import repmesh.core.roster.Roster;
 
 /**
  * What other nodes say of one log's end, beyond its final head.
@@ -24,6 +26,9 @@ import repmesh.core.replication.finality.Finality;
  * have marks on this node's line, one of them is honest and has marked each acknowledged page. That
  * is exact when it is counted over all seats. It is first counted over the log's witnesses and over
  * a private sample, which must both agree, and which in a small mesh are all seats.
+ *
+ * <p>A majority of an earlier roster need not meet one of the present. So until this node has taken
+ * the log over, the count must hold among the earlier seats too, where a retired key is silent.
  */
 final class MarkPoll {
   private final long id;
@@ -36,6 +41,7 @@ final class MarkPoll {
   private final IntList witnesses;
   private final IntList sample;
   private final IntList seats;
+  private final Succession succession;
   private final long startMillis;
   private final IntSet waiting = new IntOpenHashSet();
   private final Map<Integer, MarkReport> reports = new TreeMap<>();
@@ -60,6 +66,7 @@ final class MarkPoll {
       int log,
       Head sought,
       IntList sample,
+      Succession succession,
       Peers peers,
       Clock clock,
       Sources sources,
@@ -73,6 +80,7 @@ final class MarkPoll {
     this.finality = finality;
     this.witnesses = sources.witnesses(log);
     this.sample = sample;
+    this.succession = succession;
     this.seats = sources.seats();
     this.startMillis = clock.uptimeMillis();
     this.retryMillis = startMillis + Timing.SPREAD_MILLIS;
@@ -85,6 +93,11 @@ final class MarkPoll {
 
   int log() {
     return log;
+  }
+
+  /** The term in force as the poll began. */
+  long term() {
+    return succession.term();
   }
 
   long ageMillis() {
@@ -109,7 +122,7 @@ final class MarkPoll {
     int before = waiting.size();
     IntList atHand =
         IntArrayList.toList(witnesses.intStream().filter(seat -> mayDial || peers.isUp(seat)));
-    List.of(atHand, sample, IntList.of(log)).forEach(this::ask);
+    List.of(atHand, sample, IntList.of(log), succession.panel()).forEach(this::ask);
     return waiting.size() - before;
   }
 
@@ -161,12 +174,32 @@ final class MarkPoll {
       long byWitnesses = finality.mayEndInOldPages(log) ? endAmong(witnesses) : 0;
       byAuthor = Math.min(byAuthor, Math.max(byWitnesses, endByHolders()));
     }
-    return Math.max(
-        byAuthor, Math.min(endAmong(seats), Math.max(endAmong(witnesses), endAmong(sample))));
+    long byPresent = Math.min(endAmong(seats), Math.max(endAmong(witnesses), endAmong(sample)));
+    return Math.max(Math.max(byAuthor, byPresent), endOfThePast());
+  }
+
+  /**
+   * Whether W of the newest roster's seats have nothing beyond or off this node's line, and of the
+   * keys in force that are not retired, all but so many as can be liars.
+   */
+  boolean leavesNoOtherLine() {
+    IntList newest = succession.newest();
+    return newest.intStream().filter(marked::containsKey).count() >= Quorums.wide(newest.size())
+        && sample.intStream().filter(it -> sources.isSeat(it) && !marked.containsKey(it)).count()
+            <= Roster.liarsAmong(sample.size());
+  }
+
+  /** Whether the whole sample has answered, with nothing beyond or off this node's line. */
+  boolean isUnanimous() {
+    return sample.intStream().allMatch(marked::containsKey);
   }
 
   /** Whether the sought head is on the lines of more than can be liars, or of most of a group. */
   boolean bearsOutSought(int liars) {
+    int doubted =
+        succession.pasts().stream()
+            .mapToInt(Succession.Past::doubtedMarks)
+            .reduce(liars, Math::min);
     return Stream.of(witnesses, sample, seats)
         .anyMatch(group ->
             group
@@ -174,7 +207,7 @@ final class MarkPoll {
                     .mapToObj(reports::get)
                     .filter(it -> it != null && it.hasSought())
                     .count()
-                > Math.min(liars, group.size() / 2));
+                > Math.min(doubted, group.size() / 2));
   }
 
   /** Those who missed its checkpoint and took a rival can keep a head from turning final again. */
@@ -222,6 +255,42 @@ final class MarkPoll {
       }
     }
     return end;
+  }
+
+  /** By the author, by an honest seat that has taken the log over, or by each earlier term. */
+  private long endOfThePast() {
+    if (succession.pasts().isEmpty()) {
+      return 0;
+    }
+    long bySuccessors =
+        sample
+            .intStream()
+            .filter(seat -> says(seat, it -> it.term() >= term()))
+            .mapToLong(endsBy::get)
+            .sorted()
+            .skip(Roster.liarsAmong(sample.size()))
+            .findFirst()
+            .orElse(Long.MAX_VALUE);
+    long byTerms = succession.pasts().stream().mapToLong(this::endIn).max().orElseThrow();
+    return Math.min(endsBy.get(log), Math.min(bySuccessors, byTerms));
+  }
+
+  /** If too few of its keys are left to meet every majority, it takes all that is left of it. */
+  private long endIn(Succession.Past past) {
+    IntList left = past.heirs().isEmpty() ? sample : past.heirs();
+    long remembering =
+        past.heirs()
+            .intStream()
+            .filter(heir -> past.seats().contains(heir) || says(heir, it -> !it.hasNewDisk()))
+            .count();
+    return Math.min(
+        endAmong(past.seats()),
+        remembering < past.needed() ? Long.MAX_VALUE : nthLowest(left, endsBy, left.size()));
+  }
+
+  private boolean says(int seat, Predicate<MarkReport> test) {
+    MarkReport report = reports.get(seat);
+    return report != null && test.test(report);
   }
 
   private long endAmong(IntList group) {

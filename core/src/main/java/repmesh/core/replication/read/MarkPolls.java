@@ -44,6 +44,7 @@ final class MarkPolls {
   private final Finality finality;
   private final Membership membership;
   private final Replication replication;
+  private final PastRosters past;
   private final ForkSearch forks;
   private final RandomGenerator random;
   private final Map<Long, Running> polls = new TreeMap<>();
@@ -62,7 +63,9 @@ final class MarkPolls {
       Finality finality,
       Membership membership,
       Replication replication,
+      PastRosters past,
       ForkSearch forks) {
+    this.past = past;
     this.forks = forks;
     this.peers = peers;
     this.clock = machine.clock();
@@ -84,7 +87,15 @@ final class MarkPolls {
   MarkPoll open(Purpose purpose, int log, Head sought, Runnable changed) {
     var poll =
         new MarkPoll(
-            random.nextLong(), log, sought, replication.sample(), peers, clock, sources, finality);
+            random.nextLong(),
+            log,
+            sought,
+            replication.sample(),
+            past.of(log),
+            peers,
+            clock,
+            sources,
+            finality);
     var running = new Running(purpose, poll, changed);
     polls.put(poll.id(), running);
     if (purpose == Purpose.READ) {
@@ -147,7 +158,9 @@ final class MarkPolls {
                   log == peers.self() ? replication.head().number() : 0,
                   replication.lastReceipt(log)),
               replication.nextReceipt(log, mark),
-              hasSought));
+              hasSought,
+              past.owes(log) ? 0 : membership.term(),
+              membership.hasNewDisk()));
     }
   }
 

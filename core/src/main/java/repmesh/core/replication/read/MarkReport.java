@@ -11,13 +11,37 @@ import repmesh.core.wire.MessageType;
  *
  * @param lastReceipt the highest page for which the node has given a receipt, perhaps past a gap
  * @param nextReceipt it has given none for a page of its line between the mark and this one
+ * @param term its mark has all that was acknowledged before this term of the roster
+ * @param hasNewDisk whether its data folder began under its present key
  */
 public record MarkReport(
-    long id, Head mark, Head finalHead, long lastReceipt, long nextReceipt, boolean hasSought)
+    long id,
+    Head mark,
+    Head finalHead,
+    long lastReceipt,
+    long nextReceipt,
+    boolean hasSought,
+    long term,
+    boolean hasNewDisk)
     implements Message {
+  /** Stands for the term in a report that states none. */
+  private static final long ANY_TERM = Long.MAX_VALUE;
+
+  public MarkReport(
+      long id, Head mark, Head finalHead, long lastReceipt, long nextReceipt, boolean hasSought) {
+    this(id, mark, finalHead, lastReceipt, nextReceipt, hasSought, ANY_TERM, false);
+  }
+
   public static MarkReport read(ByteReader in) {
     return new MarkReport(
-        in.fixed64(), Head.read(in), Head.read(in), in.number(), in.number(), in.flag());
+        in.fixed64(),
+        Head.read(in),
+        Head.read(in),
+        in.number(),
+        in.number(),
+        in.flag(),
+        in.remaining() > 0 ? in.number() : ANY_TERM,
+        in.remaining() > 0 && in.flag());
   }
 
   @Override
@@ -33,5 +57,9 @@ public record MarkReport(
     out.number(lastReceipt);
     out.number(nextReceipt);
     out.flag(hasSought);
+    if (term != ANY_TERM) {
+      out.number(term);
+      out.flag(hasNewDisk);
+    }
   }
 }

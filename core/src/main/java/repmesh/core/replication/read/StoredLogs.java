@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -26,7 +27,9 @@ import repmesh.core.replication.KeptPages;
 import repmesh.core.replication.Replication;
 import repmesh.core.replication.WantedPages;
 import repmesh.core.replication.finality.Finality;
+import repmesh.core.roster.Cells;
 import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Roster;
 import repmesh.core.time.MeshClock;
 
 /** Reads any log, and keeps whole those that this node should hold, its own too. */
@@ -48,6 +51,8 @@ public final class StoredLogs {
   private final MarkCatchUp catchUp;
   private final HeardPages heardPages;
   private final MissedEnds missedEnds;
+  private final PastRosters past;
+  private final LogTakeover takeover;
   private final Repair repair;
   private final WitnessAudit audit;
   private final long startedMillis;
@@ -64,6 +69,8 @@ public final class StoredLogs {
 
   /** While it is not fresh, a node may miss pages and all word of them. */
   private long unfreshMillis;
+
+  private boolean isFetching;
 
   public StoredLogs(
       Machine machine,
@@ -98,6 +105,7 @@ public final class StoredLogs {
                 machine.disk(),
                 pages,
                 log -> Finality.holdsWhole(membership.directory(), self, log)));
+    past = new PastRosters(membership, replication, finality, sources);
     polls =
         new MarkPolls(
             machine,
@@ -106,6 +114,7 @@ public final class StoredLogs {
             finality,
             membership,
             replication,
+            past,
             new ForkSearch(signatures, membership, searches));
     reads = new LogReads(self, machine, pages, finality, replication, searches, polls);
     catchUp =
@@ -124,6 +133,9 @@ public final class StoredLogs {
             log -> Math.max(catchUp.extent(log).page(), missedEnds.of(log)),
             missedEnds::of,
             diagnostics);
+    takeover =
+        new LogTakeover(membership, gossip, finality, past, replication.lostReceipts(), polls);
+    takeover.markFromDisk(pages, searches::gapFreeHead);
     audit =
         new WitnessAudit(
             self, membership, pages, replication, sources, searches, machine.random(), diagnostics);
@@ -140,6 +152,7 @@ public final class StoredLogs {
     var left = new TreeSet<>(repair.lacking());
     left.addAll(doubted());
     wholeLogs.stream().filter(log -> !missedEnds.knows(log)).forEach(left::add);
+    wholeLogs.stream().filter(this::awaitsTakeover).forEach(left::add);
     boolean isSound = isFresh.getAsBoolean() && machine.disk().failure() == null;
     var shortOfCopies = new TreeSet<>(repair.givenUp());
     boolean hasListened = machine.clock().uptimeMillis() - startedMillis >= Timing.PROMISE_MILLIS;
@@ -149,6 +162,16 @@ public final class StoredLogs {
       shortOfCopies.add(self);
     }
     return new RepairStatus(isSound && left.isEmpty(), left.size(), List.copyOf(shortOfCopies));
+  }
+
+  /** Whether this disk lacked some of what it should hold, at the last review. */
+  public boolean isFetching() {
+    return isFetching;
+  }
+
+  /** Throws {@code RefusedException} if that roster would cut off the only copies of a log. */
+  public void checkKeepsCopies(Roster next, IntPredicate isFetching) {
+    RetirementCheck.check(membership.directory(), next, sources, isFetching);
   }
 
   /** Whether every seat lacks some pages of this node's own log. */
@@ -164,10 +187,17 @@ public final class StoredLogs {
   }
 
   public void membershipChanged() {
+    past.membershipChanged();
+    Reporter own = membership.directory().get(self);
+    // A waiting seat fetches what it will hold, since the old seats may leave as soon as it counts.
+    Cells cells =
+        own.waiting()
+            ? new Cells(membership.newest().roster().at(own.countsFromMillis()))
+            : membership.directory().cells();
     wholeLogs.clear();
     for (Reporter author : membership.directory().reporters()) {
       if (author.number() == self
-          || sources.nearestWitness(author.number()) == self
+          || cells.witness(cells.cellOf(own), author.number()) == self
           || replication.volunteersFor(author)) {
         wholeLogs.add(author.number());
       }
@@ -234,12 +264,15 @@ public final class StoredLogs {
     var suspected = new ArrayList<>(reads.lagging());
     suspected.addAll(missedEnds.lagging());
 
+    suspected.addAll(takeover.lagging());
+
     // A checkpoint usually ends the doubt sooner, and asks nobody.
     if (uptimeMillis - unfreshMillis >= Timing.PROMISE_MILLIS) {
       suspected.addAll(doubted());
     }
     catchUp.tick(suspected, heldLogs);
     polls.tick();
+    takeover.tick();
     reads.tick();
   }
 
@@ -248,6 +281,14 @@ public final class StoredLogs {
     return wholeLogs.stream()
         .filter(log -> catchUp.extent(log).uptimeMillis() < unfreshMillis - Timing.SPREAD_MILLIS)
         .toList();
+  }
+
+  /** An author that is in reach brings its pages itself, or is a liar and may never do so. */
+  private boolean awaitsTakeover(int log) {
+    int key = membership.directory().get(log).sponsor();
+    List<Reporter> inForce = membership.inForce().rows();
+    boolean isLeaving = key < inForce.size() && inForce.get(key).isSeated() && !sources.isSeat(key);
+    return isLeaving || (takeover.mayLack(log) && !sources.isInReach(log));
   }
 
   private Head anchorFor(int log, long page) {
@@ -294,5 +335,13 @@ public final class StoredLogs {
     heldLogs.clear();
     stretches.forEach(stretch -> heldLogs.add(stretch.log()));
     repair.keep(stretches);
+    // A log that is only being checked, or whose newest pages are on their way, is held.
+    isFetching =
+        !finality.isReady()
+            || repair.lacking().stream()
+                .filter(wholeLogs::contains)
+                .anyMatch(
+                    log -> pages.shelf().firstMissing(log, 1) <= finality.finalHead(log).number());
+    takeover.review();
   }
 }

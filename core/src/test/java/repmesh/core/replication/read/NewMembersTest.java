@@ -42,6 +42,7 @@ class NewMembersTest {
     var thief = new Thief(mesh, 0, 0);
     mesh.filter((from, _, frame) ->
         from != 0
+            && MessageType.of(frame) != MessageType.MARK
             && MessageType.of(frame) != MessageType.CHECKPOINT
             && MessageType.of(frame) != MessageType.ASK_CHECKPOINT);
     IntStream.range(7, 24).forEach(seat -> mesh.add(seat, next, null).start());

@@ -1,0 +1,100 @@
+package repmesh.core.replication.read;
+
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.BitSet;
+import java.util.List;
+import repmesh.core.membership.Membership;
+import repmesh.core.membership.PastTerm;
+import repmesh.core.membership.Quorums;
+import repmesh.core.replication.Replication;
+import repmesh.core.replication.finality.Finality;
+import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Roster;
+
+/** For each log, the earlier terms from which this node has yet to take over its end. */
+final class PastRosters {
+  private record Owed(PastTerm term, Succession.Past past) {}
+
+  private final Membership membership;
+  private final Replication replication;
+  private final Finality finality;
+
+  /** For each log, the term before which its mark has all that was acknowledged. */
+  private final Int2LongMap takenOver = new Int2LongOpenHashMap();
+
+  /**
+   * The keys that were in touch as this node retired them. It told them first, and they stopped.
+   */
+  private final BitSet stopped = new BitSet();
+
+  private final Sources sources;
+  private List<Owed> owed = List.of();
+  private IntList newest = IntList.of();
+
+  PastRosters(Membership membership, Replication replication, Finality finality, Sources sources) {
+    this.sources = sources;
+    this.membership = membership;
+    this.replication = replication;
+    this.finality = finality;
+    membershipChanged();
+  }
+
+  void membershipChanged() {
+    for (Reporter author : membership.directory().reporters()) {
+      if (author.retired() && sources.isInTouch(author.number())) {
+        stopped.set(author.number());
+      }
+    }
+    Roster roster = membership.directory().roster();
+    newest = replication.sampleOf(roster.seats().stream().mapToInt(Reporter::number));
+    owed = membership.pastTerms().stream().map(term -> new Owed(term, past(term, roster))).toList();
+  }
+
+  boolean isEmpty() {
+    return owed.isEmpty();
+  }
+
+  boolean owes(int log) {
+    return !pasts(log).isEmpty();
+  }
+
+  Succession of(int log) {
+    return new Succession(
+        membership.term(), pasts(log), finality.hasLearnt(log) ? IntList.of() : newest);
+  }
+
+  void tookOver(int log, long term) {
+    takenOver.put(log, Math.max(term, takenOver.get(log)));
+  }
+
+  /** A forked key can have left the seats split for good, so it is not waited for. */
+  private List<Succession.Past> pasts(int log) {
+    Reporter author = membership.directory().find(log);
+    if (owed.isEmpty() || author == null || membership.hasForked(log)) {
+      return List.of();
+    }
+    return owed.stream()
+        .filter(
+            it -> it.term.endedBy() > takenOver.get(log) && !it.term.closed().get(author.sponsor()))
+        .map(it ->
+            stopped.get(log) ? new Succession.Past(it.past.seats(), it.past.heirs(), 0) : it.past)
+        .toList();
+  }
+
+  private Succession.Past past(PastTerm term, Roster roster) {
+    IntList seats = replication.sampleOf(term.seats().stream());
+    var places = new BitSet();
+    seats.forEach(key -> places.set(roster.rows().get(key).seat()));
+    IntList heirs =
+        IntArrayList.toList(
+            roster.listed().stream()
+                .filter(it -> places.get(it.seat()))
+                .mapToInt(Reporter::number));
+    // A disk from before this key, or before the upgrade, has seen the retired seats leave.
+    int size = term.isGuessed() && !membership.hasNewDisk() ? heirs.size() : places.cardinality();
+    return new Succession.Past(seats, heirs, Quorums.meetingAnyMajority(size));
+  }
+}

@@ -1,0 +1,54 @@
+package repmesh.core.replication.read;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static repmesh.core.replication.read.Reads.FINAL_MILLIS;
+import static repmesh.core.replication.read.Reads.entries;
+import static repmesh.core.replication.read.Reads.readAt;
+import static repmesh.core.replication.read.Reads.write;
+
+import org.junit.jupiter.api.Test;
+import repmesh.core.roster.Rules;
+import repmesh.core.testing.MemoryFolder;
+import repmesh.core.testing.TestMesh;
+import repmesh.core.testing.TestNode;
+
+class LostReceiptsTest {
+  @Test
+  void aHolderThatHasLostItsListOfReceiptsEndsNoLogInAnyLife() {
+    TestMesh mesh = TestMesh.ready(5, 1);
+    write(mesh, 0, 1, 2);
+    mesh.run(FINAL_MILLIS);
+    mesh.nodes().subList(3, 5).forEach(TestNode::kill);
+    write(mesh, 0, 3, 3);
+    mesh.running().forEach(TestNode::kill);
+    TestNode holder = mesh.node(2);
+    holder.data().wipe();
+    MemoryFolder.Content files = holder.besideKey().backup();
+    assertThat(files.values().remove("kept")).isNotNull();
+    holder.besideKey().restore(files);
+    mesh.nodes().subList(3, 5).forEach(TestNode::start);
+
+    for (int life = 0; life < 2; life++) {
+      holder.start();
+      mesh.run(2 * FINAL_MILLIS);
+      assertThat(readAt(mesh, _ -> true, 0, 100, false))
+          .hasOnlyElementsOfType(Reading.Unavailable.class);
+      holder.kill();
+    }
+    assertThat(holder.warnings()).anyMatch(it -> it.contains("list of kept pages"));
+  }
+
+  @Test
+  void seatsThatAllCameWithoutTheirFoldersReadEachOthersLogsOnceRecovered() {
+    var mesh = new TestMesh(4, 2, Rules.DEFAULT);
+    mesh.nodes().forEach(TestNode::kill);
+    mesh.nodes().forEach(node -> node.besideKey().wipe());
+    mesh.nodes().forEach(TestNode::start);
+    mesh.run(5_000);
+    assertThat(mesh.nodes()).allMatch(node -> node.core().attestDisk());
+
+    write(mesh, 0, 1, 2);
+
+    assertThat(readAt(mesh, _ -> true, 0, 100, false)).containsOnly(entries(1, 2));
+  }
+}

@@ -1,0 +1,222 @@
+package repmesh.core.replication.read;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static repmesh.core.replication.read.Reads.FINAL_MILLIS;
+import static repmesh.core.replication.read.Reads.entries;
+import static repmesh.core.replication.read.Reads.isRepaired;
+import static repmesh.core.replication.read.Reads.readAt;
+import static repmesh.core.replication.read.Reads.synced;
+import static repmesh.core.replication.read.Reads.verdicts;
+import static repmesh.core.replication.read.Reads.write;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import repmesh.core.host.Timing;
+import repmesh.core.replication.Outcome;
+import repmesh.core.roster.Roster;
+import repmesh.core.roster.SignedRoster;
+import repmesh.core.status.HostHealth;
+import repmesh.core.testing.Attacks;
+import repmesh.core.testing.FakeSigner;
+import repmesh.core.testing.TestMesh;
+import repmesh.core.testing.TestNode;
+import repmesh.core.wire.MessageType;
+
+/** What one roster has acknowledged, the next must not deny. */
+class TakeoverTest {
+  private static final HostHealth HEALTH = new HostHealth("test", 0, 0, 0, null);
+
+  @ParameterizedTest
+  @CsvSource({"4, 4, 0", "7, 7, 1", "7, 4, 0", "7, 6, 0", "7, 3, 1", "24, 24, 0"})
+  void theOldLogsStayWholeHoweverManySeatsGetNewKeys(int seats, int rotated, int down) {
+    TestMesh mesh = TestMesh.ready(seats, 1);
+    write(mesh, 0, 1, 3);
+    mesh.run(2 * FINAL_MILLIS);
+    write(mesh, 0, 4, 5);
+    List<TestNode> all = rotate(mesh, rotated, true);
+    List<TestNode> late = all.subList(seats - down, seats);
+    late.forEach(TestNode::kill);
+
+    mesh.awaitAll(60_000, node -> node.core().rosterWaitsFor() == null && Attacks.isFresh(node));
+    assertNoShortRead(mesh, 5);
+    late.forEach(TestNode::start);
+
+    mesh.awaitAll(60_000, node -> node.core().unreadyReason() == null && isRepaired(node));
+    assertThat(readAt(mesh, _ -> true, 0, 100, false)).containsOnly(entries(1, 5));
+    write(mesh, seats, 1, 1);
+  }
+
+  @Test
+  void mostMachinesAreReplacedAndOneThatIsLeftHasTheLastPages() {
+    TestMesh mesh = TestMesh.ready(7, 2);
+    write(mesh, 0, 1, 2);
+    List.of(5, 6).forEach(seat -> mesh.node(seat).kill());
+    write(mesh, 0, 3, 5);
+    rotate(mesh, 4, false);
+    List.of(5, 6).forEach(seat -> mesh.node(seat).enrolled(mesh.node(4).core().roster()));
+    List.of(5, 6).forEach(seat -> mesh.node(seat).start());
+
+    mesh.awaitAll(90_000, node -> node.core().unreadyReason() == null && isRepaired(node));
+    assertThat(readAt(mesh, _ -> true, 0, 5, false)).containsOnly(entries(1, 5));
+  }
+
+  @Test
+  void aLogHasNoKnownEndOnceAllWhoMayHaveAcknowledgedItAreGoneWithTheirDisks() {
+    TestMesh mesh = TestMesh.ready(7, 7);
+    write(mesh, 0, 1, 2);
+    mesh.cut(seat -> seat < 4);
+    write(mesh, 0, 3, 5);
+    mesh.nodes().subList(0, 4).forEach(TestNode::kill);
+    mesh.run(FINAL_MILLIS);
+    rotate(mesh, 4, false);
+
+    mesh.awaitAll(90_000, node -> node.core().unreadyReason() == null && isRepaired(node));
+    assertThat(readAt(mesh, _ -> true, 0, 100, false))
+        .hasOnlyElementsOfType(Reading.Unavailable.class);
+    assertThat(readAt(mesh, _ -> true, 0, 2, false)).containsOnly(entries(1, 2));
+  }
+
+  @Test
+  void theLogsOfMostSeatsStillEndIfThoseAreRetiredAsTheyRun() {
+    TestMesh mesh = TestMesh.ready(7, 8);
+    write(mesh, 0, 1, 5);
+    mesh.node(6).core().enrol(retiring(mesh.founders().roster(), 4), _ -> {});
+    mesh.run(1_000);
+    mesh.nodes().subList(0, 4).forEach(TestNode::kill);
+
+    mesh.awaitAll(30_000, Reads::isRepaired);
+    assertThat(readAt(mesh, _ -> true, 0, 100, false)).containsOnly(entries(1, 5));
+  }
+
+  @Test
+  void aRetiredSitesLogDoesNotEndWhileItsLastHolderIsDown() {
+    TestMesh mesh = TestMesh.ready(11, 3);
+    write(mesh, 0, 1, 2);
+    List<TestNode> away = mesh.nodes().subList(6, 11);
+    away.forEach(TestNode::kill);
+    write(mesh, 0, 3, 5);
+    SignedRoster next = retiring(mesh.founders().roster(), 5);
+    mesh.running().forEach(TestNode::kill);
+    mesh.nodes().forEach(node -> node.enrolled(next));
+    away.forEach(TestNode::start);
+    mesh.awaitAll(60_000, Attacks::isFresh);
+    mesh.run(FINAL_MILLIS);
+    away.forEach(TestNode::kill);
+    away.forEach(TestNode::start);
+    mesh.run(2 * FINAL_MILLIS);
+
+    assertNoShortRead(mesh, 5);
+    assertThat(away).noneMatch(Reads::isRepaired);
+
+    mesh.node(5).start();
+    mesh.awaitAll(90_000, Reads::isRepaired);
+    assertThat(mesh.running()).allMatch(node -> synced(node, 0).equals(verdicts(1, 5)));
+    assertThat(readAt(mesh, _ -> true, 0, 5, false)).containsOnly(entries(1, 5));
+  }
+
+  @Test
+  void runningSeatsAreRetiredOnlyOnceThoseThatStayHoldTheirLogs() {
+    TestMesh mesh = TestMesh.ready(3, 4);
+    write(mesh, 0, 1, 5);
+    mesh.run(900_000);
+    mesh.filter((_, to, frame) -> to < 3 || MessageType.of(frame) != MessageType.PROOF);
+    SignedRoster retiring = retiring(grow(mesh, 9, 0), 3);
+    mesh.awaitAll(
+        60_000, node -> node.core().rosterInForce().seatCount() == 9 && Attacks.isFresh(node));
+
+    assertThatThrownBy(() -> mesh.node(3).core().enrol(retiring, _ -> {}))
+        .hasMessageContainingAll("only copies", "says repaired at", "sensor-4");
+
+    mesh.filter((_, _, _) -> true);
+    mesh.awaitAll(60_000, Reads::isRepaired);
+    mesh.run(Timing.SPREAD_MILLIS);
+    mesh.node(3).core().enrol(retiring, _ -> {});
+    mesh.await(10_000, () -> mesh.node(3).core().rosterInForce().seatCount() == 6);
+    assertThat(readAt(mesh, node -> node >= 3, 0, 100, false)).containsOnly(entries(1, 5));
+  }
+
+  @Test
+  void aWaitingSeatIsRepairedOnlyOnceItHasWhatItWillHold() {
+    TestMesh mesh = TestMesh.ready(3, 5);
+    write(mesh, 0, 1, 5);
+    grow(mesh, 5, 3_600_000);
+
+    mesh.awaitAll(60_000, Reads::isRepaired);
+
+    assertThat(synced(mesh.node(4), 0)).isEqualTo(verdicts(1, 5));
+  }
+
+  @Test
+  void seatsThatBeginToCountInACutMakeNoSecondMesh() {
+    TestMesh mesh = TestMesh.ready(5, 6);
+    write(mesh, 0, 1, 2);
+    grow(mesh, 8, 30_000);
+    mesh.run(27_000);
+    mesh.cut(seat -> seat < 3);
+    mesh.run(20_000);
+    write(mesh, 0, 3, 5);
+
+    assertNoShortRead(mesh, 5);
+    assertThat(mesh.running()).allMatch(node -> Attacks.isFresh(node) == (node.number() < 3));
+    List<Outcome> posted = mesh.node(3).post(null, Reads.verdict(1));
+    mesh.run(5_000);
+    assertThat(posted).singleElement().isInstanceOf(Outcome.NotDurable.class);
+
+    mesh.heal();
+    mesh.awaitAll(30_000, node -> node.core().unreadyReason() == null && isRepaired(node));
+    assertThat(readAt(mesh, _ -> true, 0, 100, false)).containsOnly(entries(1, 5));
+  }
+
+  private static void assertNoShortRead(TestMesh mesh, int acknowledged) {
+    assertThat(readAt(mesh, _ -> true, 0, 100, false))
+        .allMatch(it -> it instanceof Reading.Unavailable || it.equals(entries(1, acknowledged)));
+  }
+
+  private static Roster grow(TestMesh mesh, int seats, long afterMillis) {
+    Roster roster = mesh.founders().roster();
+    int founders = roster.seatCount();
+    for (int seat = founders; seat < seats; seat++) {
+      roster = roster.add(TestMesh.applicant(seat), mesh.nowMillis() + afterMillis);
+    }
+    SignedRoster next = TestMesh.sign(roster);
+    mesh.node(0).core().enrol(next, _ -> {});
+    IntStream.range(founders, seats).forEach(seat -> mesh.add(seat, next, null).start());
+    mesh.running().forEach(node -> node.core().report(HEALTH));
+    return roster;
+  }
+
+  private static SignedRoster retiring(Roster roster, int firstSeats) {
+    Roster next = roster;
+    for (int seat = 0; seat < firstSeats; seat++) {
+      next = next.retire("sensor-" + seat);
+    }
+    return TestMesh.sign(next);
+  }
+
+  /** Starts the first seats with new keys, and returns the present node of every seat. */
+  private static List<TestNode> rotate(TestMesh mesh, int firstSeats, boolean keepDisks) {
+    Roster roster = mesh.founders().roster();
+    int seats = roster.seatCount();
+    for (int seat = 0; seat < firstSeats; seat++) {
+      roster = roster.rotate("sensor-" + seat, FakeSigner.numbered(seats + seat).key());
+    }
+    SignedRoster next = TestMesh.sign(roster);
+    mesh.running().getLast().core().enrol(next, _ -> {});
+    mesh.run(1_000);
+    for (int seat = 0; seat < firstSeats; seat++) {
+      mesh.node(seat).kill();
+      TestNode node = mesh.add(seats + seat, next, null);
+      if (keepDisks) {
+        node.data().restore(mesh.node(seat).data().backup());
+      }
+      node.start();
+    }
+    return IntStream.range(0, seats)
+        .mapToObj(it -> mesh.node(it < firstSeats ? seats + it : it))
+        .toList();
+  }
+}
