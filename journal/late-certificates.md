@@ -21,9 +21,10 @@ A cut vote that says so cures the third. The earlier model of decisions had no m
 2. A finding enters the history when W seats have counted it within 14 s; or over f current heartbeats name it, and its certificate is held; or as an ancestor; or from the node's own disk.
 3. A claim's parents are its maker's tips, and whatever W − f seats have counted of claims under 20 s old.
 4. A seat accepts a parent that it holds; or that over f seats, with 20% of the weight, have counted within 30 s; or whose certificate it has, which it asks of the maker after 1.5 s. It needs that parent's claim and ancestors at hand, but does not apply them.
-5. A seat, whole or not, makes a join in its turn if rule 3 adds to its tips, or a tip is over 4 s old and at most f seats name it.
+5. A seat, whole or not, makes a join in its turn if rule 3 adds to its tips, or a tip is over 4 s old and at most f seats name it. What it has listed for a heartbeat, and no claim has as a parent, is overdue, as a block would be.
 6. If its tips do not fit, a vote names its newest history of the last 10 s that does, once one claim stands for all that it covers. It states that time and the watermark of then, and is met as of then. With none, it is cut.
 7. Endorsed and counted claims take turns in the vote. Those that have had the fewest bytes, this turn's included, go first.
+8. In one turn of each 2 s, the maker also **adopts** as parents the tips of one random seat that are over 20 s old, and whose certificates it has. That calls for a join too.
 
 **Why it works.** Liars move a count by f at most, and W − 2f is over f. So what one honest seat holds, every connected maker lists, and what one maker lists, every connected seat accepts.
 Liars can still give one node a tip of its own. But the next honest claim covers it, with every finding that they could ever add, and no certificate is sent.
@@ -37,7 +38,7 @@ Wipes are another matter: a seat that has forgotten must not be met before it ha
 | `Ballot` | A second counter, of seats that count or name. It needs no heartbeats |
 | `Ballots` | `settle` goes by rule 2, and `take` only fills a ballot. Ballots close by the claim's turn, at 30 s, or 20 s after a certificate that was asked for |
 | `ClaimFetcher`, `ClaimServer` | A certificate of an old claim that was not asked for is dropped unread. A request can name parents |
-| `Endorsements`, `Turns`, `OwnFindings` | Rules 4 and 7, rule 3, and rule 5 |
+| `Endorsements`, `Turns`, `OwnFindings` | Rules 4 and 7; rules 3 and 8; rule 5 |
 | `SeatVotes`, `Certification.section`, `CertifiedHistory` | Rule 6: the tips and watermarks of the last 10 s, and what a young claim covers |
 | `ClaimRef` | `inBrief` goes |
 

@@ -7,7 +7,7 @@ A case `holds` if it shows no violation, and is `safe` if it shows neither of th
   differs  a fresh seat lacks what another held 10 s ago
   stale    a seat is stale
   cut      an honest vote names no whole history
-  fetches  a seat needs a certificate sent, though it has missed no heartbeat
+  fetches  a seat needs a young claim's certificate sent, though it has missed no heartbeat
 
 The last four count only once W honest seats have been connected for 20 s.
 """
@@ -20,6 +20,7 @@ from cures import CountingSeat, VouchingSeat, varied
 from plays import Play
 from seat import Seat
 
+UNSAFE = {"false", "lacks"}
 SEEDS = 20
 EVERYDAY_SEEDS = 2  # one quiet mesh and one busy
 EVERYDAY_SIZES = [16]
@@ -29,6 +30,7 @@ present = partial(varied, Seat)
 vouching = partial(varied, VouchingSeat)
 counting = partial(varied, CountingSeat)
 
+# What is expected, a title, the rules, the play, and the size if it needs its own.
 CASES = [
     ("holds", "present", present(), Play.silence),
     ("holds", "present", present(), Play.even_drip),
@@ -55,7 +57,8 @@ CASES = [
         Play.flood, Play.mixed, Play.silence, Play.vote_drip, Play.short_drip, Play.cut_vote,
         Play.burst, Play.crowd, Play.split, Play.poison, Play.private_tips, Play.falls_behind,
         Play.wiped_island, Play.fooled_seat, Play.restart_all, Play.one_disk, Play.late_seat,
-        Play.under_wide, Play.new_roster, Play.split_roster)],
+        Play.under_wide, Play.new_roster, Play.split_roster, Play.quiet_stolen_turns, Play.decoys)],
+    ("holds", "counting, at 51 seats", counting(), Play.one_disk, 51),
     ("stale", "broken: a late certificate is counted", counting(counts_in_time=False), Play.burst),
     ("false", "broken: no second round", counting(second_round=False), Play.fooled_seat),
     ("stale", "broken: history at W - 1", counting(hold_short_by=1), Play.split),
@@ -66,36 +69,41 @@ CASES = [
     ("false", "broken: a good parent at f", counting(accept_short_by=1), Play.fooled_seat),
     ("stale", "broken: names bring no history", counting(takes_named=False), Play.late_seat),
     ("stale", "broken: makers prove no parents", counting(proves_parents=False), Play.restart_all),
+    ("differs", "broken: makers adopt no tips", counting(adopts=False), Play.one_disk, 51),
+    ("stale", "broken: a join is never overdue", counting(hurries=False), Play.quiet_stolen_turns),
     ("stale", "broken: only whole seats join", counting(joins_unwhole=False), Play.restart_all),
     ("stale", "broken: no earlier history is named", counting(names_earlier=False), Play.flood),
     ("stale", "broken: short masks in its place", counting(names_earlier=False, short_masks=True), Play.flood),
     ("lacks", "broken: an earlier history is not dated", counting(dates_earlier=False), Play.falls_behind),
     ("false", "broken: a wiped seat votes", counting(waits_if_wiped=False), Play.wiped_island),
     ("stale", "limit: counting", counting(), Play.lossy_split),
-    ("holds", "counting, with short masks", counting(short_masks=True), Play.lossy_split),
+    ("stale", "limit: counting", counting(), Play.stolen_turns),
+    ("safe", "counting, with a bolder watermark", counting(watermark_awaits_names=False), Play.lossy_split),
+    ("safe", "counting, with short masks", counting(short_masks=True), Play.lossy_split),
 ]
 
 
 def title_of(case):
-    _, rules_title, _, play = case
+    _, rules_title, _, play, *_ = case
     return f"{rules_title}: {play.__name__}"
 
 
 def check(is_full, index):
-    expected, _, rules, play = CASES[index]
+    expected, _, rules, play, *sizes = CASES[index]
     must_fail = expected not in ("holds", "safe")
     meshes, shown = [], Counter()
-    for size in FULL_SIZES if is_full else EVERYDAY_SIZES:
+    for size in sizes or (FULL_SIZES if is_full else EVERYDAY_SIZES):
         for seed in range(SEEDS if is_full or must_fail else EVERYDAY_SEEDS):
             if is_full or expected not in shown:
                 run = Play(rules, size, seed)
                 play(run)
                 meshes.append((size, seed, run.mesh.violations, run.mesh.figures))
                 shown.update(run.mesh.violations.keys())
+    is_safe = UNSAFE.isdisjoint(shown)
     if must_fail:
-        passed = expected in shown
+        passed = expected in shown and (is_safe or expected in UNSAFE)
     else:
-        passed = not (shown if expected == "holds" else shown.keys() & {"false", "lacks"})
+        passed = not shown if expected == "holds" else is_safe
     return passed, describe(CASES[index], passed, meshes, shown)
 
 

@@ -45,6 +45,8 @@ class CountingSeat(Seat):
     counts_in_time = True  # it says nothing of a certificate that comes late
     second_round = True  # the three counts are of seats that have a certificate, not of endorsers
     lists = True  # a maker lists more than its own tips
+    hurries = True  # what it has listed for a round, and no claim has as a parent, is overdue
+    adopts = True  # every 2 s a maker also lists the old tips of one other seat
     takes_named = True  # what over f name is history
     names_earlier = True  # a vote that is too long names an earlier history
     dates_earlier = True  # and says as of when
@@ -53,7 +55,7 @@ class CountingSeat(Seat):
 
     def restart(self):
         super().restart()
-        self.counted = {}
+        self.counted, self.last_listed = {}, {}
         self.counts = defaultdict(Ballot)
         self.earlier = deque(maxlen=PROMISE)
 
@@ -84,11 +86,28 @@ class CountingSeat(Seat):
         is_open = self.is_within(claim, self.ballot_rounds)
         return super().good_as_parent(claim) | (counted if is_open else 0)
 
+    def adoptable(self):
+        """For each seat that has some, its tips which are too old to be listed, and proved here."""
+        if not self.adopts or self.mesh.now % SPREAD:
+            return []
+        by_seat = ({tip: mask for tip, mask in beyond(vote.named, self.history).items()
+                    if self.age(tip) > OPEN and not beyond({tip: mask}, self.certificates)
+                    and self.mesh.can_fetch(self, tip)}
+                   for vote in self.current_votes().values())
+        return [tips for tips in by_seat if tips]
+
     def parents(self):
-        return merge(super().parents(), self.listed())
+        adopted = self.mesh.random.choice(self.adoptable() or [{}])
+        return merge(merge(super().parents(), self.listed()), adopted)
 
     def wants_join(self):
-        return super().wants_join() or bool(self.listed())
+        return super().wants_join() or bool(self.listed() or self.adoptable())
+
+    def is_overdue(self):
+        waiting = beyond(self.last_listed, self.history) if self.hurries else {}
+        for claim in self.endorsed:
+            waiting = beyond(waiting, claim.parents)
+        return bool(waiting) or super().is_overdue()
 
     def cut_vote(self):
         """The newest earlier history that fits, once one claim stands for all that it covers."""
@@ -102,6 +121,7 @@ class CountingSeat(Seat):
         return super().cut_vote()
 
     def vote(self):
+        self.last_listed = self.listed()
         self.earlier.append(Vote(self.mesh.now, self.watermark, dict(self.tips)))
         vote = super().vote()
         merge(self.counted, {claim: mask for claim, mask in self.certificates.items()

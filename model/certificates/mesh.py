@@ -6,6 +6,7 @@ from values import DEBT, FALSE, NEVER, PROMISE, Ballot, Claim, beyond, merge
 
 RECOVERY = 2 * PROMISE  # how long W honest seats must be connected before all have to be fresh
 TURNS_PER_ROUND = 2
+VOLUNTEERS_PER_ROUND = 2 * TURNS_PER_ROUND
 
 
 class Mesh:
@@ -19,6 +20,7 @@ class Mesh:
         self.sides = [list(self.seats)]  # a seat on no side is down
         self.starved = []  # seats that get the honest seats' heartbeats, but not their claims
         self.loss = 0  # the share of heartbeats that a newer one overtakes
+        self.liars_are_first = False  # in every turn
         self.overlap_end = NEVER
         self.signed, self.signed_before = defaultdict(Ballot), defaultdict(Ballot)
         self.claims, self.votes, self.answers = [], {}, []
@@ -77,7 +79,8 @@ class Mesh:
     def ask(self, asker, number, claims):
         held = self.seats[number].certificates
         refs = beyond({claim: held.get(claim, 0) for claim in claims}, asker.certificates)
-        self.forbid("fetches", refs and not self.loss and self.now - self.calm_since >= RECOVERY)
+        if not self.loss and self.now - self.calm_since >= RECOVERY:
+            self.forbid("fetches", any(self.now - claim.turn < RECOVERY for claim in refs))
         self.answers.append((asker, refs))
 
     # One round
@@ -92,13 +95,14 @@ class Mesh:
             for seat in self.seats:
                 seat.end_overlap()
         liars.step()
-        makers = self.random.sample(range(self.size), TURNS_PER_ROUND)
+        makers = [] if self.liars_are_first else self.random.sample(range(self.size), TURNS_PER_ROUND)
         for side in self.sides:
             self.gossip(side)
             for seat in side:
                 seat.step()
             for seat in side:
-                if seat.number in makers:
+                volunteers = self.random.randrange(self.size) < VOLUNTEERS_PER_ROUND
+                if seat.number in makers or (volunteers and seat.is_overdue()):
                     self.take_turn(seat, side)
         self.votes = {seat.number: seat.vote() for side in self.sides for seat in side}
         for number, vote in self.votes.items():

@@ -99,6 +99,14 @@ class Play:
     def private_tips(self):
         self.split(sizes=[self.mesh.certificate])
 
+    def quiet_stolen_turns(self):
+        self.block_rate = 0
+        self.stolen_turns()
+
+    def stolen_turns(self):
+        self.mesh.liars_are_first = True
+        self.private_tips()
+
     def flood(self):
         """Liars have many turns, as when a block is overdue, and each claim makes private tips."""
         self.split(claims_per_round=6, padded=False, sizes=[self.mesh.certificate])
@@ -107,7 +115,8 @@ class Play:
 
     def cut_vote(self):
         """Seats that were down get no honest claim, while long tips fill the others' votes."""
-        count = self.mesh.certificate - self.mesh.f
+        # With the liars the rest must be W, or the debt is never part of any history.
+        count = min(self.mesh.certificate - self.mesh.f, self.mesh.size - self.mesh.wide)
         late, rest = self.seats[:count], self.seats[count:]
         self.liars.feign_watermarks = True
         self.liars.moves.append(lambda: self.liars.push(self.honest_claims(), rest))
@@ -182,8 +191,13 @@ class Play:
             seat.has_forgotten = False  # the operator's word, which voids what was due
         self.mesh.due.clear()
         self.mesh.connect(self.seats)
-        self.mesh.calm_since += 3 * self.mesh.size  # it has to wait for its turn
-        self.run(3 * self.mesh.size + 2 * RECOVERY)
+        self.run(2 * RECOVERY)
+
+    def decoys(self):
+        """As restart_all, and the liars name old tips too, so that makers adopt theirs."""
+        claims = self.hoard(1)
+        self.liars.moves.append(lambda: self.liars.drip(claims, padded=False))
+        self.restart_all()
 
     def late_seat(self):
         self.mesh.connect(self.seats[1:])

@@ -11,6 +11,7 @@ class Seat:
     short_masks = False  # no mask is long
     proves_parents = False  # a parent's certificate, from the maker, is enough to endorse a claim
     waits_if_wiped = False  # nobody meets the vote of a wiped seat until that has been fresh
+    watermark_awaits_names = True  # it goes only as far as W votes that are met, not just heard
     ballot_rounds = OPEN
 
     def __init__(self, number, mesh):
@@ -128,8 +129,9 @@ class Seat:
         self.mesh_watermark = self.reached_by_wide(self.watermarks)
         self.has_forgotten &= not self.is_fresh()
         if self.is_whole():
+            reach = touch if self.watermark_awaits_names else self.reached_by_wide(self.heard) - 1
             self.watermark = max(
-                self.watermark, min([touch] + [self.found[each] - 1 for each in self.due()]))
+                self.watermark, min([reach] + [self.found[each] - 1 for each in self.due()]))
 
     def meet(self, seat, vote):
         if beyond(vote.named, self.history):
@@ -194,6 +196,10 @@ class Seat:
         # A join takes three rounds. One in each of them would make the next pile.
         is_piled = self.size(old) > ROOM // 4 and self.mesh.now % (SPREAD + 1) == 0
         return is_piled or (self.proves_parents and bool(beyond(old, self.named_by_over_f())))
+
+    def is_overdue(self):
+        """Then more seats may claim, and about two of them do in each turn."""
+        return any(self.mesh.now - self.found[finding] > SPREAD for finding in self.due())
 
     def claim(self):
         """The parents and findings of its claim, if it has one for its turn."""
