@@ -49,6 +49,44 @@ Wipes are another matter: a seat that has forgotten must not be met before it ha
 ## The options
 
 `scripts/model certificates` plays each option, and each rule with a broken variant. The cases are in `model/certificates/checks.py`.
+A figure "of 80" is of 20 seeds at 7, 11, 16 and 21 seats, and from before the model had volunteers, overdue joins and rule 8.
+
+| option | counterexample | runs |
+|---|---|---|
+| A cut vote does not say so | `cut_vote`: a false block | 29 of 80 |
+| It says so, as now | `vote_drip`, `short_drip`: stale. `new_roster`: old certificates in their last second empty the histories | 80 of 80 each |
+| That, with masks of one run and 256 bits | `short_drip` | 80 of 80 |
+| **Vouching:** a certificate lets a seat vouch, for four old ones at once, and W current vouchers make history | It beats both drips. But in `crowd`, W − f seats vouch for an old claim while newer certificates fill the others' room. Liars add the last votes for another finding at each node, and no vote is met | 80 of 80 |
+| The same | `flood`: six new claims a heartbeat give each node more tips than it can name | 80 of 80 |
+| Vouching, and makers prove their parents | `crowd` | 80 of 80 |
+| The three counts on endorsements, with no new list | `fooled_seat`: one mistaken seat and the liars pass a false parent | 80 of 80 |
+| Without rule 1's deadline | `burst`: 200 old certificates fill the votes | 80 of 80 |
+| Without rule 2's names | `late_seat`: nobody catches up in a quiet mesh | 40 of 80 |
+| Without rule 3 | `private_tips`: each tip waits for its holder's turn | 78 of 80 |
+| Rule 4 with one more seat | `poison`: honest claims wait for certificates to be sent | 60 of 80 |
+| Without rule 4's certificates, or with joins by whole seats only | `restart_all`: stale | 49 of 80 each |
+| Short masks in place of rule 6 | `flood` | 80 of 80 |
+| Rule 6 without its time | `falls_behind`: a fresh node lacks a block | 7 of 80 |
+
+Rule 7 and the exact deadlines have no broken variant.
+
+## Wrong guesses
+
+- Rules 1 to 7 passed on two seeds. On 80, `restart_all` left fresh nodes apart 4 times, since a tip that few hold waited for its holder's turn. At 3,000 seats that is 12 minutes. Hence rule 8.
+- `poison` made the mesh stale once in 80, when no honest seat had a turn for four heartbeats. Hence the overdue join.
+- `cut_vote` first took 3 of 7 seats down, and both cures gave the false block in all 20 runs. The other three and the liar are W − f but not W, so the debt never entered a history, as it does now. That is the cost named above, and such a debt was never due. The play now leaves W seats up.
+
+## Where the recommended rules still fail
+
+None of these gave a false block, or a fresh node that lacked what was due.
+
+| case | result |
+|---|---|
+| `lossy_split`: just W honest seats, liars who split, and a tenth of heartbeats skipped | Some node is stale in 6 of 20 runs at 16 seats. Short masks make it rarer. So does a watermark that waits for W votes to be heard and not met: 0 of 20, and 2 of 20 at 21 seats |
+| `stolen_turns`: just W honest seats, steady blocks, and splitting liars first in every turn | Some node is stale in 1 of 20 runs at 16 seats |
+| `restart_all` and `decoys` at 51 seats, before overdue joins | The last node took up to 25 s to be fresh, and in 1 of 6 runs fresh nodes differed for over 10 s. Liars who name old tips dilute rule 8, so expect worse in a larger mesh |
+
+The margin is thin because a private tip takes about three heartbeats to cover, and a watermark waits for that twice. Nobody but their author has attacked these rules yet.
 
 ## What the model leaves out
 
