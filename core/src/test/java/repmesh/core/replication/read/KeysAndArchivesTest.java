@@ -1,0 +1,67 @@
+package repmesh.core.replication.read;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static repmesh.core.replication.read.Reads.FINAL_MILLIS;
+import static repmesh.core.replication.read.Reads.isRepaired;
+import static repmesh.core.replication.read.Reads.wipe;
+import static repmesh.core.replication.read.Reads.write;
+
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import repmesh.core.log.PageStore;
+import repmesh.core.log.StoredPage;
+import repmesh.core.testing.TestMesh;
+import repmesh.core.testing.TestNode;
+import repmesh.testing.KnownBug;
+
+/** What must outlive repair and archiving, besides the entries. */
+class KeysAndArchivesTest {
+  @Test
+  @KnownBug("repair-drops-idempotency-keys")
+  void aHolderThatSaysRepairedHasTheRequestsKeys() {
+    TestMesh mesh = TestMesh.ready(5, 1);
+
+    write(mesh, 0, 1, 1);
+    mesh.run(1_000);
+    TestNode holder = mesh.node(4);
+    var disk = new PageStore(holder.data());
+    // As a holder stores a page that it has only heard.
+    disk.put(new StoredPage(Objects.requireNonNull(disk.get(0, 1)).page(), List.of()));
+    mesh.run(2 * FINAL_MILLIS);
+    mesh.await(20_000, () -> isRepaired(holder));
+
+    assertThat(disk.getWhole(0, 1)).as("the page with its keys").isNotNull();
+  }
+
+  @Test
+  @KnownBug("archived-key-never-answers")
+  void aRetryIsAnsweredThoughItsPageIsArchived() {
+    TestMesh mesh = withTwentyPages();
+    mesh.node(0).data().archive(0, 8);
+
+    write(mesh, 0, 1, 1);
+  }
+
+  @Test
+  @KnownBug("archive-forgotten")
+  void archivedPagesAreNotMissedOnceEveryDiskHasBeenReplaced() {
+    TestMesh mesh = withTwentyPages();
+    mesh.nodes().forEach(node -> node.data().archive(0, 8));
+    for (TestNode node : mesh.nodes()) {
+      wipe(node);
+      mesh.run(60_000);
+    }
+
+    assertThat(mesh.nodes())
+        .extracting(node -> node.core().status().repair().shortOfCopies())
+        .containsOnly(List.of());
+  }
+
+  private static TestMesh withTwentyPages() {
+    TestMesh mesh = TestMesh.ready(3, 1);
+    write(mesh, 0, 1, 20);
+    mesh.run(FINAL_MILLIS);
+    return mesh;
+  }
+}

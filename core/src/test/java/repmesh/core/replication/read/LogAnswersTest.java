@@ -1,0 +1,74 @@
+package repmesh.core.replication.read;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static repmesh.core.replication.read.Reads.FINAL_MILLIS;
+import static repmesh.core.replication.read.Reads.entries;
+import static repmesh.core.replication.read.Reads.read;
+import static repmesh.core.replication.read.Reads.verdict;
+import static repmesh.core.replication.read.Reads.write;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import repmesh.core.decision.state.State;
+import repmesh.core.explain.EntryQuery;
+import repmesh.core.log.PageHeader;
+import repmesh.core.replication.Outcome;
+import repmesh.core.testing.TestMesh;
+import repmesh.testing.KnownBug;
+
+/** Posts, reads and searches agree on what is in a log. */
+class LogAnswersTest {
+  @Test
+  @KnownBug("fresh-mesh-cannot-read")
+  void whatAWideMajorityAcknowledgesItCanRead() {
+    TestMesh mesh = TestMesh.ready(11, 1);
+    mesh.cut(seat -> seat >= 7);
+    write(mesh, 0, 1, 1);
+    mesh.run(FINAL_MILLIS);
+
+    assertThat(read(mesh, 1, 0, 1, 1, false)).isEqualTo(entries(1, 1));
+  }
+
+  @Test
+  @KnownBug("no-writes-in-partial-cut")
+  void aNodeThatReachesAllThroughTwoOthersCanWrite() {
+    TestMesh mesh = TestMesh.ready(7, 1);
+    mesh.connect((one, other) -> Math.min(one, other) > 0 || Math.max(one, other) <= 2);
+    mesh.run(FINAL_MILLIS);
+
+    write(mesh, 0, 1, 1);
+  }
+
+  @Test
+  @KnownBug("refused-post-blocks")
+  void aPostThatIsRefusedForItsKeyBlocksNothing() {
+    TestMesh mesh = TestMesh.ready(7, 1);
+    // This page goes out at once, so that the next two posts wait together.
+    var _ = mesh.node(0).post(null, verdict(3));
+    var _ = mesh.node(0).post("key", verdict(1));
+    List<Outcome> second = mesh.node(0).post("key", verdict(2));
+    mesh.run(5_000);
+
+    assertThat(second).singleElement().isInstanceOf(Outcome.KeyReused.class);
+    assertThat(mesh.node(0).stateOf(verdict(2).prefix())).isEqualTo(State.NONE);
+  }
+
+  @Test
+  @KnownBug("search-gives-other-entries")
+  void aSearchGivesNoEntryOfAnotherBranch() {
+    TestMesh mesh = TestMesh.ready(7, 1);
+    write(mesh, 0, 1, 3);
+    mesh.run(FINAL_MILLIS);
+    var thief = new Thief(mesh, 0, 2);
+    var _ = thief.forge();
+    thief.plant(1);
+
+    var answers = new ArrayList<EntryQuery.Matches>();
+    mesh.node(1).core().search(new EntryQuery(0, null, 0, PageHeader.LIMIT, 0, 100), answers::add);
+    mesh.await(16_000, () -> !answers.isEmpty());
+    assertThat(answers.getFirst().found())
+        .map(EntryQuery.Match::entry)
+        .isSubsetOf(Reads.verdicts(1, 3));
+  }
+}
