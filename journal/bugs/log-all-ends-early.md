@@ -8,6 +8,6 @@
 
 **Fix.** It stops at a batch that is shorter than it asked for, which the node has proved to be the end.
 
-**Test.** `LogCommandTest.allGoesOnBeyondWhatTheNodeHadHeardOf`.
+**Test.** `LogCommandTest.theEndOfALogIsNotWhatTheNodeHadHeardOf`.
 
 **Cost.** None.

@@ -83,6 +83,11 @@ class ArchiveCommandIT {
     assertThat(read.err()).contains("entries 4096 to 4096 are not in this archive");
     repmesh("archive", "read", archive, "n3", "--roster", writeRoster("another"))
         .failsWith(1, "did not seal it");
+    repmesh("roster", "rotate", roster, "--name", "n3", "--key", Ed25519.generate().key())
+        .succeeds();
+    RosterFile.write(roster, RosterFile.read(roster).signedBy(keys.getFirst()));
+    Run rotated = repmesh("archive", "read", archive, "n3", "--roster", roster);
+    assertThat(rotated.err()).contains("Give " + keys.get(AUTHOR).key(), "has no page");
   }
 
   @Test

@@ -12,6 +12,8 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Against a stand-in for a node, which can give the first entry of a log but not the second. */
@@ -42,8 +44,9 @@ class LogCommandTest {
     }
   }
 
-  @Test
-  void allGoesOnBeyondWhatTheNodeHadHeardOf() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"--all, 10005", "--limit=20, 20"})
+  void theEndOfALogIsNotWhatTheNodeHadHeardOf(String option, int count) throws IOException {
     HttpServer node =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     node.createContext("/", LogCommandTest::answer);
@@ -62,10 +65,11 @@ class LogCommandTest {
     node.start();
     try {
       String api = "http://127.0.0.1:" + node.getAddress().getPort();
-      Run run = repmesh("log", "liar", "--all", "--json", "--api", api, "--token", "token");
+      Run run = repmesh("log", "liar", option, "--json", "--api", api, "--token", "token");
 
-      assertThat(JsonMapper.shared().readTree(run.succeeds().out()).get("entries").size())
-          .isEqualTo(10_005);
+      assertThat(JsonMapper.shared().readTree(run.succeeds().out()).findValuesAsString("seq"))
+          .hasSize(count)
+          .endsWith("10005");
     } finally {
       node.stop(0);
     }

@@ -2,6 +2,7 @@ package repmesh.cli.operate;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -79,14 +80,27 @@ public final class ArchiveCommand {
           @Nullable Long limit)
       throws IOException {
     Directory directory = directory(rosterFile, invitationFile);
-    var log =
-        new ArchivedLog(
-            Archive.open(folder), find(reporter, directory), directory, Ed25519.verifier());
+    Archive archive = Archive.open(folder);
+    List<Reporter> keys = find(reporter, directory);
+    for (Reporter earlier : keys.subList(0, keys.size() - 1)) {
+      if (archive.holds(earlier.number())) {
+        command
+            .commandLine()
+            .getErr()
+            .printf(
+                "NOT READ: the log of an earlier key. Give %s in place of %s.%n",
+                earlier.key(), reporter);
+      }
+    }
+    var log = new ArchivedLog(archive, keys.getLast().number(), directory, Ed25519.verifier());
     log.read(
         fromSeq,
         limit == null ? Long.MAX_VALUE : limit,
         (entry, seq) -> command.commandLine().getOut().println(EntryJson.line(seq, entry)),
         gap -> command.commandLine().getErr().println("repmesh: " + gap));
+    if (!archive.holds(log.reporter())) {
+      throw new IOException(folder + " has no page of the key " + keys.getLast().key());
+    }
   }
 
   private static Directory directory(Path rosterFile, @Nullable Path invitationFile) {
@@ -101,14 +115,17 @@ public final class ArchiveCommand {
     return directory.with(List.of(invitation));
   }
 
-  /** A name means the last key that had it. */
-  private int find(String idOrName, Directory directory) {
-    return directory.reporters().stream()
-        .filter(r -> r.name().equals(idOrName) || r.key().toString().equalsIgnoreCase(idOrName))
-        .mapToInt(Reporter::number)
-        .max()
-        .orElseThrow(() ->
-            new ParameterException(
-                command.commandLine(), "The roster has no reporter " + idOrName + "."));
+  /** The keys that have had that name, the latest last. */
+  private List<Reporter> find(String idOrName, Directory directory) {
+    List<Reporter> found =
+        directory.reporters().stream()
+            .filter(r -> r.name().equals(idOrName) || r.key().toString().equalsIgnoreCase(idOrName))
+            .sorted(Comparator.comparingInt(Reporter::number))
+            .toList();
+    if (found.isEmpty()) {
+      throw new ParameterException(
+          command.commandLine(), "The roster has no reporter " + idOrName + ".");
+    }
+    return found;
   }
 }

@@ -110,12 +110,24 @@ public final class LogCommand implements Callable<Integer> {
             who == null ? node.getJson("/v1/status").required("id").asString() : who, node);
     String id = reporter.required("id").asString();
     long lastSeq = reporter.required("last_seq").asLong();
-    long first = fromSeq != null ? fromSeq : all ? 1 : Math.max(1, lastSeq - limit + 1);
+    long first = fromSeq != null ? fromSeq : all || isSearch() ? 1 : startOfTail(id, lastSeq);
     print(id, first, all ? Long.MAX_VALUE : limit, lastSeq);
     if (isSearch()) {
       nameEarlierKeys(reporter.required("name").asString());
     }
     return 0;
+  }
+
+  /** Reads on to the end, since a node that has just started has heard of no entry at all. */
+  private long startOfTail(String id, long lastSeq) throws IOException, InterruptedException {
+    long first = Math.max(1, lastSeq - limit + 1);
+    long next = first;
+    int count;
+    do {
+      count = read(id, next, BATCH).size();
+      next += count;
+    } while (count == BATCH);
+    return Math.max(first, next - limit + (isCutShort ? 1 : 0));
   }
 
   /** Retired keys and their guests are not listed, so the end of such a log is not known. */

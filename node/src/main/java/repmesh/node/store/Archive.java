@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.MalformedException;
@@ -29,7 +30,7 @@ public final class Archive {
   Archive(Path folder, int volumePages) throws IOException {
 
     for (StoreFolder store : StoreFolder.allIn(folder, new Drive())) {
-      sources.add(new Volumes(store, volumePages));
+      sources.add(Volumes.toRead(store, volumePages));
     }
     if (sources.isEmpty()) {
       throw new IOException(folder + " is no archive. Name the folder that was archived to.");
@@ -47,6 +48,23 @@ public final class Archive {
         .filter(number -> number != 0)
         .min()
         .orElse(0);
+  }
+
+  /** Throws if those pages, which could not be read, were archived here. */
+  void requireNeverHeld(int reporter, long first, long last) throws IOException {
+    for (Volumes source : sources) {
+      Optional<Path> volume = source.fullVolumeWith(reporter, first, last);
+      if (volume.isPresent()) {
+        throw new IOException(
+            volume.get()
+                + " is damaged or cannot be read, so entries are missing. Use another node's archive");
+      }
+    }
+  }
+
+  /** Whether any page of that log can be read. */
+  public boolean holds(int reporter) {
+    return ceiling(reporter, 1) != 0;
   }
 
   /** Throws {@link MalformedException} if two nodes have archived different pages. */

@@ -2,6 +2,7 @@ package repmesh.node.store;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import repmesh.core.bytes.ByteReader;
@@ -16,12 +17,16 @@ import repmesh.core.roster.Verifier;
  * checked.
  */
 public record ArchivedLog(Archive archive, int reporter, Directory directory, Verifier verifier) {
-  /** Gives up to {@code limit} entries with their numbers, and a sentence for each gap. */
+  /**
+   * Gives up to {@code limit} entries with their numbers, and a sentence for each gap. If damage
+   * has cost any of them, it throws after giving the rest.
+   */
   public void read(long fromSeq, long limit, ObjLongConsumer<Entry> entries, Consumer<String> gaps)
       throws IOException {
     long seq = fromSeq;
     long left = limit;
     Page before = null;
+    var skippedPages = new TreeMap<Long, Long>();
     for (long number = 0; left > 0 && (number = archive.ceiling(reporter, number + 1)) != 0; ) {
       try {
         Page page = archive.page(reporter, number);
@@ -31,6 +36,7 @@ public record ArchivedLog(Archive archive, int reporter, Directory directory, Ve
         ByteReader.require(
             page.number() == number && (before == null || !contradict(before, page)),
             "it does not follow the pages before it");
+        long expected = before == null ? 1 : before.number() + 1;
         before = page;
         if (page.header().firstSeq() == page.header().nextSeq() || page.header().nextSeq() <= seq) {
           continue;
@@ -44,6 +50,7 @@ public record ArchivedLog(Archive archive, int reporter, Directory directory, Ve
         if (first > seq) {
           gaps.accept("entries %d to %d are not in this archive".formatted(seq, first - 1));
           seq = first;
+          skippedPages.put(expected, number - 1);
         }
         List<Entry> all = page.entries();
         for (; seq < page.header().nextSeq() && left > 0; seq++, left--) {
@@ -54,6 +61,12 @@ public record ArchivedLog(Archive archive, int reporter, Directory directory, Ve
             "page %d in the archive is not to be believed: %s".formatted(number, e.getMessage()),
             e);
       }
+    }
+    if (left > 0) {
+      skippedPages.put(before == null ? 1 : before.number() + 1, Long.MAX_VALUE);
+    }
+    for (var skipped : skippedPages.entrySet()) {
+      archive.requireNeverHeld(reporter, skipped.getKey(), skipped.getValue());
     }
   }
 

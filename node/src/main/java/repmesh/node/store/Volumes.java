@@ -49,6 +49,14 @@ final class Volumes {
   private final SaltedSet<Volume> unreadable = new SaltedSet<>(SALT);
 
   private volatile @Nullable String failure;
+  private boolean isReadOnly;
+
+  /** Leaves the names alone, so that they go on showing what each volume should hold. */
+  static Volumes toRead(StoreFolder store, int volumePages) throws IOException {
+    var volumes = new Volumes(store, volumePages);
+    volumes.isReadOnly = true;
+    return volumes;
+  }
 
   /** For an archive, which no core waits for. */
   Volumes(StoreFolder store, int volumePages) throws IOException {
@@ -108,6 +116,15 @@ final class Volumes {
   /** Whether each of its pages is here, or has been archived. */
   boolean isWhole(Volume volume) {
     return firstMissing(volume.reporter, firstPageOf(volume)) > lastPageOf(volume);
+  }
+
+  /** The first volume that by its name holds one of those pages. */
+  synchronized Optional<Path> fullVolumeWith(int reporter, long first, long last) {
+    long number = logOf(reporter).full.ceiling(volumeOf(reporter, first).number);
+    var volume = new Volume(reporter, number);
+    return number == 0 || Math.max(first, firstPageOf(volume)) > last
+        ? Optional.empty()
+        : Optional.of(pathOf(volume));
   }
 
   synchronized boolean isArchived(Volume volume) {
@@ -383,6 +400,8 @@ final class Volumes {
     } else {
       log.present.add(volume.number, volume.number);
     }
-    log.setFull(volume.number, count == volumePages, store.drive(), reads);
+    if (!isReadOnly) {
+      log.setFull(volume.number, count == volumePages, store.drive(), reads);
+    }
   }
 }
