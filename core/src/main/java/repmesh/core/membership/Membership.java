@@ -200,6 +200,19 @@ public final class Membership {
     return forkers.get(reporter);
   }
 
+  /** The page at or before which the log's proof shows two branches, or 0 if there is none. */
+  public long forkedBy(int reporter) {
+    return !hasForked(reporter)
+        ? 0
+        : saved
+            .records()
+            .filter(record -> record.number() == reporter)
+            .flatMap(record -> Stream.ofNullable(record.fork()))
+            .mapToLong(fork -> fork.first().head().number())
+            .min()
+            .orElse(0);
+  }
+
   public List<Integer> forkers() {
     return forkers.stream().boxed().toList();
   }

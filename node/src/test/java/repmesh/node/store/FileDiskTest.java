@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -15,6 +16,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import repmesh.testing.KnownBug;
 
 class FileDiskTest {
   @TempDir Path folder;
@@ -192,6 +194,24 @@ class FileDiskTest {
         assertThat(small.disk.vault().firstMissing(1, 1)).isEqualTo(16);
         assertThat(small.disk.vault().ceiling(1, 16)).isEqualTo(25);
       }
+    }
+  }
+
+  @Test
+  @KnownBug("restored-backup-ignored")
+  void aBackupThatIsUnpackedBesideANewStoreIsNotIgnored(@TempDir Path backup) throws IOException {
+    try (var old = new SmallDisk(backup, drive)) {
+      old.disk.vault().put(1, 1, page(1));
+    }
+    new SmallDisk(folder, drive).close();
+    Path store = StoreFolder.in(backup, drive).root();
+    Files.setLastModifiedTime(
+        Files.move(store, folder.resolve(store.getFileName())), FileTime.fromMillis(0));
+
+    try (var small = new SmallDisk(folder, drive)) {
+      assertThat(small.disk.vault().get(1, 1)).isEqualTo(page(1));
+    } catch (IOException refusal) {
+      assertThat(refusal).hasMessageContaining(String.valueOf(store.getFileName()));
     }
   }
 }

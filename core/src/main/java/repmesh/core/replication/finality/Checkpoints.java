@@ -208,12 +208,14 @@ public final class Checkpoints {
 
   /**
    * Of a split log, half the makers list the mark. The others list the final head, which a newcomer
-   * could else never learn, or try a page between, so that those before the split turn final.
+   * could else never learn, or try a page between, so that those before the split turn final. While
+   * the page before a proven fork is not final, half of them list that.
    */
   private List<Checkpoint.Row> rows() {
     boolean checkpointsSucceed = clock.uptimeMillis() < repeatDueMillis + REPEAT_MILLIS;
+    int draw = checkpointsSucceed ? random.nextInt(4) : 0;
     Function<Line, Head> ifSplit =
-        switch (checkpointsSucceed ? random.nextInt(4) : 0) {
+        switch (draw) {
           case 0, 1 -> Line::mark;
           case 2 -> Line::finalHead;
           default -> line -> line.anyBeforeMark(random);
@@ -224,6 +226,11 @@ public final class Checkpoints {
         .map(log -> {
           Line line = marks.line(log);
           boolean isSplit = line.waitedMillis(clock.uptimeMillis()) >= SPLIT_MILLIS;
+          long page = isSplit && (draw == 1 || draw == 2) ? membership.forkedBy(log) - 1 : 0;
+          Head beforeFork = page > line.finalHead().number() ? line.at(page) : null;
+          if (beforeFork != null) {
+            return new Checkpoint.Row(log, beforeFork);
+          }
           return new Checkpoint.Row(log, isSplit ? ifSplit.apply(line) : line.mark());
         })
         .toList();

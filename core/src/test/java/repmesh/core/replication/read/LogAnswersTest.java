@@ -13,6 +13,9 @@ import org.junit.jupiter.api.Test;
 import repmesh.core.decision.state.State;
 import repmesh.core.explain.EntryQuery;
 import repmesh.core.log.PageHeader;
+import repmesh.core.log.entry.Category;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.Kind;
 import repmesh.core.replication.Outcome;
 import repmesh.core.testing.TestMesh;
 import repmesh.testing.KnownBug;
@@ -44,10 +47,9 @@ class LogAnswersTest {
   @KnownBug("refused-post-blocks")
   void aPostThatIsRefusedForItsKeyBlocksNothing() {
     TestMesh mesh = TestMesh.ready(7, 1);
-    // This page goes out at once, so that the next two posts wait together.
-    var _ = mesh.node(0).post(null, verdict(3));
+    var sure = new Entry(Kind.ATTACK, verdict(2).prefix(), Category.SCAN, 100);
     var _ = mesh.node(0).post("key", verdict(1));
-    List<Outcome> second = mesh.node(0).post("key", verdict(2));
+    List<Outcome> second = mesh.node(0).post("key", sure);
     mesh.run(5_000);
 
     assertThat(second).singleElement().isInstanceOf(Outcome.KeyReused.class);
