@@ -112,7 +112,8 @@ public final class Main {
     var root = new CommandLine(new Main());
     (named.isEmpty() ? COMMANDS : named).forEach(root::addSubcommand);
     return root.setCaseInsensitiveEnumValuesAllowed(true)
-        .setExpandAtFiles(false)
+        // Other commands take notes and names, which may begin with @.
+        .setExpandAtFiles(args.length > 0 && args[0].equals("node"))
         .setParameterExceptionHandler((mistake, _) -> advise(mistake))
         .setExecutionExceptionHandler((failure, command, _) -> report(failure, command));
   }
