@@ -52,7 +52,7 @@ class HashTablesTest {
           node.Node node.api.EventStreams node.api.Exposition node.api.MetricsRoute
           node.api.StaticRoutes node.enforce.device.Nftables node.http.Json node.http.Problem
           node.http.Server node.logbook.Logbook node.net.PendingHandshakes
-          node.net.Switchboard sensor.read.JsonFields
+          node.net.Switchboard node.store.JournalScrub sensor.read.JsonFields
           """,
           "its keys are from the roster, or are numbers of reporters that the directory knows",
           """

@@ -55,6 +55,8 @@ final class PolicyCommandsTest {
   private final List<SignedChange> held = new CopyOnWriteArrayList<>();
   private final List<SignedChange> posted = new CopyOnWriteArrayList<>();
   private final AtomicInteger slowPosts = new AtomicInteger();
+  private volatile String published =
+      RosterFile.format(SignedRoster.unsigned(roster).signedBy(alice));
   private volatile boolean isCutOff;
   private HttpServer node;
 
@@ -253,8 +255,11 @@ final class PolicyCommandsTest {
     int status = 200;
     String answer;
     switch (call.getRequestMethod() + " " + call.getRequestURI().getPath()) {
-      case "GET /v1/roster" ->
-          answer = RosterFile.format(SignedRoster.unsigned(roster).signedBy(alice));
+      case "GET /v1/roster" -> answer = published;
+      case "POST /v1/roster" -> {
+        published = body;
+        answer = body;
+      }
       case "GET /v1/policy/changes" -> answer = new PolicyFile(roster.meshId(), held).format();
       case "GET /v1/policy" ->
           answer =

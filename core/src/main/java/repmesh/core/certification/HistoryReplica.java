@@ -2,10 +2,9 @@ package repmesh.core.certification;
 
 import static repmesh.core.host.Timing.NEVER;
 
+import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Machine;
@@ -39,7 +38,7 @@ final class HistoryReplica {
   private Roster countedBy;
 
   /** The tips of emptied histories. They stay on disk until a history with progress is there. */
-  private final Set<ClaimRef> inherited = new LinkedHashSet<>();
+  private final List<ClaimRef> inherited = new ArrayList<>();
 
   private final BooleanSupplier hasProgress;
 
@@ -159,7 +158,7 @@ final class HistoryReplica {
   }
 
   private void inherit(List<ClaimRef> tips) {
-    if (inherited.addAll(tips)) {
+    if (inherited.addAll(tips.stream().filter(tip -> !inherited.contains(tip)).toList())) {
       log.saveInherited(List.copyOf(inherited));
     }
   }
