@@ -25,6 +25,7 @@ import repmesh.core.testing.FakeSigner;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
+import repmesh.testing.KnownBug;
 
 /** What one roster has acknowledged, the next must not deny. */
 class TakeoverTest {
@@ -90,6 +91,21 @@ class TakeoverTest {
 
     mesh.awaitAll(30_000, Reads::isRepaired);
     assertThat(readAt(mesh, _ -> true, 0, 100, false)).containsOnly(entries(1, 5));
+  }
+
+  @Test
+  @KnownBug("retired-as-a-cut-begins")
+  void aLogDoesNotEndIfItsAuthorNeverGotTheRosterThatRetiresIt() {
+    TestMesh mesh = TestMesh.ready(7, 9);
+    write(mesh, 0, 1, 2);
+    mesh.filter((from, to, _) -> (from < 4) == (to < 4));
+    mesh.node(6).core().enrol(retiring(mesh.founders().roster(), 4), _ -> {});
+    write(mesh, 0, 3, 5);
+    mesh.run(1_000);
+    mesh.nodes().subList(0, 4).forEach(TestNode::kill);
+    mesh.run(2 * FINAL_MILLIS);
+
+    assertNoShortRead(mesh, 5);
   }
 
   @Test

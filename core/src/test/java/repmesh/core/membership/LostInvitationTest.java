@@ -1,0 +1,30 @@
+package repmesh.core.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import org.junit.jupiter.api.Test;
+import repmesh.core.roster.Invitation;
+import repmesh.core.testing.FakeSigner;
+import repmesh.core.testing.TestMesh;
+import repmesh.testing.KnownBug;
+
+class LostInvitationTest {
+  @Test
+  @KnownBug("invitation-on-one-disk")
+  void aConfirmedInvitationOutlivesItsSponsorsDisk() {
+    TestMesh mesh = TestMesh.ready(4, 1);
+    var confirmed = new ArrayList<Invitation>();
+    mesh.cut(seat -> seat == 0);
+    mesh.node(0).core().invite(FakeSigner.numbered(99).key(), "guest", confirmed::add);
+    mesh.run(3_000);
+    mesh.node(0).kill();
+    mesh.node(0).data().wipe();
+
+    mesh.heal();
+    mesh.node(0).start();
+    mesh.run(20_000);
+
+    assertThat(confirmed).allMatch(it -> mesh.node(0).core().directory().find(it.key()) != null);
+  }
+}
