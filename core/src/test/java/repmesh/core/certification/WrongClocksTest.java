@@ -1,0 +1,133 @@
+package repmesh.core.certification;
+
+import static repmesh.core.certification.Story.TARGET;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.core.decision.state.State;
+import repmesh.core.host.Timing;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.Kind;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.roster.Rules;
+import repmesh.core.testing.Bursts;
+import repmesh.core.testing.TestMesh;
+import repmesh.core.testing.TestNode;
+import repmesh.core.wire.MessageType;
+import repmesh.testing.KnownBug;
+
+/** Nodes start on wrong clocks. The cases that pass are the controls. */
+class WrongClocksTest {
+  private static final long HOUR = 3_600_000;
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  @KnownBug(value = "time-goes-back", cases = "1")
+  void verdictsFromBeforeAndAfterARestartOfAllOnSlowClocksAddUp(int hoursBehind) {
+    var story = new Story(5, 1);
+    story.mesh.run(TestMesh.START_MILLIS + 116_000 - story.mesh.nowMillis());
+    story.say(Kind.ATTACK, TARGET, 0, 1);
+    story.mesh.nodes().forEach(node -> node.core().checkpoint());
+    story.mesh.nodes().forEach(TestNode::kill);
+    story.mesh.nodes().forEach(node -> node.stepClock(-hoursBehind * HOUR));
+    story.mesh.nodes().forEach(TestNode::start);
+    story.mesh.await(30_000, () -> story.mesh.node(1).core().unreadyReason() == null);
+
+    Bursts.post(story.mesh, Kind.ATTACK, Entry.CERTAIN, List.of(TARGET), 1);
+    story.mesh.run(Timing.PROMISE_MILLIS);
+
+    assertThat(story.honest()).map(node -> node.stateOf(TARGET)).containsOnly(State.BLOCK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 24})
+  @KnownBug(value = "one-slow-clock-sets-time", cases = "24")
+  void oneSlowClockAmongTheFirstToStartBringsNoEndedBlockBack(int hoursBehind) {
+    var story = new Story(5, 1);
+    story.block(0, 2);
+    story.mesh.nodes().forEach(TestNode::kill);
+    story.mesh.run(2 * HOUR);
+
+    story.mesh.node(2).stepClock(-hoursBehind * HOUR);
+    story.mesh.nodes().subList(0, 3).forEach(TestNode::start);
+    story.mesh.run(20_000);
+    story.mesh.nodes().subList(3, 5).forEach(TestNode::start);
+    story.mesh.node(2).stepClock(hoursBehind * HOUR);
+    story.awaitReady();
+    story.mesh.run(30_000);
+
+    assertThat(story.honest()).map(node -> node.stateOf(TARGET)).containsOnly(State.NONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 24})
+  @KnownBug(value = "slow-clock-revives-local", cases = "24")
+  void aStartInACutOnASlowClockRevivesNoClearedAccusation(int hoursBehind) {
+    var story = new Story(5, 1);
+    TestNode accuser = story.mesh.node(0);
+    story.say(Kind.ATTACK, TARGET, 0, 1);
+    story.mesh.run(3_000);
+    accuser.kill();
+    story.say(Kind.CLEAR, TARGET, 1, 5);
+    story.mesh.run(30_000);
+
+    accuser.stepClock(-hoursBehind * HOUR);
+    startBeforeItsNetwork(story.mesh, accuser);
+    story.awaitReady();
+    story.mesh.run(25_000);
+
+    assertThat(accuser.stateOf(TARGET)).isEqualTo(State.NONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  @KnownBug(value = "fast-clock-drops-blocks", cases = "2")
+  void aNodeThatStartsOnAFastClockHasItsSavedBlocksOnceItKnowsTheTime(int hoursAhead) {
+    var story = new Story(7, 1);
+    story.block(0, 2);
+    story.mesh.run(3_000);
+    story.restartAll(HOUR / 4);
+    story.awaitReady();
+    story.mesh.run(65_000);
+    story.await(Story::blocks);
+    story.mesh.nodes().subList(3, 7).forEach(TestNode::kill);
+
+    TestNode fast = story.mesh.node(3);
+    fast.stepClock(hoursAhead * HOUR);
+    startBeforeItsNetwork(story.mesh, fast);
+    story.mesh.await(20_000, () -> Math.abs(fast.core().meshMillis() - story.mesh.nowMillis()) < 1_000);
+    story.mesh.run(30_000);
+
+    assertThat(fast.stateOf(TARGET)).isEqualTo(State.BLOCK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 24})
+  @KnownBug(value = "clocks-ahead", cases = "24")
+  void fourFastClocksOfSevenThatStartFirstEndNoBlock(int hoursAhead) {
+    var story = new Story(7, 1);
+    story.block(0, 2);
+    story.mesh.nodes().forEach(TestNode::kill);
+
+    for (TestNode node : story.mesh.nodes().subList(0, 4)) {
+      node.stepClock(hoursAhead * HOUR);
+      node.start();
+    }
+    story.mesh.run(15_000);
+    story.mesh.nodes().subList(4, 7).forEach(TestNode::start);
+    story.mesh.run(30_000);
+
+    assertThat(story.honest()).map(node -> node.stateOf(TARGET)).containsOnly(State.BLOCK);
+  }
+
+  private static void startBeforeItsNetwork(TestMesh mesh, TestNode node) {
+    mesh.cut(seat -> seat == node.number());
+    node.start();
+    mesh.run(15_000);
+    mesh.heal();
+  }
+}

@@ -1,0 +1,75 @@
+package repmesh.core.credibility;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.core.decision.state.State;
+import repmesh.core.host.Timing;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.Kind;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.roster.Rules;
+import repmesh.core.testing.Bursts;
+import repmesh.core.testing.TestMesh;
+import repmesh.core.testing.TestNode;
+import repmesh.core.wire.MessageType;
+import repmesh.testing.KnownBug;
+
+/** Of seven seats the last lies, and must sink and stay down. The cases that pass are the controls. */
+class CaughtLiarsTest {
+  private static final int LIAR = 6;
+  private static final List<Prefix> LIES = Bursts.prefixes(0, 60);
+
+  private final ScoredMesh scored = new ScoredMesh(7);
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 75_000})
+  @KnownBug(value = "confirmations-dropped", cases = "75000")
+  void aSeatThatHasJustConfirmedABotnetStillHelpsToSinkALiar(int botnet) {
+    scored.say(Kind.CONFIRM_ATTACK, Bursts.prefixes(100, botnet), 0);
+    scored.say(Kind.ATTACK, LIES, LIAR);
+
+    scored.say(Kind.CONFIRM_BENIGN, LIES, 0, 1);
+    scored.mesh.run(Timing.PROMISE_MILLIS);
+
+    assertThat(scored.credibilityOf(LIAR)).allMatch(it -> it <= 0.1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 60})
+  @KnownBug(value = "extra-debtor-frees-all", cases = "60")
+  void anotherSeatsLaterMistakesOnOtherPrefixesFreeNoLiar(int mistakes) {
+    scored.say(Kind.ATTACK, LIES, LIAR);
+    scored.say(Kind.CONFIRM_BENIGN, LIES, 0, 1, 2);
+    scored.mesh.run(130_000);
+    scored.awaitBelow(0.1, LIAR);
+
+    List<Prefix> attackers = Bursts.prefixes(100, 60);
+    scored.say(Kind.CLEAR, attackers.subList(0, mistakes), 5);
+    scored.say(Kind.CONFIRM_ATTACK, attackers, 0, 1, 2);
+    scored.mesh.run(30_000);
+
+    assertThat(scored.credibilityOf(LIAR)).allMatch(it -> it < 0.25);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1_200})
+  @KnownBug(value = "buy-back-weight", cases = "1200")
+  void aBurstOfWeakTrueVerdictsBuysNoWeightBack(int verdicts) {
+    scored.say(Kind.ATTACK, LIES, LIAR);
+    scored.publishBenign(LIES, TestMesh.START_MILLIS, scored.mesh.nowMillis());
+    scored.awaitBelow(0.1, LIAR);
+
+    List<Prefix> attackers = Bursts.prefixes(100, 1_200);
+    Bursts.post(scored.mesh, Kind.ATTACK, 10, attackers.subList(0, verdicts), LIAR);
+    scored.mesh.run(2_000);
+    scored.say(Kind.CONFIRM_ATTACK, attackers, 0, 1, 2);
+    scored.mesh.run(100_000);
+
+    assertThat(scored.credibilityOf(LIAR)).allMatch(it -> it < 0.25);
+  }
+}

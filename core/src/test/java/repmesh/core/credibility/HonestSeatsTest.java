@@ -1,0 +1,114 @@
+package repmesh.core.credibility;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.core.decision.state.State;
+import repmesh.core.host.Timing;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.Kind;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.roster.Rules;
+import repmesh.core.testing.Bursts;
+import repmesh.core.testing.TestMesh;
+import repmesh.core.testing.TestNode;
+import repmesh.core.wire.MessageType;
+import repmesh.testing.KnownBug;
+
+/** Honest seats keep their weight. The cases that pass are the controls. */
+class HonestSeatsTest {
+  private static final List<Prefix> SIXTY = Bursts.prefixes(0, 60);
+
+  @Test
+  @KnownBug("first-witness-punished")
+  void theFirstWitnessOfAConfirmedAttackLosesNothingWhenItsHostsAreCleanAgain() {
+    var scored = new ScoredMesh(6);
+    scored.say(Kind.ATTACK, SIXTY, 0);
+    scored.mesh.run(60_000);
+    scored.say(Kind.ATTACK, SIXTY, 1, 2);
+    scored.say(Kind.CONFIRM_ATTACK, SIXTY, 3, 4, 5);
+    scored.mesh.run(547_000);
+
+    scored.say(Kind.CONFIRM_BENIGN, SIXTY, 3, 4, 5);
+    scored.mesh.run(220_000);
+
+    assertThat(scored.credibilityOf(0)).containsOnly(1.0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 60})
+  @KnownBug(value = "right-repeat-punished", cases = "60")
+  void repeatsOfConfirmedVerdictsCostNothingWhenTheAttackIsOver(int repeats) {
+    var scored = new ScoredMesh(7);
+    scored.say(Kind.ATTACK, SIXTY, 0, 1, 2);
+    scored.say(Kind.CONFIRM_ATTACK, SIXTY, 3, 4, 5, 6);
+    scored.say(Kind.ATTACK, SIXTY.subList(0, repeats), 0);
+    scored.mesh.run(20_000);
+
+    scored.say(Kind.CONFIRM_BENIGN, SIXTY, 3, 4, 5, 6);
+    scored.mesh.run(25_000);
+
+    assertThat(scored.credibilityOf(0)).containsOnly(1.0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {20, 57})
+  @KnownBug(value = "shared-mistake-sinks-first", cases = "57")
+  void aSharedMistakeIsExcusedAcrossTheTurnOfAMinute(int second) {
+    var scored = new ScoredMesh(6);
+    scored.mesh.run(Math.floorMod(second * 1_000L - scored.mesh.nowMillis(), 60_000));
+    scored.say(Kind.ATTACK, SIXTY, 0);
+    scored.mesh.run(4_000);
+    scored.say(Kind.ATTACK, SIXTY, 1, 2);
+
+    scored.say(Kind.CONFIRM_BENIGN, SIXTY, 3, 4, 5);
+    scored.mesh.run(40_000);
+
+    assertThat(scored.credibilityOf(0)).allMatch(it -> it > 0.99);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @KnownBug(value = "shared-mistake-kept-as-opinion", cases = "true")
+  void aSharedMistakeIsExcusedForTheSeatThatWasContradictedFirst(boolean isContradictedAlone) {
+    var scored = new ScoredMesh(7);
+    scored.say(Kind.ATTACK, SIXTY, 0);
+    if (isContradictedAlone) {
+      scored.say(Kind.CONFIRM_BENIGN, SIXTY, 3, 4, 5, 6);
+    }
+    scored.mesh.run(4_000);
+    scored.say(Kind.ATTACK, SIXTY, 1, 2);
+
+    scored.say(Kind.CONFIRM_BENIGN, SIXTY, 3, 4, 5, 6);
+    scored.mesh.run(80_000);
+
+    assertThat(scored.credibilityOf(0)).allMatch(it -> it > 0.99);
+  }
+
+  @Test
+  @KnownBug("outcome-counts-twice")
+  void anOutcomeThatIsGivenAgainForALongerTimeCostsNoMoreThanTheLongerAlone() {
+    assertThat(afterTwelveOutcomes(true)).isGreaterThan(afterTwelveOutcomes(false) - 0.01);
+  }
+
+  private static double afterTwelveOutcomes(boolean hasShorterOnesFirst) {
+    var scored = new ScoredMesh(6);
+    List<Prefix> partners = SIXTY.subList(0, 12);
+    long fromMillis = scored.mesh.nowMillis();
+    for (int repeat = 0; repeat < 3; repeat++) {
+      scored.say(Kind.ATTACK, partners, 0);
+      scored.mesh.run(5_000);
+    }
+    if (hasShorterOnesFirst) {
+      scored.publishBenign(partners, fromMillis + 3_000, fromMillis + 9_000);
+      scored.awaitBelow(0.9, 0);
+    }
+    scored.publishBenign(partners, fromMillis - 3_000, fromMillis + 15_000);
+    scored.mesh.run(60_000);
+    return scored.credibilityOf(0).getLast();
+  }
+}
