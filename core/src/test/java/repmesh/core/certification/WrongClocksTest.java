@@ -1,23 +1,19 @@
 package repmesh.core.certification;
 
-import static repmesh.core.certification.Story.TARGET;
 import static org.assertj.core.api.Assertions.assertThat;
+import static repmesh.core.certification.Story.TARGET;
 
 import java.util.List;
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.decision.state.State;
 import repmesh.core.host.Timing;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
-import repmesh.core.log.entry.Prefix;
 import repmesh.core.roster.Rules;
 import repmesh.core.testing.Bursts;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
-import repmesh.core.wire.MessageType;
 import repmesh.testing.KnownBug;
 
 /** Nodes start on wrong clocks. The cases that pass are the controls. */
@@ -99,7 +95,8 @@ class WrongClocksTest {
     TestNode fast = story.mesh.node(3);
     fast.stepClock(hoursAhead * HOUR);
     startBeforeItsNetwork(story.mesh, fast);
-    story.mesh.await(20_000, () -> Math.abs(fast.core().meshMillis() - story.mesh.nowMillis()) < 1_000);
+    story.mesh.await(
+        20_000, () -> Math.abs(fast.core().meshMillis() - story.mesh.nowMillis()) < 1_000);
     story.mesh.run(30_000);
 
     assertThat(fast.stateOf(TARGET)).isEqualTo(State.BLOCK);
@@ -122,6 +119,42 @@ class WrongClocksTest {
     story.mesh.run(30_000);
 
     assertThat(story.honest()).map(node -> node.stateOf(TARGET)).containsOnly(State.BLOCK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 50})
+  @KnownBug(value = "suspension-guess", cases = "50")
+  void clocksThatStepWhileMostSeatsAreDownEndNoBlockEarly(int seconds) {
+    var story = new Story(3, 1, new Rules(0.21, 20_000, 60_000));
+    story.block(0, 2);
+    List<TestNode> away = story.mesh.nodes().subList(1, 3);
+    away.forEach(TestNode::kill);
+
+    story.mesh.nodes().forEach(node -> node.stepClock(seconds * 1_000L));
+    away.forEach(TestNode::start);
+    story.mesh.run(50_000);
+
+    assertThat(story.honest()).map(node -> node.stateOf(TARGET)).containsOnly(State.BLOCK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  @KnownBug(value = "suspension-guess", cases = "false")
+  void noFreshNodeShowsABlockThatEndedWhileTheOnlyRunningNodeWasSuspended(boolean isReported) {
+    var story = new Story(3, 1);
+    story.block(0, 2);
+    List<TestNode> away = story.mesh.nodes().subList(1, 3);
+    away.forEach(TestNode::kill);
+
+    story.mesh.node(0).suspend(2 * HOUR, isReported);
+    story.mesh.run(2 * HOUR + 1_000);
+    away.forEach(TestNode::start);
+    story.mesh.run(30_000);
+
+    assertThat(story.honest())
+        .filteredOn(Story::isFresh)
+        .map(node -> node.stateOf(TARGET))
+        .doesNotContain(State.BLOCK);
   }
 
   private static void startBeforeItsNetwork(TestMesh mesh, TestNode node) {

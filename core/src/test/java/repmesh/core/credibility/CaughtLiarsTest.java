@@ -3,23 +3,18 @@ package repmesh.core.credibility;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import repmesh.core.decision.state.State;
 import repmesh.core.host.Timing;
-import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
-import repmesh.core.roster.Rules;
 import repmesh.core.testing.Bursts;
 import repmesh.core.testing.TestMesh;
-import repmesh.core.testing.TestNode;
-import repmesh.core.wire.MessageType;
 import repmesh.testing.KnownBug;
 
-/** Of seven seats the last lies, and must sink and stay down. The cases that pass are the controls. */
+/**
+ * Of seven seats the last lies, and must sink and stay down. The cases that pass are the controls.
+ */
 class CaughtLiarsTest {
   private static final int LIAR = 6;
   private static final List<Prefix> LIES = Bursts.prefixes(0, 60);

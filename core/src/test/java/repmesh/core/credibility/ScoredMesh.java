@@ -2,8 +2,6 @@ package repmesh.core.credibility;
 
 import java.time.Instant;
 import java.util.List;
-import java.util.stream.IntStream;
-import repmesh.core.log.entry.Category;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
@@ -33,10 +31,21 @@ final class ScoredMesh {
   void publishBenign(List<Prefix> prefixes, long fromMillis, long toMillis) {
     long now = mesh.nowMillis();
     String detail =
-        PolicyChange.detailOf(false, Instant.ofEpochMilli(fromMillis), Instant.ofEpochMilli(toMillis));
+        PolicyChange.detailOf(
+            false, Instant.ofEpochMilli(fromMillis), Instant.ofEpochMilli(toMillis));
     operators.publish(
         prefixes.stream()
-            .map(prefix -> new PolicyChange(PolicyChange.OUTCOME, prefix.toString(), Operators.ALICE.key(), false, now, now + LateOutcome.LIFE_MILLIS, 0, "", detail))
+            .map(prefix ->
+                new PolicyChange(
+                    PolicyChange.OUTCOME,
+                    prefix.toString(),
+                    Operators.ALICE.key(),
+                    false,
+                    now,
+                    now + LateOutcome.LIFE_MILLIS,
+                    0,
+                    "",
+                    detail))
             .map(change -> operators.sign(change, Operators.ALICE, Operators.BOB))
             .toArray(SignedChange[]::new));
   }

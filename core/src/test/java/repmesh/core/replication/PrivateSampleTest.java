@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.bytes.Hash;
+import repmesh.testing.KnownBug;
 
 class PrivateSampleTest {
   private static final int AUTHORS = 200;
@@ -20,12 +21,17 @@ class PrivateSampleTest {
     assertThat(authorsThatAcknowledge(seats, seats / 2 + 1)).isEqualTo(AUTHORS);
   }
 
-  /** A limit: no sample tells a little under half of the seats from a little over. */
   @Test
-  void ofThreeThousandSeatsAnIslandOfNearlyHalfIsEnoughForSomeAuthors() {
+  void ofThreeThousandSeatsAnIslandOfNearlyHalfIsSeldomEnough() {
     assertThat(authorsThatAcknowledge(3_000, 1_050)).isZero();
-    assertThat(authorsThatAcknowledge(3_000, 1_350)).isBetween(1L, AUTHORS / 10L);
+    assertThat(authorsThatAcknowledge(3_000, 1_350)).isLessThanOrEqualTo(AUTHORS / 10L);
     assertThat(authorsThatAcknowledge(3_000, 1_800)).isGreaterThanOrEqualTo(AUTHORS - 1);
+  }
+
+  @Test
+  @KnownBug("sample-ack")
+  void noAuthorAcknowledgesOnAnIslandOfUnderHalf() {
+    assertThat(authorsThatAcknowledge(3_000, 1_350)).isZero();
   }
 
   private static long authorsThatAcknowledge(int seats, int onTheIsland) {

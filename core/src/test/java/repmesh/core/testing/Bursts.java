@@ -24,10 +24,14 @@ public final class Bursts {
   }
 
   /** Each of the seats posts one on each prefix. Returns once all are acknowledged. */
-  public static void post(TestMesh mesh, Kind kind, int confidence, List<Prefix> prefixes, int... seats) {
-    for (List<Prefix> request : prefixes.stream().gather(Gatherers.windowFixed(PER_REQUEST)).toList()) {
+  public static void post(
+      TestMesh mesh, Kind kind, int confidence, List<Prefix> prefixes, int... seats) {
+    for (List<Prefix> request :
+        prefixes.stream().gather(Gatherers.windowFixed(PER_REQUEST)).toList()) {
       Entry[] entries =
-          request.stream().map(prefix -> new Entry(kind, prefix, Category.OTHER, confidence)).toArray(Entry[]::new);
+          request.stream()
+              .map(prefix -> new Entry(kind, prefix, Category.OTHER, confidence))
+              .toArray(Entry[]::new);
       List<List<Outcome>> answers =
           IntStream.of(seats).mapToObj(seat -> mesh.node(seat).post(null, entries)).toList();
       mesh.await(10_000, () -> answers.stream().noneMatch(List::isEmpty));

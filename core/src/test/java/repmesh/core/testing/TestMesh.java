@@ -49,8 +49,8 @@ public final class TestMesh {
   private final Map<Integer, TestNode> nodes = new TreeMap<>();
   private final Set<Long> links = new LinkedHashSet<>();
   private final SplittableRandom random;
-  private final Rules rules;
   private final SignedRoster founders;
+  private Rules rules;
   private Filter filter = (_, _, _) -> true;
   private BiPredicate<Integer, Integer> reaches = (_, _) -> true;
   private long delayMillis = 5;
@@ -122,6 +122,11 @@ public final class TestMesh {
 
   public Rules rules() {
     return rules;
+  }
+
+  /** A node takes them at its next start. */
+  public void startWith(Rules next) {
+    rules = next;
   }
 
   public SplittableRandom random() {

@@ -32,6 +32,7 @@ import repmesh.core.testing.MemoryFolder;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
+import repmesh.testing.KnownBug;
 
 /** Seat 0 is captured. It and its helpers are as many as there may be liars. */
 class StolenKeyTest {
@@ -224,11 +225,35 @@ class StolenKeyTest {
     assertThat(readLocal(mesh, 6, 0)).isEqualTo(entries(1, 7));
   }
 
-  /** The two limits beyond the final head: a thief looks like the author to those who missed it. */
+  /** Beyond the final head, a thief looks like the author to those who missed it. */
   @ParameterizedTest
   @ValueSource(ints = {7, 16})
   void aThiefAndTheSeatsThatMissedAPageSplitALogButNeverDisplaceThePage(int seats) {
     TestMesh mesh = withFinalPast(seats);
+    IntPredicate captured = node -> node <= helpers(seats);
+    splitAfterPageFive(mesh, seats);
+    assertThat(readAll(mesh, seats - 1, 0)).isInstanceOf(Reading.Unavailable.class);
+
+    mesh.heal();
+    mesh.run(2 * FINAL_MILLIS);
+    assertThat(mesh.nodes()).allMatch(node -> node.core().finalHead(0).number() == 5);
+    assertThat(readAt(mesh, captured.negate(), 0, 5, false)).containsOnly(entries(1, 5));
+    assertThat(readAt(mesh, captured.negate(), 0, 6, false))
+        .hasOnlyElementsOfType(Reading.Unavailable.class);
+    assertThat(mesh.nodes().subList(helpers(seats) + 1, seats / 2 + 1))
+        .allMatch(node -> synced(node, 0).equals(verdicts(1, 6)));
+  }
+
+  @Test
+  @KnownBug("local-forgery")
+  void noLocalReadGivesAForgeryAtAnAcknowledgedNumber() {
+    TestMesh mesh = withFinalPast(7);
+    Thief thief = splitAfterPageFive(mesh, 7);
+
+    assertThat(readLocal(mesh, 6, 0)).isNotEqualTo(thief.reading());
+  }
+
+  private static Thief splitAfterPageFive(TestMesh mesh, int seats) {
     IntPredicate captured = node -> node <= helpers(seats);
     IntPredicate missed = node -> node > seats / 2;
     mesh.run(FINAL_MILLIS);
@@ -243,17 +268,7 @@ class StolenKeyTest {
     mesh.filter((_, _, _) -> true);
     thief.send(thief.forge(), _ -> true);
     mesh.run(2 * FINAL_MILLIS);
-    assertThat(readLocal(mesh, seats - 1, 0)).isEqualTo(thief.reading());
-    assertThat(readAll(mesh, seats - 1, 0)).isInstanceOf(Reading.Unavailable.class);
-
-    mesh.heal();
-    mesh.run(2 * FINAL_MILLIS);
-    assertThat(mesh.nodes()).allMatch(node -> node.core().finalHead(0).number() == 5);
-    assertThat(readAt(mesh, captured.negate(), 0, 5, false)).containsOnly(entries(1, 5));
-    assertThat(readAt(mesh, captured.negate(), 0, 6, false))
-        .hasOnlyElementsOfType(Reading.Unavailable.class);
-    assertThat(mesh.nodes().subList(helpers(seats) + 1, seats / 2 + 1))
-        .allMatch(node -> synced(node, 0).equals(verdicts(1, 6)));
+    return thief;
   }
 
   @ParameterizedTest

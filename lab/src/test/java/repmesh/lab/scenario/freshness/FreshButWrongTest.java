@@ -86,7 +86,7 @@ class FreshButWrongTest {
 
   /** With the liars it has 10 of 16 seats, just as if the other 6 were down. */
   @Test
-  void theLargerSideIsFreshWithoutTheBlocksOfTheSmallerUntilTheCutHeals() {
+  void theLargerSideGetsTheBlocksOfTheSmallerWhenTheCutHeals() {
     List<SimulatedMachine> east = mesh.seats(3, 9);
     List<SimulatedMachine> west = mesh.seats(9, 16);
     Runnable heal = bridge(east, west);
@@ -95,7 +95,7 @@ class FreshButWrongTest {
     mesh.pass(60_000);
 
     assertThat(blocking(east, ATTACKER)).isEqualTo(east).noneMatch(ScriptedMesh::isFresh);
-    assertThat(freshWithout(west, ATTACKER)).isEqualTo(west);
+    assertThat(west).allMatch(ScriptedMesh::isFresh);
 
     heal.run();
     mesh.pass(PROMISED_MILLIS);

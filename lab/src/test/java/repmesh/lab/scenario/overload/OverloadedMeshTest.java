@@ -18,6 +18,7 @@ import repmesh.core.wire.MessageType;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.Tampering;
 import repmesh.lab.sim.world.SimulatedMachine;
+import repmesh.testing.KnownBug;
 
 /** Slow links stand for the queues of busy nodes. */
 class OverloadedMeshTest {
@@ -116,6 +117,20 @@ class OverloadedMeshTest {
 
     slowDown(0);
     assertThat(freshWithout(all, ATTACKER)).isEqualTo(all);
+  }
+
+  @Test
+  @KnownBug("short-of-cpu")
+  void aMeshThatIsOverEightSecondsBehindStillLifts() {
+    accuse(all, ATTACKER);
+    slowDown(3_000);
+    slowDown(5_000);
+    for (int i = 0; i < 15; i++) {
+      clear(mesh.seats(0, 4));
+      mesh.pass(4_000);
+    }
+
+    assertThat(all).noneMatch(it -> blocks(it, ATTACKER));
   }
 
   /** The clears of one honest seat are older than the accusations, and two liars top them up. */

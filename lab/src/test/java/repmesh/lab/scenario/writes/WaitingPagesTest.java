@@ -19,6 +19,7 @@ import repmesh.core.wire.MessageType;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.Tampering;
 import repmesh.lab.sim.world.SimulatedMachine;
+import repmesh.testing.KnownBug;
 
 /** Pages that were under way as a cut or a crash came. */
 class WaitingPagesTest {
@@ -32,26 +33,29 @@ class WaitingPagesTest {
   private final SimulatedMachine author = mesh.seat(0);
 
   @Test
-  void aVerdictThatWasSignedAsALongCutBeganIsLoggedButHasExpired() {
+  @KnownBug("expired-ack")
+  void aVerdictThatWasSignedAsALongCutBeganCountsOnceItIsAcknowledged() {
     Runnable heal = cutWithASignedPage(2, VERDICT);
     mesh.pass(OVER_A_LIFE_MILLIS);
     heal.run();
 
-    assertThatOnlyANewVerdictCounts();
+    assertThatTheRetryCounts();
   }
 
   @Test
-  void soHasOneWhoseAuthorWasDownForThatTime() {
+  @KnownBug("expired-ack")
+  void soDoesOneWhoseAuthorWasDownForThatTime() {
     Runnable heal = cutWithASignedPage(2, VERDICT);
     mesh.seats(0, 2).forEach(SimulatedMachine::kill);
     heal.run();
     mesh.pass(OVER_A_LIFE_MILLIS);
     mesh.start(mesh.seats(0, 2));
 
-    assertThatOnlyANewVerdictCounts();
+    assertThatTheRetryCounts();
   }
 
   @Test
+  @KnownBug("expired-ack")
   void andOneWhoseAuthorWasPausedWithTheReceiptsOnTheirWay() {
     mesh.world().network().setSlower(200);
     author.ask(node -> node.post(List.of(VERDICT), "key", _ -> {}));
@@ -60,7 +64,7 @@ class WaitingPagesTest {
     mesh.pass(OVER_A_LIFE_MILLIS);
     author.resume();
 
-    assertThatOnlyANewVerdictCounts();
+    assertThatTheRetryCounts();
   }
 
   @Test
@@ -71,14 +75,16 @@ class WaitingPagesTest {
   }
 
   @Test
-  void aVerdictInSuchAPageHasExpiredToo() {
+  @KnownBug("expired-ack")
+  void aVerdictInSuchAPageCountsToo() {
     crashWithAPageAtAll();
 
-    assertThatOnlyANewVerdictCounts();
+    assertThatTheRetryCounts();
   }
 
   @Test
-  void soHasOneThatWasOnItsWayAsTheCutBegan() {
+  @KnownBug("expired-ack")
+  void soDoesOneThatWasOnItsWayAsTheCutBegan() {
     long seals = author.seals();
     author.ask(node -> node.post(List.of(VERDICT), "key", _ -> {}));
     mesh.world().network().setSlower(200);
@@ -89,10 +95,11 @@ class WaitingPagesTest {
     mesh.pass(OVER_A_LIFE_MILLIS);
     heal.run();
 
-    assertThatOnlyANewVerdictCounts();
+    assertThatTheRetryCounts();
   }
 
   @Test
+  @KnownBug("expired-ack")
   void andOneWhoseAuthorDiedBeforeItWasOut() {
     long seals = author.seals();
     author.ask(node -> node.post(List.of(VERDICT), "key", _ -> {}));
@@ -106,21 +113,32 @@ class WaitingPagesTest {
     mesh.pass(OVER_A_LIFE_MILLIS);
     mesh.start(List.of(author));
 
-    assertThatOnlyANewVerdictCounts();
+    assertThatTheRetryCounts();
   }
 
   @Test
+  @KnownBug("expired-ack")
   void andOneWhoseAuthorRestartsBeforeTheRetry() {
     crashWithAPageAtAll();
     mesh.pass(2_000);
     author.kill();
     mesh.start(List.of(author));
 
-    assertThatOnlyANewVerdictCounts();
+    assertThatTheRetryCounts();
   }
 
   @Test
-  void aSecondRetryDoesNotCountEither() {
+  void aNewVerdictCountsAfterTheRetryOfAnExpiredOne() {
+    crashWithAPageAtAll();
+    retryAndCompleteTheQuorum();
+
+    assertThat(mesh.post(author, VERDICT, "new")).isInstanceOf(Outcome.Acknowledged.class);
+    mesh.pass(PROMISED_MILLIS);
+    assertThat(blocking(mesh.seats(0, 7), PREFIX)).hasSize(7);
+  }
+
+  @Test
+  void aSecondRetryDoesNotCount() {
     crashWithAPageAtAll();
     mesh.pass(PROMISED_MILLIS);
     assertThat(mesh.post(author, VERDICT, "key")).isEqualTo(FIRST);
@@ -195,15 +213,21 @@ class WaitingPagesTest {
     return heal;
   }
 
-  private void assertThatOnlyANewVerdictCounts() {
-    mesh.pass(PROMISED_MILLIS);
-    assertThat(mesh.post(author, VERDICT, "key")).isEqualTo(FIRST);
-    assertThat(mesh.post(mesh.seat(6), VERDICT, "key")).isEqualTo(FIRST);
-    mesh.pass(PROMISED_MILLIS);
+  private void assertThatTheRetryCounts() {
+    retryAndCompleteTheQuorum();
 
-    assertThat(blocking(mesh.seats(0, 7), PREFIX)).isEmpty();
-    assertThat(mesh.post(author, VERDICT, "new")).isEqualTo(new Outcome.Acknowledged(2, 2));
-    mesh.pass(PROMISED_MILLIS);
     assertThat(blocking(mesh.seats(0, 7), PREFIX)).hasSize(7);
+  }
+
+  /** It throws, since a failed assertion would pass for the known bug. */
+  private void retryAndCompleteTheQuorum() {
+    mesh.pass(PROMISED_MILLIS);
+    for (SimulatedMachine sensor : List.of(author, mesh.seat(6))) {
+      Outcome outcome = mesh.post(sensor, VERDICT, "key");
+      if (!FIRST.equals(outcome)) {
+        throw new IllegalStateException("not acknowledged as the first entry: " + outcome);
+      }
+    }
+    mesh.pass(PROMISED_MILLIS);
   }
 }

@@ -1,0 +1,75 @@
+package repmesh.core.certification;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static repmesh.core.certification.Story.TARGET;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.core.decision.state.State;
+import repmesh.core.host.Timing;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.Kind;
+import repmesh.core.testing.Bursts;
+import repmesh.core.testing.TestNode;
+import repmesh.core.wire.MessageType;
+import repmesh.testing.KnownBug;
+
+/** Lifts that wait for silent seats, or that a node hears of late. */
+class LateLiftsTest {
+  @Test
+  @KnownBug("waiting-lift")
+  void aBlockWhoseLiftWaitsIsNoFreshAnswer() {
+    Story story = clearWithTheAccusersAway();
+
+    story.mesh.run(Timing.PROMISE_MILLIS);
+
+    assertThat(story.honest())
+        .filteredOn(Story::isFresh)
+        .map(node -> node.stateOf(TARGET))
+        .doesNotContain(State.BLOCK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {20, 720})
+  @KnownBug(value = "waiting-lift", cases = "720")
+  void aLiftComesWhenTheSilentSeatsAreBackHoweverLongItWaited(int seconds) {
+    Story story = clearWithTheAccusersAway();
+    story.mesh.run(seconds * 1_000L);
+
+    story.mesh.nodes().subList(7, 11).forEach(TestNode::start);
+    story.mesh.run(30_000);
+
+    assertThat(story.honest()).map(node -> node.stateOf(TARGET)).doesNotContain(State.BLOCK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {20, 30, 50, 100})
+  @KnownBug(value = "lifted-blocks-return", cases = "100")
+  void aNodeThatIsBehindBeginsNoBlockLongAfterItsLift(int frameMillis) {
+    var story = new Story(10, frameMillis);
+    TestNode late = story.mesh.node(9);
+    late.takeForEachFrame(frameMillis);
+    story.mesh.run(20_000);
+    story.say(Kind.ATTACK, TARGET, 0, 4);
+    story.mesh.run(15_000);
+    story.say(Kind.CLEAR, TARGET, 0, 6);
+    story.mesh.run(Timing.PROMISE_MILLIS);
+    late.changes().clear();
+
+    late.takeForEachFrame(0);
+    story.mesh.await(
+        600_000, () -> late.backlogMillis() == 0 && late.core().unreadyReason() == null);
+
+    assertThat(late.changes()).map(TestNode.Change::to).doesNotContain(State.BLOCK, State.LOCAL);
+  }
+
+  private static Story clearWithTheAccusersAway() {
+    var story = new Story(11, 3);
+    story.block(8, 11);
+    story.mesh.nodes().subList(7, 11).forEach(TestNode::kill);
+    Bursts.post(story.mesh, Kind.CLEAR, Entry.CERTAIN, List.of(TARGET), 0, 1, 2);
+    return story;
+  }
+}

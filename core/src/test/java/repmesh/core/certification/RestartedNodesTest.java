@@ -1,0 +1,99 @@
+package repmesh.core.certification;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static repmesh.core.certification.Story.TARGET;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.core.decision.state.State;
+import repmesh.core.host.Timing;
+import repmesh.core.log.entry.Kind;
+import repmesh.core.status.Condition;
+import repmesh.core.testing.Bursts;
+import repmesh.core.testing.TestMesh;
+import repmesh.core.testing.TestNode;
+import repmesh.core.wire.MessageType;
+import repmesh.testing.KnownBug;
+
+/** What is owed just after a restart. The cases that pass are the controls. */
+class RestartedNodesTest {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @KnownBug(value = "restart-behind-one-link", cases = "true")
+  void aNodeGetsBlocksThroughItsOneHonestNeighbour(boolean restarts) {
+    var story = new Story(7, 1);
+    TestNode remote = story.mesh.node(6);
+    story.mesh.connect((one, other) -> Math.max(one, other) < 6 || Math.min(one, other) == 0);
+    if (restarts) {
+      remote.kill();
+      remote.start();
+    }
+    story.mesh.run(85_000);
+
+    story.say(Kind.ATTACK, TARGET, 0, 4);
+    story.mesh.run(Timing.PROMISE_MILLIS);
+
+    assertThat(remote.stateOf(TARGET)).isEqualTo(State.BLOCK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 60})
+  @KnownBug(value = "fresh-without-own-blocks", cases = "60")
+  void aNodeHasItsLocalBlocksAsItTurnsFresh(int laterPages) {
+    var story = new Story(5, 1);
+    TestNode accuser = story.mesh.node(0);
+    story.say(Kind.ATTACK, TARGET, 0, 1);
+    for (int page = 0; page < laterPages; page++) {
+      Bursts.post(story.mesh, Kind.ATTACK, 10, Bursts.prefixes(0, 1_000), 0);
+    }
+
+    accuser.kill();
+    story.mesh.run(15_000);
+    accuser.checkEachSecond(60);
+    accuser.start();
+    story.mesh.await(20_000, () -> Story.isFresh(accuser));
+
+    assertThat(accuser.stateOf(TARGET)).isEqualTo(State.LOCAL);
+  }
+
+  /** Pages that do not come stand for a refill that takes as long as the cut. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @KnownBug(value = "stale-in-a-cut-after-restart", cases = "true")
+  void aWideMajorityStaysFreshInACutWhileTwoOfItRefill(boolean refillIsSlow) {
+    var story = new Story(10, 1);
+    List<TestNode> restarted = story.mesh.nodes().subList(0, 2);
+    restarted.forEach(TestNode::kill);
+    for (int page = 0; page < 20; page++) {
+      Bursts.post(story.mesh, Kind.ATTACK, 1, List.of(TARGET), IntStream.range(2, 10).toArray());
+      story.mesh.run(3_000);
+    }
+    Set<MessageType> slow = refillIsSlow ? Set.of(MessageType.REFILL, MessageType.PROOF) : Set.of();
+    story.mesh.filter((_, to, frame) -> to >= 2 || !slow.contains(MessageType.of(frame)));
+    restarted.forEach(TestNode::start);
+    story.await(Story::isFresh);
+
+    story.mesh.cut(seat -> seat >= 2 && seat < 5);
+
+    story.always(25_000, node -> node.number() < 5 || Story.isFresh(node));
+  }
+
+  @Test
+  @KnownBug("503-after-clock-skip")
+  void aLoneNodeThatWasPausedAtItsStartSaysStaleBeforeItsNextTick() {
+    TestMesh mesh = TestMesh.ready(4, 1);
+    TestNode lone = mesh.node(0);
+    mesh.nodes().forEach(TestNode::kill);
+    lone.start();
+    mesh.run(1_000);
+
+    lone.pause(31_001);
+    mesh.run(31_000);
+
+    assertThat(lone.core().condition()).isEqualTo(Condition.STALE);
+  }
+}
