@@ -49,7 +49,7 @@ Wipes are another matter: a seat that has forgotten must not be met before it ha
 ## The options
 
 `scripts/model certificates` plays each option, and each rule with a broken variant. The cases are in `model/certificates/checks.py`.
-A figure "of 80" is of 20 seeds at 7, 11, 16 and 21 seats, and from before the model had volunteers, overdue joins and rule 8.
+A figure "of 80" is of 20 seeds at 7, 11, 16 and 21 seats. Those in this table are from before the model had volunteers, overdue joins and rule 8.
 
 | option | counterexample | runs |
 |---|---|---|
@@ -82,8 +82,9 @@ None of these gave a false block, or a fresh node that lacked what was due.
 
 | case | result |
 |---|---|
-| `lossy_split`: just W honest seats, liars who split, and a tenth of heartbeats skipped | Some node is stale in 6 of 20 runs at 16 seats. Short masks make it rarer. So does a watermark that waits for W votes to be heard and not met: 0 of 20, and 2 of 20 at 21 seats |
-| `stolen_turns`: just W honest seats, steady blocks, and splitting liars first in every turn | Some node is stale in 1 of 20 runs at 16 seats |
+| `lossy_split`: just W honest seats, liars who split, and a tenth of heartbeats skipped | Some node is stale in 25 of 80 runs. With short masks it is 15, and with a watermark that waits for W votes to be heard and not met, 3 |
+| `stolen_turns`: just W honest seats, steady blocks, and splitting liars first in every turn | Some node is stale in 12 of 80 runs |
+| `quiet_stolen_turns`, `flood` and `decoys`, which hold on the everyday seeds | Stale in 5 and 1 of 80 runs, and a cut vote in 1. So `scripts/model full certificates` fails these three cases |
 | `restart_all` and `decoys` at 51 seats, before overdue joins | The last node took up to 25 s to be fresh, and in 1 of 6 runs fresh nodes differed for over 10 s. Liars who name old tips dilute rule 8, so expect worse in a larger mesh |
 
 The margin is thin because a private tip takes about three heartbeats to cover, and a watermark waits for that twice. Nobody but their author has attacked these rules yet.
