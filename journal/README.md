@@ -108,6 +108,14 @@ The core was written three times, and "the third core" is today's. **Start with 
 - [One lab, and why it still has three judges](one-lab.md)
 - [How the list of promises changed](promise-changes.md)
 
+### Fixes that changed a design
+
+- [Where seats count, whatever they weigh](seats-and-weights.md)
+- [Taking logs over from an earlier roster](taking-over-logs.md)
+- [Replacing a policy key](policy-renewals.md): why a renewal is a copy that keeps its entry's place
+- [Requests that take long](long-requests.md): steps on the core, a worker for the rest, and lines that drop who has left.
+- [Late and partial certificates](late-certificates.md): a model of the drips, the cure that it broke, and the rules that it recommends.
+
 ## Checks and their results
 
 - [The first black-box check of the third core](third-core-check.md)
@@ -148,3 +156,127 @@ Their code is gone. [The second core's manual](second-core/README.md) is kept, w
 ## Bugs
 
 [The bugs of the first two cores](bugs/README.md) have a page each, with the reviews of the fixes. Those that are open today are in [the README](../README.md#known-issues).
+
+Those of the third core that are fixed:
+
+- [accused-inside-a-deny](bugs/accused-inside-a-deny.md)
+- [added-signature-dropped](bugs/added-signature-dropped.md)
+- [allow-breaks-linked-file](bugs/allow-breaks-linked-file.md)
+- [allow-overwrites-edit](bugs/allow-overwrites-edit.md)
+- [allowed-hosts-hang-core](bugs/allowed-hosts-hang-core.md)
+- [allowlist-lost](bugs/allowlist-lost.md)
+- [allowlist-vanishes-with-its-disk](bugs/allowlist-vanishes-with-its-disk.md)
+- [archive-read-empty-after-rotate: `archive read` printed nothing for a seat with a new key](bugs/archive-read-empty-after-rotate.md)
+- [archive-read-hides-loss: `archive read` exited 0 with half an archive](bugs/archive-read-hides-loss.md)
+- [backlog-gives-up](bugs/backlog-gives-up.md)
+- [cap-drops-deny-at-restart](bugs/cap-drops-deny-at-restart.md)
+- [cdn-accused-by-raw-rule](bugs/cdn-accused-by-raw-rule.md)
+- [customer-suspected-after-restart](bugs/customer-suspected-after-restart.md)
+- [cut-export-exits-0](bugs/cut-export-exits-0.md)
+- [cut-vote](bugs/cut-vote.md)
+- [deny-cuts-seats](bugs/deny-cuts-seats.md)
+- [deny-ends-allow](bugs/deny-ends-allow.md)
+- [deny-private](bugs/deny-private.md)
+- [download-from-high-port](bugs/download-from-high-port.md)
+- [emptied-while-running: receipts for pages in a deleted file](bugs/emptied-while-running.md)
+- [empty-log-has-no-bookmark](bugs/empty-log-has-no-bookmark.md)
+- [entry-format-misdocumented: the manual gave the wrong bytes for an entry](bugs/entry-format-misdocumented.md)
+- [eve-proto-006](bugs/eve-proto-006.md)
+- [feed-hangs-in-an-answer](bugs/feed-hangs-in-an-answer.md)
+- [feed-loses-lines-at-stop](bugs/feed-loses-lines-at-stop.md)
+- [feed-power-cut-loses-lines](bugs/feed-power-cut-loses-lines.md)
+- [feeds-hide-stale](bugs/feeds-hide-stale.md)
+- [firewall-created-events](bugs/firewall-created-events.md)
+- [first-packet-flags](bugs/first-packet-flags.md)
+- [flagless-keepalives](bugs/flagless-keepalives.md)
+- [floor-by-operators-clock](bugs/floor-by-operators-clock.md)
+- [flow-sampling](bugs/flow-sampling.md)
+- [followed-pipe-ends](bugs/followed-pipe-ends.md)
+- [fresh-before-refill](bugs/fresh-before-refill.md)
+- [Going back did not start](bugs/going-back-does-not-start.md)
+- [A growth in a cut made two meshes](bugs/growth-in-a-cut-ends-read.md)
+- [guest-log-404-after-wipe: a wiped node denied that a guest's log exists](bugs/guest-log-404-after-wipe.md)
+- [history-of-a-pause](bugs/history-of-a-pause.md)
+- [honeypot-own-download](bugs/honeypot-own-download.md)
+- [import-after-renewal-removes-nothing](bugs/import-after-renewal-removes-nothing.md)
+- [import-half-spreads](bugs/import-half-spreads.md)
+- [inherited-quorums-lost](bugs/inherited-quorums-lost.md)
+- [journal-rot-unseen: nobody looked for rot in the journal](bugs/journal-rot-unseen.md)
+- [large-import-stops](bugs/large-import-stops.md)
+- [large-limit-ends-early: a read was cut at 100,000 entries in silence](bugs/large-limit-ends-early.md)
+- [log-all-ends-early: `log --all` exited 0 with a third of a log](bugs/log-all-ends-early.md)
+- [log-tail-is-head: `log` showed the first entries in place of the last](bugs/log-tail-is-head.md)
+- [long-outage-accuses](bugs/long-outage-accuses.md)
+- [lost-disk-hides-policy](bugs/lost-disk-hides-policy.md)
+- [many-lifts-late](bugs/many-lifts-late.md)
+- [mtr-is-a-scan](bugs/mtr-is-a-scan.md)
+- [nfdump-mixed-rates](bugs/nfdump-mixed-rates.md)
+- [nfdump-odd-rate](bugs/nfdump-odd-rate.md)
+- [nfdump-scaled-counts](bugs/nfdump-scaled-counts.md)
+- [note-is-altered](bugs/note-is-altered.md)
+- [old-template-after-restart](bugs/old-template-after-restart.md)
+- [one-archive-excuses-repair: one archive passed for three copies](bugs/one-archive-excuses-repair.md)
+- [open-ports-hide-scan](bugs/open-ports-hide-scan.md)
+- [outcomes-block-renewal](bugs/outcomes-block-renewal.md)
+- [outcomes-keep-out-import](bugs/outcomes-keep-out-import.md)
+- [padding-erases-saved-history](bugs/padding-erases-saved-history.md)
+- [ping-flood-no-type](bugs/ping-flood-no-type.md)
+- [ping-monitor-is-a-scan](bugs/ping-monitor-is-a-scan.md)
+- [piped-verdict-has-no-sources](bugs/piped-verdict-has-no-sources.md)
+- [policy-allow-forgotten](bugs/policy-allow-forgotten.md)
+- [policy-change-returns](bugs/policy-change-returns.md)
+- [power-cut-logs-twice](bugs/power-cut-logs-twice.md)
+- [power-cut-strands-bans](bugs/power-cut-strands-bans.md)
+- [quick-flood-is-one-sample](bugs/quick-flood-is-one-sample.md)
+- [rate-of-another-interface](bugs/rate-of-another-interface.md)
+- [read-error-deletes-journal: a passing read error deleted an intact journal](bugs/read-error-deletes-journal.md)
+- [readers-stall-core](bugs/readers-stall-core.md)
+- [`recover` was taken with nobody in reach](bugs/recover-alone-not-refused.md)
+- [`recover` did nothing](bugs/recover-does-nothing.md)
+- [A recovered mesh could not end a read](bugs/recovered-mesh-reads-503.md)
+- [renew-hides-signers](bugs/renew-hides-signers.md)
+- [renewal-undoes-removal](bugs/renewal-undoes-removal.md)
+- [renewals-lost](bugs/renewals-lost.md)
+- [renewed-policy-has-a-gap](bugs/renewed-policy-has-a-gap.md)
+- [repeated-on-call-allow](bugs/repeated-on-call-allow.md)
+- [Replaced seats took the logs with them](bugs/replaced-seats-take-the-logs.md)
+- [restart-after-rotation-forgets](bugs/restart-after-rotation-forgets.md)
+- [restart-in-burst-runs-out-of-memory](bugs/restart-in-burst-runs-out-of-memory.md)
+- [A retired site lost its last entries](bugs/retired-site-loses-entries.md)
+- [retirement-erases-debts](bugs/retirement-erases-debts.md)
+- [New keys for all seats emptied the logs](bugs/rotate-all-empties-logs.md)
+- [rotate-all-loses-newest-blocks](bugs/rotate-all-loses-newest-blocks.md)
+- [New keys for most seats stopped the mesh](bugs/rotate-most-stops-mesh.md)
+- [A damaged list of receipts ended a read](bugs/rotten-kept-pages-ends-read.md)
+- [Seats that were put off counted at once](bugs/schedule-seats-count-at-once.md)
+- [second-renewal-ends-allow](bugs/second-renewal-ends-allow.md)
+- [sensor-hangs-in-an-answer](bugs/sensor-hangs-in-an-answer.md)
+- [sflow-every-packet](bugs/sflow-every-packet.md)
+- [short-udp-flood](bugs/short-udp-flood.md)
+- [slow-final-before-a-fork: the pages before a fork took minutes to turn final](bugs/slow-final-before-a-fork.md)
+- [stale-answers-unmarked](bugs/stale-answers-unmarked.md)
+- [A stale draft stranded a node](bugs/stale-draft-strands-node.md)
+- [A stale draft undid a roster](bugs/stale-draft-undoes-roster.md)
+- [stale-node-voids-policy](bugs/stale-node-voids-policy.md)
+- [stale-sampling-rate](bugs/stale-sampling-rate.md)
+- [stall-in-repair-ends-writes: a stall of 8 s during repair ended all writes until a restart](bugs/stall-in-repair-ends-writes.md)
+- [strangers-cut-bouncers](bugs/strangers-cut-bouncers.md)
+- [syslog-loses-lines](bugs/syslog-loses-lines.md)
+- [taxii-filter-hangs-api](bugs/taxii-filter-hangs-api.md)
+- [taxii-revokes-live-blocks](bugs/taxii-revokes-live-blocks.md)
+- [tunnelled-records-count-as-proof](bugs/tunnelled-records-count-as-proof.md)
+- [two-exporters-one-address](bugs/two-exporters-one-address.md)
+- [Two rosters had one version](bugs/two-rosters-one-version.md)
+- [two-routers-double-count](bugs/two-routers-double-count.md)
+- [two-routers-hide-flood](bugs/two-routers-hide-flood.md)
+- [unreachable-counts-as-answer](bugs/unreachable-counts-as-answer.md)
+- [An upgrade waited for the founders](bugs/upgrade-needs-founders.md)
+- [An upgrade shortened blocks](bugs/upgrade-shortens-blocks.md)
+- [verify-ignores-threshold](bugs/verify-ignores-threshold.md)
+- [verify-skips-a-mark](bugs/verify-skips-a-mark.md)
+- [voided-outcomes-return](bugs/voided-outcomes-return.md)
+- [weightless-seats-certify](bugs/weightless-seats-certify.md)
+- [weightless-seats-set-time](bugs/weightless-seats-set-time.md)
+- [why-trusts-failed-disk: a holder that could not read called its scan complete](bugs/why-trusts-failed-disk.md)
+- [xff-overwrite-frames](bugs/xff-overwrite-frames.md)
+- [zeekctl-archive-skipped](bugs/zeekctl-archive-skipped.md)

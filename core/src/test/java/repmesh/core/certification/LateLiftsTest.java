@@ -13,7 +13,6 @@ import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.testing.Bursts;
 import repmesh.core.testing.TestNode;
-import repmesh.core.wire.MessageType;
 import repmesh.testing.KnownBug;
 
 /** Lifts that wait for silent seats, or that a node hears of late. */
