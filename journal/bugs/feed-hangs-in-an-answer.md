@@ -11,3 +11,5 @@
 **Test.** `NodeClientTest`
 
 **Cost.** None known. `archive` still waits without limit for its answer to begin.
+
+The first script knew the answer by its start, `{"reasons":`, and no longer reaches its case now that `stale` comes first. `lab/cases/stress/feed-hangs-in-an-answer` looks for that field anywhere, and is otherwise the same.

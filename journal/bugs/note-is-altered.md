@@ -10,4 +10,4 @@
 
 **Test.** `PolicyCommandsTest.aNoteIsSignedAsTypedOrRefused`.
 
-**Cost.** `@FILE` arguments, which the manual never had, are gone.
+**Cost.** `@FILE` arguments, which the manual never had, are gone, except for `node`, which takes no free text.

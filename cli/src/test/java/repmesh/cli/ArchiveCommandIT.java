@@ -143,7 +143,8 @@ class ArchiveCommandIT {
     Ed25519 enrolment = keys.getFirst();
     List<Roster.Applicant> founders =
         IntStream.range(0, keys.size())
-            .mapToObj(i -> new Roster.Applicant(keys.get(i).key(), "n" + i, "s", "127.0.0.1:1"))
+            .mapToObj(
+                i -> new Roster.Applicant(keys.get(i).key(), "n" + i, "s", "127.0.0.1:" + (i + 1)))
             .toList();
     var roster = Roster.found(new Charter(mesh, List.of(enrolment.key()), 1), founders);
     Path file = folder.resolve(mesh + ".json");

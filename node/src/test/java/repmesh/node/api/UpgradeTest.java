@@ -1,6 +1,7 @@
 package repmesh.node.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import java.io.IOException;
@@ -111,9 +112,17 @@ class UpgradeTest {
   void archivesAreRead(int version) throws IOException {
     JsonNode requests = RecordedMesh.unpack("archive-" + version, folder);
     var log = new ArrayList<String>();
-    new ArchivedLog(
-            Archive.open(folder.resolve("archive")), 0, new Directory(roster()), Ed25519.verifier())
-        .read(1, Long.MAX_VALUE, (entry, _) -> log.add(entry.prefix().toString()), log::add);
+    var archived =
+        new ArchivedLog(
+            Archive.open(folder.resolve("archive")),
+            0,
+            new Directory(roster()),
+            Ed25519.verifier());
+    // The recording has only the start of its volume.
+    assertThatThrownBy(() ->
+            archived.read(
+                1, Long.MAX_VALUE, (entry, _) -> log.add(entry.prefix().toString()), log::add))
+        .hasMessageContaining("1.full is damaged");
     assertThat(requests)
         .isNotEmpty()
         .allSatisfy(request -> checkLogged(log, request, request.get("first_seq").asInt()));
