@@ -188,6 +188,7 @@ Those of the third core that are fixed:
 - [feeds-hide-stale](bugs/feeds-hide-stale.md)
 - [firewall-created-events](bugs/firewall-created-events.md)
 - [first-packet-flags](bugs/first-packet-flags.md)
+- [first-witness-punished](bugs/first-witness-punished.md)
 - [flagless-keepalives](bugs/flagless-keepalives.md)
 - [floor-by-operators-clock](bugs/floor-by-operators-clock.md)
 - [flow-sampling](bugs/flow-sampling.md)

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import repmesh.core.credibility.CertifiedDebts;
 import repmesh.core.credibility.ConfirmedQuorums;
 import repmesh.core.credibility.Credibility;
@@ -70,17 +71,11 @@ final class CertifiedOutcomes {
     return version;
   }
 
+  /** Each runs up to its quorum, so that the seats which share a mistake are never cut apart. */
   Stream<LateOutcome> outcomes() {
     return statedMillis.keySet().stream()
-        .map(it ->
-            new LateOutcome(
-                it.prefix(),
-                it.truth(),
-                it.fromMillis(),
-                it.millis() - ConfirmedQuorums.PROMPT_MILLIS,
-                it.millis(),
-                false))
-        .filter(outcome -> outcome.fromMillis() <= outcome.toMillis());
+        .map(CertifiedOutcomes::outcomeOf)
+        .filter(outcome -> !outcome.wasPromptFor(outcome.fromMillis()));
   }
 
   void certified(Finding.Confirmed finding, long turnMillis) {
@@ -165,16 +160,30 @@ final class CertifiedOutcomes {
                 it -> it.outcome().datedMillis() == held.millis() && it.wrong() + it.right() > 0);
   }
 
+  private static LateOutcome outcomeOf(Finding.Confirmed it) {
+    return new LateOutcome(
+        it.prefix(), it.truth(), it.fromMillis(), it.millis(), it.millis(), false);
+  }
+
+  /** Nobody knows when a prefix changed between two opposite quorums, so the second has no past. */
   private Finding.Confirmed finding(ConfirmedQuorums.Seen own, long millis) {
-    long afterMillis =
-        Math.max(
-            Math.max(millis - LateOutcome.DAY_MILLIS, rememberedMillis), lastMillis(own.prefix()));
-    return new Finding.Confirmed(own.truth(), own.prefix(), afterMillis + 1, millis);
+    long afterMillis = Math.max(millis - LateOutcome.DAY_MILLIS, rememberedMillis);
+    Finding.Confirmed last = lastOn(own.prefix());
+    if (last != null && last.millis() >= afterMillis) {
+      afterMillis = last.truth() == own.truth() ? last.millis() : millis;
+    }
+    return new Finding.Confirmed(
+        own.truth(), own.prefix(), (own.isChange() ? millis : afterMillis) + 1, millis);
   }
 
   private long lastMillis(Prefix prefix) {
+    Finding.Confirmed last = lastOn(prefix);
+    return last == null ? NEVER : last.millis();
+  }
+
+  private Finding.@Nullable Confirmed lastOn(Prefix prefix) {
     Finding.Confirmed last =
         statedMillis.floorKey(new Finding.Confirmed(Stance.ATTACK, prefix, 0, Long.MAX_VALUE));
-    return last != null && last.prefix().equals(prefix) ? last.millis() : NEVER;
+    return last != null && last.prefix().equals(prefix) ? last : null;
   }
 }

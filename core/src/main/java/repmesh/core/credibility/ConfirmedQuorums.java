@@ -17,14 +17,25 @@ public final class ConfirmedQuorums {
   /** Verdicts of so long before a quorum are scored from the evidence. */
   public static final long PROMPT_MILLIS = Minutes.JUDGED_MILLIS - Minutes.MILLIS;
 
-  /** Confirmations from this time on make a quorum. */
-  public record Seen(Prefix prefix, Stance truth, long millis) {}
+  /**
+   * Confirmations from this time on make a quorum.
+   *
+   * @param oppositeMillis the time of an earlier quorum for the other outcome, or NEVER
+   */
+  public record Seen(Prefix prefix, Stance truth, long millis, long oppositeMillis) {
+    public boolean isChange() {
+      return oppositeMillis != NEVER;
+    }
+  }
 
   private static final class Held {
     final Seen seen;
 
     /** NEVER until its accusers are counted, and the highest long if they were too many. */
     long dueMillis = NEVER;
+
+    /** When they were counted, which after an outage is long after the quorum. */
+    long countedMillis = Long.MAX_VALUE;
 
     Held(Seen seen) {
       this.seen = seen;
@@ -56,25 +67,23 @@ public final class ConfirmedQuorums {
     return held != null && held.isDue(nowMillis) ? held.seen : null;
   }
 
-  /** A prefix that is confirmed both ways has changed, which says nothing of its past. */
   void saw(Prefix prefix, long attackMillis, long benignMillis) {
     long millis = Math.max(attackMillis, benignMillis);
     Held held = byPrefix.get(prefix);
-    if (Math.min(attackMillis, benignMillis) != NEVER) {
-      byPrefix.remove(prefix);
-    } else if (held == null || held.seen.millis != millis) {
-      byPrefix.put(
-          prefix,
-          new Held(new Seen(prefix, attackMillis == NEVER ? Stance.CLEAR : Stance.ATTACK, millis)));
+    long oppositeMillis = Math.min(attackMillis, benignMillis);
+    if (held == null || held.seen.millis != millis || held.seen.oppositeMillis < oppositeMillis) {
+      Stance truth = millis == attackMillis ? Stance.ATTACK : Stance.CLEAR;
+      byPrefix.put(prefix, new Held(new Seen(prefix, truth, millis, oppositeMillis)));
     }
   }
 
   void review(Seats seats, long nowMillis) {
     if (reviews.isDue(nowMillis)) {
-      byPrefix.values().removeIf(held -> nowMillis - held.seen.millis > 2 * PROMPT_MILLIS);
+      byPrefix.values().removeIf(held -> nowMillis - held.countedMillis > 2 * PROMPT_MILLIS);
       for (Held held : byPrefix.values()) {
         if (held.dueMillis == NEVER && nowMillis - held.seen.millis >= Outcomes.SLACK_MILLIS) {
           held.dueMillis = dueMillis(held.seen, seats);
+          held.countedMillis = nowMillis;
         }
       }
     }
@@ -82,23 +91,27 @@ public final class ConfirmedQuorums {
 
   /**
    * Most quorums answer a recent accusation. Those wait for each other, so that one search serves
-   * many. They cannot be left out, or one liar's repeats would shield the old verdicts of all.
+   * many. They cannot be left out, or one liar's repeats would shield the old verdicts of all. One
+   * with more accusers than can lie needs no record: a later outcome finds them all, and excuses
+   * them.
    */
   private long dueMillis(Seen seen, Seats seats) {
+    long sinceMillis = Math.max(seen.millis - PROMPT_MILLIS, seen.oppositeMillis);
     var accusers = new BitSet();
     evidence.forEachVerdict(
         seen.prefix,
         (reporter, stance, _, stampMillis) -> {
           if (stance == Stance.ATTACK
               && reporter < seats.rows()
-              && stampMillis > seen.millis - PROMPT_MILLIS) {
+              && stampMillis > sinceMillis
+              && stampMillis <= seen.millis + Outcomes.SLACK_MILLIS) {
             accusers.set(seats.seatOf(reporter));
           }
         });
     if (seats.areTooManyToBeLiars(accusers)) {
       return Long.MAX_VALUE;
     }
-    return accusers.isEmpty()
+    return accusers.isEmpty() || seen.isChange()
         ? seen.millis
         : Math.ceilDiv(seen.millis, PROMPT_MILLIS) * PROMPT_MILLIS;
   }

@@ -5,21 +5,22 @@ import repmesh.core.roster.Reporter;
 /**
  * A seat's word on one side of an outcome. Of its repeats the earliest counts.
  *
- * @param hour that of its stamp, counted from the one in which the outcome's time begins
+ * @param afterMillis its stamp, counted from the beginning of the outcome's time
  */
-public record JudgedVerdict(int seat, boolean isWrong, int hour) {
+public record JudgedVerdict(int seat, boolean isWrong, long afterMillis) {
   /** No outcome's time is longer. */
-  static final int HOURS = 1 << 10;
+  static final long SPAN_MILLIS = 1L << Integer.SIZE;
 
-  public static final int CODES = 2 * Reporter.FIRST_GUEST * HOURS;
+  public static final long CODES = 2L * Reporter.FIRST_GUEST * SPAN_MILLIS;
 
   public static JudgedVerdict of(LateOutcome outcome, int seat, boolean isWrong, long stampMillis) {
-    int hour = Period.hourOf(stampMillis).hour() - Period.hourOf(outcome.fromMillis()).hour();
-    return new JudgedVerdict(seat, isWrong, Math.min(hour, HOURS - 1));
+    return new JudgedVerdict(
+        seat, isWrong, Math.min(stampMillis - outcome.fromMillis(), SPAN_MILLIS - 1));
   }
 
-  public static JudgedVerdict decode(int code) {
-    return new JudgedVerdict(code / HOURS / 2, code / HOURS % 2 == 1, code % HOURS);
+  public static JudgedVerdict decode(long code) {
+    int claim = (int) (code / SPAN_MILLIS);
+    return new JudgedVerdict(claim / 2, claim % 2 == 1, code % SPAN_MILLIS);
   }
 
   /** The same for its repeats. */
@@ -27,12 +28,12 @@ public record JudgedVerdict(int seat, boolean isWrong, int hour) {
     return 2 * seat + (isWrong ? 1 : 0);
   }
 
-  /** Sorts by claim, and then by hour. */
-  public int code() {
-    return claim() * HOURS + hour;
+  /** Sorts by claim, and then by stamp. */
+  public long code() {
+    return claim() * SPAN_MILLIS + afterMillis;
   }
 
-  Period hourUnder(LateOutcome outcome) {
-    return new Period(Period.hourOf(outcome.fromMillis()).hour() + hour, false);
+  long stampUnder(LateOutcome outcome) {
+    return outcome.fromMillis() + afterMillis;
   }
 }

@@ -48,7 +48,7 @@ final class LateDebts {
     if (days.isEmpty()) {
       baseMillis = outcome.datedMillis();
     }
-    Period hour = verdict.hourUnder(outcome);
+    Period hour = Period.hourOf(verdict.stampUnder(outcome));
     var bySeat = days.computeIfAbsent(hour.day(), _ -> new Int2ObjectOpenHashMap<>());
     SeatDay day =
         bySeat.computeIfAbsent(

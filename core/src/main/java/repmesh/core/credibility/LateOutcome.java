@@ -51,6 +51,11 @@ public record LateOutcome(
     return fromMillis <= stampMillis && stampMillis <= toMillis;
   }
 
+  /** Whether the quorum scored a verdict of that time at once, from the evidence. */
+  public boolean wasPromptFor(long stampMillis) {
+    return !isSigned && stampMillis > datedMillis - ConfirmedQuorums.PROMPT_MILLIS;
+  }
+
   @Override
   public int compareTo(LateOutcome other) {
     return ORDER.compare(this, other);

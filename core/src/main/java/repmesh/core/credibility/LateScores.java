@@ -1,6 +1,6 @@
 package repmesh.core.credibility;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +26,7 @@ public final class LateScores {
 
   private static final class Score {
     /** Sorted codes, one for each claim. */
-    final IntArrayList verdicts = new IntArrayList(0);
+    final LongArrayList verdicts = new LongArrayList(0);
 
     int wrong;
 
@@ -38,22 +38,22 @@ public final class LateScores {
     boolean isExcused;
 
     Stream<JudgedVerdict> all() {
-      return verdicts.intStream().mapToObj(JudgedVerdict::decode);
+      return verdicts.longStream().mapToObj(JudgedVerdict::decode);
     }
 
     /** Where its claim is, or belongs. */
     int placeOf(JudgedVerdict verdict) {
-      int first = verdict.code() - verdict.hour();
+      long first = verdict.code() - verdict.afterMillis();
       int found = Arrays.binarySearch(verdicts.elements(), 0, verdicts.size(), first);
       return found < 0 ? ~found : found;
     }
 
-    /** The earliest hour known of its claim, or more than any if there is none. */
-    int hourOf(JudgedVerdict verdict) {
+    /** The earliest stamp known of its claim, or more than any if there is none. */
+    long earliestOf(JudgedVerdict verdict) {
       int place = placeOf(verdict);
       return place == verdicts.size()
-          ? JudgedVerdict.HOURS
-          : verdicts.getInt(place) - (verdict.code() - verdict.hour());
+          ? JudgedVerdict.SPAN_MILLIS
+          : verdicts.getLong(place) - (verdict.code() - verdict.afterMillis());
     }
   }
 
@@ -95,8 +95,8 @@ public final class LateScores {
   /** Its page could not be shown to be in the seat's log. */
   public void remove(LateOutcome outcome, JudgedVerdict verdict) {
     Score score = scores.get(outcome);
-    if (score != null && score.hourOf(verdict) == verdict.hour()) {
-      score.verdicts.removeInt(score.placeOf(verdict));
+    if (score != null && score.earliestOf(verdict) == verdict.afterMillis()) {
+      score.verdicts.removeLong(score.placeOf(verdict));
       score.wrong -= verdict.isWrong() ? 1 : 0;
       count(outcome, score, Stream.of(verdict), -1);
     }
@@ -104,20 +104,21 @@ public final class LateScores {
 
   public boolean lacks(LateOutcome outcome, JudgedVerdict verdict) {
     Score score = scores.get(outcome);
-    return score != null && verdict.hour() < score.hourOf(verdict);
+    return score != null && verdict.afterMillis() < score.earliestOf(verdict);
   }
 
   /**
    * A signed page has proved it. A quorum's outcome is held against nobody if more seats were wrong
-   * than can lie, since the prefix may have changed since.
+   * than can lie, since the prefix may have changed since. Those that it scored promptly count
+   * toward that, and toward nothing else.
    */
   public void add(LateOutcome outcome, JudgedVerdict verdict, Roster inForce) {
     Score score = scores.get(outcome);
     if (score == null || !lacks(outcome, verdict)) {
       return;
     }
-    if (score.hourOf(verdict) < JudgedVerdict.HOURS) {
-      remove(outcome, JudgedVerdict.decode(score.verdicts.getInt(score.placeOf(verdict))));
+    if (score.earliestOf(verdict) < JudgedVerdict.SPAN_MILLIS) {
+      remove(outcome, JudgedVerdict.decode(score.verdicts.getLong(score.placeOf(verdict))));
     }
     score.verdicts.add(score.placeOf(verdict), verdict.code());
     score.wrong += verdict.isWrong() ? 1 : 0;
@@ -162,23 +163,29 @@ public final class LateScores {
   private void count(LateOutcome outcome, Score score, Stream<JudgedVerdict> verdicts, int sign) {
     if (score.counts) {
       verdicts
+          .filter(verdict -> isLate(outcome, verdict))
           .filter(verdict -> !(verdict.isWrong() && score.isExcused))
           .forEach(verdict -> debts.count(outcome, verdict, sign));
     }
   }
 
+  private static boolean isLate(LateOutcome outcome, JudgedVerdict verdict) {
+    return !outcome.wasPromptFor(verdict.stampUnder(outcome));
+  }
+
   private static Judged judged(LateOutcome outcome, Score score) {
-    return new Judged(
-        outcome,
-        score.wrong,
-        score.verdicts.size() - score.wrong,
-        score.counts,
+    List<Integer> wrong =
         score
             .all()
-            .filter(JudgedVerdict::isWrong)
-            .limit(SEATS_NAMED)
+            .filter(it -> it.isWrong() && isLate(outcome, it))
             .map(JudgedVerdict::seat)
-            .toList());
+            .toList();
+    return new Judged(
+        outcome,
+        wrong.size(),
+        score.verdicts.size() - score.wrong,
+        score.counts,
+        wrong.stream().limit(SEATS_NAMED).toList());
   }
 
   private static boolean isOver(LateOutcome outcome, Score score, long nowMillis) {

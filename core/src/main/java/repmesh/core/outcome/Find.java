@@ -13,13 +13,11 @@ import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.roster.Reporter;
 
-/**
- * That a seat gave a verdict which an outcome judges. Its repeats within an hour are the same find.
- */
+/** That a seat gave a verdict which an outcome judges. */
 record Find(LateOutcome outcome, JudgedVerdict verdict) {
   static final int MOST_PER_OUTCOME = 2 * Reporter.FIRST_GUEST;
 
-  static Find of(LateOutcome outcome, int code) {
+  static Find of(LateOutcome outcome, long code) {
     return new Find(outcome, JudgedVerdict.decode(code));
   }
 
@@ -30,8 +28,9 @@ record Find(LateOutcome outcome, JudgedVerdict verdict) {
         .filter(entry -> entry.kind() != Kind.CONFIRM_ATTACK && entry.confidence() > 0)
         .mapMulti((entry, finds) -> {
           for (LateOutcome outcome : outcomesOn.apply(entry.prefix())) {
-            if (outcome.covers(page.stampMillis())) {
-              boolean isWrong = (entry.kind() == Kind.ATTACK) != (outcome.truth() == Stance.ATTACK);
+            boolean isWrong = (entry.kind() == Kind.ATTACK) != (outcome.truth() == Stance.ATTACK);
+            if (outcome.covers(page.stampMillis())
+                && (isWrong || !outcome.wasPromptFor(page.stampMillis()))) {
               finds.accept(
                   new Find(outcome, JudgedVerdict.of(outcome, seat, isWrong, page.stampMillis())));
             }
@@ -40,7 +39,7 @@ record Find(LateOutcome outcome, JudgedVerdict verdict) {
   }
 
   /** Tells it from the other finds of its outcome. */
-  int code() {
+  long code() {
     return verdict.code();
   }
 
@@ -49,7 +48,13 @@ record Find(LateOutcome outcome, JudgedVerdict verdict) {
   }
 
   static Find read(ByteReader in) {
-    return of(LateOutcome.read(in), in.upTo(JudgedVerdict.CODES));
+    return of(LateOutcome.read(in), readCode(in));
+  }
+
+  static long readCode(ByteReader in) {
+    long code = in.number();
+    ByteReader.require(code < JudgedVerdict.CODES, "number out of range");
+    return code;
   }
 
   void write(ByteWriter out) {

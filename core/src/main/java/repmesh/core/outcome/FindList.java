@@ -1,7 +1,5 @@
 package repmesh.core.outcome;
 
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
@@ -32,11 +30,11 @@ final class FindList {
   private static final int POSITIONS_PER_MILLI = 4_096;
 
   private static final class Listed {
-    /** By each find's code, its log and its page's number in one. */
+    /** By each claim, the log and the page's number of its earliest find, in one. */
     final Int2LongMap places = new Int2LongOpenHashMap(2);
 
     /** By each claim, the code of its earliest find. */
-    final Int2IntMap codes = new Int2IntOpenHashMap(2);
+    final Int2LongMap codes = new Int2LongOpenHashMap(2);
 
     long position;
   }
@@ -56,12 +54,11 @@ final class FindList {
 
   void add(Find find, Page page, long nowMillis) {
     Listed listed = byOutcome.computeIfAbsent(find.outcome(), _ -> new Listed());
-    int earliest = listed.codes.getOrDefault(find.verdict().claim(), Integer.MAX_VALUE);
+    long earliest = listed.codes.getOrDefault(find.verdict().claim(), Long.MAX_VALUE);
     if (find.code() <= earliest) {
-      listed.places.put(find.code(), page.reporter() * PageHeader.LIMIT + page.number());
+      listed.places.put(find.verdict().claim(), page.reporter() * PageHeader.LIMIT + page.number());
     }
     if (find.code() < earliest) {
-      listed.places.remove(earliest);
       listed.codes.put(find.verdict().claim(), find.code());
       byPosition.remove(listed.position);
       lastPosition = Math.max(lastPosition + 1, nowMillis * POSITIONS_PER_MILLI);
@@ -102,7 +99,7 @@ final class FindList {
         return new Finds(ask.id(), List.of(), rows, null);
       }
       Listed listed = Objects.requireNonNull(byOutcome.get(outcome));
-      rows.add(new Finds.Row(listed.position, outcome, List.copyOf(listed.places.keySet())));
+      rows.add(new Finds.Row(listed.position, outcome, List.copyOf(listed.codes.values())));
       finds += listed.places.size();
     }
     return new Finds(ask.id(), List.of(), rows, end);
@@ -114,7 +111,9 @@ final class FindList {
     for (int bytes = 0; bytes < ANSWER_BYTES && proofs.size() < ask.wanted().size(); ) {
       Find find = ask.wanted().get(proofs.size());
       Listed listed = byOutcome.get(find.outcome());
-      long place = listed == null ? 0 : listed.places.get(find.code());
+      int claim = find.verdict().claim();
+      long place =
+          listed == null || listed.codes.get(claim) != find.code() ? 0 : listed.places.get(claim);
       proofs.add(place != 0 && sent.add(place) ? pageAt(place) : Optional.empty());
       bytes += proofs.getLast().map(page -> page.content().length).orElse(0);
     }

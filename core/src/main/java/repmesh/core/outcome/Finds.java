@@ -5,7 +5,6 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
-import repmesh.core.credibility.JudgedVerdict;
 import repmesh.core.credibility.LateOutcome;
 import repmesh.core.log.Page;
 import repmesh.core.wire.Message;
@@ -26,12 +25,10 @@ record Finds(long id, List<Optional<Page>> pages, List<Row> rows, @Nullable List
   private static final int MOST_BYTES = 1 << 20;
 
   /** The {@linkplain Find#code finds} of one outcome. */
-  record Row(long position, LateOutcome outcome, List<Integer> codes) {
+  record Row(long position, LateOutcome outcome, List<Long> codes) {
     static Row read(ByteReader in) {
       return new Row(
-          in.number(),
-          LateOutcome.read(in),
-          in.list(Find.MOST_PER_OUTCOME, it -> it.upTo(JudgedVerdict.CODES)));
+          in.number(), LateOutcome.read(in), in.list(Find.MOST_PER_OUTCOME, Find::readCode));
     }
 
     void write(ByteWriter out) {

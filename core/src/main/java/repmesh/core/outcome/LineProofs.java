@@ -39,7 +39,7 @@ final class LineProofs {
 
     /** Those, and the one that is being proved. */
     final Set<Find> finds =
-        new TreeSet<>(Comparator.comparing(Find::outcome).thenComparingInt(Find::code));
+        new TreeSet<>(Comparator.comparing(Find::outcome).thenComparingLong(Find::code));
 
     /** 0 until a proof has failed. */
     long backoffMillis;

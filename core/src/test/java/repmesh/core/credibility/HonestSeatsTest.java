@@ -16,7 +16,6 @@ class HonestSeatsTest {
   private static final List<Prefix> SIXTY = Bursts.prefixes(0, 60);
 
   @Test
-  @KnownBug("first-witness-punished")
   void theFirstWitnessOfAConfirmedAttackLosesNothingWhenItsHostsAreCleanAgain() {
     var scored = new ScoredMesh(6);
     scored.say(Kind.ATTACK, SIXTY, 0);
@@ -27,6 +26,44 @@ class HonestSeatsTest {
 
     scored.say(Kind.CONFIRM_BENIGN, SIXTY, 3, 4, 5);
     scored.mesh.run(220_000);
+
+    assertThat(scored.credibilityOf(0)).containsOnly(1.0);
+  }
+
+  @Test
+  void norOnceEveryNodeHasForgottenTheAttack() {
+    var scored = new ScoredMesh(6);
+    scored.say(Kind.ATTACK, SIXTY, 0);
+    scored.mesh.run(60_000);
+    scored.say(Kind.ATTACK, SIXTY, 1, 2);
+    scored.say(Kind.CONFIRM_ATTACK, SIXTY, 3, 4, 5);
+    scored.restartAllAfter(560_000);
+    scored.say(Kind.CONFIRM_BENIGN, SIXTY, 3);
+    scored.restartAllAfter(240_000);
+    scored.mesh.run(70_000);
+    scored.restartAllAfter(0);
+
+    scored.say(Kind.CONFIRM_BENIGN, SIXTY, 4);
+    scored.mesh.run(60_000);
+
+    assertThat(scored.credibilityOf(0)).containsOnly(1.0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesItsOnlyWitnessThatWentOnReportingIt(boolean isSoonOver) {
+    var scored = new ScoredMesh(6);
+    scored.say(Kind.ATTACK, SIXTY, 0);
+    scored.say(Kind.CONFIRM_ATTACK, SIXTY, 3, 4, 5);
+    scored.say(Kind.ATTACK, SIXTY, 0);
+    if (isSoonOver) {
+      scored.say(Kind.CONFIRM_BENIGN, SIXTY, 3, 4);
+    }
+    scored.restartAllAfter(3_600_000);
+    scored.mesh.run(70_000);
+
+    scored.say(Kind.CONFIRM_BENIGN, SIXTY, 3, 4, 5);
+    scored.mesh.run(60_000);
 
     assertThat(scored.credibilityOf(0)).containsOnly(1.0);
   }

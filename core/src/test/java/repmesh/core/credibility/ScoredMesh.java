@@ -11,6 +11,7 @@ import repmesh.core.policy.PolicyKeys;
 import repmesh.core.policy.SignedChange;
 import repmesh.core.testing.Bursts;
 import repmesh.core.testing.TestMesh;
+import repmesh.core.testing.TestNode;
 
 /** Whole nodes that score verdicts by confirmations and by late outcomes. */
 final class ScoredMesh {
@@ -48,6 +49,13 @@ final class ScoredMesh {
                     detail))
             .map(change -> operators.sign(change, Operators.ALICE, Operators.BOB))
             .toArray(SignedChange[]::new));
+  }
+
+  void restartAllAfter(long millis) {
+    mesh.nodes().forEach(TestNode::kill);
+    mesh.run(millis);
+    mesh.nodes().forEach(TestNode::start);
+    mesh.awaitAll(60_000, node -> node.core().unreadyReason() == null);
   }
 
   /** At each node. */

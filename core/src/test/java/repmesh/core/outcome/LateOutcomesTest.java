@@ -370,7 +370,6 @@ class LateOutcomesTest {
                 IntStream.range(from, to)
                     .mapToObj(n -> new Entry(Kind.ATTACK, prefix(n), Category.OTHER, Entry.CERTAIN))
                     .toList());
-    List<Integer> codes = List.of(new JudgedVerdict(key, truth == Stance.CLEAR, 0).code());
     tamper((sender, answer) ->
         sender != liar
             ? answer
@@ -380,7 +379,13 @@ class LateOutcomesTest {
                 mesh.node(liar).core().outcomes().outcomes().stream()
                     .map(LateOutcomes.Report::outcome)
                     .filter(it -> it.truth() == truth)
-                    .map(it -> new Finds.Row(1, it, codes))
+                    .map(it ->
+                        new Finds.Row(
+                            1,
+                            it,
+                            List.of(
+                                JudgedVerdict.of(it, key, truth == Stance.CLEAR, page.stampMillis())
+                                    .code())))
                     .toList(),
                 answer.end()));
   }
