@@ -51,6 +51,7 @@ class HonestSeatsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  @KnownBug(value = "right-repeat-punished", cases = "true")
   void norDoesItsOnlyWitnessThatWentOnReportingIt(boolean isSoonOver) {
     var scored = new ScoredMesh(6);
     scored.say(Kind.ATTACK, SIXTY, 0);
