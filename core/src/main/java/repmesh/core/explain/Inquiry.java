@@ -237,10 +237,21 @@ final class Inquiry {
   }
 
   private boolean isQuorum(BestExhibits some) {
-    return rules.isQuorum(Exhibit.support(aliveTogether(some), true, weights.roster().seatCount()));
+    return isQuorum(aliveTogether(some));
   }
 
+  private boolean isQuorum(List<Exhibit> alive) {
+    return rules.isQuorum(Exhibit.support(alive, true, weights.roster().seatCount()));
+  }
+
+  /** A weightier quorum may be too old to hold the block, so the latest goes first. */
   private List<Exhibit> aliveTogether(BestExhibits exhibits) {
-    return Exhibit.aliveTogether(exhibits.all(), rules.lifeMillis());
+    List<Exhibit> all = exhibits.all();
+    long lastMillis = all.stream().mapToLong(it -> it.said().stampMillis()).max().orElse(0);
+    List<Exhibit> latest =
+        all.stream()
+            .filter(it -> lastMillis - it.said().stampMillis() < rules.lifeMillis())
+            .toList();
+    return Exhibit.aliveTogether(isQuorum(latest) ? latest : all, rules.lifeMillis());
   }
 }

@@ -72,6 +72,10 @@ final class Author {
     if (joinsEarlierTry(post)) {
       return;
     }
+    if (queue.hasRivalOf(post)) {
+      post.answer(new Outcome.KeyReused());
+      return;
+    }
     boolean mayAppear = post.key() != null && (!knowsLog || queue.hasTryOf(post));
     long waitMillis =
         allowanceWaitMillis(nextStampMillis(), queue.entries() + post.entries().size());

@@ -1,12 +1,13 @@
 package repmesh.core.replication;
 
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.PageHeader;
+import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.RequestKey;
 import repmesh.core.table.Salt;
 
@@ -17,8 +18,10 @@ final class PostQueue {
   /** Behind a backlog that is this old, a request might time out. */
   static final long BACKLOG_MILLIS = Post.TIMEOUT_MILLIS / 4;
 
+  private record Tries(List<Entry> entries, int count) {}
+
   private final Deque<Post> posts = new ArrayDeque<>();
-  private final Long2IntOpenHashMap triesByKey = new Long2IntOpenHashMap();
+  private final Long2ObjectOpenHashMap<Tries> triesByKey = new Long2ObjectOpenHashMap<>();
   private final Salt salt;
   private int entries;
 
@@ -39,6 +42,13 @@ final class PostQueue {
   boolean hasTryOf(Post post) {
     RequestKey key = post.key();
     return key != null && triesByKey.containsKey(salt.mix(key.high()));
+  }
+
+  /** Whether a request with that key and other entries is waiting. */
+  boolean hasRivalOf(Post post) {
+    RequestKey key = post.key();
+    Tries tries = key == null ? null : triesByKey.get(salt.mix(key.high()));
+    return tries != null && !tries.entries.equals(post.entries());
   }
 
   void add(Post post) {
@@ -64,8 +74,12 @@ final class PostQueue {
   private void count(Post post, int change) {
     entries += change * post.entries().size();
     RequestKey key = post.key();
-    if (key != null && triesByKey.addTo(salt.mix(key.high()), change) + change == 0) {
-      triesByKey.remove(salt.mix(key.high()));
+    if (key != null) {
+      Tries before = triesByKey.remove(salt.mix(key.high()));
+      int count = change + (before == null ? 0 : before.count);
+      if (count > 0) {
+        triesByKey.put(salt.mix(key.high()), new Tries(post.entries(), count));
+      }
     }
   }
 }

@@ -39,7 +39,6 @@ class InquiriesTest {
   private static final Rules RULES = new Rules(0.21, 20_000, 3_600_000);
 
   @Test
-  @KnownBug("true-proof-fails")
   void aRenewedBlockIsExplainedByTheQuorumThatRenewedIt() {
     TestMesh mesh = blocked(7, 1, 2);
     long firstMillis = mesh.nowMillis();

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -33,12 +32,11 @@ public final class DataFolder {
 
   /** The same for every name. */
   public static Map<String, byte[]> readValues(Path dataDir) throws IOException {
-    List<StoreFolder> stores = StoreFolder.allIn(dataDir, new Drive());
+    StoreFolder store = StoreFolder.onlyIn(dataDir, new Drive());
     var values = new TreeMap<String, byte[]>();
-    if (stores.isEmpty()) {
+    if (store == null) {
       return values;
     }
-    StoreFolder store = stores.getLast();
     // The list is read anew for each file, since a running node carries values on to later ones.
     for (Long number = -1L; (number = JournalFiles.numbersIn(store).higher(number)) != null; ) {
       try (RecordFile file = store.open(JournalFiles.pathOf(store, number), READ)) {

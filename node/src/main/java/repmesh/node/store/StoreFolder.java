@@ -17,6 +17,8 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The folder that holds the files. Its name gives the format's version and the mark that starts
@@ -27,16 +29,30 @@ record StoreFolder(Path root, long mark, Drive drive) {
   private static final Pattern NAME = Pattern.compile("store-v([0-9]+)-([0-9a-f]{16})");
   private static final Pattern NUMBER = Pattern.compile("0|[1-9][0-9]{0,17}");
 
-  /** The store in a data folder, made if there is none. Of several, each is just an old disk. */
+  /** The store in a data folder, made if there is none. */
   static StoreFolder in(Path parent, Drive drive) throws IOException {
-    List<StoreFolder> stores = allIn(parent, drive);
+    StoreFolder found = onlyIn(parent, drive);
     // Never 0, which is what unwritten space holds.
-    long mark = stores.isEmpty() ? new SecureRandom().nextLong() | 1 : stores.getLast().mark;
-    if (!stores.isEmpty() && !Files.exists(rootOf(parent, mark))) {
+    long mark = found == null ? new SecureRandom().nextLong() | 1 : found.mark;
+    if (found != null && !Files.exists(rootOf(parent, mark))) {
       // From here on the earlier version refuses it.
-      Files.move(stores.getLast().root, rootOf(parent, mark), StandardCopyOption.ATOMIC_MOVE);
+      Files.move(found.root, rootOf(parent, mark), StandardCopyOption.ATOMIC_MOVE);
     }
     return make(parent, mark, drive);
+  }
+
+  /** Throws if there are several, since any of them may have the only copy of a page. */
+  static @Nullable StoreFolder onlyIn(Path dataDir, Drive drive) throws IOException {
+    List<StoreFolder> stores = allIn(dataDir, drive);
+    if (stores.size() > 1) {
+      throw new IOException(
+          "it has several stores, the oldest first: %s. Move all but one out of it. If you have put back a backup, keep that one"
+              .formatted(
+                  stores.stream()
+                      .map(it -> String.valueOf(it.root.getFileName()))
+                      .collect(Collectors.joining(", "))));
+    }
+    return stores.isEmpty() ? null : stores.getFirst();
   }
 
   private static Path rootOf(Path parent, long mark) {

@@ -16,7 +16,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import repmesh.testing.KnownBug;
 
 class FileDiskTest {
   @TempDir Path folder;
@@ -198,7 +197,6 @@ class FileDiskTest {
   }
 
   @Test
-  @KnownBug("restored-backup-ignored")
   void aBackupThatIsUnpackedBesideANewStoreIsNotIgnored(@TempDir Path backup) throws IOException {
     try (var old = new SmallDisk(backup, drive)) {
       old.disk.vault().put(1, 1, page(1));

@@ -29,6 +29,7 @@ import repmesh.core.log.PageHeader;
 import repmesh.core.log.PageStore;
 import repmesh.core.log.StoredPage;
 import repmesh.core.replication.Replication;
+import repmesh.core.roster.Roster;
 import repmesh.core.wire.MessageType;
 
 /**
@@ -75,6 +76,7 @@ final class PageSearches {
    * @param pages the first of the span, or none
    * @param stuckAt if none, the page from which nobody showed the way on
    * @param mostAnswered whether most of the log's witnesses answered
+   * @param fewAreSilent whether the witnesses that did not are under a fifth
    * @param isExhaustive whether {@linkplain Sources#leaveNoHope nobody is left} to wait for
    * @param archivedThrough the last page from the span's first that the holders have archived, or 0
    */
@@ -82,6 +84,7 @@ final class PageSearches {
       List<StoredPage> pages,
       long stuckAt,
       boolean mostAnswered,
+      boolean fewAreSilent,
       boolean isExhaustive,
       long archivedThrough) {}
 
@@ -369,7 +372,7 @@ final class PageSearches {
     private void finish(List<StoredPage> found) {
       searches.remove(id);
       if (!found.isEmpty()) {
-        done.accept(new Found(found, 0, false, false, 0));
+        done.accept(new Found(found, 0, false, false, false, 0));
         return;
       }
       IntList witnesses = sources.witnesses(query.log);
@@ -393,6 +396,7 @@ final class PageSearches {
               found,
               anchor.number(),
               2 * heard > witnesses.size(),
+              witnesses.size() - heard <= Roster.liarsAmong(witnesses.size()),
               sources.leaveNoHope(query.log, answered),
               Math.min(archivedThrough, query.anchor.number())));
     }

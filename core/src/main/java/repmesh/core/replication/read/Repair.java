@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
@@ -19,6 +20,7 @@ import repmesh.core.host.Every;
 import repmesh.core.host.Machine;
 import repmesh.core.host.Signatures;
 import repmesh.core.log.Head;
+import repmesh.core.log.Page;
 import repmesh.core.log.PageHeader;
 import repmesh.core.log.PageStore;
 import repmesh.core.log.StoredPage;
@@ -347,6 +349,9 @@ final class Repair {
     private int fetched;
     private long unsyncedBytes;
 
+    /** Pages are acknowledged in order, so none was after one whose keys no holder has. */
+    private boolean seeksKeys = true;
+
     Pass(Duty duty, Head mark) {
       this.duty = duty;
       this.log = duty.log;
@@ -355,17 +360,32 @@ final class Repair {
       this.provedThrough = Math.min(duty.last, settled.number());
       long before = proved.getOrDefault(duty.start, duty.start.page - 1);
       this.provedBefore =
-          log != self && finality.agreesWithDiskFrom(log, before + 1)
+          log != self && finality.agreesWithDiskFrom(log, before + 1) && hasKeysAfter(before)
               ? Math.max(before, mark.number())
               : before;
+    }
+
+    /** Pages that came one by one were checked against the mark then, and wait for a final head. */
+    private long provable() {
+      return Math.max(settled.number(), duty.health == Health.WHOLE ? 0 : mark.number());
+    }
+
+    /** False too if that takes more than a glance, so that searches read them in steps. */
+    private boolean hasKeysAfter(long page) {
+      long last = Math.min(duty.last, provable());
+      return last - page <= Proof.MAX_PAGES
+          && LongStream.rangeClosed(page + 1, last).noneMatch(this::lacksKeys);
+    }
+
+    private boolean lacksKeys(long page) {
+      StoredPage held = pages.get(log, page);
+      return held != null && !held.isWhole();
     }
 
     void proceed(long from) {
       long missing = pages.shelf().firstMissing(log, from);
       long unproved = pages.shelf().ceiling(log, Math.max(from, provedBefore + 1));
-      // Pages that came one by one were checked against the mark then, and wait for a final head.
-      long provable = Math.max(settled.number(), duty.health == Health.WHOLE ? 0 : mark.number());
-      long first = unproved == 0 || unproved > provable ? missing : Math.min(missing, unproved);
+      long first = unproved == 0 || unproved > provable() ? missing : Math.min(missing, unproved);
       Head anchor = first <= settled.number() ? settled : mark;
       long last = Math.min(duty.last, anchor.number());
       if (first <= last && disk.failure() == null) {
@@ -402,9 +422,13 @@ final class Repair {
 
     /** A proof covers neither a page's signature nor that its holder kept the requests' keys. */
     private boolean isFit(StoredPage stored) {
+      return (log != self || stored.isWhole() || duty.hasLongLacked() || pages.holds(stored.page()))
+          && isSigned(stored);
+    }
+
+    private boolean isSigned(StoredPage stored) {
       return pages.holds(stored.page())
-          || ((log != self || stored.isWhole() || duty.hasLongLacked())
-              && stored.page().signed().isGenuine(membership.directory(), signatures));
+          || stored.page().signed().isGenuine(membership.directory(), signatures);
     }
 
     private void take(long first, PageSearches.Found found) {
@@ -423,23 +447,60 @@ final class Repair {
         proceed(found.stuckAt() + 1);
         return;
       }
-      for (StoredPage stored : found.pages()) {
-        if (!pages.holds(stored.page())
+      keep(found.pages());
+    }
+
+    /** Stores those, and goes on from the first that is here without its requests' keys. */
+    private void keep(List<StoredPage> run) {
+      Page keyless = null;
+      for (StoredPage stored : run) {
+        StoredPage held = pages.get(log, stored.page().head());
+        boolean hadKeys = held != null && held.isWhole();
+        if (keyless == null && seeksKeys && !hadKeys && !stored.isWhole()) {
+          keyless = stored.page();
+        }
+        if ((held == null || (!hadKeys && stored.isWhole()))
             && !pages.isArchived(log, stored.page().number())
             && !finality.isRival(stored.page())) {
-          pages.put(stored);
+          // The signature of a page that was here already has not been checked again.
+          pages.put(held == null ? stored : new StoredPage(held.page(), stored.requests()));
           fetched++;
           unsyncedBytes += HeardPages.bytesOf(stored.page());
           diagnostics.count("pages_repaired");
         }
       }
-      long next = found.pages().getLast().page().number() + 1;
+      Head last = run.getLast().page().head();
+      long from = keyless == null ? 0 : keyless.number();
+      Runnable next = from == 0 ? () -> proceed(last.number() + 1) : () -> seekKeys(from, last);
       if (unsyncedBytes < MAX_UNSYNCED_BYTES) {
-        proceed(next);
+        next.run();
       } else {
         unsyncedBytes = 0;
-        disk.sync(() -> proceed(next));
+        disk.sync(next);
       }
+    }
+
+    private void seekKeys(long first, Head last) {
+      searches.findInSpareTime(
+          new PageSearches.Query(
+              log,
+              last,
+              Span.pages(first, last.number()),
+              PageSearches.Reach.HOLDERS,
+              it -> it.getFirst().isWhole() && it.stream().allMatch(this::isSigned)),
+          found -> {
+            if (!found.pages().isEmpty()) {
+              keep(found.pages());
+              return;
+            }
+            seeksKeys = false;
+            if (!found.fewAreSilent()) {
+              leaveOut(first, last.number(), false);
+              provedThrough = Math.min(provedThrough, first - 1);
+              duty.doubtedFrom = Math.min(duty.doubtedFrom, first);
+            }
+            proceed(last.number() + 1);
+          });
     }
 
     private void leaveOut(long first, long last, boolean isExhaustive) {

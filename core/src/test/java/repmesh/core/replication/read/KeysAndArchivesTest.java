@@ -13,12 +13,12 @@ import repmesh.core.log.PageStore;
 import repmesh.core.log.StoredPage;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
+import repmesh.core.wire.MessageType;
 import repmesh.testing.KnownBug;
 
 /** What must outlive repair and archiving, besides the entries. */
 class KeysAndArchivesTest {
   @Test
-  @KnownBug("repair-drops-idempotency-keys")
   void aHolderThatSaysRepairedHasTheRequestsKeys() {
     TestMesh mesh = TestMesh.ready(5, 1);
 
@@ -56,6 +56,21 @@ class KeysAndArchivesTest {
     assertThat(mesh.nodes())
         .extracting(node -> node.core().status().repair().shortOfCopies())
         .containsOnly(List.of());
+  }
+
+  @Test
+  void retriesAreAnsweredAfterAPartialCutAndThreeNewDisks() {
+    TestMesh mesh = TestMesh.ready(5, 2);
+    mesh.filter((_, to, frame) -> to < 3 || MessageType.of(frame) != MessageType.STORE);
+    write(mesh, 0, 1, 12);
+    mesh.filter((_, _, _) -> true);
+    for (int seat : List.of(1, 2, 0)) {
+      mesh.awaitAll(60_000, Reads::isRepaired);
+      wipe(mesh.node(seat));
+    }
+    mesh.awaitAll(60_000, Reads::isRepaired);
+
+    write(mesh, 0, 1, 12);
   }
 
   private static TestMesh withTwentyPages() {

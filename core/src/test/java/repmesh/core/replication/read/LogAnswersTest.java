@@ -44,7 +44,6 @@ class LogAnswersTest {
   }
 
   @Test
-  @KnownBug("refused-post-blocks")
   void aPostThatIsRefusedForItsKeyBlocksNothing() {
     TestMesh mesh = TestMesh.ready(7, 1);
     var sure = new Entry(Kind.ATTACK, verdict(2).prefix(), Category.SCAN, 100);
