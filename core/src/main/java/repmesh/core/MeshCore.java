@@ -322,7 +322,7 @@ public final class MeshCore {
     inquiries.ask(question, condition() != Condition.FRESH, done);
   }
 
-  /** Answers once, within 8 s. Throws {@code RefusedException} if too many are open. */
+  /** Answers once, within 14 s. Throws {@code RefusedException} if too many are open. */
   public void search(EntryQuery query, Consumer<EntryQuery.Matches> done) {
     inquiries.search(query, done);
   }

@@ -12,18 +12,15 @@ import repmesh.core.wire.MessageType;
  * Asks a holder to scan one slice of a log.
  *
  * @param fromPage where the last slice stopped, or 0 to begin at the time sought
+ * @param lastPage the asker knows the log to reach this page, though the holder may not
  */
-record AskScan(long id, int log, Criteria criteria, long fromPage, Wanted wanted)
+record AskScan(long id, int log, Criteria criteria, long fromPage, Wanted wanted, long lastPage)
     implements Message {
   /** Which page of the criteria's time. The ordinal is sent, so new ones go last. */
   enum Wanted {
     GREATEST_STATEMENT,
     NEXT_WITH_PREFIX,
     NEXT
-  }
-
-  AskScan(long id, int log, Criteria criteria, long fromPage) {
-    this(id, log, criteria, fromPage, Wanted.GREATEST_STATEMENT);
   }
 
   static AskScan read(ByteReader in) {
@@ -33,7 +30,8 @@ record AskScan(long id, int log, Criteria criteria, long fromPage, Wanted wanted
             Reporter.readNumber(in),
             Criteria.read(in),
             in.number(),
-            in.oneOf(List.of(Wanted.values())));
+            in.oneOf(List.of(Wanted.values())),
+            in.number());
     ByteReader.require(ask.fromPage < PageHeader.LIMIT, "a page's number is below 2^48");
     return ask;
   }
@@ -50,5 +48,6 @@ record AskScan(long id, int log, Criteria criteria, long fromPage, Wanted wanted
     criteria.write(out);
     out.number(fromPage);
     out.u8(wanted.ordinal());
+    out.number(lastPage);
   }
 }

@@ -23,14 +23,15 @@ public record EntryQuery(
     long untilMillis,
     long fromPage,
     int limit) {
-  /** An entry, from a page that its author signed. */
+  /** An entry, from a page that is proved to be in the log. */
   public record Match(long seq, long stampMillis, Entry entry) {}
 
   /**
    * What was found, oldest first.
    *
    * @param nextPage where to go on, or 0 at the end
-   * @param isComplete whether some holder in reach had every page that was to be searched
+   * @param isComplete whether some holder in reach had every page that was to be searched, and at
+   *     the end, whether the mesh bears that end out
    */
   public record Matches(List<Match> found, long nextPage, boolean isComplete) {}
 

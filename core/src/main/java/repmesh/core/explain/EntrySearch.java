@@ -4,15 +4,20 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.log.Head;
 import repmesh.core.log.Page;
 import repmesh.core.log.PageHeader;
 import repmesh.core.log.entry.Prefix;
+import repmesh.core.replication.read.Anchor;
 
 /**
  * Searches one log at three holders. A holder can hide a page, hurry or drag on, so what any finds
- * counts, and the search has come only as far as most of them have.
+ * counts, and the search has come only as far as most of them have. Like a read, it first finds the
+ * log's end, and gives only pages that are proved against that.
  */
 final class EntrySearch {
   private static final int HOLDERS = 3;
@@ -40,33 +45,67 @@ final class EntrySearch {
     }
   }
 
+  private enum Standing {
+    UNPROVED,
+    IN_THE_LOG,
+    REFUSED
+  }
+
+  /** A page that its author has signed, perhaps on another branch. */
+  private static final class Shown {
+    final Head head;
+    final List<EntryQuery.Match> matches;
+    final List<Cursor> by = new ArrayList<>();
+    Standing standing = Standing.UNPROVED;
+
+    Shown(Head head, List<EntryQuery.Match> matches) {
+      this.head = head;
+      this.matches = matches;
+    }
+  }
+
   private final EntryQuery query;
   private final SearchRounds.Context context;
   private final Consumer<EntryQuery.Matches> done;
-  private final long endMillis;
+  private @Nullable Anchor anchor;
+  private long endMillis;
   private final Map<Integer, Cursor> byHolder = new TreeMap<>();
-  private final NavigableMap<Long, List<EntryQuery.Match>> byPage = new TreeMap<>();
+  private final NavigableMap<Long, List<Shown>> byPage = new TreeMap<>();
+  private int proving;
 
   EntrySearch(EntryQuery query, SearchRounds.Context context, Consumer<EntryQuery.Matches> done) {
     this.query = query;
     this.context = context;
     this.done = done;
+    context.logs().findEnd(query.log(), query.untilMillis(), this::begin);
+  }
+
+  private void begin(Anchor found) {
+    anchor = found;
     endMillis = context.clock().uptimeMillis() + ANSWER_MILLIS;
     recruit();
   }
 
+  private Head last() {
+    return Objects.requireNonNull(anchor).head();
+  }
+
   /** Tells whether it has answered. */
   boolean tick() {
+    if (anchor == null) {
+      return false;
+    }
     long uptimeMillis = context.clock().uptimeMillis();
     byHolder.values().stream()
         .filter(cursor -> cursor.stage == Stage.ASKED && uptimeMillis >= cursor.dueMillis)
         .forEach(cursor -> cursor.stage = Stage.FAILED);
     recruit();
     if (uptimeMillis < endMillis
-        && byHolder.values().stream().anyMatch(cursor -> cursor.stage == Stage.ASKED)) {
+        && (proving > 0
+            || byHolder.values().stream().anyMatch(cursor -> cursor.stage == Stage.ASKED))) {
       return false;
     }
-    done.accept(matches());
+    done.accept(matches(anchor.isEnd()));
     return true;
   }
 
@@ -82,9 +121,9 @@ final class EntrySearch {
       cursor.stage = Stage.FAILED;
       return;
     }
-    cursor.nextPage = nextPage;
+    cursor.nextPage = nextPage > last().number() ? END : nextPage;
     cursor.hasGap |= !slice.isComplete();
-    if (nextPage == END || cursor.matches >= query.limit()) {
+    if (cursor.nextPage == END || cursor.matches >= query.limit()) {
       cursor.stage = Stage.DONE;
     } else {
       ask(holder, cursor);
@@ -97,11 +136,37 @@ final class EntrySearch {
       return false;
     }
     List<EntryQuery.Match> matches = query.matchesIn(page);
-    if (!matches.isEmpty()) {
-      byPage.putIfAbsent(page.number(), matches);
+    if (!matches.isEmpty() && page.number() <= last().number()) {
+      Shown shown = shown(page.head(), matches);
+      shown.by.add(cursor);
+      cursor.hasGap |= shown.standing == Standing.REFUSED;
+      cursor.matches += matches.size();
     }
-    cursor.matches += matches.size();
     return true;
+  }
+
+  private Shown shown(Head page, List<EntryQuery.Match> matches) {
+    List<Shown> rivals = byPage.computeIfAbsent(page.number(), _ -> new ArrayList<>());
+    for (Shown known : rivals) {
+      if (known.head.equals(page)) {
+        return known;
+      }
+    }
+    var shown = new Shown(page, matches);
+    rivals.add(shown);
+    proving++;
+    context
+        .logs()
+        .proveUnder(
+            query.log(),
+            last(),
+            page,
+            holds -> {
+              proving--;
+              shown.standing = holds ? Standing.IN_THE_LOG : Standing.REFUSED;
+              shown.by.forEach(cursor -> cursor.hasGap |= !holds);
+            });
+    return shown;
   }
 
   private void recruit() {
@@ -111,8 +176,8 @@ final class EntrySearch {
             HOLDERS - byHolder.values().stream().filter(Cursor::isSound).count());
     for (int holder :
         context
-            .holders()
-            .apply(query.log())
+            .logs()
+            .likelyHolders(query.log())
             .filter(it -> !byHolder.containsKey(it))
             .distinct()
             .limit(lacking)
@@ -138,29 +203,40 @@ final class EntrySearch {
     AskScan.Wanted wanted = prefix == null ? AskScan.Wanted.NEXT : AskScan.Wanted.NEXT_WITH_PREFIX;
     context
         .peers()
-        .send(holder, new AskScan(cursor.id, query.log(), criteria, cursor.nextPage, wanted));
+        .send(
+            holder,
+            new AskScan(
+                cursor.id, query.log(), criteria, cursor.nextPage, wanted, last().number()));
   }
 
-  private EntryQuery.Matches matches() {
+  private EntryQuery.Matches matches(boolean knowsEnd) {
     List<Cursor> moved =
         byHolder.values().stream()
             .filter(it -> it.stage != Stage.FAILED && it.nextPage > query.fromPage())
             .toList();
-    boolean isComplete = moved.stream().anyMatch(Cursor::isSound);
+    boolean isAnySound = moved.stream().anyMatch(Cursor::isSound);
+    boolean isComplete = isAnySound;
     long[] reached =
         moved.stream()
-            .filter(it -> it.isSound() || !isComplete)
+            .filter(it -> it.isSound() || !isAnySound)
             .mapToLong(it -> it.nextPage)
             .sorted()
             .toArray();
     long nextPage = reached.length == 0 ? END : reached[(reached.length - 1) / 2];
     var found = new ArrayList<EntryQuery.Match>();
-    for (Map.Entry<Long, List<EntryQuery.Match>> page : byPage.headMap(nextPage).entrySet()) {
-      if (found.size() >= query.limit()) {
+    for (Map.Entry<Long, List<Shown>> page : byPage.headMap(nextPage).entrySet()) {
+      boolean isLate = page.getValue().stream().anyMatch(it -> it.standing == Standing.UNPROVED);
+      if (found.size() >= query.limit() || (isLate && !found.isEmpty())) {
         return new EntryQuery.Matches(found, page.getKey(), isComplete);
       }
-      found.addAll(page.getValue());
+      // Each answer must get further than the last, so it cannot stop at its first page.
+      isComplete &= !isLate;
+      page.getValue().stream()
+          .filter(it -> it.standing == Standing.IN_THE_LOG)
+          .forEach(it -> found.addAll(it.matches));
     }
-    return new EntryQuery.Matches(found, nextPage == END ? 0 : nextPage, isComplete);
+    return nextPage == END
+        ? new EntryQuery.Matches(found, 0, isComplete && knowsEnd)
+        : new EntryQuery.Matches(found, nextPage, isComplete);
   }
 }

@@ -73,7 +73,7 @@ public final class Inquiries {
             peers,
             clock,
             machine.random(),
-            logs::likelyHolders,
+            logs,
             page -> page.signed().isGenuine(membership.directory(), signatures));
     begin =
         question ->
@@ -105,7 +105,7 @@ public final class Inquiries {
     asked.askers.add(done);
   }
 
-  /** Answers once, within 8 s. Throws {@link RefusedException} if too many are open. */
+  /** Answers once, within 14 s. Throws {@link RefusedException} if too many are open. */
   public void search(EntryQuery query, Consumer<EntryQuery.Matches> done) {
     requireRoom();
     searches.add(new EntrySearch(query, context, done));

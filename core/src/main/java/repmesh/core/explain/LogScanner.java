@@ -105,10 +105,12 @@ final class LogScanner {
       }
     }
     owedBytes += scan.readBytes();
+    // A search has had the mesh's word on the end, and later pages were not acknowledged.
+    long end = Math.max(ask.lastPage(), isSearch ? 0 : lastPage.applyAsLong(ask.log()));
     boolean lacksTheEnd =
         scan.isDone()
             && scan.nextPage() > disk.vault().highest(ask.log())
-            && scan.nextPage() <= lastPage.applyAsLong(ask.log());
+            && scan.nextPage() <= end;
     return new Scanned(
         ask.id(),
         bestPage,

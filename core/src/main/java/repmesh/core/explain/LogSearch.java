@@ -46,8 +46,8 @@ final class LogSearch {
     return hasOtherStance;
   }
 
-  AskScan ask(long id) {
-    return new AskScan(id, log, criteria, nextPage);
+  AskScan ask(long id, long lastPage) {
+    return new AskScan(id, log, criteria, nextPage, AskScan.Wanted.GREATEST_STATEMENT, lastPage);
   }
 
   Optional<Statement> soughtIn(Page page) {

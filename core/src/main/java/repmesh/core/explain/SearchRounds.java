@@ -6,13 +6,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 import repmesh.core.host.Clock;
 import repmesh.core.host.Peers;
 import repmesh.core.log.Page;
+import repmesh.core.replication.read.StoredLogs;
 
 /**
  * Runs searches at the logs' holders. A holder can hide a page but not invent one, so each round
@@ -28,7 +27,7 @@ final class SearchRounds {
       Peers peers,
       Clock clock,
       RandomGenerator random,
-      IntFunction<Stream<Integer>> holders,
+      StoredLogs logs,
       Predicate<Page> isGenuine) {}
 
   /** A holder's searches, of which the first is asked. */
@@ -55,7 +54,7 @@ final class SearchRounds {
     var queues = new TreeMap<Integer, Deque<LogSearch>>();
     for (LogSearch search : searches) {
       search
-          .moveOn(context.holders.apply(search.log()))
+          .moveOn(context.logs.likelyHolders(search.log()))
           .ifPresent(holder -> queues.computeIfAbsent(holder, _ -> new ArrayDeque<>()).add(search));
     }
     queues.forEach(this::ask);
@@ -108,6 +107,7 @@ final class SearchRounds {
     long limitMillis = holder == context.peers.self() ? Long.MAX_VALUE : roundEndMillis;
     long dueMillis = Math.min(limitMillis, context.clock.uptimeMillis() + SLICE_MILLIS);
     byHolder.put(holder, new Asked(id, dueMillis, searches));
-    context.peers.send(holder, searches.element().ask(id));
+    LogSearch next = searches.element();
+    context.peers.send(holder, next.ask(id, context.logs.lastKnownPage(next.log())));
   }
 }

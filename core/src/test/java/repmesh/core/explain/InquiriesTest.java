@@ -2,6 +2,7 @@ package repmesh.core.explain;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static repmesh.core.explain.AskScan.Wanted.GREATEST_STATEMENT;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,7 +32,6 @@ import repmesh.core.testing.Attacks;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
-import repmesh.testing.KnownBug;
 
 class InquiriesTest {
   private static final Prefix TARGET = Prefix.parse("198.51.100.0/24");
@@ -210,7 +210,8 @@ class InquiriesTest {
     mesh.filter((_, _, frame) ->
         MessageType.of(frame) != MessageType.SCANNED || answers.add(decode(frame, Scanned::read)));
     var always = new Criteria(TARGET, true, 0, 0, PageHeader.LIMIT);
-    IntStream.range(0, 100).forEach(id -> mesh.inject(1, 0, new AskScan(id, 0, always, 0)));
+    IntStream.range(0, 100)
+        .forEach(id -> mesh.inject(1, 0, new AskScan(id, 0, always, 0, GREATEST_STATEMENT, 0)));
     mesh.run(Timing.TICK_MILLIS);
 
     assertThat(answers).hasSizeBetween(1, 2);
@@ -219,7 +220,8 @@ class InquiriesTest {
         .hasSize(1 + Inquiries.MAX_OPEN)
         .allMatch(it -> it.page() == null && it.nextPage() > 0);
     for (int slice = 0; slice < 5 && answers.getLast().nextPage() > 0; slice++) {
-      mesh.inject(1, 0, new AskScan(0, 0, always, answers.getLast().nextPage()));
+      mesh.inject(
+          1, 0, new AskScan(0, 0, always, answers.getLast().nextPage(), GREATEST_STATEMENT, 0));
       mesh.run(500);
     }
     assertThat(Objects.requireNonNull(answers.getLast().page()).number()).isEqualTo(21);
@@ -323,7 +325,6 @@ class InquiriesTest {
   }
 
   @Test
-  @KnownBug("search-complete-in-a-cut")
   void aNodeThatIsCutOffCallsNoSearchComplete() {
     TestMesh mesh = ready(5, 13);
     say(mesh, Kind.ATTACK, 10, 0, 1);

@@ -44,8 +44,11 @@ public record ProofFile(JsonNode content, Hash hash, byte[] signature) {
 
   /** Throws {@link RefusedException} if the text has not the form of a proof. */
   public static ProofFile parse(String text) {
+    RefusedException.unless(
+        !text.endsWith("\"}\r\n") && !SIGNATURE.matcher(tailOf(text + "\n")).matches(),
+        "its line ending was changed, as by mail or an editor; a proof ends in one line feed, with no carriage return");
     int signedChars = Math.max(0, text.length() - ENDING_CHARS);
-    Matcher ending = SIGNATURE.matcher(text.substring(signedChars));
+    Matcher ending = SIGNATURE.matcher(tailOf(text));
     RefusedException.unless(
         signedChars > 0 && ending.matches(),
         "it does not end as a proof does, so it was altered or cut short, or is no proof;"
@@ -58,5 +61,9 @@ public record ProofFile(JsonNode content, Hash hash, byte[] signature) {
     } catch (JacksonException _) {
       throw new RefusedException("it is not valid JSON, so it was altered");
     }
+  }
+
+  private static String tailOf(String text) {
+    return text.substring(Math.max(0, text.length() - ENDING_CHARS));
   }
 }

@@ -175,6 +175,12 @@ class WhyTest {
     assertThat(check(proof, mesh.roster(), 0).quorum()).isFalse();
   }
 
+  @Test
+  void aProofWhoseLineEndingWasChangedIsToldSo() {
+    assertRefused(proof.strip(), "line ending");
+    assertRefused(proof.strip() + "\r\n", "line ending");
+  }
+
   private RawClient.Reply why(String target) {
     RawClient.Reply reply;
     do {

@@ -35,9 +35,6 @@ final class LogReads {
   private final MarkPolls polls;
   private final List<Read> reads = new ArrayList<>();
 
-  /** A head that a read may give, and whether the log ends there. */
-  private record Anchor(Head head, boolean isEnd) {}
-
   LogReads(
       int self,
       Machine machine,
@@ -65,6 +62,18 @@ final class LogReads {
       reads.add(read);
       read.proceed();
     }
+  }
+
+  /** Finds where the log ends, as a read that has passed all its pages does. Answers once. */
+  void findEnd(int log, Consumer<Anchor> done) {
+    if (reads.size() >= MAX_READS) {
+      done.accept(new Anchor(finality.finalHead(log), false));
+      return;
+    }
+    var read = new Read(log, 1, 0, false, _ -> {});
+    read.endFound = done;
+    reads.add(read);
+    read.proceed();
   }
 
   /** The logs in which a read waits for this node's mark to catch up. */
@@ -113,6 +122,9 @@ final class LogReads {
     private @Nullable MarkPoll poll;
     private @Nullable Anchor end;
 
+    /** Set if only the end is sought. */
+    private @Nullable Consumer<Anchor> endFound;
+
     /** The first end of its own log that this node has been sure of since the read began. */
     private @Nullable Head ownHead;
 
@@ -137,10 +149,16 @@ final class LogReads {
     }
 
     void proceed() {
-      if (stage != Stage.DONE && machine.clock().uptimeMillis() >= deadlineMillis) {
+      if (stage != Stage.DONE
+          && endFound == null
+          && machine.clock().uptimeMillis() >= deadlineMillis) {
         fail();
       }
       if (stage != Stage.CHOOSING) {
+        return;
+      }
+      if (endFound != null) {
+        seekEnd(endFound);
         return;
       }
       if (entries.size() >= limit || (local && diskEndsHere())) {
@@ -148,16 +166,26 @@ final class LogReads {
         return;
       }
       Anchor anchor = end != null ? end : chooseAnchor();
-      if (anchor.isEnd) {
+      if (anchor.isEnd()) {
         end = anchor;
         closePoll();
       }
-      if (anchor.head.number() > Math.max(passed.number(), unshown)) {
-        search(anchor.head);
-      } else if (anchor.isEnd && passed.number() >= unshown) {
+      if (anchor.head().number() > Math.max(passed.number(), unshown)) {
+        search(anchor.head());
+      } else if (anchor.isEnd() && passed.number() >= unshown) {
         succeed();
-      } else if (anchor.isEnd || (poll != null && poll.ageMillis() >= MarkPolls.TIMEOUT_MILLIS)) {
+      } else if (anchor.isEnd() || (poll != null && poll.ageMillis() >= MarkPolls.TIMEOUT_MILLIS)) {
         fail();
+      }
+    }
+
+    private void seekEnd(Consumer<Anchor> found) {
+      passed = finality.finalHead(log);
+      Anchor anchor = chooseAnchor();
+      long ageMillis = machine.clock().uptimeMillis() - deadlineMillis + TIMEOUT_MILLIS;
+      if (anchor.isEnd() || ageMillis >= MarkPolls.TIMEOUT_MILLIS) {
+        succeed();
+        found.accept(anchor);
       }
     }
 

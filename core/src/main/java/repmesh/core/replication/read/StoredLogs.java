@@ -148,6 +148,17 @@ public final class StoredLogs {
     reads.read(reporter, fromSeq, limit, local, done);
   }
 
+  /** Finds a head after which nothing up to that time is acknowledged. Answers once, within 6 s. */
+  public void findEnd(int log, long untilMillis, Consumer<Anchor> done) {
+    Head settled = finality.finalHead(log);
+    StoredPage last = settled.number() == 0 ? null : pages.get(log, settled);
+    if (last != null && last.page().stampMillis() > untilMillis) {
+      done.accept(new Anchor(settled, true));
+    } else {
+      reads.findEnd(log, done);
+    }
+  }
+
   public RepairStatus repairStatus() {
     var left = new TreeSet<>(repair.lacking());
     left.addAll(doubted());
@@ -223,7 +234,11 @@ public final class StoredLogs {
 
   /** Asks the holders to prove that the page is in the log. Answers once, and later. */
   public void proveOnLine(int log, Head page, Consumer<Boolean> done) {
-    Head anchor = anchorFor(log, page.number());
+    proveUnder(log, anchorFor(log, page.number()), page, done);
+  }
+
+  /** The same, on the line that leads to that anchor. */
+  public void proveUnder(int log, Head anchor, Head page, Consumer<Boolean> done) {
     boolean isInReach = page.number() <= anchor.number();
     var query =
         new PageSearches.Query(

@@ -56,7 +56,6 @@ class LogAnswersTest {
   }
 
   @Test
-  @KnownBug("search-gives-other-entries")
   void aSearchGivesNoEntryOfAnotherBranch() {
     TestMesh mesh = TestMesh.ready(7, 1);
     write(mesh, 0, 1, 3);
