@@ -276,6 +276,8 @@ Those of the third core that are fixed:
 - [verify-ignores-threshold](bugs/verify-ignores-threshold.md)
 - [verify-skips-a-mark](bugs/verify-skips-a-mark.md)
 - [voided-outcomes-return](bugs/voided-outcomes-return.md)
+- [wiped-majority](bugs/wiped-majority.md)
+- [never-fresh](bugs/never-fresh.md)
 - [weightless-seats-certify](bugs/weightless-seats-certify.md)
 - [weightless-seats-set-time](bugs/weightless-seats-set-time.md)
 - [why-trusts-failed-disk: a holder that could not read called its scan complete](bugs/why-trusts-failed-disk.md)

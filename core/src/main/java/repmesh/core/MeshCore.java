@@ -391,7 +391,8 @@ public final class MeshCore {
 
   /** Takes an operator's word that the disk is current, and tells whether it waited for that. */
   public boolean attestDisk() {
-    return replication.attestDisk();
+    boolean wasWaiting = replication.attestDisk();
+    return certification.attestHistory() || wasWaiting;
   }
 
   /** Whether it is asking where its log ends, and most seats have yet to answer. */

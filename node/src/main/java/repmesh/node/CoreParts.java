@@ -18,6 +18,7 @@ record CoreParts(
     Clock clock,
     Network network,
     FileDisk disk,
+    FileDisk historyBesideKey,
     Function<SideStorage, SideRecord> opener,
     Verifier verifier,
     Announcer announcer) {}

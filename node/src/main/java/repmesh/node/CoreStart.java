@@ -37,6 +37,8 @@ final class CoreStart {
             parts.opener().apply(ShadowFile.of(keyFile, id, "roster")),
             parts.opener().apply(ShadowFile.of(keyFile, id, "time")),
             parts.opener().apply(ShadowFile.of(keyFile, id, "policy")),
+            parts.historyBesideKey(),
+            parts.historyBesideKey().segments(),
             new BootMarker(BootMarker.folder(), id, parts.thread()));
     var machine =
         new Machine(

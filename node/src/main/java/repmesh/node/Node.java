@@ -24,6 +24,7 @@ import repmesh.core.roster.Verifier;
 import repmesh.node.api.Events;
 import repmesh.node.api.HttpApi;
 import repmesh.node.config.Config;
+import repmesh.node.config.SideFile;
 import repmesh.node.config.SideStorage;
 import repmesh.node.crypto.Ed25519;
 import repmesh.node.crypto.LookaheadVerifier;
@@ -65,6 +66,10 @@ public final class Node implements AutoCloseable {
       CoreStart.checkTail(config.keyFile(), own.key().key());
       FileDisk disk = FileDisk.open(config.dataDir(), this::atNextBeat);
       stops.push(disk::close);
+      FileDisk historyBesideKey =
+          FileDisk.open(
+              SideFile.historyFolder(config.keyFile(), own.key().key()), this::atNextBeat);
+      stops.push(historyBesideKey::close);
       stops.push(() -> undo(sideRecords));
       var rosterCopy = new RosterCopy(config, own.roster());
       stops.push(rosterCopy::close);
@@ -89,6 +94,7 @@ public final class Node implements AutoCloseable {
               new MachineClock(thread),
               network,
               disk,
+              historyBesideKey,
               this::open,
               verifier,
               announcer);

@@ -25,7 +25,7 @@ final class Ballots {
 
   private final CertifiedHistory history;
   private final SeatVotes votes;
-  private final ClaimLog log;
+  private final SavedHistory log;
   private final Membership membership;
   private final MeshClock clock;
   private final NavigableMap<ClaimId, Ballot> open = new TreeMap<>();
@@ -46,7 +46,7 @@ final class Ballots {
   Ballots(
       CertifiedHistory history,
       SeatVotes votes,
-      ClaimLog log,
+      SavedHistory log,
       Membership membership,
       MeshClock clock) {
     this.history = history;

@@ -64,7 +64,7 @@ public final class Certification {
   private final OwnFindings findings;
   private final Endorsements endorsements;
   private final Turns turns;
-  private final boolean startedIntact;
+  private final boolean isNew;
   private final Alerts alerts = new Alerts();
   private long weighedVersion = -1;
 
@@ -145,17 +145,29 @@ public final class Certification {
       startOver();
       replica.settle();
     }
-    startedIntact =
-        clock.savedMillis() != NEVER
-            && clock.savedMillis() - history.newestTurnMillis()
-                <= HistoryReplica.MOST_UNSAVED_MILLIS;
+    isNew = history.newestTurnMillis() == NEVER;
     clock.atLeast(history.newestTurnMillis());
     weigh();
   }
 
-  /** A node with a wiped or old disk may lack any debt or fork, however old, until it is fresh. */
+  /** A node that has lost the history beside its key may lack any debt or fork, however old. */
   public boolean mayHaveForgotten() {
-    return !startedIntact && freshness.meshWatermarkMillis() == NEVER;
+    return replica.hasForgotten();
+  }
+
+  /**
+   * Whether it began without the mesh's debts, and honest seats still name claims that it lacks.
+   */
+  public boolean lacksWeights() {
+    return freshness.lacksHistory()
+        && (mayHaveForgotten() || (isNew && freshness.meshWatermarkMillis() == NEVER));
+  }
+
+  /** Takes an operator's word that nothing is forgotten, and tells whether it was waiting. */
+  public boolean attestHistory() {
+    boolean wasWaiting = replica.hasForgotten();
+    replica.caughtUp();
+    return wasWaiting;
   }
 
   public QuorumTimes certified(Prefix prefix) {
@@ -255,7 +267,7 @@ public final class Certification {
             freshness.watermarkMillis(),
             Vote.inTurns(mostBytes, history.tips().reversed(), clock.nowMillis()),
             endorsements.outstanding());
-    return ByteWriter.encode(vote::write);
+    return ByteWriter.encode((replica.hasForgotten() ? vote.forgotten() : vote)::write);
   }
 
   public @Nullable Claim claimOf(int seat, long turnMillis) {
@@ -270,6 +282,9 @@ public final class Certification {
   public void tick() {
     recountIfDue();
     freshness.review(replica.tick(freshness.isFresh(), gossip.isBehind() || !gossip.mayAsk()));
+    if (replica.hasForgotten() && (freshness.isFresh() || freshness.holdsWhatAllName())) {
+      replica.caughtUp();
+    }
     clock.atLeast(history.newestTurnMillis());
     weigh();
     evidence.expire(horizonMillis());

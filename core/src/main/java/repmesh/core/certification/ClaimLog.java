@@ -3,6 +3,7 @@ package repmesh.core.certification;
 import static repmesh.core.host.Timing.NEVER;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -40,6 +41,7 @@ final class ClaimLog {
 
   private final SegmentLog claims;
   private final Disk disk;
+  private final long[] loadedMillis = new long[SLOTS];
   private int slot;
   private long slotBeganMillis = NEVER;
 
@@ -64,13 +66,20 @@ final class ClaimLog {
         savedMillis = in.number();
         all.addAll(readTips(in, each));
       }
+      loadedMillis[each] = savedMillis;
       if (savedMillis < oldestMillis) {
         oldestMillis = savedMillis;
         slot = each + SLOTS - 1;
       }
     }
     all.sort(Comparator.comparing(tip -> tip.ref.id()));
+    Arrays.sort(loadedMillis);
     return all.reversed();
+  }
+
+  /** The newest turn of the loaded slot that has so many newer ones, or NEVER. */
+  long loadedMillis(int newerSlots) {
+    return loadedMillis[SLOTS - 1 - newerSlots];
   }
 
   void append(Claim claim) {

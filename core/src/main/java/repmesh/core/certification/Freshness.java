@@ -105,6 +105,13 @@ public final class Freshness {
     return isRecent(Quorums.reachedBy(Quorums.wide(roster), roster, votes::metMillis));
   }
 
+  /** Whether no seat has any claim or proof that this node lacks, so that to wait is of no use. */
+  boolean holdsWhatAllName() {
+    return membership.inForce().seats().stream()
+        .allMatch(
+            seat -> isRecent(votes.stampMillis(seat.number())) && votes.holdsAllOf(seat.number()));
+  }
+
   /** When the roster took effect, if that was before this node's start. Or else NEVER. */
   long missedChangeMillis() {
     long startedMillis = clock.nowMillis() - (clock.uptimeMillis() - startedUptimeMillis);

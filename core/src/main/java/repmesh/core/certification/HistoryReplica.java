@@ -24,11 +24,12 @@ final class HistoryReplica {
   /** A start counts by the roster in force, so the same tips need other signers after a change. */
   private record Saved(List<ClaimRef> tips, List<Reporter> seats, List<BitSet> certifiedByThose) {}
 
+  private final int self;
   private final Membership membership;
   private final MeshClock clock;
   private final CertifiedHistory history;
   private final SeatVotes votes;
-  private final ClaimLog log;
+  private final SavedHistory log;
   private final Ballots ballots;
   private final ClaimFetcher fetcher;
 
@@ -60,7 +61,8 @@ final class HistoryReplica {
     this.clock = clock;
     this.history = history;
     this.votes = votes;
-    log = new ClaimLog(machine.claims(), machine.disk());
+    log = new SavedHistory(machine);
+    self = peers.self();
     ballots = new Ballots(history, votes, log, membership, clock);
     fetcher =
         new ClaimFetcher(
@@ -85,7 +87,12 @@ final class HistoryReplica {
           heartbeat -> heartbeat.signed().isGenuine(membership.directory(), signatures));
       ballots.settle();
     }
-    saved = toSave();
+    saved = log.copiesAgree() ? toSave() : null;
+    save();
+    log.judge(
+        self,
+        clock.savedMillis(),
+        ballots.missing().isEmpty() ? Long.MAX_VALUE : history.newestTurnMillis());
     List<ClaimRef> unproved =
         tips.stream().map(ClaimLog.SavedTip::ref).filter(ref -> !history.holds(ref)).toList();
     if (hasProgress.getAsBoolean() || (unproved.isEmpty() && inherited.isEmpty())) {
@@ -96,6 +103,19 @@ final class HistoryReplica {
     ballots.emptyHistory();
     ballots.countAgain();
     return true;
+  }
+
+  /** Whether this seat may have named claims, or known of forks, that it no longer holds. */
+  boolean hasForgotten() {
+    return !log.isComplete();
+  }
+
+  /** It holds again all that it may have named, or all of that which anyone has. */
+  void caughtUp() {
+    if (hasForgotten()) {
+      save();
+      log.markComplete();
+    }
   }
 
   void followForks() {

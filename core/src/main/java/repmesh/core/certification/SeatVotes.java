@@ -149,13 +149,22 @@ final class SeatVotes {
     Arrays.fill(watermarks, NEVER);
   }
 
+  /** Whether this node holds all that the seat last held, even if that seat has forgotten more. */
+  boolean holdsAllOf(int reporter) {
+    Seat seat = seats.get(reporter);
+    return seat != null && holdsAllOf(seat.newest);
+  }
+
+  private boolean holdsAllOf(Signed signed) {
+    return !signed.vote.isCut()
+        && history.holdsAll(signed.vote.named())
+        && holdsRosterOf.test(signed.heartbeat);
+  }
+
   private boolean meet(Signed signed) {
     int seat = signed.reporter;
     long stampMillis = signed.stampMillis;
-    if (stampMillis > met[seat]
-        && !signed.vote.isCut()
-        && history.holdsAll(signed.vote.named())
-        && holdsRosterOf.test(signed.heartbeat)) {
+    if (stampMillis > met[seat] && !signed.vote.hasForgotten() && holdsAllOf(signed)) {
       met[seat] = stampMillis;
       watermarks[seat] =
           Math.max(watermarks[seat], Math.min(stampMillis, signed.vote.watermarkMillis()));

@@ -20,9 +20,14 @@ import repmesh.core.roster.Roster;
  * @param endorsed findings that its own evidence bears out, and that have no certificate yet
  * @param isCut whether it has more tips than it names, so that nobody can tell from it what it
  *     holds
+ * @param hasForgotten whether it has lost claims that it may have named. Nobody meets such a vote
  */
 public record Vote(
-    long watermarkMillis, List<ClaimRef> named, List<ClaimRef> endorsed, boolean isCut) {
+    long watermarkMillis,
+    List<ClaimRef> named,
+    List<ClaimRef> endorsed,
+    boolean isCut,
+    boolean hasForgotten) {
   /** In each list. */
   public static final int MAX_REFS = 64;
 
@@ -34,7 +39,11 @@ public record Vote(
 
   /** One that names all its seat's tips. */
   public Vote(long watermarkMillis, List<ClaimRef> named, List<ClaimRef> endorsed) {
-    this(watermarkMillis, named, endorsed, false);
+    this(watermarkMillis, named, endorsed, false, false);
+  }
+
+  Vote forgotten() {
+    return new Vote(Timing.NEVER, named, endorsed, isCut, true);
   }
 
   /**
@@ -49,7 +58,8 @@ public record Vote(
         isCut ? Timing.NEVER : watermarkMillis,
         named,
         endorsed(mostBytes - FIXED_BYTES - ClaimRef.bytesOf(named), endorsed),
-        isCut);
+        isCut,
+        false);
   }
 
   static boolean canName(int mostBytes, List<ClaimRef> tips) {
@@ -135,6 +145,7 @@ public record Vote(
         watermarkMillis,
         in.list(MAX_REFS, ClaimRef::read),
         in.list(MAX_REFS, ClaimRef::read),
+        in.remaining() > 0 && in.flag(),
         in.remaining() > 0 && in.flag());
   }
 
@@ -142,8 +153,9 @@ public record Vote(
     out.number(watermarkMillis);
     out.list(named, ClaimRef::write);
     out.list(endorsed, ClaimRef::write);
-    if (isCut) {
-      out.flag(true);
+    if (isCut || hasForgotten) {
+      out.flag(isCut);
+      out.flag(hasForgotten);
     }
   }
 }

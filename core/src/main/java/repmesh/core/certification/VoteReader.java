@@ -30,6 +30,11 @@ final class VoteReader {
       known = new Known(refs, Vote.readAfter(watermarkMillis, new ByteReader(refs)));
       places[place] = known;
     }
-    return new Vote(watermarkMillis, known.vote.named(), known.vote.endorsed(), known.vote.isCut());
+    return new Vote(
+        watermarkMillis,
+        known.vote.named(),
+        known.vote.endorsed(),
+        known.vote.isCut(),
+        known.vote.hasForgotten());
   }
 }

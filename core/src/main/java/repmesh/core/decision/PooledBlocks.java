@@ -167,7 +167,7 @@ final class PooledBlocks {
   }
 
   private boolean lacksWeights() {
-    return certification.mayHaveForgotten() && certification.freshness().lacksHistory();
+    return certification.lacksWeights();
   }
 
   private boolean isOverdue(@Nullable Shown shown, long nowMillis) {

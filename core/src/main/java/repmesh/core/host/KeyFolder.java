@@ -10,6 +10,8 @@ package repmesh.core.host;
  * @param rosterInForce that roster, with the proof that its seats were ready
  * @param certifiedTime a time that the mesh has certainly reached
  * @param policy the signed policy, which a seat that has acknowledged it must never name as less
+ * @param history a second copy of the certificates and the proofs of forks, which its vote rests on
+ * @param claims and of the certified claims
  * @param bootMarker is not with the others, and lasts only until the machine boots or is put back
  */
 public record KeyFolder(
@@ -20,4 +22,6 @@ public record KeyFolder(
     SideRecord rosterInForce,
     SideRecord certifiedTime,
     SideRecord policy,
+    Disk history,
+    SegmentLog claims,
     SideRecord bootMarker) {}

@@ -39,6 +39,7 @@ public final class Membership {
 
   private final SavedMembership saved;
   private final Disk disk;
+  private final Disk besideKey;
   private final Clock clock;
   private final Peers peers;
   private final Signatures signatures;
@@ -77,6 +78,7 @@ public final class Membership {
       Runnable changed) {
     this.saved = saved;
     this.disk = machine.disk();
+    this.besideKey = machine.keyFolder().history();
     this.clock = machine.clock();
     this.peers = peers;
     this.signatures = signatures;
@@ -435,6 +437,7 @@ public final class Membership {
       return;
     }
     saved.add(records);
+    saved.saveForks(besideKey);
     for (MemberRecord record : records) {
       if (saved.accuses(record)) {
         forkers.set(record.number());

@@ -27,6 +27,7 @@ import repmesh.core.roster.Verifier;
 public final class SavedMembership {
   private static final String ROSTER = "roster";
   private static final String RECORDS = "members-";
+  private static final String FORKS = "forks";
 
   /** Records stay in the order in which they came, so only the last value is written again. */
   private static final int RECORDS_PER_VALUE = 256;
@@ -40,18 +41,27 @@ public final class SavedMembership {
   private Directory directory;
   private @Nullable SignedRoster savedRoster;
   private int savedRecords;
+  private int savedForks;
 
   /** Throws {@code RefusedException} if the roster or the invitation is not properly signed. */
   public static SavedMembership load(
       Machine machine, SignedRoster given, @Nullable Invitation invitation) {
     given.check(machine.verifier());
     TermProof proof = Terms.load(machine.keyFolder().rosterInForce(), given);
-    return new SavedMembership(
-        machine.disk()::load,
-        machine.verifier(),
-        given,
-        proof == null ? null : proof.signed(),
-        invitation);
+    var saved =
+        new SavedMembership(
+            machine.disk()::load,
+            machine.verifier(),
+            given,
+            proof == null ? null : proof.signed(),
+            invitation);
+    byte[] forks = machine.keyFolder().history().load(FORKS);
+    if (forks != null) {
+      List<MemberRecord> proofs = new ByteReader(forks).list(Integer.MAX_VALUE, MemberRecord::read);
+      saved.add(proofs.stream().filter(saved::lacks).toList());
+    }
+    saved.saveForks(machine.keyFolder().history());
+    return saved;
   }
 
   /** The same from the values of a data folder alone. */
@@ -191,6 +201,16 @@ public final class SavedMembership {
       disk.save(RECORDS + value, ByteWriter.encode(out -> out.list(part, MemberRecord::write)));
     }
     return hasNewRoster || hasNewRecords;
+  }
+
+  /** A seat's vote rests on the seats' forks, so their proofs are kept beside the key too. */
+  void saveForks(Disk besideKey) {
+    List<MemberRecord> proofs = records().filter(record -> record.invitation() == null).toList();
+    if (proofs.size() != savedForks) {
+      savedForks = proofs.size();
+      besideKey.save(FORKS, ByteWriter.encode(out -> out.list(proofs, MemberRecord::write)));
+      besideKey.sync(() -> {});
+    }
   }
 
   private boolean isOfAKnownRow(MemberRecord record) {

@@ -267,7 +267,7 @@ public final class Replication {
             folder.requestKeys())) {
       failure = failure == null ? side.failure() : failure;
     }
-    return failure;
+    return failure == null ? folder.history().failure() : failure;
   }
 
   /** For how long it cannot write because its last page is stamped in the future. */

@@ -123,7 +123,7 @@ class CrowdedVotesTest {
 
     assertThat(twoTips).isEqualTo(new Vote(7, refs.subList(0, 2), refs.subList(0, 1)));
     assertThat(manyTips)
-        .isEqualTo(new Vote(Timing.NEVER, refs.subList(0, 2), refs.subList(0, 1), true));
+        .isEqualTo(new Vote(Timing.NEVER, refs.subList(0, 2), refs.subList(0, 1), true, false));
   }
 
   private void accuse(IntStream prefixes, int confidence) {

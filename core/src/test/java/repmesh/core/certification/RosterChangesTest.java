@@ -19,7 +19,6 @@ import repmesh.core.roster.Rules;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
-import repmesh.testing.KnownBug;
 
 class RosterChangesTest {
   /** CA4-rest, W6-wiped, and a certified block whose signers and accusers all leave. */
@@ -230,9 +229,17 @@ class RosterChangesTest {
   }
 
   @Test
-  @KnownBug("never-fresh")
   void evenBeforeTheMeshsFirstCertificate() {
     restartABareMajorityFirst(new Story(11, 9));
+  }
+
+  @Test
+  void soDoesOneOfABareMajorityThatHasLostItsDataFolders() {
+    var story = new Story(11, 9);
+    story.mesh.run(70_000);
+    story.mesh.nodes().forEach(TestNode::kill);
+    story.mesh.nodes().forEach(node -> node.data().wipe());
+    restartABareMajorityFirst(story);
   }
 
   private static void restartABareMajorityFirst(Story story) {

@@ -6,9 +6,12 @@ import static repmesh.core.certification.Story.TARGET;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import repmesh.core.evidence.Stance;
 import repmesh.core.host.Timing;
 import repmesh.core.log.entry.Category;
@@ -16,10 +19,10 @@ import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.roster.Rules;
+import repmesh.core.testing.MemoryFolder;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
-import repmesh.testing.KnownBug;
 
 /**
  * Of 11 seats, 3 are a quorum and 5 a certificate. Seats 9 and 10 lie, and have lost their weight.
@@ -52,7 +55,7 @@ class StaleWeightsTest {
     story.mesh.filter((_, _, frame) -> !history.contains(MessageType.of(frame)));
 
     story.mesh.node(0).kill();
-    story.mesh.node(0).data().wipe();
+    loseBothCopies(story.mesh.node(0));
     story.mesh.node(0).start();
 
     story.always(12_000, node -> node.number() > 0 || !Story.enforces(node));
@@ -84,6 +87,7 @@ class StaleWeightsTest {
     story.mesh.cut(seat -> seat >= 5);
     for (TestNode node : island) {
       node.kill();
+      node.loseHistoryBesideKey();
       node.data().restore(backups.next());
       node.start();
     }
@@ -193,22 +197,90 @@ class StaleWeightsTest {
     assertThat(story.mesh.nodes().subList(0, 6)).noneMatch(Story::blocks);
   }
 
-  /** The island gets the same messages as a mesh that has lost all its disks. */
-  @Test
-  @KnownBug("wiped-majority")
-  void aWipedWideMajorityThatStartsInACutCertifiesNoneEither() {
-    sinkTheLiars();
-    story.mesh.run(Rules.DEFAULT.memoryMillis());
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void aWipedWideMajorityThatStartsInACutCertifiesNoneEither(boolean byAFork, boolean losesBoth) {
+    if (byAFork) {
+      forkTheLiars();
+    } else {
+      sinkTheLiars();
+      story.mesh.run(Rules.DEFAULT.memoryMillis());
+    }
     story.mesh.cut(seat -> seat >= 4);
-    wipeFrom(4);
-    story.mesh.run(30_000);
-    story.say(Kind.ATTACK, TARGET, 8, 11);
+    restartFrom(4, losesBoth ? StaleWeightsTest::loseBothCopies : node -> node.data().wipe());
     story.mesh.run(15_000);
+    restartFrom(4, _ -> {});
+    story.mesh.run(30_000);
+    assertThat(story.mesh.nodes().subList(4, 11)).map(Story::isFresh).containsOnly(!losesBoth);
+    if (byAFork) {
+      accuseWithTheForkers();
+    } else {
+      story.say(Kind.ATTACK, TARGET, 8, 11);
+      story.mesh.run(15_000);
+    }
 
     story.mesh.heal();
 
     story.mesh.run(20_000);
-    assertThat(story.honest()).as("nodes after the heal").noneMatch(Story::blocks);
+    story.always(1_000, node -> Story.isFresh(node) && !Story.blocks(node));
+  }
+
+  @Test
+  void norDoesOneThatHasOnlyItsKeys() {
+    sinkTheLiars();
+    story.mesh.cut(seat -> seat >= 4);
+    restartFrom(4, StaleWeightsTest::loseBothFolders);
+    story.always(30_000, node -> node.number() < 4 || !Story.isFresh(node));
+
+    story.mesh.heal();
+
+    story.mesh.run(20_000);
+    story.always(1_000, node -> Story.isFresh(node) && new Ring(story, 2).shareAt(node) < 0.01);
+  }
+
+  @Test
+  void aMeshThatHasLostEveryDataFolderKeepsItsBlocksAndDebts() {
+    sinkTheLiars();
+    story.block(0, 3);
+
+    restartFrom(0, node -> node.data().wipe());
+
+    story.mesh.run(20_000);
+    story.always(1_000, node -> Story.isFresh(node) && Story.blocks(node));
+    assertThat(new Ring(story, 2).shareAt(story.mesh.node(0))).isLessThan(0.01);
+  }
+
+  @Test
+  void soDoesOneThatHadThemOnlyInItsDataFoldersBeforeItsLastStart() {
+    story.block(0, 3);
+    story.mesh.run(70_000);
+    story.mesh.cut(seat -> seat >= 4);
+    restartFrom(4, TestNode::loseHistoryBesideKey);
+    story.mesh.run(100);
+
+    restartFrom(4, node -> node.data().wipe());
+
+    story.mesh.run(20_000);
+    story.always(1_000, node -> node.number() < 4 || (Story.isFresh(node) && Story.blocks(node)));
+  }
+
+  @Test
+  void seatsWhoseClaimsAreDamagedWaitForTheOthersOrForAnOperator() {
+    sinkTheLiars();
+    story.mesh.cut(seat -> seat >= 4);
+    restartFrom(
+        4,
+        node -> {
+          node.data().wipe();
+          MemoryFolder.Content files = node.besideKey().backup();
+          files.records().clear();
+          node.besideKey().restore(files);
+        });
+    story.always(30_000, node -> node.number() < 4 || !Story.isFresh(node));
+
+    assertThat(story.mesh.nodes().subList(4, 11)).allMatch(node -> node.core().attestDisk());
+
+    story.await(node -> node.number() < 4 || Story.isFresh(node));
   }
 
   private void fork(int seat, IntPredicate first, int second) {
@@ -220,7 +292,7 @@ class StaleWeightsTest {
     story.mesh.run(3_000);
   }
 
-  private void forkAndWipeInACut() {
+  private void forkTheLiars() {
     showAsLiars(seat -> seat < 5, TARGET);
     story.mesh.run(3_000);
     showAsLiars(seat -> seat == 1, Story.prefix(1));
@@ -228,6 +300,10 @@ class StaleWeightsTest {
     assertThat(story.mesh.node(0).core().credibility().standings().subList(9, 11))
         .as("set-up")
         .allMatch(liar -> liar.credibility() == 0);
+  }
+
+  private void forkAndWipeInACut() {
+    forkTheLiars();
     story.mesh.cut(seat -> seat >= 5);
     wipeFrom(5);
     story.mesh.run(30_000);
@@ -272,9 +348,26 @@ class StaleWeightsTest {
   }
 
   private void wipeFrom(int first) {
+    restartFrom(first, StaleWeightsTest::loseBothCopies);
+    // Liars would not own up to it.
+    IntStream.of(9, 10).forEach(liar -> story.mesh.node(liar).core().attestDisk());
+  }
+
+  private static void loseBothFolders(TestNode node) {
+    node.data().wipe();
+    node.besideKey().wipe();
+  }
+
+  /** It keeps its tail, and so can still accuse. */
+  private static void loseBothCopies(TestNode node) {
+    node.data().wipe();
+    node.loseHistoryBesideKey();
+  }
+
+  private void restartFrom(int first, Consumer<TestNode> meanwhile) {
     for (TestNode node : story.mesh.nodes().subList(first, 11)) {
       node.kill();
-      node.data().wipe();
+      meanwhile.accept(node);
       node.start();
     }
   }

@@ -114,6 +114,8 @@ final class GossipNode implements Gossip.Listener, Clock, PeerLinks {
                 disk.sideRecord("in-force"),
                 disk.sideRecord("time"),
                 unused,
+                disk,
+                disk,
                 unused),
             key,
             FakeSigner.VERIFIER,

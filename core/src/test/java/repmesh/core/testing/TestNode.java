@@ -132,6 +132,8 @@ public final class TestNode implements MeshCore.Listener, Clock, PeerLinks {
             besideKey.sideRecord("roster"),
             besideKey.sideRecord("time"),
             besideKey.sideRecord("policy"),
+            besideKey,
+            besideKey,
             bootScoped.sideRecord("marker"));
     var machine =
         new Machine(this, this, data, data, keyFolder, signer, this::verify, mesh.random().split());
@@ -146,6 +148,17 @@ public final class TestNode implements MeshCore.Listener, Clock, PeerLinks {
     pausedUntilMillis = 0;
     List.of(data, besideKey, bootScoped).forEach(MemoryFolder::flush);
     mesh.dropBrokenLinks();
+  }
+
+  /** The rest of that folder stays. Only while it is down. */
+  public void loseHistoryBesideKey() {
+    MemoryFolder.Content files = besideKey.backup();
+    files.records().clear();
+    files
+        .values()
+        .keySet()
+        .removeIf(name -> name.matches("certificates-.*|inherited-tips|forks|is-complete"));
+    besideKey.restore(files);
   }
 
   /** Loses what was not synced, and the boot marker. */

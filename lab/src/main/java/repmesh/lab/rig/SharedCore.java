@@ -92,7 +92,7 @@ final class SharedCore implements AutoCloseable {
     // A seat that has lost its tail says so, and its answers then count for nothing.
     SideRecord tail = disk.sideRecord(new byte[0]);
     SideRecord proof = disk.sideRecord(proofOf(roster, cast));
-    var keyFolder = new KeyFolder(tail, none, none, none, proof, none, none, none);
+    var keyFolder = new KeyFolder(tail, none, none, none, proof, none, none, disk, disk, none);
     Key nodeKey = cast.key(cast.node).key();
     Verifier ofNodeOnly =
         (key, message, signature) ->

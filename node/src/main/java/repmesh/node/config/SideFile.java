@@ -45,6 +45,13 @@ public final class SideFile implements SideStorage {
     return new SideFile(keyFile, id + ".kept", false);
   }
 
+  /** For the second copy of the certified history. Throws unless this user could make it. */
+  public static Path historyFolder(Path keyFile, Key id) {
+    var place = new SideFile(keyFile, id + ".history", false);
+    place.requireWritable();
+    return place.file;
+  }
+
   /** A place in the same folder, for a file of another kind. Several keys may share that. */
   public static Path beside(Path keyFile, String name) {
     return new SideFile(keyFile, keyFile.getFileName() + "." + name, false).file;

@@ -144,6 +144,8 @@ final class RecordedMesh implements AutoCloseable, Tap {
             key.rosterInForce(),
             key.certifiedTime(),
             key.policy(),
+            key.history(),
+            key.claims(),
             new NoBootMarker(coreThread)),
         real.signer(),
         real.verifier(),

@@ -171,6 +171,8 @@ final class MemoryMesh implements Clock, MeshCore.Listener {
         missing,
         missing,
         missing,
+        new MemoryDisk(tasks::add),
+        new NoSegments(),
         missing);
   }
 

@@ -10,6 +10,8 @@ import repmesh.core.host.KeyFolder;
 public final class SimulatedKeyFolder {
   private final List<SimulatedSideRecord> records = new ArrayList<>();
   private final SimulatedSideRecord bootMarker;
+  private final SimulatedDisk history;
+  private final Runnable emptyHistory;
   private final KeyFolder folder;
 
   SimulatedKeyFolder(World world, SimulatedMachine machine, RandomGenerator random) {
@@ -22,6 +24,8 @@ public final class SimulatedKeyFolder {
     var tail = new SimulatedSideRecord(world, machine, random);
     records.add(tail);
     bootMarker = missing.get();
+    history = new SimulatedDisk(world, machine, random);
+    emptyHistory = history.backUp();
     folder =
         new KeyFolder(
             tail,
@@ -31,12 +35,15 @@ public final class SimulatedKeyFolder {
             missing.get(),
             missing.get(),
             missing.get(),
+            history,
+            history,
             bootMarker);
   }
 
   /** As when the key alone is put on a new machine. */
   public void lose() {
     records.forEach(SimulatedSideRecord::lose);
+    emptyHistory.run();
   }
 
   /** Copies all but the boot marker, and returns what puts that back while the node is down. */
@@ -46,7 +53,11 @@ public final class SimulatedKeyFolder {
             .filter(record -> !record.equals(bootMarker))
             .map(SimulatedSideRecord::backUp)
             .toList();
-    return () -> copies.forEach(Runnable::run);
+    Runnable ofHistory = history.backUp();
+    return () -> {
+      copies.forEach(Runnable::run);
+      ofHistory.run();
+    };
   }
 
   public KeyFolder folder() {
@@ -55,6 +66,7 @@ public final class SimulatedKeyFolder {
 
   void crash(boolean powerLost) {
     records.forEach(SimulatedSideRecord::crash);
+    history.crash(powerLost);
     if (powerLost) {
       bootMarker.lose();
     }

@@ -1,0 +1,142 @@
+package repmesh.core.certification;
+
+import static repmesh.core.host.Timing.NEVER;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import repmesh.core.host.Disk;
+import repmesh.core.host.Machine;
+import repmesh.core.legacy.LegacyValues;
+
+/**
+ * The history on disk, twice. The copy beside the key outlives a wipe or a roll-back of the data
+ * folder, and the one in the data folder outlives a new key. A start takes their union.
+ */
+final class SavedHistory {
+  /** Whether the copy beside the key has all that the key has named, but for its last seconds. */
+  private static final String IS_COMPLETE = "is-complete";
+
+  private final Machine machine;
+  private final Disk keyDisk;
+  private final ClaimLog inData;
+  private final ClaimLog besideKey;
+  private boolean isComplete;
+  private boolean copiesAgree;
+
+  SavedHistory(Machine machine) {
+    this.machine = machine;
+    keyDisk = machine.keyFolder().history();
+    inData = new ClaimLog(machine.claims(), machine.disk());
+    besideKey = new ClaimLog(machine.keyFolder().claims(), keyDisk);
+  }
+
+  /** Also gives each copy the claims that only the other has. */
+  void replay(Consumer<Claim> visitor) {
+    Map<ClaimId, Claim> ofData = claimsOf(inData);
+    for (Claim claim : claimsOf(besideKey).values()) {
+      visitor.accept(claim);
+      if (ofData.remove(claim.id()) == null) {
+        inData.append(claim);
+      }
+    }
+    ofData.values().forEach(visitor.andThen(besideKey::append));
+  }
+
+  /** Newest first. */
+  List<ClaimLog.SavedTip> loadTips() {
+    List<ClaimLog.SavedTip> tips =
+        Stream.concat(inData.loadTips().stream(), besideKey.loadTips().stream())
+            .sorted(Comparator.comparing(tip -> tip.ref().id(), Comparator.reverseOrder()))
+            .toList();
+    copiesAgree = inData.loadedMillis(0) == besideKey.loadedMillis(0);
+    return tips;
+  }
+
+  boolean copiesAgree() {
+    return copiesAgree;
+  }
+
+  /**
+   * Finds out, once the tips are loaded, whether this key may have named more than is here.
+   *
+   * @param certifiedMillis the turn of the newest certificate that this key is known to have seen
+   * @param heldMillis saved tips that are newer than this lack ancestors
+   */
+  void judge(int self, long certifiedMillis, long heldMillis) {
+    byte[] word = keyDisk.load(IS_COMPLETE);
+    // A power cut can take the ancestors of the last tips, but only damage those of earlier ones.
+    boolean isDamaged = heldMillis < Math.max(besideKey.loadedMillis(2), inData.loadedMillis(2));
+    isComplete = !isDamaged && (word != null ? word[0] == 1 : needsNoWord(self, certifiedMillis));
+    if (!isComplete || word == null) {
+      saveWord();
+    }
+  }
+
+  boolean isComplete() {
+    return isComplete;
+  }
+
+  /** Comes after the save that makes it so. */
+  void markComplete() {
+    isComplete = true;
+    saveWord();
+  }
+
+  void append(Claim claim) {
+    inBoth(log -> log.append(claim));
+  }
+
+  void saveTips(List<ClaimLog.SavedTip> tips, long newestTurnMillis) {
+    inBoth(log -> log.saveTips(tips, newestTurnMillis));
+  }
+
+  List<ClaimRef> loadInherited() {
+    List<ClaimRef> ofKey = besideKey.loadInherited();
+    List<ClaimRef> ofData = inData.loadInherited();
+    List<ClaimRef> all =
+        Stream.concat(ofKey.stream(), ofData.stream().filter(tip -> !ofKey.contains(tip))).toList();
+    if (!ofKey.equals(ofData)) {
+      saveInherited(all);
+    }
+    return all;
+  }
+
+  void saveInherited(List<ClaimRef> tips) {
+    inBoth(log -> log.saveInherited(tips));
+  }
+
+  void dropBefore(long floorMillis) {
+    inBoth(log -> log.dropBefore(floorMillis));
+  }
+
+  /**
+   * A new key has its tail and has seen no certificate. A key from before there was a second copy
+   * has a data folder that reaches the last one that it saw.
+   */
+  private boolean needsNoWord(int self, long certifiedMillis) {
+    LegacyValues legacy = machine.disk()::load;
+    return (machine.keyFolder().tail().load() != null || legacy.predatesLastSeal(self))
+        && (certifiedMillis == NEVER
+            || certifiedMillis - inData.loadedMillis(0) <= HistoryReplica.MOST_UNSAVED_MILLIS);
+  }
+
+  private void saveWord() {
+    keyDisk.save(IS_COMPLETE, new byte[] {(byte) (isComplete ? 1 : 0)});
+    keyDisk.sync(() -> {});
+  }
+
+  private void inBoth(Consumer<ClaimLog> change) {
+    change.accept(inData);
+    change.accept(besideKey);
+  }
+
+  private static Map<ClaimId, Claim> claimsOf(ClaimLog log) {
+    var claims = new TreeMap<ClaimId, Claim>();
+    log.replay(claim -> claims.put(claim.id(), claim));
+    return claims;
+  }
+}
