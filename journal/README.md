@@ -245,6 +245,7 @@ Those of the third core that are fixed:
 - [restart-in-burst-runs-out-of-memory](bugs/restart-in-burst-runs-out-of-memory.md)
 - [A retired site lost its last entries](bugs/retired-site-loses-entries.md)
 - [retirement-erases-debts](bugs/retirement-erases-debts.md)
+- [right-repeat-punished](bugs/right-repeat-punished.md)
 - [New keys for all seats emptied the logs](bugs/rotate-all-empties-logs.md)
 - [rotate-all-loses-newest-blocks](bugs/rotate-all-loses-newest-blocks.md)
 - [New keys for most seats stopped the mesh](bugs/rotate-most-stops-mesh.md)
@@ -253,6 +254,8 @@ Those of the third core that are fixed:
 - [second-renewal-ends-allow](bugs/second-renewal-ends-allow.md)
 - [sensor-hangs-in-an-answer](bugs/sensor-hangs-in-an-answer.md)
 - [sflow-every-packet](bugs/sflow-every-packet.md)
+- [shared-mistake-kept-as-opinion](bugs/shared-mistake-kept-as-opinion.md)
+- [shared-mistake-sinks-first](bugs/shared-mistake-sinks-first.md)
 - [short-udp-flood](bugs/short-udp-flood.md)
 - [slow-final-before-a-fork: the pages before a fork took minutes to turn final](bugs/slow-final-before-a-fork.md)
 - [stale-answers-unmarked](bugs/stale-answers-unmarked.md)

@@ -46,6 +46,7 @@ final class Estimator {
   /** What each seat would owe if every confirmer that blamed it were a quorum. */
   private final Ledger alleged;
 
+  private final Allegations allegations;
   private final RightVerdicts rights;
   private final Outcomes outcomes;
   private final Opinions opinions;
@@ -94,9 +95,13 @@ final class Estimator {
         new Reconciliation(Account.CONFIRMATIONS, certified, horizonMillis, seats.rows());
     verdicts = ofVerdicts.ledger();
     confirmations = ofConfirmations.ledger();
-    alleged = Ledger.withoutWriteOffs(Minutes.firstOpen(horizonMillis));
-    outcomes = new Outcomes(table, evidence, oldVerdicts, quorums, this::scorer, salt);
-    opinions = new Opinions(table, evidence, this::allege, seats, salt);
+    alleged = verdicts.withTheSameWriteOffs();
+    allegations = new Allegations(alleged, evidence, salt);
+    outcomes =
+        new Outcomes(table, evidence, oldVerdicts, quorums, this::scorer, this::rescored, salt);
+    opinions =
+        new Opinions(
+            table, evidence, allegations, outcomes, ofVerdicts.settledUntilMillis(), seats, salt);
     charges = new int[seats.rows()];
     nextToQueue = table.first();
     for (int ran : certified.minutesFrom(Minutes.firstOpen(horizonMillis))) {
@@ -115,7 +120,9 @@ final class Estimator {
   void confirmed(Confirmation confirmation, boolean isRepeat, long nowMillis) {
     if (nextToQueue == null || confirmation.prefix().compareTo(nextToQueue) < 0) {
       outcomes.confirmed(confirmation.prefix(), seats, nowMillis);
-      if (!isRepeat) {
+      if (isRepeat) {
+        opinions.repeated(confirmation);
+      } else {
         opinions.confirmed(confirmation, nowMillis);
       }
     }
@@ -129,9 +136,9 @@ final class Estimator {
       queueRefill();
       return true;
     }
+    alleged.closeBefore(Minutes.firstOpen(evidence.horizonMillis()), seats);
     verdicts.closeBefore(Minutes.firstOpen(evidence.horizonMillis()), seats);
     confirmations.closeBefore(Minutes.firstOpen(evidence.horizonMillis()), seats);
-    alleged.closeBefore(Minutes.firstOpen(evidence.horizonMillis()), seats);
     boolean hasMore =
         oldVerdicts.step(nowMillis, prefix -> outcomes.confirmed(prefix, seats, nowMillis));
     hasMore |= outcomes.step(seats, nowMillis);
@@ -215,18 +222,21 @@ final class Estimator {
     Reconciliation of = account == Account.OUTCOMES ? ofVerdicts : ofConfirmations;
     ScoredClaims.Scorer scorer =
         phase == Phase.LIVE ? of.ledger()::add : of.scorer(confirmedMillis);
-    return (seat, minute, isWrong, claims) -> {
-      scorer.add(seat, minute, isWrong, claims);
-      if (account == Account.OUTCOMES && !isWrong && !Reporter.isGuest(seat)) {
-        alleged.add(seat, minute, false, claims);
-        rights.add(seat, minute, claims);
+    return (score, lag, sign) -> {
+      scorer.add(score, lag, sign);
+      if (account == Account.OUTCOMES
+          && !Score.isWrong(score)
+          && !Reporter.isGuest(Score.seat(score))) {
+        alleged.add(score, lag, sign);
+        rights.add(Score.seat(score), Score.slot(score), sign);
       }
     };
   }
 
-  private void allege(int seat, int minute, boolean isWrong, int claims) {
-    int firstOpen = Minutes.firstOpen(evidence.horizonMillis());
-    alleged.add(seat, Math.max(minute, firstOpen), isWrong, claims);
+  private void rescored(Prefix prefix) {
+    if (allegations.areOn(prefix)) {
+      allegations.add(prefix, outcomes.scoredOn(prefix).scores(), seats);
+    }
   }
 
   private void meshRanIn(int next) {

@@ -44,13 +44,16 @@ public final class InheritedDebts {
 
   private void total(Account account, List<LegacyDebts.LegacyAccount> saved, Seats seats) {
     int[] closed = new int[seats.rows()];
+    var known = saved.stream().filter(it -> it.seat() < closed.length).toList();
+    known.forEach(each -> closed[each.seat()] = each.closed());
     var ledger = new Ledger(0, closed);
-    for (var each : saved.stream().filter(it -> it.seat() < closed.length).toList()) {
-      closed[each.seat()] = each.closed();
+    for (var each : known) {
       for (int minute = 0; minute < each.minutes().size(); minute++) {
         ledger.meshRanIn(minute);
-        ledger.add(each.seat(), minute, true, each.minutes().get(minute).wrong());
-        ledger.add(each.seat(), minute, false, each.minutes().get(minute).right());
+        ledger.add(
+            each.seat(), minute * Slots.PER_MINUTE, true, each.minutes().get(minute).wrong());
+        ledger.add(
+            each.seat(), minute * Slots.PER_MINUTE, false, each.minutes().get(minute).right());
       }
     }
     ledger.total(seats);

@@ -24,7 +24,7 @@ public final class LateScores {
   public record Judged(
       LateOutcome outcome, int wrong, int right, boolean counts, List<Integer> firstWrongSeats) {}
 
-  private static final class Score {
+  private static final class Verdicts {
     /** Sorted codes, one for each claim. */
     final LongArrayList verdicts = new LongArrayList(0);
 
@@ -58,10 +58,10 @@ public final class LateScores {
   }
 
   /** One that was voided stays for its life if it has judged any, since it may be signed again. */
-  private final NavigableMap<LateOutcome, Score> scores = new TreeMap<>();
+  private final NavigableMap<LateOutcome, Verdicts> scores = new TreeMap<>();
 
   /** Those that stand and do not count yet, or the reverse. */
-  private final Map<LateOutcome, Score> changing = new TreeMap<>();
+  private final Map<LateOutcome, Verdicts> changing = new TreeMap<>();
 
   private final LateDebts debts;
   private boolean isSettled;
@@ -72,7 +72,7 @@ public final class LateScores {
 
   /** These are in force from now on. None overlap. */
   public void follow(Set<LateOutcome> outcomes, long nowMillis) {
-    outcomes.forEach(outcome -> scores.computeIfAbsent(outcome, _ -> new Score()));
+    outcomes.forEach(outcome -> scores.computeIfAbsent(outcome, _ -> new Verdicts()));
     scores.forEach((outcome, score) -> {
       if (score.stands != outcomes.contains(outcome)) {
         score.stands = !score.stands;
@@ -88,13 +88,13 @@ public final class LateScores {
   }
 
   public boolean counts(LateOutcome outcome) {
-    Score score = scores.get(outcome);
+    Verdicts score = scores.get(outcome);
     return score != null && score.counts;
   }
 
   /** Its page could not be shown to be in the seat's log. */
   public void remove(LateOutcome outcome, JudgedVerdict verdict) {
-    Score score = scores.get(outcome);
+    Verdicts score = scores.get(outcome);
     if (score != null && score.earliestOf(verdict) == verdict.afterMillis()) {
       score.verdicts.removeLong(score.placeOf(verdict));
       score.wrong -= verdict.isWrong() ? 1 : 0;
@@ -103,7 +103,7 @@ public final class LateScores {
   }
 
   public boolean lacks(LateOutcome outcome, JudgedVerdict verdict) {
-    Score score = scores.get(outcome);
+    Verdicts score = scores.get(outcome);
     return score != null && verdict.afterMillis() < score.earliestOf(verdict);
   }
 
@@ -113,7 +113,7 @@ public final class LateScores {
    * toward that, and toward nothing else.
    */
   public void add(LateOutcome outcome, JudgedVerdict verdict, Roster inForce) {
-    Score score = scores.get(outcome);
+    Verdicts score = scores.get(outcome);
     if (score == null || !lacks(outcome, verdict)) {
       return;
     }
@@ -160,7 +160,8 @@ public final class LateScores {
         .map(held -> judged(held.getKey(), held.getValue()));
   }
 
-  private void count(LateOutcome outcome, Score score, Stream<JudgedVerdict> verdicts, int sign) {
+  private void count(
+      LateOutcome outcome, Verdicts score, Stream<JudgedVerdict> verdicts, int sign) {
     if (score.counts) {
       verdicts
           .filter(verdict -> isLate(outcome, verdict))
@@ -173,7 +174,7 @@ public final class LateScores {
     return !outcome.wasPromptFor(verdict.stampUnder(outcome));
   }
 
-  private static Judged judged(LateOutcome outcome, Score score) {
+  private static Judged judged(LateOutcome outcome, Verdicts score) {
     List<Integer> wrong =
         score
             .all()
@@ -188,7 +189,7 @@ public final class LateScores {
         wrong.stream().limit(SEATS_NAMED).toList());
   }
 
-  private static boolean isOver(LateOutcome outcome, Score score, long nowMillis) {
+  private static boolean isOver(LateOutcome outcome, Verdicts score, long nowMillis) {
     return !score.stands
         && !score.counts
         && (score.verdicts.isEmpty()

@@ -2,112 +2,111 @@ package repmesh.core.credibility;
 
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import java.util.Arrays;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectRBTreeMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.evidence.Stance;
 import repmesh.core.roster.Reporter;
 
 /**
- * Every reporter's debt for one kind of claim: what the closed minutes left, and the claims of each
- * open minute. After each minute the {@link SharedDebt} is written off. If it stayed, it would hide
+ * Every reporter's debt for one kind of claim: what the closed slots left, and the claims of the
+ * open ones. After each slot the {@link SharedDebt} is written off. If it stayed, it would hide
  * liars for hours, and would sink the last few seats to repay it.
  */
 final class Ledger {
-  private static final class Minute {
-    final Int2IntMap wrong = new Int2IntOpenHashMap(0);
-    final Int2IntMap right = new Int2IntOpenHashMap(0);
-    final Int2IntMap corrections = new Int2IntOpenHashMap(0);
-
-    /** Debts fade only while the mesh runs. */
-    boolean hasRun;
-
-    /** Comes off what each debt gained, so that a mistake of the fleet repays no older lies. */
-    int sharedGain;
-
-    /** Then comes off every debt. */
-    int sharedDebt;
-
-    int balance(int seat, int before) {
-      return Debt.after(hasRun ? Debt.faded(before) : before, wrong.get(seat), right.get(seat));
-    }
-
-    int lessSharedGain(int before, int balance) {
-      return balance - Math.min(sharedGain, gain(before, balance));
-    }
-
-    int left(int seat, int before, int balance) {
-      long debt = Math.max(0, lessSharedGain(before, balance) - sharedDebt);
-      return Math.clamp(debt + corrections.get(seat), 0, Debt.MOST);
-    }
-  }
-
   /** A guest's record is only shown, so it is not certified. */
   record GuestDebt(int errors, int dues) {
     static final GuestDebt NEW = new GuestDebt(0, Debt.GUEST_DUES);
-
-    private GuestDebt after(Minute minute, int guest) {
-      int balance = minute.balance(guest, errors);
-      return new GuestDebt(
-          minute.left(guest, errors, balance),
-          dues - Math.clamp(-balance, 0, Math.min(dues, Debt.ERROR)));
-    }
   }
 
-  private final NavigableMap<Integer, Minute> open = new TreeMap<>();
-  private final Map<Integer, GuestDebt> closedGuests = new TreeMap<>();
-  private final boolean writesOff;
+  private static final class Slot {
+    final Int2IntMap corrections = new Int2IntOpenHashMap(0);
+
+    /** Debts fade once in each minute in which the mesh runs. */
+    boolean fades;
+
+    int sharedGain;
+    int sharedDebt;
+  }
+
+  private final Int2ObjectSortedMap<Slot> open = new Int2ObjectRBTreeMap<>();
+  private final Int2ObjectMap<OpenClaims> claims = new Int2ObjectOpenHashMap<>();
+
+  /** The one whose write-offs this takes. Mostly itself. */
+  private Ledger writingOff = this;
+
   private int firstOpen;
-  private int[] closed;
-  private int[] debts;
+
+  /** Of guests, and of the seats that owe anything. */
+  private Int2ObjectMap<Balance> closed = new Int2ObjectOpenHashMap<>();
+
+  private Int2ObjectMap<Balance> balances = closed;
   private boolean hasChanged = true;
 
-  Ledger(int firstOpen, int[] closed) {
-    this(firstOpen, closed, true);
-  }
-
-  private Ledger(int firstOpen, int[] closed, boolean writesOff) {
-    this.writesOff = writesOff;
-    this.firstOpen = firstOpen;
-    this.closed = closed;
-    this.debts = closed;
-  }
-
-  /** For errors that liars can make up, against so many seats that they would seem shared. */
-  static Ledger withoutWriteOffs(int firstOpen) {
-    return new Ledger(firstOpen, new int[0], false);
-  }
-
-  /** Scores claims, or with a negative number takes them back. A closed minute stays as it is. */
-  void add(int seat, int minute, boolean isWrong, int claims) {
-    if (minute >= firstOpen) {
-      Minute counts = change(minute);
-      (isWrong ? counts.wrong : counts.right).mergeInt(seat, claims, Integer::sum);
-      if (Reporter.isGuest(seat)) {
-        closedGuests.putIfAbsent(seat, GuestDebt.NEW);
+  Ledger(int firstOpenMinute, int[] debts) {
+    firstOpen = firstOpenMinute * Slots.PER_MINUTE;
+    for (int seat = 0; seat < debts.length; seat++) {
+      if (debts[seat] > 0) {
+        closed.computeIfAbsent(seat, _ -> new Balance()).add(debts[seat]);
       }
     }
   }
 
+  /**
+   * For errors that liars can make up, against so many seats that they would seem shared. It is
+   * excused only what this one is, and must be closed before this one, and totalled after.
+   */
+  Ledger withTheSameWriteOffs() {
+    var follower = new Ledger(firstOpen / Slots.PER_MINUTE, new int[0]);
+    follower.writingOff = this;
+    return follower;
+  }
+
+  /** Scores claims, or with a negative number takes them back. A closed slot stays as it is. */
+  void add(long score, int lag, int count) {
+    if (Score.slot(score) >= firstOpen) {
+      // What is shared can change for as long as an error is within a minute.
+      for (int after = Score.isWrong(score) ? Slots.NEAR : 0; after >= 0; after--) {
+        change(Score.slot(score) + after);
+      }
+      claimsOf(Score.seat(score)).add(score, lag, count);
+    }
+  }
+
+  void add(int seat, int slot, boolean isWrong, int count) {
+    add(Score.of(seat, Stance.ATTACK, slot, isWrong), ScoredClaims.UNSHARED, count);
+  }
+
   void meshRanIn(int minute) {
-    if (minute >= firstOpen) {
-      change(minute).hasRun = true;
+    if (minute * Slots.PER_MINUTE >= firstOpen) {
+      change(minute * Slots.PER_MINUTE).fades = true;
     }
   }
 
   /** Adds to a debt, or takes from it, at the end of a minute. */
   void correct(int seat, int minute, int amount) {
     if (amount != 0) {
-      change(minute).corrections.put(seat, amount);
+      change(minute * Slots.PER_MINUTE + Slots.NEAR).corrections.put(seat, amount);
     }
   }
 
   void closeBefore(int minute, Seats seats) {
-    firstOpen = Math.max(firstOpen, minute);
-    while (!open.isEmpty() && open.firstKey() < firstOpen) {
-      Minute oldest = open.pollFirstEntry().getValue();
-      closed = after(oldest, closed, seats);
-      closedGuests.replaceAll((guest, debt) -> debt.after(oldest, guest));
+    if (minute * Slots.PER_MINUTE > firstOpen) {
+      writingOff.total(seats);
+      takeSlots();
+      firstOpen = minute * Slots.PER_MINUTE;
+      hasChanged = true;
+      closed = after(open.headMap(firstOpen), seats);
+      closed
+          .keySet()
+          .removeIf((int it) ->
+              !Reporter.isGuest(it) && closed.get(it).debt() + closed.get(it).gain() == 0);
+      open.headMap(firstOpen).clear();
+      claims.values().forEach(each -> each.closeBefore(firstOpen));
     }
   }
 
@@ -118,56 +117,95 @@ final class Ledger {
 
   /** Works out every debt anew. The methods below answer as of the last call. */
   void total(Seats seats) {
-    debts = closed;
-    open.values().forEach(minute -> debts = after(minute, debts, seats));
+    takeSlots();
+    balances = after(open, seats);
     hasChanged = false;
   }
 
   int debt(int seat) {
-    return seat < debts.length ? debts[seat] : 0;
+    return balances.containsKey(seat) ? balances.get(seat).debt() : 0;
   }
 
   GuestDebt guestDebt(int guest) {
-    GuestDebt debt = closedGuests.getOrDefault(guest, GuestDebt.NEW);
-    for (Minute minute : open.values()) {
-      debt = debt.after(minute, guest);
-    }
-    return debt;
+    Balance balance = balances.get(guest);
+    return balance == null ? GuestDebt.NEW : new GuestDebt(balance.debt(), balance.dues());
   }
 
   int writtenOff() {
-    return open.values().stream().mapToInt(minute -> minute.sharedGain + minute.sharedDebt).sum();
+    var fleet = new Int2IntOpenHashMap();
+    int sum = 0;
+    for (int number : open.keySet()) {
+      int told = IntStream.range(number - Slots.NEAR, number).map(fleet::get).sum();
+      fleet.put(number, Math.max(0, open.get(number).sharedGain - told));
+      sum += fleet.get(number) + open.get(number).sharedDebt;
+    }
+    return sum;
   }
 
-  /** The wrong claims, or the right ones, of all open minutes. */
+  /** The wrong claims, or the right ones, of all open slots. */
   int lately(int seat, boolean areWrong) {
-    int claims = 0;
-    for (Minute minute : open.values()) {
-      claims += (areWrong ? minute.wrong : minute.right).get(seat);
-    }
-    return claims;
+    return claims.containsKey(seat) ? claims.get(seat).countFrom(firstOpen, areWrong) : 0;
   }
 
-  private Minute change(int minute) {
+  private void takeSlots() {
+    for (int number : writingOff.open.tailMap(firstOpen).keySet().toIntArray()) {
+      open.computeIfAbsent(number, _ -> new Slot());
+    }
+  }
+
+  private Slot change(int slot) {
     hasChanged = true;
-    return open.computeIfAbsent(minute, _ -> new Minute());
+    return open.computeIfAbsent(slot, _ -> new Slot());
   }
 
-  private int[] after(Minute minute, int[] earlier, Seats seats) {
-    int[] before = Arrays.copyOf(earlier, seats.rows());
-    int[] after = new int[before.length];
-    Arrays.setAll(after, seat -> minute.balance(seat, before[seat]));
-    if (writesOff) {
-      minute.sharedGain = seats.shared().in(seat -> Debt.FREE + gain(before[seat], after[seat]));
-      minute.sharedDebt =
-          seats.shared().in(seat -> minute.lessSharedGain(before[seat], after[seat]));
+  private OpenClaims claimsOf(int seat) {
+    return claims.computeIfAbsent(seat, _ -> new OpenClaims());
+  }
+
+  private Int2ObjectMap<Balance> after(Int2ObjectSortedMap<Slot> slots, Seats seats) {
+    Int2ObjectMap<Balance> all = new Int2ObjectOpenHashMap<>();
+    closed.forEach((seat, balance) -> all.put((int) seat, balance.copy()));
+    IntConsumer include = seat -> all.computeIfAbsent(seat, _ -> new Balance());
+    claims
+        .keySet()
+        .intStream()
+        .filter(it -> claimsOf(it).net() || Reporter.isGuest(it))
+        .forEach(include);
+    slots.values().forEach(slot -> slot.corrections.keySet().forEach(include));
+    int[] debtors = all.keySet().toIntArray();
+    for (int number : slots.keySet()) {
+      Slot slot = slots.get(number);
+      for (int seat : debtors) {
+        Balance balance = all.get(seat);
+        OpenClaims own = claimsOf(seat);
+        if (slot.fades) {
+          balance.fade();
+        }
+        balance.enter(number, own.owedIn(number), own.spareIn(number));
+      }
+      writeOff(slot, writingOff.open.get(number), all, seats.shared());
+      slot.corrections.forEach((int seat, int amount) -> all.get(seat).add(amount));
     }
-    Arrays.setAll(after, seat -> minute.left(seat, before[seat], after[seat]));
-    return after;
+    return all;
   }
 
-  /** What a debt has gained, beyond the errors that are free. */
-  private static int gain(int before, int after) {
-    return Math.max(0, after - Math.max(before, Debt.FREE));
+  private void writeOff(
+      Slot slot, @Nullable Slot model, Int2ObjectMap<Balance> all, SharedDebt shared) {
+    if (model == null) {
+      return;
+    }
+    if (model.equals(slot)) {
+      slot.sharedGain = shared.among(all.keySet(), seat -> Debt.FREE + all.get(seat).gain());
+    }
+    if (model.sharedGain > 0) {
+      all.values().forEach(balance -> balance.excuse(model.sharedGain));
+    }
+    slot.sharedDebt =
+        model.equals(slot)
+            ? shared.among(all.keySet(), seat -> all.get(seat).debt())
+            : model.sharedDebt;
+    if (slot.sharedDebt > 0) {
+      all.values().forEach(balance -> balance.add(-slot.sharedDebt));
+    }
   }
 }

@@ -1,6 +1,6 @@
 package repmesh.core.credibility;
 
-/** A claim is scored in the minute of its own stamp. */
+/** Debts are certified, and their claims closed, a minute at a time. */
 final class Minutes {
   static final long MILLIS = CertifiedDebts.MINUTE_MILLIS;
 

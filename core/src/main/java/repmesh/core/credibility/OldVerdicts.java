@@ -17,7 +17,7 @@ import repmesh.core.table.SaltedSet;
  * scored as if they were {@link #SHIFT_MINUTES} younger, which is the same minute at every node.
  */
 final class OldVerdicts {
-  static final int SHIFT_MINUTES = 5;
+  private static final int SHIFT_MINUTES = 5;
   static final long SHIFT_MILLIS = SHIFT_MINUTES * Minutes.MILLIS;
 
   /** Only quorums add any, so liars alone cannot push theirs out. */

@@ -1,10 +1,10 @@
 package repmesh.core.credibility;
 
+import static repmesh.core.host.Timing.NEVER;
+
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
 import repmesh.core.credibility.ConfirmationQueue.Confirmation;
@@ -29,62 +29,6 @@ final class Opinions {
   private static final int WORK_PER_CONFIRMATION = 50;
   private static final int MOST_READINGS = 256;
   private static final int LEAST_TO_PREFETCH = 64;
-  private static final int SEAT_BITS = Character.SIZE + 1;
-
-  /** One stance on a prefix: its verdicts, each a stamp and a seat, and when a quorum agreed. */
-  private static final class Side {
-    final LongArrayList verdicts = new LongArrayList();
-    final long borneOutMillis;
-
-    /** The last answer, and the places in the sorted verdicts between which it lies. */
-    private final BitSet seats = new BitSet();
-
-    private int from = -1;
-    private int to;
-
-    /** The places of the last answer that was passed on as allegations. */
-    private int allegedFrom;
-
-    private int allegedTo;
-
-    Side(long borneOutMillis) {
-      this.borneOutMillis = borneOutMillis;
-    }
-
-    /** A batch asks in the order of its stamps, so mostly for the same verdicts or a few more. */
-    BitSet seatsBetween(long afterMillis, long upToMillis) {
-      if (from < 0) {
-        Arrays.sort(verdicts.elements(), 0, verdicts.size());
-      }
-      int first = firstAfter(afterMillis);
-      int end = Math.max(first, firstAfter(upToMillis));
-      if (first != from || end < to) {
-        seats.clear();
-        from = first;
-        to = first;
-      }
-      while (to < end) {
-        seats.set((char) verdicts.getLong(to++));
-      }
-      return (BitSet) seats.clone();
-    }
-
-    /** The verdicts of the last answer as errors, less those that the call before gave. */
-    long[] newErrors(Stance stance) {
-      int first = from >= allegedFrom ? Math.clamp(allegedTo, from, to) : from;
-      allegedFrom = from;
-      allegedTo = to;
-      return Arrays.stream(verdicts.elements(), first, to)
-          .map(it -> ScoredClaims.score((char) it, stance, Minutes.of(it >> SEAT_BITS), true))
-          .toArray();
-    }
-
-    /** No seat has so high a number, so the search always ends between two verdicts. */
-    private int firstAfter(long millis) {
-      return ~Arrays.binarySearch(
-          verdicts.elements(), 0, verdicts.size(), millis << SEAT_BITS | 1 << Character.SIZE);
-    }
-  }
 
   private record Sides(Side attack, Side clear) {
     Side of(Stance stance) {
@@ -94,9 +38,6 @@ final class Opinions {
 
   /** How many confirmers have found each subject's error on a prefix, and when the last did. */
   private record Finds(Int2IntOpenHashMap bySubject, int minute) {}
-
-  /** The verdicts on a prefix that any confirmer has blamed, and when the last did. */
-  private record Blamed(ScoredClaims claims, int minute) {}
 
   private final ConfirmationTable table;
   private final EvidenceStore evidence;
@@ -110,10 +51,12 @@ final class Opinions {
   /** A confirmer makes only a few finds against each seat, which bounds this. */
   private final SaltedMap<Prefix, Finds> finds;
 
-  /** No more than the table's prefixes and their verdicts. */
-  private final SaltedMap<Prefix, Blamed> blamed;
+  /** The newest on each prefix with allegations, which may show that more seats share them. */
+  private final SaltedMap<Prefix, Confirmation> repeats;
 
-  private final ScoredClaims.Scorer allegations;
+  private final Allegations allegations;
+  private final Outcomes outcomes;
+  private final long settledMillis;
 
   /** The last minutes in which the mesh ran, newest first. Opinions age by those alone. */
   private final IntArrayList lastMinutes = new IntArrayList();
@@ -129,22 +72,26 @@ final class Opinions {
   private boolean hasChanged;
 
   /**
-   * @param allegations takes each claim that is held against a seat, once
+   * @param settledMillis what quorums confirmed before this time is in the certified debts
    */
   Opinions(
       ConfirmationTable table,
       EvidenceStore evidence,
-      ScoredClaims.Scorer allegations,
+      Allegations allegations,
+      Outcomes outcomes,
+      long settledMillis,
       Seats seats,
       Salt salt) {
     this.allegations = allegations;
+    this.outcomes = outcomes;
+    this.settledMillis = settledMillis;
     this.table = table;
     this.evidence = evidence;
     this.seats = seats;
     stakes = Stakes.of(seats.liarsAtMost());
     readings = new SaltedMap<>(salt);
     finds = new SaltedMap<>(salt);
-    blamed = new SaltedMap<>(salt);
+    repeats = new SaltedMap<>(salt);
     matrix.weigh(seats);
   }
 
@@ -167,6 +114,12 @@ final class Opinions {
     waitingSinceMillis = Math.min(waitingSinceMillis, nowMillis);
   }
 
+  void repeated(Confirmation confirmation) {
+    if (allegations.areOn(confirmation.prefix()) && seats.counts(confirmation.seat())) {
+      repeats.put(confirmation.prefix(), confirmation);
+    }
+  }
+
   /** Takes one from the refill. */
   void refilled(Confirmation confirmation, long heardMillis) {
     queue.addDue(confirmation, heardMillis);
@@ -187,10 +140,7 @@ final class Opinions {
     while (!finds.isEmpty() && minutesRun - finds.firstEntry().getValue().minute > Minutes.JUDGED) {
       finds.removeFirst();
     }
-    while (!blamed.isEmpty()
-        && minutesRun - blamed.firstEntry().getValue().minute > Minutes.JUDGED) {
-      blamed.removeFirst();
-    }
+    allegations.meshRan();
   }
 
   /** Tells whether there is more to do now. */
@@ -205,12 +155,16 @@ final class Opinions {
         batchTick = nowMillis / Timing.TICK_MILLIS;
       }
     }
-    for (long allowed = budget.forStep(nowMillis); work < allowed && !batch.isEmpty(); ) {
+    long allowed = budget.forStep(nowMillis);
+    while (work < allowed && !batch.isEmpty()) {
       hear(batch.remove());
       if (batch.isEmpty()) {
         readings.clear();
         waitingSinceMillis = queue.waitingSinceMillis();
       }
+    }
+    while (work < allowed && !repeats.isEmpty()) {
+      hearAgain(repeats.removeFirst());
     }
     budget.spend(work);
     return work >= WorkBudget.PER_STEP || (batchTick != nowMillis / Timing.TICK_MILLIS && work > 0);
@@ -243,15 +197,27 @@ final class Opinions {
     Sides sides = read(by.prefix());
     for (Stance stance : Stance.values()) {
       Side side = sides.of(stance);
-      work += side.verdicts.size() / WorkBudget.GLANCES_PER_WORK;
-      if (side.verdicts.isEmpty()) {
+      work += side.size() / WorkBudget.GLANCES_PER_WORK;
+      if (side.size() == 0) {
         continue;
       }
       if (stance == by.stance()) {
         credit(by, side, minutesRun - age);
-      } else {
-        blame(by, stance, side, minutesRun - age);
+      } else if (by.stampMillis() >= settledMillis
+          || sides.of(by.stance()).borneOutMillis == NEVER) {
+        // A refill may lack what excused an old verdict, so what a quorum has settled stays so.
+        blame(by, stance, side.blamable(stance, outcomes.scoredOn(by.prefix())), minutesRun - age);
       }
+    }
+  }
+
+  private void hearAgain(Confirmation by) {
+    work += WORK_PER_CONFIRMATION;
+    Stance stance = by.stance() == Stance.ATTACK ? Stance.CLEAR : Stance.ATTACK;
+    Side opposed = read(by.prefix()).of(stance).blamable(stance, outcomes.scoredOn(by.prefix()));
+    readings.remove(by.prefix());
+    if (seats.areTooManyToBeLiars(contradictedBy(by, opposed))) {
+      allege(by.prefix(), stance, opposed);
     }
   }
 
@@ -283,12 +249,20 @@ final class Opinions {
   }
 
   /** Verdicts that a quorum bore out were not wrong: the prefix has changed since. */
+  private static BitSet contradictedBy(Confirmation by, Side opposed) {
+    long afterMillis = by.stampMillis() - Minutes.JUDGED_MILLIS;
+    return opposed.seatsBetween(
+        afterMillis,
+        opposed.borneOutMillis > afterMillis
+            ? afterMillis
+            : by.stampMillis() + Outcomes.SLACK_MILLIS);
+  }
+
   private void blame(Confirmation by, Stance stance, Side opposed, int minute) {
-    long afterMillis = Math.max(opposed.borneOutMillis, by.stampMillis() - Minutes.JUDGED_MILLIS);
-    BitSet wrong = opposed.seatsBetween(afterMillis, by.stampMillis() + Outcomes.SLACK_MILLIS);
+    BitSet wrong = contradictedBy(by, opposed);
     boolean isShared = seats.areTooManyToBeLiars(wrong);
-    if (!isShared) {
-      allege(by.prefix(), opposed.newErrors(stance));
+    if (!isShared || allegations.areOn(by.prefix())) {
+      allege(by.prefix(), stance, opposed);
     }
     int[] subjects = isShared ? new int[] {OpinionMatrix.FLEET} : subjectsOf(by.seat(), wrong);
     Finds earlier = finds.get(by.prefix());
@@ -313,14 +287,13 @@ final class Opinions {
     }
   }
 
-  private void allege(Prefix prefix, long[] errors) {
-    if (errors.length > 0) {
-      Blamed earlier = blamed.get(prefix);
-      ScoredClaims claims = earlier == null ? new ScoredClaims() : earlier.claims;
-      claims.merge(errors, allegations);
-      blamed.putAndMoveToLast(prefix, new Blamed(claims, minutesRun));
-      work += errors.length;
+  private void allege(Prefix prefix, Stance stance, Side opposed) {
+    long[] errors = opposed.newErrors(stance, Slots.firstOpen(evidence.horizonMillis()));
+    if (errors.length > 0 && !allegations.areOn(prefix)) {
+      allegations.add(prefix, outcomes.scoredOn(prefix).scores(), seats);
     }
+    allegations.add(prefix, errors, seats);
+    work += errors.length;
   }
 
   /** Those seats but the confirmer, whose opinions of them are about to be read. */
@@ -355,7 +328,7 @@ final class Opinions {
         (reporter, stance, _, stampMillis) -> {
           work++;
           if (reporter < seats.rows()) {
-            sides.of(stance).verdicts.add(stampMillis << SEAT_BITS | seats.seatOf(reporter));
+            sides.of(stance).add(seats.seatOf(reporter), stampMillis);
           }
         });
     if (readings.size() == MOST_READINGS) {

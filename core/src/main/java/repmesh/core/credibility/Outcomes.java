@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Iterator;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.evidence.EvidenceStore;
 import repmesh.core.evidence.Stance;
@@ -67,6 +68,7 @@ final class Outcomes {
   private final OldVerdicts oldVerdicts;
   private final ConfirmedQuorums quorums;
   private final Scorers scorers;
+  private final Consumer<Prefix> onRescored;
 
   /** Since when each prefix has waited, the longest first. */
   private final SaltedMap<Prefix, Long> waiting;
@@ -85,12 +87,14 @@ final class Outcomes {
       OldVerdicts oldVerdicts,
       ConfirmedQuorums quorums,
       Scorers scorers,
+      Consumer<Prefix> onRescored,
       Salt salt) {
     this.table = table;
     this.evidence = evidence;
     this.oldVerdicts = oldVerdicts;
     this.quorums = quorums;
     this.scorers = scorers;
+    this.onRescored = onRescored;
     this.waiting = new SaltedMap<>(salt);
     this.judged = new SaltedMap<>(salt);
   }
@@ -105,6 +109,12 @@ final class Outcomes {
   /** When the oldest confirmation that still waits was heard, or {@link Long#MAX_VALUE}. */
   long waitingSinceMillis() {
     return waiting.isEmpty() ? Long.MAX_VALUE : waiting.firstEntry().getValue();
+  }
+
+  /** What quorums have made of the verdicts on it so far. */
+  ScoredClaims scoredOn(Prefix prefix) {
+    Judged scored = judged.get(prefix);
+    return scored == null ? new ScoredClaims() : scored.verdicts;
   }
 
   Conduct.@Nullable Mistake lastMistake(int seat) {
@@ -144,10 +154,8 @@ final class Outcomes {
     Confirmers confirmers = table.of(prefix);
     work += WORK_PER_PREFIX + confirmers.count();
     Judged scored = Objects.requireNonNullElseGet(judged.remove(prefix), Judged::new);
-    int firstOpen = Minutes.firstOpen(evidence.horizonMillis());
-    // An old verdict outlasts the confirmations that found it wrong, and is not to be scored twice.
-    if (confirmers.count() == 0
-        && !scored.verdicts.isAnyWrongSince(firstOpen - OldVerdicts.SHIFT_MINUTES)) {
+    int firstOpen = Slots.firstOpen(evidence.horizonMillis());
+    if (confirmers.count() == 0 && !mayBeFoundAgain(prefix, scored.verdicts, firstOpen)) {
       return;
     }
     judged.put(prefix, scored);
@@ -160,12 +168,27 @@ final class Outcomes {
     if (confirmed.attackMillis != NEVER || confirmed.benignMillis != NEVER) {
       quorums.saw(prefix, confirmed.attackMillis, confirmed.benignMillis);
       long newestMillis = confirmers.newestMillis();
-      scored.verdicts.merge(
-          new Judgement(prefix, confirmed, seats, firstOpen).ofVerdicts(),
-          scorers.of(Account.OUTCOMES, newestMillis));
-      scored.confirmations.merge(
-          judgeConfirmers(confirmers, confirmed), scorers.of(Account.CONFIRMATIONS, newestMillis));
+      long[] found = new Judgement(prefix, confirmed, seats, firstOpen).ofVerdicts();
+      if (scored.verdicts.merge(
+          found, seats, firstOpen, scorers.of(Account.OUTCOMES, newestMillis))) {
+        onRescored.accept(prefix);
+      }
+      var _ =
+          scored.confirmations.merge(
+              judgeConfirmers(confirmers, confirmed),
+              seats,
+              firstOpen,
+              scorers.of(Account.CONFIRMATIONS, newestMillis));
     }
+  }
+
+  /** Old verdicts and repeats outlast the confirmations that scored their claims. */
+  private boolean mayBeFoundAgain(Prefix prefix, ScoredClaims scored, int firstOpen) {
+    long before = work;
+    if (scored.isAnySince(firstOpen - Slots.JUDGED)) {
+      evidence.forEachVerdict(prefix, (_, _, _, _) -> work++);
+    }
+    return work > before || scored.isAnyWrongSince(firstOpen - Slots.of(OldVerdicts.SHIFT_MILLIS));
   }
 
   /** Confirmers are the quorum, so it does not matter which of them came first. */
@@ -173,8 +196,7 @@ final class Outcomes {
     var scores = new LongArrayList(confirmers.count());
     confirmers.forEach((seat, stance, stampMillis) ->
         scores.add(
-            ScoredClaims.score(
-                seat, stance, Minutes.of(stampMillis), confirmed.millisFor(stance) == NEVER)));
+            Score.of(seat, stance, Slots.of(stampMillis), confirmed.millisFor(stance) == NEVER)));
     return scores.toLongArray();
   }
 
@@ -205,21 +227,25 @@ final class Outcomes {
       return scores.toLongArray();
     }
 
-    /** A verdict that one quorum bore out is not wrong because another saw the prefix change. */
+    /** Nobody knows when a prefix changed between two opposite quorums, so both sides are right. */
     private void score(int reporter, Stance stance, long stampMillis, long shiftMillis) {
       work++;
       long forMillis = confirmed.millisFor(stance);
       long againstMillis = confirmed.millisAgainst(stance);
-      boolean isWrong =
-          stampMillis > forMillis + SLACK_MILLIS && stampMillis <= againstMillis + SLACK_MILLIS;
+      boolean isContradicted = stampMillis <= againstMillis + SLACK_MILLIS;
+      boolean isWrong = isContradicted && againstMillis >= forMillis + Minutes.JUDGED_MILLIS;
       long scoredMillis = stampMillis + shiftMillis;
-      if ((!isWrong && stampMillis > forMillis)
-          || Minutes.of(scoredMillis) < firstOpen
+      if ((!isContradicted && stampMillis > forMillis)
+          || Slots.of(scoredMillis) < firstOpen
           || scoredMillis + Minutes.JUDGED_MILLIS <= (isWrong ? againstMillis : forMillis)) {
         return;
       }
       int seat = seats.seatOf(reporter);
-      scores.add(ScoredClaims.score(seat, stance, Minutes.of(scoredMillis), isWrong));
+      int slot = Slots.of(scoredMillis);
+      scores.add(
+          isWrong
+              ? Score.wrong(seat, stance, slot, Slots.of(againstMillis))
+              : Score.right(seat, stance, slot));
       if (isWrong) {
         Conduct.Mistake last = lastMistakes.get(seat);
         if (last == null || last.stampMillis() < stampMillis) {

@@ -40,17 +40,22 @@ final class Reconciliation {
     certified.minutesFrom(firstOpen).forEach(settled::meshRanIn);
   }
 
+  /** What was confirmed before this time is in the certified debts. */
+  long settledUntilMillis() {
+    return settledMillis - Timing.PROMISE_MILLIS;
+  }
+
   Ledger ledger() {
     return ledger;
   }
 
   ScoredClaims.Scorer scorer(long confirmedMillis) {
-    return (seat, minute, isWrong, claims) -> {
-      ledger.add(seat, minute, isWrong, claims);
-      if (confirmedMillis < settledMillis - Timing.PROMISE_MILLIS) {
-        settled.add(seat, minute, isWrong, claims);
-      } else if (!isWrong) {
-        newRight.mergeInt(seat, claims, Integer::sum);
+    return (score, lag, sign) -> {
+      ledger.add(score, lag, sign);
+      if (confirmedMillis < settledUntilMillis()) {
+        settled.add(score, lag, sign);
+      } else if (!Score.isWrong(score)) {
+        newRight.mergeInt(Score.seat(score), sign, Integer::sum);
       }
     };
   }

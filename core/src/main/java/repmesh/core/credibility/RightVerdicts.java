@@ -79,9 +79,10 @@ public final class RightVerdicts {
     offered.clear();
   }
 
-  void add(int seat, int minute, int claims) {
-    Period hour = Period.hourOf(minute * Minutes.MILLIS);
-    var _ = raise(own, hour, seat, countOf(seat, own.getOrDefault(hour, IntList.of())) + claims);
+  /** With a sign of -1, takes one back. */
+  void add(int seat, int slot, int sign) {
+    Period hour = Period.hourOf(slot * Slots.MILLIS);
+    set(own, hour, seat, Math.max(0, countOf(seat, own.getOrDefault(hour, IntList.of())) + sign));
     offersLeft.put(hour, 2);
     if (own.size() > OWN_HOURS) {
       own.pollFirstEntry();
@@ -111,11 +112,15 @@ public final class RightVerdicts {
     if (count <= countOf(seat, all.getOrDefault(period, IntList.of()))) {
       return false;
     }
+    set(all, period, seat, count);
+    return true;
+  }
+
+  private static void set(Map<Period, IntList> all, Period period, int seat, int count) {
     IntList counts = all.computeIfAbsent(period, _ -> new IntArrayList());
     while (counts.size() <= seat) {
       counts.add(0);
     }
     counts.set(seat, count);
-    return true;
   }
 }

@@ -1,77 +1,126 @@
 package repmesh.core.credibility;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import repmesh.core.evidence.Stance;
 
 /**
- * The scores that one prefix has given, so that judging it again adds only what is new. A claim is
- * a seat's word on one side. It is scored once in {@link Minutes#JUDGED} minutes, however often it
- * is repeated, and a seat that takes both sides is scored on both.
+ * The scores that one prefix has given. They follow from the set of all that was found, so judging
+ * it again, or in another order, passes on only the difference.
+ *
+ * <p>A claim is a seat's word on one side. It is scored once in {@link Minutes#JUDGED} minutes, by
+ * its earliest verdict, and a seat that takes both sides is scored on both.
  */
 final class ScoredClaims {
-  private static final long NONE = -1;
+  static final int UNSHARED = -1;
 
-  /** Receives the claims that are new, or with -1 one that is taken back. */
+  /** Receives the scores that are new, or with a sign of -1 one that is taken back. */
   interface Scorer {
-    void add(int seat, int minute, boolean isWrong, int claims);
+    /**
+     * Takes a {@link Score}.
+     *
+     * @param lag if more seats made this mistake than can be liars, how many slots earlier the
+     *     first did. Otherwise {@link #UNSHARED}
+     */
+    void add(long score, int lag, int sign);
   }
 
-  /** Sorted, and one for each claim. */
+  /** Sorted. */
   private long[] scores = {};
 
-  static long score(int seat, Stance stance, int minute, boolean isWrong) {
-    return (2L * seat + stance.ordinal()) << Integer.SIZE | (long) minute << 1 | (isWrong ? 1 : 0);
+  private byte[] lags = {};
+
+  /** Not to be changed. */
+  long[] scores() {
+    return scores;
   }
 
-  /** Passes on the {@link #score}s that are new. Of a claim's repeats, the earliest counts. */
-  void merge(long[] found, Scorer scorer) {
-    Arrays.sort(found);
-    var next = new LongArrayList(Math.max(scores.length, found.length));
-    int old = 0;
-    for (int i = 0; i < found.length; ) {
-      int claim = claim(found[i]);
-      while (old < scores.length && claim(scores[old]) < claim) {
-        next.add(scores[old++]);
-      }
-      long score = old < scores.length && claim(scores[old]) == claim ? scores[old++] : NONE;
-      for (; i < found.length && claim(found[i]) == claim; i++) {
-        score = after(score, found[i], scorer);
-      }
-      next.add(score);
+  /** Tells whether the scores have changed. */
+  boolean merge(long[] found, Seats seats, int firstOpen, Scorer scorer) {
+    long[] next = withoutRepeats(found, firstOpen - 2 * Slots.JUDGED);
+    if (Arrays.equals(next, scores)) {
+      return false;
     }
-    next.addElements(next.size(), scores, old, scores.length - old);
-    scores = next.toLongArray();
+    byte[] nextLags = lagsOf(next, seats);
+    passOn(scores, lags, next, nextLags, -1, scorer);
+    passOn(next, nextLags, scores, lags, 1, scorer);
+    scores = next;
+    lags = nextLags;
+    return true;
   }
 
-  boolean isAnyWrongSince(int minute) {
-    return Arrays.stream(scores).anyMatch(score -> isWrong(score) && minute(score) >= minute);
+  /** Whether a verdict of that slot is, or repeats, a claim that was right. */
+  boolean isRight(int seat, Stance stance, int slot) {
+    long asked = Score.right(seat, stance, slot);
+    int found = Arrays.binarySearch(scores, asked);
+    int last = found >= 0 ? found : ~found - 1;
+    return last >= 0 && !Score.isWrong(scores[last]) && repeats(asked, scores[last]);
   }
 
-  /** A quorum that arrives late may yet bear out a claim that was scored wrong. */
-  private static long after(long score, long found, Scorer scorer) {
-    int seat = claim(found) / 2;
-    if (score != NONE) {
-      int since = minute(found) - minute(score);
-      if (since == 0 && isWrong(score) && !isWrong(found)) {
-        scorer.add(seat, minute(found), true, -1);
-      } else if (since < Minutes.JUDGED) {
-        return score;
+  boolean isAnyWrongSince(int slot) {
+    return Arrays.stream(scores).anyMatch(it -> Score.isWrong(it) && Score.slot(it) >= slot);
+  }
+
+  boolean isAnySince(int slot) {
+    return Arrays.stream(scores).anyMatch(it -> Score.slot(it) >= slot);
+  }
+
+  private long[] withoutRepeats(long[] found, int firstKept) {
+    long[] all = Arrays.copyOf(scores, scores.length + found.length);
+    System.arraycopy(found, 0, all, scores.length, found.length);
+    Arrays.sort(all);
+    int kept = 0;
+    for (long score : all) {
+      if (Score.slot(score) >= firstKept && (kept == 0 || !repeats(score, all[kept - 1]))) {
+        all[kept++] = score;
       }
     }
-    scorer.add(seat, minute(found), isWrong(found), 1);
-    return found;
+    return Arrays.copyOf(all, kept);
   }
 
-  private static int claim(long score) {
-    return (int) (score >>> Integer.SIZE);
+  private static boolean repeats(long score, long earlier) {
+    return Score.claim(score) == Score.claim(earlier)
+        && Score.slot(score) - Score.slot(earlier) < Slots.JUDGED;
   }
 
-  private static int minute(long score) {
-    return (int) score >>> 1;
+  private static byte[] lagsOf(long[] scores, Seats seats) {
+    byte[] lags = new byte[scores.length];
+    Arrays.fill(lags, (byte) UNSHARED);
+    for (Stance stance : Stance.values()) {
+      var wrong = new IntArrayList();
+      for (int i = 0; i < scores.length; i++) {
+        if (Score.isWrong(scores[i]) && Score.takes(scores[i], stance)) {
+          wrong.add(i);
+        }
+      }
+      wrong.sort((int a, int b) -> Integer.compare(Score.slot(scores[a]), Score.slot(scores[b])));
+      for (int from = 0, to = 0; from < wrong.size(); from = to) {
+        int first = Score.slot(scores[wrong.getInt(from)]);
+        var sharers = new BitSet();
+        while (to < wrong.size() && Score.slot(scores[wrong.getInt(to)]) - first < Slots.JUDGED) {
+          sharers.set(Score.seat(scores[wrong.getInt(to++)]));
+        }
+        if (seats.areTooManyToBeLiars(sharers)) {
+          wrong
+              .subList(from, to)
+              .forEach((int i) -> lags[i] = (byte) (Score.slot(scores[i]) - first));
+        }
+      }
+    }
+    return lags;
   }
 
-  private static boolean isWrong(long score) {
-    return (score & 1) != 0;
+  /** Those of the first that the others lack. */
+  private static void passOn(
+      long[] scores, byte[] lags, long[] others, byte[] otherLags, int sign, Scorer scorer) {
+    for (int i = 0, other = 0; i < scores.length; i++) {
+      while (other < others.length && others[other] < scores[i]) {
+        other++;
+      }
+      if (other == others.length || others[other] != scores[i] || otherLags[other] != lags[i]) {
+        scorer.add(scores[i], lags[i], sign);
+      }
+    }
   }
 }

@@ -1,10 +1,11 @@
 package repmesh.core.credibility;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
-import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 
 /**
@@ -12,17 +13,15 @@ import repmesh.core.roster.Roster;
  * fooled or faulty fleet, and counting it would stop real blocks too.
  */
 final class SharedDebt {
-  private final int[] seats;
+  private final IntSet seats = new IntOpenHashSet();
   private final int mostDebtors;
 
   /** A key that weighs nothing, whatever it owes, takes one of the debtors' places. */
   SharedDebt(Roster roster, IntPredicate weighsNothing) {
-    seats =
-        roster.seats().stream()
-            .filter(reporter -> !weighsNothing.test(reporter.number()))
-            .mapToInt(Reporter::seat)
-            .toArray();
-    mostDebtors = Math.max(0, mostDebtors(roster) - (roster.seatCount() - seats.length));
+    roster.seats().stream()
+        .filter(reporter -> !weighsNothing.test(reporter.number()))
+        .forEach(reporter -> seats.add(reporter.seat()));
+    mostDebtors = Math.max(0, mostDebtors(roster) - (roster.seatCount() - seats.size()));
   }
 
   /** How many seats may be under full credibility. */
@@ -35,10 +34,15 @@ final class SharedDebt {
    * than some debt does, so nodes that differ a little on the debts differ as little on this.
    */
   int in(IntUnaryOperator debtOfSeat) {
+    return among(seats, debtOfSeat);
+  }
+
+  /** The same, if only those reporters owe anything. */
+  int among(IntSet debtors, IntUnaryOperator debtOfSeat) {
     var excess = new IntArrayList();
-    for (int seat : seats) {
+    for (int seat : debtors.toIntArray()) {
       int debt = debtOfSeat.applyAsInt(seat);
-      if (debt > Debt.FREE) {
+      if (debt > Debt.FREE && seats.contains(seat)) {
         excess.add(debt - Debt.FREE);
       }
     }

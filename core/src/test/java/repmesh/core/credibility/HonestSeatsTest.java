@@ -51,7 +51,6 @@ class HonestSeatsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @KnownBug(value = "right-repeat-punished", cases = "true")
   void norDoesItsOnlyWitnessThatWentOnReportingIt(boolean isSoonOver) {
     var scored = new ScoredMesh(6);
     scored.say(Kind.ATTACK, SIXTY, 0);
@@ -71,7 +70,6 @@ class HonestSeatsTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 60})
-  @KnownBug(value = "right-repeat-punished", cases = "60")
   void repeatsOfConfirmedVerdictsCostNothingWhenTheAttackIsOver(int repeats) {
     var scored = new ScoredMesh(7);
     scored.say(Kind.ATTACK, SIXTY, 0, 1, 2);
@@ -87,7 +85,6 @@ class HonestSeatsTest {
 
   @ParameterizedTest
   @ValueSource(ints = {20, 57})
-  @KnownBug(value = "shared-mistake-sinks-first", cases = "57")
   void aSharedMistakeIsExcusedAcrossTheTurnOfAMinute(int second) {
     var scored = new ScoredMesh(6);
     scored.mesh.run(Math.floorMod(second * 1_000L - scored.mesh.nowMillis(), 60_000));
@@ -103,7 +100,6 @@ class HonestSeatsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @KnownBug(value = "shared-mistake-kept-as-opinion", cases = "true")
   void aSharedMistakeIsExcusedForTheSeatThatWasContradictedFirst(boolean isContradictedAlone) {
     var scored = new ScoredMesh(7);
     scored.say(Kind.ATTACK, SIXTY, 0);

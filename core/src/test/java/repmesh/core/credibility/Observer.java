@@ -124,6 +124,12 @@ final class Observer {
     }
   }
 
+  /** Nothing is certified meanwhile, so no confirmer's say changes. */
+  void scoreUncertified(long millis) {
+    nowMillis += millis;
+    step(true);
+  }
+
   double credibilityOf(int seat) {
     return standing(seat).credibility();
   }

@@ -1,0 +1,98 @@
+package repmesh.core.credibility;
+
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** One reporter's claims of the open slots, and what is left when right ones make errors good. */
+final class OpenClaims {
+  private static final int RIGHT = Debt.ERROR / Debt.RIGHTS_PER_ERROR;
+
+  /** Errors that are alike. What is left of them is owed from {@code owedSlot} on. */
+  private record Errors(int slot, int grace, int owedSlot) {
+    static final Comparator<Errors> ORDER =
+        Comparator.comparingInt(Errors::slot)
+            .thenComparingInt(Errors::grace)
+            .thenComparingInt(Errors::owedSlot);
+  }
+
+  private final NavigableMap<Errors, Integer> wrong = new TreeMap<>(Errors.ORDER);
+
+  // By slot, and in right claims.
+  private final Int2IntOpenHashMap right = new Int2IntOpenHashMap(0);
+  private final Int2IntOpenHashMap usedByClosed = new Int2IntOpenHashMap(0);
+  private final Int2IntOpenHashMap used = new Int2IntOpenHashMap(0);
+  private final Int2IntOpenHashMap lacking = new Int2IntOpenHashMap(0);
+
+  private boolean isNetted = true;
+
+  void add(long score, int lag, int claims) {
+    isNetted = false;
+    int slot = Score.slot(score);
+    if (Score.isWrong(score)) {
+      var errors = new Errors(slot, Score.grace(score), slot - Math.max(0, lag));
+      wrong.merge(errors, claims, Integer::sum);
+      wrong.remove(errors, 0);
+    } else {
+      right.addTo(slot, claims);
+    }
+  }
+
+  /** Tells whether any error is left. The next two methods answer as of the last call. */
+  boolean net() {
+    if (!isNetted) {
+      isNetted = true;
+      lacking.clear();
+      used.clear();
+      used.putAll(usedByClosed);
+      wrong.forEach((errors, count) -> {
+        int left = makeGood(errors, count, used);
+        if (left > 0) {
+          lacking.addTo(errors.owedSlot, left);
+        }
+      });
+    }
+    return !lacking.isEmpty();
+  }
+
+  /** As a debt. */
+  long owedIn(int slot) {
+    return (long) lacking.get(slot) * RIGHT;
+  }
+
+  /** What the right claims that no error needed could repay. */
+  long spareIn(int slot) {
+    return (long) Math.max(0, right.get(slot) - used.get(slot)) * RIGHT;
+  }
+
+  int countFrom(int firstSlot, boolean areWrong) {
+    return areWrong
+        ? wrong.values().stream().mapToInt(count -> count).sum()
+        : right.keySet().intStream().filter(slot -> slot >= firstSlot).map(right::get).sum();
+  }
+
+  void closeBefore(int firstOpen) {
+    isNetted = false;
+    while (!wrong.isEmpty() && wrong.firstKey().slot < firstOpen) {
+      Map.Entry<Errors, Integer> oldest = wrong.pollFirstEntry();
+      var _ = makeGood(oldest.getKey(), oldest.getValue(), usedByClosed);
+    }
+    right.keySet().removeIf((int slot) -> slot < firstOpen - Slots.NEAR);
+    usedByClosed.keySet().retainAll(right.keySet());
+  }
+
+  /** Takes the oldest right claims first, and returns how many more it would take. */
+  private int makeGood(Errors errors, int count, Int2IntOpenHashMap taken) {
+    int needed = count * Debt.RIGHTS_PER_ERROR;
+    for (int slot = errors.slot - Slots.NEAR; slot <= errors.slot + errors.grace; slot++) {
+      int share = Math.min(needed, right.get(slot) - taken.get(slot));
+      if (share > 0) {
+        taken.addTo(slot, share);
+        needed -= share;
+      }
+    }
+    return needed;
+  }
+}
