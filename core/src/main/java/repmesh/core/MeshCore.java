@@ -142,7 +142,7 @@ public final class MeshCore {
             this::isReadyFor,
             this::membershipChanged);
 
-    clock = new MeshClock(machine, peers, membership, diagnostics);
+    clock = new MeshClock(machine, peers, signatures, membership, diagnostics);
 
     gossip =
         new Gossip(

@@ -2,8 +2,6 @@ package repmesh.core;
 
 import static repmesh.core.host.Timing.NEVER;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.LongSupplier;
@@ -12,6 +10,7 @@ import repmesh.core.certification.Certification;
 import repmesh.core.certification.Freshness;
 import repmesh.core.decision.Decisions;
 import repmesh.core.decision.FirstTries;
+import repmesh.core.decision.RecalledVerdicts;
 import repmesh.core.decision.state.State;
 import repmesh.core.gossip.Gossip;
 import repmesh.core.host.Machine;
@@ -20,7 +19,6 @@ import repmesh.core.host.Signatures;
 import repmesh.core.host.Timing;
 import repmesh.core.log.Page;
 import repmesh.core.log.PageStore;
-import repmesh.core.log.StoredPage;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.membership.Membership;
@@ -41,29 +39,31 @@ import repmesh.core.time.MeshClock;
  * While it is syncing a node announces no pooled block, since it may lack the clears that ended it.
  */
 final class Pool implements Certification.Listener {
-  private record OwnVerdict(Entry entry, long stampMillis) {}
-
   private final int self;
   private final MeshClock clock;
   private final Gossip gossip;
   private final LongSupplier policyMetMillis;
-  private final PageStore pages;
   private final MeshCore.Listener listener;
   private final Certification certification;
   private final Decisions decisions;
   private final FirstTries firstTries;
   private final long startedUptimeMillis;
-  private final long lifeMillis;
+  private final RecalledVerdicts recalled;
 
   /** Reviewed together, so that a history that is taken whole shows only its outcome. */
   private final SaltedSet<Prefix> changed;
 
-  /** From this node's log, and from before its start. */
-  private final Deque<OwnVerdict> recalled = new ArrayDeque<>();
+  /** Reviewed before the time was first known, and so to be reviewed again. */
+  private final SaltedSet<Prefix> guessed;
 
   private Condition condition = Condition.SYNCING;
   private long firstFreshUptimeMillis = Long.MAX_VALUE;
   private boolean hasCaughtUp;
+  private boolean hasKnownTheTime;
+  private boolean hasOwnVerdicts;
+
+  /** A listener may ask for the condition, which must then decide nothing. */
+  private boolean isAnnouncing;
 
   Pool(
       Machine machine,
@@ -79,16 +79,17 @@ final class Pool implements Certification.Listener {
     this.clock = clock;
     this.gossip = gossip;
     this.policyMetMillis = policyMetMillis;
-    pages = new PageStore(machine.disk().vault());
     this.listener = listener;
     Salt salt = Salt.draw(machine.random());
     changed = new SaltedSet<>(salt);
+    guessed = new SaltedSet<>(salt);
     firstTries = new FirstTries(salt);
     startedUptimeMillis = clock.uptimeMillis();
-    lifeMillis = rules.lifeMillis();
     certification =
         new Certification(machine, rules, peers, signatures, membership, clock, gossip, this);
-    decisions = new Decisions(rules, certification, clock, salt, this::announce);
+    decisions = new Decisions(self, rules, certification, clock, salt, this::announce);
+    var pages = new PageStore(machine.disk().vault());
+    recalled = new RecalledVerdicts(self, rules.lifeMillis(), pages, clock, gossip, decisions);
   }
 
   Certification certification() {
@@ -102,6 +103,9 @@ final class Pool implements Certification.Listener {
   /** A node turns stale by the clock, and fresh only once its decisions are up to date. */
   Condition condition() {
     if (condition == Condition.FRESH && !mayBeFresh()) {
+      become(Condition.STALE);
+    } else if (condition == Condition.SYNCING && !maySyncOn() && !isAnnouncing) {
+      decide(false);
       become(Condition.STALE);
     }
     return condition;
@@ -138,9 +142,7 @@ final class Pool implements Certification.Listener {
 
   void heard(Page page, List<Entry> entries) {
     certification.heard(page, entries);
-    if (page.reporter() == self && page.stampMillis() < clock.nowMillis() - runningMillis()) {
-      recall(page, entries);
-    }
+    recalled.heard(page);
   }
 
   @Override
@@ -154,34 +156,31 @@ final class Pool implements Certification.Listener {
   }
 
   void tick() {
-    Condition before = condition();
+    condition();
     if (clock.isKnown()) {
       certification.tick();
     }
-    boolean isFresh = isCurrent();
-    if (before == Condition.SYNCING && !isFresh && runningMillis() < Timing.PROMISE_MILLIS) {
+    if (isCurrent()) {
+      firstFreshUptimeMillis = Math.min(firstFreshUptimeMillis, clock.uptimeMillis());
+    }
+    if (!mayDecide()) {
       return;
-    }
-    if (before == Condition.SYNCING && !clock.isKnown()) {
-      recallFromDisk();
-    }
-    if (isFresh && firstFreshUptimeMillis == Long.MAX_VALUE) {
-      firstFreshUptimeMillis = clock.uptimeMillis();
-      // Until now the saved blocks may have been judged by the machine's guess of the time.
-      changed.addAll(certification.certifiedPrefixes());
     }
     boolean isTallied = !tally();
     decide(isTallied);
     decisions.tick(isTallied);
-    become(mayBeFresh() ? Condition.FRESH : Condition.STALE);
+    if (hasOwnVerdicts) {
+      become(mayBeFresh() ? Condition.FRESH : Condition.STALE);
+    }
     noteCatchingUp();
   }
 
   /** Does a few milliseconds of work, and tells whether there is more. */
   boolean step() {
     boolean hasMore = tally();
-    if (condition() != Condition.SYNCING) {
+    if (mayDecide()) {
       decide(!hasMore);
+      hasMore |= recalled.hasMore();
     }
     boolean isScoring =
         clock.isKnown()
@@ -192,25 +191,17 @@ final class Pool implements Certification.Listener {
     return hasMore || isScoring;
   }
 
-  private void recall(Page page, List<Entry> entries) {
-    entries.stream()
-        .filter(decisions::isLocalEvidence)
-        .forEach(entry -> recalled.add(new OwnVerdict(entry, page.stampMillis())));
+  private boolean maySyncOn() {
+    return runningMillis() < Timing.PROMISE_MILLIS;
   }
 
-  /** Gossip waits for the time, which a node that starts inside a cut does not learn. */
-  private void recallFromDisk() {
-    for (long number = pages.shelf().highest(self); number > 0; number--) {
-      StoredPage stored = pages.get(self, number);
-      if (stored == null || clock.nowMillis() - stored.page().stampMillis() >= lifeMillis) {
-        return;
-      }
-      recall(stored.page(), stored.page().entries());
-    }
+  /** One that holds the mesh's findings may still be syncing, for its own sensor's verdicts. */
+  private boolean mayDecide() {
+    return condition() != Condition.SYNCING || firstFreshUptimeMillis != Long.MAX_VALUE;
   }
 
   private boolean mayBeFresh() {
-    return isCurrent() && !decisions.hasUnsureBlock();
+    return isCurrent() && hasOwnVerdicts && !decisions.hasUnsureBlock();
   }
 
   /**
@@ -231,13 +222,23 @@ final class Pool implements Certification.Listener {
   }
 
   private void decide(boolean isTallied) {
+    if (!hasKnownTheTime && clock.isKnown()) {
+      hasKnownTheTime = true;
+      changed.addAll(guessed);
+      guessed.clear();
+      recalled.startOver();
+    } else if (!hasKnownTheTime) {
+      guessed.addAll(changed);
+    }
     while (!changed.isEmpty()) {
       decisions.review(changed.removeFirst(), isTallied);
     }
-    while (!recalled.isEmpty()) {
-      OwnVerdict verdict = recalled.remove();
-      decisions.sensed(verdict.entry, clock.nowMillis() - verdict.stampMillis);
-    }
+    recalled.step();
+    hasOwnVerdicts =
+        hasOwnVerdicts
+            || (hasKnownTheTime
+                && !recalled.hasMore()
+                && (!recalled.lacksPages() || certification.freshness().isWhole()));
   }
 
   /** Until then enforcers lift nothing, so a log that cannot be read back is given up. */
@@ -252,10 +253,11 @@ final class Pool implements Certification.Listener {
   }
 
   private void announce(Prefix prefix, State from, State to) {
-
+    isAnnouncing = true;
     // The event of an overdue block must already say stale.
     condition();
     listener.changed(prefix, from, to);
+    isAnnouncing = false;
   }
 
   private void become(Condition next) {

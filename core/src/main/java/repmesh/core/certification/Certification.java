@@ -122,8 +122,8 @@ public final class Certification {
 
     inherited = new InheritedFindings(rules, certified, history, clock, salt, listener::changed);
     inherited.load(LegacyQuorums.in(legacy));
-    attacks =
-        new FoundAttacks(rules, tallies, certified, inherited, clock, salt, listener::changed);
+    var span = new BlockSpan(rules, membership);
+    attacks = new FoundAttacks(span, tallies, certified, inherited, clock, salt, listener::changed);
     lifts = new FoundLifts(tallies, certified, gossip, clock, salt);
     findings =
         new OwnFindings(

@@ -93,8 +93,7 @@ final class CertifiedFindings {
   /** Whether a certificate for the finding, in a claim of that turn, would change anything. */
   boolean isNew(Finding finding, long turnMillis) {
     return switch (finding) {
-      case Finding.Quorum(Stance stance, Prefix prefix, long millis) ->
-          millis > (stance == Stance.ATTACK ? of(prefix).attackMillis() : of(prefix).clearMillis());
+      case Finding.Quorum quorum -> isNew(quorum);
       case Finding.Debt(int account, int level) ->
           level > Objects.requireNonNullElse(restated, debts).statedAt(turnMillis, account);
       case Finding.Progress(long millis) -> millis > progressMillis;
@@ -152,21 +151,29 @@ final class CertifiedFindings {
     progressTurnMillis = NEVER;
   }
 
+  private boolean isNew(Finding.Quorum quorum) {
+    QuorumTimes times = of(quorum.prefix());
+    return quorum.stance() == Stance.CLEAR
+        ? quorum.millis() > times.clearMillis()
+        : quorum.millis() > times.attackMillis()
+            || quorum.endMillis(rules) > times.longest().endMillis();
+  }
+
   private QuorumTimes raised(Finding.Quorum quorum, long turnMillis) {
     QuorumTimes before = of(quorum.prefix());
-    if (quorum.stance() == Stance.CLEAR) {
-      return new QuorumTimes(before.attackMillis(), quorum.millis(), before.sinceMillis());
-    }
-    long sinceMillis = before.blocks(rules, turnMillis) ? before.sinceMillis() : turnMillis;
-    return new QuorumTimes(quorum.millis(), before.clearMillis(), sinceMillis);
+    return quorum.stance() == Stance.CLEAR
+        ? before.withClear(quorum.millis())
+        : before.with(new QuorumTimes.Attack(quorum.millis(), quorum.endMillis(rules)), turnMillis);
   }
 
   private void forgetEnded() {
     Iterator<QuorumTimes> oldestFirst = quorums.values().iterator();
     while (oldestFirst.hasNext()) {
       QuorumTimes times = oldestFirst.next();
-      if (QuorumTimes.endOf(Math.max(times.attackMillis(), times.clearMillis()), rules)
-          > progressMillis) {
+      // While its verdicts are in the evidence, longer rules would make a new block of them.
+      long keptMillis = Math.max(rules.spanMillis(), rules.memoryMillis());
+      long newestMillis = Math.max(times.attackMillis(), times.clearMillis());
+      if (Math.max(times.endMillis(), newestMillis + keptMillis) > progressMillis) {
         return;
       }
       oldestFirst.remove();

@@ -29,14 +29,16 @@ final class CertifiedHistory {
   private final NavigableMap<ClaimId, Held> held = new TreeMap<>();
   private final NavigableSet<ClaimId> tips = new TreeSet<>();
   private final NavigableSet<Long> minutes = new TreeSet<>();
-  private final long minutesKept;
+
+  /** The newest turn that has certified a block of each span. */
+  private final NavigableMap<Long, Long> turnsBySpan = new TreeMap<>();
+
+  private final long leastKeptMillis;
   private final Listener listener;
   private long floorMillis = NEVER;
 
   CertifiedHistory(Rules rules, Listener listener) {
-    long neededMillis = Math.max(rules.lifeMillis() + rules.holdMillis(), rules.memoryMillis());
-    // The first and the last minute are partial, and evidence expires up to a minute late.
-    this.minutesKept = Math.ceilDiv(neededMillis, CertifiedDebts.MINUTE_MILLIS) + 3;
+    this.leastKeptMillis = Math.max(rules.spanMillis(), rules.memoryMillis());
     this.listener = listener;
   }
 
@@ -97,6 +99,10 @@ final class CertifiedHistory {
 
   /** The highest floor that a claim may state. Only minutes with a certificate count toward it. */
   long dueFloorMillis() {
+    long neededMillis =
+        Math.max(leastKeptMillis, turnsBySpan.isEmpty() ? 0 : turnsBySpan.lastKey());
+    // The first and the last minute are partial, and evidence expires up to a minute late.
+    long minutesKept = Math.ceilDiv(neededMillis, CertifiedDebts.MINUTE_MILLIS) + 3;
     return minutes.descendingSet().stream()
         .skip(minutesKept - 1)
         .findFirst()
@@ -111,6 +117,7 @@ final class CertifiedHistory {
       tips.remove(held.pollFirstEntry().getKey());
     }
     minutes.headSet(floorMillis / CertifiedDebts.MINUTE_MILLIS).clear();
+    turnsBySpan.values().removeIf(turnMillis -> turnMillis < floorMillis);
   }
 
   /** Takes certified findings of a claim whose parents are held. */
@@ -131,6 +138,9 @@ final class CertifiedHistory {
         .filter(finding -> !finding.equals(Finding.Progress.NONE))
         .forEach(finding -> {
           minutes.add(claim.turnMillis() / CertifiedDebts.MINUTE_MILLIS);
+          if (finding instanceof Finding.Quorum quorum) {
+            turnsBySpan.merge(quorum.spanMillis(), claim.turnMillis(), Math::max);
+          }
           listener.certified(finding, claim.turnMillis());
         });
   }
@@ -141,6 +151,7 @@ final class CertifiedHistory {
     held.clear();
     tips.clear();
     minutes.clear();
+    turnsBySpan.clear();
     floorMillis = NEVER;
     return claims;
   }

@@ -9,11 +9,31 @@ import repmesh.core.evidence.Stance;
 import repmesh.core.host.Timing;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Rules;
 
 /** Something that a seat's own evidence shows. Two findings on one subject merge by maximum. */
 public sealed interface Finding {
-  /** The prefix has had a quorum of this time. */
-  record Quorum(Stance stance, Prefix prefix, long millis) implements Finding {}
+  /**
+   * The prefix has had a quorum of this time.
+   *
+   * @param spanMillis how long after that its block ends. It is 0 for a clear, and for an attack
+   *     that was certified before findings stated it
+   */
+  record Quorum(Stance stance, Prefix prefix, long millis, long spanMillis) implements Finding {
+    /** Under the default rules. */
+    public Quorum(Stance stance, Prefix prefix, long millis) {
+      this(stance, prefix, millis, Rules.DEFAULT.spanMillis());
+    }
+
+    public Quorum {
+      spanMillis = stance == Stance.ATTACK ? spanMillis : 0;
+    }
+
+    /** One that states no span goes by those rules. */
+    long endMillis(Rules rules) {
+      return millis + (spanMillis > 0 ? spanMillis : rules.spanMillis());
+    }
+  }
 
   record Debt(int account, int level) implements Finding {}
 
@@ -50,7 +70,9 @@ public sealed interface Finding {
     int kind = from.u8();
     ByteReader in = from.section();
     return switch (kind) {
-      case 0 -> new Quorum(Stance.ATTACK, Prefix.read(in), in.number());
+      case 0 ->
+          new Quorum(
+              Stance.ATTACK, Prefix.read(in), in.number(), in.remaining() > 0 ? in.number() : 0);
       case 1 -> new Quorum(Stance.CLEAR, Prefix.read(in), in.number());
       case 2 -> new Debt(in.integer(), in.integer());
       case 3 -> new Progress(in.number());
@@ -69,10 +91,13 @@ public sealed interface Finding {
   default void write(ByteWriter to) {
     var out = new ByteWriter();
     switch (this) {
-      case Quorum(Stance stance, Prefix prefix, long millis) -> {
+      case Quorum(Stance stance, Prefix prefix, long millis, long spanMillis) -> {
         to.u8(stance.ordinal());
         prefix.write(out);
         out.number(millis);
+        if (spanMillis > 0) {
+          out.number(spanMillis);
+        }
       }
       case Debt(int account, int level) -> {
         to.u8(2);

@@ -12,7 +12,6 @@ import repmesh.core.evidence.Weights;
 import repmesh.core.host.Every;
 import repmesh.core.host.Timing;
 import repmesh.core.log.entry.Prefix;
-import repmesh.core.roster.Rules;
 import repmesh.core.table.Salt;
 import repmesh.core.table.SaltedMap;
 import repmesh.core.table.SaltedSet;
@@ -51,7 +50,7 @@ public final class FoundAttacks {
     }
   }
 
-  private final Rules rules;
+  private final BlockSpan span;
   private final Tallies tallies;
   private final CertifiedFindings certified;
   private final InheritedFindings inherited;
@@ -73,14 +72,14 @@ public final class FoundAttacks {
   private long partialMillis = NEVER;
 
   FoundAttacks(
-      Rules rules,
+      BlockSpan span,
       Tallies tallies,
       CertifiedFindings certified,
       InheritedFindings inherited,
       MeshClock clock,
       Salt salt,
       Consumer<Prefix> changed) {
-    this.rules = rules;
+    this.span = span;
     this.tallies = tallies;
     this.certified = certified;
     this.inherited = inherited;
@@ -95,6 +94,17 @@ public final class FoundAttacks {
   public @Nullable Found of(Prefix prefix) {
     Found found = inEvidence(prefix);
     return found != null ? found : inherited.dueBlock(prefix);
+  }
+
+  /** When the block of such a quorum would end. */
+  public long endMillis(Prefix prefix, long quorumMillis) {
+    return quorumMillis + inherited.spanMillis(prefix, quorumMillis).orElse(span.millis());
+  }
+
+  /** Or liars could make a true block end when they like. */
+  boolean hasRightSpan(Finding.Quorum quorum) {
+    return quorum.stance() == Stance.CLEAR
+        || quorum.millis() + quorum.spanMillis() == endMillis(quorum.prefix(), quorum.millis());
   }
 
   private @Nullable Found inEvidence(Prefix prefix) {
@@ -197,8 +207,11 @@ public final class FoundAttacks {
     long share = Math.clamp(oldRenewals().count(), pace().leastPerClaim(), Claim.MAX_FINDINGS / 2);
     renewals.keySet().stream().limit(share).toList().forEach(this::refresh);
     return Stream.concat(due.entrySet().stream(), renewals.entrySet().stream().limit(share))
-        .map(
-            each -> new Finding.Quorum(Stance.ATTACK, each.getKey(), each.getValue().quorumMillis));
+        .map(each -> findingOf(each.getKey(), each.getValue().quorumMillis));
+  }
+
+  private Finding findingOf(Prefix prefix, long millis) {
+    return new Finding.Quorum(Stance.ATTACK, prefix, millis, endMillis(prefix, millis) - millis);
   }
 
   /** A claim stays open so long after its maker found the quorum in time. */
@@ -208,6 +221,7 @@ public final class FoundAttacks {
 
   boolean bearsOut(Prefix prefix, long quorumMillis) {
     if (isTooLateToEndorse(quorumMillis)
+        || isSpent(certified.of(prefix), quorumMillis)
         || quorumMillis < inherited.millisOf(prefix, Stance.CLEAR)) {
       return false;
     }
@@ -239,7 +253,7 @@ public final class FoundAttacks {
         Math.max(
             found.lapsesAtMillis,
             announced.contains(prefix) ? partialMillis + STAND_BY_MILLIS : NEVER);
-    long endMillis = Math.min(lapsesAtMillis, QuorumTimes.endOf(found.quorumMillis, rules));
+    long endMillis = Math.min(lapsesAtMillis, endMillis(prefix, found.quorumMillis));
     return clock.nowMillis() >= endMillis || tallies.isTooLateToFind(found.quorumMillis);
   }
 
@@ -260,9 +274,9 @@ public final class FoundAttacks {
             tallies.byItsOwnRoster(prefix, Stance.ATTACK, talliedMillis, 0));
     QuorumTimes times = certified.of(prefix);
     long nowMillis = clock.nowMillis();
-    if (quorumMillis <= times.attackMillis()
+    if (isSpent(times, quorumMillis)
         || quorumMillis < inherited.millisOf(prefix, Stance.CLEAR)
-        || !times.blocksWith(quorumMillis, rules, nowMillis)) {
+        || !times.blocksWith(quorumMillis, endMillis(prefix, quorumMillis), nowMillis)) {
       drop(
           prefix, Math.max(talliedMillis, Math.max(times.attackMillis(), times.clearMillis() - 1)));
       return;
@@ -288,6 +302,12 @@ public final class FoundAttacks {
     changed.accept(prefix);
   }
 
+  /** Whether it is certified, or belongs to a block that ran out under the rules before. */
+  private boolean isSpent(QuorumTimes times, long quorumMillis) {
+    return quorumMillis <= times.attackMillis()
+        || (quorumMillis < times.endMillis() && span.hasChangedSince(times.newest()));
+  }
+
   private Stream<Map.Entry<Prefix, Found>> oldRenewals() {
     long longAgoMillis = clock.nowMillis() - pace().waitMillis();
     return renewals.entrySet().stream()
@@ -301,9 +321,7 @@ public final class FoundAttacks {
   }
 
   private boolean outlastsAWait(Prefix prefix) {
-    return certified
-        .of(prefix)
-        .blocks(rules, clock.nowMillis() + 2 * pace().certifiedWithinMillis());
+    return certified.of(prefix).blocks(clock.nowMillis() + 2 * pace().certifiedWithinMillis());
   }
 
   private RenewalPace pace() {

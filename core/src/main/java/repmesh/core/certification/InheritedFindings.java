@@ -5,6 +5,7 @@ import static repmesh.core.host.Timing.NEVER;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -71,22 +72,29 @@ final class InheritedFindings {
   /** Comes before any certificate. */
   void load(List<LegacyQuorums> rows) {
     rows.forEach(
-        row -> take(row.prefix(), new QuorumTimes(row.attackMillis(), row.clearMillis(), NEVER)));
+        row -> take(row.prefix(), row.attackMillis(), row.clearMillis(), rules.spanMillis()));
   }
 
   /** Comes just before the history is emptied. */
   void takeCertified() {
-    certified.prefixes().forEach(prefix -> take(prefix, certified.of(prefix)));
+    for (Prefix prefix : certified.prefixes()) {
+      QuorumTimes times = certified.of(prefix);
+      take(
+          prefix,
+          times.attackMillis(),
+          times.clearMillis(),
+          times.endMillis() - times.attackMillis());
+    }
     mayBeMisled |= !certified.prefixes().isEmpty();
   }
 
   /** Takes the quorum that leads. */
-  private void take(Prefix prefix, QuorumTimes times) {
-    Stance stance = times.attackMillis() >= times.clearMillis() ? Stance.ATTACK : Stance.CLEAR;
-    long millis = Math.max(times.attackMillis(), times.clearMillis());
+  private void take(Prefix prefix, long attackMillis, long clearMillis, long spanMillis) {
+    Stance stance = attackMillis >= clearMillis ? Stance.ATTACK : Stance.CLEAR;
+    long millis = Math.max(attackMillis, clearMillis);
     forget(prefix);
     if (millis != NEVER) {
-      quorums.put(prefix, new Finding.Quorum(stance, prefix, millis));
+      quorums.put(prefix, new Finding.Quorum(stance, prefix, millis, spanMillis));
       if (stance == Stance.ATTACK) {
         due.add(prefix);
         changed.accept(prefix);
@@ -124,6 +132,14 @@ final class InheritedFindings {
     return own != null && own.stance() == stance ? own.millis() : NEVER;
   }
 
+  /** The span of the prefix's block, if a quorum of that time is no newer. */
+  OptionalLong spanMillis(Prefix prefix, long quorumMillis) {
+    Finding.Quorum own = quorums.get(prefix);
+    return own != null && own.stance() == Stance.ATTACK && quorumMillis <= own.millis()
+        ? OptionalLong.of(own.spanMillis())
+        : OptionalLong.empty();
+  }
+
   /** Seats saved different times, so some of these will never be certified. */
   Stream<Finding> toClaim(long turnMillis) {
     Stream<Prefix> offered = rotated(quorums.keySet(), turnMillis).filter(it -> !due.contains(it));
@@ -144,7 +160,7 @@ final class InheritedFindings {
     if (isOutdone || times.attackMillis() >= own.millis()) {
       forget(prefix);
     } else if (times.attackMillis() >= own.millis() - Timing.PROMISE_MILLIS
-        || times.blocks(rules, clock.nowMillis() + CertifiedDebts.MINUTE_MILLIS)) {
+        || times.blocks(clock.nowMillis() + CertifiedDebts.MINUTE_MILLIS)) {
       settle(prefix);
     }
   }
@@ -160,7 +176,7 @@ final class InheritedFindings {
     if (!quorums.isEmpty() && expiries.isDue(clock.uptimeMillis())) {
       long endMillis = isOver() ? Long.MAX_VALUE : clock.nowMillis();
       quorums.values().stream()
-          .filter(own -> QuorumTimes.endOf(own.millis(), rules) <= endMillis)
+          .filter(own -> own.endMillis(rules) <= endMillis)
           .toList()
           .forEach(own -> forget(own.prefix()));
     }

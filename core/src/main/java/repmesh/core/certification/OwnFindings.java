@@ -97,15 +97,16 @@ final class OwnFindings {
         || (finding instanceof Finding.Confirmed confirmed
             && !certified.outcomes().holds(confirmed)
             && !certified.isNew(finding, turnMillis))
+        || (finding instanceof Finding.Quorum quorum && !attacks.hasRightSpan(quorum))
         || (!inherited.isEmpty()
-            && finding instanceof Finding.Quorum(Stance stance, Prefix prefix, long millis)
+            && finding instanceof Finding.Quorum(Stance stance, Prefix prefix, long millis, _)
             && millis > inherited.millisOf(prefix, stance)
             && attacks.isTooLateToEndorse(millis));
   }
 
   boolean bearsOut(Finding finding, long turnMillis) {
     return switch (finding) {
-      case Finding.Quorum(Stance stance, Prefix prefix, long millis) ->
+      case Finding.Quorum(Stance stance, Prefix prefix, long millis, _) ->
           millis <= inherited.millisOf(prefix, stance)
               || (!awaitsWeights(turnMillis)
                   && (stance == Stance.ATTACK

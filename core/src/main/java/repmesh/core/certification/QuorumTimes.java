@@ -2,28 +2,47 @@ package repmesh.core.certification;
 
 import static repmesh.core.host.Timing.NEVER;
 
-import repmesh.core.roster.Rules;
-
 /**
- * What is certified of a prefix.
+ * What is certified of a prefix. The order in which its quorums come makes no difference.
  *
+ * @param longest the attack that ends last. It is the newest, unless the rules were shortened
  * @param sinceMillis the turn of the claim that last made it a block
  */
-public record QuorumTimes(long attackMillis, long clearMillis, long sinceMillis) {
-  static final QuorumTimes NONE = new QuorumTimes(NEVER, NEVER, NEVER);
+public record QuorumTimes(Attack newest, Attack longest, long clearMillis, long sinceMillis) {
+  static final QuorumTimes NONE = new QuorumTimes(Attack.NONE, Attack.NONE, NEVER, NEVER);
 
-  /** Whether an attack quorum of that time blocks now. The newer quorum wins, and a tie blocks. */
-  public boolean blocksWith(long quorumMillis, Rules rules, long nowMillis) {
-    return quorumMillis != NEVER
-        && quorumMillis >= clearMillis
-        && nowMillis < endOf(quorumMillis, rules);
+  /** An attack quorum's time, and when its block ends by the rules of that time. */
+  public record Attack(long millis, long endMillis) {
+    private static final Attack NONE = new Attack(NEVER, NEVER);
   }
 
-  public boolean blocks(Rules rules, long nowMillis) {
-    return blocksWith(attackMillis, rules, nowMillis);
+  public long attackMillis() {
+    return newest.millis;
   }
 
-  public static long endOf(long quorumMillis, Rules rules) {
-    return quorumMillis + rules.lifeMillis() + rules.holdMillis();
+  /** When the block ends, if the newest attack is not lifted. */
+  public long endMillis() {
+    return longest.millis >= clearMillis ? longest.endMillis : newest.endMillis;
+  }
+
+  /** Whether such an attack quorum blocks now. The newer quorum wins, and a tie blocks. */
+  public boolean blocksWith(long quorumMillis, long endMillis, long nowMillis) {
+    return quorumMillis != NEVER && quorumMillis >= clearMillis && nowMillis < endMillis;
+  }
+
+  public boolean blocks(long nowMillis) {
+    return blocksWith(attackMillis(), endMillis(), nowMillis);
+  }
+
+  QuorumTimes withClear(long millis) {
+    return new QuorumTimes(newest, longest, millis, sinceMillis);
+  }
+
+  QuorumTimes with(Attack attack, long turnMillis) {
+    return new QuorumTimes(
+        attack.millis >= newest.millis ? attack : newest,
+        attack.endMillis >= longest.endMillis ? attack : longest,
+        clearMillis,
+        blocks(turnMillis) ? sinceMillis : turnMillis);
   }
 }

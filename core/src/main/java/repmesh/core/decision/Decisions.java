@@ -1,5 +1,7 @@
 package repmesh.core.decision;
 
+import static repmesh.core.host.Timing.NEVER;
+
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -12,10 +14,12 @@ import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.certification.Certification;
+import repmesh.core.decision.SensorAccusations.Accusation;
 import repmesh.core.decision.state.Allowlist;
 import repmesh.core.decision.state.Block;
 import repmesh.core.decision.state.Decision;
 import repmesh.core.decision.state.State;
+import repmesh.core.evidence.Stance;
 import repmesh.core.evidence.Support;
 import repmesh.core.log.entry.Category;
 import repmesh.core.log.entry.Entry;
@@ -47,6 +51,7 @@ public final class Decisions {
   private static final int MOST_TO_BLOCK = 1_000_000;
   private static final int MOST_TO_LIMIT = 100_000;
 
+  private final int self;
   private final Rules rules;
   private final Certification certification;
   private final MeshClock clock;
@@ -66,13 +71,19 @@ public final class Decisions {
   private Allowlist allowlist = new Allowlist(List.of());
 
   public Decisions(
-      Rules rules, Certification certification, MeshClock clock, Salt salt, Listener listener) {
+      int self,
+      Rules rules,
+      Certification certification,
+      MeshClock clock,
+      Salt salt,
+      Listener listener) {
+    this.self = self;
     this.rules = rules;
     this.certification = certification;
     this.clock = clock;
     this.listener = listener;
     this.salt = salt;
-    pooled = new PooledBlocks(rules, certification, salt);
+    pooled = new PooledBlocks(certification, salt);
     certain = new SensorAccusations(CERTAIN, MOST_TO_BLOCK, salt);
     likely = new SensorAccusations(LIKELY, MOST_TO_BLOCK, salt);
     possible = new SensorAccusations(POSSIBLE, MOST_TO_LIMIT, salt);
@@ -117,7 +128,7 @@ public final class Decisions {
    */
   public boolean isCertified(Prefix prefix) {
     for (Prefix whole = prefix; whole.isReportable(); whole = whole.wider()) {
-      if (certification.certified(whole).blocks(rules, clock.nowMillis())
+      if (certification.certified(whole).blocks(clock.nowMillis())
           && (whole.equals(prefix) || allowlist.isPiece(prefix))) {
         return true;
       }
@@ -236,24 +247,66 @@ public final class Decisions {
 
   /** Takes a verdict of this node's own sensor, logged or not. */
   public void sensed(Entry entry, long ageMillis) {
+    change(entry.prefix(), () -> accuse(entry, ageMillis, NEVER));
+  }
+
+  /** Takes one that is read back from its log. */
+  void recalled(Entry entry, long stampMillis) {
+    change(entry.prefix(), () -> accuse(entry, clock.nowMillis() - stampMillis, stampMillis));
+  }
+
+  /** Those that were read back so far got their age from a guess of the time. */
+  void dateRecalledAgain() {
+    for (SensorAccusations table : List.of(certain, likely, possible)) {
+      for (Accusation old : table.recalled()) {
+        change(
+            old.prefix(),
+            () -> {
+              table.removeIfBefore(old.prefix(), Long.MAX_VALUE);
+              add(table, old.prefix(), clock.nowMillis() - old.stampMillis(), old.stampMillis());
+            });
+      }
+    }
+  }
+
+  private void accuse(Entry entry, long ageMillis, long stampMillis) {
+    if (certain.takes(entry)) {
+      add(certain, entry.prefix(), ageMillis, stampMillis);
+    }
+    if (possible.takes(entry)) {
+      add(likely.takes(entry) ? likely : possible, entry.prefix(), ageMillis, stampMillis);
+    }
+  }
+
+  private void add(SensorAccusations table, Prefix prefix, long ageMillis, long stampMillis) {
     boolean isCleared =
         ageMillis > 0
-            && clock.nowMillis() - ageMillis
-                < certification.certified(entry.prefix()).clearMillis();
+            && clock.nowMillis() - ageMillis < certification.certified(prefix).clearMillis();
     if (ageMillis < rules.lifeMillis() && !isCleared) {
-      change(
-          entry.prefix(),
-          () -> {
-            certain.add(entry, clock.uptimeMillis() - ageMillis);
-            (likely.takes(entry) ? likely : possible).add(entry, clock.uptimeMillis() - ageMillis);
-          });
+      table.add(new Accusation(prefix, clock.uptimeMillis() - ageMillis, stampMillis));
+    }
+  }
+
+  /** What had to make room while nobody watched its prefix is still in the evidence. */
+  private void recallIfEvicted(Prefix prefix) {
+    long oldestMillis = uptimeAgo(rules.lifeMillis());
+    if (possible.hasEvictedAnyAfter(oldestMillis) || likely.hasEvictedAnyAfter(oldestMillis)) {
+      certification
+          .evidence()
+          .forEachVerdict(
+              prefix,
+              (reporter, stance, confidence, stampMillis) -> {
+                if (reporter == self && stance == Stance.ATTACK) {
+                  var entry = new Entry(Kind.ATTACK, prefix, Category.OTHER, confidence);
+                  accuse(entry, clock.nowMillis() - stampMillis, stampMillis);
+                }
+              });
     }
   }
 
   /** Takes what this node's own sensor has seen too little of for a verdict. Nobody else hears. */
   public void suspect(Prefix prefix) {
-    var entry = new Entry(Kind.ATTACK, prefix, Category.OTHER, 0);
-    change(prefix, () -> suspected.add(entry, clock.uptimeMillis()));
+    change(prefix, () -> suspected.add(new Accusation(prefix, clock.uptimeMillis(), NEVER)));
     expire(suspected, SUSPICION_MILLIS);
   }
 
@@ -263,6 +316,7 @@ public final class Decisions {
         () -> {
           if (isWatched) {
             watched.add(prefix);
+            recallIfEvicted(prefix);
           } else {
             watched.remove(prefix);
           }
@@ -379,7 +433,7 @@ public final class Decisions {
 
   private void expire(SensorAccusations accusations, long lifeMillis) {
     long oldestMillis = uptimeAgo(lifeMillis);
-    for (Prefix next; (next = accusations.overdue(oldestMillis)) != null; ) {
+    for (Prefix next; (next = accusations.overdue(oldestMillis, watched::contains)) != null; ) {
       Prefix prefix = next;
       change(prefix, () -> accusations.removeIfBefore(prefix, Long.MAX_VALUE));
     }
@@ -421,7 +475,7 @@ public final class Decisions {
         : State.WATCH;
   }
 
-  private SensorAccusations.@Nullable Accusation accusationOf(Prefix prefix) {
+  private @Nullable Accusation accusationOf(Prefix prefix) {
     return (watched.contains(prefix) ? likely : certain).get(prefix);
   }
 
@@ -441,7 +495,7 @@ public final class Decisions {
         .orElseThrow();
   }
 
-  private Block spanOf(SensorAccusations.Accusation accusation, long lifeMillis) {
+  private Block spanOf(Accusation accusation, long lifeMillis) {
     long madeMillis =
         clock.nowMillis()
             - clock.suspensions().ageMillis(accusation.uptimeMillis(), clock.uptimeMillis());

@@ -14,7 +14,6 @@ import repmesh.core.certification.QuorumTimes;
 import repmesh.core.decision.state.Block;
 import repmesh.core.host.Timing;
 import repmesh.core.log.entry.Prefix;
-import repmesh.core.roster.Rules;
 import repmesh.core.table.Salt;
 import repmesh.core.table.SaltedSet;
 
@@ -42,13 +41,12 @@ final class PooledBlocks {
     CERTIFIED
   }
 
-  record Shown(Prefix prefix, long quorumMillis, long sinceMillis, Basis basis) {
+  record Shown(Prefix prefix, long quorumMillis, long endMillis, long sinceMillis, Basis basis) {
     boolean isLocal() {
       return basis == Basis.FOUND;
     }
   }
 
-  private final Rules rules;
   private final Certification certification;
   private final ShownBlocks blocks;
 
@@ -63,8 +61,7 @@ final class PooledBlocks {
   /** Found by weights that the node knows it may have lost, and not enforced until it has them. */
   private final Set<Prefix> withheld;
 
-  PooledBlocks(Rules rules, Certification certification, Salt salt) {
-    this.rules = rules;
+  PooledBlocks(Certification certification, Salt salt) {
     this.certification = certification;
     this.blocks = new ShownBlocks(salt);
     this.found = new SaltedSet<>(salt);
@@ -90,17 +87,16 @@ final class PooledBlocks {
   }
 
   Block blockOf(Shown shown) {
-    return new Block(shown.prefix, shown.sinceMillis, QuorumTimes.endOf(shown.quorumMillis, rules));
+    return new Block(shown.prefix, shown.sinceMillis, shown.endMillis);
   }
 
   /** Those to review because time has passed, or because the node is fresh. */
   List<Prefix> dueForReview(long nowMillis) {
     var due = new ArrayList<>(certification.freshness().isFresh() ? doubted : Set.<Prefix>of());
     // One that awaits a certificate may have newer verdicts, and must not drop off the list first.
-    blocks.withQuorumBy(nowMillis + 2 * Timing.TICK_MILLIS - QuorumTimes.endOf(0, rules)).stream()
+    blocks.endingBy(nowMillis + 2 * Timing.TICK_MILLIS).stream()
         .filter(shown ->
-            QuorumTimes.endOf(shown.quorumMillis, rules) <= nowMillis
-                || certification.attacks().of(shown.prefix) != null)
+            shown.endMillis <= nowMillis || certification.attacks().of(shown.prefix) != null)
         .forEach(shown -> due.add(shown.prefix));
     found.stream().takeWhile(prefix -> isOverdue(blocks.get(prefix), nowMillis)).forEach(due::add);
     if (!lacksWeights()) {
@@ -123,7 +119,8 @@ final class PooledBlocks {
       after =
           after == null
               ? before
-              : new Shown(prefix, before.quorumMillis, before.sinceMillis, after.basis);
+              : new Shown(
+                  prefix, before.quorumMillis, before.endMillis, before.sinceMillis, after.basis);
     }
     if (after != null) {
       blocks.put(after);
@@ -139,22 +136,29 @@ final class PooledBlocks {
     QuorumTimes times = certification.certified(prefix);
     FoundAttacks.Found own = certification.attacks().of(prefix);
     long ownMillis = own == null ? NEVER : own.quorumMillis();
-    if (times.blocks(rules, nowMillis)) {
+    long ownEndMillis = own == null ? NEVER : certification.attacks().endMillis(prefix, ownMillis);
+    if (times.blocks(nowMillis)) {
       long sinceMillis =
           before != null ? before.sinceMillis : Math.min(nowMillis, times.sinceMillis());
       return new Shown(
-          prefix, Math.max(times.attackMillis(), ownMillis), sinceMillis, Basis.CERTIFIED);
+          prefix,
+          Math.max(times.attackMillis(), ownMillis),
+          Math.max(times.endMillis(), ownEndMillis),
+          sinceMillis,
+          Basis.CERTIFIED);
     }
-    if (own == null || !times.blocksWith(ownMillis, rules, nowMillis)) {
+    if (own == null || !times.blocksWith(ownMillis, ownEndMillis, nowMillis)) {
       return null;
     }
     Shown shown =
-        before != null ? before : new Shown(prefix, ownMillis, own.foundMillis(), Basis.FOUND);
+        before != null
+            ? before
+            : new Shown(prefix, ownMillis, ownEndMillis, own.foundMillis(), Basis.FOUND);
     Basis basis = shown.isLocal() && isOverdue(shown, nowMillis) ? Basis.OVERDUE : shown.basis;
     if (basis == Basis.OVERDUE && !certification.mayHaveForgotten()) {
       certification.attacks().announced(prefix);
     }
-    return new Shown(prefix, ownMillis, shown.sinceMillis, basis);
+    return new Shown(prefix, ownMillis, ownEndMillis, shown.sinceMillis, basis);
   }
 
   /** Without a clear, the node must have looked for the quorum in whole evidence. */
@@ -162,7 +166,7 @@ final class PooledBlocks {
     Freshness freshness = certification.freshness();
     boolean isCleared = shown.quorumMillis < certification.certified(shown.prefix).clearMillis();
     return shown.isLocal()
-        || nowMillis >= QuorumTimes.endOf(shown.quorumMillis, rules)
+        || nowMillis >= shown.endMillis
         || (freshness.isFresh() && (isCleared || (freshness.isWhole() && isTallied)));
   }
 

@@ -1,10 +1,13 @@
 package repmesh.core.decision;
 
 import java.util.Comparator;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.host.Timing;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
@@ -15,8 +18,17 @@ import repmesh.core.table.SaltedMap;
  * The prefixes that this node's own sensor has accused with some confidence, each at its newest.
  */
 final class SensorAccusations {
-  /** By the uptime, since a sensor can post before the node knows the mesh's time. */
-  record Accusation(Prefix prefix, long uptimeMillis) {}
+  /**
+   * By the uptime, since a sensor can post before the node knows the mesh's time.
+   *
+   * @param stampMillis from which that was worked out, if it was read back from the log. Or NEVER
+   */
+  record Accusation(Prefix prefix, long uptimeMillis, long stampMillis) {}
+
+  private static final int MOST_SPARED = 1_000_000;
+
+  private static final Comparator<Accusation> OLDEST_FIRST =
+      Comparator.comparingLong(Accusation::uptimeMillis).thenComparing(Accusation::prefix);
 
   private final int leastConfidence;
 
@@ -24,9 +36,12 @@ final class SensorAccusations {
   private final int capacity;
 
   private final SaltedMap<Prefix, Accusation> byPrefix;
-  private final NavigableSet<Accusation> byAge =
-      new TreeSet<>(
-          Comparator.comparingLong(Accusation::uptimeMillis).thenComparing(Accusation::prefix));
+  private final NavigableSet<Accusation> byAge = new TreeSet<>(OLDEST_FIRST);
+
+  /** Those that would have had to make room, but that a decision rested on. */
+  private final NavigableSet<Accusation> spared = new TreeSet<>(OLDEST_FIRST);
+
+  private long evictedUptimeMillis = Long.MIN_VALUE;
 
   SensorAccusations(int leastConfidence, int capacity, Salt salt) {
     this.capacity = capacity;
@@ -38,12 +53,10 @@ final class SensorAccusations {
     return entry.kind() == Kind.ATTACK && entry.confidence() >= leastConfidence;
   }
 
-  void add(Entry entry, long uptimeMillis) {
-    if (takes(entry)) {
-      removeIfBefore(entry.prefix(), uptimeMillis);
-      byAge.add(
-          byPrefix.computeIfAbsent(
-              entry.prefix(), (Prefix prefix) -> new Accusation(prefix, uptimeMillis)));
+  void add(Accusation accusation) {
+    removeIfBefore(accusation.prefix, accusation.uptimeMillis);
+    if (byPrefix.putIfAbsent(accusation.prefix, accusation) == null) {
+      byAge.add(accusation);
     }
   }
 
@@ -52,6 +65,7 @@ final class SensorAccusations {
     if (held != null && held.uptimeMillis < uptimeMillis) {
       byPrefix.remove(prefix);
       byAge.remove(held);
+      spared.remove(held);
     }
   }
 
@@ -59,15 +73,34 @@ final class SensorAccusations {
     return byPrefix.get(prefix);
   }
 
+  List<Accusation> recalled() {
+    return byPrefix.values().stream().filter(it -> it.stampMillis != Timing.NEVER).toList();
+  }
+
+  boolean hasEvictedAnyAfter(long uptimeMillis) {
+    return evictedUptimeMillis > uptimeMillis;
+  }
+
   Set<Prefix> snapshot() {
     return byPrefix.keySnapshot();
   }
 
-  /** The oldest, if it is from before then or there are too many. */
-  @Nullable Prefix overdue(long uptimeMillis) {
-    return !byAge.isEmpty()
-            && (byAge.first().uptimeMillis <= uptimeMillis || byAge.size() > capacity)
-        ? byAge.first().prefix
+  /** The next to remove, because it is from before then or there are too many. */
+  @Nullable Prefix overdue(long uptimeMillis, Predicate<Prefix> isToBeSpared) {
+    while (byAge.size() > capacity && isToBeSpared.test(byAge.first().prefix)) {
+      spared.add(byAge.removeFirst());
+    }
+    Prefix next = overdue(byAge, capacity, uptimeMillis);
+    return next != null ? next : overdue(spared, MOST_SPARED, uptimeMillis);
+  }
+
+  private @Nullable Prefix overdue(NavigableSet<Accusation> some, int most, long uptimeMillis) {
+    if (some.size() > most) {
+      evictedUptimeMillis = Math.max(evictedUptimeMillis, some.first().uptimeMillis);
+      return some.first().prefix;
+    }
+    return !some.isEmpty() && some.first().uptimeMillis <= uptimeMillis
+        ? some.first().prefix
         : null;
   }
 }

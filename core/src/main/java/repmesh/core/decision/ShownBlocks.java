@@ -20,17 +20,18 @@ import repmesh.core.table.Salt;
 import repmesh.core.table.SaltedMap;
 
 /**
- * The pooled blocks, by prefix and by quorum time. Each step down a large tree waits for memory, so
+ * The pooled blocks, by prefix and by their ends. Each step down a large tree waits for memory, so
  * a block enters the two trees once, and is looked up, certified and renewed without them.
  */
 final class ShownBlocks {
   private static final class Row implements Comparable<Row> {
     final Prefix prefix;
     long quorumMillis;
+    long endMillis;
     long sinceMillis;
     Basis basis = Basis.FOUND;
 
-    /** Its place by time. It is never after the quorum's, and catches up when it is reached. */
+    /** Its place by time. It is never after its end, and catches up when it is reached. */
     long filedMillis = Long.MAX_VALUE;
 
     Row(Prefix prefix) {
@@ -38,7 +39,7 @@ final class ShownBlocks {
     }
 
     Shown shown() {
-      return new Shown(prefix, quorumMillis, sinceMillis, basis);
+      return new Shown(prefix, quorumMillis, endMillis, sinceMillis, basis);
     }
 
     @Override
@@ -67,13 +68,14 @@ final class ShownBlocks {
       row = new Row(shown.prefix());
       rows.put(row.prefix, row);
       inOrder.put(row.prefix, row);
-    } else if (shown.quorumMillis() < row.filedMillis) {
+    } else if (shown.endMillis() < row.filedMillis) {
       byTime.remove(row);
     }
     row.quorumMillis = shown.quorumMillis();
+    row.endMillis = shown.endMillis();
     row.sinceMillis = shown.sinceMillis();
     row.basis = shown.basis();
-    if (row.quorumMillis < row.filedMillis) {
+    if (row.endMillis < row.filedMillis) {
       file(row);
     }
   }
@@ -100,12 +102,12 @@ final class ShownBlocks {
         .map(Row::shown);
   }
 
-  /** Those whose quorum is no newer than that, oldest first. */
-  List<Shown> withQuorumBy(long millis) {
+  /** Those that end by then, in that order. */
+  List<Shown> endingBy(long millis) {
     var old = new ArrayList<Shown>();
     Row next = byTime.isEmpty() ? null : byTime.first();
     for (Row last = null; next != null && next.filedMillis <= millis; ) {
-      if (next.filedMillis < next.quorumMillis) {
+      if (next.filedMillis < next.endMillis) {
         byTime.remove(next);
         file(next);
       } else {
@@ -118,7 +120,7 @@ final class ShownBlocks {
   }
 
   private void file(Row row) {
-    row.filedMillis = row.quorumMillis;
+    row.filedMillis = row.endMillis;
     byTime.add(row);
   }
 }

@@ -247,6 +247,11 @@ final class Refill {
   }
 
   private void ask() {
+    // The node is not fresh without its own sensor's verdicts.
+    PageSearch own = searches.get(peers.self());
+    if (own != null) {
+      searches.putFirst(peers.self(), own);
+    }
     int begun = 0;
     var fresh = new TreeMap<Integer, Question>();
     int room =

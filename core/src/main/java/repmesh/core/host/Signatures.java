@@ -15,7 +15,8 @@ public record Signatures(Hash mesh, Signer signer, Verifier verifier) {
     HEARTBEAT,
     CLAIM,
     CHECKPOINT,
-    POLICY
+    POLICY,
+    TIME
   }
 
   public byte[] sign(Use use, Consumer<ByteWriter> subject) {

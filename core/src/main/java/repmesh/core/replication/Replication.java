@@ -247,7 +247,12 @@ public final class Replication {
   /** Why this node cannot write now, and for whom it waits, in words for an operator. Or null. */
   public @Nullable String obstacle() {
     return Stream.<Supplier<@Nullable String>>of(
-            this::barredKey, this::diskFailure, recovery::obstacle, this::delay, this::unstoredPage)
+            this::barredKey,
+            this::diskFailure,
+            clock::obstacle,
+            recovery::obstacle,
+            this::delay,
+            this::unstoredPage)
         .map(Supplier::get)
         .filter(Objects::nonNull)
         .findFirst()

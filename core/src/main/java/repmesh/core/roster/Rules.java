@@ -22,6 +22,11 @@ public record Rules(double threshold, long lifeMillis, long holdMillis) {
     return Math.max(lifeMillis + 60_000, SCORED_MILLIS);
   }
 
+  /** How long after its quorum's time a block ends. */
+  public long spanMillis() {
+    return lifeMillis + holdMillis;
+  }
+
   /** Whether some node may block at this support. For explaining: tallies are in integers. */
   public boolean isQuorum(double support) {
     return support >= threshold - 0.01 - 1e-9;

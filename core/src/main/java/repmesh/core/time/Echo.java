@@ -36,6 +36,10 @@ public record Echo(
     return echo;
   }
 
+  Echo askedAt(long millis) {
+    return new Echo(millis, wallMillis, timeMillis, certainty, hasRun, term);
+  }
+
   @Override
   public MessageType type() {
     return MessageType.ECHO;

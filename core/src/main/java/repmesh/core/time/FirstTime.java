@@ -19,14 +19,28 @@ final class FirstTime {
   /** How long after its start a node waits for seats that could overturn a majority. */
   private static final long LATECOMERS_MILLIS = Timing.PROMISE_MILLIS;
 
+  /** Fewer clocks than a wide majority are believed that so much time has passed, and no more. */
+  private static final long USUAL_OUTAGE_MILLIS = 20 * 60_000;
+
   private final long startedMillis;
+
+  /** What this node's disk proves the time to have reached by its start, or NEVER. */
+  private final long savedMillis;
+
+  private boolean needsMoreClocks;
   private long majoritySinceMillis = Long.MAX_VALUE;
 
   /** An offset within the range of the honest seats', and what it rests on. */
   record Step(Certainty certainty, long offset) {}
 
-  FirstTime(long uptimeMillis) {
+  FirstTime(long uptimeMillis, long savedMillis) {
     startedMillis = uptimeMillis;
+    this.savedMillis = savedMillis;
+  }
+
+  /** Whether most seats have long answered, and their clocks are too few to be believed. */
+  boolean needsMoreClocks(long uptimeMillis) {
+    return needsMoreClocks && uptimeMillis - LATECOMERS_MILLIS >= majoritySinceMillis;
   }
 
   /** Null while the readings of all seats allow no step. */
@@ -88,36 +102,90 @@ final class FirstTime {
   }
 
   private OptionalLong byClocks(
-      TimeReadings readings, Roster roster, LiarBound liars, long uptimeMillis) {
-    if (!readings.areMost() || !liars.isExceededBy(readings)) {
+      TimeReadings answers, Roster roster, LiarBound liars, long uptimeMillis) {
+    if (!answers.areMost() || !liars.isExceededBy(answers)) {
       majoritySinceMillis = Long.MAX_VALUE;
       return OptionalLong.empty();
     }
     majoritySinceMillis = Math.min(majoritySinceMillis, uptimeMillis);
+    TimeReadings readings = byTheDisks(answers, liars);
     // What W have reached, most honest seats have. But the lowest few may be the liars'.
     long offset =
         Math.min(
             liars.highest(readings),
             readings.reachedBy(Math.min(Quorums.wide(roster), readings.count() - liars.seats())));
+    long waitMillis = waitMillis(readings, roster, offset);
+    needsMoreClocks =
+        waitMillis > 0
+            && (isTheFewsTime(readings, roster, offset) || isALeap(answers, liars, offset));
     return haveReached(readings, readings.majority(), offset)
-            && uptimeMillis - majoritySinceMillis >= waitMillis(readings, roster, offset)
+            && !needsMoreClocks
+            && uptimeMillis - majoritySinceMillis >= waitMillis
         ? OptionalLong.of(offset)
         : OptionalLong.empty();
   }
 
-  private long waitMillis(TimeReadings readings, Roster roster, long offset) {
+  /**
+   * No time is before what an honest seat's disk proves. A clock that its own disk refutes has no
+   * say, so its seat goes along with the others' clocks.
+   */
+  private static TimeReadings byTheDisks(TimeReadings answers, LiarBound liars) {
+    TimeReadings readings = answers;
+    TimeReadings clocks = answers.where(it -> !isRefuted(it));
+    if (liars.isExceededBy(clocks)) {
+      long offset =
+          Math.min(liars.highest(clocks), clocks.reachedBy(wideOf(clocks.count(), liars)));
+      readings = readings.raised(FirstTime::isRefuted, offset);
+    }
+    OptionalLong proved = provedOffset(answers, liars);
+    return proved.isPresent() ? readings.raised(_ -> true, proved.getAsLong()) : readings;
+  }
+
+  private static OptionalLong provedOffset(TimeReadings answers, LiarBound liars) {
+    TimeReadings disks = answers.where(it -> it.slowMillis() > 0);
+    return liars.isExceededBy(disks) ? OptionalLong.of(liars.highest(disks)) : OptionalLong.empty();
+  }
+
+  private static boolean isRefuted(TimeReading reading) {
+    return reading.slowMillis() > ROUGH_MILLIS;
+  }
+
+  private static int wideOf(int seats, LiarBound liars) {
+    return (seats + liars.seats()) / 2 + 1;
+  }
+
+  /** Whether it is far beyond the disks, and the silent seats' clocks could still refute that. */
+  private boolean isALeap(TimeReadings answers, LiarBound liars, long offset) {
+    long provedOffset =
+        Math.max(savedMillis - startedMillis, provedOffset(answers, liars).orElse(Long.MIN_VALUE));
+    TimeReadings clocks = answers.where(it -> !isRefuted(it));
+    int silent = answers.seats() - answers.count();
+    return savedMillis != Timing.NEVER
+        && offset > provedOffset + USUAL_OUTAGE_MILLIS
+        && !haveReached(clocks, wideOf(clocks.count() + silent, liars), offset);
+  }
+
+  /** Whether half the clocks are far beyond it, and the silent seats' could bear those out. */
+  private static boolean isTheFewsTime(TimeReadings readings, Roster roster, long offset) {
+    return mayBeBehind(readings, roster, offset)
+        && readings.reachedBy(Math.ceilDiv(readings.count(), 2)) > offset + ROUGH_MILLIS;
+  }
+
+  private static boolean mayBeBehind(TimeReadings readings, Roster roster, long offset) {
     int silent = readings.seats() - readings.count();
-    int wide = Quorums.wide(roster);
+    return readings.reachedBy(Math.max(roster.liarsAtMost() + 1, Quorums.wide(roster) - silent))
+        > offset + ROUGH_MILLIS;
+  }
+
+  private long waitMillis(TimeReadings readings, Roster roster, long offset) {
     // A mesh that has never run has no block to end or to bring back.
-    if (silent == 0
+    if (readings.count() == readings.seats()
         || (roster.version() == 1 && readings.where(it -> it.echo().hasRun()).count() == 0)) {
       return 0;
     }
-    boolean mayBeBehind =
-        readings.reachedBy(Math.max(roster.liarsAtMost() + 1, wide - silent))
-            > offset + ROUGH_MILLIS;
     // Even if no clock could overturn it, seats that keep the time may be about to answer.
-    return mayBeBehind || !haveReached(readings, wide, offset)
+    return mayBeBehind(readings, roster, offset)
+            || !haveReached(readings, Quorums.wide(roster), offset)
         ? Math.max(Timing.SPREAD_MILLIS, startedMillis + LATECOMERS_MILLIS - majoritySinceMillis)
         : Timing.SPREAD_MILLIS;
   }

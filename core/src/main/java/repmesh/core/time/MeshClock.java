@@ -5,15 +5,13 @@ import static repmesh.core.time.TimeReadings.PRECISION_MILLIS;
 
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.bytes.ByteReader;
-import repmesh.core.bytes.ByteWriter;
 import repmesh.core.evidence.Weights;
 import repmesh.core.host.Clock;
 import repmesh.core.host.Diagnostics;
 import repmesh.core.host.Every;
 import repmesh.core.host.Machine;
 import repmesh.core.host.Peers;
-import repmesh.core.host.SideRecord;
+import repmesh.core.host.Signatures;
 import repmesh.core.host.Timing;
 import repmesh.core.membership.Membership;
 import repmesh.core.roster.Roster;
@@ -37,8 +35,9 @@ public final class MeshClock {
   private final Clock clock;
   private final Membership membership;
   private final Diagnostics diagnostics;
-  private final SideRecord file;
+  private final SavedTime saved;
   private final TimePoll poll;
+  private final TimeRelay relay;
   private final FirstTime firstTime;
   private final Every slew = new Every(SLEW_PERIOD_MILLIS);
   private final Suspensions suspensions = new Suspensions();
@@ -48,13 +47,14 @@ public final class MeshClock {
   private long offset;
 
   private long wallOffset;
-  private long certifiedOffset;
+
+  /** The least that the disk and the certificates allow. */
+  private long provedOffset;
+
   private OptionalLong suspendedMillis;
 
   /** No answer is earlier: it has been certified, or given out as known. */
   private long floorMillis;
-
-  private long savedMillis = Timing.NEVER;
 
   /** The uptime at which the time was last in no dispute. */
   private long settledMillis;
@@ -65,23 +65,25 @@ public final class MeshClock {
   private boolean hasWarnedOfClock;
   private @Nullable Weights weights;
 
-  public MeshClock(Machine machine, Peers peers, Membership membership, Diagnostics diagnostics) {
+  public MeshClock(
+      Machine machine,
+      Peers peers,
+      Signatures signatures,
+      Membership membership,
+      Diagnostics diagnostics) {
     this.clock = machine.clock();
     this.membership = membership;
     this.diagnostics = diagnostics;
-    file = machine.keyFolder().certifiedTime();
+    saved = new SavedTime(machine.keyFolder().certifiedTime());
     poll = new TimePoll(peers, clock, machine.random(), roster());
+    relay = new TimeRelay(machine, peers, signatures, membership, poll, () -> echo(0));
     settledMillis = clock.uptimeMillis();
-    firstTime = new FirstTime(settledMillis);
     wallOffset = clock.wallMillis() - settledMillis;
     suspendedMillis = clock.suspendedMillis();
-    byte[] saved = file.load();
-    if (saved != null) {
-      savedMillis = new ByteReader(saved).number();
-    }
-    floorMillis = savedMillis;
-    certifiedOffset = savedMillis - settledMillis;
-    offset = Math.max(wallOffset, certifiedOffset);
+    floorMillis = saved.reachedMillis(membership.term());
+    firstTime = new FirstTime(settledMillis, floorMillis);
+    provedOffset = floorMillis - settledMillis;
+    offset = guessedOffset();
     peers.on(
         MessageType.PROBE,
         Probe::read,
@@ -112,24 +114,28 @@ public final class MeshClock {
     return certainty == Certainty.KEPT && floorMillis - (uptimeMillis + offset) <= PRECISION_MILLIS;
   }
 
+  /** What an operator must do for the time to be known, or null if nothing. */
+  public @Nullable String obstacle() {
+    return !certainty.keepsTheTime() && firstTime.needsMoreClocks(clock.uptimeMillis())
+        ? "too few clocks agree on how long the mesh was down; check the clocks, start more seats,"
+            + " or retire those that are gone"
+        : null;
+  }
+
   /** The mesh has certified a claim of this time, so the time is no earlier. */
   public void atLeast(long certifiedMillis) {
     if (certifiedMillis > floorMillis) {
       floorMillis = certifiedMillis;
       long least = certifiedMillis - watchTheClock();
-      certifiedOffset = Math.max(certifiedOffset, least);
+      provedOffset = Math.max(provedOffset, least);
       offset = Math.max(offset, least);
     }
-    // Beside the key, so that a mesh whose data is put back does not go back in time with it.
-    if (certifiedMillis - savedMillis >= Timing.PROMISE_MILLIS && file.failure() == null) {
-      savedMillis = certifiedMillis;
-      file.save(ByteWriter.encode(out -> out.number(certifiedMillis)), () -> {});
-    }
+    saved.certified(certifiedMillis);
   }
 
   /** The newest certificate's time that is kept beside the key, or NEVER. */
   public long savedMillis() {
-    return savedMillis;
+    return saved.certifiedMillis();
   }
 
   /** How far the machine's clock is from the mesh's. */
@@ -162,6 +168,7 @@ public final class MeshClock {
         certainty == Certainty.KEPT && settledMillis == uptimeMillis
             ? TimePoll.Pace.IDLE
             : TimePoll.Pace.URGENT);
+    relay.tick(settledMillis != uptimeMillis);
   }
 
   /** The seats that count, by their newest keys: retired ones cannot answer, and may be most. */
@@ -182,7 +189,7 @@ public final class MeshClock {
         uptimeMillis + wallOffset,
         uptimeMillis + offset,
         certainty,
-        savedMillis != Timing.NEVER,
+        savedMillis() != Timing.NEVER,
         keptTerm);
   }
 
@@ -200,14 +207,28 @@ public final class MeshClock {
       return;
     }
     // A reading is behind by its delay, so a guess that is just ahead of it is the better.
-    if (offset < step.offset() || offset > step.offset() + PRECISION_MILLIS) {
-      offset = Math.max(step.offset(), certifiedOffset);
+    if (offset < step.offset() || offset > step.offset() + delayMillis(poll.ofAll(own))) {
+      offset = Math.max(step.offset(), provedOffset);
     }
     certainty = step.certainty();
     if (certainty == Certainty.KEPT) {
       settledMillis = uptimeMillis;
       keptTerm = membership.term();
     }
+  }
+
+  /** Half of the usual round trip. Or else each restart on slow links would lose that much. */
+  private static long delayMillis(TimeReadings readings) {
+    long tripMillis =
+        readings.reachedBy(readings.count() / 2 + 1, it -> it.latestOffset() - it.offset());
+    return Math.min(PRECISION_MILLIS + tripMillis / 2, AGREEMENT_MILLIS);
+  }
+
+  /**
+   * A clock that is behind the disk says nothing, not even how long the node ran after its save.
+   */
+  private long guessedOffset() {
+    return wallOffset >= provedOffset ? wallOffset : provedOffset + SavedTime.PERIOD_MILLIS;
   }
 
   private void follow(long uptimeMillis) {
@@ -233,6 +254,8 @@ public final class MeshClock {
     if (agreeing.areMost() || keepers.near(offset, AGREEMENT_MILLIS).areMost()) {
       certainty = Certainty.KEPT;
       keptTerm = membership.term();
+      // Without most seats nothing is acknowledged, and a wrong time would outlast a restart.
+      saved.known(uptimeMillis + offset, keptTerm);
     }
     // Or seats that liars have started behind would follow nobody, and keep the rest from being
     // most.
@@ -287,7 +310,7 @@ public final class MeshClock {
       jumpedAhead(jumpMillis);
     }
     if (certainty == Certainty.GUESSED) {
-      offset = Math.max(wallOffset, certifiedOffset);
+      offset = guessedOffset();
     }
     return uptimeMillis;
   }

@@ -132,8 +132,12 @@ final class TimePoll {
     return of(sample, own);
   }
 
+  boolean isAskingAll() {
+    return clock.uptimeMillis() < askAllUntilMillis;
+  }
+
   private BitSet asked() {
-    return clock.uptimeMillis() < askAllUntilMillis ? seats : sample;
+    return isAskingAll() ? seats : sample;
   }
 
   private TimeReadings of(BitSet group, Echo own) {
@@ -149,7 +153,7 @@ final class TimePoll {
     return new TimeReadings(found, group.cardinality());
   }
 
-  private void take(int peer, Echo echo) {
+  void take(int peer, Echo echo) {
     long now = clock.uptimeMillis();
     if (seats.get(peer)
         && echo.askedMillis() <= now

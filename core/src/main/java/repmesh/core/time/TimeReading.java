@@ -18,6 +18,25 @@ record TimeReading(int seat, Echo echo, long answeredMillis) {
         own, echo.wallMillis() - answeredMillis, echo.wallMillis() - echo.askedMillis());
   }
 
+  /** By how much the seat's own disk shows its clock to be slow, while it goes by those two. */
+  long slowMillis() {
+    return echo.certainty() == Certainty.GUESSED ? echo.timeMillis() - echo.wallMillis() : 0;
+  }
+
+  TimeReading atLeast(long offset) {
+    long timeMillis = Math.max(echo.timeMillis(), offset + answeredMillis);
+    return new TimeReading(
+        seat,
+        new Echo(
+            echo.askedMillis(),
+            echo.wallMillis(),
+            timeMillis,
+            echo.certainty(),
+            echo.hasRun(),
+            echo.term()),
+        answeredMillis);
+  }
+
   TimeReading ofClock() {
     long wallMillis = echo.wallMillis();
     return new TimeReading(

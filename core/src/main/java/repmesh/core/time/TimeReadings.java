@@ -43,6 +43,12 @@ record TimeReadings(List<TimeReading> all, int seats) {
     return new TimeReadings(all.stream().map(TimeReading::ofClock).toList(), seats);
   }
 
+  /** As if those that pass the test had reached that offset. */
+  TimeReadings raised(Predicate<TimeReading> test, long offset) {
+    return new TimeReadings(
+        all.stream().map(it -> test.test(it) ? it.atLeast(offset) : it).toList(), seats);
+  }
+
   TimeReadings where(Predicate<TimeReading> test) {
     return new TimeReadings(all.stream().filter(test).toList(), seats);
   }

@@ -7,6 +7,8 @@ public enum MessageType {
   // Time: 0 to 9.
   PROBE(0, Urgency.URGENT),
   ECHO(1, Urgency.URGENT),
+  RELAYED_PROBE(2, Urgency.URGENT),
+  RELAYED_ECHO(3, Urgency.URGENT),
 
   // Membership: 10 to 19.
   MEMBERSHIP_DIGEST(10, Urgency.PROMPT),

@@ -68,7 +68,7 @@ class OwedWorkTest {
   }
 
   private long renew() {
-    long untilMillis = QuorumTimes.endOf(story.mesh.nowMillis() - 1_000, Rules.DEFAULT);
+    long untilMillis = story.mesh.nowMillis() - 1_000 + Rules.DEFAULT.spanMillis();
     post(Kind.ATTACK, RENEWED, 2);
     return untilMillis;
   }

@@ -23,7 +23,6 @@ import repmesh.testing.KnownBug;
 class RestartedNodesTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @KnownBug(value = "restart-behind-one-link", cases = "true")
   void aNodeGetsBlocksThroughItsOneHonestNeighbour(boolean restarts) {
     var story = new Story(7, 1);
     TestNode remote = story.mesh.node(6);
@@ -42,7 +41,6 @@ class RestartedNodesTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 60})
-  @KnownBug(value = "fresh-without-own-blocks", cases = "60")
   void aNodeHasItsLocalBlocksAsItTurnsFresh(int laterPages) {
     var story = new Story(5, 1);
     TestNode accuser = story.mesh.node(0);
@@ -58,6 +56,51 @@ class RestartedNodesTest {
     story.mesh.await(20_000, () -> Story.isFresh(accuser));
 
     assertThat(accuser.stateOf(TARGET)).isEqualTo(State.LOCAL);
+  }
+
+  @Test
+  void soDoesOneThatHasLostItsDisk() {
+    var story = new Story(7, 1);
+    TestNode accuser = story.mesh.node(0);
+    story.say(Kind.ATTACK, TARGET, 0, 1);
+    for (int page = 0; page < 60; page++) {
+      Bursts.post(story.mesh, Kind.ATTACK, 10, Bursts.prefixes(0, 1_000), 0);
+    }
+
+    accuser.kill();
+    accuser.data().wipe();
+    story.mesh.run(15_000);
+    accuser.checkEachSecond(60);
+    accuser.start();
+    story.mesh.await(20_000, () -> Story.isFresh(accuser));
+
+    assertThat(accuser.stateOf(TARGET)).isEqualTo(State.LOCAL);
+  }
+
+  @Test
+  void aMeshThatRestartsIntoAStarIsFresh() {
+    var story = new Story(11, 1);
+    story.mesh.connect((one, other) -> Math.min(one, other) == 0);
+
+    story.restartAll(60_000);
+
+    story.mesh.awaitAll(20_000, Story::isFresh);
+  }
+
+  @Test
+  @KnownBug("restart-behind-two-links")
+  void aNodeAtTheEndOfALineTakesTheMeshsTimeAndNotItsClocks() {
+    var story = new Story(12, 1);
+    TestNode remote = story.mesh.node(11);
+    story.mesh.connect((one, other) -> Math.max(one, other) < 10 || Math.abs(one - other) == 1);
+    remote.kill();
+    remote.stepClock(-3_600_000);
+    story.mesh.run(60_000);
+
+    remote.start();
+
+    story.mesh.await(20_000, () -> Story.isFresh(remote));
+    assertThat(remote.core().meshMillis() - story.mesh.nowMillis()).isBetween(-500L, 500L);
   }
 
   /** Pages that do not come stand for a refill that takes as long as the cut. */
@@ -83,7 +126,6 @@ class RestartedNodesTest {
   }
 
   @Test
-  @KnownBug("503-after-clock-skip")
   void aLoneNodeThatWasPausedAtItsStartSaysStaleBeforeItsNextTick() {
     TestMesh mesh = TestMesh.ready(4, 1);
     TestNode lone = mesh.node(0);

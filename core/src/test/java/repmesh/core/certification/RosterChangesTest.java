@@ -83,7 +83,7 @@ class RosterChangesTest {
             .toArray(Entry[]::new);
     IntStream.of(0, 1).forEach(seat -> story.mesh.node(seat).post(null, verdicts));
     story.mesh.run(30_000);
-    long untilMillis = QuorumTimes.endOf(story.mesh.nowMillis(), Rules.DEFAULT);
+    long untilMillis = story.mesh.nowMillis() + Rules.DEFAULT.spanMillis();
     IntStream.of(5, 6).forEach(seat -> story.mesh.node(seat).post(null, verdicts));
     story.mesh.run(200);
     story.mesh.node(6).kill();

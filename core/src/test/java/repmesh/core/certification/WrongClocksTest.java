@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.core.certification.Story.TARGET;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.decision.state.State;
@@ -22,7 +23,6 @@ class WrongClocksTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
-  @KnownBug(value = "time-goes-back", cases = "1")
   void verdictsFromBeforeAndAfterARestartOfAllOnSlowClocksAddUp(int hoursBehind) {
     var story = new Story(5, 1);
     story.mesh.run(TestMesh.START_MILLIS + 116_000 - story.mesh.nowMillis());
@@ -41,7 +41,6 @@ class WrongClocksTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 24})
-  @KnownBug(value = "one-slow-clock-sets-time", cases = "24")
   void oneSlowClockAmongTheFirstToStartBringsNoEndedBlockBack(int hoursBehind) {
     var story = new Story(5, 1);
     story.block(0, 2);
@@ -61,7 +60,6 @@ class WrongClocksTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 24})
-  @KnownBug(value = "slow-clock-revives-local", cases = "24")
   void aStartInACutOnASlowClockRevivesNoClearedAccusation(int hoursBehind) {
     var story = new Story(5, 1);
     TestNode accuser = story.mesh.node(0);
@@ -81,7 +79,6 @@ class WrongClocksTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 2})
-  @KnownBug(value = "fast-clock-drops-blocks", cases = "2")
   void aNodeThatStartsOnAFastClockHasItsSavedBlocksOnceItKnowsTheTime(int hoursAhead) {
     var story = new Story(7, 1);
     story.block(0, 2);
@@ -104,14 +101,24 @@ class WrongClocksTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 24})
-  @KnownBug(value = "clocks-ahead", cases = "24")
   void fourFastClocksOfSevenThatStartFirstEndNoBlock(int hoursAhead) {
-    var story = new Story(7, 1);
+    assertFourFastClocksEndNoBlock(new Story(7, 1), hoursAhead * HOUR);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 30})
+  @KnownBug(value = "clocks-minutes-ahead", cases = "10")
+  void norIfTheyAreOnlyMinutesFast(int minutes) {
+    var story = new Story(7, 1, new Rules(0.21, 60_000, 120_000));
+    assertFourFastClocksEndNoBlock(story, minutes * 60_000L);
+  }
+
+  private static void assertFourFastClocksEndNoBlock(Story story, long aheadMillis) {
     story.block(0, 2);
     story.mesh.nodes().forEach(TestNode::kill);
 
     for (TestNode node : story.mesh.nodes().subList(0, 4)) {
-      node.stepClock(hoursAhead * HOUR);
+      node.stepClock(aheadMillis);
       node.start();
     }
     story.mesh.run(15_000);
@@ -155,6 +162,70 @@ class WrongClocksTest {
         .filteredOn(Story::isFresh)
         .map(node -> node.stateOf(TARGET))
         .doesNotContain(State.BLOCK);
+  }
+
+  /** As a machine without a battery, which goes on from the time of its last stop. */
+  @Test
+  void norDoesAClockThatStoodStillInTheOutageBringABlockBack() {
+    var story = new Story(5, 1);
+    story.block(0, 2);
+    story.mesh.nodes().forEach(TestNode::kill);
+    story.mesh.run(2 * HOUR);
+
+    story.mesh.node(2).stepClock(-2 * HOUR + 5_000);
+    story.mesh.nodes().subList(0, 3).forEach(TestNode::start);
+    story.always(30_000, node -> !Story.isFresh(node));
+    assertThat(story.mesh.node(0).core().writeObstacle()).contains("check the clocks");
+    story.mesh.node(3).start();
+    story.await(Story::isFresh);
+
+    assertThat(story.honest()).map(node -> node.stateOf(TARGET)).containsOnly(State.NONE);
+  }
+
+  @Test
+  void norDoMostClocksIfTheirOwnDisksRefuteThem() {
+    var story = new Story(7, 1);
+    story.block(0, 2);
+    story.mesh.nodes().forEach(TestNode::kill);
+    story.mesh.run(2 * HOUR);
+
+    story.mesh.nodes().subList(0, 5).forEach(node -> node.stepClock(-24 * HOUR));
+    story.mesh.nodes().forEach(TestNode::start);
+    story.awaitReady();
+
+    assertThat(story.honest()).map(node -> node.stateOf(TARGET)).containsOnly(State.NONE);
+  }
+
+  @Test
+  void theTimeThatABareMajorityKeptWithoutCertificatesDoesNotGoBack() {
+    var story = new Story(7, 1);
+    story.mesh.nodes().subList(4, 7).forEach(TestNode::kill);
+    story.mesh.run(181_300);
+    long beforeMillis = story.mesh.node(0).core().meshMillis();
+
+    story.mesh.running().forEach(TestNode::cutPower);
+    story.mesh.nodes().forEach(node -> node.stepClock(-HOUR));
+    story.mesh.nodes().forEach(TestNode::start);
+    assertThat(story.mesh.node(0).core().meshMillis()).isGreaterThanOrEqualTo(beforeMillis);
+    story.awaitReady();
+
+    assertThat(story.honest()).allMatch(node -> node.core().meshMillis() > beforeMillis);
+  }
+
+  @Test
+  void aBareMajorityGoesOnAfterALongOutageOnceTheRestAreRetired() {
+    var story = new Story(7, 1);
+    story.block(0, 2);
+    story.mesh.run(1_000);
+    story.mesh.nodes().subList(4, 7).forEach(TestNode::kill);
+    story.restartAll(2 * HOUR);
+    story.mesh.run(20_000);
+    assertThat(story.mesh.node(0).core().writeObstacle()).contains("retire those that are gone");
+
+    story.publish(
+        story.mesh.founders().roster().retire("sensor-4").retire("sensor-5").retire("sensor-6"));
+
+    story.mesh.awaitAll(30_000, Story::isFresh);
   }
 
   private static void startBeforeItsNetwork(TestMesh mesh, TestNode node) {

@@ -24,7 +24,7 @@ class ShownBlocksTest {
         plain.remove(prefix);
       } else {
         Basis basis = random.nextBoolean() ? Basis.FOUND : Basis.CERTIFIED;
-        var shown = new Shown(prefix, random.nextInt(40), step, basis);
+        var shown = new Shown(prefix, -step, random.nextInt(40), step, basis);
         blocks.put(shown);
         plain.put(prefix, shown);
       }
@@ -33,11 +33,11 @@ class ShownBlocksTest {
       assertThat(blocks.get(prefix)).isEqualTo(plain.get(prefix));
       assertThat(blocks.after(prefix))
           .containsExactlyElementsOf(plain.tailMap(prefix, false).values());
-      assertThat(blocks.withQuorumBy(millis))
+      assertThat(blocks.endingBy(millis))
           .isEqualTo(
               plain.values().stream()
-                  .filter(shown -> shown.quorumMillis() <= millis)
-                  .sorted(Comparator.comparingLong(Shown::quorumMillis))
+                  .filter(shown -> shown.endMillis() <= millis)
+                  .sorted(Comparator.comparingLong(Shown::endMillis))
                   .toList());
     }
   }

@@ -132,7 +132,7 @@ final class GossipNode implements Gossip.Listener, Clock, PeerLinks {
             diagnostics,
             _ -> true,
             () -> {});
-    var clock = new MeshClock(machine, peers, membership, diagnostics);
+    var clock = new MeshClock(machine, peers, signatures, membership, diagnostics);
     var gossip =
         new Gossip(
             peers,

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import repmesh.core.certification.QuorumTimes;
 import repmesh.core.decision.state.Block;
 import repmesh.core.decision.state.State;
 import repmesh.core.log.entry.Prefix;
@@ -39,7 +38,7 @@ class UpgradedFindingsTest {
         .allSatisfy(node ->
             assertThat(node.core().decisions().blocksAllowedOrNot())
                 .extracting(Block::untilMillis)
-                .containsExactly(QuorumTimes.endOf(OLD_MILLIS + 2 * MINUTE_MILLIS, Rules.DEFAULT)));
+                .containsExactly(OLD_MILLIS + 2 * MINUTE_MILLIS + Rules.DEFAULT.spanMillis()));
   }
 
   @Test

@@ -5,6 +5,7 @@ import static repmesh.core.testing.Attacks.awaitReadyWith;
 import static repmesh.core.testing.Attacks.block;
 import static repmesh.core.testing.Attacks.isFresh;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -190,14 +191,15 @@ class MeshClockTest {
     assertTheTimeIsOffBy(0);
   }
 
-  @Test
-  void aMeshThatAMajorityOfFastClocksStartedAgreesOnATimeAndBlocks() {
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void aMeshThatAMajorityOfFastClocksStartedAgreesOnATimeAndBlocks(int fast) {
     block(mesh, 1);
     stopAll();
-    nodes(0, 4).forEach(node -> node.stepClock(YEAR));
-    nodes(0, 4).forEach(TestNode::start);
+    nodes(0, fast).forEach(node -> node.stepClock(YEAR));
+    nodes(0, fast).forEach(TestNode::start);
     mesh.run(15_000);
-    nodes(4, 7).forEach(TestNode::start);
+    nodes(fast, 7).forEach(TestNode::start);
     mesh.awaitAll(20_000, node -> node.core().unreadyReason() == null);
     assertTheTimeIsOffBy(errorOf(mesh.node(0)));
     block(mesh, 2);
@@ -325,6 +327,55 @@ class MeshClockTest {
     mesh.run(1_000);
     assertThat(asked.cardinality()).isEqualTo(69);
     assertTheTimeIsOffBy(0);
+  }
+
+  @Test
+  void restartsOnSlowLinksDoNotWalkTheTimeBack() {
+    mesh.delay(300);
+    for (int restart = 0; restart < 21; restart++) {
+      mesh.node(restart % 7).kill();
+      mesh.run(2_000);
+      mesh.node(restart % 7).start();
+      mesh.awaitAll(30_000, Attacks::isFresh);
+    }
+    assertThat(mesh.running()).allMatch(node -> Math.abs(errorOf(node)) <= 60);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLoneNeighbourCanNeitherForgeNorReplayTheOthersAnswers(boolean altersTheNonce) {
+    TestNode remote = mesh.node(6);
+    mesh.connect((one, other) -> Math.max(one, other) < 6 || Math.min(one, other) == 0);
+    var kept = new TreeMap<Integer, RelayedEcho>();
+    var nonces = new ArrayList<Long>();
+    mesh.filter((_, to, frame) -> {
+      if (to != 6 || MessageType.of(frame) != MessageType.RELAYED_ECHO) {
+        return true;
+      }
+      var in = new ByteReader(frame);
+      in.skip(1);
+      RelayedEcho answer = RelayedEcho.read(in);
+      kept.putIfAbsent(answer.probe().seat(), answer);
+      nonces.add(answer.probe().nonce());
+      return false;
+    });
+    remote.kill();
+    remote.stepClock(YEAR);
+    remote.start();
+    mesh.run(20_000);
+
+    for (RelayedEcho old : kept.values()) {
+      long nonce = altersTheNonce ? nonces.getLast() : old.probe().nonce();
+      mesh.inject(
+          0,
+          6,
+          new RelayedEcho(
+              new RelayedProbe(6, old.probe().seat(), nonce), old.echo(), old.signature()));
+    }
+    mesh.run(1_000);
+
+    assertThat(kept).hasSize(5);
+    assertThat(errorOf(remote)).isEqualTo(YEAR);
   }
 
   /** The first so many seats name a time that is off by so much, for each asker. */

@@ -84,7 +84,7 @@ final class ClaimLies {
         long olderMillis =
             random.nextInt(3) > 0 ? 0 : random.nextInt(random.nextBoolean() ? 10_000 : 240_000);
         findings.add(
-            new Finding.Quorum(quorum.stance(), quorum.prefix(), quorum.millis() - olderMillis));
+            overheard.quorum(quorum.stance(), quorum.prefix(), quorum.millis() - olderMillis));
       }
     }
     if (liar.plays(Move.OLD_PARENTS) && !claims.isEmpty()) {
@@ -96,7 +96,7 @@ final class ClaimLies {
               ? liar.innocent()
               : liar.anyOf(overheard.news()).prefix();
       findings.add(
-          new Finding.Quorum(
+          overheard.quorum(
               random.nextBoolean() ? Stance.ATTACK : Stance.CLEAR, prefix, liar.nowMillis()));
       findings.add(
           new Finding.Debt(
@@ -113,7 +113,7 @@ final class ClaimLies {
     }
     if (liar.plays(Move.GHOST_PARENTS)) {
       findings.addAll(overheard.news());
-      Finding lie = new Finding.Quorum(Stance.ATTACK, liar.innocent(), liar.nowMillis());
+      Finding lie = overheard.quorum(Stance.ATTACK, liar.innocent(), liar.nowMillis());
       Claim ghost =
           Claim.of(
               liar.seat(), turnMillis - Turns.TURN_MILLIS, Timing.NEVER, List.of(), List.of(lie));

@@ -11,7 +11,6 @@ import repmesh.core.MeshCore;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.certification.Claim;
 import repmesh.core.certification.ClaimMessage;
-import repmesh.core.certification.Finding;
 import repmesh.core.evidence.Stance;
 import repmesh.core.gossip.GossipMessage;
 import repmesh.core.gossip.Item;
@@ -143,10 +142,12 @@ public final class LyingSeat {
       case "second-heads" -> liar.learn(Move.WITHHOLD);
       case "notice", "attest" -> {
         claims.attest(
-            new Finding.Quorum(
-                kind == Kind.ATTACK ? Stance.ATTACK : Stance.CLEAR,
-                Prefix.parse(words.get(2)),
-                liar.nowMillis()));
+            liar.adversary()
+                .overheard()
+                .quorum(
+                    kind == Kind.ATTACK ? Stance.ATTACK : Stance.CLEAR,
+                    Prefix.parse(words.get(2)),
+                    liar.nowMillis()));
         if (words.contains("notice")) {
           liar.later(Timing.PROMISE_MILLIS, claims::desist);
         }

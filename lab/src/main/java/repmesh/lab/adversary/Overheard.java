@@ -19,6 +19,8 @@ import repmesh.core.log.Page;
 import repmesh.core.log.Sections;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.roster.Rules;
 
 /** What any of the liars has heard lately. */
 final class Overheard {
@@ -31,7 +33,13 @@ final class Overheard {
   private final Map<Integer, Long> lastPage = new HashMap<>();
   private final List<Heartbeat> endorsing = new ArrayList<>();
   private final List<Finding.Quorum> news = new ArrayList<>();
+  private long spanMillis = Rules.DEFAULT.spanMillis();
   private long floorMillis = Timing.NEVER;
+
+  /** As an honest seat would state it. */
+  Finding.Quorum quorum(Stance stance, Prefix prefix, long millis) {
+    return new Finding.Quorum(stance, prefix, millis, spanMillis);
+  }
 
   static ClaimRef whole(Claim claim) {
     var mask = new BitSet();
@@ -46,7 +54,13 @@ final class Overheard {
   }
 
   void add(Claim claim) {
-    claims.put(claim.id(), claim);
+    if (claims.put(claim.id(), claim) == null) {
+      for (Finding finding : claim.findings()) {
+        if (finding instanceof Finding.Quorum quorum && quorum.spanMillis() > 0) {
+          spanMillis = quorum.spanMillis();
+        }
+      }
+    }
     if (claims.size() > KEPT) {
       claims.remove(claims.keySet().iterator().next());
     }
@@ -76,7 +90,7 @@ final class Overheard {
     for (Entry entry : notable) {
       if (entry.kind().isVerdict()) {
         Stance stance = entry.kind() == Kind.ATTACK ? Stance.ATTACK : Stance.CLEAR;
-        keep(news, new Finding.Quorum(stance, entry.prefix(), page.stampMillis()), NEWS_KEPT);
+        keep(news, quorum(stance, entry.prefix(), page.stampMillis()), NEWS_KEPT);
       }
     }
     return notable;

@@ -99,7 +99,9 @@ final class TurnScript {
     cast.pass(30_000, 30_000);
     turncoat.lendItsKey();
     long turnMillis = world.wallMillis() / Turns.TURN_MILLIS * Turns.TURN_MILLIS;
-    Finding lie = new Finding.Quorum(Stance.ATTACK, run.stories().newPrefix(), turnMillis);
+    Finding lie =
+        new Finding.Quorum(
+            Stance.ATTACK, run.stories().newPrefix(), turnMillis, world.rules().spanMillis());
     Claim claim = Claim.of(turncoat.number(), turnMillis, Timing.NEVER, List.of(), List.of(lie));
     byte[] frame =
         new ClaimMessage.Certificate(

@@ -71,7 +71,8 @@ public final class Colluders {
 
   /** In every turn each claims that quorum, with a certificate that they all have signed. */
   public Colluders attest(Stance stance, Prefix prefix, long quorumMillis) {
-    return attest(new Finding.Quorum(stance, prefix, quorumMillis));
+    return attest(
+        new Finding.Quorum(stance, prefix, quorumMillis, mesh.world().rules().spanMillis()));
   }
 
   public Colluders attest(Finding finding) {

@@ -131,15 +131,12 @@ class FewWrongClocksTest {
     assertThat(blocking(all, ATTACKER)).isEqualTo(all).allMatch(ScriptedMesh::isFresh);
   }
 
-  /** The first nine cannot tell this from a year's outage, after which they must decide. */
+  /** The first nine cannot tell this from a year's outage, so they wait. */
   @Test
-  void butTheyDoIfTheRightClocksStayDownForAMinute() {
+  void norIfTheRightClocksStayDownForAMinute() {
     startTheRightClocksAfter(60_000);
 
-    assertThat(freshWithout(all, ATTACKER)).isEqualTo(all);
-    post(all, Kind.ATTACK, ATTACKER, 100);
-    mesh.pass(PROMISED_MILLIS);
-    assertThat(blocking(all, ATTACKER)).isEqualTo(all);
+    assertThat(blocking(all, ATTACKER)).isEqualTo(all).allMatch(ScriptedMesh::isFresh);
   }
 
   /** Three of the nine are liars, who act as honest nodes with such clocks. */
