@@ -246,13 +246,17 @@ final class SenseCommand implements Callable<Integer> {
             this::note);
   }
 
-  /** None by default for a pipe, which cannot be resumed. */
-  private @Nullable Path stateFile(NodeApi api) {
-    if (state != null
-        || (!routers.isWanted() && (file.equals(STDIN) || !Files.isRegularFile(file)))) {
+  /** None by default for a pipe that the next run cannot know again, or for a mistyped name. */
+  private @Nullable Path stateFile(NodeApi api) throws IOException {
+    if (state != null) {
       return state;
     }
-    return defaultStateFile(api);
+    Path usual = defaultStateFile(api);
+    if (file.equals(STDIN)) {
+      return routers.isWanted() ? usual : null;
+    }
+    boolean goesOn = follow && (LineSource.isNamedPipe(file) || Files.exists(usual));
+    return goesOn || Files.isRegularFile(file) ? usual : null;
   }
 
   /** One for each pair of a source and a node. */

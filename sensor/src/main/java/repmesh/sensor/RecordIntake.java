@@ -104,7 +104,7 @@ final class RecordIntake {
           lines.isReplay() || number < lines.firstNumber()
               ? null
               : lines.texts().get((int) (number - lines.firstNumber()));
-      if (own != null && repeats.atLine(number, own)) {
+      if (own != null && repeats.atLine(number, own, reader.isInsideRecord())) {
         notes.accept(
             "the log begins as it did before, so the records that were read then are not posted again");
       }
@@ -119,7 +119,7 @@ final class RecordIntake {
           boolean isRecord = reader.read(withoutMark(line), out);
           records += isRecord ? counted : 0;
           if (isRecord && own != null) {
-            repeats.wasRecord(own);
+            repeats.wasRecord();
           }
         } catch (BadLine e) {
           fault = e.getMessage();
@@ -177,7 +177,9 @@ final class RecordIntake {
    */
   private List<String> withCarried(Lines lines) {
     String start = lines.carried();
-    if (start == null || lines.texts().isEmpty()) {
+    if (start == null
+        || lines.texts().isEmpty()
+        || (start.equals(Lines.POSSIBLE_GAP) && !reader.mayHideACut())) {
       return lines.texts();
     }
     var texts = new ArrayList<>(lines.texts());

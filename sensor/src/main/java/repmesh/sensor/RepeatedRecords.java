@@ -18,6 +18,10 @@ final class RepeatedRecords {
   private long firstLine;
   private int firstHash;
   private long lastLine;
+
+  /** Of the lines so far of the record that is being read. */
+  private int recordHash;
+
   private long newestMillis = Long.MIN_VALUE;
   private long repeatedLines;
 
@@ -29,24 +33,25 @@ final class RepeatedRecords {
   }
 
   /** Takes each line that is no replay. True if it shows that this is the last file over again. */
-  boolean atLine(long number, String text) {
+  boolean atLine(long number, String text, boolean isInsideRecord) {
     if (number == 1) {
       before = new Extent(firstLine, firstHash, newestMillis, Math.max(lastLine, repeatedLines));
       restore(new Extent(0, 0, Long.MIN_VALUE, 0));
     }
     lastLine = number;
-    if (before == null || number != before.firstLine() || text.hashCode() != before.firstHash()) {
+    recordHash = (isInsideRecord && number > 1 ? 31 * recordHash : 0) + text.hashCode();
+    if (before == null || number != before.firstLine() || recordHash != before.firstHash()) {
       return false;
     }
     restore(before);
     return true;
   }
 
-  /** The last line was a record. */
-  void wasRecord(String text) {
+  /** The last line ended a record. */
+  void wasRecord() {
     if (firstLine == 0) {
       firstLine = lastLine;
-      firstHash = text.hashCode();
+      firstHash = recordHash;
     }
   }
 

@@ -22,6 +22,7 @@ public final class StandInNode implements AutoCloseable {
   private final HttpServer server;
   private volatile int status = 200;
   private volatile int policyStatus = 200;
+  private volatile boolean isStale;
   private volatile List<String> allowed = List.of();
 
   public StandInNode() throws IOException {
@@ -45,6 +46,10 @@ public final class StandInNode implements AutoCloseable {
   public void answerPolicyWith(int next, String... networks) {
     allowed = List.of(networks);
     policyStatus = next;
+  }
+
+  public void setStale(boolean next) {
+    isStale = next;
   }
 
   public List<Request> requests() {
@@ -96,6 +101,7 @@ public final class StandInNode implements AutoCloseable {
   private String policy() {
     return allowed.stream()
         .map("{\"kind\":\"allow\",\"prefix\":\"%s\"}"::formatted)
-        .collect(Collectors.joining(",", "{\"tag\":\"\",\"entries\":[", "]}"));
+        .collect(
+            Collectors.joining(",", "{\"tag\":\"\",\"entries\":[", "],\"stale\":" + isStale + "}"));
   }
 }

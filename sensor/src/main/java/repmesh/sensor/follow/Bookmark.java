@@ -97,7 +97,7 @@ public record Bookmark(
 
   /** No more than it takes to find the file and read it again. */
   Bookmark forReplay() {
-    String cut = carried == null ? null : Lines.GAP;
+    String cut = carried == null || carried.equals(Lines.POSSIBLE_GAP) ? carried : Lines.GAP;
     return new Bookmark(
         fileKey,
         offsetBytes,

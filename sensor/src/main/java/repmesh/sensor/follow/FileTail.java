@@ -61,7 +61,7 @@ final class FileTail implements LineSource {
     this.notes = notes;
     previous = new PreviousFiles(places, from);
     needsBookmark = from == null || from.offsetBytes() == 0;
-    log = OpenLog.live(file);
+    log = from != null && Files.notExists(file) ? OpenLog.empty() : OpenLog.live(file);
     if (from != null) {
       // So few bytes may be only a header, with which the new file begins too.
       boolean isDistinct = from.offsetBytes() >= OpenLog.CHECKED_BYTES;
@@ -143,7 +143,7 @@ final class FileTail implements LineSource {
       return Lines.GAP;
     }
     boolean isSeamless = spentAt == null && log.isOriginal();
-    return start.isEmpty() || isSeamless ? start : Lines.GAP;
+    return isSeamless ? start : start.isEmpty() ? Lines.POSSIBLE_GAP : Lines.GAP;
   }
 
   /** Checked after the read, since the file can be emptied at any moment. */
@@ -207,7 +207,16 @@ final class FileTail implements LineSource {
   private void resumeIn(OpenLog rotated, Bookmark from, boolean withReplay) throws IOException {
     switchTo(rotated);
     try {
-      spentAt = rotated.resume(from, withReplay) ? null : from;
+      if (rotated.resume(from, withReplay)) {
+        return;
+      }
+      if (withReplay && from.extent() != null && from.extent().firstLine() > 0) {
+        // A power cut may have taken its end, and new records followed. The extent tells them
+        // apart.
+        rotated.carry(Objects.requireNonNullElse(from.carried(), ""));
+      } else {
+        spentAt = from;
+      }
     } catch (ZipException | EOFException e) {
       noteDamage(e);
       spentAt = from;

@@ -1,6 +1,8 @@
 package repmesh.sensor.follow;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.AccessMode;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -11,11 +13,13 @@ final class FollowedPipe implements LineSource {
   private static final int FIFO = 0x1000;
 
   private final Path pipe;
-  private StreamSource writer;
+
+  /** At first none: the verdicts that an earlier run left must not wait for a writer. */
+  private StreamSource writer = new StreamSource(InputStream.nullInputStream());
 
   FollowedPipe(Path pipe) throws IOException {
     this.pipe = pipe;
-    writer = new StreamSource(Files.newInputStream(pipe));
+    pipe.getFileSystem().provider().checkAccess(pipe, AccessMode.READ);
   }
 
   static boolean isNamedPipe(Path file) throws IOException {

@@ -59,7 +59,7 @@ public interface LineSource extends Closeable {
       if (Files.isDirectory(file)) {
         throw new IOException(file + " is a folder; name a log in it");
       }
-      if (Files.isRegularFile(file)) {
+      if (Files.isRegularFile(file) || (follow && from != null && Files.notExists(file))) {
         return new FileTail(
             new RotatedFiles.Places(file, oldDir, middleMillis), follow, isFinal, from, notes);
       }
@@ -73,6 +73,10 @@ public interface LineSource extends Closeable {
     } catch (AccessDeniedException e) {
       throw new IOException("this user may not read " + file, e);
     }
+  }
+
+  static boolean isNamedPipe(Path file) throws IOException {
+    return Files.exists(file) && FollowedPipe.isNamedPipe(file);
   }
 
   static boolean isCompressed(Path file) {

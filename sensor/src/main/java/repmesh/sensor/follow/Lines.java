@@ -23,4 +23,7 @@ public record Lines(
 
   /** No line can hold this. */
   public static final String GAP = "\n";
+
+  /** The file before ended with a whole line, but it was a copy, and more may have followed. */
+  public static final String POSSIBLE_GAP = GAP + GAP;
 }

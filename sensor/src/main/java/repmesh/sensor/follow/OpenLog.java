@@ -42,6 +42,11 @@ final class OpenLog implements Closeable {
     return log;
   }
 
+  /** Stands for a log that has been rotated away, until its writer makes the next. */
+  static OpenLog empty() throws IOException {
+    return new OpenLog(Path.of("/dev/null"));
+  }
+
   /** Whether the writer wrote to this very file, so that it lacks nothing. */
   boolean isOriginal() {
     return compressed == null && key().equals(mark.liveKey());

@@ -83,6 +83,11 @@ public final class FlowsReader implements LogReader {
   }
 
   @Override
+  public boolean mayHideACut() {
+    return !columns.beginsWith("at_ms") || mayEndInFreeText();
+  }
+
+  @Override
   public boolean isInsideRecord() {
     return !unfinished.isEmpty();
   }

@@ -26,4 +26,11 @@ public interface LogReader {
   default boolean mayEndInFreeText() {
     return false;
   }
+
+  /**
+   * Whether a line that has lost its start can pass for a recent record. A cut time is long ago.
+   */
+  default boolean mayHideACut() {
+    return false;
+  }
 }

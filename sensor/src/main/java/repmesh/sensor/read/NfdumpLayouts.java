@@ -102,6 +102,10 @@ final class NfdumpLayouts {
     return header;
   }
 
+  boolean mayHideACut() {
+    return named != null && !named.beginsWith("ts");
+  }
+
   boolean isInsideRecord() {
     return !object.isEmpty();
   }

@@ -41,6 +41,11 @@ final class NfdumpReader implements LogReader {
   }
 
   @Override
+  public boolean mayHideACut() {
+    return layouts.mayHideACut();
+  }
+
+  @Override
   public boolean isInsideRecord() {
     return layouts.isInsideRecord();
   }

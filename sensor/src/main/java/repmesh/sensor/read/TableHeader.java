@@ -60,4 +60,8 @@ final class TableHeader {
       return cell.isEmpty() || cell.equals("-") ? null : cell;
     };
   }
+
+  boolean beginsWith(String name) {
+    return names.indexOf(name) == 0;
+  }
 }

@@ -63,6 +63,11 @@ final class ZeekReader implements LogReader {
     return header;
   }
 
+  @Override
+  public boolean mayHideACut() {
+    return columns != null && !columns.beginsWith("ts");
+  }
+
   private Row row(String line) {
     String message = columns == null ? Syslog.withoutHeader(line) : line;
     if (message.startsWith("{")) {

@@ -181,11 +181,12 @@ public final class DurableOutbox implements Outlet {
     return dropped;
   }
 
-  /** Saves the bookmark, unless it is ahead of the batches: the next run then reads those lines. */
+  /** Saves what waits, unless the next run reads those lines again. A router or a pipe has none. */
   @Override
   public void close() throws IOException {
     try (stateFile) {
-      if (isUnsaved && isAllBatched()) {
+      if (isAllBatched() ? isUnsaved : bookmark == null) {
+        batchAll(System.currentTimeMillis());
         save(savedMillis);
       }
       saveToldTimes(savedMillis);

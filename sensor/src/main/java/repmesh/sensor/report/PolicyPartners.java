@@ -5,6 +5,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.entry.Prefix;
@@ -20,6 +21,7 @@ final class PolicyPartners {
   private final NodeApi node;
   private final Consumer<List<Prefix>> changed;
   private String tag = "";
+  private boolean isFromStaleNode;
   private Duration patience = FIRST_PATIENCE;
   private volatile @Nullable List<Prefix> allowed;
   private volatile Delivery.@Nullable Answer failure;
@@ -57,9 +59,20 @@ final class PolicyPartners {
                 .filter(entry -> entry.required("kind").asString().equals("allow"))
                 .map(entry -> Prefix.parseAnyLength(entry.required("prefix").asString()))
                 .toList();
+        // A stale node may have lost its disk, so what it leaves out has not been shown to end.
+        boolean isStale = policy.path("stale").asBoolean(false);
+        List<Prefix> known = allowed;
+        if (isStale && known != null) {
+          var both = new TreeSet<>(known);
+          both.addAll(networks);
+          networks = List.copyOf(both);
+        }
         changed.accept(networks);
         allowed = networks;
         tag = policy.required("tag").asString();
+        isFromStaleNode = isStale;
+      } else if (isFromStaleNode && !policy.path("stale").asBoolean(false)) {
+        tag = "";
       }
     } catch (JacksonException e) {
       throw new IOException("the node's policy is unreadable", e);
