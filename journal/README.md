@@ -66,6 +66,7 @@ The core was written three times, and "the third core" is today's. **Start with 
 - [Getting a block into nftables](nftables.md)
 - [Blackholes in BIRD, with no orphans](bird.md)
 - [What a device cannot express](what-a-device-cannot-express.md)
+- [Telling bouncers apart](telling-bouncers-apart.md)
 
 ### Operating
 

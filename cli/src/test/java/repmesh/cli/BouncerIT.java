@@ -3,6 +3,7 @@ package repmesh.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.time.Duration;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -35,7 +36,8 @@ class BouncerIT {
   @Test
   void theBouncerFollowsBlocksAndLiftsAcrossARestartOfTheNode() throws IOException {
     try (var outside = new Outside(ATTACKER, ATTACKER_V6, CUSTOMER, PARTNER);
-        var edge = new Edge("enforce.crowdsec.mode=enforce", "enforce.crowdsec.keys=" + KEY)) {
+        var edge =
+            new Edge("enforce.crowdsec.mode=enforce", "enforce.crowdsec.range_keys=" + KEY)) {
       edge.smear("203.0.113.0/24");
       edge.block("198.51.100.0/24", "100.64.0.0/24");
       outside.assertNeverDropped(ATTACKER);
@@ -62,6 +64,7 @@ class BouncerIT {
 
         edge.lift("198.51.100.0/24");
         outside.awaitPassing(ATTACKER);
+        edge.awaitWorking();
       }
       outside.assertNeverDropped(PARTNER);
     }
@@ -87,7 +90,26 @@ class BouncerIT {
   }
 
   @Test
-  void withAnOrdinaryKeyThatModeBlocksOnlyTheFirstAddress() throws IOException {
+  void inThatModeARenewalProlongsTheBan() throws IOException {
+    try (var outside = new Outside(ATTACKER);
+        var edge =
+            new Edge(
+                "enforce.crowdsec.mode=enforce",
+                "enforce.crowdsec.address_keys=" + KEY,
+                "enforce.lease_seconds=18");
+        var _ = inNftablesMode(edge)) {
+      edge.block(ATTACKER + "/32");
+      outside.awaitDropped(ATTACKER);
+      Mesh.within(Duration.ofSeconds(25))
+          .during(Duration.ofSeconds(18))
+          .until(() ->
+              !Namespace.shell("nft list table ip crowdsec").matches("(?s).*expires [123]s.*"));
+      outside.awaitDropped(ATTACKER);
+    }
+  }
+
+  @Test
+  void withAnOrdinaryKeyThatModeFailsTheStatus() throws IOException {
     String first = "198.51.100.128";
     String second = "198.51.100.129";
     try (var outside = new Outside(first, second);
@@ -96,6 +118,7 @@ class BouncerIT {
       edge.block(first + "/25");
       outside.awaitDropped(first);
       outside.assertNeverDropped(second);
+      edge.awaitProblem("may block only the first address");
     }
   }
 

@@ -172,7 +172,7 @@ final class Pool implements Certification.Listener {
     if (hasOwnVerdicts) {
       become(mayBeFresh() ? Condition.FRESH : Condition.STALE);
     }
-    noteCatchingUp();
+    noteCatchingUp(isTallied);
   }
 
   /** Does a few milliseconds of work, and tells whether there is more. */
@@ -241,12 +241,14 @@ final class Pool implements Certification.Listener {
                 && (!recalled.lacksPages() || certification.freshness().isWhole()));
   }
 
-  /** Until then enforcers lift nothing, so a log that cannot be read back is given up. */
-  private void noteCatchingUp() {
+  /** Enforcers then drop the last run's own blocks. After a life, those have ended anyway. */
+  private void noteCatchingUp(boolean isTallied) {
+    long freshMillis = clock.uptimeMillis() - firstFreshUptimeMillis;
     if (!hasCaughtUp
         && condition == Condition.FRESH
-        && ((certification.freshness().isWhole() && gossip.heardUntilMillis(self) != NEVER)
-            || clock.uptimeMillis() - firstFreshUptimeMillis >= Timing.PROMISE_MILLIS)) {
+        && (gossip.heardUntilMillis(self) != NEVER || freshMillis >= Timing.PROMISE_MILLIS)
+        && decisions.hasOwnBlocksBack(
+            isTallied && certification.freshness().isWhole(), freshMillis)) {
       hasCaughtUp = true;
       listener.caughtUp();
     }

@@ -34,7 +34,10 @@ record Announcer(
     history.conditionChanged(condition);
     switch (condition) {
       case SYNCING -> LOG.info("the node is syncing");
-      case FRESH -> LOG.info("the node is fresh");
+      case FRESH -> {
+        enforcement.turnedFresh();
+        LOG.info("the node is fresh");
+      }
       case STALE ->
           LOG.warn(
               "the node is stale: it is cut off or far behind. It marks"

@@ -61,6 +61,7 @@ final class CoreStart {
             parts.announcer());
     Optional.ofNullable(parts.config().enforcing().early()).ifPresent(core.decisions()::blockEarly);
     core.decisions().holdRepeatsFor(parts.config().enforcing().repeatHoldMillis());
+    core.decisions().announceBeneathLocal(parts.announcer().enforcement()::changedBeneathLocal);
     tap.attach(core);
     return new Core(
         core,

@@ -39,6 +39,7 @@ public final class Decisions {
     void changed(Prefix prefix, State from, State to);
   }
 
+  private static final int MOST_ONLY_ALLOWED = 100_000;
   private static final int CERTAIN = 95;
   private static final int LIKELY = 80;
 
@@ -64,6 +65,11 @@ public final class Decisions {
   private final SensorAccusations suspected;
   private final SaltedSet<Prefix> watched;
   private @Nullable EarlyBlocks early;
+  private Listener beneathLocal = (_, _, _) -> {};
+
+  /** Were shown as allowed, and are in no other table any more. Oldest first. */
+  private final SaltedSet<Prefix> onlyAllowed;
+
   private RepeatOffenders repeats;
   private List<Prefix> allowedHere = List.of();
   private List<Prefix> allowedByPolicy = List.of();
@@ -89,6 +95,7 @@ public final class Decisions {
     possible = new SensorAccusations(POSSIBLE, MOST_TO_LIMIT, salt);
     suspected = new SensorAccusations(0, MOST_TO_LIMIT, salt);
     watched = new SaltedSet<>(salt);
+    onlyAllowed = new SaltedSet<>(salt);
     repeats = new RepeatOffenders(rules.holdMillis(), 0, salt);
   }
 
@@ -105,6 +112,20 @@ public final class Decisions {
   /** Turns the early tier on. Call it once at most. */
   public void blockEarly(EarlyRule rule) {
     early = new EarlyBlocks(rule, rules.lifeMillis(), certification, watched, salt);
+  }
+
+  /**
+   * For a device that takes no local blocks. Wherever a prefix is or was local, the listener hears
+   * how its state would have changed if nothing were.
+   */
+  public void announceBeneathLocal(Listener listener) {
+    beneathLocal = listener;
+  }
+
+  /** Whether the local and early blocks from before the start are found again, or over. */
+  public boolean hasOwnBlocksBack(boolean hasEveryWatch, long waitedMillis) {
+    return (hasEveryWatch && (early == null || early.hasHadARoundSinceFirstAsked()))
+        || waitedMillis >= rules.lifeMillis();
   }
 
   public Decision decide(Prefix prefix) {
@@ -375,7 +396,7 @@ public final class Decisions {
   /** What is allowed, or blocked by a quorum, takes no room under the cap. */
   private void reviewEarly(Prefix prefix, long nowMillis) {
     EarlyBlocks blocks = Objects.requireNonNull(early);
-    if (watched.contains(prefix) && pooled.get(prefix) == null && !allowlist.covers(prefix)) {
+    if (watched.contains(prefix) && !isPooledBlock(prefix) && !allowlist.covers(prefix)) {
       blocks.tally(prefix, nowMillis);
     } else {
       blocks.end(prefix);
@@ -411,6 +432,7 @@ public final class Decisions {
               pooled.after(null).map(PooledBlocks.Shown::prefix),
               certain.snapshot().stream(),
               watched.stream(),
+              onlyAllowed.stream(),
               denied.keySet().stream(),
               repeats.prefixesHeld())
           .flatMap(known -> known)
@@ -422,7 +444,7 @@ public final class Decisions {
         .forEach(prefix -> before.put(prefix, stateOf(prefix)));
     allowlist = next;
     denied = nextDenied;
-    before.forEach(this::announce);
+    before.forEach((prefix, state) -> announce(prefix, state, lessLocal(prefix, state), true));
   }
 
   /** Whatever is allowed or denied, which must not bear on anyone's credibility. */
@@ -464,6 +486,14 @@ public final class Decisions {
     if (accusationOf(prefix) != null || repeatHold(prefix) != null) {
       return State.LOCAL;
     }
+    return weakStateOf(prefix);
+  }
+
+  private State lessLocal(Prefix prefix, State state) {
+    return state == State.LOCAL ? weakStateOf(prefix) : state;
+  }
+
+  private State weakStateOf(Prefix prefix) {
     if (!watched.contains(prefix)) {
       return State.NONE;
     }
@@ -541,14 +571,35 @@ public final class Decisions {
 
   private void change(Prefix prefix, Runnable change) {
     State before = stateOf(prefix);
+    State beneath = lessLocal(prefix, before);
+    boolean wasListed = before == State.ALLOWED && isListed(prefix);
     change.run();
-    announce(prefix, before);
+    announce(prefix, before, beneath, wasListed);
   }
 
-  private void announce(Prefix prefix, State before) {
+  private void announce(Prefix prefix, State before, State beneath, boolean wasListed) {
     State after = stateOf(prefix);
     if (after != before) {
       listener.changed(prefix, before, after);
     }
+    if (before == State.LOCAL || after == State.LOCAL) {
+      beneathLocal.changed(prefix, beneath, lessLocal(prefix, after));
+    }
+    if (after == State.ALLOWED && !isListed(prefix)) {
+      if (wasListed && onlyAllowed.add(prefix) && onlyAllowed.size() > MOST_ONLY_ALLOWED) {
+        // Its end could not be told later. A listing of the present would not have it either.
+        listener.changed(onlyAllowed.removeFirst(), State.ALLOWED, State.NONE);
+      }
+    } else if (before == State.ALLOWED) {
+      onlyAllowed.remove(prefix);
+    }
+  }
+
+  private boolean isListed(Prefix prefix) {
+    return watched.contains(prefix)
+        || pooled.get(prefix) != null
+        || certain.get(prefix) != null
+        || denied.containsKey(prefix)
+        || repeatHold(prefix) != null;
   }
 }

@@ -47,6 +47,8 @@ final class EarlyBlocks {
   private final Map<String, Integer> seatsBySite = new TreeMap<>();
   private @Nullable Weights counted;
   private long work;
+  private long rounds;
+  private long awaitedRound;
 
   private record SiteSupport(long sum, long newestMillis) {
     SiteSupport plus(SiteSupport other) {
@@ -97,6 +99,16 @@ final class EarlyBlocks {
     }
     continueRound(roundOfNewest, newest, reviewer);
     continueRound(roundOfAll, watched, reviewer);
+    rounds += roundOfAll.isEmpty() ? 1 : 0;
+  }
+
+  /** Whether every watch has had its turn since the first call. */
+  boolean hasHadARoundSinceFirstAsked() {
+    if (awaitedRound == 0) {
+      roundOfAll.clear();
+      awaitedRound = rounds + 1;
+    }
+    return rounds >= awaitedRound;
   }
 
   void tally(Prefix prefix, long nowMillis) {

@@ -13,7 +13,6 @@ import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
-import repmesh.testing.KnownBug;
 
 class DecisionsTest {
   private static final Prefix TARGET = Prefix.parse("198.51.100.0/24");
@@ -126,7 +125,6 @@ class DecisionsTest {
   }
 
   @Test
-  @KnownBug("events-miss-end-of-allow")
   void theEndOfAnAllowIsAnnouncedEvenIfItsBlockWasLifted() {
     say(verdict(Kind.ATTACK, 100), 0, 1);
     node.core().decisions().allow(List.of(TARGET));

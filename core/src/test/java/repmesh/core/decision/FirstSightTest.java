@@ -2,6 +2,7 @@ package repmesh.core.decision;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -15,7 +16,6 @@ import repmesh.core.log.entry.Prefix;
 import repmesh.core.roster.Reporter;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
-import repmesh.testing.KnownBug;
 
 /** Sixteen seats, so three can be liars. */
 class FirstSightTest {
@@ -101,7 +101,6 @@ class FirstSightTest {
   }
 
   @Test
-  @KnownBug("restart-sweeps-too-soon")
   void aNodeHasItsEarlyBlocksBackWhenItSaysThatItHasCaughtUp() {
     Entry[] verdicts =
         IntStream.range(0, 5_000)
@@ -117,6 +116,20 @@ class FirstSightTest {
     mesh.await(60_000, () -> node.core().hasCaughtUp());
 
     assertThat(restarted.earlyBlocks().size()).isEqualTo(verdicts.length);
+  }
+
+  @Test
+  void anEarlyBlockThatComesAndGoesBeneathALocalOneIsAnnounced() {
+    var beneath = new ArrayList<State>();
+    decisions.blockEarly(new EarlyRule(3, 0.2, 20_000, 10));
+    decisions.announceBeneathLocal(
+        (_, from, to) -> beneath.addAll(from == to ? List.of() : List.of(to)));
+    decisions.sensed(new Entry(Kind.ATTACK, TARGET, Category.DDOS, 100), 0);
+    say(Kind.ATTACK, TARGET, 20, seatsOfThreeSites());
+    mesh.run(30_000);
+
+    assertThat(statesAt(node)).containsExactly(State.LOCAL);
+    assertThat(beneath).containsExactly(State.WATCH, State.EARLY, State.WATCH);
   }
 
   private int[] seatsOfThreeSites() {

@@ -1,5 +1,7 @@
 package repmesh.node.api;
 
+import static repmesh.node.crypto.NodeSalt.SALT;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -11,6 +13,7 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.table.SaltedSet;
 import repmesh.node.enforce.device.Ban;
 import repmesh.node.enforce.device.BouncerLimits;
 import repmesh.node.enforce.device.Bouncers;
@@ -30,6 +33,12 @@ import tools.jackson.core.JsonGenerator;
 final class BouncerRoutes {
   /** In stream mode it looks a client up by its address, and skips every range. */
   private static final String TRAEFIK = "crowdsec-bouncer-traefik-plugin";
+
+  private static final String KEY = "X-Api-Key";
+
+  /** A proxy may use one connection for several bouncers. */
+  private static final List<String> OF_PROXIES =
+      List.of("Via", "Forwarded", "X-Forwarded-For", "X-Real-IP");
 
   private static final int LONGEST_PRODUCT = 48;
   private static final long FIRST_LIMIT_ID = 1L << 40;
@@ -97,12 +106,14 @@ final class BouncerRoutes {
   }
 
   List<Route> routes() {
-    return List.of(
-        Route.open("/v1/decisions/stream", this::poll),
-        Route.open("HEAD", "/v1/decisions/stream", asked -> acknowledge(asked, 200)),
-        Route.open("HEAD", "/v1/decisions", asked -> acknowledge(asked, 200)),
-        Route.open("POST", "/v1/usage-metrics", asked -> acknowledge(asked, 201)),
-        Route.open("/v1/decisions", this::lookUp));
+    return Stream.of(
+            Route.open("/v1/decisions/stream", this::poll),
+            Route.open("HEAD", "/v1/decisions/stream", asked -> acknowledge(asked, 200)),
+            Route.open("HEAD", "/v1/decisions", asked -> acknowledge(asked, 200)),
+            Route.open("POST", "/v1/usage-metrics", asked -> acknowledge(asked, 201)),
+            Route.open("/v1/decisions", this::lookUp))
+        .map(route -> route.withKeys(headers -> keyOf(headers.get(KEY)).isPresent()))
+        .toList();
   }
 
   /** Bouncers try their key so, and report counts that the node has no use for. */
@@ -116,20 +127,34 @@ final class BouncerRoutes {
     Bouncers.Client bouncer = client(request);
     var filter = new DecisionFilter(request);
     boolean startup = "true".equalsIgnoreCase(request.parameter("startup"));
+    long connection =
+        OF_PROXIES.stream().anyMatch(request.headers()::contains)
+            ? Bouncers.NO_CONNECTION
+            : request.client().connection();
     return oneList
-        .pass(request, () -> offload.run(() -> news(bouncer, filter, startup)))
+        .pass(request, () -> offload.run(() -> news(bouncer, connection, filter, startup)))
         .thenApply(this::tell);
   }
 
-  private News news(Bouncers.Client bouncer, DecisionFilter filter, boolean startup) {
+  private News news(
+      Bouncers.Client bouncer, long connection, DecisionFilter filter, boolean startup) {
     var rewinds = new ArrayList<Runnable>();
     var deleted = new ArrayList<Listed>();
     var added = new ArrayList<Listed>();
-    for (Offer offer : offers(bouncer, filter)) {
-      Bouncers.Poll poll = offer.source.poll(bouncer, startup, Uptime.millis());
+    List<Offer> offers = offers(bouncer, filter);
+    for (Offer offer : offers) {
+      Bouncers.Poll poll = offer.source.poll(bouncer, connection, startup, Uptime.millis());
       rewinds.add(() -> offer.source.undelivered(bouncer, poll));
-      offer.list(poll.deleted()).forEach(deleted::add);
-      offer.list(poll.added()).forEach(added::add);
+      // Many bouncers delete by value. So a limit waits until the end of its ban has been told,
+      // and that is then not repeated by choice.
+      var told = new SaltedSet<>(deleted.stream().map(it -> it.ban.prefix()).toList(), SALT);
+      offer.list(poll.added()).filter(it -> !told.contains(it.ban.prefix())).forEach(added::add);
+      boolean mayUndoLimit = offers.size() > 1 && !offer.source.limits();
+      offer
+          .list(
+              poll.deletedLessRepeats(
+                  prefix -> mayUndoLimit && !offers.getLast().source.covering(prefix).isEmpty()))
+          .forEach(deleted::add);
     }
     return new News(deleted, added, () -> rewinds.forEach(Runnable::run));
   }
@@ -202,15 +227,19 @@ final class BouncerRoutes {
         !bouncers().isAddressKey(key)
             && !product.equals(TRAEFIK)
             && new DecisionFilter(request).wants("range");
-    return new Bouncers.Client(key, request.client().getHostAddress(), product, takesRanges);
+    return new Bouncers.Client(
+        key, request.client().address().getHostAddress(), product, takesRanges);
+  }
+
+  private OptionalInt keyOf(@Nullable String key) {
+    return bouncers == null || key == null ? OptionalInt.empty() : bouncers.admit(key);
   }
 
   private int admit(Request request) {
-    String key = request.header("X-Api-Key");
-    OptionalInt bouncer =
-        bouncers == null || key == null ? OptionalInt.empty() : bouncers.admit(key);
-    return bouncer.orElseThrow(() ->
-        new Problem(403, "Send one of this node's enforce.crowdsec.keys in the header X-Api-Key."));
+    return keyOf(request.header(KEY))
+        .orElseThrow(() ->
+            new Problem(
+                403, "Send one of this node's enforce.crowdsec.keys in the header X-Api-Key."));
   }
 
   private Bouncers bouncers() {

@@ -100,12 +100,14 @@ final class FeedRoutes {
                   node.condition() == Condition.STALE);
             })
         .thenApply(all ->
-            Listing.answer(
-                answers,
-                out -> out.writeBooleanProperty("stale", all.stale),
-                "reasons",
-                all.reasons,
-                (reason, out) -> write(reason, threshold, out)));
+            Answer.object(out -> {
+              out.writeArrayPropertyStart("reasons");
+              for (Reason reason : all.reasons) {
+                write(reason, threshold, out.writeStartObject());
+                out.writeEndObject();
+              }
+              out.writeEndArray().writeBooleanProperty("stale", all.stale);
+            }));
   }
 
   private static Reason reason(Decision decision, Core node) {

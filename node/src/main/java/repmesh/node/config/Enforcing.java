@@ -38,7 +38,7 @@ public record Enforcing(
               EarlyTable.KEYS.stream(),
               keys("nftables", "table"),
               keys("bird", "address", "as"),
-              keys("crowdsec", "keys", "address_keys"),
+              keys("crowdsec", "keys", "range_keys", "address_keys"),
               keys("list", "file", "line", "reload"))
           .flatMap(keys -> keys)
           .toList();
@@ -61,8 +61,16 @@ public record Enforcing(
 
   public record ToBird(InetSocketAddress address, long as) implements Target {}
 
-  /** A bouncer with one of {@code addressKeys} is given each range as its addresses. */
-  public record ToBouncers(List<String> keys, List<String> addressKeys) implements Target {}
+  /**
+   * A bouncer with one of {@code addressKeys} is given each range as its addresses. With one of
+   * {@code rangeKeys}, it is known to understand ranges.
+   */
+  public record ToBouncers(List<String> keys, List<String> rangeKeys, List<String> addressKeys)
+      implements Target {
+    public List<String> allKeys() {
+      return Stream.of(keys, rangeKeys, addressKeys).flatMap(List::stream).toList();
+    }
+  }
 
   /** {@code line} has {@code {}} in the place of the prefix. {@code reload} may be empty. */
   public record ToList(Path file, String line, List<String> reload) implements Target {}
@@ -146,9 +154,7 @@ public record Enforcing(
     long cap = in.has(table + "cap") ? in.whole(table + "cap", 0, Integer.MAX_VALUE) : NO_CAP;
     if (!mode.equals("off")) {
       in.require(
-          !(target instanceof ToBouncers bouncers
-              && bouncers.keys().isEmpty()
-              && bouncers.addressKeys().isEmpty()),
+          !(target instanceof ToBouncers bouncers && bouncers.allKeys().isEmpty()),
           table + "keys",
           () -> "needs a key for each bouncer; try: openssl rand -hex 16");
       on.add(new Plan(name, mode.equals("shadow"), states, (int) cap, target));
@@ -174,7 +180,10 @@ public record Enforcing(
   }
 
   private static Target bouncers(ConfigFields in, String table) {
-    return new ToBouncers(bouncerKeys(in, table + "keys"), bouncerKeys(in, table + "address_keys"));
+    return new ToBouncers(
+        bouncerKeys(in, table + "keys"),
+        bouncerKeys(in, table + "range_keys"),
+        bouncerKeys(in, table + "address_keys"));
   }
 
   private static List<String> bouncerKeys(ConfigFields in, String key) {

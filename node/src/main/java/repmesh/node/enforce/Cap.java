@@ -6,13 +6,15 @@ import java.util.Comparator;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.IntSupplier;
+import java.util.function.ToIntFunction;
 import repmesh.core.decision.state.State;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.table.SaltedMap;
 
 /**
- * Admits the strongest prefixes, as far down the ranking as there is room. The state counts first,
- * then the support. Between equals the earlier stays, so a tie changes nothing in the device.
+ * Goes down the ranking, and admits each prefix whose entries all fit. The state counts first, then
+ * the support. Between equals the earlier stays, so a tie changes nothing in the device.
  */
 final class Cap {
   private static final Comparator<Candidate> STRONGEST_FIRST =
@@ -22,36 +24,37 @@ final class Cap {
           .thenComparingLong(Candidate::arrival);
 
   private final int capacity;
-  private final BiConsumer<Prefix, Boolean> onAdmission;
+  private final Entries entries;
   private final Map<Prefix, Candidate> candidates = new SaltedMap<>(SALT);
   private final TreeSet<Candidate> admitted = new TreeSet<>(STRONGEST_FIRST);
   private final TreeSet<Candidate> waiting = new TreeSet<>(STRONGEST_FIRST);
-  private long taken;
+  private boolean isSettled;
   private long arrivals;
 
-  /** {@code size} is the room it takes: one, or as many pieces as the allowlist leaves of it. */
-  private record Candidate(
-      Prefix prefix, State state, int supportPercent, long arrival, int size) {}
+  private record Candidate(Prefix prefix, State state, int supportPercent, long arrival) {}
 
-  /** {@code onAdmission} hears of each prefix as it comes in (true) or goes out. */
-  Cap(int capacity, BiConsumer<Prefix, Boolean> onAdmission) {
+  /** The entries of the admitted prefixes. One that several share takes room once. */
+  record Entries(
+      IntSupplier count, ToIntFunction<Prefix> lackedBy, BiConsumer<Prefix, Boolean> onAdmission) {}
+
+  Cap(int capacity, Entries entries) {
     this.capacity = capacity;
-    this.onAdmission = onAdmission;
+    this.entries = entries;
   }
 
-  /** Enters a prefix, or changes its state or size. */
-  void put(Prefix prefix, State state, int size) {
+  /** Enters a prefix, or changes its state. */
+  void put(Prefix prefix, State state) {
     Candidate old = candidates.get(prefix);
     enter(
         old == null
-            ? new Candidate(prefix, state, 0, arrivals++, size)
-            : new Candidate(prefix, state, old.supportPercent, old.arrival, size));
+            ? new Candidate(prefix, state, 0, arrivals++)
+            : new Candidate(prefix, state, old.supportPercent, old.arrival));
   }
 
   void weigh(Prefix prefix, int supportPercent) {
     Candidate old = candidates.get(prefix);
     if (old != null && old.supportPercent != supportPercent) {
-      enter(new Candidate(prefix, old.state, supportPercent, old.arrival, old.size));
+      enter(new Candidate(prefix, old.state, supportPercent, old.arrival));
     }
   }
 
@@ -71,41 +74,50 @@ final class Cap {
     }
   }
 
-  /** Admits and evicts until every admitted prefix outranks every waiting one. */
+  /** One that evicts all weaker ones and still does not fit is passed over, and they come back. */
   void settle() {
-    while (!waiting.isEmpty()) {
-      Candidate next = waiting.first();
-      if (taken + next.size <= capacity) {
+    Candidate next = isSettled || waiting.isEmpty() ? null : waiting.first();
+    for (; next != null && (room() > 0 || outranksAny(next)); next = waiting.higher(next)) {
+      int needed = entries.lackedBy.applyAsInt(next.prefix);
+      while (needed > room() && needed <= capacity && outranksAny(next)) {
+        while (needed > room() && outranksAny(next)) {
+          unseat(admitted.last());
+        }
+        needed = entries.lackedBy.applyAsInt(next.prefix);
+      }
+      if (needed <= room()) {
         waiting.remove(next);
         admitted.add(next);
-        taken += next.size;
-        onAdmission.accept(next.prefix, true);
-      } else if (STRONGEST_FIRST.compare(next, admitted.last()) < 0) {
-        unseat(admitted.last());
-      } else {
-        return;
+        entries.onAdmission.accept(next.prefix, true);
       }
     }
+    isSettled = true;
   }
 
   int leftOut() {
     return candidates.size() - admitted.size();
   }
 
+  private int room() {
+    return capacity - entries.count.getAsInt();
+  }
+
+  private boolean outranksAny(Candidate candidate) {
+    return !admitted.isEmpty() && STRONGEST_FIRST.compare(candidate, admitted.last()) < 0;
+  }
+
   private void enter(Candidate candidate) {
     remove(candidate.prefix);
     candidates.put(candidate.prefix, candidate);
-    // One that could never fit must not hold up those behind it.
-    if (candidate.size <= capacity) {
-      waiting.add(candidate);
-    }
+    waiting.add(candidate);
+    isSettled = false;
   }
 
   private void unseat(Candidate candidate) {
     if (admitted.remove(candidate)) {
-      taken -= candidate.size;
+      isSettled = false;
       waiting.add(candidate);
-      onAdmission.accept(candidate.prefix, false);
+      entries.onAdmission.accept(candidate.prefix, false);
     }
   }
 }

@@ -14,7 +14,9 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import repmesh.core.bytes.MalformedException;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.table.SaltedMap;
@@ -27,12 +29,13 @@ import repmesh.node.logbook.Logbook;
 /**
  * What a device has been given, in a file, so that the next run can keep it in force and take it
  * back. A line is {@code +PREFIX;}, {@code -PREFIX@MILLIS;}, or {@code @MILLIS;} for a time at
- * which the node stood behind all of it. {@code shadow;} says that none of it was enforced, and
- * {@code @-1;} that the device may hold more, from before a ledger was lost. It is synced only for
- * a device that cannot be swept, where nothing else could name what a power cut loses. A failure
- * stops no enforcing: without a ledger, the next run leaves the device as it is until it can sweep.
- * A second copy outlasts the data folder, which may be lost or put back. A change is written before
- * the device gets it, unless the disk is slow: then it follows.
+ * which the node stood behind all of it. Just before the {@code +} of what is not pooled, {@code
+ * ~PREFIX;} or {@code >PREFIX;} gives its {@link Origin}. {@code shadow;} says that none of it was
+ * enforced, and {@code @-1;} that the device may hold more, from before a ledger was lost. It is
+ * synced only for a device that cannot be swept, where nothing else could name what a power cut
+ * loses. A failure stops no enforcing: without a ledger, the next run leaves the device as it is
+ * until it can sweep. A second copy outlasts the data folder, which may be lost or put back. A
+ * change is written before the device gets it, unless the disk is slow: then it follows.
  */
 final class DeviceLedger {
   private static final Logbook LOG = Logbook.of(DeviceLedger.class);
@@ -51,18 +54,21 @@ final class DeviceLedger {
   /** When each was taken back, oldest first. */
   private final SaltedMap<Prefix, Long> lifts = new SaltedMap<>(SALT);
 
+  private Function<Prefix, Origin> originOf = _ -> Origin.POOLED;
   private long liftsKeptMillis;
   private boolean shadow;
   private boolean isPartial;
   private long vouchedMillis;
 
   /**
+   * @param origins of what is held and not pooled
    * @param lifted was taken back lately, which the device may not have seen
    * @param isMissing there was no whole ledger, so the device may hold anything
    * @param lapsed was held over a lease ago, and may have been blocked again since
    */
   record Legacy(
       Set<Prefix> held,
+      Map<Prefix, Origin> origins,
       Set<Prefix> lifted,
       long vouchedMillis,
       boolean isMissing,
@@ -71,7 +77,7 @@ final class DeviceLedger {
     Legacy asLapsed() {
       var named = new SaltedSet<>(held, SALT);
       named.addAll(lifted);
-      return new Legacy(Set.of(), Set.of(), vouchedMillis, true, named);
+      return new Legacy(Set.of(), Map.of(), Set.of(), vouchedMillis, true, named);
     }
   }
 
@@ -91,6 +97,8 @@ final class DeviceLedger {
     boolean wasInShadow = false;
     boolean isMissing = true;
     var held = new SaltedSet<Prefix>(SALT);
+    var origins = new SaltedMap<Prefix, Origin>(SALT);
+    Origin next = Origin.POOLED;
     vouchedMillis = wallMillis;
     // Of two that look as new, the data folder's may have been put back.
     Path file =
@@ -109,8 +117,16 @@ final class DeviceLedger {
           isPartial = true;
         } else if (line.startsWith("@")) {
           vouchedMillis = Math.min(Long.parseLong(value), wallMillis);
+        } else if (line.startsWith("~") || line.startsWith(">")) {
+          next = line.startsWith("~") ? Origin.OWN : Origin.ROUTE;
         } else if (line.startsWith("+")) {
           Prefix prefix = Prefix.parse(value);
+          if (next == Origin.POOLED) {
+            origins.remove(prefix);
+          } else {
+            origins.put(prefix, next);
+          }
+          next = Origin.POOLED;
           lifts.remove(prefix);
           held.add(prefix);
         } else {
@@ -132,7 +148,12 @@ final class DeviceLedger {
     }
     isPartial |= isMissing;
     return new Legacy(
-        held, new SaltedSet<>(lifts.keySet(), SALT), vouchedMillis, isPartial, Set.of());
+        held, origins, new SaltedSet<>(lifts.keySet(), SALT), vouchedMillis, isPartial, Set.of());
+  }
+
+  /** Call it before anything is written. */
+  void takeOriginsFrom(Function<Prefix, Origin> source) {
+    originOf = source;
   }
 
   /** {@code all} is what the device is to hold after the difference. */
@@ -316,6 +337,10 @@ final class DeviceLedger {
         unwritten.append('-').append(prefix).append('@').append(lifts.get(prefix)).append(";\n");
       }
       for (Prefix prefix : held) {
+        Origin origin = originOf.apply(prefix);
+        if (origin != Origin.POOLED) {
+          unwritten.append(origin == Origin.OWN ? '~' : '>').append(prefix).append(";\n");
+        }
         unwritten.append('+').append(prefix).append(";\n");
       }
       lines += 1L + held.size() + lifted.size();

@@ -61,18 +61,17 @@ final class DeviceReconciler {
   /** Networks that have been allowed, and not yet looked for among the strays. */
   private final List<Prefix> newlyAllowed = new ArrayList<>();
 
-  /** Those with which the node started, if nothing else can name the strays that hold them. */
-  private List<Prefix> allowedAtStart = List.of();
+  /** Those of the start and of the policy, if nothing else can name the strays that hold them. */
+  private final List<Prefix> allowedEarlier = new ArrayList<>();
 
-  /** What an outdated ledger names, until the device has been compared with it. */
-  private Set<Prefix> lapsed;
+  /** What an outdated ledger names, at a device that cannot be swept. */
+  private final Set<Prefix> lapsed;
 
   /** While there is nothing to tell, a device is left alone that a restart would then flush. */
   private boolean waitsForNews;
 
   private final long blindUntilMillis;
   private boolean hasAllowlist;
-  private boolean hasNotedRenewal;
   private boolean suspectsStrays;
   private Step step = Step.CLOSED;
   private long renewAtMillis;
@@ -95,7 +94,7 @@ final class DeviceReconciler {
     this.ledger = ledger;
     this.leaseMillis = leaseMillis;
     this.doubtful = legacy.lifted();
-    this.lapsed = legacy.lapsed();
+    this.lapsed = device.canSweep() ? Set.of() : legacy.lapsed();
     this.waitsForNews =
         legacy.isMissing()
             && legacy.held().isEmpty()
@@ -117,16 +116,29 @@ final class DeviceReconciler {
     if (!added.isEmpty()) {
       retryAtMillis = 0;
     }
-    added.stream()
-        .limit(Math.max(0, MOST_NEWLY_ALLOWED - newlyAllowed.size()))
-        .forEach(newlyAllowed::add);
+    addSome(added, newlyAllowed);
   }
 
   /** Any of these may have been allowed since the last run. Call it before the first poll. */
   void startsWith(List<Prefix> allowed) {
     if (suspectsStrays && !device.canRead()) {
-      allowedAtStart = allowed.stream().limit(MOST_NEWLY_ALLOWED).toList();
+      addSome(allowed, allowedEarlier);
     }
+  }
+
+  /** These flush nothing: a node that gets the policy hears the mesh, and will soon be sure. */
+  void allowedByPolicy(List<Prefix> added, boolean sure, long nowMillis) {
+    if (!added.isEmpty()) {
+      retryAtMillis = 0;
+      suspectsStrays = true;
+    }
+    if (isBlind(nowMillis) || (!sure && device.canSweep() && !device.canRead())) {
+      addSome(added, allowedEarlier);
+    }
+  }
+
+  private static void addSome(List<Prefix> added, List<Prefix> to) {
+    added.stream().limit(MOST_NEWLY_ALLOWED - to.size()).forEach(to::add);
   }
 
   /** Whether the device may hold strays that cannot be named or swept. For any thread. */
@@ -173,7 +185,7 @@ final class DeviceReconciler {
         waitsForNews
             && !sure
             && selection.pieces().isEmpty()
-            && allowedAtStart.isEmpty()
+            && allowedEarlier.isEmpty()
             && newlyAllowed.isEmpty();
     if (waitsForNews) {
       return Long.MAX_VALUE;
@@ -188,7 +200,6 @@ final class DeviceReconciler {
     if (step == Step.CLOSED) {
       device.open(nowMillis);
       remove(doubtful, nowMillis);
-      endLapsedLeases(nowMillis);
       step = Step.LOADING;
       renewals.clear();
       renewAtMillis = nowMillis;
@@ -211,9 +222,8 @@ final class DeviceReconciler {
       ledger.vouch(selection.pieces(), System.currentTimeMillis());
     }
     long dueMillis = Math.min(renewAtMillis, device.tend(nowMillis));
-    if (sure && !hasNotedRenewal) {
-      device.renewed();
-      hasNotedRenewal = true;
+    if (selection.addRoutes(device.takeLongerRoutes())) {
+      dueMillis = nowMillis;
     }
     if (problem != null) {
       LOG.info("the {} enforcer works again", name);
@@ -221,20 +231,6 @@ final class DeviceReconciler {
       retryMillis = FIRST_RETRY_MILLIS;
     }
     return dueMillis;
-  }
-
-  /**
-   * A recent renewal, or anything else that the device holds, shows that the ledger is a backup.
-   */
-  private void endLapsedLeases(long nowMillis) throws IOException {
-    if (!lapsed.isEmpty()
-        && !device.endsLeases()
-        && device.renewedMillis() + leaseMillis < System.currentTimeMillis()) {
-      remove(device.read().filter(lapsed::containsAll).orElse(List.of()), nowMillis);
-    }
-    if (device.canSweep()) {
-      lapsed = Set.of();
-    }
   }
 
   /** At a device that cannot be swept, only an outdated ledger can name the strays. */
@@ -250,8 +246,8 @@ final class DeviceReconciler {
     if (suspectsStrays || !newlyAllowed.isEmpty()) {
       liftLapsed(selection::allowsAnyOf, nowMillis);
     }
-    liftWhatMayHold(allowedAtStart, nowMillis);
-    allowedAtStart = List.of();
+    liftWhatMayHold(allowedEarlier, nowMillis);
+    allowedEarlier.clear();
     if (isBlind(nowMillis)) {
       liftWhatMayHold(newlyAllowed, nowMillis);
     } else if (!sure && hasAllowlist && (suspectsStrays || !newlyAllowed.isEmpty())) {
@@ -296,13 +292,14 @@ final class DeviceReconciler {
       ledger.note(difference, selection.pieces());
       device.change(difference.added(), difference.removed(), nowMillis);
     }
+    ledger.note(
+        new Selection.Difference(selection.takeOfNewOrigin(), List.of()), selection.pieces());
   }
 
   private void renew(long nowMillis) throws IOException {
     Set<Prefix> wanted = selection.pieces();
     if (renewals.isEmpty() && nowMillis >= renewAtMillis) {
       renewals.addAll(wanted);
-      hasNotedRenewal = false;
       renewAtMillis = nowMillis + leaseMillis / RENEWALS_PER_LEASE;
     }
     var slice = new ArrayList<Prefix>();

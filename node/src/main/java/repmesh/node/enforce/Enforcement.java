@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.decision.state.Allowlist;
 import repmesh.core.decision.state.State;
+import repmesh.core.host.Timing;
 import repmesh.core.log.entry.Prefix;
 import repmesh.node.config.Config;
 import repmesh.node.config.Enforcing;
@@ -80,6 +81,18 @@ public final class Enforcement implements AutoCloseable {
     }
   }
 
+  /** On the core's thread: how the state would have changed if nothing were local. */
+  public void changedBeneathLocal(Prefix prefix, State from, State to) {
+    for (int i = 0; i < enforcers.size(); i++) {
+      enforcers.get(i).changedBeneathLocal(prefix, from, to);
+    }
+  }
+
+  /** On the core's thread. */
+  public void turnedFresh() {
+    enforcers.forEach(enforcer -> enforcer.trustPooledBlocksIn(Timing.PROMISE_MILLIS));
+  }
+
   /** On the core's thread. */
   public void caughtUp() {
     enforcers.forEach(Enforcer::caughtUp);
@@ -88,7 +101,7 @@ public final class Enforcement implements AutoCloseable {
   /** On the core's thread. */
   public synchronized void allowByPolicy(List<Prefix> networks) {
     allowedByPolicy = networks;
-    tellEnforcers();
+    tellEnforcers(true);
   }
 
   public LiveAllowlist allowlist() {
@@ -173,12 +186,12 @@ public final class Enforcement implements AutoCloseable {
   private void allow(List<Prefix> networks) {
     synchronized (this) {
       allowedHere = networks;
-      tellEnforcers();
+      tellEnforcers(false);
     }
     CompletableFuture.runAsync(() -> core().allow(networks), coreThread).join();
   }
 
-  private void tellEnforcers() {
+  private void tellEnforcers(boolean isOfPolicy) {
     List<Prefix> networks = Stream.concat(allowedHere.stream(), allowedByPolicy.stream()).toList();
     var next = new Allowlist(networks);
     var counts = new TreeMap<Prefix, Integer>();
@@ -190,7 +203,13 @@ public final class Enforcement implements AutoCloseable {
       enforcers.forEach(enforcer -> enforcer.startsWith(networks));
     }
     allowed = networks;
-    enforcers.forEach(enforcer -> enforcer.allow(next, added));
+    for (Enforcer enforcer : enforcers) {
+      if (isOfPolicy) {
+        enforcer.allowByPolicy(next, added);
+      } else {
+        enforcer.allow(next, added);
+      }
+    }
   }
 
   private Device limiter(Enforcing.Target target, long leaseMillis, Limiting limiting) {

@@ -14,8 +14,9 @@ import repmesh.node.enforce.device.Uptime;
 
 /**
  * One enforcer and its thread. It starts from what the last run enforced, and takes nothing back
- * but what is allowed until it is <em>sure</em>: the node has been fresh, or has run for a lease.
- * What its ledger names goes sooner, a lease after the node last was fresh.
+ * but what is allowed until it is <em>sure</em>: the node has caught up, or has run for a lease.
+ * What its ledger names goes sooner, a lease after the node last was fresh. So do the ledger's
+ * pooled blocks and denies soon after the node is fresh, since those wait for no evidence.
  */
 final class Enforcer {
   /** A burst goes to the device in batches, while a lone block goes at once. */
@@ -39,6 +40,7 @@ final class Enforcer {
   private final Thread thread;
   private final long sureAtMillis;
   private long lapseAtMillis;
+  private long trustPooledAtMillis = Long.MAX_VALUE;
   private final boolean hasLedger;
   private volatile boolean sure;
   private volatile Health health;
@@ -64,7 +66,8 @@ final class Enforcer {
     this.hasLedger = !legacy.isMissing();
     this.lapseAtMillis = Uptime.millis() + leftMillis;
     this.sureAtMillis = plan.shadow() ? lapseAtMillis : Uptime.millis() + leaseMillis;
-    this.selection = new Selection(plan.cap(), legacy.held());
+    this.selection = new Selection(plan.cap(), legacy.held(), legacy.origins());
+    ledger.takeOriginsFrom(selection::originOf);
     this.reconciler =
         new DeviceReconciler(
             plan.name(),
@@ -101,6 +104,25 @@ final class Enforcer {
 
   /** On the core's thread. */
   void changed(Prefix prefix, State from, State to) {
+    if (plan.states().contains(State.LOCAL) || (from != State.LOCAL && to != State.LOCAL)) {
+      post(prefix, from, to);
+    }
+  }
+
+  /** A local block must not hide a weaker state from a device that takes only that. */
+  void changedBeneathLocal(Prefix prefix, State from, State to) {
+    if (!plan.states().contains(State.LOCAL)) {
+      post(prefix, from, to);
+    }
+  }
+
+  /** By then the node will have told of all its pooled blocks and denies. */
+  void trustPooledBlocksIn(long millis) {
+    long atMillis = Uptime.millis() + millis;
+    mailbox.send(() -> trustPooledAtMillis = Math.min(trustPooledAtMillis, atMillis));
+  }
+
+  private void post(Prefix prefix, State from, State to) {
     if (chosen(from) != chosen(to)) {
       mailbox.changed(prefix, chosen(from), chosen(to));
     }
@@ -125,7 +147,16 @@ final class Enforcer {
   void allow(Allowlist allowlist, List<Prefix> added) {
     mailbox.send(() -> {
       selection.allow(allowlist);
-      reconciler.allowed(new Allowlist(List.of()).coversAll(allowlist), added);
+      reconciler.allowed(allowlist.isEmpty(), added);
+    });
+  }
+
+  /** {@code added} are new to this run, but may have been signed long ago. */
+  void allowByPolicy(Allowlist allowlist, List<Prefix> added) {
+    mailbox.send(() -> {
+      selection.allow(allowlist);
+      reconciler.allowed(allowlist.isEmpty(), List.of());
+      reconciler.allowedByPolicy(added, sure, Uptime.millis());
     });
   }
 
@@ -212,6 +243,10 @@ final class Enforcer {
       if (!sure) {
         ledger.lapse(System.currentTimeMillis());
       }
+    }
+    if (nowMillis >= trustPooledAtMillis) {
+      trustPooledAtMillis = Long.MAX_VALUE;
+      selection.disinheritPooled();
     }
     if (!sure && nowMillis >= sureAtMillis) {
       becomeSure();

@@ -24,6 +24,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,7 @@ import repmesh.node.logbook.Logbook;
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, which we hear.
 final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private static final Logbook LOG = Logbook.of(Connection.class);
+  private static final AtomicLong COUNT = new AtomicLong();
 
   /** Decides what a connection may take up, by the token that it shows. */
   interface Admission {
@@ -48,7 +50,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     Budget admit(Connection connection, Access access);
 
     /** It has no token, but a route has checked its key, and sends it a long answer. */
-    void shelter(Connection connection);
+    boolean shelter(Connection connection);
   }
 
   private final SocketChannel channel;
@@ -56,11 +58,13 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private final Limits limits;
   private final IntConsumer statusSent;
   private final Admission admission;
+  private final long number = COUNT.incrementAndGet();
   private final RequestDecoder decoder = new RequestDecoder(this::nextInput, this::throttle);
   private final ArrayDeque<Exchange> unanswered = new ArrayDeque<>();
   private @Nullable Exchange incoming;
   private @Nullable Source streaming;
   private boolean showedToken;
+  private boolean showedKey;
   private boolean mayReport;
   private boolean takesRequests = true;
   private boolean clientFinished;
@@ -90,7 +94,12 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
     if (part instanceof HttpRequest head && takesRequests) {
-      incoming = new Exchange(head, channel.remoteAddress().getAddress(), limits, this::sendSoon);
+      incoming =
+          new Exchange(
+              head,
+              new Request.Client(channel.remoteAddress().getAddress(), number),
+              limits,
+              this::sendSoon);
       unanswered.add(incoming);
       ticksReading = 0;
     }
@@ -162,7 +171,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     if (incoming != null && channel.config().isAutoRead() && ++ticksReading > limits.slowTicks()) {
       refuseIncoming(new Problem(408, "The body came too slowly. Nothing was taken."));
     }
-    boolean idle = unanswered.isEmpty() && takesRequests && showedToken;
+    boolean idle = unanswered.isEmpty() && takesRequests && (showedToken || showedKey);
     if (++ticksStalled <= (idle ? limits.idleTicks() : limits.slowTicks())) {
       return;
     }
@@ -224,7 +233,8 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       }
       return access;
     }
-    if (!showedToken) {
+    showedKey = router.knowsKey(head) && admission.shelter(this);
+    if (!showedToken && !showedKey) {
       exchange.makeLast();
     }
     return Access.READ;

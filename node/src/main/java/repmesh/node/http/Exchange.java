@@ -8,7 +8,6 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import java.io.ByteArrayOutputStream;
-import java.net.InetAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -42,7 +41,7 @@ final class Exchange {
     ANSWERED
   }
 
-  private final InetAddress client;
+  private final Request.Client client;
   private final Limits limits;
   private final Runnable onAnswer;
   private HttpRequest head;
@@ -60,7 +59,7 @@ final class Exchange {
   private boolean last;
   private boolean hasInputEnded;
 
-  Exchange(HttpRequest head, InetAddress client, Limits limits, Runnable onAnswer) {
+  Exchange(HttpRequest head, Request.Client client, Limits limits, Runnable onAnswer) {
     this.head = head;
     this.client = client;
     this.limits = limits;

@@ -23,8 +23,11 @@ public record Request(
     HttpHeaders headers,
     byte[] body,
     boolean mayReport,
-    InetAddress client,
+    Client client,
     Supplier<Presence> presence) {
+  /** No two connections have the same number. */
+  public record Client(InetAddress address, long connection) {}
+
   public @Nullable String header(String name) {
     return atMostOne(name, headers.getAll(name));
   }

@@ -1,6 +1,8 @@
 package repmesh.node.http;
 
+import io.netty.handler.codec.http.HttpHeaders;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,8 +11,19 @@ import org.jspecify.annotations.Nullable;
  * @param path as OpenAPI writes it. A parameter in braces comes last and takes the rest.
  * @param lengthy whether it may take any time to answer
  * @param open whether it needs no token
+ * @param knowsKey whether a request has a key of the route's own, and so may keep its connection
  */
-public record Route(String method, String path, Handler handler, boolean lengthy, boolean open) {
+public record Route(
+    String method,
+    String path,
+    Handler handler,
+    boolean lengthy,
+    boolean open,
+    Predicate<HttpHeaders> knowsKey) {
+  public Route(String method, String path, Handler handler, boolean lengthy, boolean open) {
+    this(method, path, handler, lengthy, open, _ -> false);
+  }
+
   /** Runs on the API's thread and completes there. It refuses by throwing a {@link Problem}. */
   public interface Handler {
     CompletableFuture<Answer> handle(Request request);
@@ -36,6 +49,10 @@ public record Route(String method, String path, Handler handler, boolean lengthy
 
   public static Route delete(String path, Handler handler) {
     return new Route("DELETE", path, handler, false, false);
+  }
+
+  public Route withKeys(Predicate<HttpHeaders> isKnown) {
+    return new Route(method, path, handler, lengthy, open, isKnown);
   }
 
   /** What stands for the parameter in a path of this route, or null if the path is another's. */

@@ -12,6 +12,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
+import java.util.stream.Stream;
 import repmesh.node.config.Tokens;
 
 /** Checks a request's token and finds its route, before any of its body is kept. */
@@ -61,9 +62,17 @@ public final class Router {
         && (HttpUtil.isTransferEncodingChunked(head) || HttpUtil.getContentLength(head, 0L) > 0)) {
       return false;
     }
+    return openRoutes(head).findAny().isPresent();
+  }
+
+  boolean knowsKey(HttpRequest head) {
+    return openRoutes(head).anyMatch(route -> route.knowsKey().test(head.headers()));
+  }
+
+  private Stream<Route> openRoutes(HttpRequest head) {
     String path = new QueryStringDecoder(head.uri()).rawPath();
     return routes.stream()
-        .anyMatch(route ->
+        .filter(route ->
             route.open()
                 && route.method().equals(head.method().name())
                 && route.subjectOf(path) != null);

@@ -55,7 +55,7 @@ final class Server implements Executor, AutoCloseable {
   /** Those whose last token may only read. */
   private final Set<Connection> readers = new LinkedHashSet<>();
 
-  /** Bouncers that take a long list. Newer strangers do not push them out. */
+  /** Bouncers that poll, or take a long list. Newer strangers do not push them out. */
   private final Set<Connection> sheltered = new LinkedHashSet<>();
 
   private final CpuWait cpuWait = new CpuWait();
@@ -210,12 +210,13 @@ final class Server implements Executor, AutoCloseable {
 
   private final class Rooms implements Connection.Admission {
     @Override
-    public void shelter(Connection connection) {
+    public boolean shelter(Connection connection) {
       if (sheltered.size() < limits.lesserConnections()) {
         sheltered.add(connection);
         strangers.leave(connection);
         localStrangers.remove(connection);
       }
+      return sheltered.contains(connection);
     }
 
     /** Read tokens have connections and memory of their own, and take none from the sensor. */

@@ -25,18 +25,18 @@ import repmesh.node.http.Budget;
 import repmesh.node.http.Presence;
 import repmesh.node.http.Problem;
 import repmesh.node.http.Request;
-import repmesh.testing.KnownBug;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The bans have been in three answers, so only the next one repeats them by itself. */
 final class BouncerRoutesTest {
+  private static final long CONNECTION = 1;
   private static final int BANS = 1_000;
   private static final Bouncers.Client CLIENT = new Bouncers.Client(0, "192.0.2.1", "nginx", true);
 
   private final Bouncers bouncers =
       new Bouncers(
-          new Enforcing.ToBouncers(List.of("key", "second-key"), List.of("address-key")),
+          new Enforcing.ToBouncers(List.of("key", "second-key"), List.of(), List.of("address-key")),
           3_600_000);
   private final Budget answers = new Budget(1);
   private BouncerLimits limits = limits(Limiting.USUAL);
@@ -47,7 +47,7 @@ final class BouncerRoutesTest {
         List.of(),
         Uptime.millis() - 600_000);
     for (long agoMillis = 30_000; agoMillis > 0; agoMillis -= 10_000) {
-      bouncers.poll(CLIENT, false, Uptime.millis() - agoMillis);
+      bouncers.poll(CLIENT, CONNECTION, false, Uptime.millis() - agoMillis);
     }
   }
 
@@ -55,13 +55,13 @@ final class BouncerRoutesTest {
   void aRefusedPollSkipsNothing() {
     answers.take(1);
     assertThatThrownBy(this::poll).hasCauseInstanceOf(Problem.class);
-    assertThat(bouncers.poll(CLIENT, false, Uptime.millis()).added()).hasSize(BANS);
+    assertThat(bouncers.poll(CLIENT, CONNECTION, false, Uptime.millis()).added()).hasSize(BANS);
   }
 
   @Test
   void norDoesAnAnswerThatIsCutShort() {
     poll().source().close();
-    assertThat(bouncers.poll(CLIENT, false, Uptime.millis()).added()).hasSize(BANS);
+    assertThat(bouncers.poll(CLIENT, CONNECTION, false, Uptime.millis()).added()).hasSize(BANS);
   }
 
   @Test
@@ -71,7 +71,7 @@ final class BouncerRoutesTest {
       answer.source().next();
     }
     answer.source().close();
-    assertThat(bouncers.poll(CLIENT, false, Uptime.millis()).added()).isEmpty();
+    assertThat(bouncers.poll(CLIENT, CONNECTION, false, Uptime.millis()).added()).isEmpty();
   }
 
   @Test
@@ -96,7 +96,7 @@ final class BouncerRoutesTest {
   })
   void eachBouncerHasItsOwnPlaceAndGetsWhatItUnderstands(
       String query, String key, String agent, String address, int bans) {
-    bouncers.poll(CLIENT, false, Uptime.millis());
+    bouncers.poll(CLIENT, CONNECTION, false, Uptime.millis());
     assertThat(
             json(ask("/v1/decisions/stream?" + query, key, agent, address).join())
                 .get("new")
@@ -159,7 +159,6 @@ final class BouncerRoutesTest {
   }
 
   @Test
-  @KnownBug("bouncer-new-and-deleted")
   void aBanThatBecomesALimitIsNotInBothLists() {
     List<Prefix> one = List.of(Prefix.v4(1 << 8, 24));
     bouncers.change(List.of(), one, Uptime.millis());
@@ -168,11 +167,28 @@ final class BouncerRoutesTest {
     JsonNode poll = json(ask("/v1/decisions/stream", "key", "php-bouncer", "192.0.2.1").join());
 
     assertThat(poll.findValuesAsString("value")).filteredOn("0.0.1.0/24"::equals).hasSize(1);
+    assertThat(poll.get("deleted").findValuesAsString("type")).containsExactly("ban");
+  }
+
+  @Test
+  void theLimitComesOnceTheEndOfTheBanHasBeenTold() {
+    List<Prefix> one = List.of(Prefix.v4(1 << 8, 24));
+    var client = new Bouncers.Client(0, "192.0.2.1", "php-bouncer", true);
+    bouncers.change(List.of(), one, Uptime.millis() - 60_000);
+    limits.device().change(one, List.of(), Uptime.millis());
+    for (long agoMillis = 50_000; agoMillis > 10_000; agoMillis -= 10_000) {
+      bouncers.poll(client, CONNECTION, false, Uptime.millis() - agoMillis);
+    }
+
+    JsonNode poll = json(ask("/v1/decisions/stream", "key", "php-bouncer", "192.0.2.1").join());
+
+    assertThat(poll.get("deleted")).isEmpty();
+    assertThat(poll.get("new").findValuesAsString("type")).containsExactly("captcha");
   }
 
   private BouncerLimits limits(Limiting limiting) {
     return new BouncerLimits(
-        new Enforcing.ToBouncers(List.of(), List.of()), 120_000, limiting, bouncers);
+        new Enforcing.ToBouncers(List.of(), List.of(), List.of()), 120_000, limiting, bouncers);
   }
 
   private List<String> types(String query, String agent) {
@@ -195,7 +211,7 @@ final class BouncerRoutesTest {
             headers,
             new byte[0],
             false,
-            InetAddress.ofLiteral(address),
+            new Request.Client(InetAddress.ofLiteral(address), CONNECTION),
             () -> Presence.WAITING);
     var routes =
         new BouncerRoutes(bouncers, limits, new Offload(Runnable::run, Runnable::run), answers)

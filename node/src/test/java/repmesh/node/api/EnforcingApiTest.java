@@ -33,7 +33,7 @@ final class EnforcingApiTest {
     var list = new Enforcing.ToList(folder.resolve("missing/list"), "{}", List.of());
     var plans =
         List.of(
-            plan("crowdsec", new Enforcing.ToBouncers(List.of(KEY), List.of())),
+            plan("crowdsec", new Enforcing.ToBouncers(List.of(KEY), List.of(), List.of())),
             plan("list", list));
     mesh = new SmallMesh(folder, 6, new Enforcing(3_600_000, plans));
     mesh.start(0);

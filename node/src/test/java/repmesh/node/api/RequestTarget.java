@@ -64,7 +64,7 @@ public final class RequestTarget implements Target {
               head.headers(),
               new byte[0],
               true,
-              InetAddress.getLoopbackAddress(),
+              new Request.Client(InetAddress.getLoopbackAddress(), 1),
               () -> Presence.WAITING);
       mayRefuse(() -> request.positiveNumber("from", 1));
       mayRefuse(() -> request.flag("local"));

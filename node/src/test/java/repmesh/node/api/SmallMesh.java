@@ -104,7 +104,7 @@ final class SmallMesh implements AutoCloseable {
 
   /** An enforcer that needs no privilege and no file. */
   static Enforcing bouncers() {
-    var target = new Enforcing.ToBouncers(List.of("a-bouncer's-key"), List.of());
+    var target = new Enforcing.ToBouncers(List.of("a-bouncer's-key"), List.of(), List.of());
     var plan = new Enforcing.Plan("crowdsec", false, Set.of(State.BLOCK), Enforcing.NO_CAP, target);
     return new Enforcing(Rules.DEFAULT.holdMillis(), List.of(plan));
   }

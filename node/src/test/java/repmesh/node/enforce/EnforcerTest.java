@@ -21,8 +21,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ThrowingRunnable;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,7 +40,6 @@ import repmesh.node.enforce.device.Bouncers;
 import repmesh.node.enforce.device.CidrList;
 import repmesh.node.enforce.device.Device;
 import repmesh.node.enforce.device.Uptime;
-import repmesh.testing.KnownBug;
 
 /** An enforcer and its thread, with a device in memory. */
 final class EnforcerTest {
@@ -63,7 +64,7 @@ final class EnforcerTest {
 
   @Test
   void aDeviceThatBlocksGetsNoLimitEvenIfItsPlanHasThem() throws InterruptedException {
-    var target = new Enforcing.ToBouncers(List.of("key"), List.of());
+    var target = new Enforcing.ToBouncers(List.of("key"), List.of(), List.of());
     var plan =
         new Enforcing.Plan(
             "test", false, Set.of(State.EARLY, State.LIMIT), Enforcing.NO_CAP, target);
@@ -83,7 +84,6 @@ final class EnforcerTest {
   }
 
   @Test
-  @KnownBug("local-frees-early")
   void anEarlyBlockStaysWhenTheSensorAccusesItToo() {
     var plan =
         new Enforcing.Plan(
@@ -100,17 +100,69 @@ final class EnforcerTest {
     enforcer.changed(A, State.EARLY, LOCAL);
     enforcer.start();
     assertThat(enforcer.pieces().join()).containsExactly(A);
+
+    enforcer.changedBeneathLocal(A, State.EARLY, WATCH);
+    enforcer.changedBeneathLocal(B, WATCH, State.EARLY);
+    assertThat(enforcer.pieces().join()).containsExactly(B);
   }
 
   /** The policy arrives after the start, so its allows come as additions. */
   @Test
-  @KnownBug("policy-allow-flushes-at-start")
   void afterALostDiskAnUnrelatedAllowOfThePolicyFlushesNothing() throws InterruptedException {
     device.held.add(A);
     Enforcer enforcer = start();
-    enforcer.allow(new Allowlist(List.of(C)), List.of(C));
+    enforcer.allowByPolicy(new Allowlist(List.of(C)), List.of(C));
     enforcer.stop();
     assertThat(device.held).containsOnly(A);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void butWhatThePolicyAllowsIsFreed(boolean readable) {
+    device.readable = readable;
+    device.held.addAll(List.of(A, C));
+    start().allowByPolicy(new Allowlist(List.of(C)), List.of(C));
+    soonHolds(A);
+  }
+
+  @Test
+  void aFreshNodeTakesBackALiftedBlockAndKeepsItsOwnUntilItHasCaughtUp() throws Exception {
+    Enforcer first = start();
+    List.of(A, B, C).forEach(prefix -> first.changed(prefix, NONE, LOCAL));
+    soonHolds(A, B, C);
+    first.changed(A, LOCAL, BLOCK);
+    first.stop();
+
+    Enforcer next = start();
+    next.trustPooledBlocksIn(0);
+    soonHolds(B, C);
+    next.changed(B, NONE, LOCAL);
+    assertThat(next.pieces().join()).containsOnly(B, C);
+    next.changed(B, LOCAL, NONE);
+    soonHolds(C);
+    next.caughtUp();
+    soonHolds();
+  }
+
+  @Test
+  void theBlackholeOfALongerRouteOutlastsRestartsUntilItIsAllowed() throws InterruptedException {
+    Prefix route = Prefix.parse("10.0.1.0/26");
+    device.bgp = true;
+    device.route = route;
+    Enforcer first = start();
+    first.changed(A, NONE, BLOCK);
+    soonHolds(A, route);
+    first.stop();
+
+    Enforcer second = start();
+    second.changed(A, NONE, BLOCK);
+    second.caughtUp();
+    second.stop();
+    assertThat(device.removals).hasValue(0);
+
+    allowedAtStart = List.of(Prefix.parse("10.0.1.0/25"));
+    start();
+    soonHolds(Prefix.parse("10.0.1.128/25"));
   }
 
   @Test
@@ -373,12 +425,15 @@ final class EnforcerTest {
   }
 
   @Test
-  void aListIsEmptiedAfterAnOutageOfOverALease() throws InterruptedException, IOException {
+  void afterAnOutageOfOverALeaseAListStaysUntilTheNodeHasCaughtUp()
+      throws InterruptedException, IOException {
     putBackLedgers(1_000, "+" + A + ";\n");
     Path list = Files.writeString(folder.resolve("list"), A + "\n");
     startList(List.of()).stop();
+    assertThat(list).hasContent(A + "\n");
 
-    assertThat(list).isEmptyFile();
+    startList(List.of()).caughtUp();
+    soon(() -> assertThat(list).isEmptyFile());
   }
 
   /** The list and the ledgers are those of the test above, but the node was down for a moment. */
@@ -401,14 +456,15 @@ final class EnforcerTest {
     putBackLedgers(System.currentTimeMillis() - HOUR_MILLIS + leftMillis, "+" + A + ";\n");
     Path list = Files.writeString(folder.resolve("list"), A + "\n");
     Enforcer first = startList(List.of());
-    soon(() -> assertThat(list).isEmptyFile());
+    String kept = leftMillis < 0 ? A + "\n" : "";
+    soon(() -> assertThat(list).hasContent(kept));
     first.changed(B, NONE, LOCAL);
-    soon(() -> assertThat(list).hasContent(B + "\n"));
+    soon(() -> assertThat(list).hasContent(kept + B + "\n"));
     first.stop();
     Enforcer second = startList(List.of());
     second.stop();
 
-    assertThat(list).hasContent(B + "\n");
+    assertThat(list).hasContent(kept + B + "\n");
     assertThat(second.isPartial()).isTrue();
   }
 
@@ -716,7 +772,15 @@ final class EnforcerTest {
     /** As BIRD does, it drops at the end of a session what that session has not announced. */
     volatile boolean bgp;
 
+    /** One of its own, which it shows while no blackhole beats it. */
+    volatile @Nullable Prefix route;
+
     private final Set<Prefix> stale = ConcurrentHashMap.newKeySet();
+
+    @Override
+    public List<Prefix> takeLongerRoutes() {
+      return Stream.ofNullable(route).filter(it -> !held.contains(it)).toList();
+    }
 
     @Override
     public boolean dropsStraysAtClose() {

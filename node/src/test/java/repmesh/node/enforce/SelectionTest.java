@@ -18,7 +18,6 @@ import repmesh.core.decision.state.Allowlist;
 import repmesh.core.decision.state.State;
 import repmesh.core.log.entry.Prefix;
 import repmesh.node.config.Enforcing;
-import repmesh.testing.KnownBug;
 
 final class SelectionTest {
   private static final Prefix A = Prefix.parse("10.0.1.0/24");
@@ -73,7 +72,6 @@ final class SelectionTest {
   }
 
   @Test
-  @KnownBug("cap-counts-pieces-twice")
   void anInheritedPieceAndItsBlockTakeRoomOnce() {
     Prefix half = Prefix.parse("10.0.1.128/25");
     var selection = new Selection(2, List.of(half, B));
@@ -84,12 +82,21 @@ final class SelectionTest {
   }
 
   @Test
-  @KnownBug("allow-empties-capped-device")
   void aBlockWhosePiecesDoNotFitEvictsNothing() {
     var selection = new Selection(3, List.of());
     List.of(A, B, C).forEach(prefix -> selection.decide(prefix, State.BLOCK));
     selection.allow(new Allowlist(List.of(Prefix.parse("10.0.2.0/27"))));
-    assertThat(selection.pieces()).hasSizeGreaterThan(1);
+    assertThat(selection.pieces()).containsOnly(A, C);
+  }
+
+  @Test
+  void theBlackholesOfLongerRoutesCountAgainstTheCap() {
+    Prefix route = Prefix.parse("10.0.1.128/25");
+    var selection = new Selection(3, List.of());
+    List.of(A, B, C).forEach(prefix -> selection.decide(prefix, State.BLOCK));
+    selection.addRoutes(List.of(route));
+    assertThat(selection.pieces()).containsOnly(A, route, B);
+    assertThat(selection.leftOut()).isEqualTo(1);
   }
 
   @ParameterizedTest
@@ -116,6 +123,10 @@ final class SelectionTest {
     if (choice == 0) {
       plain.allowlist = new Allowlist(List.of(prefix, draw(random)));
       selection.allow(plain.allowlist);
+    } else if (choice == 19) {
+      plain.routes.add(prefix);
+      plain.forgetRoutes();
+      selection.addRoutes(List.of(prefix));
     } else if (choice < 6) {
       int support = random.nextInt(4);
       plain.supports.computeIfPresent(prefix, (_, _) -> support);
@@ -135,6 +146,7 @@ final class SelectionTest {
     final int cap;
     final Map<Prefix, State> inOrderOfArrival = new LinkedHashMap<>();
     final Map<Prefix, Integer> supports = new HashMap<>();
+    final Set<Prefix> routes = new HashSet<>();
     Allowlist allowlist = new Allowlist(List.of());
 
     Plain(int cap) {
@@ -145,10 +157,15 @@ final class SelectionTest {
       if (state == State.NONE) {
         inOrderOfArrival.remove(prefix);
         supports.remove(prefix);
+        forgetRoutes();
       } else {
         inOrderOfArrival.put(prefix, state);
         supports.putIfAbsent(prefix, 0);
       }
+    }
+
+    void forgetRoutes() {
+      routes.removeIf(route -> supports.keySet().stream().noneMatch(it -> it.contains(route)));
     }
 
     Set<Prefix> pieces() {
@@ -157,14 +174,15 @@ final class SelectionTest {
           Comparator.<Prefix, State>comparing(p -> inOrderOfArrival.getOrDefault(p, State.NONE))
               .thenComparingInt(p -> supports.getOrDefault(p, 0))
               .reversed());
-      var pieces = new ArrayList<Prefix>();
+      var pieces = new HashSet<Prefix>();
       for (Prefix prefix : ranking) {
-        List<Prefix> own = allowlist.subtractFrom(prefix);
-        if (own.size() <= cap) {
-          if (own.size() > cap - pieces.size()) {
-            break;
-          }
-          pieces.addAll(own);
+        var more = new HashSet<>(pieces);
+        for (Prefix piece : allowlist.subtractFrom(prefix)) {
+          more.add(piece);
+          routes.stream().filter(piece::contains).forEach(more::add);
+        }
+        if (more.size() <= cap) {
+          pieces = more;
         }
       }
       return Set.copyOf(pieces);

@@ -74,7 +74,8 @@ public final class Allowlist {
     }
   }
 
-  private boolean overlaps(Prefix prefix) {
+  /** Whether any of the prefix lies within one of the networks. */
+  public boolean overlaps(Prefix prefix) {
     Prefix after = networks.higher(prefix);
     return (after != null && prefix.contains(after)) || covers(prefix);
   }

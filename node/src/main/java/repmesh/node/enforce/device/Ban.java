@@ -15,6 +15,10 @@ public record Ban(long id, Prefix prefix, long changedMillis, long change, long 
     return Addresses.isSingle(prefix) ? "Ip" : "Range";
   }
 
+  boolean isRenewal() {
+    return change != firstChange;
+  }
+
   public String value() {
     return Addresses.isSingle(prefix) ? Addresses.text(prefix) : prefix.toString();
   }

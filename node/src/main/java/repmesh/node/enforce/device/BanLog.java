@@ -7,12 +7,15 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.table.SaltedMap;
+import repmesh.core.table.SaltedSet;
 
 /** How each prefix has ended up, banned or lifted, in the order of its last change. */
 final class BanLog {
   private static final int MOST_NEWS = 2_000;
+  private static final double MOST_MILLIS_PER_RENEWAL = 50;
 
   /** Both are oldest first, and share no prefix. */
   private final SaltedMap<Prefix, Ban> bans = new SaltedMap<>(SALT);
@@ -22,21 +25,42 @@ final class BanLog {
   /** The last changes that were no renewals, newest first. Some have been overtaken. */
   private final ArrayDeque<Ban> news = new ArrayDeque<>();
 
+  /** Spread over time, so that no new ban waits behind them all. */
+  private final SaltedSet<Prefix> dueRenewals = new SaltedSet<>(SALT);
+
+  private double renewAtMillis;
   private long lastId;
   private long lastChange;
 
+  /** One that is banned already is renewed in its turn. */
   void ban(Prefix prefix, long nowMillis) {
-    Ban old = bans.get(prefix);
-    lifts.remove(prefix);
-    bans.putAndMoveToLast(
-        prefix,
-        old == null
-            ? announce(++lastId, prefix, nowMillis)
-            : new Ban(old.id(), prefix, nowMillis, ++lastChange, old.firstChange()));
+    if (!bans.containsKey(prefix)) {
+      lifts.remove(prefix);
+      bans.put(prefix, announce(++lastId, prefix, nowMillis));
+    } else if (dueRenewals.add(prefix) && dueRenewals.size() == 1) {
+      renewAtMillis = nowMillis;
+    }
+  }
+
+  /** A bouncer may hold any of them from the last run, with less time left than it was now told. */
+  void renewAll(long nowMillis) {
+    bans.keySet().forEach(prefix -> ban(prefix, nowMillis));
+  }
+
+  /** Makes the renewals whose turn has come. All have theirs within {@code roundMillis}. */
+  void renewSome(long roundMillis, long nowMillis) {
+    while (!dueRenewals.isEmpty() && renewAtMillis <= nowMillis) {
+      Ban old = Objects.requireNonNull(bans.get(dueRenewals.removeFirst()));
+      bans.putAndMoveToLast(
+          old.prefix(),
+          new Ban(old.id(), old.prefix(), nowMillis, ++lastChange, old.firstChange()));
+      renewAtMillis += Math.min(MOST_MILLIS_PER_RENEWAL, (double) roundMillis / bans.size());
+    }
   }
 
   void lift(Prefix prefix, long nowMillis) {
     Ban old = bans.remove(prefix);
+    dueRenewals.remove(prefix);
     lifts.putAndMoveToLast(prefix, announce(old == null ? ++lastId : old.id(), prefix, nowMillis));
   }
 
@@ -59,6 +83,10 @@ final class BanLog {
     return bans.containsKey(prefix);
   }
 
+  @Nullable Ban lastOf(Prefix prefix) {
+    return bans.getOrDefault(prefix, lifts.get(prefix));
+  }
+
   List<Ban> bansAfter(long change) {
     return bans.lastValuesWhile(ban -> ban.change() > change);
   }
@@ -72,7 +100,7 @@ final class BanLog {
     return news.stream()
         .takeWhile(made -> made.changedMillis() >= millis)
         .flatMap(made ->
-            Stream.ofNullable(bans.getOrDefault(made.prefix(), lifts.get(made.prefix())))
+            Stream.ofNullable(lastOf(made.prefix()))
                 .filter(present -> present.firstChange() == made.change()));
   }
 

@@ -57,6 +57,11 @@ public final class Bird implements Device {
     });
   }
 
+  @Override
+  public List<Prefix> takeLongerRoutes() {
+    return blackholes.takeLongerRoutes();
+  }
+
   /** Graceful restart keeps a route through the end of one session, but not of two. */
   @Override
   public boolean dropsStraysAtClose() {
@@ -91,8 +96,9 @@ public final class Bird implements Device {
 
   private void sendUpdate() throws IOException {
     Blackholes.Update update = blackholes.takeUpdate();
-    send(update.announced(), (v6, some) -> Bgp.announce(target.as(), v6, some));
     send(update.withdrawn(), Bgp::withdraw);
+    send(update.announced(), (v6, some) -> Bgp.announce(target.as(), v6, some));
+    send(update.replaced(), Bgp::withdraw);
   }
 
   private void send(List<Prefix> prefixes, BiFunction<Boolean, List<Prefix>, byte[]> update)

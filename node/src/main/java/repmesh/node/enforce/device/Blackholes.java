@@ -2,19 +2,17 @@ package repmesh.node.enforce.device;
 
 import static repmesh.node.crypto.NodeSalt.SALT;
 
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableSet;
-import java.util.TreeSet;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.decision.state.Allowlist;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.table.SaltedMap;
 import repmesh.core.table.SaltedSet;
 
 /**
  * The routes that put the blocks in force during one BGP session. A longer prefix always wins, so
- * each route of the router's that lies within a block gets a blackhole of its own.
+ * each route of the router's that lies within a block is reported, to be blocked itself.
  *
  * <p>The router tells only of its best routes, and not of ours. So it withdraws a route that our
  * blackhole has beaten, and one that it does not withdraw has beaten our blackhole.
@@ -26,8 +24,7 @@ final class Blackholes {
   private final SaltedSet<Prefix> blocks = new SaltedSet<>(SALT);
   private final RouteSet routes = new RouteSet();
 
-  /** Each stays as long as a block holds it, since the route beneath it can no longer be seen. */
-  private final NavigableSet<Prefix> overrides = new TreeSet<>();
+  private SaltedSet<Prefix> unreported = new SaltedSet<>(SALT);
 
   /** Since when each blackhole has had a rival, oldest first. */
   private final SaltedMap<Prefix, Long> contested = new SaltedMap<>(SALT);
@@ -35,23 +32,26 @@ final class Blackholes {
   private SaltedSet<Prefix> unsent = new SaltedSet<>(SALT);
   private boolean hasOverflowed;
 
-  record Update(List<Prefix> announced, List<Prefix> withdrawn) {}
+  /**
+   * In the order of sending, so that the router neither exceeds a cap nor lets a packet pass.
+   *
+   * @param replaced are withdrawn too, but overlap what is announced
+   */
+  record Update(List<Prefix> withdrawn, List<Prefix> announced, List<Prefix> replaced) {}
 
   void block(Prefix prefix, long nowMillis) {
     unsent.add(prefix);
     if (blocks.add(prefix)) {
-      routes.within(prefix).forEach(route -> override(route, nowMillis));
+      routes.within(prefix).forEach(route -> contest(route, nowMillis));
     }
   }
 
   void lift(Prefix prefix) {
     blocks.remove(prefix);
     unsent.add(prefix);
-    for (Prefix route : RouteSet.within(overrides, prefix)) {
+    for (Prefix route : routes.within(prefix)) {
       if (!isBlocked(route)) {
-        overrides.remove(route);
         contested.remove(route);
-        unsent.add(route);
       }
     }
   }
@@ -59,7 +59,7 @@ final class Blackholes {
   void routeAnnounced(Prefix route, long nowMillis) {
     hasOverflowed |= !routes.add(route);
     if (isBlocked(route)) {
-      override(route, nowMillis);
+      contest(route, nowMillis);
     }
   }
 
@@ -70,13 +70,28 @@ final class Blackholes {
 
   /** What the router has yet to be told. */
   Update takeUpdate() {
-    Map<Boolean, List<Prefix>> byWanted =
-        unsent.stream()
-            .collect(
-                Collectors.partitioningBy(one -> blocks.contains(one) || overrides.contains(one)));
+    var update =
+        new Update(
+            new ArrayList<>(),
+            unsent.stream().filter(blocks::contains).toList(),
+            new ArrayList<>());
+    if (update.announced.size() < unsent.size()) {
+      var coming = new Allowlist(update.announced);
+      for (Prefix gone : unsent) {
+        if (!blocks.contains(gone)) {
+          (coming.overlaps(gone) ? update.replaced : update.withdrawn).add(gone);
+        }
+      }
+    }
     unsent = new SaltedSet<>(SALT);
-    return new Update(
-        byWanted.getOrDefault(true, List.of()), byWanted.getOrDefault(false, List.of()));
+    return update;
+  }
+
+  /** The router's routes that have turned out to lie within a block since the last call. */
+  List<Prefix> takeLongerRoutes() {
+    List<Prefix> taken = List.copyOf(unreported);
+    unreported = new SaltedSet<>(SALT);
+    return taken;
   }
 
   @Nullable String complaint(long nowMillis) {
@@ -89,11 +104,9 @@ final class Blackholes {
         : null;
   }
 
-  private void override(Prefix route, long nowMillis) {
+  private void contest(Prefix route, long nowMillis) {
     contested.putIfAbsent(route, nowMillis);
-    if (overrides.add(route)) {
-      unsent.add(route);
-    }
+    unreported.add(route);
   }
 
   private boolean isBlocked(Prefix route) {

@@ -1,18 +1,36 @@
 package repmesh.node.enforce.device;
 
+import static repmesh.node.crypto.NodeSalt.SALT;
+import static repmesh.node.enforce.device.BouncerConnections.UNKNOWN;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.table.SaltedSet;
 
 /**
  * How far one bouncer is taken to have heard. The protocol leaves that to the server and
  * acknowledges nothing, so a change is repeated in three ways: always for a short while, for longer
  * as far as the answers stay small, and once more at doubling ages.
+ *
+ * <p>Replicas share a position, and each must get every change. So only a bouncer that is known to
+ * have been sent a change gets its repeats a few at a time, and only if it is a slow one.
  */
 final class BouncerPosition {
   /** Covers two lost answers at the usual poll of 10 s. */
-  static final long REPEAT_MILLIS = 25_000;
+  private static final long REPEAT_MILLIS = 25_000;
+
+  /** Unless the bouncer is known to be alone, the slowest replica must have had its turn too. */
+  static final long SHARED_REPEAT_MILLIS = Bouncers.SILENCE_MILLIS + 5_000;
+
+  /** A slow bouncer takes a second or two for so many. */
+  private static final int LEAST_BACKLOG_PER_ANSWER = 500;
+
+  private static final long MILLIS_PER_BACKLOG = 10;
+  private static final int MOST_BACKLOG = 1_000_000;
 
   /** A longer gap counts for no more: the requests that end a pause may all have been given up. */
   private static final long USUAL_POLL_MILLIS = 10_000;
@@ -42,36 +60,100 @@ final class BouncerPosition {
   /** The last change at each full minute of polling, newest first. */
   private final List<Long> minutes = new ArrayList<>(List.of(0L));
 
+  private final BouncerConnections connections = new BouncerConnections();
+
+  /** Repeats that are owed to a slow bouncer, oldest first. */
+  private final SaltedSet<Prefix> backlog = new SaltedSet<>(SALT);
+
+  private final Bouncers.Client client;
+  private long shortestGapMillis = Long.MAX_VALUE;
   private long countedMinutes;
   private long heardChange;
   private long polledMillis;
   private long pollingMillis;
 
-  Bouncers.Poll answer(BanLog log, long nowMillis) {
+  BouncerPosition(Bouncers.Client client) {
+    this.client = client;
+  }
+
+  Bouncers.Poll answer(BanLog log, long connection, boolean startup, long nowMillis) {
+    boolean wasAlone = connections.isAlone();
+    if (startup) {
+      connections.started(connection);
+    }
+    long sent =
+        connections.polled(connection, log.lastChange(), LEAST_BACKLOG_PER_ANSWER, nowMillis);
+    if (startup || (wasAlone && !connections.isAlone())) {
+      heardChange = 0;
+      marks.clear();
+    }
     long heard = heardChange;
     long gapMillis = Math.max(0, nowMillis - polledMillis);
+    shortestGapMillis = Math.min(shortestGapMillis, gapMillis);
     polledMillis = nowMillis;
     advance(log.lastChange(), gapMillis);
     List<Span> reminders = takeReminders(log.lastChange());
-    long after = reminders.isEmpty() ? heard : Math.min(heard, reminders.getLast().afterChange);
-    Predicate<Ban> isOwed =
+    // A replica that has kept its connection may have slept through all repeats.
+    long owedAfter = sent != UNKNOWN ? Math.min(sent, heard) : heard;
+    long after =
+        reminders.isEmpty() ? owedAfter : Math.min(owedAfter, reminders.getLast().afterChange);
+    Predicate<Ban> isNews =
         ban ->
-            ban.change() > heard
+            ban.firstChange() > owedAfter
                 || reminders.stream().anyMatch(span -> span.has(ban.firstChange()));
-    var added = new ArrayList<>(log.bansAfter(after));
-    var deleted = new ArrayList<>(log.liftsAfter(after));
-    added.removeIf(isOwed.negate());
-    deleted.removeIf(isOwed.negate());
+    Predicate<Ban> isOwed = isNews.or(ban -> ban.change() > owedAfter);
+    var told = new ArrayList<>(log.liftsAfter(after));
+    told.addAll(log.bansAfter(after));
+    told.removeIf(isOwed.negate());
+    Set<Prefix> late = client.isSlow() ? spreadRepeats(told, sent, isNews, log) : Set.of();
+    int owedLifts = (int) told.stream().filter(ban -> !log.isBanned(ban.prefix())).count();
     log.newsSince(nowMillis - NEWS_MILLIS)
-        .filter(isOwed.negate())
-        .limit(gapMillis / MILLIS_PER_REPEAT)
-        .forEach(ban -> (log.isBanned(ban.prefix()) ? added : deleted).add(ban));
-    return new Bouncers.Poll(added, deleted, heard);
+        .filter(ban -> !isOwed.test(ban) && !late.contains(ban.prefix()))
+        .limit(repeatsAfter(gapMillis))
+        .forEach(told::add);
+    var poll = new Bouncers.Poll(new ArrayList<>(), new ArrayList<>(), owedLifts, owedAfter);
+    for (Ban ban : told) {
+      (log.isBanned(ban.prefix()) ? poll.added() : poll.deleted()).add(ban);
+      boolean isUnheard = ban.change() > (sent != UNKNOWN ? sent : heard);
+      if (client.ignoresRenewals() && !startup && ban.isRenewal() && isUnheard) {
+        poll.deleted().add(ban);
+      }
+    }
+    return poll;
   }
 
   void goBackTo(long change) {
     heardChange = Math.min(heardChange, change);
     marks.clear();
+    connections.goBackTo(change);
+  }
+
+  /** A slow bouncer's gap may be long just because it is busy. */
+  private long repeatsAfter(long gapMillis) {
+    return (client.isSlow() ? Math.min(gapMillis, USUAL_POLL_MILLIS) : gapMillis)
+        / MILLIS_PER_REPEAT;
+  }
+
+  /** Moves what was {@code sent} before to the backlog, and adds and returns the oldest of that. */
+  private Set<Prefix> spreadRepeats(List<Ban> told, long sent, Predicate<Ban> isNews, BanLog log) {
+    for (Ban ban : told) {
+      if (ban.change() > sent) {
+        backlog.remove(ban.prefix());
+      } else if (isNews.test(ban) && backlog.size() < MOST_BACKLOG) {
+        backlog.add(ban.prefix());
+      }
+    }
+    told.removeIf(ban -> ban.change() <= sent);
+    var late = new SaltedSet<Prefix>(SALT);
+    long most = Math.max(LEAST_BACKLOG_PER_ANSWER, shortestGapMillis / MILLIS_PER_BACKLOG);
+    while (late.size() < most && !backlog.isEmpty()) {
+      Ban present = log.lastOf(backlog.removeFirst());
+      if (present != null) {
+        late.add(present.prefix());
+        told.add(present);
+      }
+    }
+    return late;
   }
 
   private void advance(long change, long gapMillis) {
@@ -79,7 +161,8 @@ final class BouncerPosition {
     if (marks.isEmpty() || pollingMillis - marks.getLast().pollingMillis >= MARK_MILLIS) {
       marks.add(new Sent(change, pollingMillis));
     }
-    while (pollingMillis - marks.getFirst().pollingMillis >= REPEAT_MILLIS) {
+    long repeatMillis = connections.isAlone() ? REPEAT_MILLIS : SHARED_REPEAT_MILLIS;
+    while (pollingMillis - marks.getFirst().pollingMillis >= repeatMillis) {
       heardChange = marks.remove().change;
     }
   }

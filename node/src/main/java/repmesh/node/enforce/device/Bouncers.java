@@ -9,17 +9,24 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.entry.Prefix;
 import repmesh.node.config.Enforcing;
-import repmesh.node.logbook.Logbook;
 
 /** The bans that CrowdSec's bouncers fetch. The enforcer's thread writes, and the API's reads. */
 public final class Bouncers implements Device {
-  private static final Logbook LOG = Logbook.of(Bouncers.class);
-  private static final long SILENCE_MILLIS = 120_000;
+  /** For a poll whose connection says nothing about who sent it. */
+  public static final long NO_CONNECTION = 0;
+
+  static final long SILENCE_MILLIS = 120_000;
+  private static final String FIREWALL = "crowdsec-firewall-bouncer";
+
+  /** Twice as many as the enforcer asks for, so each is over before the next begins. */
+  private static final int RENEWAL_ROUNDS_PER_LEASE = 6;
+
   private static final int MOST_LIFTS = 1_000_000;
 
   /** One that is forgotten gets everything again. */
@@ -29,6 +36,7 @@ public final class Bouncers implements Device {
   private static final int CHANGES_PER_LOCK = 256;
 
   private final List<byte[]> keys;
+  private final int firstRangeKey;
   private final int firstAddressKey;
   private final long leaseMillis;
   private final boolean limits;
@@ -37,17 +45,44 @@ public final class Bouncers implements Device {
       new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
   private final CompletableFuture<Bouncers> loaded = new CompletableFuture<>();
   private @Nullable Expanded expanded;
+  private long openedMillis;
   private long heardMillis;
+
+  /** The last firewall bouncer whose key does not say in which mode it runs. */
+  private @Nullable Client undeclared;
+
+  private long undeclaredMillis;
 
   /**
    * One bouncer. Replicas share a key, so its address and its product count too.
    *
    * @param takesRanges if not, it is given their addresses
    */
-  public record Client(int key, String address, String product, boolean takesRanges) {}
+  public record Client(int key, String address, String product, boolean takesRanges) {
+    /** It may run a program for each decision, and polls no further meanwhile. */
+    boolean isSlow() {
+      return product.equals(FIREWALL) || product.equals("crowdsec-custom-bouncer");
+    }
 
-  /** It has every change after {@code afterChange}. */
-  public record Poll(List<Ban> added, List<Ban> deleted, long afterChange) {}
+    /** In nftables mode it skips what is in its set. It deletes before it adds. */
+    boolean ignoresRenewals() {
+      return product.equals(FIREWALL) && !takesRanges;
+    }
+  }
+
+  /**
+   * It has every change after {@code afterChange}.
+   *
+   * @param owedLifts so many of {@code deleted}, from its start, must be told
+   */
+  public record Poll(List<Ban> added, List<Ban> deleted, int owedLifts, long afterChange) {
+    public List<Ban> deletedLessRepeats(Predicate<Prefix> isSpared) {
+      return Stream.concat(
+              deleted.stream().limit(owedLifts),
+              deleted.stream().skip(owedLifts).filter(lift -> !isSpared.test(lift.prefix())))
+          .toList();
+    }
+  }
 
   /** Made when the first bouncer needs it. {@code client} is the last that did. */
   private record Expanded(RangeExpansion bans, Client client, long askedMillis) {}
@@ -58,11 +93,9 @@ public final class Bouncers implements Device {
 
   Bouncers(Enforcing.ToBouncers target, long leaseMillis, boolean limits) {
     this.limits = limits;
-    this.keys =
-        Stream.concat(target.keys().stream(), target.addressKeys().stream())
-            .map(key -> key.getBytes(UTF_8))
-            .toList();
-    this.firstAddressKey = target.keys().size();
+    this.keys = target.allKeys().stream().map(key -> key.getBytes(UTF_8)).toList();
+    this.firstRangeKey = target.keys().size();
+    this.firstAddressKey = firstRangeKey + target.rangeKeys().size();
     this.leaseMillis = leaseMillis;
   }
 
@@ -85,18 +118,15 @@ public final class Bouncers implements Device {
   }
 
   /** What a bouncer has yet to hear. If it has just started, that is everything. */
-  public synchronized Poll poll(Client client, boolean startup, long nowMillis) {
+  public synchronized Poll poll(Client client, long connection, boolean startup, long nowMillis) {
     heardMillis = nowMillis;
-    BouncerPosition position = positionOf(client);
-    if (startup) {
-      position.goBackTo(0);
+    if (client.product().equals(FIREWALL) && client.takesRanges() && client.key() < firstRangeKey) {
+      undeclared = client;
+      undeclaredMillis = nowMillis;
     }
-    if (client.takesRanges()) {
-      return position.answer(ranges, nowMillis);
-    }
-    RangeExpansion bans = expanded == null ? new RangeExpansion(ranges) : expanded.bans();
-    expanded = new Expanded(bans, client, nowMillis);
-    return position.answer(bans.log(), nowMillis);
+    BanLog log = client.takesRanges() ? ranges : expandFor(client, nowMillis);
+    renewSome(nowMillis);
+    return positionOf(client).answer(log, connection, startup, nowMillis);
   }
 
   /** The answer was refused or cut short, so the bouncer has yet to hear all of it. */
@@ -111,7 +141,13 @@ public final class Bouncers implements Device {
 
   @Override
   public void loaded() {
-    loaded.complete(this);
+    if (loaded.complete(this)) {
+      synchronized (this) {
+        if (expanded != null) {
+          expanded.bans().log().renewAll(Uptime.millis());
+        }
+      }
+    }
   }
 
   /** The bans that hold all of {@code inner}, for a bouncer that asks as each client comes. */
@@ -132,6 +168,7 @@ public final class Bouncers implements Device {
 
   @Override
   public synchronized void open(long nowMillis) {
+    openedMillis = nowMillis;
     heardMillis = nowMillis;
   }
 
@@ -154,13 +191,14 @@ public final class Bouncers implements Device {
   /** A bouncer that has not heard of a lift within a lease has let the ban lapse. */
   @Override
   public synchronized long tend(long nowMillis) {
-    long lapsedMillis = nowMillis - leaseMillis - BouncerPosition.REPEAT_MILLIS;
+    long lapsedMillis = nowMillis - leaseMillis - BouncerPosition.SHARED_REPEAT_MILLIS;
     ranges.forgetLifts(lapsedMillis, MOST_LIFTS);
     if (expanded != null) {
       expanded.bans().log().forgetLifts(lapsedMillis, MOST_LIFTS);
       expanded.bans().fill(nowMillis);
     }
-    return Long.MAX_VALUE;
+    renewSome(nowMillis);
+    return nowMillis + leaseMillis / RENEWAL_ROUNDS_PER_LEASE;
   }
 
   @Override
@@ -168,10 +206,20 @@ public final class Bouncers implements Device {
     if (!limits && nowMillis - heardMillis > SILENCE_MILLIS) {
       return "no bouncer has asked for 2 minutes; is one running, with this node's API and a key?";
     }
+    if (undeclared != null && nowMillis - undeclaredMillis <= SILENCE_MILLIS) {
+      return ("the firewall bouncer at %s may block only the first address of a range; move its key"
+              + " to enforce.crowdsec.address_keys if its mode is nftables, and else to range_keys")
+          .formatted(undeclared.address());
+    }
     if (expanded == null || nowMillis - expanded.askedMillis() > SILENCE_MILLIS) {
       return null;
     }
     String lacking = expanded.bans().shortfall();
+    String unsent = expanded.bans().unsentLifts();
+    if (lacking == null && unsent != null) {
+      return "%s at %s has yet to hear of the end of %s; restart it to free them at once"
+          .formatted(expanded.client().product(), expanded.client().address(), unsent);
+    }
     return lacking == null
         ? null
         : ("%s at %s takes only single addresses, and lacks %s: they are too many or too wide to"
@@ -182,17 +230,26 @@ public final class Bouncers implements Device {
   @Override
   public void close() {}
 
-  private BouncerPosition positionOf(Client client) {
-    // It does not say in which mode it runs.
-    if (!positions.containsKey(client)
-        && client.takesRanges()
-        && client.product().equals("crowdsec-firewall-bouncer")) {
-      LOG.warn(
-          "if the firewall bouncer at {} is in nftables mode, it blocks only the first address of a"
-              + " range; then move its key to enforce.crowdsec.address_keys",
-          client.address());
+  private BanLog expandFor(Client client, long nowMillis) {
+    RangeExpansion bans =
+        expanded == null ? new RangeExpansion(ranges, openedMillis + leaseMillis) : expanded.bans();
+    if (client.ignoresRenewals() && !positions.containsKey(client)) {
+      bans.log().renewAll(nowMillis + 1);
     }
-    BouncerPosition position = positions.computeIfAbsent(client, _ -> new BouncerPosition());
+    expanded = new Expanded(bans, client, nowMillis);
+    bans.liftSome(nowMillis);
+    return bans.log();
+  }
+
+  private void renewSome(long nowMillis) {
+    ranges.renewSome(leaseMillis / RENEWAL_ROUNDS_PER_LEASE, nowMillis);
+    if (expanded != null) {
+      expanded.bans().log().renewSome(leaseMillis / RENEWAL_ROUNDS_PER_LEASE, nowMillis);
+    }
+  }
+
+  private BouncerPosition positionOf(Client client) {
+    BouncerPosition position = positions.computeIfAbsent(client, _ -> new BouncerPosition(client));
     if (positions.size() > MOST_POSITIONS) {
       positions.pollFirstEntry();
     }

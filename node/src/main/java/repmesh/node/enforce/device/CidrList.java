@@ -126,20 +126,6 @@ public final class CidrList implements Device {
   }
 
   @Override
-  public void renewed() {
-    try {
-      onDisk(file::markRenewed);
-    } catch (IOException _) {
-      // Writing the list reports what is wrong with its disk.
-    }
-  }
-
-  @Override
-  public long renewedMillis() throws IOException {
-    return onDisk(file::renewedMillis);
-  }
-
-  @Override
   public long tend(long nowMillis) throws IOException {
     // A reload may hand the file to a device that outlived this machine, and flush that.
     // So may a watcher, but a node that is cut off must enforce its own blocks in the end.

@@ -52,12 +52,9 @@ public interface Device {
     return true;
   }
 
-  /** If it does not end leases: the node, which is sure, has renewed all that it holds. */
-  default void renewed() {}
-
-  /** The wall time of the last {@link #renewed()}, in any run, or 0. */
-  default long renewedMillis() throws IOException {
-    return 0;
+  /** The routes that it has come to know within what it holds. Each needs an entry of its own. */
+  default List<Prefix> takeLongerRoutes() {
+    return List.of();
   }
 
   /** Whether closing it takes away all that has not been added since it was opened. */

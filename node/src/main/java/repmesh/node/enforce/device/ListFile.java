@@ -11,7 +11,6 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 
@@ -25,14 +24,12 @@ final class ListFile {
   private final Path next;
   private final Path reserve;
   private final Path former;
-  private final Path renewed;
 
   ListFile(Path file) {
     this.file = file;
     this.next = file.resolveSibling("." + file.getFileName() + ".new");
     this.reserve = file.resolveSibling("." + file.getFileName() + ".reserve");
     this.former = file.resolveSibling("." + file.getFileName() + ".old");
-    this.renewed = file.resolveSibling("." + file.getFileName() + ".renewed");
   }
 
   /** The reserve grows first, so the file never outgrows it. */
@@ -47,17 +44,6 @@ final class ListFile {
     } finally {
       Files.deleteIfExists(next);
     }
-  }
-
-  /** The date is that of an empty file beside it, so that no watcher of the list is woken. */
-  Path markRenewed() throws IOException {
-    Files.write(renewed, new byte[0]);
-    return Files.setLastModifiedTime(renewed, FileTime.fromMillis(System.currentTimeMillis()));
-  }
-
-  /** 0 if it never was. */
-  long renewedMillis() {
-    return renewed.toFile().lastModified();
   }
 
   private boolean hasReserve() {

@@ -2,7 +2,6 @@ package repmesh.node.enforce.device;
 
 import static repmesh.node.crypto.NodeSalt.SALT;
 
-import java.util.Comparator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +17,7 @@ final class RangeExpansion {
   static final int MOST_ADDRESSES = 1 << 16;
 
   private static final int MOST_HOST_BITS = 16;
+  private static final long MILLIS_PER_OWED_LIFT = 2;
 
   private final BanLog addresses = new BanLog();
   private final SaltedSet<Prefix> expanded = new SaltedSet<>(SALT);
@@ -26,12 +26,20 @@ final class RangeExpansion {
   private final SaltedSet<Prefix> waitingForRoom = new SaltedSet<>(SALT);
 
   private final SaltedSet<Prefix> tooWide = new SaltedSet<>(SALT);
-  private long room = MOST_ADDRESSES;
 
-  RangeExpansion(BanLog ranges) {
-    ranges.liftsAfter(0).reversed().stream()
-        .sorted(Comparator.comparingInt(lift -> hostBits(lift.prefix())))
-        .forEach(lift -> lift(lift.prefix(), lift.changedMillis()));
+  /** Lifts of ranges that only the last run may have expanded, newest last. */
+  private final SaltedSet<Prefix> owedLifts = new SaltedSet<>(SALT);
+
+  private final BanLog ranges;
+  private final long lastRunEndsMillis;
+  private long room = MOST_ADDRESSES;
+  private long liftAtMillis = Long.MIN_VALUE;
+
+  /** By {@code lastRunEndsMillis}, all that the last run banned has run out. */
+  RangeExpansion(BanLog ranges, long lastRunEndsMillis) {
+    this.ranges = ranges;
+    this.lastRunEndsMillis = lastRunEndsMillis;
+    ranges.liftsAfter(0).forEach(lift -> lift(lift.prefix(), lift.changedMillis()));
     ranges.bansAfter(0).forEach(ban -> ban(ban.prefix(), ban.changedMillis()));
   }
 
@@ -45,6 +53,7 @@ final class RangeExpansion {
     } else if (expanded.contains(prefix) || cost(prefix) <= room) {
       room -= expanded.add(prefix) ? cost(prefix) : 0;
       waitingForRoom.remove(prefix);
+      owedLifts.remove(prefix);
       addressesOf(prefix).forEach(address -> addresses.ban(address, nowMillis));
     } else {
       waitingForRoom.add(prefix);
@@ -59,13 +68,32 @@ final class RangeExpansion {
     waitingForRoom.remove(prefix);
     boolean wasExpanded = expanded.remove(prefix);
     room += wasExpanded ? cost(prefix) : 0;
-    // If this run has not expanded it, the last may have.
-    if (wasExpanded || cost(prefix) == 0 || addresses.liftCount() < MOST_ADDRESSES) {
-      addressesOf(prefix)
-          .filter(address -> !addresses.isBanned(address) || !isExpanded(address))
-          .forEach(address -> addresses.lift(address, nowMillis));
-      addresses.forgetLifts(Long.MIN_VALUE, 3 * MOST_ADDRESSES);
+    owedLifts.remove(prefix);
+    if (wasExpanded || cost(prefix) == 0) {
+      liftAddresses(prefix, nowMillis);
+    } else if (nowMillis < lastRunEndsMillis) {
+      owedLifts.add(prefix);
     }
+  }
+
+  /** Expands owed lifts, newest first, and no faster than bouncers can take them. */
+  void liftSome(long nowMillis) {
+    liftAtMillis = Math.max(liftAtMillis, nowMillis - MOST_ADDRESSES * MILLIS_PER_OWED_LIFT);
+    if (nowMillis >= lastRunEndsMillis) {
+      owedLifts.clear();
+    }
+    while (!owedLifts.isEmpty() && liftAtMillis < nowMillis) {
+      Prefix range = owedLifts.removeLast();
+      liftAtMillis += cost(range) * MILLIS_PER_OWED_LIFT;
+      liftAddresses(range, nowMillis);
+    }
+  }
+
+  /** What a bouncer may still drop, or null. */
+  @Nullable String unsentLifts() {
+    return owedLifts.isEmpty()
+        ? null
+        : "%,d of the ranges, such as %s".formatted(owedLifts.size(), owedLifts.getLast());
   }
 
   /** Gives the room that lifts have made to the bans that have waited longest. */
@@ -82,6 +110,13 @@ final class RangeExpansion {
         ? null
         : "%,d of the ranges, such as %s"
             .formatted(count, (tooWide.isEmpty() ? waitingForRoom : tooWide).first());
+  }
+
+  private void liftAddresses(Prefix range, long nowMillis) {
+    addressesOf(range)
+        .filter(address -> !addresses.isBanned(address) || !isExpanded(address))
+        .forEach(address -> addresses.lift(address, nowMillis));
+    addresses.forgetLifts(Long.MIN_VALUE, 3 * MOST_ADDRESSES + ranges.liftCount());
   }
 
   private boolean isExpanded(Prefix address) {

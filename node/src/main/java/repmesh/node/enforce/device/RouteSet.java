@@ -52,7 +52,7 @@ final class RouteSet {
     return found;
   }
 
-  static List<Prefix> within(NavigableSet<Prefix> prefixes, Prefix outer) {
+  private static List<Prefix> within(NavigableSet<Prefix> prefixes, Prefix outer) {
     var found = new ArrayList<Prefix>();
     for (Prefix next = prefixes.ceiling(outer);
         next != null && outer.contains(next);

@@ -16,10 +16,11 @@ final class BlackholesTest {
   private final Random random = new Random(1);
 
   @Test
-  void everyRouteWithinABlockHasABlackholeAndNothingOutsideOneHas() {
+  void everyRouteWithinABlockIsReportedAndOnlyBlocksHaveABlackhole() {
     var blackholes = new Blackholes();
     Set<Prefix> blocks = new HashSet<>();
     Set<Prefix> routes = new HashSet<>();
+    Set<Prefix> reported = new HashSet<>();
     Set<Prefix> announced = new HashSet<>();
     for (int step = 0; step < 3_000; step++) {
       Prefix prefix = somePrefix();
@@ -38,14 +39,28 @@ final class BlackholesTest {
         blackholes.lift(prefix);
       }
       Blackholes.Update update = blackholes.takeUpdate();
-      announced.addAll(update.announced());
       update.withdrawn().forEach(announced::remove);
+      announced.addAll(update.announced());
+      update.replaced().forEach(announced::remove);
+      reported.removeIf(route -> !isWithin(blocks, route));
+      reported.addAll(blackholes.takeLongerRoutes());
 
-      var owed = new HashSet<>(blocks);
-      routes.stream().filter(route -> isWithin(blocks, route)).forEach(owed::add);
-      assertThat(owed).allMatch(announced::contains);
-      assertThat(announced).allMatch(blackhole -> isWithin(blocks, blackhole));
+      assertThat(announced).isEqualTo(blocks);
+      assertThat(routes).filteredOn(route -> isWithin(blocks, route)).allMatch(reported::contains);
+      assertThat(reported).allMatch(route -> isWithin(blocks, route));
     }
+  }
+
+  @Test
+  void aBlackholeMakesRoomFirstUnlessItsPiecesReplaceIt() {
+    Prefix evicted = Prefix.parse("45.0.0.0/24");
+    Prefix whole = Prefix.parse("45.0.1.0/24");
+    Prefix piece = Prefix.parse("45.0.1.0/25");
+    var blackholes = new Blackholes();
+    blackholes.block(piece, 0);
+    List.of(evicted, whole).forEach(blackholes::lift);
+    assertThat(blackholes.takeUpdate())
+        .isEqualTo(new Blackholes.Update(List.of(evicted), List.of(piece), List.of(whole)));
   }
 
   @Test

@@ -14,6 +14,7 @@ import repmesh.core.log.entry.Prefix;
 import repmesh.node.config.Enforcing;
 
 final class BouncersTest {
+  private static final long CONNECTION = 1;
   private static final Prefix A = Prefix.parse("10.0.1.0/24");
   private static final Prefix B = Prefix.parse("2001:db8::7/128");
 
@@ -23,30 +24,34 @@ final class BouncersTest {
       new Bouncers.Client(0, "192.0.2.3", "traefik", false);
 
   private final Bouncers bouncers =
-      new Bouncers(new Enforcing.ToBouncers(List.of("key"), List.of()), 3_600_000);
+      new Bouncers(new Enforcing.ToBouncers(List.of("key"), List.of(), List.of()), 3_600_000);
 
   @Test
   void aChangeIsRepeatedForAWhileInCaseAnAnswerWasLost() {
-    bouncers.poll(FIRST, true, 0);
+    bouncers.poll(FIRST, CONNECTION, true, 0);
     bouncers.change(List.of(A), List.of(), 5_000);
     for (long millis = 10_000; millis <= 300_000; millis += 10_000) {
-      assertThat(bouncers.poll(FIRST, false, millis).added()).map(Ban::prefix).containsExactly(A);
+      assertThat(bouncers.poll(FIRST, CONNECTION, false, millis).added())
+          .map(Ban::prefix)
+          .containsExactly(A);
     }
-    bouncers.poll(FIRST, false, 310_000);
-    assertThat(bouncers.poll(FIRST, false, 320_000).added()).isEmpty();
-    assertThat(bouncers.poll(FIRST, true, 330_000).added()).map(Ban::prefix).containsExactly(A);
+    bouncers.poll(FIRST, CONNECTION, false, 310_000);
+    assertThat(bouncers.poll(FIRST, CONNECTION, false, 320_000).added()).isEmpty();
+    assertThat(bouncers.poll(FIRST, CONNECTION, true, 330_000).added())
+        .map(Ban::prefix)
+        .containsExactly(A);
   }
 
   @Test
   void aBouncerThatWasAwayHearsOnlyHowEachPrefixEndedUp() {
-    bouncers.poll(SECOND, true, 0);
+    bouncers.poll(SECOND, CONNECTION, true, 0);
     bouncers.change(List.of(A, B), List.of(), 1_000);
     bouncers.change(List.of(), List.of(A, B), 2_000);
     bouncers.change(List.of(B), List.of(), 3_000);
-    bouncers.poll(FIRST, false, 500_000);
+    bouncers.poll(FIRST, CONNECTION, false, 500_000);
     bouncers.tend(600_000);
 
-    Bouncers.Poll poll = bouncers.poll(SECOND, false, 600_000);
+    Bouncers.Poll poll = bouncers.poll(SECOND, CONNECTION, false, 600_000);
     assertThat(poll.deleted()).map(Ban::value).containsExactly("10.0.1.0/24");
     assertThat(poll.added()).map(Ban::value).containsExactly("2001:db8::7");
   }
@@ -54,15 +59,15 @@ final class BouncersTest {
   @Test
   void requestsThatWereGivenUpInPausesSkipNothing() {
     bouncers.change(List.of(B), List.of(), 0);
-    bouncers.poll(FIRST, true, 0);
+    bouncers.poll(FIRST, CONNECTION, true, 0);
     bouncers.change(List.of(A), List.of(B), 1_000);
     for (long resumedMillis : List.of(41_000L, 600_000L)) {
       for (int i = 0; i < 40; i++) {
-        bouncers.poll(FIRST, false, resumedMillis + i);
+        bouncers.poll(FIRST, CONNECTION, false, resumedMillis + i);
       }
     }
 
-    Bouncers.Poll poll = bouncers.poll(FIRST, false, 610_000);
+    Bouncers.Poll poll = bouncers.poll(FIRST, CONNECTION, false, 610_000);
     assertThat(poll.added()).map(Ban::prefix).containsExactly(A);
     assertThat(poll.deleted()).map(Ban::prefix).containsExactly(B);
   }
@@ -70,22 +75,26 @@ final class BouncersTest {
   @Test
   void aChangeThatWasHeldUpOnItsWayIsStillTold() {
     for (long millis = 0; millis <= 60_000; millis += 1_000) {
-      bouncers.poll(FIRST, false, millis);
+      bouncers.poll(FIRST, CONNECTION, false, millis);
     }
     bouncers.change(List.of(A), List.of(), 1_000);
 
-    assertThat(bouncers.poll(FIRST, false, 61_000).added()).map(Ban::prefix).containsExactly(A);
+    assertThat(bouncers.poll(FIRST, CONNECTION, false, 61_000).added())
+        .map(Ban::prefix)
+        .containsExactly(A);
   }
 
   @Test
   void norDoesAMinuteOfLostAnswersSkipAnything() {
-    bouncers.poll(FIRST, true, 0);
+    bouncers.poll(FIRST, CONNECTION, true, 0);
     bouncers.change(List.of(A), List.of(), 1_000);
     for (long millis = 10_000; millis <= 60_000; millis += 10_000) {
-      bouncers.poll(FIRST, false, millis);
+      bouncers.poll(FIRST, CONNECTION, false, millis);
     }
 
-    assertThat(bouncers.poll(FIRST, false, 70_000).added()).map(Ban::prefix).containsExactly(A);
+    assertThat(bouncers.poll(FIRST, CONNECTION, false, 70_000).added())
+        .map(Ban::prefix)
+        .containsExactly(A);
   }
 
   @ParameterizedTest
@@ -93,7 +102,7 @@ final class BouncersTest {
   void whatLostAnswersHadComesAgainWithinAsLongAndTwoMinutes(long lostMillis) {
     bouncers.change(List.of(B), List.of(), 0);
     for (long millis = 0; millis <= 300_000; millis += 10_000) {
-      bouncers.poll(FIRST, millis == 0, millis);
+      bouncers.poll(FIRST, CONNECTION, millis == 0, millis);
     }
     bouncers.change(List.of(A), List.of(B), 301_000);
     bouncers.change(List.of(A), List.of(), 302_000);
@@ -102,7 +111,7 @@ final class BouncersTest {
     var added = new ArrayList<Ban>();
     var deleted = new ArrayList<Ban>();
     for (long millis = 10_000; millis <= 2 * lostMillis + 120_000; millis += 10_000) {
-      Bouncers.Poll poll = bouncers.poll(FIRST, false, 300_000 + millis);
+      Bouncers.Poll poll = bouncers.poll(FIRST, CONNECTION, false, 300_000 + millis);
       if (millis > lostMillis) {
         added.addAll(poll.added());
         deleted.addAll(poll.deleted());
@@ -122,7 +131,7 @@ final class BouncersTest {
         bouncers.change(List.of(A), List.of(), millis);
         told = 0;
       }
-      told += bouncers.poll(FIRST, false, millis).added().size();
+      told += bouncers.poll(FIRST, CONNECTION, false, millis).added().size();
     }
     assertThat(told).isEqualTo(4);
   }
@@ -131,7 +140,7 @@ final class BouncersTest {
   void itComplainsWhenNoBouncerAsks() {
     bouncers.open(0);
     assertThat(bouncers.complaint(200_000)).contains("no bouncer");
-    bouncers.poll(FIRST, false, 200_000);
+    bouncers.poll(FIRST, CONNECTION, false, 200_000);
     assertThat(bouncers.complaint(201_000)).isNull();
   }
 
@@ -140,9 +149,9 @@ final class BouncersTest {
     List<Prefix> burst = networks(1_000);
     bouncers.change(burst, List.of(), 0);
     for (long millis = 0; millis <= 30_000; millis += 10_000) {
-      assertThat(bouncers.poll(FIRST, false, millis).added()).hasSize(1_000);
+      assertThat(bouncers.poll(FIRST, CONNECTION, false, millis).added()).hasSize(1_000);
     }
-    assertThat(bouncers.poll(FIRST, false, 40_000).added())
+    assertThat(bouncers.poll(FIRST, CONNECTION, false, 40_000).added())
         .map(Ban::prefix)
         .isEqualTo(burst.reversed().subList(0, 200));
   }
@@ -151,12 +160,12 @@ final class BouncersTest {
   void anAddressStaysBannedWhileAnyRangeHoldsIt() {
     Prefix half = Prefix.parse("10.0.1.128/25");
     bouncers.change(List.of(A, B), List.of(), 0);
-    assertThat(bouncers.poll(NO_RANGES, true, 0).added())
+    assertThat(bouncers.poll(NO_RANGES, CONNECTION, true, 0).added())
         .hasSize(257)
         .allMatch(ban -> ban.scope().equals("Ip"));
 
     bouncers.change(List.of(half), List.of(A, B), 1_000);
-    Bouncers.Poll poll = bouncers.poll(NO_RANGES, false, 2_000);
+    Bouncers.Poll poll = bouncers.poll(NO_RANGES, CONNECTION, false, 2_000);
     assertThat(poll.added()).hasSize(128).allMatch(ban -> half.contains(ban.prefix()));
     assertThat(poll.deleted()).hasSize(129).noneMatch(ban -> half.contains(ban.prefix()));
     assertThat(bouncers.complaint(2_000)).isNull();
@@ -165,7 +174,7 @@ final class BouncersTest {
   @Test
   void aRangeThatTheLastRunLiftedIsLiftedAsAddressesToo() {
     bouncers.change(List.of(), List.of(A), 0);
-    assertThat(bouncers.poll(NO_RANGES, false, 0).deleted()).hasSize(256);
+    assertThat(bouncers.poll(NO_RANGES, CONNECTION, false, 0).deleted()).hasSize(256);
   }
 
   @Test
@@ -174,13 +183,13 @@ final class BouncersTest {
     List<Prefix> full = networks(RangeExpansion.MOST_ADDRESSES / 256);
     bouncers.change(full, List.of(), 0);
     bouncers.change(List.of(A, B, wide), List.of(), 0);
-    assertThat(bouncers.poll(NO_RANGES, true, 0).added().size())
+    assertThat(bouncers.poll(NO_RANGES, CONNECTION, true, 0).added().size())
         .isEqualTo(RangeExpansion.MOST_ADDRESSES + 1);
     assertThat(bouncers.complaint(0)).contains("traefik at 192.0.2.3", "2 of the ranges");
 
     bouncers.change(List.of(), List.of(wide, full.getFirst()), 1_000);
     bouncers.tend(1_000);
-    assertThat(bouncers.poll(NO_RANGES, false, 1_000).added().getLast().value())
+    assertThat(bouncers.poll(NO_RANGES, CONNECTION, false, 1_000).added().getLast().value())
         .isEqualTo("10.0.1.255");
     assertThat(bouncers.complaint(1_000)).isNull();
   }

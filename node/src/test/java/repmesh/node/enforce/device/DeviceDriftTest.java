@@ -3,29 +3,32 @@ package repmesh.node.enforce.device;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import repmesh.core.log.entry.Prefix;
 import repmesh.node.config.Enforcing;
-import repmesh.testing.KnownBug;
 
-/** Ways in which a bouncer or a router comes to differ from what the node has decided. */
+/** Ways in which a bouncer could come to differ from what the node has decided. */
 final class DeviceDriftTest {
+  private static final long CONNECTION = 1;
   private static final long LEASE_MILLIS = 3_600_000;
   private static final Prefix HOST = Prefix.parse("45.1.2.3/32");
   private static final Prefix RANGE = Prefix.parse("45.1.2.0/23");
-  private static final Prefix WIDE = Prefix.parse("45.1.0.0/16");
   private static final Bouncers.Client RANGES =
       new Bouncers.Client(0, "192.0.2.1", "crowdsec-firewall-bouncer", true);
   private static final Bouncers.Client ADDRESSES =
       new Bouncers.Client(1, "192.0.2.1", "crowdsec-firewall-bouncer", false);
 
   private final Bouncers bouncers =
-      new Bouncers(new Enforcing.ToBouncers(List.of("key"), List.of("other")), LEASE_MILLIS);
+      new Bouncers(
+          new Enforcing.ToBouncers(List.of("key"), List.of(), List.of("other")), LEASE_MILLIS);
 
   /** In nftables mode it skips an address that is still in its set. */
   @Test
-  @KnownBug("bouncer-ignores-renewals")
   void aBouncerThatIgnoresRenewalsKeepsALongBlock() {
     long endsMillis = 0;
     bouncers.change(List.of(HOST), List.of(), 600_000);
@@ -33,7 +36,10 @@ final class DeviceDriftTest {
       if (millis % (LEASE_MILLIS / 3) == 0) {
         bouncers.change(List.of(HOST), List.of(), millis);
       }
-      for (Ban ban : bouncers.poll(ADDRESSES, false, millis).added()) {
+      assertThat(endsMillis == 0 || endsMillis > millis).as("held until this poll").isTrue();
+      Bouncers.Poll poll = bouncers.poll(ADDRESSES, CONNECTION, false, millis);
+      endsMillis = poll.deleted().isEmpty() ? endsMillis : 0;
+      for (Ban ban : poll.added()) {
         endsMillis = endsMillis > millis ? endsMillis : ban.changedMillis() + LEASE_MILLIS;
       }
       assertThat(endsMillis).isGreaterThan(millis - 10_000);
@@ -41,63 +47,110 @@ final class DeviceDriftTest {
   }
 
   @Test
-  @KnownBug("bouncer-first-address")
   void aBouncerThatMayBlockOnlyTheFirstAddressGetsNoRangeOrShowsInTheStatus() {
     bouncers.change(List.of(RANGE), List.of(), 0);
-    boolean getsRange = bouncers.poll(RANGES, true, 0).added().getFirst().prefix().equals(RANGE);
+    boolean getsRange =
+        bouncers.poll(RANGES, CONNECTION, true, 0).added().getFirst().prefix().equals(RANGE);
     assertThat(getsRange && bouncers.complaint(0) == null).as("a range, in silence").isFalse();
   }
 
   @Test
-  @KnownBug("expanded-lift-never-sent")
   void oldLiftsDoNotCrowdOutANewOne() {
     bouncers.change(List.of(), networks(300), 0);
     bouncers.change(List.of(), List.of(RANGE), 1_000);
     assertThat(
-            bouncers.poll(ADDRESSES, false, 2_000).deleted().stream()
+            bouncers.poll(ADDRESSES, CONNECTION, false, 2_000).deleted().stream()
                 .filter(it -> it.prefix().equals(HOST)))
         .hasSize(1);
   }
 
   @Test
-  @KnownBug("bouncer-replicas-miss-bans")
   void eachOfSixReplicasThatPollOnceAMinuteGetsEveryBan() {
     bouncers.change(networks(1_000), List.of(), 0);
     for (int replica = 1; replica <= 6; replica++) {
-      assertThat(bouncers.poll(RANGES, false, 10_000L * replica).added().size()).isEqualTo(1_000);
+      assertThat(bouncers.poll(RANGES, replica, false, 10_000L * replica).added().size())
+          .isEqualTo(1_000);
     }
   }
 
   @Test
-  @KnownBug("bouncer-repeats-delay-blocks")
   void aNewBanDoesNotWaitBehindAWholeBurstThatWasSentTwice() {
     bouncers.change(networks(10_000), List.of(), 0);
-    bouncers.poll(RANGES, false, 1_000);
-    bouncers.poll(RANGES, false, 21_000);
+    bouncers.poll(RANGES, CONNECTION, false, 1_000);
+    bouncers.poll(RANGES, CONNECTION, false, 21_000);
     bouncers.change(List.of(HOST), List.of(), 40_000);
-    assertThat(bouncers.poll(RANGES, false, 41_000).added().size()).isLessThan(10_000);
+    assertThat(bouncers.poll(RANGES, CONNECTION, false, 41_000).added().size()).isLessThan(10_000);
   }
 
   @Test
-  @KnownBug("bird-forgets-longer-routes")
-  void theBlackholeOfALongerRouteOutlastsASession() {
-    List<Prefix> before = sessionThatSeesTheRoute().announced();
-    var next = new Blackholes();
-    next.block(WIDE, 0);
-    assertThat(next.takeUpdate().announced()).hasSameElementsAs(before);
+  void whatSuchABouncerHoldsFromTheLastRunIsRenewedSoonAfterAStart() {
+    bouncers.change(List.of(RANGE), List.of(), 0);
+    bouncers.poll(ADDRESSES, CONNECTION, false, 0);
+    Bouncers.Poll poll = bouncers.poll(ADDRESSES, CONNECTION, false, 30_000);
+    assertThat(poll.deleted()).hasSize(512);
+    assertThat(poll.added()).containsAll(poll.deleted());
   }
 
   @Test
-  @KnownBug("bird-exceeds-cap")
-  void aBlockThatTheCapCountsOnceIsOneRoute() {
-    assertThat(sessionThatSeesTheRoute().announced()).hasSize(1);
+  void everyOldLiftIsSentInTheEndAndShowsUntilThen() {
+    bouncers.poll(ADDRESSES, CONNECTION, false, 0);
+    bouncers.change(List.of(), networks(300), 0);
+    var lifted = new TreeSet<Prefix>();
+    for (long millis = 1_000; millis < 40_000; millis += 10_000) {
+      bouncers
+          .poll(ADDRESSES, CONNECTION, false, millis)
+          .deleted()
+          .forEach(it -> lifted.add(it.prefix()));
+      assertThat(bouncers.complaint(millis) == null).isEqualTo(lifted.size() == 300 * 256);
+    }
+    assertThat(lifted.size()).isEqualTo(300 * 256);
   }
 
-  private static Blackholes.Update sessionThatSeesTheRoute() {
-    var session = new Blackholes();
-    session.routeAnnounced(RANGE, 0);
-    session.block(WIDE, 0);
-    return session.takeUpdate();
+  @ParameterizedTest
+  @CsvSource({"2,1000,true", "6,60000,true", "20,300000,true", "6,60000,false", "30,120000,false"})
+  void everyReplicaGetsAllOfABurstInItsNextAnswer(int count, long everyMillis, boolean keepsAlive) {
+    long connections = 0;
+    for (int round = 0; round < 4; round++) {
+      if (round == 3) {
+        bouncers.change(networks(5_000), List.of(), round * everyMillis);
+      }
+      for (int replica = 1; replica <= count; replica++) {
+        long millis = round * everyMillis + replica * everyMillis / count;
+        Bouncers.Poll poll =
+            bouncers.poll(RANGES, keepsAlive ? replica : ++connections, round == 0, millis);
+        assertThat(poll.added().size()).isEqualTo(round == 3 ? 5_000 : 0);
+      }
+    }
+  }
+
+  @Test
+  void aReplicaThatWasTakenForAnotherGetsEverythingAtItsNextPoll() {
+    bouncers.change(networks(5_000), List.of(), 0);
+    for (long millis = 0; millis < 110_000; millis += 1_000) {
+      bouncers.poll(RANGES, millis == 50_000 ? 2 : 1, false, millis);
+    }
+    assertThat(bouncers.poll(RANGES, 2, false, 110_000).added().size()).isEqualTo(5_000);
+  }
+
+  /** Nor a reminder, nor a renewal. A bouncer may drop its connection after a long answer. */
+  @Test
+  void aLoneSlowBouncerGetsABurstAgainButNeverAtOnce() {
+    bouncers.poll(RANGES, CONNECTION, true, 0);
+    bouncers.poll(RANGES, CONNECTION, false, 1_000);
+    List<Prefix> burst = networks(10_000);
+    bouncers.change(burst, List.of(), 1_500);
+    bouncers.poll(RANGES, CONNECTION, false, 2_000);
+    var told = new TreeMap<Prefix, Long>();
+    for (long millis = 3_000; millis <= LEASE_MILLIS / 2; millis += 1_000) {
+      if (millis == LEASE_MILLIS / 3) {
+        bouncers.change(burst, List.of(), millis);
+      }
+      List<Ban> added = bouncers.poll(RANGES, CONNECTION + 1, false, millis).added();
+      added.forEach(ban -> told.put(ban.prefix(), ban.changedMillis()));
+      assertThat(added.size()).isLessThanOrEqualTo(1_000);
+      assertThat(millis < 60_000 || told.size() == burst.size()).isTrue();
+    }
+    assertThat(told.values()).allMatch(millis -> millis >= LEASE_MILLIS / 3);
   }
 
   private static List<Prefix> networks(int count) {
