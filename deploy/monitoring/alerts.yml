@@ -136,11 +136,16 @@ groups:
   # fires once, and a few nodes that are cut off or lying can neither raise nor silence it.
   - name: repmesh-mesh
     rules:
+      # With no fresh node all views count, or a worse outage would end the alerts.
+      # What other seats say of themselves is old at a stale node, so those alerts do not use this.
+      - record: repmesh:counted_view
+        expr: repmesh_state{state="fresh"} == 1 or on (job) repmesh_state{state="fresh"}
+
       - alert: RepmeshNoQuorum
         expr: |
           quantile by (job) (0.5,
             (repmesh_heard_credibility - repmesh_threshold)
-            and ignoring (state) repmesh_state{state="fresh"} == 1
+            and ignoring (state) repmesh:counted_view
           ) < 0
         for: 2m
         labels: {severity: critical}
@@ -151,7 +156,7 @@ groups:
         expr: |
           quantile by (job) (0.5,
             (repmesh_seats_heard / repmesh_seats)
-            and ignoring (state) repmesh_state{state="fresh"} == 1
+            and ignoring (state) repmesh:counted_view
           ) < 0.8
         for: 5m
         labels: {severity: critical}
@@ -162,7 +167,7 @@ groups:
         expr: |
           quantile by (job, site) (0.5,
             repmesh_site_heard_ratio
-            and ignoring (state, site) repmesh_state{state="fresh"} == 1
+            and ignoring (state, site) repmesh:counted_view
           ) == 0
         for: 5m
         labels: {severity: warning}
@@ -173,7 +178,7 @@ groups:
         expr: |
           quantile by (job, site) (0.5,
             repmesh_site_credibility
-            and ignoring (state, site) repmesh_state{state="fresh"} == 1
+            and ignoring (state, site) repmesh:counted_view
           ) < 0.5
         for: 5m
         labels: {severity: warning}
@@ -183,7 +188,7 @@ groups:
       - alert: RepmeshSharedMistake
         expr: |
           quantile by (job) (0.5,
-            repmesh_shared_errors and ignoring (state) repmesh_state{state="fresh"} == 1
+            repmesh_shared_errors and ignoring (state) repmesh:counted_view
           ) >= 1
         for: 1m
         labels: {severity: warning}
@@ -191,7 +196,11 @@ groups:
           summary: "More seats share a mistake than can be liars. Look for spoofed traffic or a faulty rule."
 
       - alert: RepmeshLogForked
-        expr: quantile by (job) (0.5, repmesh_forked_reporters - repmesh_forked_reporters offset 1h) > 0
+        # Without a sample of an hour ago, any fork may be new.
+        expr: |
+          quantile by (job) (0.5,
+            repmesh_forked_reporters - repmesh_forked_reporters offset 1h or repmesh_forked_reporters
+          ) > 0
         labels: {severity: critical}
         annotations:
           summary: "A reporter has signed two logs: its key is stolen, or runs twice. Run: repmesh reporters"
@@ -251,7 +260,7 @@ groups:
         expr: |
           quantile by (job) (0.5,
             sum without (condition) (repmesh_fleet_nodes{condition=~"silent|stale|syncing"})
-            and on (job, instance) repmesh_state{state="fresh"} == 1
+            and on (job, instance) repmesh:counted_view
           ) > 0
         for: 15m
         labels: {severity: warning}

@@ -94,7 +94,7 @@ class DailyCommandsIT {
   void aLongListIsReportedOnceAndReadBackAndItsBlocksAreListed() throws IOException {
     List<String> attackers = addresses(1, 1_800);
     Path list = Files.write(folder.resolve("list"), attackers);
-    String report = "report --file %s --category spam --idempotency-key once";
+    String report = "report --file %s --keep-private --category spam --idempotency-key once";
     JsonNode receipt = json(1, report, list);
     assertThat(json(1, report, list)).isEqualTo(receipt);
     assertThat(at(2, report, list).succeeds().err()).contains("1800/1800");
@@ -125,7 +125,7 @@ class DailyCommandsIT {
   @Test
   void aReporterThatLostCredibilityIsListedFirstWithTheReason() throws IOException {
     Path list = Files.write(folder.resolve("list"), addresses(2, 40));
-    at(5, "report --file %s", list).succeeds();
+    at(5, "report --file %s --keep-private", list).succeeds();
     List.of(0, 1, 2)
         .forEach(node -> at(node, "confirm --outcome benign --file %s", list).succeeds());
     // A node counts the errors first. The weight follows once the debt is certified.

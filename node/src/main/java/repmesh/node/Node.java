@@ -118,7 +118,8 @@ public final class Node implements AutoCloseable {
               disk::archive,
               enforcement,
               sensors,
-              history);
+              history,
+              SideFile.beside(config.keyFile(), "indicators"));
       api = HttpApi.start(HttpApi.Settings.of(effective), backing);
       stops.push(() -> save(core, disk));
       stops.push(api::close);

@@ -18,18 +18,11 @@ final class ListedPrefixes {
 
   private ListedPrefixes() {}
 
-  /**
-   * Published lists hold private networks as bogons, and every site would block its own. A list of
-   * nothing else is about a private network, and is meant so.
-   */
+  /** Published lists hold private networks as bogons, and every site would block its own. */
   static List<Prefix> toAccuse(List<Prefix> networks, Consumer<String> warn) {
     List<Prefix> rest =
         networks.stream().flatMap(one -> PRIVATE.subtractFrom(one).stream()).toList();
     if (rest.equals(networks)) {
-      return networks;
-    }
-    if (rest.isEmpty()) {
-      warn.accept("all of these are private addresses. A site that blocks them blocks its own.");
       return networks;
     }
     List<Prefix> cut =

@@ -158,7 +158,9 @@ final class Posting {
       prefixes.addAll(listedIn(file, accuses && !keepsPrivate));
     }
     if (prefixes.isEmpty()) {
-      throw new ParameterException(command.commandLine(), "Give a prefix, or a --file of them.");
+      throw new ParameterException(
+          command.commandLine(),
+          file == null ? "Give a prefix, or a --file of them." : "The file has no prefix to send.");
     }
     return prefixes;
   }

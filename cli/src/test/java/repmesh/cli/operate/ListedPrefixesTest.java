@@ -35,9 +35,9 @@ final class ListedPrefixesTest {
   }
 
   @Test
-  void aListAboutAPrivateNetworkIsSentWithAWarning() {
-    assertThat(ListedPrefixes.toAccuse(of("10.0.0.6/32"), warnings::add)).hasSize(1);
-    assertThat(warnings).singleElement().asString().contains("private");
+  void aListOfOnlyPrivateNetworksAccusesNone() {
+    assertThat(ListedPrefixes.toAccuse(of("10.0.0.6/32"), warnings::add)).isEmpty();
+    assertThat(warnings).singleElement().asString().contains("--keep-private");
   }
 
   private static List<Prefix> of(String... networks) {

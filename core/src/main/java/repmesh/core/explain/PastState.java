@@ -20,9 +20,21 @@ import repmesh.core.status.Condition;
  * @param condition the node's then, or syncing if it has no record of that time
  * @param enforced the prefixes around it that were blocked or limited. Only a fresh node knew all
  * @param listed the allows and denies that overlapped it
+ * @param mayBeWatched the prefixes around it, of each length at which anything was watched
  */
 public record PastState(
-    long atMillis, Condition condition, Rules rules, List<Enforced> enforced, List<Rule> listed) {
+    long atMillis,
+    Condition condition,
+    Rules rules,
+    List<Enforced> enforced,
+    List<Rule> listed,
+    List<Prefix> mayBeWatched) {
+  /** With no watch on record. */
+  public PastState(
+      long atMillis, Condition condition, Rules rules, List<Enforced> enforced, List<Rule> listed) {
+    this(atMillis, condition, rules, enforced, listed, List.of());
+  }
+
   /** Its block is null unless it rested on a quorum. */
   public record Enforced(Prefix prefix, State state, @Nullable Block block) {}
 
@@ -56,7 +68,11 @@ public record PastState(
     boolean isAllowed =
         new Allowlist(listed.stream().filter(Rule::allows).map(Rule::network).toList())
             .covers(asked);
-    boolean isDenied = listed.stream().anyMatch(it -> !it.allows && matters.test(it.network));
+    boolean isNoBlock = best.state == State.NONE || best.state == State.LIMIT;
+    boolean isDenied =
+        listed.stream()
+            .filter(it -> !it.allows && it.network.contains(asked))
+            .anyMatch(it -> isNoBlock || matters.test(it.network));
     return new Subject(
         asked,
         isAllowed ? State.ALLOWED : isDenied ? State.DENIED : best.state,

@@ -1,5 +1,7 @@
 package repmesh.node.api;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -10,6 +12,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.Hash;
 import repmesh.core.decision.state.Block;
 import repmesh.core.decision.state.Decision;
 import repmesh.core.decision.state.State;
@@ -18,7 +21,9 @@ import repmesh.core.policy.PolicyChange;
 import repmesh.core.policy.PolicyView;
 import repmesh.core.roster.Rules;
 import repmesh.core.status.Condition;
+import repmesh.node.config.TextFile;
 import repmesh.node.feed.Indicator;
+import repmesh.node.feed.IndicatorFile;
 import repmesh.node.feed.IndicatorTable;
 import repmesh.node.feed.MispEvent;
 import repmesh.node.http.Answer;
@@ -55,7 +60,8 @@ final class FeedRoutes {
   private final DecisionWalks walks;
   private final Offload offload;
   private final Budget answers;
-  private @Nullable IndicatorTable table;
+  private final Path indicators;
+  private @Nullable IndicatorFile file;
   private long walkAtNanos = System.nanoTime();
 
   private record Reason(
@@ -66,7 +72,9 @@ final class FeedRoutes {
 
   private record Explained(List<Reason> reasons, boolean stale) {}
 
-  FeedRoutes(CoreCalls core, DecisionWalks walks, Offload offload, Budget answers) {
+  FeedRoutes(
+      CoreCalls core, DecisionWalks walks, Offload offload, Budget answers, Path indicators) {
+    this.indicators = indicators;
     this.walks = walks;
     this.offload = offload;
     this.core = core;
@@ -219,14 +227,11 @@ final class FeedRoutes {
 
   private CompletableFuture<IndicatorTable> current() {
     long startNanos = System.nanoTime();
-    if (table != null && startNanos - walkAtNanos < 0) {
-      return CompletableFuture.completedFuture(table);
+    if (file != null && startNanos - walkAtNanos < 0) {
+      return CompletableFuture.completedFuture(file.table());
     }
     return core.ask(node -> Map.entry(node.roster().roster().meshId(), node.meshMillis()))
-        .thenCompose(now -> {
-          table = table == null ? new IndicatorTable(now.getKey()) : table;
-          return update(table, now.getValue());
-        })
+        .thenCompose(now -> update(now.getKey(), now.getValue()))
         .thenApply(updated -> {
           long endNanos = System.nanoTime();
           walkAtNanos =
@@ -239,15 +244,27 @@ final class FeedRoutes {
         });
   }
 
-  private CompletableFuture<IndicatorTable> update(IndicatorTable into, long nowMillis) {
+  private CompletableFuture<IndicatorTable> update(Hash mesh, long nowMillis) {
     return BlockLists.gather(walks, Set.of(State.BLOCK))
         .thenCompose(found ->
             offload.run(() -> {
               refuseIf(found.isStale());
-              into.beginWalk(nowMillis);
-              found.pieces(State.BLOCK).forEach(piece -> into.see(piece.block()));
-              into.endWalk();
-              return into;
+              try {
+                file = file == null ? new IndicatorFile(indicators, mesh) : file;
+                IndicatorTable into = file.table();
+                into.beginWalk(nowMillis);
+                found.pieces(State.BLOCK).forEach(piece -> into.see(piece.block()));
+                into.endWalk();
+                file.save();
+                return into;
+              } catch (IOException e) {
+                // What is served and not saved could never be revoked after a restart.
+                throw Problem.unavailable(
+                    "The node %s."
+                        .formatted(
+                            TextFile.failure("keep its indicators in", indicators, e)
+                                .getMessage()));
+              }
             }));
   }
 }

@@ -80,7 +80,8 @@ public final class HttpApi implements AutoCloseable {
       Archiver archiver,
       Enforcement enforcement,
       SensorTable sensors,
-      DecisionHistory history) {}
+      DecisionHistory history,
+      Path indicators) {}
 
   private HttpApi(Settings settings, Backing backing) throws IOException {
     core = new CoreCalls(backing.node(), backing.coreThread(), server);
@@ -144,7 +145,8 @@ public final class HttpApi implements AutoCloseable {
     routes.add(new RecoveryRoute(core).route());
     routes.add(enforcers.route());
     routes.add(fleet.route());
-    routes.addAll(new FeedRoutes(core, walks, offload, answers).routes(threshold));
+    routes.addAll(
+        new FeedRoutes(core, walks, offload, answers, backing.indicators()).routes(threshold));
     routes.addAll(sensors.routes());
     routes.addAll(new AllowlistRoutes(enforcement, server, partnerLists).routes());
     // Of their own, or a read token that takes its lists slowly would keep bans from the bouncers.

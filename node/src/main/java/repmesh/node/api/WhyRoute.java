@@ -30,6 +30,7 @@ final class WhyRoute {
   private final CoreCalls core;
   private final DecisionHistory history;
   private final Gate oneLookup = new Gate(1);
+  private final PastWatches searches = new PastWatches(this::ask);
   private final Budget answers;
 
   WhyRoute(CoreCalls core, DecisionHistory history, Budget answers) {
@@ -85,8 +86,8 @@ final class WhyRoute {
   }
 
   private CompletableFuture<Answer> answer(Question question) {
-    return ask(question)
-        .thenCompose(json -> orOfItsNetwork(question, json))
+    return searches
+        .ask(question)
         .thenApply(json ->
             question.withPages() && json.why().progress().done() ? proof(json) : plain(json));
   }
@@ -140,24 +141,5 @@ final class WhyRoute {
                       node.repeatHold(why.subject().prefix()),
                       question.past())));
     });
-  }
-
-  /**
-   * No record says which prefix around an address was watched, so this tries the one that sensors
-   * name.
-   */
-  private CompletableFuture<ExplanationJson> orOfItsNetwork(
-      Question question, ExplanationJson json) {
-    PastState past = question.past();
-    Prefix asked = question.asked();
-    int length = asked.v6() ? 48 : 24;
-    boolean isBlank = json.why().progress().done() && json.why().exhibits().isEmpty();
-    return isBlank
-            && past != null
-            && past.enforced().isEmpty()
-            && !question.exact()
-            && asked.length() > length
-        ? ask(new Question(asked, false, question.withPages(), past.about(asked.widenedTo(length))))
-        : CompletableFuture.completedFuture(json);
   }
 }

@@ -44,19 +44,21 @@ public final class IndicatorTable {
     lastMicros = Math.max(lastMicros, 1_000 * nowMillis);
   }
 
+  /** A block that goes on keeps its indicator and its start, which a restart may date otherwise. */
   public void see(Block block) {
     Live known = live.get(block.prefix());
     Indicator next = known == null ? null : known.indicator;
-    if (next == null || !next.block().equals(block)) {
-      if (next != null && next.block().sinceMillis() == block.sinceMillis()) {
-        byAdded.remove(next.addedMicros());
-        next = publish(next.id(), block, false);
-      } else {
-        if (next != null) {
-          end(next);
-        }
-        next = publish(freshId(block), block, false);
+    if (next == null
+        || block.sinceMillis() >= next.block().untilMillis()
+        || block.untilMillis() <= next.block().sinceMillis()) {
+      if (next != null) {
+        end(next);
       }
+      next = publish(freshId(block), block, false);
+    } else if (block.untilMillis() != next.block().untilMillis()) {
+      byAdded.remove(next.addedMicros());
+      var renewed = new Block(block.prefix(), next.block().sinceMillis(), block.untilMillis());
+      next = publish(next.id(), renewed, false);
     }
     live.put(block.prefix(), new Live(next, walk));
   }
@@ -79,6 +81,31 @@ public final class IndicatorTable {
   /** A view, oldest first. */
   public Collection<Indicator> after(long micros) {
     return byAdded.tailMap(micros, false).values();
+  }
+
+  /** Takes what an earlier run published, oldest first. */
+  void restore(Indicator indicator) {
+    Prefix prefix = indicator.block().prefix();
+    Live former = live.remove(prefix);
+    if (former != null) {
+      byAdded.remove(former.indicator.addedMicros());
+    }
+    if (indicator.hasEnded()) {
+      ended.add(indicator);
+      endedIds.add(indicator.id());
+    } else {
+      live.put(prefix, new Live(indicator, walk));
+    }
+    byAdded.put(indicator.addedMicros(), indicator);
+    lastMicros = Math.max(lastMicros, indicator.addedMicros());
+  }
+
+  int size() {
+    return byAdded.size();
+  }
+
+  long lastMicros() {
+    return lastMicros;
   }
 
   /** A revoked indicator never returns, but a block does when an allow ends. */

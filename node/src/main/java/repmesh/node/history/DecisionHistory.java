@@ -24,6 +24,7 @@ import repmesh.core.policy.PolicyView;
 import repmesh.core.roster.Rules;
 import repmesh.core.status.Condition;
 import repmesh.node.history.HistoryRecord.Decided;
+import repmesh.node.history.HistoryRecord.Watched;
 import repmesh.node.logbook.Logbook;
 import repmesh.node.seam.Core;
 
@@ -47,6 +48,7 @@ public final class DecisionHistory implements AutoCloseable {
   // The core's thread owns these.
   private volatile @Nullable Core core;
   private List<Consumer<HistoryWriter>> waiting = new ArrayList<>();
+  private final int[] watchesByLength = new int[Watched.SLOTS];
   private List<Prefix> allowedHere = List.of();
 
   // And the history's these.
@@ -87,6 +89,12 @@ public final class DecisionHistory implements AutoCloseable {
     Core node = core;
     if (node != null && recorded(from) != recorded(to)) {
       queue(decision(node, prefix, to));
+    }
+    int slot = Watched.slot(prefix.v6(), prefix.length());
+    if ((to == State.WATCH && ++watchesByLength[slot] == 1)
+        || (from == State.WATCH && --watchesByLength[slot] == 0)) {
+      var watched = new Watched(nowMillis(), prefix.v6(), prefix.length(), to == State.WATCH);
+      queue(into -> into.add(watched));
     }
   }
 
@@ -220,6 +228,10 @@ public final class DecisionHistory implements AutoCloseable {
     all.add(HistoryWriter::startOver);
     all.add(lists(node));
     all.add(to -> to.became(atMillis, condition));
+    for (int slot = 0; slot < Watched.SLOTS; slot++) {
+      var watched = new Watched(atMillis, slot % 2 == 1, slot / 2, watchesByLength[slot] > 0);
+      all.add(to -> to.add(watched));
+    }
     node.forEachDecided(
         EnumSet.copyOf(HistoryRecord.STATES),
         (prefix, state) -> all.add(decision(node, prefix, state)));

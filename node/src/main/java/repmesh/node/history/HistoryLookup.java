@@ -18,6 +18,7 @@ import repmesh.core.status.Condition;
 import repmesh.node.history.HistoryRecord.Became;
 import repmesh.node.history.HistoryRecord.Decided;
 import repmesh.node.history.HistoryRecord.Listed;
+import repmesh.node.history.HistoryRecord.Watched;
 
 /** Finds in the files what held for one prefix at one time. */
 final class HistoryLookup {
@@ -28,6 +29,7 @@ final class HistoryLookup {
   private final long atMillis;
   private final Map<Prefix, Decided> decided = new TreeMap<>();
   private final Set<PastState.Rule> listed = new TreeSet<>(PastState.Rule.ORDER);
+  private final TreeSet<Integer> watchedLengths = new TreeSet<>();
   private Condition condition = Condition.SYNCING;
 
   /** Blocks that were recorded later, and had begun by then. */
@@ -88,7 +90,14 @@ final class HistoryLookup {
       case Decided next when next.prefix().contains(asked) -> decided.put(next.prefix(), next);
       case Listed next when !next.isInForce() -> listed.remove(next.rule());
       case Listed next when next.rule().network().overlaps(asked) -> listed.add(next.rule());
-      case Decided _, Listed _ -> {}
+      case Watched next when next.v6() == asked.v6() && next.length() < asked.length() -> {
+        if (next.isAny()) {
+          watchedLengths.add(next.length());
+        } else {
+          watchedLengths.remove(next.length());
+        }
+      }
+      case Decided _, Listed _, Watched _ -> {}
     }
   }
 
@@ -142,6 +151,7 @@ final class HistoryLookup {
             .filter(it -> it.state() != State.NONE)
             .map(it -> new PastState.Enforced(it.prefix(), it.state(), it.block()))
             .toList(),
-        List.copyOf(listed));
+        List.copyOf(listed),
+        watchedLengths.stream().map(asked::widenedTo).toList());
   }
 }

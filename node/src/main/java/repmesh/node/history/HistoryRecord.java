@@ -20,6 +20,7 @@ sealed interface HistoryRecord {
   List<Condition> CONDITIONS = List.of(Condition.SYNCING, Condition.FRESH, Condition.STALE);
   int LISTED = 64;
   int BECAME = 65;
+  int WATCHED = 66;
 
   long atMillis();
 
@@ -29,6 +30,15 @@ sealed interface HistoryRecord {
 
   /** An allow or a deny began or ended. */
   record Listed(long atMillis, PastState.Rule rule, boolean isInForce) implements HistoryRecord {}
+
+  /** The first prefix of one length came on watch, or the last left it. */
+  record Watched(long atMillis, boolean v6, int length, boolean isAny) implements HistoryRecord {
+    static final int SLOTS = 2 * 129;
+
+    static int slot(boolean v6, int length) {
+      return 2 * length + (v6 ? 1 : 0);
+    }
+  }
 
   /** Syncing also stands for a time in which the node did not run. */
   record Became(long atMillis, Condition condition) implements HistoryRecord {}
@@ -54,6 +64,12 @@ sealed interface HistoryRecord {
         out.bytes(rule.sentence().getBytes(UTF_8));
         out.flag(isInForce);
       }
+      case Watched(long _, boolean v6, int length, boolean isAny) -> {
+        out.u8(WATCHED);
+        out.flag(v6);
+        out.u8(length);
+        out.flag(isAny);
+      }
       case Became(long _, Condition condition) -> {
         out.u8(BECAME);
         out.u8(CONDITIONS.indexOf(condition));
@@ -66,6 +82,9 @@ sealed interface HistoryRecord {
     int kind = in.u8();
     if (kind == BECAME) {
       return new Became(atMillis, in.oneOf(CONDITIONS));
+    }
+    if (kind == WATCHED) {
+      return new Watched(atMillis, in.flag(), in.u8(), in.flag());
     }
     if (kind == LISTED) {
       var rule =

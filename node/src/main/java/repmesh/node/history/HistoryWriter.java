@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.decision.state.State;
@@ -22,6 +23,7 @@ import repmesh.node.crypto.NodeSalt;
 import repmesh.node.history.HistoryRecord.Became;
 import repmesh.node.history.HistoryRecord.Decided;
 import repmesh.node.history.HistoryRecord.Listed;
+import repmesh.node.history.HistoryRecord.Watched;
 
 /** Turns changes into files that can each be read alone, and deletes the oldest. For one thread. */
 final class HistoryWriter {
@@ -46,6 +48,7 @@ final class HistoryWriter {
   private final PriorityQueue<Decided> byEnd =
       new PriorityQueue<>(Comparator.comparingLong(HistoryWriter::endMillis));
 
+  private final Map<Integer, Watched> watched = new TreeMap<>();
   private final List<HistoryRecord> unwritten = new ArrayList<>();
   private Condition condition = Condition.SYNCING;
   private @Nullable HistoryFile file;
@@ -70,6 +73,11 @@ final class HistoryWriter {
     if (byEnd.size() > decided.size() * 3 / 2 + 1_000) {
       byEnd.removeIf(old -> !isCurrent(old));
     }
+    unwritten.add(next);
+  }
+
+  void add(Watched next) {
+    watched.compute(Watched.slot(next.v6(), next.length()), (_, _) -> next.isAny() ? next : null);
     unwritten.add(next);
   }
 
@@ -146,6 +154,7 @@ final class HistoryWriter {
     decided
         .values()
         .forEach(it -> all.add(new Decided(nowMillis, it.prefix(), it.state(), it.block())));
+    watched.values().forEach(it -> all.add(new Watched(nowMillis, it.v6(), it.length(), true)));
     all.add(new Became(nowMillis, condition));
     HistoryFile next = HistoryFile.create(folder, nowMillis, rules);
     try {

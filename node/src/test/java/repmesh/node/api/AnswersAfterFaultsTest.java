@@ -10,7 +10,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import repmesh.node.http.Served;
-import repmesh.testing.KnownBug;
 
 /** What a node's feeds and history say around pauses, cuts and restarts. */
 final class AnswersAfterFaultsTest {
@@ -61,7 +60,6 @@ final class AnswersAfterFaultsTest {
   }
 
   @Test
-  @KnownBug("taxii-ids-change-at-restart")
   void anIndicatorFromBeforeARestartIsRevoked() throws IOException {
     mesh.say("attack", List.of(PREFIX), 1);
     Served.await("an indicator", () -> mesh.client(0).read(OBJECTS).has("objects"));
@@ -77,7 +75,6 @@ final class AnswersAfterFaultsTest {
   }
 
   @Test
-  @KnownBug("why-at-differs")
   void thePastOfAPrefixWithinADenyIsDenied() {
     mesh.client(0)
         .post("/v1/policy/changes", mesh.signedPolicy("deny", "45.1.0.0/16", "").format());
@@ -85,6 +82,20 @@ final class AnswersAfterFaultsTest {
     Served.await("the deny", () -> state(why).equals("denied"));
 
     assertThat(state(why + "&at=" + Instant.now().plusMillis(500))).isEqualTo("denied");
+  }
+
+  @Test
+  void thePastOfAnAddressWithinAWatchOfAnyWidthIsWatched() {
+    String verdict = "[{'prefix':'%s','stance':'attack','category':'scan','confidence':0.1}]";
+    mesh.client(1).post("/v1/verdicts", verdict.formatted("45.9.3.7/32"));
+    for (int seat = 0; seat < 3; seat++) {
+      mesh.client(seat).post("/v1/verdicts", verdict.formatted("45.9.0.0/20"));
+      mesh.client(seat).post("/v1/verdicts", verdict.formatted("2001:db8:0:1::/64"));
+    }
+    for (String why : List.of("/v1/why/45.9.3.7", "/v1/why/2001:db8:0:1::7")) {
+      Served.await("the watch", () -> state(why).equals("watch"));
+      assertThat(state(why + "?at=" + Instant.now().plusMillis(500))).isEqualTo("watch");
+    }
   }
 
   private String state(String path) {

@@ -5,20 +5,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import repmesh.testing.KnownBug;
 
 /** Faults that the shipped alerts should tell of. */
 final class MissedAlertsTest {
   @TempDir Path folder;
 
   @Test
-  @KnownBug("fork-alert-waits-an-hour")
   void aForkIsToldByAPrometheusThatHasJustStarted() throws IOException {
     assertFires("RepmeshLogForked", "{series: 'repmesh_forked_reporters', values: '0 1x20'}");
   }
 
   @Test
-  @KnownBug("silence-silences-alerts")
   void silentSeatsAreToldOfWhenNoNodeIsFresh() throws IOException {
     assertFires(
         "RepmeshSeatsSilent",

@@ -1,11 +1,17 @@
 package repmesh.node.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import repmesh.core.bytes.Hash;
 import repmesh.core.decision.state.Block;
 import repmesh.core.log.entry.Prefix;
@@ -13,7 +19,7 @@ import repmesh.core.log.entry.Prefix;
 final class IndicatorTableTest {
   private static final Block BLOCK = new Block(Prefix.parse("198.51.100.0/24"), 1_000, 9_000);
 
-  private final IndicatorTable table = new IndicatorTable(Hash.NONE);
+  private IndicatorTable table = new IndicatorTable(Hash.NONE);
   private long seenMicros;
 
   @Test
@@ -34,6 +40,39 @@ final class IndicatorTableTest {
     table.see(renewed);
     table.endWalk();
     assertThat(table.after(0)).hasSize(1);
+  }
+
+  @Test
+  void anIndicatorOutlastsRestartsThatRedateItsBlockOrTearTheFile(@TempDir Path folder)
+      throws IOException {
+    Path path = folder.resolve("indicators");
+    IndicatorFile file = restart(path);
+    UUID id = news(BLOCK).getFirst().id();
+    file.save();
+    Files.writeString(path, id + " 198.51.", StandardOpenOption.APPEND);
+
+    file = restart(path);
+    assertThat(news(new Block(BLOCK.prefix(), 1_200, 9_000))).isEmpty();
+    news(new Block(BLOCK.prefix(), 1_200, 9_500));
+    file.save();
+    assertThat(news()).singleElement().matches(it -> it.id().equals(id) && it.hasEnded());
+    file.save();
+    List<Indicator> published = List.copyOf(table.after(0));
+
+    restart(path);
+    assertThat(table.after(0)).containsExactlyElementsOf(published);
+    assertThat(news(BLOCK)).singleElement().matches(it -> !it.id().equals(id));
+  }
+
+  @Test
+  void aFileThatCannotBeReadIsNotTakenForEmpty(@TempDir Path folder) {
+    assertThatThrownBy(() -> restart(folder)).isInstanceOf(IOException.class);
+  }
+
+  private IndicatorFile restart(Path path) throws IOException {
+    var file = new IndicatorFile(path, Hash.NONE);
+    table = file.table();
+    return file;
   }
 
   private List<Indicator> news(Block... blocks) {
