@@ -7,6 +7,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import repmesh.lab.cluster.Namespace;
 
 /** Debian's CrowdSec firewall bouncer, unmodified, and real packets. */
 @ExtendWith(OwnNetwork.class)

@@ -23,13 +23,12 @@ export const session = {
 };
 
 export async function get(path, patienceMs = PATIENCE_MS, token = session.token) {
-  return (await request(path, AbortSignal.timeout(patienceMs), token)).json();
-}
-
-/** Resolves once the stream is open, to an iterator over batches of events. */
-export async function follow(path, signal) {
-  // EventSource cannot send a token.
-  return batches((await request(path, signal, session.token)).body);
+  // A browser sends no such header, and its error would look like an outage.
+  if (/[^ -~]/.test(token)) throw new Refusal(401, "The token is wrong. It has a character that no token has.");
+  const response = await request(path, AbortSignal.timeout(patienceMs), token);
+  return response.json().catch(() => {
+    throw unreachable();
+  });
 }
 
 export const sleep = (ms) => new Promise((wake) => setTimeout(wake, ms));
@@ -62,16 +61,4 @@ async function request(path, signal, token) {
     throw new Refusal(response.status, problem.detail);
   }
   return response;
-}
-
-async function* batches(body) {
-  const reader = body.pipeThrough(new TextDecoderStream()).getReader();
-  let rest = "";
-  for (;;) {
-    const { value, done } = await reader.read().catch(() => ({ done: true }));
-    if (done) return;
-    const lines = (rest + value).split("\n");
-    rest = lines.pop();
-    yield lines.filter((line) => line.startsWith("data:")).map((line) => JSON.parse(line.slice(5)));
-  }
 }

@@ -26,6 +26,7 @@ export async function watchCondition(onStatus) {
     if (status) {
       name = status.name;
       lastMs = Date.now();
+      document.body.dataset.partial = status.partial;
       onStatus(status);
     }
     show(status?.state ?? "unreachable", name, lastMs);

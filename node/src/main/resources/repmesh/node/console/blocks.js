@@ -1,7 +1,8 @@
 // The newest blocks, of every kind, and limits. The page never holds more than a screenful or two, however many the node has.
 
-import { follow, get, repeat } from "./api.js";
-import { $, clock, count, el, pill, refill, when, whyLink } from "./dom.js";
+import { get, ignoreOutage, repeat } from "./api.js";
+import { $, count, el, pill, refill, when, whyLink } from "./dom.js";
+import { around, reasonsFor } from "./prefixes.js";
 
 const MARKS = { local: "only here", early: "early", limit: "limited", denied: "denied" };
 
@@ -13,35 +14,34 @@ const STILL_MS = 2_000;
 
 const LIST_PATIENCE_MS = 30_000;
 
-/** Events do not tell of a block that the allowlist cuts in pieces, so the list is read anew. */
-const RELOAD_MS = 60_000;
+/**
+ * The list is read again and again. Events do not tell of a block's pieces, and a stream would hold
+ * one of the six connections that all of a browser's tabs share.
+ */
+const LEAST_PAUSE_MS = 500;
 
-/** By prefix, oldest first. */
-let rows = new Map();
+/** The node walks all its blocks for each list, so a long one is read less often. */
+const PAUSE_PER_READ = 10;
+const LONGEST_PAUSE_MS = 30_000;
+
+/** Oldest first. */
+let rows = [];
+let tally = "";
 let within = "";
 let notice = "";
 let drawing = false;
 let stillUntilMs = 0;
-let listening = new AbortController();
+let pauseMs = LEAST_PAUSE_MS;
+let lastTookMs = 0;
 
-export function followBlocks(onChange) {
+/** Only the latest read may draw. */
+let reads = 0;
+
+export function followBlocks() {
   $("narrow").onsubmit = (event) => event.preventDefault();
   $("within").onchange = $("within").onsearch = narrow;
   $("block-list").onpointermove = () => (stillUntilMs = performance.now() + STILL_MS);
-  document.addEventListener("visibilitychange", () => listening.abort());
-  let pauseMs = 0;
-  repeat(() => pauseMs, async () => {
-    const round = (listening = new AbortController());
-    const reload = setTimeout(() => round.abort(), RELOAD_MS);
-    await listen(round.signal, onChange).catch((error) => round.signal.aborted || fail(error));
-    pauseMs = round.signal.aborted ? 0 : 2_000;
-    clearTimeout(reload);
-    round.abort();
-  });
-}
-
-export function showBlockCount(total) {
-  if (!within) $("block-count").textContent = total > ROWS ? `newest ${ROWS} of ${count(total)}` : count(total);
+  repeat(() => pauseMs, refresh);
 }
 
 function narrow() {
@@ -49,49 +49,57 @@ function narrow() {
   const network = !text || text.includes("/") ? text : `${text}/${text.includes(":") ? 128 : 32}`;
   if (network !== within) {
     within = network;
-    listening.abort();
+    rows = [];
+    refresh();
   }
 }
 
-/** The stream opens first, so that no change falls between the list and the events. */
-async function listen(signal, onChange) {
-  const network = within;
-  const batches = await follow("v1/events?states=block,local,early,limit,denied", signal);
-  const query = new URLSearchParams({ limit: ROWS, local: true, ...(network && { within: network }) });
-  const list = await get(`v1/blocks/newest?${query}`, LIST_PATIENCE_MS);
-  if (signal.aborted) return;
-  const listed = Object.entries({ block: list.blocks, local: list.local, early: list.early ?? [], limit: list.limited ?? [], denied: list.denied ?? [] });
-  const blocks = listed.flatMap(([state, some]) => some.map((block) => ({ ...block, state }))).reverse();
-  blocks.sort((a, b) => Date.parse(a.since) - Date.parse(b.since));
-  rows = new Map(blocks.slice(-ROWS).map(({ prefix, since, state }) => [prefix, { since, state }]));
-  notice = network ? `Nothing in ${network} is blocked.` : "Nothing is blocked.";
-  if (network) $("block-count").textContent = `${count(list.total + list.local_total + (list.early_total ?? 0) + (list.limited_total ?? 0) + (list.denied_total ?? 0))} in ${network} at ${clock(Date.now())}`;
-  drawSoon();
-  const wanted = overlapping(network);
-  for await (const events of batches) {
-    events.forEach((event) => onChange(event.prefix));
-    events.filter((event) => wanted(event.prefix)).forEach(apply);
+async function refresh() {
+  const read = ++reads;
+  const startMs = performance.now();
+  pauseMs = LEAST_PAUSE_MS;
+  try {
+    const query = new URLSearchParams({ limit: ROWS, local: true, ...(within && { within }) });
+    const list = await get(`v1/blocks/newest?${query}`, LIST_PATIENCE_MS);
+    const tookMs = performance.now() - startMs;
+    const total = list.total + list.local_total + (list.early_total ?? 0) + (list.limited_total ?? 0) + (list.denied_total ?? 0);
+    const listed = Object.entries({ block: list.blocks, local: list.local, early: list.early ?? [], limit: list.limited ?? [], denied: list.denied ?? [] });
+    const live = listed.flatMap(([state, some]) => some.map(({ prefix, since }) => ({ prefix, since, state }))).reverse();
+    const all = [...(await ended(live, ROWS - total)), ...live];
+    if (read !== reads) return;
+    all.sort((a, b) => Date.parse(a.since) - Date.parse(b.since));
+    rows = all.slice(-ROWS);
+    notice = within ? `Nothing in ${within} is blocked.` : "Nothing is blocked.";
+    tally = `${total > ROWS ? `newest ${ROWS} of ` : ""}${count(total)}${within && ` in ${within}`}`;
+    // One slow read may have been an outage.
+    pauseMs = Math.min(LONGEST_PAUSE_MS, LEAST_PAUSE_MS + PAUSE_PER_READ * Math.min(tookMs, lastTookMs));
+    lastTookMs = tookMs;
     drawSoon();
+  } catch (error) {
+    if (read === reads) fail(error);
+    ignoreOutage(error);
   }
 }
 
-function apply({ prefix, state }) {
-  const row = rows.get(prefix);
-  if (state !== "block" && !MARKS[state]) {
-    if (row) row.endedAs = state === "allowed" ? "allowed" : "lifted";
-  } else if (!row || row.endedAs || row.state !== state) {
-    rows.delete(prefix);
-    rows.set(prefix, { since: Date.now(), state });
-    if (rows.size > ROWS) rows.delete(rows.keys().next().value);
-  }
+/** The rows that have left the list stay struck out, as far as the live ones leave room. */
+async function ended(live, room) {
+  const listed = new Set(live.map((row) => around(row.prefix)[0]));
+  const gone = room > 0 ? rows.filter((row) => !listed.has(around(row.prefix)[0])).slice(-room) : [];
+  const { reasons } = await reasonsFor(gone.filter((row) => !row.endedAs).map((row) => row.prefix));
+  const states = new Map(reasons.map(({ prefix, state }) => [prefix, state]));
+  // A block that is now listed in pieces has not ended, and nor has a piece that is whole again.
+  const goesOn = ({ prefix, state }) => states.get(prefix) === state || around(prefix).some((wider) => listed.has(wider));
+  return gone
+    .filter((row) => row.endedAs || !goesOn(row))
+    .map((row) => ({ endedAs: states.get(row.prefix) === "allowed" ? "allowed" : "lifted", ...row }));
 }
 
 /** The last list stays if the node is merely out of reach. */
 function fail(error) {
   if (error.status > 0) {
-    rows.clear();
+    rows = [];
     notice = error.message;
-    if (within) $("block-count").textContent = "";
+    tally = "";
     drawSoon();
   }
 }
@@ -101,32 +109,14 @@ function drawSoon() {
   drawing = true;
   setTimeout(() => {
     drawing = false;
-    if (performance.now() < stillUntilMs) drawSoon();
-    else refill($("block-list"), rows.size ? [...rows].reverse().map(line) : el("li.empty", notice));
+    if (performance.now() < stillUntilMs) return drawSoon();
+    refill($("block-count"), tally);
+    refill($("block-list"), rows.length ? rows.toReversed().map(line) : el("li.empty", notice));
   }, DRAW_MS);
 }
 
-function line([prefix, { since, state, endedAs }]) {
+function line({ prefix, since, state, endedAs }) {
   const mark = endedAs ? pill("none", endedAs) : MARKS[state] && pill(state, MARKS[state]);
   const link = whyLink(prefix, el("span.mono", prefix), mark, el("time", when(since)));
   return el(endedAs ? "li.ended" : "li", link);
-}
-
-function overlapping(network) {
-  if (!network) return () => true;
-  const wanted = bits(network);
-  return (prefix) => {
-    const given = bits(prefix);
-    return given.startsWith(wanted) || wanted.startsWith(given);
-  };
-}
-
-/** The family, and then the network's bits as text. The node has checked that it is well formed. */
-function bits(prefix) {
-  const [address, length] = prefix.split("/");
-  const binary = (parts, radix, width) =>
-    parts.filter(Boolean).map((part) => parseInt(part, radix).toString(2).padStart(width, "0")).join("");
-  if (!address.includes(":")) return "4" + binary(address.split("."), 10, 8).slice(0, length);
-  const [head, tail = ""] = address.split("::").map((half) => binary(half.split(":"), 16, 16));
-  return "6" + (head.padEnd(128 - tail.length, "0") + tail).slice(0, length);
 }

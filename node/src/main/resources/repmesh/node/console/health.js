@@ -9,10 +9,11 @@ const WRONG_CLOCK_MS = 2_000;
 export function showHealth(mesh, status) {
   const age = mesh.news_age_ms;
   const clockErrorMs = Math.abs(status.clock_error_ms);
+  const hasMajority = !status.warnings.some((text) => text.startsWith("A block is out of reach: only"));
   refill(
     $("health"),
-    check(mesh.heard_credibility >= status.threshold, "bad", "Support within reach",
-      `${percent(mesh.heard_credibility)}, needs ${percent(status.threshold)}`),
+    check(hasMajority && mesh.heard_credibility >= status.threshold, "bad", "Support within reach",
+      hasMajority ? `${percent(mesh.heard_credibility)}, needs ${percent(status.threshold)}` : "needs over half the seats"),
     check(age != null && age <= LATE_NEWS_MS, "bad", "News", age == null ? "none yet" : `${duration(age)} old`),
     check(!status.partial, "warn", "Evidence", status.partial ? "partial" : "whole"),
     check(status.writable, "bad", "Own log", status.writable ? "takes entries" : "takes no entries"),

@@ -2,7 +2,7 @@
 
 import { get, repeat, session } from "./api.js";
 import { watchCondition } from "./banner.js";
-import { followBlocks, showBlockCount } from "./blocks.js";
+import { followBlocks } from "./blocks.js";
 import { followHistory, highlight } from "./credibility.js";
 import { $ } from "./dom.js";
 import { followFleet } from "./fleet.js";
@@ -10,7 +10,7 @@ import { showHealth } from "./health.js";
 import { filterReporters, followReporters } from "./reporters.js";
 import { onSiteChosen, showSites } from "./sites.js";
 import { showTiles, showTrends } from "./tiles.js";
-import { askAgainAbout, startSearch } from "./why.js";
+import { startSearch } from "./why.js";
 
 const SURVEY_MS = 1_000;
 
@@ -21,7 +21,7 @@ function start() {
   let status;
   watchCondition((latest) => (status = latest));
   repeat(() => (status ? SURVEY_MS : 50), async () => status && showMesh(await get("v1/mesh"), status));
-  followBlocks(askAgainAbout);
+  followBlocks();
   followHistory(showTrends);
   followReporters();
   followFleet();
@@ -35,7 +35,6 @@ function start() {
 function showMesh(mesh, status) {
   $("identity").textContent = `${status.name} at ${status.site} · ${mesh.mesh}`;
   showTiles(mesh, status);
-  showBlockCount(mesh.blocks);
   showSites(mesh.sites);
   showHealth(mesh, status);
 }

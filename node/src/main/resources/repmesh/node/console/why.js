@@ -1,11 +1,13 @@
 // The search: a prefix's state, its support against the threshold, and who said what.
 
-import { get, sleep } from "./api.js";
+import { get, repeat, sleep } from "./api.js";
 import { $, bar, clock, count, credibilityCell, el, fill, percent, pill, plural, set, table, when, whyLink } from "./dom.js";
+import { around, reasonsFor } from "./prefixes.js";
 
 const ROWS = 200;
 const PATIENCE_MS = 15_000;
 const SEARCHING_PAUSE_MS = 500;
+const LOOK_MS = 1_000;
 
 /** A search keeps other nodes busy, so a forgotten tab must not keep one going. */
 const SEARCH_MS = 120_000;
@@ -13,7 +15,9 @@ const STATES = { block: "blocked", local: "blocked here", early: "blocked early"
 
 /** Only the latest question may draw. */
 let questions = 0;
-let explained;
+
+/** What is shown: the prefix that was asked about, the states around it then, or that it failed. */
+let shown = {};
 
 export function startSearch() {
   $("search").onsubmit = (event) => {
@@ -30,15 +34,25 @@ export function startSearch() {
   });
   addEventListener("hashchange", open);
   open();
+  repeat(() => LOOK_MS, askAgainIfOutdated);
 }
 
-export function askAgainAbout(prefix) {
-  if (prefix === explained) ask();
+/** A search keeps other nodes busy, so it is repeated only if a state around the subject has changed. */
+async function askAgainIfOutdated() {
+  const then = shown;
+  const isOutdated = then.mayRetry || (then.asked && (await statesAround(then.asked)) !== then.states);
+  if (isOutdated && then === shown) ask();
+}
+
+async function statesAround(prefix) {
+  const { reasons, stale } = await reasonsFor(around(prefix));
+  return JSON.stringify([stale, document.body.dataset.partial, reasons.map(({ state }) => state)]);
 }
 
 const subject = () => new URLSearchParams(location.hash.slice(1)).get("why") ?? "";
 
 function open() {
+  shown = {};
   $("subject").value = subject();
   $("why").hidden = !subject();
   fill($("why"), heading(subject()), el("p.soft", "Asking…"));
@@ -49,13 +63,20 @@ function open() {
 async function ask() {
   const question = ++questions;
   const asked = subject();
-  explained = undefined;
   const giveUpMs = performance.now() + SEARCH_MS;
+  const prefix = shown.asked;
+  shown = {};
+  // Taken before the answer, so that no change falls between the two.
+  const states = prefix && (await statesAround(prefix).catch(() => undefined));
   while (asked && question === questions) {
     const why = await get(`v1/why/${encodeURIComponent(asked)}`, PATIENCE_MS).catch((error) => error);
     if (question !== questions) return;
-    if (why instanceof Error) return void fill($("why"), heading(asked), el("p.error", why.message));
-    explained = why.prefix;
+    if (why instanceof Error) {
+      shown = { asked: prefix, mayRetry: why.status !== 400 };
+      return void fill($("why"), heading(asked), el("p.error", why.message));
+    }
+    // The node tells how it reads the subject only now, so a first answer is asked for once more.
+    shown = { asked: why.asked, states };
     draw(why);
     if (why.search.done) return;
     if (performance.now() > giveUpMs) return void $("why").append(el("p.soft", "The search is slow. Ask again to go on."));
@@ -74,7 +95,7 @@ function draw(why) {
   const scrolled = $("why").querySelector(".scroll")?.scrollTop ?? 0;
   fill(
     $("why"),
-    heading(why.prefix, ...marks),
+    heading(why.state === "allowed" || why.state === "denied" ? why.asked : why.prefix, ...marks),
     el("div.finding", el("p", why.summary), scale(why), facts(why), others(why.others)),
     el("div.evidence", verdicts(why.verdicts), el("p.soft", progress(why))),
   );

@@ -54,6 +54,11 @@ final class Browser implements AutoCloseable {
     driver.switchTo().window(fresh).get(url);
   }
 
+  /** In one more window. The others stay open, and can be seen. */
+  void openBeside(String url) {
+    driver.switchTo().newWindow(WindowType.WINDOW).get(url);
+  }
+
   /** Waits until the texts of the visible elements that match pass the check. */
   void see(String selector, Consumer<ListAssert<String>> check) {
     await(() -> check.accept(assertThat(texts(selector)).as(selector)));

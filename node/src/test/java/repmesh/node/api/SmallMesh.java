@@ -154,6 +154,28 @@ final class SmallMesh implements AutoCloseable {
     running.put(seat, Node.start(configs.get(seat), new ClockAndDiskTap(seat)));
   }
 
+  /** Starts a seat again at the address that its API had. */
+  void startAt(int seat, InetSocketAddress api) throws IOException {
+    Config old = configs.get(seat);
+    configs.set(
+        seat,
+        new Config(
+            old.keyFile(),
+            old.rosterFile(),
+            null,
+            old.dataDir(),
+            null,
+            old.peerListen(),
+            api,
+            null,
+            old.apiTokens(),
+            old.rules(),
+            List.of(),
+            old.allowlistFile(),
+            old.enforcing()));
+    start(seat);
+  }
+
   /** Starts a node that is no founder, with the files that its index names. */
   void start(int index, Path folder, @Nullable Path invitation) throws IOException {
     Config like = configs.getFirst();

@@ -47,7 +47,10 @@ public record Prefix(boolean v6, long high, long low, int length)
 
   /** As {@link #parse}, but an address by itself is the longest prefix. */
   public static Prefix parseOrAddress(String text) {
-    return parse(withLength(text));
+    // A dual-stack server logs an IPv4 client so.
+    boolean isMapped =
+        text.regionMatches(true, 0, "::ffff:", 0, 7) && text.contains(".") && !text.contains("/");
+    return parse(withLength(isMapped ? text.substring(7) : text));
   }
 
   /** As {@link #parseAnyLength}, but an address by itself is the longest prefix. */
