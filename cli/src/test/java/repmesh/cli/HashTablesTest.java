@@ -70,7 +70,7 @@ class HashTablesTest {
           """,
           "its keys are boxed numbers, which the JDK keeps in a tree if they collide",
           """
-          core.gossip.Sweeps core.membership.Membership
+          core.gossip.Sweeps core.membership.Membership node.enforce.device.BouncerConnections
           """,
           "its keys are lengths of prefixes",
           "sensor.detect.Vouching");

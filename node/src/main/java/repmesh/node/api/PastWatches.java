@@ -6,9 +6,9 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.decision.state.Decision;
 import repmesh.core.decision.state.State;
@@ -48,10 +48,11 @@ final class PastWatches {
     Prefix asked = question.asked();
     // What sensors name may have had verdicts short of a watch.
     Prefix usual = asked.widenedTo(Math.min(asked.length(), asked.v6() ? 48 : 24));
+    var prefixes = new TreeSet<>(Comparator.comparingInt(Prefix::length).reversed());
+    prefixes.addAll(List.of(asked, usual));
+    prefixes.addAll(past.mayBeWatched());
     List<Question> all =
-        Stream.concat(Stream.of(asked, usual), past.mayBeWatched().stream())
-            .distinct()
-            .sorted(Comparator.comparingInt(Prefix::length).reversed())
+        prefixes.stream()
             .map(around -> new Question(asked, false, question.withPages(), past.about(around)))
             .toList();
     return resume(new Search(question, all, null));

@@ -89,7 +89,7 @@ final class Selection {
   /** The router has these routes. Returns whether any is new. */
   boolean addRoutes(List<Prefix> found) {
     List<Prefix> unknown = found.stream().filter(it -> !routes.contains(it) && isHeld(it)).toList();
-    List<Prefix> touched = unknown.stream().flatMap(this::holdersOf).sorted().distinct().toList();
+    var touched = new TreeSet<>(unknown.stream().flatMap(this::holdersOf).toList());
     touched.forEach(this::takeOut);
     routes.addAll(unknown);
     touched.forEach(prefix -> rerank(prefix, State.NONE));
