@@ -28,9 +28,9 @@ Only the chosen design was built. The others were rejected by argument, and have
 
 `PolicyHistoriesTest` found that `roster publish` took an older lasting allow for the repetition of an on-call one. A draft that ended the older would then have left none. A repetition must now be later.
 
-## What is left
+## Afterwards
 
-An older node orders a renewal by its own date, so it keeps the old faults. It also holds a third renewal of an entry, and no more than 20,000 changes in a room. Then digests differ, and a side with fewer than W seats is stale.
-In one run of two new nodes and two older ones, a key was replaced after two renewals. All ended fresh, with the allow and the deny. The older ones listed the outcome twice.
+Other fixes needed a new version of the links before any of this was released, so no older node ever sees a renewal. An outcome's renewal therefore has the same words as any other, and the digits below a millisecond are gone.
 
-A renewal's draft that is published after its roster can bring back an entry whose removal that roster voided. To refuse it would also refuse the only rescue after a hasty `--drop-policy`.
+A renewal's draft that is published after its roster can bring back an entry whose removal that roster voided. To refuse it outright would also refuse the only rescue after a hasty `--drop-policy`.
+To keep voided removals would trust a stolen key's. So the command refuses it unless it is given `--revive`.

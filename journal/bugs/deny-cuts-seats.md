@@ -1,13 +1,13 @@
-# deny-cuts-seats
+# A roster could put a seat in a denied network
 
-**Found by** a model that followed the manual as a user.
+**Found by** a model that wrote none of the code, reading the policy.
 
-**How it showed.** A deny of a seat's address was taken from a draft or the API, or if the seat was listed by name.
+**How it showed.** Firewalls then dropped that seat's links.
 
-**Cause.** Only `deny` and `import` looked, and only at literal addresses.
+**Cause.** A deny was checked against the roster, and a roster never against the denies.
 
-**Fix.** The node refuses it too, and the commands resolve names.
+**Fix.** `roster publish` checks each new address against the denies, and looks up names.
 
-**Test.** `PolicyTest.aNodeTakesNoDenyOfASeatsAddressFromAClient`. `PolicyCommandsTest.aDenyCannotCutOffASeatThatIsListedByName`.
+**Test.** `PolicyCommandsTest`.
 
-**Cost.** A lookup for each named seat. It is open for a roster that puts a seat into a denied network.
+**Cost.** One more request for a roster with new addresses.

@@ -1,13 +1,13 @@
-# renew-hides-signers
+# A renewed outcome did not name its first signers
 
-**Found by** a model that followed the manual as a user.
+**Found by** a model that wrote none of the code, reading the policy.
 
-**How it showed.** A renewal replaced an entry's date and signers.
+**How it showed.** After `policy renew`, nothing showed who had first signed an outcome.
 
-**Cause.** It was a new change.
+**Cause.** An outcome's detail could take no further word while older nodes had to read it.
 
-**Fix.** It keeps the date, and names the `first_signers`.
+**Fix.** With the new version of the links, every renewal has the same words. The special form for outcomes is gone.
 
-**Test.** `KeyReplacementTest.renewalsEndNoOnCallAllowKeepDateAndSignersAndDoNotPileUp`.
+**Test.** `KeyReplacementTest`.
 
-**Cost.** None. It is open for outcomes, whose format has no place for names.
+**Cost.** None.

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -21,6 +22,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.policy.HeldPolicy;
 import repmesh.core.policy.PolicyChange;
@@ -33,7 +36,6 @@ import repmesh.node.config.KeyFile;
 import repmesh.node.config.PolicyFile;
 import repmesh.node.config.RosterFile;
 import repmesh.node.crypto.Ed25519;
-import repmesh.testing.KnownBug;
 
 /** The policy's commands, against a mock of a node whose time stands still. */
 final class PolicyCommandsTest {
@@ -83,6 +85,36 @@ final class PolicyCommandsTest {
     importList("drop", List.of(NETWORK)).failsWith(1, "stale");
     publish(withFloor(now)).failsWith(1, "stale");
     publish(withFloor(now), "--drop-policy").succeeds();
+  }
+
+  @Test
+  void aRenewalThatComesAfterItsRosterIsRefusedUnlessItsEntriesAreMeantToReturn() {
+    hold(PolicyChange.DENY, "");
+    Path draft = folder.resolve("draft.json");
+    policy("renew", "--draft", draft).succeeds();
+    publish(withFloor(now), "--drop-policy").succeeds();
+    held.clear();
+
+    atNode(List.of("policy", "publish", draft), List.of(), List.of()).failsWith(1, "--revive");
+    assertThat(posted).isEmpty();
+    atNode(List.of("policy", "publish", draft), List.of("--revive"), List.of()).succeeds();
+    held.addAll(posted);
+    atNode(List.of("policy", "publish", draft), List.of(), List.of()).succeeds();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"abc", "acb", "bac", "bca", "cab", "cba"})
+  void listsDropANetworkThatTheyShareInAnyOrder(String order) throws IOException {
+    for (String list : List.of("a", "b", "c")) {
+      importList(list, List.of(NETWORK)).succeeds();
+      held.addAll(posted);
+    }
+    for (char list : order.toCharArray()) {
+      assertThat(denied()).as("before list %s drops it", list).contains(Prefix.parse(NETWORK));
+      importList("" + list, List.of("203.0.113.0/24")).succeeds();
+      held.addAll(posted);
+    }
+    assertThat(denied()).containsExactly(Prefix.parse("203.0.113.0/24"));
   }
 
   @Test
@@ -150,14 +182,12 @@ final class PolicyCommandsTest {
   }
 
   @Test
-  @KnownBug("deny-cuts-seats")
   void aRosterCannotMoveASeatIntoADeniedNetwork() {
     hold(PolicyChange.DENY, "");
     assertThat(publish(roster.move("a", "198.51.100.7:7300")).status()).as("exit status").isOne();
   }
 
   @Test
-  @KnownBug("shared-list-network")
   void aNetworkOfTwoListsStaysDeniedUntilBothHaveDroppedIt() throws IOException {
     hold(PolicyChange.DENY, "list first");
     importList("second", List.of(NETWORK)).succeeds();
@@ -165,8 +195,7 @@ final class PolicyCommandsTest {
     importList("first", List.of("203.0.113.0/24")).succeeds();
     held.addAll(posted);
 
-    assertThat(new HeldPolicy(held, PolicyKeys.of(roster), now.toEpochMilli()).view().denied())
-        .containsKey(Prefix.parse(NETWORK));
+    assertThat(denied()).contains(Prefix.parse(NETWORK));
   }
 
   @Test
@@ -220,6 +249,10 @@ final class PolicyCommandsTest {
         SignedChange.unsigned(change)
             .signedBy(alice, roster.meshId())
             .signedBy(bob, roster.meshId()));
+  }
+
+  private Set<Prefix> denied() {
+    return new HeldPolicy(held, PolicyKeys.of(roster), now.toEpochMilli()).view().denied().keySet();
   }
 
   private Roster withFloor(Instant floor) {

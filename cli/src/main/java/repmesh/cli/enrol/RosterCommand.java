@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -17,10 +18,14 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import repmesh.cli.client.HostNames;
+import repmesh.cli.client.NodePolicy;
 import repmesh.cli.client.RunningNode;
 import repmesh.cli.print.Result;
 import repmesh.core.log.Allowance;
+import repmesh.core.log.entry.Prefix;
 import repmesh.core.policy.PolicyKeys;
+import repmesh.core.policy.SeatAddresses;
 import repmesh.core.roster.Charter;
 import repmesh.core.roster.EnrolmentKeys;
 import repmesh.core.roster.Key;
@@ -328,6 +333,10 @@ public final class RosterCommand {
     if (!again) {
       PolicyKeyOptions.checkNothingIsLost(
           signed.roster(), current, node, dropPolicy, target.result::warn);
+    }
+    if (!again && !SeatAddresses.atNewAddresses(signed.roster(), current).isEmpty()) {
+      Set<Prefix> denied = NodePolicy.read(node, null).held().view().denied().keySet();
+      SeatAddresses.checkNewOnes(signed.roster(), current, denied, HostNames::resolve);
     }
     if (!again && status.required("state").asString().equals("fresh")) {
       checkNotOverdue(

@@ -14,52 +14,79 @@ import repmesh.sensor.detect.Networks;
 
 /**
  * The changes that make the policy deny just what a published list names. A list's entries are
- * known by their note, and no other entry is touched.
+ * known by their note. Each list that names a network has an entry for it, and no entry that was
+ * made by hand is touched.
  */
 final class ListImport {
+  private static final String NOTE_START = "list ";
+
   private final String note;
   private final PolicyDrafting drafting;
   private final Consumer<String> warn;
 
-  /** When each prefix's newest entry of this list was made, and its oldest other one. */
-  private final Map<Prefix, Long> imported = new TreeMap<>();
-
-  private final Map<Prefix, Long> ofOthers = new TreeMap<>();
+  /** What is in force for each prefix, the oldest first. */
+  private final Map<Prefix, List<PolicyChange>> entries = new TreeMap<>();
 
   ListImport(String name, PolicyDrafting drafting, Consumer<String> warn) {
-    this.note = "list " + name;
+    this.note = NOTE_START + name;
     this.drafting = drafting;
     this.warn = warn;
     for (PolicyView.InForce entry : drafting.policy().view().entries()) {
-      boolean isOwn = !entry.allows() && entry.change().note().equals(note);
-      (isOwn ? imported : ofOthers)
-          .merge(entry.prefix(), entry.change().placeMillis(), isOwn ? Math::max : Math::min);
+      entries.computeIfAbsent(entry.prefix(), _ -> new ArrayList<>()).add(entry.change());
     }
   }
 
-  /**
-   * A change replaces all older entries of its prefix, so none is made that would end another's.
-   */
   List<PolicyChange> changesTo(List<Prefix> networks) {
     var wanted = new TreeSet<>(ListedPrefixes.split(withoutPrivate(networks)));
-    var differing = new TreeSet<>(wanted);
-    differing.addAll(imported.keySet());
-    differing.removeIf(prefix -> wanted.contains(prefix) && imported.containsKey(prefix));
+    var known = new TreeSet<>(wanted);
+    known.addAll(entries.keySet());
     var changes = new ArrayList<PolicyChange>();
-    for (Prefix prefix : differing) {
-      Long ownMillis = imported.get(prefix);
-      if (ownMillis != null && ownMillis < ofOthers.getOrDefault(prefix, 0L)) {
-        changes.add(drafting.changeUpTo(PolicyChange.REMOVE, prefix, ownMillis, note));
-      } else if (ofOthers.containsKey(prefix)) {
-        warn.accept(prefix + " is left as it is, since it has another entry");
-      } else {
-        String kind = wanted.contains(prefix) ? PolicyChange.DENY : PolicyChange.REMOVE;
-        changes.add(drafting.changeUpTo(kind, prefix, drafting.lastPlaceOf(prefix), note));
+    for (Prefix prefix : known) {
+      List<PolicyChange> held = entries.getOrDefault(prefix, List.of());
+      boolean isImported = held.stream().anyMatch(this::isOwn);
+      if (isImported != wanted.contains(prefix)) {
+        List<PolicyChange> more = isImported ? dropping(prefix, held) : adding(prefix, held);
+        if (more.isEmpty()) {
+          warn.accept(prefix + " is left as it is, since it has another entry");
+        }
+        changes.addAll(more);
       }
     }
     drafting.checkRoomFor(changes);
     drafting.checkHoldsNoSeat(List.copyOf(wanted));
     return changes;
+  }
+
+  private List<PolicyChange> adding(Prefix prefix, List<PolicyChange> held) {
+    long upToMillis = held.isEmpty() ? drafting.lastPlaceOf(prefix) : 0;
+    return held.stream().allMatch(ListImport::isOfAList)
+        ? List.of(drafting.changeUpTo(PolicyChange.DENY, prefix, upToMillis, note))
+        : List.of();
+  }
+
+  /** A change replaces all older entries of its prefix, so those of other lists are made again. */
+  private List<PolicyChange> dropping(Prefix prefix, List<PolicyChange> held) {
+    long ownMillis = held.stream().filter(this::isOwn).toList().getLast().placeMillis();
+    List<PolicyChange> older =
+        held.stream().filter(it -> !isOwn(it) && it.placeMillis() <= ownMillis).toList();
+    if (older.isEmpty()) {
+      return List.of(drafting.changeUpTo(PolicyChange.REMOVE, prefix, ownMillis, note));
+    }
+    return older.stream().allMatch(ListImport::isOfAList)
+        ? older.stream()
+            .map(it -> drafting.changeUpTo(PolicyChange.DENY, prefix, ownMillis, it.note()))
+            .toList()
+        : List.of();
+  }
+
+  private boolean isOwn(PolicyChange entry) {
+    return entry.kind().equals(PolicyChange.DENY) && entry.note().equals(note);
+  }
+
+  private static boolean isOfAList(PolicyChange entry) {
+    return entry.kind().equals(PolicyChange.DENY)
+        && entry.untilMillis() == PolicyChange.FOR_GOOD
+        && entry.note().startsWith(NOTE_START);
   }
 
   private List<Prefix> withoutPrivate(List<Prefix> networks) {

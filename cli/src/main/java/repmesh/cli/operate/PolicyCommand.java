@@ -319,6 +319,12 @@ public final class PolicyCommand {
   @Command(description = "Hand a signed draft to any node. Returns once it is durable.")
   void publish(
       @Parameters(paramLabel = "FILE", description = "A draft.") Path draft,
+      // Rescues the policy after `roster publish --drop-policy`. Off, since entries that were
+      // removed meanwhile return too. Not measured: journal/policy-renewals.md.
+      @Option(
+              names = "--revive",
+              description = "Even a renewal whose entries a roster has voided since.")
+          boolean mayRevive,
       @Mixin RunningNode node,
       @Mixin Result result)
       throws IOException, InterruptedException {
@@ -327,6 +333,13 @@ public final class PolicyCommand {
     NodePolicy known = NodePolicy.read(node, null);
     HeldPolicy held = known.held();
     PolicyFile timely = withoutReplaced(file, held, result);
+    if (!mayRevive
+        && timely.changes().stream()
+            .anyMatch(it -> held.isRevivedBy(it.change(), known.roster().version()))) {
+      throw new ConfigException(
+          "a roster has voided the entries that this draft renews, and any removals of them; nothing has changed."
+              + " To bring them all back as they were at the draft, give --revive, and then repeat those removals");
+    }
     PolicyReport.endings(
             timely.changes().stream().map(SignedChange::change).toList(),
             held,

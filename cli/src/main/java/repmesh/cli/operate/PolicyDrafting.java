@@ -1,7 +1,5 @@
 package repmesh.cli.operate;
 
-import java.net.InetAddress;
-import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -11,8 +9,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import repmesh.cli.client.HostNames;
 import repmesh.cli.client.NodePolicy;
 import repmesh.core.credibility.LateOutcome;
 import repmesh.core.log.entry.Prefix;
@@ -108,7 +106,7 @@ final class PolicyDrafting {
   }
 
   void checkHoldsNoSeat(List<Prefix> networks) {
-    networks.forEach(new SeatAddresses(roster, PolicyDrafting::resolve)::checkNoneIn);
+    networks.forEach(new SeatAddresses(roster.listed(), HostNames::resolve)::checkNoneIn);
   }
 
   /** Many changes take several requests, so the node would refuse only the last of them. */
@@ -214,17 +212,6 @@ final class PolicyDrafting {
       file = file.signedBy(signer);
     }
     return file;
-  }
-
-  /** A name that this machine cannot resolve is no reason to refuse every deny. */
-  private static List<Prefix> resolve(String host) {
-    try {
-      return Stream.of(InetAddress.getAllByName(host))
-          .map(it -> Prefix.parseAnyLengthOrAddress(it.getHostAddress().replaceFirst("%.*", "")))
-          .toList();
-    } catch (UnknownHostException _) {
-      return List.of();
-    }
   }
 
   /** For those who sign its draft, and have no node to ask. */

@@ -29,6 +29,19 @@ public final class HeldPolicy {
     return set.isReplaced(change);
   }
 
+  /**
+   * Whether it is a renewal from before a roster that has voided its entry. That roster also voided
+   * whatever had ended the entry meanwhile, so nobody can tell whether it should return.
+   */
+  public boolean isRevivedBy(PolicyChange change, long rosterVersion) {
+    Renewal renewal = Renewal.of(change);
+    return renewal != null
+        && renewal.rosterVersion() < rosterVersion
+        && renewal.placeMillis() < keys.floorMillis()
+        && isInForce(change)
+        && set.rivalsOf(change).stream().noneMatch(change::isCopyOf);
+  }
+
   /** The entries in force that the change would end. */
   public List<PolicyChange> endedBy(PolicyChange change) {
     return set.rivalsOf(change).stream()

@@ -116,7 +116,7 @@ public final class Policy {
         changes.size() <= MAX_REQUEST
             && heldBack.size() + unpublished.size() + waiting.size() < MOST_WAITING,
         "that is too many changes at once");
-    var seats = new SeatAddresses(membership.newest().roster(), _ -> List.of());
+    var seats = new SeatAddresses(membership.newest().roster().listed(), _ -> List.of());
     long added = 0;
     long slotsHeldBack =
         heldBack.stream()

@@ -4,6 +4,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -51,10 +52,6 @@ public record PolicyChange(
   public static final long DAY_MILLIS = 86_400_000;
 
   private static final int LONGEST_NOTE = 200;
-
-  /** With a fraction that is then zero, which a time is written without. */
-  private static final Pattern BELOW_A_MILLISECOND =
-      Pattern.compile("\\.000\\d*|(?<=\\.\\d{3})\\d+");
 
   /** Controls, line breaks, and the marks that reverse what follows them. */
   private static final Pattern BREAKS_A_LINE =
@@ -116,9 +113,9 @@ public record PolicyChange(
   private static LateOutcome outcome(String subject, String detail, long untilMillis) {
     Prefix prefix = Prefix.parse(subject);
     ByteReader.require(prefix.toString().equals(subject), "write the prefix as " + prefix);
-    String[] words = detail.split(" ", 3);
+    String[] words = detail.split(" ", 4);
     ByteReader.require(
-        words.length == 3 && Set.of("attack", "benign").contains(words[0]),
+        words.length >= 3 && Set.of("attack", "benign").contains(words[0]),
         "an outcome's detail is attack or benign, and two times");
     var outcome =
         new LateOutcome(
@@ -197,7 +194,12 @@ public record PolicyChange(
     if (!kind.equals(OUTCOME)) {
       return topic();
     }
-    return topic() + " " + untilMillis + " " + BELOW_A_MILLISECOND.matcher(detail).replaceAll("");
+    return topic() + " " + untilMillis + " " + outcomeWords();
+  }
+
+  /** An outcome's detail, without what a renewal adds. */
+  String outcomeWords() {
+    return String.join(" ", List.of(detail.split(" ", 4)).subList(0, 3));
   }
 
   boolean vouchesFor(String site) {

@@ -1,5 +1,6 @@
 package repmesh.core.policy;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -8,6 +9,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.roster.Key;
+import repmesh.core.roster.RefusedException;
 import repmesh.core.roster.Roster;
 
 /**
@@ -32,6 +34,7 @@ public record PolicyKeys(
 
   private static final String KEY = "policy_key";
   private static final String ON_CALL_KEY = "policy_on_call_key";
+  private static final String REMOVED_KEY = "policy_removed_key";
   private static final String NEEDED = "policy_signatures_needed";
   private static final String FLOOR = "policy_floor_millis";
   private static final String OUTCOMES = "policy_outcomes";
@@ -84,10 +87,26 @@ public record PolicyKeys(
         roster.wholeSetting(OUTCOMES_SINCE, ByteReader.MAX_NUMBER).orElse(0));
   }
 
-  /** The next version of the roster, with these keys. */
+  /**
+   * The next version of the roster, with these keys. Throws {@link RefusedException} for one that
+   * was taken away: a node that missed that would bring back what it had allowed.
+   */
   public Roster applyTo(Roster roster) {
+    var removed = new ArrayList<>(roster.setting(REMOVED_KEY));
+    for (Named named : keys) {
+      RefusedException.unless(
+          !removed.contains(named.key.toString()),
+          "the key of %s was taken away earlier, and what it signed could return; make a new one with `repmesh key new`"
+              .formatted(named.name));
+    }
+    Stream.concat(roster.setting(KEY).stream(), roster.setting(ON_CALL_KEY).stream())
+        .map(line -> line.substring(line.indexOf('=') + 1))
+        .filter(id -> keys.stream().noneMatch(named -> named.key.toString().equals(id)))
+        .forEach(removed::add);
     return roster.set(
         Map.of(
+            REMOVED_KEY,
+            removed.subList(Math.max(0, removed.size() - MAX_KEYS), removed.size()),
             KEY,
             lines(false),
             ON_CALL_KEY,

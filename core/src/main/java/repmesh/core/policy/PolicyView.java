@@ -27,7 +27,7 @@ public record PolicyView(
   /**
    * An allow, a deny or an outcome, with the names of its author and of all who signed.
    *
-   * @param firstSigners who signed it before any renewal. Empty for a renewed outcome
+   * @param firstSigners who signed it before any renewal
    */
   public record InForce(
       Prefix prefix,

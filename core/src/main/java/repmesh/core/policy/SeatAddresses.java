@@ -1,7 +1,9 @@
 package repmesh.core.policy;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.function.Function;
 import repmesh.core.bytes.MalformedException;
 import repmesh.core.log.entry.Prefix;
@@ -16,8 +18,8 @@ public final class SeatAddresses {
   private final List<Seat> seats = new ArrayList<>();
 
   /** {@code resolve} gives what is known of the addresses of a host's name. */
-  public SeatAddresses(Roster roster, Function<String, List<Prefix>> resolve) {
-    for (Reporter seat : roster.listed()) {
+  public SeatAddresses(List<Reporter> listed, Function<String, List<Prefix>> resolve) {
+    for (Reporter seat : listed) {
       String host = seat.address().replaceAll("^\\[|]?:\\d+$", "");
       addressesOf(host, resolve).forEach(it -> seats.add(new Seat(seat.name(), host, it)));
     }
@@ -32,6 +34,31 @@ public final class SeatAddresses {
                 .formatted(denied, seat.name, seat.host));
       }
     }
+  }
+
+  /**
+   * Throws {@link RefusedException} if a seat's address is new, and denied. Others pass, or they
+   * could hold up a retirement.
+   */
+  public static void checkNewOnes(
+      Roster next,
+      Roster current,
+      Collection<Prefix> denied,
+      Function<String, List<Prefix>> resolve) {
+    for (Seat seat : new SeatAddresses(atNewAddresses(next, current), resolve).seats) {
+      for (Prefix network : denied) {
+        if (network.contains(seat.address)) {
+          throw new RefusedException(
+              "the policy denies %s, which would cut off the seat %s at %s; remove that deny first"
+                  .formatted(network, seat.name, seat.host));
+        }
+      }
+    }
+  }
+
+  public static List<Reporter> atNewAddresses(Roster next, Roster current) {
+    var known = new TreeSet<>(current.listed().stream().map(Reporter::address).toList());
+    return next.listed().stream().filter(seat -> !known.contains(seat.address())).toList();
   }
 
   private static List<Prefix> addressesOf(String host, Function<String, List<Prefix>> resolve) {

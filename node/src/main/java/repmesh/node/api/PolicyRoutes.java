@@ -63,7 +63,7 @@ final class PolicyRoutes {
     out.writeArrayPropertyStart("signers");
     entry.signers().forEach(out::writeString);
     out.writeEndArray();
-    if (change.isRenewal() && !entry.firstSigners().isEmpty()) {
+    if (change.isRenewal()) {
       out.writeArrayPropertyStart("first_signers");
       entry.firstSigners().forEach(out::writeString);
       out.writeEndArray();
