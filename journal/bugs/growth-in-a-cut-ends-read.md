@@ -12,4 +12,4 @@
 
 **Cost.** Receipts can wait for a heartbeat after a large growth.
 
-A model that wrote none of the code then found that this fix stops all writes if most of the old seats die just as a growth takes effect. That is open, as growth-two-founders-down. The fix stays, since a 503 is better than a short read.
+A model that wrote none of the code then found that this fix stops all writes if most of the old seats die just as a growth takes effect. See [growth-two-founders-down](growth-two-founders-down.md). The fix stays, since a 503 is better than a short read.

@@ -1,3 +1,4 @@
+#!/usr/bin/env python3
 """A signed draft that lost to another roster is a node's roster_file. control: the file is the roster in force."""
 from ops import CONTROL, Node, each, run, say, shutil, time, wait
 def main(m):

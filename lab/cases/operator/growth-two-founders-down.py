@@ -1,3 +1,4 @@
+#!/usr/bin/env python3
 """3 seats grow to 11. Two founders (18%) die before the new seats count. control: they die just after."""
 from ops import CONTROL, each, need, run, say, signal, time, wait
 import datetime
@@ -12,9 +13,14 @@ def main(m):
     if CONTROL: time.sleep(12)
     [n.stop(signal.SIGKILL) for n in old[1:]]; say("killed two")
     time.sleep(at + 35 - time.time()); up = [n for n in ns if n.up]; m.show()
-    faults = [f"{n}: {n.status().get('state')}, post {r}" for n, r in zip(up, each(lambda n: n.post(m.fresh_prefixes(1), confidence=.1), up)) if r[0] != 200]
-    if faults:
-        m.change(*[("retire", "--name", n.name) for n in old[1:]]); say(m.publish(old[0], check=False))
-        say("fresh after retiring the two:", wait(20, lambda: all(n.ready() for n in up)))
+    answers = each(lambda n: n.post(m.fresh_prefixes(1), confidence=.1), up)
+    refusing = [n for n, answer in zip(up, answers) if answer[0] != 200]
+    # The two could be writing behind a cut. So a refusal is right, if the node says so and names them.
+    explains = lambda it: not CONTROL and not it["writable"] and all(n.name in str(it["warnings"]) for n in old[1:])
+    faults = [f"{n} refuses posts: {n.status()['warnings']}" for n in refusing if not explains(n.status())]
+    if refusing:
+        m.change(*[("retire", "--name", n.name) for n in old[1:]]); m.publish(old[0])
+        wait(20, lambda: all(n.ready() for n in up))
+        faults += [f"{n} refuses posts after the retirement" for n in up if n.post(m.fresh_prefixes(1), confidence=.1)[0] != 200]
     return faults
 run(main)

@@ -291,6 +291,40 @@ class OperatorTest {
   }
 
   @Test
+  void aDraftThatLostToAnotherRosterSetsNoRulesAtAStart() throws IOException {
+    startAll();
+    for (String draft : List.of("winner", "loser")) {
+      run("roster fetch ./" + draft + " --config ./a.toml").succeeds();
+      run("roster set ./" + draft + " threshold=" + (draft.equals("winner") ? 0.3 : 0.7))
+          .succeeds();
+      sign(draft);
+    }
+    run("roster publish ./winner --config ./c.toml").succeeds();
+    await().atMost(Duration.ofSeconds(30)).until(() -> !statusAt("c").has("roster_waits"));
+    nodes.forEach(Node::close);
+
+    change("c", "roster_file=loser");
+    start("c");
+
+    assertThat(statusAt("c").required("threshold").asDouble()).isEqualTo(0.3);
+  }
+
+  @Test
+  void aSeatKeepsItsAllowlistThoughItsDataIsLostAndItsNewKeyHasAnotherFile() throws IOException {
+    startAll();
+    run("allow add 198.51.100.0/24 --config ./a.toml").succeeds();
+    nodes.forEach(Node::close);
+    run("key new ./a2.key").succeeds();
+    run("roster rotate ./roster --name a --key " + id("a2")).succeeds();
+    sign("roster");
+
+    change("a", "key_file=a2.key", "data_dir=empty");
+    start("a");
+
+    assertThat(run("allow list --config ./a.toml").succeeds().out()).contains("198.51.100.0/24");
+  }
+
+  @Test
   void aGuestStartsWithItsOwnInvitationOnly() throws IOException {
     startAll();
     prepare("guest", "invitation_file=invitation");
@@ -489,8 +523,11 @@ class OperatorTest {
   }
 
   private long meshMillis() {
-    JsonNode status = new JsonMapper().readTree(run("status --config ./a.toml --json").out());
-    return Instant.parse(status.required("mesh_time").asString()).toEpochMilli();
+    return Instant.parse(statusAt("a").required("mesh_time").asString()).toEpochMilli();
+  }
+
+  private JsonNode statusAt(String name) {
+    return new JsonMapper().readTree(run("status --config ./" + name + ".toml --json").out());
   }
 
   private long versionAt(String name) {

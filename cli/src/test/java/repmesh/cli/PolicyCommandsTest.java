@@ -12,6 +12,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -60,6 +61,7 @@ final class PolicyCommandsTest {
   private volatile String published =
       RosterFile.format(SignedRoster.unsigned(roster).signedBy(alice));
   private volatile boolean isCutOff;
+  private volatile String inForce = "";
   private HttpServer node;
 
   @TempDir Path folder;
@@ -103,18 +105,47 @@ final class PolicyCommandsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"abc", "acb", "bac", "bca", "cab", "cba"})
+  @ValueSource(strings = {"a b c", "a c b", "b a c", "b c a", "c a b", "c b a"})
   void listsDropANetworkThatTheyShareInAnyOrder(String order) throws IOException {
     for (String list : List.of("a", "b", "c")) {
       importList(list, List.of(NETWORK)).succeeds();
       held.addAll(posted);
     }
-    for (char list : order.toCharArray()) {
+    for (String list : order.split(" ", -1)) {
       assertThat(denied()).as("before list %s drops it", list).contains(Prefix.parse(NETWORK));
-      importList("" + list, List.of("203.0.113.0/24")).succeeds();
+      importList(list, List.of("203.0.113.0/24")).succeeds();
       held.addAll(posted);
     }
     assertThat(denied()).containsExactly(Prefix.parse("203.0.113.0/24"));
+  }
+
+  @Test
+  void anEntryThatARosterHasVoidedCanBeRemovedWhileItIsStillInForce() {
+    policy("remove", NETWORK).failsWith(1, "no entry");
+    inForce =
+        "{\"prefix\":\"%s\",\"kind\":\"deny\",\"author\":\"bob\",\"note\":\"\",\"until\":null}"
+            .formatted(NETWORK);
+    policy("remove", NETWORK).succeeds();
+  }
+
+  @Test
+  void anEarlierRenewalDoesNotHideWhatAStolenKeyHasSigned() {
+    Ed25519 stolen = Ed25519.generate();
+    var three = new ArrayList<>(keys);
+    three.add(new PolicyKeys.Named("carol", stolen.key(), false));
+    Roster before = new PolicyKeys(three, 2, 0, true).applyTo(roster);
+    publish(before).succeeds();
+    hold(PolicyChange.DENY, "");
+    held.set(0, held.getFirst().signedBy(stolen, roster.meshId()));
+    policy("renew").succeeds();
+    held.addAll(posted);
+    posted.clear();
+
+    policy("renew", "--except-signed-by", "carol");
+    assertThat(posted).isEmpty();
+
+    Roster after = new PolicyKeys(keys, 2, now.toEpochMilli(), true).applyTo(before);
+    assertThat(publish(after, "--drop-policy").succeeds().err()).contains("first signed", NETWORK);
   }
 
   @Test
@@ -296,10 +327,11 @@ final class PolicyCommandsTest {
       case "GET /v1/policy/changes" -> answer = new PolicyFile(roster.meshId(), held).format();
       case "GET /v1/policy" ->
           answer =
-              "{\"stale\":%b,\"tag\":\"0\",\"complete_until\":\"%s\",\"entries\":[]}"
+              "{\"stale\":%b,\"tag\":\"0\",\"complete_until\":\"%s\",\"entries\":[%s]}"
                   .formatted(
                       isCutOff && call.getRequestURI().getQuery() != null,
-                      now.minusSeconds(isCutOff ? 5 : 0));
+                      now.minusSeconds(isCutOff ? 5 : 0),
+                      inForce);
       case "POST /v1/policy/changes" -> {
         posted.addAll(PolicyFile.parse(body).changes());
         status = slowPosts.getAndDecrement() > 0 ? 503 : 200;

@@ -37,6 +37,7 @@ import repmesh.core.membership.Membership;
 import repmesh.core.membership.SavedMembership;
 import repmesh.core.outcome.LateOutcomes;
 import repmesh.core.policy.Policy;
+import repmesh.core.policy.SeatAddresses;
 import repmesh.core.replication.Outcome;
 import repmesh.core.replication.Replication;
 import repmesh.core.replication.finality.Checkpoint;
@@ -193,17 +194,7 @@ public final class MeshCore {
 
     policy = new Policy(machine, peers, signatures, membership, clock, diagnostics);
 
-    pool =
-        new Pool(
-            machine,
-            rules,
-            peers,
-            signatures,
-            membership,
-            clock,
-            gossip,
-            policy::metMillis,
-            listener);
+    pool = new Pool(machine, rules, peers, signatures, membership, clock, gossip, policy, listener);
     certification = pool.certification();
     lateOutcomes =
         new LateOutcomes(
@@ -405,7 +396,7 @@ public final class MeshCore {
         directory().get(peers.self()),
         condition(),
         new SyncStatus(isPartial(), pool.lagMillis()),
-        replication.obstacle() == null,
+        writeObstacle() == null,
         clock.nowMillis(),
         replication.logAheadMillis(),
         clock.errorMillis(),
@@ -429,7 +420,8 @@ public final class MeshCore {
 
   /** Why this node cannot write now, in words for an operator, or null if it can. */
   public @Nullable String writeObstacle() {
-    return replication.obstacle();
+    String wait = membership.waitsForOldSeats();
+    return wait != null ? wait : replication.obstacle();
   }
 
   /** Why the newest roster is not in force yet, in words for an operator, or null if it is. */
@@ -440,7 +432,14 @@ public final class MeshCore {
   /** Takes a newer roster, or throws {@code RefusedException}. Answers once it is on the disk. */
   public void enrol(SignedRoster next, Consumer<SignedRoster> done) {
     membership.enrol(
-        next, clock.nowMillis(), it -> storedLogs.checkKeepsCopies(it, this::isFetching), done);
+        next,
+        clock.nowMillis(),
+        it -> {
+          storedLogs.checkKeepsCopies(it, this::isFetching);
+          SeatAddresses.checkNewOnes(
+              it, roster().roster(), policy.view().denied().keySet(), _ -> List.of());
+        },
+        done);
   }
 
   /** Sponsors a guest, or throws {@code RefusedException}. Answers once that is on the disk. */

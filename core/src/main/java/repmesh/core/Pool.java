@@ -4,7 +4,6 @@ import static repmesh.core.host.Timing.NEVER;
 
 import java.util.List;
 import java.util.Locale;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.certification.Certification;
 import repmesh.core.certification.Freshness;
@@ -22,6 +21,7 @@ import repmesh.core.log.PageStore;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.membership.Membership;
+import repmesh.core.policy.Policy;
 import repmesh.core.roster.Rules;
 import repmesh.core.status.Condition;
 import repmesh.core.table.Salt;
@@ -42,7 +42,7 @@ final class Pool implements Certification.Listener {
   private final int self;
   private final MeshClock clock;
   private final Gossip gossip;
-  private final LongSupplier policyMetMillis;
+  private final Policy policy;
   private final MeshCore.Listener listener;
   private final Certification certification;
   private final Decisions decisions;
@@ -73,12 +73,12 @@ final class Pool implements Certification.Listener {
       Membership membership,
       MeshClock clock,
       Gossip gossip,
-      LongSupplier policyMetMillis,
+      Policy policy,
       MeshCore.Listener listener) {
     this.self = peers.self();
     this.clock = clock;
     this.gossip = gossip;
-    this.policyMetMillis = policyMetMillis;
+    this.policy = policy;
     this.listener = listener;
     Salt salt = Salt.draw(machine.random());
     changed = new SaltedSet<>(salt);
@@ -206,7 +206,8 @@ final class Pool implements Certification.Listener {
 
   /**
    * The policy bears only on what the node calls itself, so it can hold up no certificate. To turn
-   * fresh it takes heartbeats from after the start, and as new as the watermarks.
+   * fresh it takes heartbeats from after the start, and as new as the watermarks. Nor may the
+   * policy hold anything over, which may have been removed while this node was away.
    */
   private boolean isCurrent() {
     Freshness freshness = certification.freshness();
@@ -214,7 +215,9 @@ final class Pool implements Certification.Listener {
         condition == Condition.FRESH
             ? clock.nowMillis() - Freshness.FRESH_MILLIS
             : Math.max(freshness.meshWatermarkMillis(), clock.nowMillis() - runningMillis());
-    return freshness.isFresh() && policyMetMillis.getAsLong() >= sinceMillis;
+    return freshness.isFresh()
+        && policy.metMillis() >= sinceMillis
+        && (condition == Condition.FRESH || !policy.holdsOver());
   }
 
   private boolean tally() {

@@ -3,6 +3,7 @@ package repmesh.node;
 import java.util.function.Function;
 import repmesh.core.host.Clock;
 import repmesh.core.host.SideRecord;
+import repmesh.core.roster.Roster;
 import repmesh.core.roster.Verifier;
 import repmesh.node.config.Config;
 import repmesh.node.config.SideStorage;
@@ -14,6 +15,7 @@ import repmesh.node.store.FileDisk;
 record CoreParts(
     Config config,
     Credentials own,
+    Roster roster,
     CoreThread thread,
     Clock clock,
     Network network,

@@ -1,9 +1,7 @@
 package repmesh.node;
 
-import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.Map;
 import java.util.Optional;
 import repmesh.core.MeshCore;
 import repmesh.core.host.KeyFolder;
@@ -11,13 +9,13 @@ import repmesh.core.host.Machine;
 import repmesh.core.membership.SavedMembership;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Key;
+import repmesh.core.roster.RefusedException;
 import repmesh.core.roster.Verifier;
 import repmesh.node.config.Config;
 import repmesh.node.config.ShadowFile;
 import repmesh.node.net.Network;
 import repmesh.node.seam.Core;
 import repmesh.node.seam.RunningRules;
-import repmesh.node.store.DataFolder;
 
 /** Builds the core on a real machine, and checks beforehand what that would find. */
 final class CoreStart {
@@ -51,7 +49,7 @@ final class CoreStart {
             parts.verifier(),
             new SecureRandom(),
             new ThreadWorker());
-    var rules = new RunningRules(parts.config().rules(), own.roster().roster());
+    var rules = new RunningRules(parts.config().rules(), parts.roster());
     var core =
         new MeshCore(
             tap.machine(machine, parts.thread()),
@@ -77,10 +75,15 @@ final class CoreStart {
   }
 
   /** The members with which a start would begin. Changes nothing. */
-  static Directory directoryAtStart(Config config, Credentials own, Verifier verifier)
-      throws IOException {
-    Map<String, byte[]> values = DataFolder.readValues(config.dataDir());
-    return new SavedMembership(values::get, verifier, own.roster(), own.invitation()).directory();
+  static Directory directoryAtStart(
+      Config config, Credentials own, SavedMembership.Values values, Verifier verifier) {
+    byte[] inForce = ShadowFile.of(config.keyFile(), own.key().key(), "roster").read();
+    try {
+      return new SavedMembership(values, inForce, verifier, own.roster(), own.invitation())
+          .directory();
+    } catch (RefusedException e) {
+      throw Credentials.explain(e);
+    }
   }
 
   private record TappedReceiver(MeshCore core, Tap tap) implements Network.Receiver {

@@ -20,6 +20,7 @@ import repmesh.core.host.Clock;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.RefusedException;
 import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Roster;
 import repmesh.core.roster.Verifier;
 import repmesh.node.api.Events;
 import repmesh.node.api.HttpApi;
@@ -62,7 +63,8 @@ public final class Node implements AutoCloseable {
       Verifier verifier =
           new LookaheadVerifier(Ed25519.verifier(), ThreadWorker.spareThreads("verify", 3));
       var own = Credentials.read(config, verifier);
-      Config effective = config.under(own.roster().roster());
+      // Before the disk is opened, and so perhaps upgraded.
+      var _ = config.under(own.roster().roster());
       CoreStart.checkTail(config.keyFile(), own.key().key());
       FileDisk disk = FileDisk.open(config.dataDir(), this::atNextBeat);
       stops.push(disk::close);
@@ -70,13 +72,19 @@ public final class Node implements AutoCloseable {
           FileDisk.open(
               SideFile.historyFolder(config.keyFile(), own.key().key()), this::atNextBeat);
       stops.push(historyBesideKey::close);
+      // The roster file may be older than the disk's, or a draft that lost to another.
+      Directory members = CoreStart.directoryAtStart(config, own, disk::load, verifier);
+      Roster roster = members.roster();
+      members.withKey(own.key().key()).stream()
+          .filter(it -> !it.retired() && !Reporter.isGuest(it.number()))
+          .forEach(it -> SeatFiles.takeOver(config.keyFile(), roster.meshId() + " " + it.seat()));
+      Config effective = config.under(roster);
       stops.push(() -> undo(sideRecords));
       var rosterCopy = new RosterCopy(config, own.roster());
       stops.push(rosterCopy::close);
       // Again, since the core must have stopped before its disk closes.
       stops.push(thread::close);
-      network =
-          new Network(thread, own.key(), new Directory(own.roster().roster()), config.peerListen());
+      network = new Network(thread, own.key(), new Directory(roster), config.peerListen());
 
       stops.push(() -> runOnCore(network::close));
       var history =
@@ -90,6 +98,7 @@ public final class Node implements AutoCloseable {
           new CoreParts(
               config,
               own,
+              roster,
               thread,
               new MachineClock(thread),
               network,

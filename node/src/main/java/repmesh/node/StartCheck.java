@@ -34,8 +34,11 @@ public final class StartCheck {
     lastSeal.requireWritable();
     SideFile.ofKeptPages(config.keyFile(), own.key().key()).requireWritable();
     CoreStart.checkTail(config.keyFile(), own.key().key());
+    Directory directory =
+        CoreStart.directoryAtStart(
+            config, own, DataFolder.readValues(config.dataDir())::get, verifier);
+    var _ = config.under(directory.roster());
     try {
-      Directory directory = CoreStart.directoryAtStart(config, own, verifier);
       Reporter self = directory.placeOf(own.key().key());
       Whereabouts.of(config.peerListen()).checkKey(self, directory.roster().listed());
     } catch (RefusedException e) {

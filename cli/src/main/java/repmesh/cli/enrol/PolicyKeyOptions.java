@@ -132,6 +132,12 @@ final class PolicyKeyOptions {
           "some outcomes are dated after this roster, and could return if outcomes are turned on again."
               + " Check the clock where `roster policy` ran, and make the roster again");
     }
+    List<SignedChange> renewed = mayDrop ? held.outlastingTheirSigners(keys) : List.of();
+    if (!renewed.isEmpty()) {
+      warn.accept(
+          "renewals keep %s, which a removed key first signed; after a theft, remove those that are the thief's"
+              .formatted(described(renewed)));
+    }
     List<SignedChange> lost = held.lostUnder(keys);
     if (lost.isEmpty()) {
       return;

@@ -334,7 +334,10 @@ public final class RosterCommand {
       PolicyKeyOptions.checkNothingIsLost(
           signed.roster(), current, node, dropPolicy, target.result::warn);
     }
-    if (!again && !SeatAddresses.atNewAddresses(signed.roster(), current).isEmpty()) {
+    // The node checks this too, but looks up no names.
+    if (!again
+        && !status.required("state").asString().equals("syncing")
+        && !SeatAddresses.atNewAddresses(signed.roster(), current).isEmpty()) {
       Set<Prefix> denied = NodePolicy.read(node, null).held().view().denied().keySet();
       SeatAddresses.checkNewOnes(signed.roster(), current, denied, HostNames::resolve);
     }

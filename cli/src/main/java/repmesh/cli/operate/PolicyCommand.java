@@ -200,7 +200,12 @@ public final class PolicyCommand {
       throws IOException, InterruptedException {
 
     PolicyDrafting drafting = signing.begin(node, about.prefix);
-    if (drafting.held().isEmpty()) {
+    // What a roster has just voided is no longer among the changes, but can still be in force.
+    if (drafting.held().isEmpty()
+        && node.getJson("/v1/policy")
+            .required("entries")
+            .valueStream()
+            .noneMatch(it -> it.required("prefix").asString().equals(about.prefix.toString()))) {
       throw new ConfigException(
           "the policy has no entry for %s; name it as `repmesh policy list` does"
               .formatted(about.prefix));

@@ -6,7 +6,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +19,6 @@ import repmesh.core.policy.PolicyChange;
 import repmesh.core.policy.PolicyKeys;
 import repmesh.core.policy.SeatAddresses;
 import repmesh.core.policy.SignedChange;
-import repmesh.core.roster.Key;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.Signer;
 import repmesh.node.config.ConfigException;
@@ -86,17 +84,12 @@ final class PolicyDrafting {
 
   /** A thief chooses a change's date, so only its signers tell whether it can be the thief's. */
   private Predicate<SignedChange> signedByNoneOf(List<String> names) {
-    var stolen = new TreeSet<Key>();
     for (String name : names) {
-      stolen.add(
-          keys.keys().stream()
-              .filter(it -> it.name().equals(name))
-              .findFirst()
-              .orElseThrow(
-                  () -> new ConfigException("the roster in force has no policy key named " + name))
-              .key());
+      if (keys.keys().stream().noneMatch(it -> it.name().equals(name))) {
+        throw new ConfigException("the roster in force has no policy key named " + name);
+      }
     }
-    return signed -> signed.approvals().stream().noneMatch(it -> stolen.contains(it.key()));
+    return signed -> policy.signersBehind(signed).noneMatch(names::contains);
   }
 
   boolean hasAllowedAlone() {

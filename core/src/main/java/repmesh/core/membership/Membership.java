@@ -1,6 +1,7 @@
 package repmesh.core.membership;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -35,6 +36,8 @@ public final class Membership {
   /** What can change without a new roster or record. */
   private record View(Term proven, int seatsMade, boolean hasOutgoing) {}
 
+  private record Spreading(long untilUptimeMillis, Runnable done) {}
+
   private static final String FIRST_KEY = "first-key";
 
   private final SavedMembership saved;
@@ -49,6 +52,7 @@ public final class Membership {
   private final boolean hasNewDisk;
   private final MembershipExchange exchange;
   private final BitSet forkers = new BitSet();
+  private final List<Spreading> spreading = new ArrayList<>();
 
   /** Until then a node without a proof takes none that a later one may have replaced. */
   private long askingUntilMillis = Long.MAX_VALUE;
@@ -158,6 +162,11 @@ public final class Membership {
     return terms.mayHaveRival();
   }
 
+  /** The same in words for an operator, or null. */
+  public @Nullable String waitsForOldSeats() {
+    return terms.waitsForOldSeats();
+  }
+
   /**
    * Whether the data folder began under this key, and so has nothing of the seat's earlier ones.
    */
@@ -253,12 +262,16 @@ public final class Membership {
     disk.sync(() -> done.accept(next));
   }
 
-  /** Sponsors a guest, or throws {@code RefusedException}. Answers once that is on the disk. */
+  /**
+   * Sponsors a guest, or throws {@code RefusedException}. Answers once that is on the disk, and at
+   * two other seats or a wide majority. If that takes over 10 s, it never answers.
+   */
   public void invite(Key guest, String name, Consumer<Invitation> done) {
     Invitation invitation = directory().invite(signatures.signer(), guest, name);
     add(Stream.of(new MemberRecord(invitation, null)).filter(saved::lacks).toList());
     saved.save(disk);
-    disk.sync(() -> done.accept(invitation));
+    long untilMillis = clock.uptimeMillis() + Timing.PROMISE_MILLIS;
+    disk.sync(() -> spreading.add(new Spreading(untilMillis, () -> done.accept(invitation))));
   }
 
   public void heard(Heartbeat heartbeat) {
@@ -284,8 +297,18 @@ public final class Membership {
     }
     noteTerm();
     exchange.tick(clock.uptimeMillis());
+    confirmInvitations();
     if (saved.save(disk)) {
       disk.syncSoon(() -> {});
+    }
+  }
+
+  private void confirmInvitations() {
+    spreading.removeIf(it -> clock.uptimeMillis() >= it.untilUptimeMillis);
+    if (!spreading.isEmpty()
+        && exchange.seatsWithTheRecords() >= Math.min(2, Quorums.wide(inForce()) - 1)) {
+      spreading.forEach(it -> it.done.run());
+      spreading.clear();
     }
   }
 

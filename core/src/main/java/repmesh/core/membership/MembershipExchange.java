@@ -2,7 +2,10 @@ package repmesh.core.membership;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import repmesh.core.bytes.Hash;
 import repmesh.core.host.Peers;
 import repmesh.core.membership.MembershipMessage.Ask;
 import repmesh.core.membership.MembershipMessage.Digest;
@@ -21,6 +24,10 @@ final class MembershipExchange {
   private final Terms terms;
   private final RandomGenerator random;
   private final DigestFlood<Digest> flood;
+
+  /** The records that each seat last said it has. */
+  private final Map<Integer, Hash> recordsOf = new TreeMap<>();
+
   private Ask held;
   private Digest digest;
 
@@ -33,7 +40,7 @@ final class MembershipExchange {
     digest = held.digest();
     flood = new DigestFlood<>(peers, random, offer -> offer.mayAddTo(digest), () -> held);
     flood.announce(digest);
-    peers.on(MessageType.MEMBERSHIP_DIGEST, Digest::read, flood::offered);
+    peers.on(MessageType.MEMBERSHIP_DIGEST, Digest::read, this::offered);
     peers.on(MessageType.ASK_MEMBERSHIP, Ask::read, this::answer);
   }
 
@@ -61,6 +68,18 @@ final class MembershipExchange {
           .distinct()
           .forEach(i -> peers.send(listed.get(i).number(), held));
     }
+  }
+
+  /** How many other seats say that they have just this node's records. */
+  long seatsWithTheRecords() {
+    return recordsOf.values().stream().filter(digest.ids()::equals).count();
+  }
+
+  private void offered(int peer, Digest theirs) {
+    if (!Reporter.isGuest(peer)) {
+      recordsOf.put(peer, theirs.ids());
+    }
+    flood.offered(peer, theirs);
   }
 
   private Ask summary() {

@@ -46,14 +46,12 @@ public final class SavedMembership {
   /** Throws {@code RefusedException} if the roster or the invitation is not properly signed. */
   public static SavedMembership load(
       Machine machine, SignedRoster given, @Nullable Invitation invitation) {
-    given.check(machine.verifier());
-    TermProof proof = Terms.load(machine.keyFolder().rosterInForce(), given);
     var saved =
         new SavedMembership(
             machine.disk()::load,
+            machine.keyFolder().rosterInForce().load(),
             machine.verifier(),
             given,
-            proof == null ? null : proof.signed(),
             invitation);
     byte[] forks = machine.keyFolder().history().load(FORKS);
     if (forks != null) {
@@ -64,19 +62,16 @@ public final class SavedMembership {
     return saved;
   }
 
-  /** The same from the values of a data folder alone. */
+  /** The same from the values of a data folder, and the record of the roster in force. */
   public SavedMembership(
-      Values values, Verifier verifier, SignedRoster given, @Nullable Invitation invitation) {
-    this(values, verifier, given, null, invitation);
-  }
-
-  private SavedMembership(
       Values values,
+      byte @Nullable [] inForce,
       Verifier verifier,
       SignedRoster given,
-      @Nullable SignedRoster proven,
       @Nullable Invitation invitation) {
     given.check(verifier);
+    TermProof proof = Terms.load(inForce, given);
+    SignedRoster proven = proof == null ? null : proof.signed();
     byte[] bytes = values.load(ROSTER);
     LegacyMembers legacy = LegacyMembers.in(values::load);
     isUpgraded = legacy.roster() != null;

@@ -77,7 +77,7 @@ final class Terms {
     this.file = file;
     this.isReadyFor = isReadyFor;
     this.newest = newest;
-    TermProof saved = load(file, newest);
+    TermProof saved = load(file.load(), newest);
     proof = saved != null && leadsToNewest(saved) ? saved : null;
     inForce = proof == null ? newest.roster() : proof.roster();
     if (proof != null) {
@@ -92,8 +92,7 @@ final class Terms {
   }
 
   /** Null unless it is of the mesh of that roster. */
-  static @Nullable TermProof load(SideRecord file, SignedRoster given) {
-    byte[] bytes = file.load();
+  static @Nullable TermProof load(byte @Nullable [] bytes, SignedRoster given) {
     TermProof saved = bytes == null ? null : TermProof.read(new ByteReader(bytes));
     return saved != null && saved.signed().roster().meshId().equals(given.roster().meshId())
         ? saved
@@ -227,22 +226,39 @@ final class Terms {
    * the present one. Both could then be fresh, and acknowledge pages, on two sides of a cut.
    */
   boolean mayHaveRival() {
+    return !rivals().isEmpty();
+  }
+
+  /** Why {@link #mayHaveRival} holds and what ends it, in words for an operator, or null. */
+  @Nullable String waitsForOldSeats() {
+    List<Reporter> rivals = rivals();
+    return rivals.isEmpty()
+        ? null
+        : ("%d of the seats from before the last change of roster have not been heard since, such as %s,"
+                + " and may be writing behind a cut; start or reach them, or retire them if they are gone")
+            .formatted(
+                rivals.size(),
+                String.join(", ", rivals.stream().limit(5).map(Reporter::name).toList()));
+  }
+
+  private List<Reporter> rivals() {
     List<Reporter> rows = newest.roster().rows();
     for (PastTerm ended : past) {
       if (ended.endedBy() > abandonedThrough) {
         int majority = ended.seats().cardinality() / 2 + 1;
-        long staying =
+        List<Reporter> staying =
             ended.seats().stream()
                 .filter(seat -> !rows.get(seat).retired() && seat != self)
                 .filter(seat -> termOf(seat).rank() < ended.endedBy())
-                .count();
-        if (Math.min(staying, inForce.seatCount() - Quorums.majority(inForce)) >= majority) {
-          return true;
+                .mapToObj(rows::get)
+                .toList();
+        if (Math.min(staying.size(), inForce.seatCount() - Quorums.majority(inForce)) >= majority) {
+          return staying;
         }
         abandonedThrough = ended.endedBy();
       }
     }
-    return false;
+    return List.of();
   }
 
   List<PastTerm> past() {

@@ -2,8 +2,10 @@ package repmesh.core.policy;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import repmesh.core.roster.Key;
 
 /**
@@ -11,6 +13,9 @@ import repmesh.core.roster.Key;
  * keys.
  */
 public final class HeldPolicy {
+  /** So a floor still frees most of the room. */
+  private static final int MOST_RECENT_REMOVALS = PolicySet.MOST_JOINT / 10;
+
   private final PolicySet set;
   private final PolicyKeys keys;
   private final long nowMillis;
@@ -59,14 +64,27 @@ public final class HeldPolicy {
   /**
    * A renewal of each trusted entry that several keys have signed, with outcomes last. What has
    * ended an entry is renewed too if a renewal of that entry is dated after it, since a floor could
-   * then void the one and spare the other.
+   * then void the one and spare the other. A node that is away may hold such a renewal, so the last
+   * day's removals are renewed in any case.
    */
   public List<PolicyChange> renewals(
       Predicate<SignedChange> isTrusted, Key author, long rosterVersion) {
     PolicySet trusted = PolicySet.of(set.all().stream().filter(isTrusted).toList());
+    var recent = new TreeSet<>(PolicySet.BY_BITS);
+    trusted.all().stream()
+        .map(SignedChange::change)
+        .filter(
+            it -> it.kind().equals(PolicyChange.REMOVE) && !it.onCall() && trusted.isNewestCopy(it))
+        .filter(it -> !set.isReplaced(it) && nowMillis - it.placeMillis() < PolicyChange.DAY_MILLIS)
+        .sorted(Comparator.comparingLong(PolicyChange::placeMillis).reversed())
+        .limit(MOST_RECENT_REMOVALS)
+        .forEach(it -> recent.add(it.id()));
     return trusted.all().stream()
         .filter(it -> !it.change().onCall() && trusted.isNewestCopy(it.change()))
-        .filter(it -> outlastsRenewal(it.change()) || endsALaterRenewal(it.change()))
+        .filter(it ->
+            outlastsRenewal(it.change())
+                || endsALaterRenewal(it.change())
+                || recent.contains(it.change().id()))
         .map(it -> renewal(it, author, rosterVersion))
         .sorted(Comparator.comparing(it -> it.kind().equals(PolicyChange.OUTCOME)))
         .toList();
@@ -108,6 +126,33 @@ public final class HeldPolicy {
         .toList();
   }
 
+  /** The names of all who signed this copy of an entry, its oldest copy, or the entry at first. */
+  public Stream<String> signersBehind(SignedChange signed) {
+    PolicyChange oldest =
+        set.rivalsOf(signed.change()).stream()
+            .filter(signed.change()::isCopyOf)
+            .min(Comparator.comparingLong(PolicyChange::timeMillis))
+            .orElse(signed.change());
+    return Stream.of(signed, Objects.requireNonNullElse(set.find(oldest), signed))
+        .flatMap(it ->
+            Stream.concat(
+                it.signers().stream().map(keys::nameOf), keys.firstSignersOf(it).stream()));
+  }
+
+  /** The entries that renewals keep in force under those keys, though a key behind them is gone. */
+  public List<SignedChange> outlastingTheirSigners(PolicyKeys next) {
+    List<String> gone =
+        keys.keys().stream()
+            .filter(it -> next.find(it.key()).isEmpty())
+            .map(PolicyKeys.Named::name)
+            .toList();
+    PolicySet kept = keptUnder(next);
+    return kept.all().stream()
+        .filter(it -> kept.isInForce(it.change(), nowMillis) && kept.isNewestCopy(it.change()))
+        .filter(it -> signersBehind(it).anyMatch(gone::contains))
+        .toList();
+  }
+
   private PolicySet keptUnder(PolicyKeys next) {
     return PolicySet.of(set.all().stream().filter(it -> next.objection(it) == null).toList());
   }
@@ -131,10 +176,14 @@ public final class HeldPolicy {
             .noneMatch(repeats.or(voided::isCopyOf));
   }
 
-  /** An absent node may hold anything that it replaced, and the floor keeps out only the older. */
+  /**
+   * An absent node may hold anything that it replaced, or a renewal of that, and the floor keeps
+   * out only the older.
+   */
   private boolean mayBeUndoneIn(PolicySet kept, PolicyChange voided, PolicyKeys next) {
     return isUndoneIn(kept, voided)
-        || (voided.replacesUpToMillis() >= Math.max(1, next.floorMillis())
+        || (voided.replacesUpToMillis() > 0
+            && voided.placeMillis() > next.floorMillis()
             && kept.rivalsOf(voided).stream()
                 .filter(it -> it.mayReplace(voided))
                 .noneMatch(it -> it.replacesUpToMillis() >= voided.replacesUpToMillis()));

@@ -22,6 +22,7 @@ import repmesh.core.log.entry.Prefix;
 import repmesh.core.membership.Membership;
 import repmesh.core.membership.Quorums;
 import repmesh.core.roster.RefusedException;
+import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.SignedRoster;
 import repmesh.core.time.MeshClock;
@@ -64,6 +65,7 @@ public final class Policy {
   private final PolicyReplica replica;
   private final String site;
   private final long startedUptimeMillis;
+  private Roster inForce;
   private PolicyKeys keys = PolicyKeys.NONE;
   private PolicyView view = PolicyView.EMPTY;
   private @Nullable SignedRoster keysRoster;
@@ -89,7 +91,16 @@ public final class Policy {
     site = membership.directory().get(peers.self()).site();
     startedUptimeMillis = clock.uptimeMillis();
     doubtedUptimeMillis = startedUptimeMillis;
-    replica = new PolicyReplica(set, machine, peers, signatures, this::isAdmissible);
+    replica =
+        new PolicyReplica(
+            set,
+            machine,
+            peers,
+            signatures,
+            membership,
+            this::isAdmissible,
+            it -> keys().objection(it) != null);
+    inForce = membership.inForce();
   }
 
   public PolicyView view() {
@@ -138,17 +149,41 @@ public final class Policy {
     }
   }
 
+  /** Whether the {@link #view} may still have entries that the newest roster voids. */
+  public boolean holdsOver() {
+    return !replica.doubts().voided().isEmpty() || !membership.newest().equals(reviewedRoster);
+  }
+
   /** Whether operators have vouched for this node's disk since it started. */
   public boolean vouchesForDisk() {
     return isAfter(vouchedMillis, startedUptimeMillis);
   }
 
   public byte[] section() {
+    noteRetirements();
     return replica.section();
   }
 
   public void heard(Heartbeat heartbeat) {
-    replica.seats().heard(heartbeat);
+    replica
+        .seats()
+        .heard(heartbeat, !replica.doubts().isLost() || membership.isOfThisTerm(heartbeat));
+  }
+
+  /** Why a wide majority is not enough for this node, in sentences for an operator, or null. */
+  public @Nullable String waitsFor() {
+    long sinceMillis = clock.nowMillis() - Timing.PROMISE_MILLIS;
+    if (metMillis >= sinceMillis) {
+      return null;
+    }
+    List<Reporter> unmet = replica.seats().unmetSince(sinceMillis, inForce);
+    return unmet.isEmpty() || inForce.seatCount() - unmet.size() < Quorums.wide(inForce)
+        ? null
+        : ("Seats have been lost or retired, so a change of the policy may be only at %d that are away, such as %s."
+                + " This node is stale until they return, or are retired.")
+            .formatted(
+                unmet.size(),
+                String.join(", ", unmet.stream().limit(5).map(Reporter::name).toList()));
   }
 
   public void linkUp(int peer) {
@@ -171,7 +206,8 @@ public final class Policy {
     if (clock.isKnown()) {
       replica.tick(membership.directory(), clock.uptimeMillis());
     }
-    metMillis = replica.seats().metMillis(membership.inForce(), !keys.keys().isEmpty());
+    noteRetirements();
+    metMillis = replica.seats().metMillis(inForce, !keys.keys().isEmpty());
     if (!replica.doubts().equals(PolicyReplica.Doubts.NONE)
         && isAfter(metMillis, doubtedUptimeMillis)) {
       replica.endDoubts();
@@ -179,6 +215,20 @@ public final class Policy {
     }
     answerWaiting();
     return !view.tag().equals(before);
+  }
+
+  /** W of the seats that stay need not include one of the W that acknowledged a change. */
+  private void noteRetirements() {
+    Roster before = inForce;
+    inForce = membership.inForce();
+    if (before.version() != inForce.version()
+        && !keys().keys().isEmpty()
+        && metMillis < membership.changedMillis() - Timing.PROMISE_MILLIS
+        && !new TreeSet<>(inForce.seats().stream().map(Reporter::seat).toList())
+            .containsAll(before.seats().stream().map(Reporter::seat).toList())) {
+      replica.markLost();
+      doubtedUptimeMillis = clock.uptimeMillis();
+    }
   }
 
   /**

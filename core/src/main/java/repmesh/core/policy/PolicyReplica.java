@@ -16,10 +16,12 @@ import repmesh.core.host.Peers;
 import repmesh.core.host.SideRecord;
 import repmesh.core.host.Signatures;
 import repmesh.core.membership.DigestFlood;
+import repmesh.core.membership.Membership;
 import repmesh.core.policy.PolicyMessage.AskPolicy;
 import repmesh.core.policy.PolicyMessage.PolicyChanges;
 import repmesh.core.policy.PolicyMessage.PolicyDigest;
 import repmesh.core.roster.Directory;
+import repmesh.core.roster.Reporter;
 import repmesh.core.wire.MessageType;
 
 /**
@@ -38,7 +40,7 @@ final class PolicyReplica {
   /**
    * What is open until this node has met W seats. It is saved after the set.
    *
-   * @param isLost the node may have acknowledged changes that it no longer holds
+   * @param isLost the node may lack changes that its seat, or seats that have left, acknowledged
    * @param voided changes that a roster has voided, and whose renewals may be on their way
    */
   record Doubts(boolean isLost, List<SignedChange> voided) {
@@ -61,13 +63,19 @@ final class PolicyReplica {
   private Doubts doubts;
   private Doubts savedDoubts;
 
-  /** Reads the disk into the set, which is empty. */
+  /**
+   * Reads the disk into the set, which is empty.
+   *
+   * @param isVoid whether the newest roster voids a change
+   */
   PolicyReplica(
       PolicySet set,
       Machine machine,
       Peers peers,
       Signatures signatures,
-      Predicate<SignedChange> isAdmissible) {
+      Membership membership,
+      Predicate<SignedChange> isAdmissible,
+      Predicate<SignedChange> isVoid) {
     this.set = set;
     this.disk = machine.disk();
     file = machine.keyFolder().policy();
@@ -77,14 +85,19 @@ final class PolicyReplica {
     this.isAdmissible = isAdmissible;
     seats = new SeatPolicies(new AskPolicy(set.digests()).digest());
     byte[] saved = file.load();
-    savedDoubts = load(saved);
+    savedDoubts = load(saved, _ -> false);
     byte[] copy = disk.load(COPY);
-    Doubts ofCopy = load(copy);
+    // The copy may be from a backup, and what had ended its voided entries is gone.
+    Doubts ofCopy = load(copy, it -> saved != null && isVoid.test(it));
+    // A seat's later key has the earlier one's policy only if it has its data folder.
+    Reporter self = membership.directory().get(peers.self());
+    boolean isLaterKey = !Reporter.isGuest(self.number()) && self.seat() != self.number();
+    boolean hadMore = isLaterKey ? membership.hasNewDisk() : copy != null;
     // An empty policy is never saved. The tail is made with the key, so it tells new from lost.
     doubts =
         saved != null
             ? savedDoubts
-            : new Doubts(copy != null || machine.keyFolder().tail().load() == null, ofCopy.voided);
+            : new Doubts(hadMore || machine.keyFolder().tail().load() == null, ofCopy.voided);
     held = new AskPolicy(set.digests());
     flood = new DigestFlood<>(peers, random, offer -> !seats.hasHad(offer.digest()), () -> held);
     peers.on(MessageType.POLICY_DIGEST, PolicyDigest::read, flood::offered);
@@ -109,6 +122,11 @@ final class PolicyReplica {
     voided.forEach(it -> set.remove(it.change()));
     doubts =
         new Doubts(doubts.isLost, Stream.concat(doubts.voided.stream(), voided.stream()).toList());
+  }
+
+  void markLost() {
+    doubts = new Doubts(true, doubts.voided);
+    seats.forgetIntact();
   }
 
   void endDoubts() {
@@ -165,12 +183,14 @@ final class PolicyReplica {
     flood.tick(directory, uptimeMillis);
   }
 
-  private Doubts load(byte @Nullable [] saved) {
+  private Doubts load(byte @Nullable [] saved, Predicate<SignedChange> isLeftOut) {
     if (saved == null) {
       return Doubts.NONE;
     }
     var in = new ByteReader(saved);
-    in.list(Integer.MAX_VALUE, SignedChange::read).forEach(this::add);
+    in.list(Integer.MAX_VALUE, SignedChange::read).stream()
+        .filter(isLeftOut.negate())
+        .forEach(this::add);
     return in.remaining() > 0
         ? new Doubts(in.flag(), in.list(Integer.MAX_VALUE, SignedChange::read))
         : Doubts.NONE;

@@ -4,6 +4,7 @@ import static repmesh.core.host.Timing.NEVER;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -14,6 +15,7 @@ import repmesh.core.bytes.Hash;
 import repmesh.core.log.Heartbeat;
 import repmesh.core.log.Sections;
 import repmesh.core.membership.Quorums;
+import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 
 /**
@@ -32,6 +34,7 @@ final class SeatPolicies {
 
   private static final class Seat {
     @Nullable Section named;
+    boolean mayBeIntact;
     long stampMillis = NEVER;
     long metMillis = NEVER;
     long metIntactMillis = NEVER;
@@ -87,7 +90,19 @@ final class SeatPolicies {
     return out.toBytes();
   }
 
-  void heard(Heartbeat heartbeat) {
+  void forgetIntact() {
+    for (Seat seat : seats.values()) {
+      seat.metIntactMillis = NEVER;
+      seat.mayBeIntact = false;
+    }
+  }
+
+  /** The seats whose policy this node has not met since that time. */
+  List<Reporter> unmetSince(long millis, Roster roster) {
+    return roster.seats().stream().filter(row -> meet(seat(row.number())) < millis).toList();
+  }
+
+  void heard(Heartbeat heartbeat, boolean mayBeIntact) {
     Seat seat = seat(heartbeat.reporter());
     Section named =
         Objects.requireNonNullElse(
@@ -101,6 +116,7 @@ final class SeatPolicies {
       meet(seat);
       seat.stampMillis = heartbeat.stampMillis();
       seat.named = named;
+      seat.mayBeIntact = mayBeIntact;
     }
   }
 
@@ -136,7 +152,7 @@ final class SeatPolicies {
   private long meet(Seat seat) {
     if (seat.metMillis < seat.stampMillis && seat.named != null && hasHad(seat.named.digest)) {
       seat.metMillis = seat.stampMillis;
-      if (!seat.named.isLost) {
+      if (seat.mayBeIntact && !seat.named.isLost) {
         seat.metIntactMillis = seat.stampMillis;
       }
     }

@@ -7,11 +7,9 @@ import org.junit.jupiter.api.Test;
 import repmesh.core.roster.Invitation;
 import repmesh.core.testing.FakeSigner;
 import repmesh.core.testing.TestMesh;
-import repmesh.testing.KnownBug;
 
 class LostInvitationTest {
   @Test
-  @KnownBug("invitation-on-one-disk")
   void aConfirmedInvitationOutlivesItsSponsorsDisk() {
     TestMesh mesh = TestMesh.ready(4, 1);
     var confirmed = new ArrayList<Invitation>();
@@ -26,5 +24,21 @@ class LostInvitationTest {
     mesh.run(20_000);
 
     assertThat(confirmed).allMatch(it -> mesh.node(0).core().directory().find(it.key()) != null);
+  }
+
+  @Test
+  void oneThatIsRepeatedAfterTheCutIsConfirmed() {
+    TestMesh mesh = TestMesh.ready(4, 1);
+    var confirmed = new ArrayList<Invitation>();
+    mesh.cut(seat -> seat == 0);
+    mesh.node(0).core().invite(FakeSigner.numbered(99).key(), "guest", _ -> {});
+    mesh.run(15_000);
+    mesh.heal();
+    mesh.run(10_000);
+
+    mesh.node(0).core().invite(FakeSigner.numbered(99).key(), "guest", confirmed::add);
+    mesh.run(1_000);
+
+    assertThat(confirmed).hasSize(1);
   }
 }

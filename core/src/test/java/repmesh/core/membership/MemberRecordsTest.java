@@ -35,7 +35,7 @@ class MemberRecordsTest {
     Prefix blocked = block(mesh, 1);
     var invited = new ArrayList<Invitation>();
     mesh.node(0).core().invite(FakeSigner.numbered(GUEST).key(), "guest", invited::add);
-    mesh.awaitAll(1_000, node -> node.core().directory().find(GUEST) != null);
+    mesh.awaitAll(1_000, node -> !invited.isEmpty() && node.core().directory().find(GUEST) != null);
     mesh.add(GUEST, mesh.founders(), invited.getFirst()).start();
     awaitReadyWith(mesh, blocked);
   }

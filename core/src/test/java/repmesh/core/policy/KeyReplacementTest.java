@@ -13,6 +13,7 @@ import static repmesh.core.policy.PolicyChange.REMOVE;
 
 import java.time.Instant;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -23,7 +24,9 @@ import repmesh.core.credibility.LateOutcome;
 import repmesh.core.decision.state.State;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.roster.Roster;
+import repmesh.core.roster.SignedRoster;
 import repmesh.core.testing.Attacks;
+import repmesh.core.testing.FakeSigner;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
@@ -218,6 +221,91 @@ class KeyReplacementTest {
   }
 
   @Test
+  void norDoesOneThatIsRebuiltWithANewKey() {
+    List<TestNode> missed = allowWhileTwoAreDown();
+    mesh.node(2).kill();
+    mesh.cut(node -> node < 2);
+    missed.forEach(TestNode::start);
+    SignedRoster next =
+        enrolAtAway(roster -> roster.rotate("sensor-2", FakeSigner.numbered(5).key()));
+    mesh.add(5, next, null).start();
+
+    assertNoneIsFreshWithoutTheAllow();
+
+    mesh.heal();
+    mesh.awaitAll(30_000, Attacks::isFresh);
+    assertEverywhere(NETWORK, State.ALLOWED);
+  }
+
+  @Test
+  void norDoesTheRetirementOfMostSeatsThatHaveAChange() {
+    List<TestNode> missed = allowWhileTwoAreDown();
+    mesh.running().forEach(TestNode::kill);
+    missed.forEach(TestNode::start);
+    enrolAtAway(roster -> roster.retire("sensor-0").retire("sensor-1"));
+
+    assertNoneIsFreshWithoutTheAllow();
+    assertThat(away.core().policy().waitsFor()).contains("sensor-2");
+
+    mesh.node(2).start();
+    mesh.awaitAll(30_000, Attacks::isFresh);
+    assertEverywhere(NETWORK, State.ALLOWED);
+  }
+
+  @Test
+  void anOldDataFolderBringsBackNothingThatARosterHasVoided() {
+    operators.publish(operators.joint(DENY, NETWORK));
+    mesh.run(10_000);
+    var backup = away.data().backup();
+    operators.publish(operators.joint(REMOVE, NETWORK));
+    publishIfNothingIsLost(withoutCarol());
+    away.kill();
+    away.data().restore(backup);
+    mesh.cut(node -> node == 4);
+
+    away.start();
+    mesh.run(12_000);
+
+    assertEverywhere(NETWORK, State.NONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 50, 150, 400})
+  void aNodeThatMissedARemovalAndTheRosterThatVoidedItIsNotFreshWithTheEntry(int delayMillis) {
+    operators.publish(operators.joint(DENY, NETWORK));
+    mesh.run(2_000);
+    away.kill();
+    operators.publish(operators.joint(REMOVE, NETWORK));
+    publishIfNothingIsLost(withoutCarol());
+
+    mesh.delay(delayMillis);
+    away.start();
+
+    mesh.await(20_000, () -> Attacks.isFresh(away));
+    assertEverywhere(NETWORK, State.NONE);
+  }
+
+  @Test
+  void aRenewalThatOnlyACutOffNodeHasUndoesNoRemoval() {
+    operators.publish(operators.joint(DENY, NETWORK));
+    PolicyKeys next = withoutCarol();
+    mesh.cut(node -> node == 4);
+    operators.submit(4, renewals());
+    mesh.run(1_000);
+    SignedChange removal = operators.sign(operators.draft(0, REMOVE, NETWORK, CAROL), CAROL, BOB);
+    operators.publish(removal);
+
+    assertThat(operators.held().lostUnder(next)).containsExactly(removal);
+    operators.publish(renewals());
+    operators.publishRoster(next);
+    mesh.run(3_000);
+    mesh.heal();
+    mesh.run(10_000);
+
+    assertEverywhere(NETWORK, State.NONE);
+  }
+
+  @Test
   void eachRequestOfAFullImportIsSavedInTimeOverSlowLinks() {
     mesh.delay(50);
     publishInParts(
@@ -275,6 +363,29 @@ class KeyReplacementTest {
 
     assertThat(operators.held().view().outcomes().getFirst().firstSigners())
         .containsExactly("alice", "bob");
+  }
+
+  private List<TestNode> allowWhileTwoAreDown() {
+    List<TestNode> missed = List.of(mesh.node(3), away);
+    missed.forEach(TestNode::kill);
+    operators.publish(operators.joint(ALLOW, NETWORK));
+    return missed;
+  }
+
+  private SignedRoster enrolAtAway(UnaryOperator<Roster> change) {
+    mesh.run(12_000);
+    SignedRoster next = TestMesh.sign(change.apply(away.core().roster().roster()));
+    away.core().enrol(next, _ -> {});
+    return next;
+  }
+
+  private void assertNoneIsFreshWithoutTheAllow() {
+    for (int step = 0; step < 400; step++) {
+      mesh.run(100);
+      assertThat(mesh.running())
+          .filteredOn(Attacks::isFresh)
+          .allMatch(node -> node.stateOf(NETWORK) == State.ALLOWED);
+    }
   }
 
   private void enrolWhileOneIsAway(PolicyKeys first, PolicyKeys second) {

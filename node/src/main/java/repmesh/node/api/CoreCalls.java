@@ -52,7 +52,7 @@ final class CoreCalls {
         .execute(() ->
             result.completeExceptionally(
                 Problem.unavailable(
-                    "The node could not save this in time. Look at its disk, and try again.")));
+                    "The node could not save this in time. Look at its disk and its links, and try again.")));
     return result;
   }
 

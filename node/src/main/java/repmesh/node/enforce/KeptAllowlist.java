@@ -4,9 +4,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import repmesh.core.log.entry.Prefix;
 import repmesh.node.config.ConfigException;
 import repmesh.node.config.NetworkList;
@@ -60,15 +62,21 @@ final class KeptAllowlist {
 
   private final AllowlistFile file;
   private final Path besideKey;
+
+  /** The list as it was before any copy, for a data folder that is put back from then. */
+  private final Path first;
+
   private final Path dataDir;
   private final Path inData;
   private Copy kept;
   private List<Allowed> lastGood;
+  private @Nullable List<Allowed> firstRead;
   private boolean isDataCurrent = true;
 
   KeptAllowlist(Path path, Path besideKey, Path dataDir) {
     this.file = new AllowlistFile(path);
     this.besideKey = besideKey;
+    first = besideKey.resolveSibling(besideKey.getFileName() + "-first");
     this.dataDir = dataDir;
     inData = dataDir.resolve("allowlist.copy");
     kept = Copy.read(besideKey);
@@ -86,6 +94,7 @@ final class KeptAllowlist {
   void read() {
     restore();
     lastGood = lastGood.isEmpty() ? file.read() : file.readExisting();
+    firstRead = Objects.requireNonNullElse(firstRead, lastGood);
   }
 
   void change(List<Prefix> removed, List<Allowed> added) {
@@ -102,7 +111,10 @@ final class KeptAllowlist {
     if (isCopied()) {
       return;
     }
-    var next = new Copy(kept.number + 1, lastGood);
+    var next = new Copy(Math.max(kept.number, Copy.read(inData).number) + 1, lastGood);
+    if (next.number == 1) {
+      new Copy(1, Objects.requireNonNullElse(firstRead, lastGood)).write(first);
+    }
     next.write(besideKey);
     kept = next;
     isDataCurrent = false;
@@ -119,8 +131,9 @@ final class KeptAllowlist {
     Copy ofData = Copy.read(inData);
     // What a link points to was not put back with it.
     if (ofData.number < kept.number && !Files.isSymbolicLink(file.path())) {
+      Copy base = ofData.number == 0 ? Copy.read(first) : ofData;
       List<Prefix> removed =
-          without(ofData.entries, kept.entries).stream().map(Allowed::network).toList();
+          without(base.entries, kept.entries).stream().map(Allowed::network).toList();
       file.change(removed, without(without(kept.entries, ofData.entries), file.read()));
       LOG.info("restored the allowlist from {}", besideKey);
     }

@@ -230,7 +230,11 @@ public final class Core {
 
   /** What is amiss with the policy's keys or the mesh's rules, in sentences for an operator. */
   public List<String> warnings() {
-    return Stream.concat(policy().warnings().stream(), rules.warnings(roster().roster()).stream())
+    return Stream.of(
+            policy().warnings().stream(),
+            Stream.ofNullable(core.policy().waitsFor()),
+            rules.warnings(roster().roster()).stream())
+        .flatMap(it -> it)
         .toList();
   }
 

@@ -155,6 +155,41 @@ final class LiveAllowlistTest {
   }
 
   @Test
+  void norDoesOneFromBeforeTheFolderBesideTheKeyWasLost() throws IOException {
+    LiveAllowlist allowlist = open();
+    for (int i = 0; i < 5; i++) {
+      allowlist.add(Prefix.parse("203.0.113." + i + "/32"), "").join();
+    }
+    allowlist.close();
+    copyAll(folder, elsewhere);
+    Files.delete(keyFolder.resolve("allowlist"));
+    allowlist = open();
+    allowlist.add(PARTNER, "").join();
+    allowlist.close();
+
+    wipe();
+    copyAll(elsewhere, folder);
+    open();
+
+    assertThat(applied.get()).contains(PARTNER);
+  }
+
+  @Test
+  void norDoesOneFromBeforeThereWereCopies() throws IOException {
+    Files.writeString(file(), PARTNER + "\n");
+    copyAll(folder, elsewhere);
+    LiveAllowlist allowlist = open();
+    allowlist.remove(PARTNER).join();
+    allowlist.close();
+
+    wipe();
+    copyAll(elsewhere, folder);
+    open();
+
+    assertThat(applied.get()).containsExactly(OWN);
+  }
+
+  @Test
   void aFileThatIsGoneLeavesTheLastGoodListAlsoAfterARestart() throws IOException {
     Path deployed = Files.writeString(elsewhere.resolve("partners.txt"), "198.51.100.7\n");
     LiveAllowlist allowlist = open(deployed);

@@ -167,6 +167,24 @@ class TakeoverTest {
   }
 
   @Test
+  void oldSeatsThatDieAsOthersBeginToCountAreNamedUntilTheyAreRetired() {
+    TestMesh mesh = TestMesh.ready(5, 6);
+    Roster grown = grow(mesh, 8, 30_000);
+    mesh.run(27_000);
+    IntStream.range(0, 3).forEach(seat -> mesh.node(seat).kill());
+    mesh.run(20_000);
+
+    for (TestNode node : mesh.running()) {
+      assertThat(node.core().status().writable()).isFalse();
+      assertThat(node.core().writeObstacle()).contains("sensor-0, sensor-1, sensor-2", "retire");
+    }
+
+    mesh.node(3).core().enrol(retiring(grown, 3), _ -> {});
+    mesh.awaitAll(30_000, node -> node.core().unreadyReason() == null);
+    write(mesh, 3, 1, 2);
+  }
+
+  @Test
   void seatsThatBeginToCountInACutMakeNoSecondMesh() {
     TestMesh mesh = TestMesh.ready(5, 6);
     write(mesh, 0, 1, 2);

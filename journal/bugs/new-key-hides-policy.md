@@ -1,0 +1,13 @@
+# A rebuilt seat hid a change of the policy
+
+**Found by** a model that wrote none of the code, testing the policy and the allowlist.
+
+**How it showed.** Three of five seats confirmed an allow. One was rebuilt with a new key while the other two were cut off, and fresh nodes blocked the partner.
+
+**Cause.** A new key has a tail, so its empty policy passed for intact.
+
+**Fix.** A seat's later key counts as having lost its policy, unless it has the earlier key's data folder.
+
+**Test.** `KeyReplacementTest`, and its case.
+
+**Cost.** If most seats are rebuilt at once, nodes are stale until every seat is up or retired. They name the missing ones.
