@@ -8,6 +8,6 @@
 
 **Fix.** The words are a set, and the table is updated and searched on a worker.
 
-**Test.** Only the tester's script, since the fault is one of time. `FeedRoutesTest` checks the answers.
+**Test.** `FeedRoutesTest.aFilterOfManyWordsCostsNoMoreForEachIndicator`
 
 **Cost.** A search by id still reads the whole table.

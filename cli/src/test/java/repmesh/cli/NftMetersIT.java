@@ -30,11 +30,7 @@ class NftMetersIT {
   @Test
   void aScanIsStoppedAndAClientThatSendsAgainGetsThrough() throws IOException {
     limitEveryLength();
-    Namespace.shell(
-        """
-        nft 'add table inet after; add chain inet after arrived { type filter hook input priority 0; }'
-        nft add rule inet after arrived ip saddr 127.9.1.1 counter
-        """);
+    countArrivals();
     long startNanos = System.nanoTime();
     try (var datagrams = new DatagramSocket(0, SOURCE)) {
       for (int host = 1; host <= 200; host++) {
@@ -48,10 +44,9 @@ class NftMetersIT {
         }
       }
     }
-    String arrived =
-        Namespace.shell("nft list table inet after").replaceAll("(?s).*packets (\\d+).*", "$1");
+    long arrived = arrivals();
     long minutes = Duration.ofNanos(System.nanoTime() - startNanos).toMinutes() + 1;
-    assertThat(Long.parseLong(arrived)).isBetween(6L, 6 + 6 * minutes);
+    assertThat(arrived).isBetween(6L, 6 + 6 * minutes);
 
     try (var server = new ServerSocket(0);
         var client = new Socket();
@@ -66,6 +61,34 @@ class NftMetersIT {
       receiver.receive(packet);
       assertThat(packet.getAddress()).isEqualTo(SOURCE);
     }
+  }
+
+  @Test
+  void aFloodAtOnePortDoesNotPassAsRepeatsWhenItsSourcePortsRecur() throws IOException {
+    limitEveryLength();
+    countArrivals();
+    long startNanos = System.nanoTime();
+    for (int i = 0; i < 500; i++) {
+      try (var probe = SocketChannel.open().bind(new InetSocketAddress(SOURCE, 20_000 + i % 50))) {
+        probe.configureBlocking(false);
+        probe.connect(new InetSocketAddress(HERE, 23));
+      }
+    }
+    long minutes = Duration.ofNanos(System.nanoTime() - startNanos).toMinutes() + 1;
+    assertThat(arrivals()).isBetween(3L, 3 + 3 * minutes);
+  }
+
+  private static void countArrivals() throws IOException {
+    Namespace.shell(
+        """
+        nft 'add table inet after; add chain inet after arrived { type filter hook input priority 0; }'
+        nft add rule inet after arrived ip saddr 127.9.1.1 counter
+        """);
+  }
+
+  private static long arrivals() throws IOException {
+    return Long.parseLong(
+        Namespace.shell("nft list table inet after").replaceAll("(?s).*packets (\\d+).*", "$1"));
   }
 
   /** So the source is in 17 sets. */

@@ -27,6 +27,7 @@ final class EventFollower implements AutoCloseable {
   private final BlockingQueue<Event> events = new ArrayBlockingQueue<>(1_024);
   private final HttpResponse<InputStream> response;
   private final Thread reader;
+  private volatile boolean hasReadAll;
   private volatile long heardNanos = System.nanoTime();
 
   EventFollower(NodeClient node, String states, String lastId)
@@ -37,6 +38,11 @@ final class EventFollower implements AutoCloseable {
 
   boolean startsOver() {
     return response.headers().allValues("Last-Event-ID").contains(FROM_SCRATCH);
+  }
+
+  /** Whether all that had happened when the stream was opened has been taken. */
+  boolean hasCaughtUp() {
+    return hasReadAll && events.isEmpty();
   }
 
   /** What has come, or nothing after a second. Throws once the stream has ended. */
@@ -65,7 +71,9 @@ final class EventFollower implements AutoCloseable {
       String data = "";
       for (String line; (line = lines.readLine()) != null; ) {
         heardNanos = System.nanoTime();
-        if (line.startsWith("id: ")) {
+        if (line.equals(": caught up")) {
+          hasReadAll = true;
+        } else if (line.startsWith("id: ")) {
           id = line.split(" ", 2)[1];
         } else if (line.startsWith("data: ")) {
           data = line.split(" ", 2)[1];

@@ -45,9 +45,6 @@ public final class FeedCommand implements Callable<Integer> {
   private static final int BATCH = 64;
   private static final Duration PAUSE = Duration.ofSeconds(1);
 
-  /** A reset skips the changes that are still to be told, so it waits for them. */
-  private static final Duration SETTLING = Duration.ofSeconds(3);
-
   @Spec private CommandSpec command;
 
   @Option(
@@ -144,7 +141,6 @@ public final class FeedCommand implements Callable<Integer> {
         lastId = EventFollower.FROM_SCRATCH;
         failuresMended = sender == null ? 0 : sender.failures();
       }
-      long settledNanos = System.nanoTime() + SETTLING.toNanos();
       while (!isOutputClosed()) {
         if (System.nanoTime() - saveAtNanos >= 0) {
           tellOfAllows(client, name, sender);
@@ -161,7 +157,8 @@ public final class FeedCommand implements Callable<Integer> {
         }
         if (sender != null && some.size() < BATCH) {
           sender.check();
-          if (sender.failures() > failuresMended && System.nanoTime() - settledNanos >= 0) {
+          // A reset skips the changes that are still to be told, so it waits for them.
+          if (sender.failures() > failuresMended && events.hasCaughtUp()) {
             lastId = EventFollower.FROM_SCRATCH;
             return;
           }

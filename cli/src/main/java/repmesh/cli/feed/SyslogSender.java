@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
@@ -37,6 +38,7 @@ final class SyslogSender implements AutoCloseable {
   private static final Duration UDP_DOUBT = Duration.ofSeconds(10);
 
   private static final Duration LEAST_IDLE = Duration.ofSeconds(5);
+  private static final int BUSY_MILLIS = 500;
 
   /** More than the socket buffers of both ends hold. */
   private static final int MOST_KEPT = 50_000;
@@ -47,6 +49,7 @@ final class SyslogSender implements AutoCloseable {
   private final boolean isTcp;
   private final Deque<Sent> recent = new ArrayDeque<>();
   private int failures;
+  private boolean isImpatient;
   private long openAtNanos;
   private @Nullable Socket stream;
   private @Nullable DatagramSocket datagrams;
@@ -84,6 +87,7 @@ final class SyslogSender implements AutoCloseable {
         // A collector that closes idle connections must not get the same lines for ever. A proxy
         // with nobody behind it closes at once.
         recent.removeIf(sent -> sent.isRepeat && openAtNanos - sent.atNanos > LEAST_IDLE.toNanos());
+        isImpatient = recent.stream().anyMatch(Sent::isRepeat);
       }
       openAtNanos = System.nanoTime();
       if (stream == null && datagrams == null && !recent.isEmpty()) {
@@ -92,6 +96,9 @@ final class SyslogSender implements AutoCloseable {
         write(again);
         recent.clear();
         recent.addAll(again);
+        if (isImpatient) {
+          keepBusy(again.getLast());
+        }
       }
     } catch (IOException e) {
       throw failed(e);
@@ -115,6 +122,18 @@ final class SyslogSender implements AutoCloseable {
       stream = null;
       datagrams = null;
     }
+  }
+
+  /** Only a connection that is not idle can show whether a collector is behind it. */
+  private void keepBusy(Sent last) throws IOException {
+    isImpatient = false;
+    Socket open = Objects.requireNonNull(stream);
+    open.setSoTimeout(BUSY_MILLIS);
+    while (openAtNanos - last.atNanos <= LEAST_IDLE.toNanos() && !hasHungUp()) {
+      openAtNanos = System.nanoTime();
+      write(List.of(last));
+    }
+    open.setSoTimeout(1);
   }
 
   private static String format(String host, ObjectNode line) {

@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.BufferedReader;
 import java.io.Flushable;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.DatagramPacket;
@@ -17,11 +19,15 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -40,7 +46,7 @@ final class FeedCommandTest {
 
   FeedCommandTest() throws IOException {
     byte[] answer =
-        "{'name':'a','state':'fresh','mesh_time':'2027-01-01T00:00:00Z','allowlist':[{'prefix':'%s'}]}"
+        "{'name':'a','state':'fresh','reasons':[{'state':'none'}],'mesh_time':'2027-01-01T00:00:00Z','allowlist':[{'prefix':'%s'}]}"
             .formatted(PARTNER)
             .replace('\'', '"')
             .getBytes(UTF_8);
@@ -147,6 +153,59 @@ final class FeedCommandTest {
         collector.receive(packet);
         assertThat(new String(packet.getData(), UTF_8)).contains("allow");
       }
+    }
+  }
+
+  @Test
+  @Timeout(60)
+  void aCollectorThatSoonClosesIdleConnectionsGetsNoRepeatsForEver() throws IOException {
+    try (var collector = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        var sender = new SyslogSender(URI.create("tcp://127.0.0.1:" + collector.getLocalPort()))) {
+      sender.send(
+          "a",
+          List.of(JsonNodeFactory.instance.objectNode().put("event", "allow").put("time", "-")));
+      collector.setSoTimeout(100);
+      assertThatThrownBy(
+              () -> {
+                for (int connections = 0; connections < 6; connections++) {
+                  try (Socket idle = collector.accept()) {
+                    idle.getInputStream()
+                        .skipNBytes(Math.max(1, idle.getInputStream().available()));
+                  }
+                  sender.check();
+                }
+              })
+          .isInstanceOf(SocketTimeoutException.class);
+    }
+  }
+
+  @Test
+  void theResetAfterARestartWaitsForChangesThatAreSlowToCome(@TempDir Path folder)
+      throws IOException {
+    Path place = Files.writeString(folder.resolve("place"), "a-1\n" + PARTNER + "\n");
+    node.removeContext("/v1/events");
+    node.createContext("/v1/events", this::resumeSlowly);
+    try (var collector = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      collector.setSoTimeout(PATIENCE_MILLIS);
+      String target = "--syslog=tcp://127.0.0.1:" + collector.getLocalPort();
+      threads.execute(() -> feed(new StringWriter(), target, "--state=" + place));
+      try (Socket link = collector.accept()) {
+        assertThat(events(link, 2)).containsExactly("decision", "reset");
+      }
+    }
+  }
+
+  private void resumeSlowly(HttpExchange exchange) throws IOException {
+    String id = String.valueOf(exchange.getRequestHeaders().getFirst("Last-Event-ID"));
+    exchange.getResponseHeaders().add("Last-Event-ID", id);
+    exchange.sendResponseHeaders(200, 0);
+    var body = new PrintStream(exchange.getResponseBody(), true, UTF_8);
+    body.flush();
+    if (!id.equals("0")) {
+      String missed =
+          "id: a-2\ndata: {'prefix':'45.0.0.0/24','state':'block','time':'-'}\n\n: caught up\n\n";
+      CompletableFuture.delayedExecutor(5, TimeUnit.SECONDS)
+          .execute(() -> body.print(missed.replace('\'', '"')));
     }
   }
 

@@ -79,7 +79,10 @@ final class EventStreams {
     return new Answer.Streamed("text/event-stream", headers, stream);
   }
 
-  /** A comment on each stream shows the client, and any proxy between, that it is alive. */
+  /**
+   * A comment on each stream shows the client, and any proxy between, that it is alive. After the
+   * first, one more tells when every change so far has been sent.
+   */
   void keepAlive() {
     for (Stream stream : streams) {
       stream.commentDue = true;
@@ -128,6 +131,8 @@ final class EventStreams {
     private long position;
     private Runnable wake = () -> {};
     private boolean commentDue;
+    private boolean hasCommented;
+    private boolean hasCaughtUp;
     private boolean overtaken;
 
     Stream(Room room, Set<State> states, long position, List<Change> resend) {
@@ -151,11 +156,16 @@ final class EventStreams {
       var text = new StringBuilder();
       if (commentDue) {
         commentDue = false;
+        hasCommented = true;
         text.append(": keep-alive\n\n");
       } else if (!resend.isEmpty()) {
         writeResend(text);
       } else if (!writeChanges(text)) {
-        return null;
+        if (!hasCommented || hasCaughtUp || overtaken) {
+          return null;
+        }
+        hasCaughtUp = true;
+        text.append(": caught up\n\n");
       }
       return text.toString().getBytes(US_ASCII);
     }

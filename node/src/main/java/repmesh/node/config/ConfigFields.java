@@ -44,8 +44,7 @@ final class ConfigFields {
 
   static ConfigException syntaxError(String format, JacksonException cause) {
     String where = cause.getLocation() == null ? "" : " at line " + cause.getLocation().getLineNr();
-    String problem = String.valueOf(cause.getOriginalMessage()).lines().findFirst().orElse("");
-    return new ConfigException("bad %s%s: %s".formatted(format, where, problem));
+    return new ConfigException("bad %s%s: %s".formatted(format, where, SyntaxProblem.of(cause)));
   }
 
   boolean has(String name) {

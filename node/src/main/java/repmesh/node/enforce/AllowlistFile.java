@@ -4,12 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
@@ -19,6 +21,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import repmesh.core.log.entry.Prefix;
 import repmesh.node.config.ConfigException;
 import repmesh.node.config.NetworkList;
@@ -101,6 +104,24 @@ record AllowlistFile(Path path) {
     }
   }
 
+  @Nullable Object folderIdentity() {
+    try {
+      return Files.getAttribute(path.resolveSibling("."), "fileKey");
+    } catch (IOException _) {
+      return null;
+    }
+  }
+
+  /** Whether it is gone from that very folder, or from one that is no bare mount point. */
+  boolean wasDeletedFrom(@Nullable Object folder) {
+    try (var others = Files.list(path.resolveSibling("."))) {
+      return Files.notExists(path, LinkOption.NOFOLLOW_LINKS)
+          && (others.findAny().isPresent() || (folder != null && folder.equals(folderIdentity())));
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
   /** False if somebody has meanwhile done more than append to the file. */
   private boolean tryChange(Path real, Set<Prefix> dropped, List<Allowed> added)
       throws IOException {
@@ -119,18 +140,23 @@ record AllowlistFile(Path path) {
       }
       // Another user's file can still be replaced, if the folder is ours.
       if (kept.size() == lines.size() && Files.isWritable(real)) {
-        String lineBreak = text.isEmpty() || text.endsWith("\n") ? "" : "\n";
-        append(real, (lineBreak + format(added)).getBytes(UTF_8));
+        appendLines(real, text, added);
         return true;
       }
       Path next = real.resolveSibling(real.getFileName() + ".new");
       Files.deleteIfExists(next);
       Files.writeString(next, String.join("", kept) + format(added));
+      boolean keepsOwner = copyOwner(real, next);
       Files.setPosixFilePermissions(next, Files.getPosixFilePermissions(real));
       sync(next);
       int firstChange = Arrays.mismatch(before, Files.readAllBytes(real));
       if ((firstChange >= 0 && firstChange < before.length) || !inode.equals(inodeOf(real))) {
         return false;
+      }
+      if (!keepsOwner && Files.isWritable(real)) {
+        Files.delete(next);
+        changeInPlace(real, text, dropped, added);
+        return true;
       }
       Files.move(next, real, StandardCopyOption.ATOMIC_MOVE);
       sync(real.resolveSibling("."));
@@ -140,6 +166,47 @@ record AllowlistFile(Path path) {
       }
       return true;
     }
+  }
+
+  /** False if only root could do that. */
+  private static boolean copyOwner(Path from, Path to) {
+    try {
+      for (String id : List.of("unix:gid", "unix:uid")) {
+        Files.setAttribute(to, id, Files.getAttribute(from, id));
+      }
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  /** Turns each dropped line into a note by overwriting one byte, which no power cut can tear. */
+  static void changeInPlace(Path file, String text, Set<Prefix> dropped, List<Allowed> added)
+      throws IOException {
+    appendLines(file, text, added);
+    byte[] bytes = text.getBytes(UTF_8);
+    try (var channel = FileChannel.open(file, WRITE)) {
+      int start = 0;
+      for (Line line : NetworkList.lines(text)) {
+        while (!line.text().isEmpty() && (bytes[start] == '\r' || bytes[start] == '\n')) {
+          start++;
+        }
+        if (line.network() != null && dropped.contains(line.network())) {
+          int firstAscii = start;
+          while (bytes[firstAscii] < 0) {
+            firstAscii++;
+          }
+          channel.write(ByteBuffer.wrap(new byte[] {'#'}), firstAscii);
+        }
+        start += line.text().getBytes(UTF_8).length;
+      }
+      channel.force(true);
+    }
+  }
+
+  private static void appendLines(Path file, String text, List<Allowed> added) throws IOException {
+    String lineBreak = text.isEmpty() || text.endsWith("\n") ? "" : "\n";
+    append(file, (lineBreak + format(added)).getBytes(UTF_8));
   }
 
   private List<Line> parse(String content) {

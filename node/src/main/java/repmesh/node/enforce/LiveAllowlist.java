@@ -20,6 +20,7 @@ import repmesh.core.log.entry.Prefix;
 import repmesh.node.config.Config;
 import repmesh.node.config.ConfigException;
 import repmesh.node.config.SideFile;
+import repmesh.node.config.TextFile;
 import repmesh.node.logbook.Logbook;
 
 /**
@@ -58,6 +59,7 @@ public final class LiveAllowlist {
   private Consumer<List<Prefix>> apply = _ -> {};
   private String readVersion;
   private String seenVersion;
+  private @Nullable Object readFolder;
   private long looks;
   private volatile List<Allowed> entries;
   private volatile @Nullable String saveProblem;
@@ -173,6 +175,7 @@ public final class LiveAllowlist {
 
   private boolean drop(Prefix network) {
     if (!unsaved.containsKey(network)) {
+      mendDeletedFile();
       kept.read();
     }
     boolean listed = kept.lastGood().stream().anyMatch(line -> line.network().equals(network));
@@ -191,6 +194,7 @@ public final class LiveAllowlist {
   private void save() {
     try {
       if (!unsaved.isEmpty()) {
+        mendDeletedFile();
         kept.change(List.of(), List.copyOf(unsaved.values()));
       }
       kept.copy();
@@ -200,6 +204,13 @@ public final class LiveAllowlist {
       saveProblem = e.getMessage();
     }
     publish();
+  }
+
+  /** A file that went with its volume may yet come back, and would hide one that is written now. */
+  private void mendDeletedFile() {
+    if (!kept.lastGood().isEmpty() && kept.file().wasDeletedFrom(readFolder)) {
+      TextFile.replace("allowlist", kept.file().path(), AllowlistFile.format(kept.lastGood()));
+    }
   }
 
   /** Waits for two looks to agree, since a file that is being written is empty for a moment. */
@@ -224,6 +235,7 @@ public final class LiveAllowlist {
   private void read() {
     try {
       kept.read();
+      readFolder = kept.file().folderIdentity();
       problem = null;
     } catch (ConfigException e) {
       if (!String.valueOf(e.getMessage()).equals(problem)) {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import repmesh.node.config.SyntaxProblem;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
@@ -46,8 +47,7 @@ public final class Json {
     TokenStreamLocation at = e.getLocation();
     String where =
         at == null ? "" : " at line %d, column %d".formatted(at.getLineNr(), at.getColumnNr());
-    // What follows in the parser's message is advice on its own options.
-    String what = String.valueOf(e.getOriginalMessage()).split(": | \\(for ", 2)[0];
+    String what = SyntaxProblem.of(e);
     return Problem.badRequest("The body is not valid JSON%s: %s.".formatted(where, what));
   }
 

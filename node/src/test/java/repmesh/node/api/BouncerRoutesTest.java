@@ -39,7 +39,7 @@ final class BouncerRoutesTest {
           new Enforcing.ToBouncers(List.of("key", "second-key"), List.of(), List.of("address-key")),
           3_600_000);
   private final Budget answers = new Budget(1);
-  private BouncerLimits limits = limits(Limiting.USUAL);
+  private BouncerLimits limits = limits(new Limiting(1, 1, 1, "captcha"));
 
   BouncerRoutesTest() {
     bouncers.change(
@@ -148,6 +148,7 @@ final class BouncerRoutesTest {
   @CsvSource({
     "crowdsec-firewall-bouncer/v0.0.25, captcha, false",
     "crowdsec-nginx-bouncer/v1.0, , false",
+    "a-router-script/1, , false",
     "Crowdsec-Bouncer-Traefik-Plugin/1.X.X, , false",
     "crowdsec-nginx-bouncer/v1.0, captcha, true",
     "crowdsec-custom-bouncer/v1, throttle, true"

@@ -92,6 +92,8 @@ final class EventStreamsTest {
       assertThat(client.paragraph())
           .as("ahead of the replay's one block")
           .isEqualTo(": keep-alive");
+      assertThat(client.paragraph()).contains("block");
+      assertThat(client.paragraph()).isEqualTo(": caught up");
     }
   }
 

@@ -3,13 +3,27 @@ package repmesh.node.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.handler.codec.http.DefaultHttpHeaders;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import repmesh.core.bytes.Hash;
+import repmesh.core.decision.state.Block;
+import repmesh.core.log.entry.Prefix;
+import repmesh.node.feed.IndicatorTable;
+import repmesh.node.http.Answer;
+import repmesh.node.http.Presence;
 import repmesh.node.http.RawClient;
+import repmesh.node.http.Request;
 import repmesh.node.http.Served;
 import tools.jackson.databind.JsonNode;
 
@@ -57,6 +71,36 @@ final class FeedRoutesTest {
       assertThat(withPassword(client, "/v1/status", "read-token").status()).isEqualTo(401);
       assertThat(withPassword(client, "/taxii2/", "").header("WWW-Authenticate"))
           .isEqualTo("Basic realm=\"repmesh\", Bearer");
+    }
+  }
+
+  /** Comparing each word with each indicator would be 50 billion steps. */
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aFilterOfManyWordsCostsNoMoreForEachIndicator(@TempDir Path folder) throws IOException {
+    var table = new IndicatorTable(Hash.NONE);
+    IntStream.range(0, 100_000).forEach(i -> table.see(new Block(Prefix.v4(i << 8, 24), 1, 2)));
+    String words =
+        IntStream.range(0, 500_000).mapToObj(i -> "a" + i).collect(Collectors.joining(","));
+    var request =
+        new Request(
+            "mesh/collections/blocks/objects/",
+            Map.of("match[type]", List.of(words)),
+            new DefaultHttpHeaders(),
+            new byte[0],
+            false,
+            new Request.Client(InetAddress.getLoopbackAddress(), 1),
+            () -> Presence.WAITING);
+    try (var mesh = new SmallMesh(folder, 3)) {
+      var answer =
+          new TaxiiAnswer(
+              request,
+              mesh.roster(),
+              search -> CompletableFuture.completedFuture(search.apply(table)));
+      assertThat(((Answer.Whole) answer.make().join()).body())
+          .asString(UTF_8)
+          .contains("\"more\":false")
+          .doesNotContain("objects");
     }
   }
 

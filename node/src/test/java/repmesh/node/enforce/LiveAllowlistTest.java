@@ -14,11 +14,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import repmesh.core.log.entry.Prefix;
 
@@ -252,6 +254,42 @@ final class LiveAllowlistTest {
                         .map(Prefix::toString)
                         .toList()))
             .isEqualTo(new TreeSet<>(lines)));
+  }
+
+  @Test
+  void aChangeWritesAFileThatWasDeletedAnewButNotOneWhoseVolumeIsGone() throws IOException {
+    Path volume = Files.createDirectory(elsewhere.resolve("volume"));
+    Path deployed = Files.writeString(volume.resolve("partners.txt"), "10.0.0.0/16\n");
+    LiveAllowlist allowlist = open(deployed);
+    Files.delete(deployed);
+    assertThat(allowlist.add(PARTNER, "").join()).isTrue();
+    assertThat(deployed).hasContent("10.0.0.0/16\n198.51.100.7/32\n");
+
+    Files.move(volume, elsewhere.resolve("unmounted"));
+    Files.createDirectory(volume);
+    assertThat(allowlist.add(OWN, "").join()).isFalse();
+    assertThat(deployed).doesNotExist();
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "user.name", matches = "root")
+  void aRemovalKeepsTheOwner() throws IOException {
+    Files.setAttribute(Files.writeString(file(), "198.51.100.7\n"), "unix:uid", 4711);
+    assertThat(open().remove(PARTNER).join()).isTrue();
+    assertThat(Files.getAttribute(file(), "unix:uid")).isEqualTo(4711);
+  }
+
+  @Test
+  void inAnotherUsersFileARemovedLineBecomesANote() throws IOException {
+    String text = "\uFEFF198.51.100.7\r\n\r\n10.0.0.0/8 # Büro\r\n198.51.100.7";
+    AllowlistFile.changeInPlace(
+        Files.writeString(file(), text),
+        text,
+        Set.of(PARTNER),
+        List.of(new Allowed(OWN, "", false)));
+    assertThat(new AllowlistFile(file()).read())
+        .map(Allowed::network)
+        .containsExactly(Prefix.parseAnyLength("10.0.0.0/8"), OWN);
   }
 
   private void wipe() throws IOException {

@@ -12,10 +12,6 @@ public final class BouncerLimits {
   /** These can only ban. */
   private static final Pattern ONLY_BAN = Pattern.compile("firewall|blocklist|mikrotik|unifi");
 
-  /** These may ban in the place of a captcha that they are not set up for. */
-  private static final Pattern MAY_BAN =
-      Pattern.compile("nginx|openresty|npm|lua|haproxy|spoa|traefik|caddy|apache|envoy|custom");
-
   private final Bouncers limits;
   private final Bouncers bans;
   private final @Nullable String statedType;
@@ -31,14 +27,16 @@ public final class BouncerLimits {
     return limits;
   }
 
-  /** CrowdSec's word for what is to be done. */
+  /** CrowdSec's word for what is to be done, for a bouncer that limits suit. */
   public String type() {
-    return Objects.requireNonNullElse(statedType, "captcha");
+    return Objects.requireNonNull(statedType);
   }
 
+  /**
+   * Any bouncer may ban in the place of a captcha, and only the operator can know that none does.
+   */
   public boolean suits(Bouncers.Client client) {
-    return !ONLY_BAN.matcher(client.product()).find()
-        && (statedType != null || !MAY_BAN.matcher(client.product()).find());
+    return statedType != null && !ONLY_BAN.matcher(client.product()).find();
   }
 
   /**

@@ -49,19 +49,20 @@ final class NftMeters {
 
   private void addFamily(NftSet unit, Limiting rates) {
     String ends = unit.v6() ? "ip6 saddr . ip6 daddr" : "ip saddr . ip daddr";
-    String types = unit.type() + " . " + unit.type();
-    String ports = ends + " . tcp sport . tcp dport";
-    String tried = declare(unit, "tried", types + " . inet_service . inet_service", 8);
+    String types = "type " + unit.type() + " . " + unit.type();
+    // A flood soon uses a source port again, but with another sequence number.
+    String syn = ends + " . tcp sport . tcp dport . tcp sequence";
+    String tried = declare(unit, "tried_syns", "typeof " + syn, 8);
     String known = declare(unit, "known", types, 60);
     int syns = Math.max(Limiting.MOST_SYNS_PER_SECOND, 2 * rates.connections());
     int first = Limiting.FIRST_TRIES_PER_MINUTE;
     int burst = rates.connections() * Limiting.CONNECTION_BURST_SECONDS;
-    String isRepeat = "%s %s == @%s".formatted(SYN, ports, tried);
+    String isRepeat = "%s %s == @%s".formatted(SYN, syn, tried);
 
     meter(unit, "segments", SEGMENT, rates.segments(), "second", rates.segments());
     meter(unit, "syns", SYN, syns, "second", syns);
     meter(unit, "repeats", isRepeat, rates.connections(), "second", burst);
-    meter(unit, "first_syns", SYN + isNew(ports, tried), first, "minute", first);
+    meter(unit, "first_syns", SYN + isNew(syn, tried), first, "minute", first);
     meter(unit, "datagrams", DATAGRAM, rates.datagrams(), "second", rates.datagrams());
     meter(unit, "first_datagrams", DATAGRAM + isNew(ends, known), first, "minute", first);
   }
@@ -72,7 +73,7 @@ final class NftMeters {
 
   private void meter(NftSet unit, String name, String packets, int rate, String per, int burst) {
     // A bucket keeps the rate that it was made with, so another rate needs another set.
-    String buckets = declare(unit, name + "_" + rate, unit.type(), 60);
+    String buckets = declare(unit, name + "_" + rate, "type " + unit.type(), 60);
     matches.add(
         "%s update @%s { %s limit rate over %d/%s burst %d packets }"
             .formatted(packets, buckets, unit.source(), rate, per, burst));
@@ -81,7 +82,7 @@ final class NftMeters {
   private String declare(NftSet unit, String purpose, String type, int timeoutSeconds) {
     String name = purpose + "_" + unit.name();
     declarations.add(
-        "%s { type %s; size %d; flags dynamic, timeout; timeout %ds; }"
+        "%s { %s; size %d; flags dynamic, timeout; timeout %ds; }"
             .formatted(name, type, SIZE, timeoutSeconds));
     return name;
   }
