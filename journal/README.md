@@ -183,6 +183,7 @@ Those of the third core that are fixed:
 - [empty-log-has-no-bookmark](bugs/empty-log-has-no-bookmark.md)
 - [entry-format-misdocumented: the manual gave the wrong bytes for an entry](bugs/entry-format-misdocumented.md)
 - [eve-proto-006](bugs/eve-proto-006.md)
+- [extra-debtor-frees-all](bugs/extra-debtor-frees-all.md)
 - [feed-hangs-in-an-answer](bugs/feed-hangs-in-an-answer.md)
 - [feed-loses-lines-at-stop](bugs/feed-loses-lines-at-stop.md)
 - [feed-power-cut-loses-lines](bugs/feed-power-cut-loses-lines.md)

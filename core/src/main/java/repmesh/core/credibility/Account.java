@@ -21,7 +21,9 @@ public enum Account {
   /** As {@link #RELIEF}, for {@link #LATE}. */
   LATE_RELIEF,
   /** As {@link #RELIEF}, for {@link #OPINIONS}. */
-  OPINIONS_RELIEF;
+  OPINIONS_RELIEF,
+  /** 1 if the seat has been discredited for a minute, and so holds one of the {@link Places}. */
+  PLACE;
 
   public static final int MAX_LEVEL = Debt.MOST / Debt.LEVEL + 1;
 

@@ -5,6 +5,8 @@ import static repmesh.core.host.Timing.NEVER;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntMaps;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
@@ -48,6 +50,9 @@ public final class Credibility {
   private Int2IntMap estimates = Int2IntMaps.EMPTY_MAP;
 
   private long estimatedMillis = NEVER;
+
+  /** Since when this node has seen each discredited seat so. */
+  private final Int2LongMap discreditedMillis = new Int2LongOpenHashMap();
 
   /** Null while the evidence is not whole. */
   private @Nullable Estimator estimator;
@@ -133,6 +138,7 @@ public final class Credibility {
     if (estimatedMillis != estimator.totalledMillis()) {
       estimatedMillis = estimator.totalledMillis();
       estimates = withLateDebts(estimator, nowMillis);
+      estimatePlaces(estimator.seats().shared(), nowMillis);
     }
     return hasMore || isExpiring;
   }
@@ -207,7 +213,7 @@ public final class Credibility {
     var all = new Int2IntOpenHashMap(prompt.estimates());
     if (lateScores.isSettled()) {
       lateDebts
-          .levels(prompt.seats(), nowMillis)
+          .levels(prompt.seats(), certified.levels(), nowMillis)
           .forEach((int seat, int level) -> all.put(Account.LATE.of(seat), level));
     }
     certified
@@ -220,6 +226,22 @@ public final class Credibility {
           }
         });
     return all;
+  }
+
+  /** A minute leaves time for the rest of a shared mistake to be confirmed. */
+  private void estimatePlaces(SharedDebt debtors, long nowMillis) {
+    Weights inForce = weights.get();
+    int most = Debt.credibility(Debt.DISCREDITED);
+    for (Reporter key : inForce.roster().seats()) {
+      int weight = inForce.of(key.number());
+      if (weight > most || (weight == 0 && !debtors.holdsPlace(key.seat()))) {
+        discreditedMillis.remove(key.seat());
+      } else if (debtors.holdsPlace(key.seat())
+          || nowMillis - discreditedMillis.computeIfAbsent(key.seat(), (int _) -> nowMillis)
+              >= Minutes.MILLIS) {
+        estimates.put(Account.PLACE.of(key.seat()), 1);
+      }
+    }
   }
 
   private Seats seats() {

@@ -21,12 +21,16 @@ final class Debt {
   /** So much costs no credibility. */
   static final int FREE = 5 * ERROR;
 
+  static final int HALVING = 12 * ERROR;
+
+  /** So much leaves a quarter of the weight. */
+  static final int DISCREDITED = FREE + 2 * HALVING;
+
   static final int MOST_REPAID_PER_MINUTE = 4 * ERROR;
 
   /** What a guest has to earn, at most an error's worth a minute. Waiting pays none of it. */
   static final int GUEST_DUES = 36 * ERROR;
 
-  private static final int HALVING = 12 * ERROR;
   private static final double HALF_LIFE_MINUTES = 180;
   private static final double KEPT_PER_MINUTE = StrictMath.pow(0.5, 1 / HALF_LIFE_MINUTES);
 

@@ -14,7 +14,7 @@ public final class DebtWeights {
 
   /**
    * A key that has forked or is retired weighs nothing, though the roster in force counts it. The
-   * {@link SharedDebt} comes off last, so whatever is certified, debts and forks together keep at
+   * {@link Places} are given out last, so whatever is certified, debts and forks together keep at
    * most f seats under full weight, unless more have forked.
    */
   public static Weights of(
@@ -38,7 +38,6 @@ public final class DebtWeights {
     Int2IntMap levels = debts.levels();
     IntUnaryOperator debtOfSeat =
         seat -> Math.min(Debt.MOST, Account.ofVerdicts(seat, levels) * Debt.LEVEL);
-    int shared = new SharedDebt(inForce, hasForked).in(debtOfSeat);
-    return seat -> Debt.credibility(debtOfSeat.applyAsInt(seat) - shared);
+    return new Places(new SharedDebt(inForce, hasForked, levels), debtOfSeat)::credibility;
   }
 }

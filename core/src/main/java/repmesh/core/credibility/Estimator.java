@@ -59,8 +59,8 @@ final class Estimator {
    */
   private int[] charges;
 
-  /** Negative until it is asked for after a step. A list of all seats asks once for each. */
-  private int sharedDebt = -1;
+  /** Null until it is asked for after a step. A list of all seats asks once for each. */
+  private @Nullable Places places;
 
   private Phase phase = Phase.QUEUEING;
   private @Nullable Prefix nextToQueue;
@@ -111,7 +111,7 @@ final class Estimator {
 
   void weigh(Seats next) {
     seats = next;
-    sharedDebt = -1;
+    places = null;
     charges = Arrays.copyOf(charges, next.rows());
     opinions.weigh(next);
   }
@@ -130,7 +130,7 @@ final class Estimator {
 
   /** Does a few milliseconds of scoring, and tells whether there is more to do now. */
   boolean step(long nowMillis) {
-    sharedDebt = -1;
+    places = null;
     meshRanIn(Minutes.of(nowMillis));
     if (phase == Phase.QUEUEING) {
       queueRefill();
@@ -181,7 +181,7 @@ final class Estimator {
   /** What is shared has come off, as it does before a debt costs weight. */
   Conduct conduct(int seat, int lateLevel) {
     Ledger.GuestDebt guest = Reporter.isGuest(seat) ? guestDebt(seat) : null;
-    int shared = sharedDebt();
+    int shared = places().sharedBy(seat);
     return new Conduct(
         errors(
             guest != null
@@ -201,21 +201,22 @@ final class Estimator {
   double sharedErrors() {
     return errors(
         Math.max(
-            verdicts.writtenOff() + sharedDebt(), opinions.debt(OpinionMatrix.FLEET) - Debt.FREE));
+            verdicts.writtenOff() + places().mostExcused(),
+            opinions.debt(OpinionMatrix.FLEET) - Debt.FREE));
   }
 
-  private int sharedDebt() {
-    if (sharedDebt < 0) {
+  private Places places() {
+    if (places == null) {
       Int2IntMap levels = certified.levels();
-      sharedDebt =
-          seats
-              .shared()
-              .in(seat ->
+      places =
+          new Places(
+              seats.shared(),
+              seat ->
                   Math.max(
                       Math.max(verdicts.debt(seat), charges[seat]),
                       levels.get(Account.LATE.of(seat)) * Debt.LEVEL));
     }
-    return sharedDebt;
+    return places;
   }
 
   private ScoredClaims.Scorer scorer(Account account, long confirmedMillis) {

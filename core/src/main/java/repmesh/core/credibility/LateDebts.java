@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import repmesh.core.roster.Reporter;
 
 /**
  * The debts that follow from {@link LateScores}: the rule for prompt outcomes, with a day in place
@@ -33,6 +34,10 @@ final class LateDebts {
 
   private final RightVerdicts prompt;
   private final Map<Period, Int2ObjectMap<SeatDay>> days = new TreeMap<>();
+
+  /** What each seat that holds a place owed last, as it weighed at {@link #baseMillis}. */
+  private final Map<Integer, Double> held = new TreeMap<>();
+
   private long baseMillis = NEVER;
   private boolean hasChanged;
   private long totalledMillis;
@@ -47,6 +52,7 @@ final class LateDebts {
   void count(LateOutcome outcome, JudgedVerdict verdict, int sign) {
     if (days.isEmpty()) {
       baseMillis = outcome.datedMillis();
+      held.clear();
     }
     Period hour = Period.hourOf(verdict.stampUnder(outcome));
     var bySeat = days.computeIfAbsent(hour.day(), _ -> new Int2ObjectOpenHashMap<>());
@@ -67,13 +73,13 @@ final class LateDebts {
   }
 
   /** The levels of the seats that owe more than is free, at most a second old. */
-  Int2IntMap levels(Seats seats, long nowMillis) {
+  Int2IntMap levels(Seats seats, Int2IntMap certified, long nowMillis) {
     if (days.isEmpty()) {
       levels = Int2IntMaps.EMPTY_MAP;
     } else if (nowMillis - totalledMillis >= (hasChanged ? 1_000 : Minutes.MILLIS)) {
       hasChanged = false;
       totalledMillis = nowMillis;
-      levels = total(seats, nowMillis);
+      levels = total(seats, certified, nowMillis);
     }
     return levels;
   }
@@ -82,8 +88,29 @@ final class LateDebts {
     return days.isEmpty() ? 0 : (double) writtenOff / Debt.ERROR;
   }
 
-  private Int2IntMap total(Seats seats, long nowMillis) {
-    var ledger = new Ledger(0, new int[0]);
+  private Int2IntMap total(Seats seats, Int2IntMap certified, long nowMillis) {
+    Ledger ledger = fill(new Ledger(0, new int[0]), seats, nowMillis);
+    Ledger unexcused = fill(new Ledger(0, new int[0]).withTheSameWriteOffs(), seats, nowMillis);
+    writtenOff = ledger.writtenOff();
+    held.keySet().removeIf(seat -> !seats.shared().holdsPlace(seat));
+    var next = new Int2IntOpenHashMap();
+    for (Reporter key : seats.listed()) {
+      int seat = key.seat();
+      int stated = Debt.under(certified.get(Account.LATE.of(seat)));
+      double debt = ledger.debt(seat);
+      if (seats.shared().holdsPlace(seat)) {
+        // Others' errors that are found after its fall excuse none of its own.
+        double before = held.getOrDefault(seat, stated * weightOf(nowMillis)) / weightOf(nowMillis);
+        debt = Math.max(debt, Math.min(before, unexcused.debt(seat)));
+        held.put(seat, debt * weightOf(nowMillis));
+      }
+      next.put(seat, Debt.level((int) Math.round(debt)));
+    }
+    next.values().removeIf((int level) -> level == 0);
+    return next;
+  }
+
+  private Ledger fill(Ledger ledger, Seats seats, long nowMillis) {
     double kept = 1 / weightOf(nowMillis);
     days.forEach((period, bySeat) ->
         bySeat.forEach((seat, day) -> {
@@ -98,11 +125,7 @@ final class LateDebts {
           }
         }));
     ledger.total(seats);
-    writtenOff = ledger.writtenOff();
-    var next = new Int2IntOpenHashMap();
-    seats.listed().forEach(key -> next.put(key.seat(), Debt.level(ledger.debt(key.seat()))));
-    next.values().removeIf((int level) -> level == 0);
-    return next;
+    return ledger;
   }
 
   /**

@@ -202,10 +202,10 @@ final class Ledger {
     }
     slot.sharedDebt =
         model.equals(slot)
-            ? shared.among(all.keySet(), seat -> all.get(seat).debt())
+            ? shared.among(all.keySet(), seat -> shared.holdsPlace(seat) ? 0 : all.get(seat).debt())
             : model.sharedDebt;
     if (slot.sharedDebt > 0) {
-      all.values().forEach(balance -> balance.add(-slot.sharedDebt));
+      all.forEach((seat, balance) -> balance.add(shared.holdsPlace(seat) ? 0 : -slot.sharedDebt));
     }
   }
 }

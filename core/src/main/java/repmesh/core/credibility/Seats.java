@@ -21,7 +21,7 @@ final class Seats {
   Seats(Roster newest, Weights weights, Int2IntMap levels, IntPredicate hasForked) {
     this.newest = newest;
     inForce = weights.roster();
-    shared = new SharedDebt(inForce, hasForked);
+    shared = new SharedDebt(inForce, hasForked, levels);
     seatByKey = newest.rows().stream().mapToInt(Reporter::seat).toArray();
     says = new int[seatByKey.length];
     IntUnaryOperator debtOfSeat = seat -> levels.get(Account.CONFIRMATIONS.of(seat)) * Debt.LEVEL;

@@ -1,11 +1,13 @@
 package repmesh.core.credibility;
 
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import repmesh.core.roster.Roster;
 
 /**
@@ -14,19 +16,36 @@ import repmesh.core.roster.Roster;
  */
 final class SharedDebt {
   private final IntSet seats = new IntOpenHashSet();
+  private final IntSet holders = new IntOpenHashSet();
   private final int mostDebtors;
 
   /** A key that weighs nothing, whatever it owes, takes one of the debtors' places. */
-  SharedDebt(Roster roster, IntPredicate weighsNothing) {
+  SharedDebt(Roster roster, IntPredicate weighsNothing, Int2IntMap levels) {
     roster.seats().stream()
         .filter(reporter -> !weighsNothing.test(reporter.number()))
         .forEach(reporter -> seats.add(reporter.seat()));
+    seats()
+        .filter(seat -> levels.get(Account.PLACE.of(seat)) > 0)
+        .filter(seat -> Debt.under(Account.ofVerdicts(seat, levels)) >= Debt.DISCREDITED)
+        .forEach(holders::add);
     mostDebtors = Math.max(0, mostDebtors(roster) - (roster.seatCount() - seats.size()));
   }
 
   /** How many seats may be under full credibility. */
   static int mostDebtors(Roster roster) {
     return Math.max(1, roster.liarsAtMost());
+  }
+
+  IntStream seats() {
+    return seats.intStream();
+  }
+
+  int places() {
+    return mostDebtors;
+  }
+
+  boolean holdsPlace(int seat) {
+    return holders.contains(seat);
   }
 
   /**

@@ -3,6 +3,7 @@ package repmesh.core.credibility;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.host.Timing;
@@ -36,7 +37,6 @@ class CaughtLiarsTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 60})
-  @KnownBug(value = "extra-debtor-frees-all", cases = "60")
   void anotherSeatsLaterMistakesOnOtherPrefixesFreeNoLiar(int mistakes) {
     scored.say(Kind.ATTACK, LIES, LIAR);
     scored.say(Kind.CONFIRM_BENIGN, LIES, 0, 1, 2);
@@ -49,6 +49,24 @@ class CaughtLiarsTest {
     scored.mesh.run(30_000);
 
     assertThat(scored.credibilityOf(LIAR)).allMatch(it -> it < 0.25);
+  }
+
+  @Test
+  void norDoThoseThatALateOutcomeFindsOnTheSameDay() {
+    List<Prefix> mistakes = Bursts.prefixes(100, 100);
+    scored.say(Kind.ATTACK, mistakes, 5);
+    scored.say(Kind.ATTACK, LIES, LIAR);
+    scored.publishBenign(LIES, TestMesh.START_MILLIS, scored.mesh.nowMillis());
+    scored.awaitBelow(0.1, LIAR);
+    scored.mesh.run(65_000);
+
+    scored.publishBenign(mistakes, TestMesh.START_MILLIS, scored.mesh.nowMillis());
+    scored.mesh.run(40_000);
+    scored.restartAllAfter(0);
+    scored.mesh.run(60_000);
+
+    assertThat(scored.credibilityOf(LIAR)).allMatch(it -> it < 0.1);
+    assertThat(scored.credibilityOf(5)).containsOnly(1.0);
   }
 
   @ParameterizedTest

@@ -79,6 +79,6 @@ class LateDebtsTest {
     var weights =
         DebtWeights.of(new CertifiedDebts(), roster, Rules.DEFAULT, _ -> false, _ -> false);
     var seats = new Seats(roster, weights, Int2IntMaps.EMPTY_MAP, _ -> false);
-    return Debt.errors(debts.levels(seats, nowMillis).get(0));
+    return Debt.errors(debts.levels(seats, Int2IntMaps.EMPTY_MAP, nowMillis).get(0));
   }
 }
