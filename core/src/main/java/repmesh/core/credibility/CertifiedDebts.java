@@ -56,6 +56,16 @@ public final class CertifiedDebts {
     return level;
   }
 
+  /** By the newest slot that states the account, up to that time's. */
+  int lastStatedBy(long millis, int account) {
+    for (Int2IntMap stated : bySlot.headMap(millis, true).reversed().values()) {
+      if (stated.containsKey(account)) {
+        return stated.get(account);
+      }
+    }
+    return 0;
+  }
+
   /** The highest level that each account had in that time's minute. */
   Int2IntMap peaksAt(long millis) {
     Int2IntMap peaks = levelsAt(millis);

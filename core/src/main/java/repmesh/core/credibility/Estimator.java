@@ -48,6 +48,7 @@ final class Estimator {
 
   private final Allegations allegations;
   private final RightVerdicts rights;
+  private final PacedRights pacedRights;
   private final Outcomes outcomes;
   private final Opinions opinions;
   private final long beganMillis;
@@ -88,6 +89,7 @@ final class Estimator {
     this.seats = seats;
     this.rights = rights;
     rights.recount();
+    pacedRights = new PacedRights(rights, certified);
     beganMillis = nowMillis;
     long horizonMillis = evidence.horizonMillis();
     ofVerdicts = new Reconciliation(Account.OUTCOMES, certified, horizonMillis, seats.rows());
@@ -136,6 +138,7 @@ final class Estimator {
       queueRefill();
       return true;
     }
+    pacedRights.closeBefore(Minutes.firstOpen(evidence.horizonMillis()));
     alleged.closeBefore(Minutes.firstOpen(evidence.horizonMillis()), seats);
     verdicts.closeBefore(Minutes.firstOpen(evidence.horizonMillis()), seats);
     confirmations.closeBefore(Minutes.firstOpen(evidence.horizonMillis()), seats);
@@ -229,7 +232,7 @@ final class Estimator {
           && !Score.isWrong(score)
           && !Reporter.isGuest(Score.seat(score))) {
         alleged.add(score, lag, sign);
-        rights.add(Score.seat(score), Score.slot(score), sign);
+        pacedRights.add(Score.seat(score), Score.slot(score), sign);
       }
     };
   }

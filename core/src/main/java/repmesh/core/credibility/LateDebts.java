@@ -2,7 +2,6 @@ package repmesh.core.credibility;
 
 import static repmesh.core.host.Timing.NEVER;
 
-import it.unimi.dsi.fastutil.ints.Int2IntArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntMaps;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -19,18 +18,6 @@ import repmesh.core.roster.Reporter;
  */
 final class LateDebts {
   private static final double HALF_LIFE_MILLIS = 7.0 * LateOutcome.DAY_MILLIS;
-
-  /** Verdicts, and what they weighed together at {@link #baseMillis}. */
-  private static final class Sum {
-    int count;
-    double weight;
-
-    double meanWeight() {
-      return weight / count;
-    }
-  }
-
-  private record SeatDay(Sum wrong, Sum right, Int2IntMap wrongByHour) {}
 
   private final RightVerdicts prompt;
   private final Map<Period, Int2ObjectMap<SeatDay>> days = new TreeMap<>();
@@ -56,15 +43,8 @@ final class LateDebts {
     }
     Period hour = Period.hourOf(verdict.stampUnder(outcome));
     var bySeat = days.computeIfAbsent(hour.day(), _ -> new Int2ObjectOpenHashMap<>());
-    SeatDay day =
-        bySeat.computeIfAbsent(
-            verdict.seat(), _ -> new SeatDay(new Sum(), new Sum(), new Int2IntArrayMap()));
-    Sum sum = verdict.isWrong() ? day.wrong : day.right;
-    sum.count += sign;
-    sum.weight += sign * weightOf(outcome.datedMillis());
-    if (verdict.isWrong()) {
-      day.wrongByHour.mergeInt(hour.hour(), sign, Integer::sum);
-    }
+    SeatDay day = bySeat.computeIfAbsent(verdict.seat(), _ -> new SeatDay());
+    day.count(outcome, verdict, weightOf(outcome.datedMillis()), sign);
     if (day.wrong.count + day.right.count == 0) {
       bySeat.remove(verdict.seat());
       days.remove(hour.day(), Map.of());
@@ -114,7 +94,8 @@ final class LateDebts {
     double kept = 1 / weightOf(nowMillis);
     days.forEach((period, bySeat) ->
         bySeat.forEach((seat, day) -> {
-          int right = day.right.count + promptRights(period, seat, day, nowMillis);
+          int late = day.usefulRights();
+          int right = late + promptRights(period, seat, day, late, nowMillis);
           double owed = day.wrong.count - (double) right / Debt.RIGHTS_PER_ERROR;
           double claims =
               owed > 0
@@ -133,9 +114,9 @@ final class LateDebts {
    * older, and no error of an hour that would have cost the seat weight had all been confirmed
    * promptly. So a good day buys no burst of lies.
    */
-  private int promptRights(Period period, int seat, SeatDay day, long nowMillis) {
-    int spare = prompt.inDay(period, seat) - day.right.count;
-    int lacking = day.wrong.count * Debt.RIGHTS_PER_ERROR - day.right.count;
+  private int promptRights(Period period, int seat, SeatDay day, int late, long nowMillis) {
+    int spare = prompt.inDay(period, seat) - late;
+    int lacking = day.wrong.count * Debt.RIGHTS_PER_ERROR - late;
     if (spare <= 0 || lacking <= 0) {
       return 0;
     }

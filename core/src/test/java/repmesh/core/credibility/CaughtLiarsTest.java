@@ -71,11 +71,8 @@ class CaughtLiarsTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1_200})
-  @KnownBug(value = "buy-back-weight", cases = "1200")
   void aBurstOfWeakTrueVerdictsBuysNoWeightBack(int verdicts) {
-    scored.say(Kind.ATTACK, LIES, LIAR);
-    scored.publishBenign(LIES, TestMesh.START_MILLIS, scored.mesh.nowMillis());
-    scored.awaitBelow(0.1, LIAR);
+    sinkByLateOutcomes();
 
     List<Prefix> attackers = Bursts.prefixes(100, 1_200);
     Bursts.post(scored.mesh, Kind.ATTACK, 10, attackers.subList(0, verdicts), LIAR);
@@ -84,5 +81,40 @@ class CaughtLiarsTest {
     scored.mesh.run(100_000);
 
     assertThat(scored.credibilityOf(LIAR)).allMatch(it -> it < 0.25);
+  }
+
+  @Test
+  void norDoesOneThatLateOutcomesConfirm() {
+    sinkByLateOutcomes();
+    List<Prefix> attackers = Bursts.prefixes(100, 1_200);
+    scored.say(Kind.ATTACK, attackers, LIAR);
+    for (int first = 0; first < attackers.size(); first += 200) {
+      scored.publish(
+          true,
+          attackers.subList(first, first + 200),
+          TestMesh.START_MILLIS,
+          scored.mesh.nowMillis());
+    }
+    scored.mesh.run(60_000);
+
+    assertThat(scored.credibilityOf(LIAR)).allMatch(it -> it > 0.05 && it < 0.1);
+  }
+
+  @Test
+  void norDoesCompletingQuorumsWithCopiedConfirmations() {
+    sinkByLateOutcomes();
+    List<Prefix> partners = Bursts.prefixes(100, 1_200);
+    scored.say(Kind.CONFIRM_BENIGN, partners, 0);
+    scored.say(Kind.CONFIRM_BENIGN, partners, LIAR);
+    scored.say(Kind.CONFIRM_BENIGN, partners, 0);
+    scored.mesh.run(100_000);
+
+    assertThat(scored.credibilityOf(LIAR)).allMatch(it -> it < 0.1);
+  }
+
+  private void sinkByLateOutcomes() {
+    scored.say(Kind.ATTACK, LIES, LIAR);
+    scored.publishBenign(LIES, TestMesh.START_MILLIS, scored.mesh.nowMillis());
+    scored.awaitBelow(0.1, LIAR);
   }
 }

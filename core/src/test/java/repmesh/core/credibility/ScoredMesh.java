@@ -30,10 +30,14 @@ final class ScoredMesh {
   }
 
   void publishBenign(List<Prefix> prefixes, long fromMillis, long toMillis) {
+    publish(false, prefixes, fromMillis, toMillis);
+  }
+
+  void publish(boolean isAttack, List<Prefix> prefixes, long fromMillis, long toMillis) {
     long now = mesh.nowMillis();
     String detail =
         PolicyChange.detailOf(
-            false, Instant.ofEpochMilli(fromMillis), Instant.ofEpochMilli(toMillis));
+            isAttack, Instant.ofEpochMilli(fromMillis), Instant.ofEpochMilli(toMillis));
     operators.publish(
         prefixes.stream()
             .map(prefix ->
