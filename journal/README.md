@@ -173,6 +173,7 @@ Those of the third core that are fixed:
 - [buy-back-weight](bugs/buy-back-weight.md)
 - [cap-drops-deny-at-restart](bugs/cap-drops-deny-at-restart.md)
 - [cdn-accused-by-raw-rule](bugs/cdn-accused-by-raw-rule.md)
+- [confirmations-dropped](bugs/confirmations-dropped.md)
 - [customer-suspected-after-restart](bugs/customer-suspected-after-restart.md)
 - [cut-export-exits-0](bugs/cut-export-exits-0.md)
 - [cut-vote](bugs/cut-vote.md)

@@ -275,7 +275,8 @@ public final class MeshCore {
     }
     boolean isLogged = idempotencyKey != null && replication.hasLogged(idempotencyKey);
     var atOnce = new ArrayList<Outcome>(1);
-    replication.post(List.copyOf(entries), idempotencyKey, done.andThen(atOnce::add));
+    boolean canBeScored = credibility().hasRoomFor(peers.self(), entries);
+    replication.post(List.copyOf(entries), idempotencyKey, canBeScored, done.andThen(atOnce::add));
     // What is refused counts for nothing, and a retry that is in the log has been counted.
     if (!isLogged && (atOnce.isEmpty() || atOnce.getFirst() instanceof Outcome.NotDurable)) {
       pool.posted(entries, idempotencyKey);

@@ -42,7 +42,7 @@ final class ConfirmationQueue {
     }
   }
 
-  /** Bounded by each seat's room in the {@link ConfirmationTable}, which expires no faster. */
+  /** Bounded by the room in the {@link ConfirmationTable}. */
   private final List<PriorityQueue<Waiting>> bySeat = new ArrayList<>();
 
   // Of each seat's next one, or the highest long. Each batch goes through all seats.
@@ -50,6 +50,11 @@ final class ConfirmationQueue {
   private final LongArrayList nextHeardMillis = new LongArrayList();
 
   private int firstTurn;
+  private long size;
+
+  long size() {
+    return size;
+  }
 
   /** One that comes late waits longer: the verdicts that it judges are probably late too. */
   void add(Confirmation confirmation, long nowMillis) {
@@ -91,6 +96,7 @@ final class ConfirmationQueue {
         turns.add(seat);
       }
     }
+    size -= batch.size();
     Collections.sort(batch);
     return batch;
   }
@@ -103,6 +109,7 @@ final class ConfirmationQueue {
       nextHeardMillis.add(Long.MAX_VALUE);
     }
     bySeat.get(seat).add(waiting);
+    size++;
     noteNext(seat);
   }
 

@@ -10,12 +10,22 @@ import repmesh.core.evidence.Stance;
 import repmesh.core.log.entry.Prefix;
 
 /**
- * The confirmations since the horizon, by prefix. Each seat has its own room, so a flood costs only
- * the flooder its confirmations.
+ * The confirmations since the horizon, by prefix. All seats share the room. Once half is taken, a
+ * node refuses its clients more than half of its seat's share. So what it acknowledges is kept, and
+ * a flood costs only the flooder its confirmations.
  */
 final class ConfirmationTable {
-  private static final int ROOM_IN_ALL = 1 << 19;
-  private static final int LEAST_ROOM_PER_SEAT = 1 << 10;
+  static final long ROOM_BYTES = 512L << 20;
+
+  // With what scoring keeps of them.
+  private static final int PREFIX_BYTES = 400;
+  private static final int CONFIRMATION_BYTES = 24;
+  private static final int QUEUED_BYTES = 100;
+
+  /** The room for which seats get one more confirmation between them. */
+  private static final int SHARED_BYTES = 1 << 10;
+
+  private static final int LEAST_SHARE = 1 << 10;
   private static final int WORK_PER_PREFIX = 10;
 
   /** What became of a confirmation. */
@@ -34,17 +44,35 @@ final class ConfirmationTable {
   private final @Nullable Opened[] recent = new Opened[1 << 12];
 
   private final Int2IntOpenHashMap heldBySeat = new Int2IntOpenHashMap();
+  private final long roomBytes;
+  private long held;
+  private long queued;
   private long horizonMillis = NEVER;
   private @Nullable Prefix nextToSweep;
 
+  ConfirmationTable(long roomBytes) {
+    this.roomBytes = roomBytes;
+  }
+
+  /** Whether every node would keep so many more of that seat. */
+  boolean mayAcknowledge(int seat, int confirmations, int seatCount) {
+    return takenBytes() < roomBytes / 2
+        || heldBySeat.get(seat) + confirmations <= shareOf(seatCount) / 2;
+  }
+
+  /** So many wait to be scored, and take room too. */
+  void noteQueued(long confirmations) {
+    queued = confirmations;
+  }
+
   Filing add(Prefix prefix, int seat, Stance stance, long stampMillis, int seatCount) {
-    if (heldBySeat.get(seat) >= Math.max(LEAST_ROOM_PER_SEAT, ROOM_IN_ALL / seatCount)) {
+    if (takenBytes() >= roomBytes && heldBySeat.get(seat) >= shareOf(seatCount)) {
       return Filing.NO_ROOM;
     }
     if (!opened(prefix).add(seat, stance, stampMillis)) {
       return Filing.REPEAT;
     }
-    heldBySeat.addTo(seat, 1);
+    count(seat, 1);
     return Filing.NEW;
   }
 
@@ -73,7 +101,7 @@ final class ConfirmationTable {
       Prefix prefix = nextToSweep;
       Confirmers confirmers = of(prefix);
       work += WORK_PER_PREFIX + confirmers.count() / WorkBudget.GLANCES_PER_WORK;
-      confirmers.dropBefore(horizonMillis, seat -> heldBySeat.addTo(seat, -1));
+      confirmers.dropBefore(horizonMillis, seat -> count(seat, -1));
       if (confirmers.count() == 0) {
         byPrefix.remove(prefix);
         recent[placeOf(prefix)] = null;
@@ -81,6 +109,22 @@ final class ConfirmationTable {
       nextToSweep = after(prefix);
     }
     return nextToSweep != null;
+  }
+
+  private void count(int seat, int change) {
+    heldBySeat.addTo(seat, change);
+    held += change;
+  }
+
+  private long takenBytes() {
+    return (long) byPrefix.size() * PREFIX_BYTES
+        + held * CONFIRMATION_BYTES
+        + queued * QUEUED_BYTES;
+  }
+
+  /** In confirmations. A seat keeps so many even when the room is full. */
+  private long shareOf(int seatCount) {
+    return Math.max(LEAST_SHARE, roomBytes / SHARED_BYTES / seatCount);
   }
 
   private Confirmers opened(Prefix prefix) {

@@ -34,7 +34,7 @@ public final class Credibility {
   private final Supplier<Weights> weights;
   private final IntPredicate hasForked;
   private final Salt salt;
-  private final ConfirmationTable table = new ConfirmationTable();
+  private final ConfirmationTable table = new ConfirmationTable(ConfirmationTable.ROOM_BYTES);
   private final OldVerdicts oldVerdicts;
   private final ConfirmedQuorums quorums;
   private final RightVerdicts rights = new RightVerdicts();
@@ -90,7 +90,7 @@ public final class Credibility {
     evidence.worker().submit(() -> file(seat, stampMillis, packed, roster, nowMillis));
   }
 
-  /** Runs on the worker, so only {@link #step} may read or change what this does. */
+  /** Runs on the worker, which must finish before anything reads or changes what this does. */
   private void file(
       int seat, long stampMillis, PackedEntries packed, Roster roster, long nowMillis) {
     for (int i = 0; i < packed.size(); i++) {
@@ -108,6 +108,18 @@ public final class Credibility {
     }
   }
 
+  /** Whether the mesh has room for the confirmations among these entries of that reporter. */
+  public boolean hasRoomFor(int reporter, List<Entry> entries) {
+    Roster roster = directory.get().roster();
+    int confirmations = (int) entries.stream().filter(it -> !it.kind().isVerdict()).count();
+    if (confirmations == 0 || reporter >= roster.rows().size()) {
+      return true;
+    }
+    evidence.worker().finish();
+    return table.mayAcknowledge(
+        roster.rows().get(reporter).seat(), confirmations, roster.seatCount());
+  }
+
   /** The prefix has just been blocked or lifted, so its verdicts must answer for that. */
   public void tipped(Prefix prefix) {
     oldVerdicts.tipped(prefix);
@@ -119,6 +131,7 @@ public final class Credibility {
    */
   public boolean step(long nowMillis, boolean isWhole) {
     evidence.worker().finish();
+    table.noteQueued(estimator == null ? 0 : estimator.queued());
     boolean isExpiring = table.expire(evidence.horizonMillis());
     if (!isWhole) {
       estimator = null;

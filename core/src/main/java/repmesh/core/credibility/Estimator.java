@@ -169,6 +169,10 @@ final class Estimator {
     return estimates;
   }
 
+  long queued() {
+    return opinions.queued();
+  }
+
   Seats seats() {
     return seats;
   }

@@ -131,6 +131,10 @@ final class Opinions {
     return waitingSinceMillis;
   }
 
+  long queued() {
+    return queue.size();
+  }
+
   /** Minutes come in order. */
   void meshRanIn(int minute) {
     minutesRun++;

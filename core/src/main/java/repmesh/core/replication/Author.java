@@ -68,7 +68,7 @@ final class Author {
   }
 
   /** {@code knowsLog} is false while the log may have pages, and so keys, that this node lacks. */
-  void post(Post post, boolean knowsLog) {
+  void post(Post post, boolean knowsLog, boolean canBeScored) {
     if (joinsEarlierTry(post)) {
       return;
     }
@@ -81,7 +81,7 @@ final class Author {
         allowanceWaitMillis(nextStampMillis(), queue.entries() + post.entries().size());
     if (post.confirms() && !isFresh.getAsBoolean()) {
       post.answer(new Outcome.NotFresh(mayAppear));
-    } else if (waitMillis <= 0 && queue.hasRoomFor(post) && keepsUpWith(post)) {
+    } else if (waitMillis <= 0 && canBeScored && queue.hasRoomFor(post) && keepsUpWith(post)) {
       queue.add(post);
     } else if (mayAppear) {
       post.answer(new Outcome.NotDurable("too many entries are waiting for a page"));

@@ -156,10 +156,15 @@ public final class Replication {
   }
 
   /** Logs the entries, whole or not at all. Answers once, within 5 s. */
-  public void post(List<Entry> entries, @Nullable String idempotencyKey, Consumer<Outcome> done) {
+  public void post(
+      List<Entry> entries,
+      @Nullable String idempotencyKey,
+      boolean canBeScored,
+      Consumer<Outcome> done) {
     String barred = barredKey();
     if (barred == null) {
-      author.post(Post.of(entries, idempotencyKey, clock.uptimeMillis(), done), knowsLog());
+      author.post(
+          Post.of(entries, idempotencyKey, clock.uptimeMillis(), done), knowsLog(), canBeScored);
     } else {
       done.accept(new Outcome.NotDurable(barred));
     }

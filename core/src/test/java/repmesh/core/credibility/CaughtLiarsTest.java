@@ -11,7 +11,6 @@ import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.testing.Bursts;
 import repmesh.core.testing.TestMesh;
-import repmesh.testing.KnownBug;
 
 /**
  * Of seven seats the last lies, and must sink and stay down. The cases that pass are the controls.
@@ -24,7 +23,6 @@ class CaughtLiarsTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 75_000})
-  @KnownBug(value = "confirmations-dropped", cases = "75000")
   void aSeatThatHasJustConfirmedABotnetStillHelpsToSinkALiar(int botnet) {
     scored.say(Kind.CONFIRM_ATTACK, Bursts.prefixes(100, botnet), 0);
     scored.say(Kind.ATTACK, LIES, LIAR);
