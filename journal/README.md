@@ -222,6 +222,7 @@ Those of the third core that are fixed:
 - [old-template-after-restart](bugs/old-template-after-restart.md)
 - [one-archive-excuses-repair: one archive passed for three copies](bugs/one-archive-excuses-repair.md)
 - [open-ports-hide-scan](bugs/open-ports-hide-scan.md)
+- [outcome-counts-twice](bugs/outcome-counts-twice.md)
 - [outcomes-block-renewal](bugs/outcomes-block-renewal.md)
 - [outcomes-keep-out-import](bugs/outcomes-keep-out-import.md)
 - [padding-erases-saved-history](bugs/padding-erases-saved-history.md)

@@ -153,11 +153,7 @@ final class CertifiedOutcomes {
   }
 
   private boolean mayJudge(Finding.Confirmed held) {
-    return !scores.isSettled()
-        || scores
-            .on(held.prefix())
-            .anyMatch(
-                it -> it.outcome().datedMillis() == held.millis() && it.wrong() + it.right() > 0);
+    return !scores.isSettled() || !scores.judgedBy(outcomeOf(held)).isEmpty();
   }
 
   private static LateOutcome outcomeOf(Finding.Confirmed it) {

@@ -225,7 +225,7 @@ public final class Credibility {
   private Int2IntMap withLateDebts(Estimator prompt, long nowMillis) {
     var all = new Int2IntOpenHashMap(prompt.estimates());
     if (lateScores.isSettled()) {
-      lateDebts
+      lateScores
           .levels(prompt.seats(), certified.levels(), nowMillis)
           .forEach((int seat, int level) -> all.put(Account.LATE.of(seat), level));
     }

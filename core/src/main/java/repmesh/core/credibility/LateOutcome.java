@@ -40,10 +40,9 @@ public record LateOutcome(
    */
   public static List<LateOutcome> withoutOverlaps(Stream<LateOutcome> outcomes) {
     var byPrefix = new TreeMap<Prefix, NavigableMap<Long, LateOutcome>>();
-    outcomes
-        .sorted()
-        .forEachOrdered(
-            next -> next.addTo(byPrefix.computeIfAbsent(next.prefix, _ -> new TreeMap<>())));
+    List<LateOutcome> given = outcomes.sorted().toList();
+    given.forEach(next -> next.addTo(byPrefix.computeIfAbsent(next.prefix, _ -> new TreeMap<>())));
+    given.forEach(next -> next.cutAtEnd(Objects.requireNonNull(byPrefix.get(next.prefix))));
     return byPrefix.values().stream().flatMap(parts -> parts.values().stream()).toList();
   }
 
@@ -95,6 +94,15 @@ public record LateOutcome(
       }
     }
     putPart(freeMillis, toMillis, parts);
+  }
+
+  /** A part knows only a seat's earliest verdict, and the first after this outcome counts anew. */
+  private void cutAtEnd(NavigableMap<Long, LateOutcome> parts) {
+    Map.Entry<Long, LateOutcome> last = parts.floorEntry(toMillis);
+    if (isSigned && last != null && last.getValue().toMillis > toMillis) {
+      last.getValue().putPart(last.getKey(), toMillis, parts);
+      last.getValue().putPart(toMillis + 1, last.getValue().toMillis, parts);
+    }
   }
 
   private void putPart(long firstMillis, long lastMillis, Map<Long, LateOutcome> parts) {

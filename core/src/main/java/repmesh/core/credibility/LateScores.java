@@ -1,12 +1,20 @@
 package repmesh.core.credibility;
 
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import repmesh.core.evidence.Stance;
 import repmesh.core.log.entry.Prefix;
@@ -20,9 +28,14 @@ public final class LateScores {
 
   private static final int SEATS_NAMED = 16;
 
+  private record Repeat(LateOutcome part, JudgedVerdict verdict) {}
+
   /** How many seats an outcome has judged so far, and whether that is in the debts yet. */
-  public record Judged(
-      LateOutcome outcome, int wrong, int right, boolean counts, List<Integer> firstWrongSeats) {}
+  public record Judged(int wrong, int right, boolean counts, List<Integer> firstWrongSeats) {
+    public boolean isEmpty() {
+      return wrong + right == 0;
+    }
+  }
 
   private static final class Verdicts {
     /** Sorted codes, one for each claim. */
@@ -63,6 +76,12 @@ public final class LateScores {
   /** Those that stand and do not count yet, or the reverse. */
   private final Map<LateOutcome, Verdicts> changing = new TreeMap<>();
 
+  /** The outcomes as they were given, on the prefixes where one has been cut. */
+  private final Map<Prefix, List<LateOutcome>> cut = new TreeMap<>();
+
+  /** What has been taken off the debts again, since another part of the same outcome has it. */
+  private final Map<Prefix, List<Repeat>> repeats = new TreeMap<>();
+
   private final LateDebts debts;
   private boolean isSettled;
 
@@ -70,8 +89,15 @@ public final class LateScores {
     this.debts = debts;
   }
 
-  /** These are in force from now on. None overlap. */
-  public void follow(Set<LateOutcome> outcomes, long nowMillis) {
+  /** These are in force from now on. Returns their parts, of which none overlap. */
+  public Set<LateOutcome> follow(Collection<LateOutcome> given, long nowMillis) {
+    Set<LateOutcome> outcomes = new TreeSet<>(LateOutcome.withoutOverlaps(given.stream()));
+    List.copyOf(repeats.keySet()).forEach(this::restoreRepeats);
+    cut.clear();
+    given.stream()
+        .filter(it -> !outcomes.contains(it))
+        .forEach(it -> cut.put(it.prefix(), new ArrayList<>()));
+    given.forEach(it -> Optional.ofNullable(cut.get(it.prefix())).ifPresent(all -> all.add(it)));
     outcomes.forEach(outcome -> scores.computeIfAbsent(outcome, _ -> new Verdicts()));
     scores.forEach((outcome, score) -> {
       if (score.stands != outcomes.contains(outcome)) {
@@ -81,6 +107,7 @@ public final class LateScores {
       }
     });
     scores.entrySet().removeIf(held -> isOver(held.getKey(), held.getValue(), nowMillis));
+    return outcomes;
   }
 
   public boolean knows(LateOutcome outcome) {
@@ -152,41 +179,89 @@ public final class LateScores {
     return isSettled;
   }
 
-  /** Of the outcomes in force on that prefix. */
-  public Stream<Judged> on(Prefix prefix) {
+  /** The levels of the seats that owe more than is free. */
+  Int2IntMap levels(Seats seats, Int2IntMap certified, long nowMillis) {
+    cut.forEach((prefix, given) -> repeats.computeIfAbsent(prefix, _ -> takeRepeats(given)));
+    return debts.levels(seats, certified, nowMillis);
+  }
+
+  /** What the parts that stand for it have judged, each seat once. */
+  public Judged judgedBy(LateOutcome given) {
+    var wrong = new BitSet();
+    var right = new BitSet();
+    boolean counts = false;
+    for (var held : partsOn(given.prefix()).toList()) {
+      LateOutcome part = held.getKey();
+      if (held.getValue().stands
+          && part.truth() == given.truth()
+          && part.isSigned() == given.isSigned()
+          && part.fromMillis() <= given.toMillis()
+          && part.toMillis() >= given.fromMillis()) {
+        counts |= held.getValue().counts;
+        held.getValue()
+            .all()
+            .filter(it -> isLate(part, it))
+            .forEach(it -> (it.isWrong() ? wrong : right).set(it.seat()));
+      }
+    }
+    return new Judged(
+        wrong.cardinality(),
+        right.cardinality(),
+        counts,
+        wrong.stream().limit(SEATS_NAMED).boxed().toList());
+  }
+
+  private Stream<Map.Entry<LateOutcome, Verdicts>> partsOn(Prefix prefix) {
     return scores.tailMap(new LateOutcome(prefix, Stance.ATTACK, 0, 0, 0, true)).entrySet().stream()
-        .takeWhile(held -> held.getKey().prefix().equals(prefix))
-        .filter(held -> held.getValue().stands)
-        .map(held -> judged(held.getKey(), held.getValue()));
+        .takeWhile(held -> held.getKey().prefix().equals(prefix));
+  }
+
+  /** A verdict is a repeat if one outcome covers both it and an earlier one that counts. */
+  private List<Repeat> takeRepeats(List<LateOutcome> given) {
+    var found = new ArrayList<Repeat>();
+    var coveredUntil = new Int2LongOpenHashMap();
+    partsOn(given.getFirst().prefix())
+        .sorted(Comparator.comparingLong(held -> held.getKey().fromMillis()))
+        .forEachOrdered(held -> {
+          LateOutcome part = held.getKey();
+          for (JudgedVerdict verdict :
+              counted(part, held.getValue(), held.getValue().all()).toList()) {
+            long stampMillis = verdict.stampUnder(part);
+            int claim = 2 * verdict.claim() + part.truth().ordinal();
+            if (stampMillis <= coveredUntil.get(claim)) {
+              debts.count(part, verdict, -1);
+              found.add(new Repeat(part, verdict));
+            } else {
+              given.stream()
+                  .filter(it -> it.truth() == part.truth() && it.covers(stampMillis))
+                  .forEach(it -> coveredUntil.mergeLong(claim, it.toMillis(), Math::max));
+            }
+          }
+        });
+    return found;
+  }
+
+  private void restoreRepeats(Prefix prefix) {
+    List<Repeat> taken = repeats.remove(prefix);
+    if (taken != null) {
+      taken.forEach(repeat -> debts.count(repeat.part, repeat.verdict, 1));
+    }
   }
 
   private void count(
       LateOutcome outcome, Verdicts score, Stream<JudgedVerdict> verdicts, int sign) {
-    if (score.counts) {
-      verdicts
-          .filter(verdict -> isLate(outcome, verdict))
-          .filter(verdict -> !(verdict.isWrong() && score.isExcused))
-          .forEach(verdict -> debts.count(outcome, verdict, sign));
-    }
+    restoreRepeats(outcome.prefix());
+    counted(outcome, score, verdicts).forEach(verdict -> debts.count(outcome, verdict, sign));
+  }
+
+  private static Stream<JudgedVerdict> counted(
+      LateOutcome outcome, Verdicts score, Stream<JudgedVerdict> verdicts) {
+    return verdicts.filter(
+        it -> score.counts && isLate(outcome, it) && !(it.isWrong() && score.isExcused));
   }
 
   private static boolean isLate(LateOutcome outcome, JudgedVerdict verdict) {
     return !outcome.wasPromptFor(verdict.stampUnder(outcome));
-  }
-
-  private static Judged judged(LateOutcome outcome, Verdicts score) {
-    List<Integer> wrong =
-        score
-            .all()
-            .filter(it -> it.isWrong() && isLate(outcome, it))
-            .map(JudgedVerdict::seat)
-            .toList();
-    return new Judged(
-        outcome,
-        wrong.size(),
-        score.verdicts.size() - score.wrong,
-        score.counts,
-        wrong.stream().limit(SEATS_NAMED).toList());
   }
 
   private static boolean isOver(LateOutcome outcome, Verdicts score, long nowMillis) {

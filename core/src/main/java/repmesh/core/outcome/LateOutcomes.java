@@ -9,8 +9,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +53,7 @@ public final class LateOutcomes {
    * @param signed null if a quorum of seats confirmed it
    */
   public record Report(
-      LateOutcome outcome, PolicyView.@Nullable InForce signed, List<LateScores.Judged> parts) {}
+      LateOutcome outcome, PolicyView.@Nullable InForce signed, LateScores.Judged judged) {}
 
   /** {@code searchedMillis}: the finds of W seats are read, for the outcomes that they had then. */
   public record Reports(long searchedMillis, List<Report> outcomes) {}
@@ -171,20 +169,12 @@ public final class LateOutcomes {
                 certification
                     .outcomes()
                     .map(outcome -> report(outcome, null))
-                    .filter(report ->
-                        report.parts.stream().anyMatch(it -> it.wrong() + it.right() > 0)))
+                    .filter(report -> !report.judged.isEmpty()))
             .toList());
   }
 
   private Report report(LateOutcome given, PolicyView.@Nullable InForce entry) {
-    Predicate<LateOutcome> isPart =
-        it ->
-            it.truth() == given.truth()
-                && it.isSigned() == given.isSigned()
-                && it.fromMillis() <= given.toMillis()
-                && it.toMillis() >= given.fromMillis();
-    return new Report(
-        given, entry, scores.on(given.prefix()).filter(it -> isPart.test(it.outcome())).toList());
+    return new Report(given, entry, scores.judgedBy(given));
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -193,13 +183,13 @@ public final class LateOutcomes {
       signed = policy.view().outcomes();
       certifiedVersion = certification.outcomesVersion();
       Set<LateOutcome> outcomes =
-          new TreeSet<>(
-              LateOutcome.withoutOverlaps(
-                  Stream.concat(
+          scores.follow(
+              Stream.concat(
                       signed.stream().map(entry -> entry.change().outcome()),
-                      certification.outcomes())));
+                      certification.outcomes())
+                  .toList(),
+              nowMillis);
       hasOutcomes = !outcomes.isEmpty();
-      scores.follow(outcomes, nowMillis);
       search.follow(outcomes);
     }
   }

@@ -9,7 +9,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.testing.Bursts;
-import repmesh.testing.KnownBug;
 
 /** Honest seats keep their weight. The cases that pass are the controls. */
 class HonestSeatsTest {
@@ -116,7 +115,6 @@ class HonestSeatsTest {
   }
 
   @Test
-  @KnownBug("outcome-counts-twice")
   void anOutcomeThatIsGivenAgainForALongerTimeCostsNoMoreThanTheLongerAlone() {
     assertThat(afterTwelveOutcomes(true)).isGreaterThan(afterTwelveOutcomes(false) - 0.01);
   }

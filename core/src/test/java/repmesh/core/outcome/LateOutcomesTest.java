@@ -89,15 +89,7 @@ class LateOutcomesTest {
     post(2, Kind.ATTACK, 120, 150);
     publish(false, 0, 60);
     awaitDebt(0, 60);
-    assertThat(
-            mesh.node(3)
-                .core()
-                .outcomes()
-                .outcomes()
-                .getFirst()
-                .parts()
-                .getFirst()
-                .firstWrongSeats())
+    assertThat(mesh.node(3).core().outcomes().outcomes().getFirst().judged().firstWrongSeats())
         .containsExactly(0);
     assertThat(mesh.node(3).core().credibility().sharedErrors()).isZero();
 
@@ -450,7 +442,7 @@ class LateOutcomesTest {
 
   private static int judged(TestNode node, boolean wrong) {
     return node.core().outcomes().outcomes().stream()
-        .flatMap(report -> report.parts().stream())
+        .map(LateOutcomes.Report::judged)
         .mapToInt(part -> wrong ? part.wrong() : part.right())
         .sum();
   }

@@ -3,7 +3,6 @@ package repmesh.node.api;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.List;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -130,14 +129,13 @@ final class PolicyRoutes {
       out.writeStringProperty("kind", "quorum");
       out.writeStringProperty("since", time(outcome.datedMillis()));
     }
-    List<LateScores.Judged> parts = report.parts();
-    out.writeNumberProperty("wrong", parts.stream().mapToInt(LateScores.Judged::wrong).sum());
-    out.writeNumberProperty("right", parts.stream().mapToInt(LateScores.Judged::right).sum());
+    LateScores.Judged judged = report.judged();
+    out.writeNumberProperty("wrong", judged.wrong());
+    out.writeNumberProperty("right", judged.right());
     out.writeArrayPropertyStart("wrong_seats");
-    new TreeSet<>(parts.stream().flatMap(part -> part.firstWrongSeats().stream()).toList())
-        .forEach(seat -> out.writeString(roster.rows().get(seat).name()));
+    judged.firstWrongSeats().forEach(seat -> out.writeString(roster.rows().get(seat).name()));
     out.writeEndArray();
-    out.writeBooleanProperty("counts", parts.stream().anyMatch(LateScores.Judged::counts));
+    out.writeBooleanProperty("counts", judged.counts());
   }
 
   private CompletableFuture<Answer> changes(Request request) {

@@ -113,7 +113,7 @@ public final class DeskWeek {
   public void close(List<Case> cases) {
     LateScores scores = credibility.lateScores();
     cases.forEach(closed -> outcomes.add(outcomeOf(closed)));
-    scores.follow(outcomes, nowMillis);
+    var _ = scores.follow(outcomes, nowMillis);
     for (Case closed : cases) {
       LateOutcome outcome = outcomeOf(closed);
       for (int seat : closed.accusers) {
