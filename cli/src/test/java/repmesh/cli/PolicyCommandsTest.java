@@ -24,6 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.policy.HeldPolicy;
@@ -128,8 +129,9 @@ final class PolicyCommandsTest {
     policy("remove", NETWORK).succeeds();
   }
 
-  @Test
-  void anEarlierRenewalDoesNotHideWhatAStolenKeyHasSigned() {
+  @ParameterizedTest
+  @CsvSource({"0, first signed", "1, this roster voids"})
+  void anEarlierRenewalDoesNotHideWhatAStolenKeyHasSigned(int rosterAfterMillis, String warning) {
     Ed25519 stolen = Ed25519.generate();
     var three = new ArrayList<>(keys);
     three.add(new PolicyKeys.Named("carol", stolen.key(), false));
@@ -144,8 +146,9 @@ final class PolicyCommandsTest {
     policy("renew", "--except-signed-by", "carol");
     assertThat(posted).isEmpty();
 
-    Roster after = new PolicyKeys(keys, 2, now.toEpochMilli(), true).applyTo(before);
-    assertThat(publish(after, "--drop-policy").succeeds().err()).contains("first signed", NETWORK);
+    Roster after =
+        new PolicyKeys(keys, 2, now.toEpochMilli() + rosterAfterMillis, true).applyTo(before);
+    assertThat(publish(after, "--drop-policy").succeeds().err()).contains(warning, NETWORK);
   }
 
   @Test

@@ -14,8 +14,8 @@ import repmesh.node.config.TextFile;
 import repmesh.node.logbook.Logbook;
 
 /**
- * The allowlist's copies and the enforcers' ledgers beside the key. They are named after the key's
- * file, but belong to the seat, whose next key may have another file.
+ * The allowlist's copies, the indicators and the enforcers' ledgers beside the key. They are named
+ * after the key's file, but belong to the seat, whose next key may have another file.
  */
 final class SeatFiles {
   private static final Logbook LOG = Logbook.of(SeatFiles.class);
@@ -57,7 +57,8 @@ final class SeatFiles {
     String stem = label.toString().substring(0, label.toString().length() - LABEL.length());
     for (Path file : files) {
       String path = file.toString();
-      if (path.startsWith(stem + "allowlist") || path.startsWith(stem + "enforced-")) {
+      if (Stream.of("allowlist", "enforced-", "indicators")
+          .anyMatch(it -> path.startsWith(stem + it))) {
         Files.move(file, SideFile.beside(keyFile, path.substring(stem.length())), ATOMIC_MOVE);
       }
     }

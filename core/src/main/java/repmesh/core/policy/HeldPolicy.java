@@ -120,7 +120,10 @@ public final class HeldPolicy {
         .filter(it -> undated.objection(it) == null)
         .filter(it -> {
           Renewal renewal = Renewal.of(it.change());
-          return (removesAKey && renewal != null && renewal.rosterVersion() == rosterVersion)
+          return (removesAKey
+                  && renewal != null
+                  && renewal.rosterVersion() == rosterVersion
+                  && !restsOnAGoneKey(it, next))
               || isUndoneIn(kept, it.change());
         })
         .toList();
@@ -141,16 +144,17 @@ public final class HeldPolicy {
 
   /** The entries that renewals keep in force under those keys, though a key behind them is gone. */
   public List<SignedChange> outlastingTheirSigners(PolicyKeys next) {
-    List<String> gone =
-        keys.keys().stream()
-            .filter(it -> next.find(it.key()).isEmpty())
-            .map(PolicyKeys.Named::name)
-            .toList();
     PolicySet kept = keptUnder(next);
     return kept.all().stream()
         .filter(it -> kept.isInForce(it.change(), nowMillis) && kept.isNewestCopy(it.change()))
-        .filter(it -> signersBehind(it).anyMatch(gone::contains))
+        .filter(it -> restsOnAGoneKey(it, next))
         .toList();
+  }
+
+  private boolean restsOnAGoneKey(SignedChange signed, PolicyKeys next) {
+    List<String> behind = signersBehind(signed).toList();
+    return keys.keys().stream()
+        .anyMatch(it -> behind.contains(it.name()) && next.find(it.key()).isEmpty());
   }
 
   private PolicySet keptUnder(PolicyKeys next) {

@@ -52,11 +52,11 @@ public final class Policy {
 
   private record Request(List<SignedChange> changes, Consumer<Copies> done) {}
 
-  private record Waiting(long version, long untilUptimeMillis, Consumer<Copies> done) {}
+  private record Waiting(long version, long untilUptimeMillis, Request request) {}
 
   private final PolicySet set = new PolicySet();
   private final List<Request> heldBack = new ArrayList<>();
-  private final List<Consumer<Copies>> unpublished = new ArrayList<>();
+  private final List<Request> unpublished = new ArrayList<>();
   private final Deque<Waiting> waiting = new ArrayDeque<>();
   private final Signatures signatures;
   private final Membership membership;
@@ -247,7 +247,7 @@ public final class Policy {
 
   private void take(Request request) {
     request.changes.forEach(replica::add);
-    unpublished.add(request.done);
+    unpublished.add(request);
   }
 
   private void review() {
@@ -323,8 +323,8 @@ public final class Policy {
 
   private void answerWaiting() {
     long uptimeMillis = clock.uptimeMillis();
-    unpublished.forEach(done ->
-        waiting.add(new Waiting(replica.seats().version(), uptimeMillis + STORE_MILLIS, done)));
+    unpublished.forEach(
+        it -> waiting.add(new Waiting(replica.seats().version(), uptimeMillis + STORE_MILLIS, it)));
     unpublished.clear();
     Roster roster = membership.inForce();
     while (!waiting.isEmpty()) {
@@ -334,7 +334,9 @@ public final class Policy {
       if (!copies.isDurable() && uptimeMillis < oldest.untilUptimeMillis) {
         return;
       }
-      waiting.remove().done.accept(copies);
+      Request request = waiting.remove().request;
+      boolean isVoid = request.changes.stream().anyMatch(it -> keys.objection(it) != null);
+      request.done.accept(isVoid ? new Copies(0, copies.needed) : copies);
     }
   }
 
@@ -373,7 +375,7 @@ public final class Policy {
       RefusedException.unless(
           count <= PolicySet.ON_CALL_PER_DAY,
           "one key alone makes at most 32 changes a day (UTC); use another key, or several");
-    } else {
+    } else if (!change.isForAnEmergency()) {
       RefusedException.unless(
           count <= PolicySet.MOST_JOINT,
           change.kind().equals(PolicyChange.OUTCOME)

@@ -202,6 +202,11 @@ public record PolicyChange(
     return String.join(" ", List.of(detail.split(" ", 4)).subList(0, 3));
   }
 
+  /** A full policy must not keep out the runbook's vouch, or its allow of everything. */
+  boolean isForAnEmergency() {
+    return kind.equals(VOUCH) || (kind.equals(ALLOW) && subject.endsWith("/0"));
+  }
+
   boolean vouchesFor(String site) {
     return kind.equals(VOUCH) && (subject.equals(ALL_SITES) || subject.equals(site));
   }

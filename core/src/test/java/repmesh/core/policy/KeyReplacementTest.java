@@ -306,6 +306,33 @@ class KeyReplacementTest {
   }
 
   @Test
+  void aChangeThatARosterVoidsBeforeItIsSavedIsNotConfirmed() {
+    SignedChange deny = operators.joint(DENY, NETWORK);
+    PolicyKeys next = withoutCarol();
+    List<Policy.Copies> answer = operators.submit(0, deny);
+    operators.enrol(next);
+    mesh.run(6_000);
+
+    assertEverywhere(NETWORK, State.NONE);
+    assertThat(answer).singleElement().matches(copies -> !copies.isDurable());
+  }
+
+  @Test
+  void aFullPolicyStillTakesTheAllowOfEverything() {
+    publishInParts(
+        IntStream.range(0, PolicySet.MOST_JOINT)
+            .mapToObj(i -> operators.joint(DENY, Prefix.v4(i, 32)))
+            .toList()
+            .stream());
+    assertThatThrownBy(() -> operators.submit(0, operators.joint(ALLOW, NETWORK)))
+        .hasMessageContaining("full");
+
+    operators.publish(operators.joint(ALLOW, Prefix.parseAnyLength("0.0.0.0/0")));
+
+    assertThat(mesh.node(0).stateOf(Prefix.v4(1, 32))).isEqualTo(State.ALLOWED);
+  }
+
+  @Test
   void eachRequestOfAFullImportIsSavedInTimeOverSlowLinks() {
     mesh.delay(50);
     publishInParts(
