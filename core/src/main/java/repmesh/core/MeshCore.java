@@ -176,7 +176,8 @@ public final class MeshCore {
             diagnostics,
             this::sections,
             () -> condition() == Condition.FRESH,
-            this::isOverloaded);
+            this::isOverloaded,
+            rules::lifeMillis);
 
     storedLogs =
         new StoredLogs(

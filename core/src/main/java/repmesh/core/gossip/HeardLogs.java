@@ -212,7 +212,7 @@ final class HeardLogs {
     if (page.stampMillis() < oldMillis() || page.header().isLegacy()) {
       HeardLog log = of(page.reporter());
       long leastEntries = Math.round(allowance.pageMillis() / allowance.quotaEntryMillis());
-      log.countOld(Math.max(leastEntries, page.header().entryCount()));
+      log.countOld(Math.max(leastEntries, page.header().statedCount()));
       if (log.oldEntries() > mostOldEntries(allowance)) {
         sated.add(page.reporter());
       }

@@ -140,7 +140,7 @@ final class ItemIntake {
   /** Nonsense is its author's doing, and counts as no entries at every node alike. */
   private List<Entry> entriesOf(Page page) {
     try {
-      return page.entries();
+      return page.stated();
     } catch (MalformedException _) {
       diagnostics.count("pages_malformed");
       return List.of();

@@ -91,7 +91,7 @@ public record Allowance(
   /** With {@link Usage#NONE}, checks the page by itself. */
   public boolean admits(Usage before, PageHeader page) {
     Usage stated = page.usage();
-    Usage due = spend(stated.rateFromMillis, stated.quotaFromMillis, page.entryCount());
+    Usage due = spend(stated.rateFromMillis, stated.quotaFromMillis, page.statedCount());
     return before.isBefore(stated)
         && stated.rateUntilMillis >= due.rateUntilMillis
         && stated.quotaUntilMillis >= due.quotaUntilMillis

@@ -14,8 +14,8 @@ import repmesh.core.roster.Signer;
  * A batch of a log's entries, as every node hears it. Its signature is that of the heartbeat that
  * went with it, which has the page's stamp and names the page as the head.
  *
- * @param content the entries, encoded. Later versions may add bytes after them. Of an old page, all
- *     its bytes
+ * @param content the entries and any restated verdicts, encoded. Later versions may add bytes after
+ *     them. Of an old page, all its bytes
  */
 public record Page(PageHeader header, byte[] content, SignedHead signed) {
   private static final int MAX_BYTES_PER_ENTRY = 32;
@@ -47,7 +47,7 @@ public record Page(PageHeader header, byte[] content, SignedHead signed) {
 
   /** What it counts for against an allowance. An old page has more bytes than its entries. */
   public int chargedEntries() {
-    return Math.max(header.entryCount(), content.length / MAX_BYTES_PER_ENTRY);
+    return Math.max(header.statedCount(), content.length / MAX_BYTES_PER_ENTRY);
   }
 
   /** Only if the header {@linkplain PageHeader#isLegacy is old}. */
@@ -62,10 +62,15 @@ public record Page(PageHeader header, byte[] content, SignedHead signed) {
         : PackedEntries.decode(content, header.entryCount());
   }
 
-  /** A page of nonsense says nothing, as in a tally. */
+  /** The same, and then the restated verdicts: all that counts as of this page. */
+  public List<Entry> stated() {
+    return header.isLegacy() ? entries() : PackedEntries.decode(content, header.statedCount());
+  }
+
+  /** What it has {@link #stated}. A page of nonsense says nothing, as in a tally. */
   public List<Entry> validEntries() {
     try {
-      return entries();
+      return stated();
     } catch (MalformedException _) {
       return List.of();
     }
@@ -84,7 +89,7 @@ public record Page(PageHeader header, byte[] content, SignedHead signed) {
     }
     PageHeader header = PageHeader.readWith(in, Hash.of(content));
     ByteReader.require(
-        content.length <= header.entryCount() * MAX_BYTES_PER_ENTRY,
+        content.length <= header.statedCount() * MAX_BYTES_PER_ENTRY,
         "a page is too long for its entries");
     var signed =
         new SignedHead(

@@ -16,7 +16,8 @@ import repmesh.core.roster.Reporter;
  * @param firstSeq the number of its first entry
  * @param previous the hash of the header before
  * @param ancestry commits to earlier headers, so that any of them has a short proof
- * @param extension fields of later versions, which are hashed and passed on unread
+ * @param extension the {@link #restatedCount}, and fields of later versions, which are hashed and
+ *     passed on unread
  */
 public record PageHeader(
     int reporter,
@@ -37,6 +38,7 @@ public record PageHeader(
   public static final long LIMIT = 1L << 48;
 
   private static final int MAX_EXTENSION_BYTES = 128;
+  private static final byte RESTATED_TAG = 'R';
 
   /** Stands where the hash of the entries or the sections would. No bytes have this hash. */
   static final Hash LEGACY = new Hash(0, 0, 0, 8);
@@ -87,6 +89,23 @@ public record PageHeader(
     return entriesHash.equals(LEGACY);
   }
 
+  /** The extension of a page that restates so many verdicts. */
+  public static byte[] restating(int count) {
+    return count == 0 ? new byte[0] : new byte[] {RESTATED_TAG, (byte) (count >> 8), (byte) count};
+  }
+
+  /** How many verdicts of earlier pages follow the entries. They count anew, but get no numbers. */
+  public int restatedCount() {
+    return extension.length < 3 || extension[0] != RESTATED_TAG || isLegacy()
+        ? 0
+        : Math.min(MAX_ENTRIES - entryCount, (extension[1] & 0xff) << 8 | (extension[2] & 0xff));
+  }
+
+  /** The entries and the restated verdicts. */
+  public int statedCount() {
+    return entryCount + restatedCount();
+  }
+
   public long nextSeq() {
     return firstSeq + entryCount;
   }
@@ -130,21 +149,24 @@ public record PageHeader(
     long firstSeq = in.number();
     int entryCount = in.upTo(MAX_ENTRIES);
     ByteReader.require(
-        number >= 1 && firstSeq >= 1 && entryCount >= 1 && (number | stamp | firstSeq) < LIMIT,
-        "a page has entries, and its numbers are from 1 and below 2^48");
-    return new PageHeader(
-        reporter,
-        number,
-        previousStamp,
-        stamp,
-        usage,
-        firstSeq,
-        entryCount,
-        Hash.read(in),
-        SkipLink.read(in, number),
-        entriesHash,
-        Hash.read(in),
-        in.raw(in.upTo(MAX_EXTENSION_BYTES)));
+        number >= 1 && firstSeq >= 1 && (number | stamp | firstSeq) < LIMIT,
+        "a page's numbers are from 1 and below 2^48");
+    var header =
+        new PageHeader(
+            reporter,
+            number,
+            previousStamp,
+            stamp,
+            usage,
+            firstSeq,
+            entryCount,
+            Hash.read(in),
+            SkipLink.read(in, number),
+            entriesHash,
+            Hash.read(in),
+            in.raw(in.upTo(MAX_EXTENSION_BYTES)));
+    ByteReader.require(header.statedCount() >= 1, "a page has entries");
+    return header;
   }
 
   void writeWithoutEntriesHash(ByteWriter out) {

@@ -3,18 +3,21 @@ package repmesh.core.replication;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.PageHeader;
 import repmesh.core.log.PageStore;
 import repmesh.core.log.StoredPage;
+import repmesh.core.log.entry.RequestKey;
 
 /** The requests whose entries are signed. Each gets its numbers once its page is stored. */
 final class Acknowledgements {
   private static final int MAX_ENTRIES = 2 * Tail.MAX_UNSTORED * PageHeader.MAX_ENTRIES;
 
-  private record Signed(Post post, long page, long firstSeq) {}
+  private record Signed(Post post, long page, long firstSeq, long stampMillis, boolean isRetry) {}
 
   private record Retry(Post post, long page) {}
 
@@ -23,6 +26,8 @@ final class Acknowledgements {
   private final TailFile file;
   private final Rounds rounds;
   private final WantedPages wanted;
+  private final UnansweredRequests unanswered;
+  private final LongPredicate isArchived;
   private final BooleanSupplier isFresh;
   private final Deque<Signed> signed = new ArrayDeque<>();
 
@@ -38,12 +43,16 @@ final class Acknowledgements {
       TailFile file,
       Rounds rounds,
       WantedPages wanted,
+      UnansweredRequests unanswered,
+      LongPredicate isArchived,
       BooleanSupplier isFresh) {
     this.self = self;
     this.pages = pages;
     this.file = file;
     this.rounds = rounds;
     this.wanted = wanted;
+    this.unanswered = unanswered;
+    this.isArchived = isArchived;
     this.isFresh = isFresh;
   }
 
@@ -55,9 +64,9 @@ final class Acknowledgements {
     return signed.isEmpty() ? null : signed.element().post;
   }
 
-  void await(Post post, long page, long firstSeq) {
+  void await(Post post, long page, long firstSeq, long stampMillis) {
     entries += post.entries().size();
-    signed.add(new Signed(post, page, firstSeq));
+    signed.add(new Signed(post, page, firstSeq, stampMillis, false));
   }
 
   /** An earlier try is in that page. Disks may have been lost since, so it is stored again. */
@@ -85,16 +94,28 @@ final class Acknowledgements {
         it -> {
           boolean isStored = rounds.isStored(it.page);
           if (isStored) {
-            long lastSeq = it.firstSeq + it.post.entries().size() - 1;
-            answer(
-                it.post,
-                isBarred(it.post)
-                    ? new Outcome.NotDurable(
-                        "this node turned stale after it had signed the confirmation")
-                    : new Outcome.Acknowledged(it.firstSeq, lastSeq));
+            answerStored(it);
           }
           return isStored;
         });
+    unanswered.save(rounds.storedThrough());
+  }
+
+  private void answerStored(Signed request) {
+    Post post = request.post;
+    if (isBarred(post)) {
+      answer(
+          post,
+          new Outcome.NotDurable("this node turned stale after it had signed the confirmation"));
+    } else if (!request.isRetry && unanswered.hasExpired(request.stampMillis)) {
+      unanswered.add(post.key());
+      answer(post, new Outcome.NotDurable("it expired while this node was paused"));
+    } else {
+      entries -= post.entries().size();
+      long lastSeq = request.firstSeq + post.entries().size() - 1;
+      unanswered.acknowledge(
+          post, request.stampMillis, new Outcome.Acknowledged(request.firstSeq, lastSeq));
+    }
   }
 
   /** Gives up the requests that have waited too long, and returns those still to be answered. */
@@ -107,6 +128,10 @@ final class Acknowledgements {
         .forEach(this::fetch);
     List<Post> late =
         signed.stream().map(Signed::post).filter(it -> it.hasTimedOut(uptimeMillis)).toList();
+    signed.stream()
+        .filter(it -> !it.isRetry && it.post.hasTimedOut(uptimeMillis))
+        .forEach(it -> unanswered.add(it.post.key()));
+    unanswered.save(rounds.storedThrough());
     signed.removeIf(it -> it.post.hasTimedOut(uptimeMillis));
     late.forEach(post -> entries -= post.entries().size());
     return late;
@@ -116,7 +141,10 @@ final class Acknowledgements {
   private boolean find(Retry retry) {
     StoredPage stored =
         retry.page > file.synced().number() ? null : pages.getWhole(self, retry.page);
-    if (stored == null || !rounds.hasRoomFor(retry.page)) {
+    if (stored == null) {
+      return isArchived.test(retry.page) && answerFromIndex(retry);
+    }
+    if (!rounds.hasRoomFor(retry.page)) {
       return false;
     }
     Post post = retry.post;
@@ -128,12 +156,30 @@ final class Acknowledgements {
               .entries()
               .subList(offset, offset + request.count())
               .equals(post.entries())) {
-        signed.add(new Signed(post, retry.page, stored.page().header().firstSeq() + offset));
+        PageHeader header = stored.page().header();
+        signed.add(
+            new Signed(post, retry.page, header.firstSeq() + offset, header.stampMillis(), true));
         rounds.begin(stored, null);
         return true;
       }
     }
     answer(post, new Outcome.KeyReused());
+    return true;
+  }
+
+  /** An archived page is in its operator's care, so it is not stored again. */
+  private boolean answerFromIndex(Retry retry) {
+    Post post = retry.post;
+    RequestKey key = Objects.requireNonNull(post.key());
+    RequestIndex.Logged logged = file.requests().find(key);
+    if (logged == null || logged.firstSeq() == 0) {
+      return false;
+    }
+    if (logged.digest() == RequestIndex.digestOf(key, post.entries())) {
+      answerStored(new Signed(post, retry.page, logged.firstSeq(), 0, true));
+    } else {
+      answer(post, new Outcome.KeyReused());
+    }
     return true;
   }
 

@@ -143,10 +143,11 @@ final class Author {
     PageHeader last = file.tail().last();
     long stampMillis = nextStampMillis();
     var entries = new ArrayList<Entry>();
+    var restated = new ArrayList<Entry>();
     var requests = new TreeMap<Long, StoredPage.Request>();
     var repeats = new ArrayList<Post>();
     for (Post post = queue.peek(); post != null; post = queue.peek()) {
-      int size = entries.size() + post.entries().size();
+      int size = entries.size() + restated.size() + post.entries().size();
       if (size > PageHeader.MAX_ENTRIES || allowanceWaitMillis(stampMillis, size) > 0) {
         break;
       }
@@ -160,13 +161,15 @@ final class Author {
         requests.put(
             key.high(), new StoredPage.Request(key, entries.size(), post.entries().size()));
       }
-      acknowledgements.await(post, last.number() + 1, last.nextSeq() + entries.size());
-      entries.addAll(post.entries());
+      acknowledgements.await(post, last.number() + 1, last.nextSeq() + entries.size(), stampMillis);
+      (post.restates() ? restated : entries).addAll(post.entries());
     }
+    entries.addAll(restated);
     if (!entries.isEmpty()) {
       sign(
           stampMillis,
           entries,
+          restated.size(),
           requests.values().stream()
               .sorted(Comparator.comparingInt(StoredPage.Request::offset))
               .toList());
@@ -174,23 +177,24 @@ final class Author {
     repeats.forEach(this::joinsEarlierTry);
   }
 
-  private void sign(long stampMillis, List<Entry> entries, List<StoredPage.Request> requests) {
+  private void sign(
+      long stampMillis, List<Entry> stated, int restated, List<StoredPage.Request> requests) {
     Tail tail = file.tail();
-    byte[] content = Page.encode(entries);
+    byte[] content = Page.encode(stated);
     var header =
         new PageHeader(
             self,
             tail.head().number() + 1,
             tail.last().stampMillis(),
             stampMillis,
-            allowance().after(tail.last().usage(), stampMillis, entries.size()),
+            allowance().after(tail.last().usage(), stampMillis, stated.size()),
             tail.last().nextSeq(),
-            entries.size(),
+            stated.size() - restated,
             tail.head().hash(),
             tail.ancestry().next(),
             Hash.of(content),
             StoredPage.hashOf(requests),
-            new byte[0]);
+            PageHeader.restating(restated));
     var heartbeat = Heartbeat.sign(signatures, self, stampMillis, header.head(), sections.get());
     var stored = new StoredPage(new Page(header, content, heartbeat.signed()), requests);
     file.append(stored, rounds.storedThrough());

@@ -175,7 +175,7 @@ final class Holder {
       }
       return;
     }
-    ByteReader.require(!page.entries().isEmpty(), "a page has entries");
+    ByteReader.require(!page.stated().isEmpty(), "a page has entries");
     if (Allowance.toRead(directory.roster(), page.header())
         .admits(Allowance.Usage.NONE, page.header())) {
       hold(message);

@@ -6,11 +6,16 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.RequestKey;
 
-/** A client's request, until it has its one answer. */
+/**
+ * A client's request, until it has its one answer.
+ *
+ * @param restates whether its verdicts are entries already, and are only to count anew
+ */
 record Post(
     List<Entry> entries,
     @Nullable RequestKey key,
     boolean confirms,
+    boolean restates,
     long arrivedMillis,
     Consumer<Outcome> done) {
   /** Under the five seconds that the API promises, by more than a tick. */
@@ -22,8 +27,15 @@ record Post(
         entries,
         key == null ? null : RequestKey.of(key),
         entries.stream().anyMatch(entry -> !entry.kind().isVerdict()),
+        false,
         uptimeMillis,
         done);
+  }
+
+  /** Its verdicts once more, within the same time. */
+  Post restatement(Consumer<Outcome> restated) {
+    List<Entry> verdicts = entries.stream().filter(entry -> entry.kind().isVerdict()).toList();
+    return new Post(verdicts, null, false, true, arrivedMillis, restated);
   }
 
   boolean hasTimedOut(long uptimeMillis) {

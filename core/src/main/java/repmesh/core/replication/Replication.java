@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -52,6 +53,7 @@ public final class Replication {
   private final ReceiptQueue receipts;
   private final MarkReceipts markReceipts;
   private final WantedPages wanted;
+  private final ArchivedElsewhere archivedElsewhere;
   private final Holder holder;
   private final Placement placement;
   private final Rounds rounds;
@@ -81,7 +83,8 @@ public final class Replication {
       Diagnostics diagnostics,
       Supplier<Sections> sections,
       BooleanSupplier isFresh,
-      BooleanSupplier isOverloaded) {
+      BooleanSupplier isOverloaded,
+      LongSupplier lifeMillis) {
     this.machine = machine;
     this.self = peers.self();
     this.membership = membership;
@@ -138,8 +141,14 @@ public final class Replication {
             placement,
             rounds,
             diagnostics);
-    acknowledgements = new Acknowledgements(self, pages, file, rounds, wanted, isFresh);
-    var queue = new PostQueue(Salt.draw(machine.random()));
+    archivedElsewhere = new ArchivedElsewhere(machine.disk());
+    Salt salt = Salt.draw(machine.random());
+    var unanswered =
+        new UnansweredRequests(machine.disk(), salt, file.tail(), clock, lifeMillis, this::restate);
+    acknowledgements =
+        new Acknowledgements(
+            self, pages, file, rounds, wanted, unanswered, this::isArchived, isFresh);
+    var queue = new PostQueue(salt);
     author =
         new Author(
             self,
@@ -240,6 +249,10 @@ public final class Replication {
     return lostReceipts;
   }
 
+  public ArchivedElsewhere archivedElsewhere() {
+    return archivedElsewhere;
+  }
+
   public WantedPages wanted() {
     return wanted;
   }
@@ -321,7 +334,9 @@ public final class Replication {
     }
     recovery.tick();
     rounds.tick();
-    file.requests().rebuild(pages, file.tail().last(), file.synced().number(), isRestLost);
+    archivedElsewhere.save();
+    file.requests()
+        .rebuild(pages, this::isArchived, file.tail().last(), file.synced().number(), isRestLost);
     List<Post> late = new ArrayList<>(author.expire());
     late.addAll(acknowledgements.expire(clock.uptimeMillis()));
     if (!late.isEmpty()) {
@@ -337,6 +352,14 @@ public final class Replication {
     }
     boolean maySign = recovery.isSettled() && barredKey() == null && delay() == null;
     return Math.min(maySign ? author.poll() : Long.MAX_VALUE, receipts.poll());
+  }
+
+  private void restate(Post verdicts) {
+    author.post(verdicts, knowsLog());
+  }
+
+  private boolean isArchived(long ownPage) {
+    return pages.isArchived(self, ownPage) || archivedElsewhere.through(self, ownPage) > 0;
   }
 
   private boolean remembers(int log) {

@@ -1,16 +1,21 @@
 package repmesh.core.replication;
 
-import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
-import java.util.Iterator;
+import java.util.Collection;
 import java.util.List;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.Hash;
 import repmesh.core.host.SideRecord;
 import repmesh.core.log.KeyRetention;
+import repmesh.core.log.Page;
 import repmesh.core.log.PageHeader;
 import repmesh.core.log.PageStore;
 import repmesh.core.log.StoredPage;
+import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.RequestKey;
 import repmesh.core.table.Salt;
 
@@ -25,12 +30,17 @@ final class RequestIndex {
   private static final int LEAST_KEYS_PER_SAVE = 64;
   private static final int PAGES_PER_STEP = 256;
 
-  /** {@code key} is 64 bits of its hash. The page itself has the rest. */
-  private record Logged(long key, long page) {}
+  /**
+   * One request.
+   *
+   * @param key 64 bits of its hash
+   * @param firstSeq with the digest, what a retry needs if the page is archived. 0 in an old file
+   */
+  record Logged(long key, long page, long firstSeq, long digest) {}
 
   private final SideRecord file;
   private final Salt salt;
-  private final Long2LongLinkedOpenHashMap pageByKey = new Long2LongLinkedOpenHashMap();
+  private final Long2ObjectLinkedOpenHashMap<Logged> byKey = new Long2ObjectLinkedOpenHashMap<>();
   private final List<Logged> unsaved = new ArrayList<>();
   private long savedThrough;
   private long indexedThrough;
@@ -61,14 +71,23 @@ final class RequestIndex {
   }
 
   void writeUnsaved(ByteWriter out) {
-    out.number(pageByKey.isEmpty() ? indexedThrough : pageByKey.get(pageByKey.firstLongKey()) - 1);
+    out.number(byKey.isEmpty() ? indexedThrough : byKey.get(byKey.firstLongKey()).page - 1);
     out.number(savedThrough);
-    write(out, unsaved.size(), unsaved.iterator());
+    write(out, unsaved);
   }
 
   /** The page that has the key, or one that shares 64 bits with it. 0 if none has. */
   long pageOf(RequestKey key) {
-    return pageByKey.get(salt.mix(key.high()));
+    Logged logged = find(key);
+    return logged == null ? 0 : logged.page;
+  }
+
+  @Nullable Logged find(RequestKey key) {
+    return byKey.get(salt.mix(key.high()));
+  }
+
+  static long digestOf(RequestKey key, List<Entry> entries) {
+    return key.low() ^ Hash.of(Page.encode(entries)).a();
   }
 
   /** It is short of the log's end only if the file was lost. */
@@ -80,13 +99,29 @@ final class RequestIndex {
   void add(StoredPage stored) {
     long number = stored.page().number();
     if (number == indexedThrough + 1) {
-      stored.requests().forEach(request -> put(new Logged(request.key().high(), number)));
+      List<Entry> entries = stored.requests().isEmpty() ? List.of() : stored.page().validEntries();
+      for (StoredPage.Request request : stored.requests()) {
+        int end = Math.min(entries.size(), request.offset() + request.count());
+        long digest =
+            digestOf(request.key(), entries.subList(Math.min(end, request.offset()), end));
+        put(
+            new Logged(
+                request.key().high(),
+                number,
+                stored.page().header().firstSeq() + request.offset(),
+                digest));
+      }
       indexedThrough = number;
     }
   }
 
   /** Reads some of what a lost file had back from the log. Archived pages are too old to matter. */
-  void rebuild(PageStore pages, PageHeader last, long lastPage, boolean isRestLost) {
+  void rebuild(
+      PageStore pages,
+      LongPredicate isArchived,
+      PageHeader last,
+      long lastPage,
+      boolean isRestLost) {
     if (indexedThrough == 0 && last.isLegacy() && !findKeyWindow(pages, last, isRestLost)) {
       return;
     }
@@ -96,7 +131,7 @@ final class RequestIndex {
       StoredPage stored = pages.getWhole(self, indexedThrough + 1);
       if (stored != null) {
         add(stored);
-      } else if (pages.isArchived(self, indexedThrough + 1) || (isRestLost && last.isLegacy())) {
+      } else if (isArchived.test(indexedThrough + 1) || (isRestLost && last.isLegacy())) {
         indexedThrough++;
       } else {
         return;
@@ -110,18 +145,13 @@ final class RequestIndex {
    */
   void saveIfDue() {
     int count = unsaved.size();
-    if (isSaving || count < Math.max(LEAST_KEYS_PER_SAVE, 2 * Math.sqrt(pageByKey.size()))) {
+    if (isSaving || count < Math.max(LEAST_KEYS_PER_SAVE, 2 * Math.sqrt(byKey.size()))) {
       return;
     }
     isSaving = true;
     long through = indexedThrough;
     var out = new ByteWriter();
-    write(
-        out,
-        pageByKey.size(),
-        pageByKey.long2LongEntrySet().stream()
-            .map(it -> new Logged(salt.unmix(it.getLongKey()), it.getLongValue()))
-            .iterator());
+    write(out, byKey.values());
     file.save(
         out.toBytes(),
         () -> {
@@ -151,9 +181,9 @@ final class RequestIndex {
   }
 
   private void put(Logged request) {
-    pageByKey.putAndMoveToLast(salt.mix(request.key), request.page);
-    if (pageByKey.size() > MAX_KEYS) {
-      pageByKey.removeFirstLong();
+    byKey.putAndMoveToLast(salt.mix(request.key), request);
+    if (byKey.size() > MAX_KEYS) {
+      byKey.removeFirst();
     }
     if (request.page > savedThrough) {
       unsaved.add(request);
@@ -161,25 +191,35 @@ final class RequestIndex {
   }
 
   private void read(ByteReader in, long through) {
+    var bare = new ArrayList<Logged>();
     long page = 0;
     for (int left = in.integer(); left > 0; left--) {
       long key = in.fixed64();
       page += in.number();
-      if (page > indexedThrough && page <= through) {
-        put(new Logged(key, page));
+      bare.add(new Logged(key, page, 0, 0));
+    }
+    for (Logged it : bare) {
+      Logged request =
+          in.remaining() == 0 ? it : new Logged(it.key, it.page, in.number(), in.fixed64());
+      if (request.page > indexedThrough && request.page <= through) {
+        put(request);
       }
     }
     indexedThrough = Math.max(indexedThrough, through);
   }
 
-  private void write(ByteWriter out, int count, Iterator<Logged> oldestFirst) {
+  private void write(ByteWriter out, Collection<Logged> oldestFirst) {
     out.number(indexedThrough);
-    out.number(count);
-    for (long page = 0; oldestFirst.hasNext(); ) {
-      Logged request = oldestFirst.next();
+    out.number(oldestFirst.size());
+    long page = 0;
+    for (Logged request : oldestFirst) {
       out.fixed64(request.key);
       out.number(request.page - page);
       page = request.page;
+    }
+    for (Logged request : oldestFirst) {
+      out.number(request.firstSeq);
+      out.fixed64(request.digest);
     }
   }
 }

@@ -34,7 +34,6 @@ class WritingAgainTest {
   }
 
   @Test
-  @KnownBug("archived-start")
   void aLostFileOfKeysWaitsForNoPageThatTheOthersHaveArchived() {
     writeAndArchive();
     author.data().wipe();

@@ -70,12 +70,10 @@ public record ArchivedLog(Archive archive, int reporter, Directory directory, Ve
     }
   }
 
-  /** Pages between the two have entries, unless they can be old ones. */
   private static boolean contradict(Page earlier, Page later) {
     return later.number() == earlier.number() + 1
         ? !later.header().follows(earlier.header(), earlier.head().hash())
-        : later.header().firstSeq()
-            < earlier.header().nextSeq() + (earlier.header().isLegacy() ? 0 : 1);
+        : later.header().firstSeq() < earlier.header().nextSeq();
   }
 
   /** Before any of its entries is given out. */

@@ -28,6 +28,7 @@ import repmesh.core.log.Page;
 import repmesh.core.log.PageHeader;
 import repmesh.core.log.PageStore;
 import repmesh.core.log.StoredPage;
+import repmesh.core.replication.ArchivedElsewhere;
 import repmesh.core.replication.Replication;
 import repmesh.core.roster.Roster;
 import repmesh.core.wire.MessageType;
@@ -95,6 +96,7 @@ final class PageSearches {
   private final RandomGenerator random;
   private final Waypoints waypoints;
   private final UpgradedPages upgraded;
+  private final ArchivedElsewhere elsewhere;
   private final Map<Long, Search> searches = new TreeMap<>();
 
   /** Their callers run only a few at a time. */
@@ -117,7 +119,9 @@ final class PageSearches {
       Sources sources,
       RandomGenerator random,
       Waypoints waypoints,
-      UpgradedPages upgraded) {
+      UpgradedPages upgraded,
+      ArchivedElsewhere elsewhere) {
+    this.elsewhere = elsewhere;
     this.upgraded = upgraded;
     this.waypoints = waypoints;
     this.peers = peers;
@@ -188,7 +192,13 @@ final class PageSearches {
         long provedPage = peer == peers.self() ? 0 : provedPages.getOrDefault(ask.log(), 0L);
         long lastOldPage =
             vouchesForLegacy ? Math.max(provedPage, upgraded.lastPage(ask.log())) : 0;
-        proof = prover.withWordOnPages(proof, gapFreeHead(ask.log()), provedPage, lastOldPage);
+        proof =
+            prover.withWordOnPages(
+                proof,
+                gapFreeHead(ask.log()),
+                provedPage,
+                lastOldPage,
+                elsewhere.through(ask.log(), ask.span().from()));
       }
       if (peer != peers.self()) {
         peers.charge(peer, proof.bytes() + prover.bytesRead() / 16);
@@ -390,7 +400,16 @@ final class PageSearches {
               .sorted(Comparator.reverseOrder())
               .skip(tooFew)
               .findFirst()
+              .map(last -> Math.min(last, query.anchor.number()))
               .orElse(0L);
+      // Only what no holder has is passed on, since a word that is repeated passes for two
+      // archives.
+      if (allAnswered
+          && query.reach == Reach.ALL
+          && query.span.unit() == Span.Unit.PAGES
+          && archivedThrough >= query.span.from()) {
+        elsewhere.add(query.log, query.span.from(), archivedThrough);
+      }
       done.accept(
           new Found(
               found,
@@ -398,7 +417,7 @@ final class PageSearches {
               2 * heard > witnesses.size(),
               witnesses.size() - heard <= Roster.liarsAmong(witnesses.size()),
               sources.leaveNoHope(query.log, answered),
-              Math.min(archivedThrough, query.anchor.number())));
+              archivedThrough));
     }
   }
 }

@@ -61,8 +61,14 @@ final class Prover {
    * Adds to a proof without pages what this node knows of them otherwise.
    *
    * @param lastOldPage it vouches for no old page beyond this one
+   * @param archivedElsewhere the last page from the span's first that others have archived, or 0
    */
-  Proof withWordOnPages(Proof partial, Head earlierFinalHead, long provedPage, long lastOldPage) {
+  Proof withWordOnPages(
+      Proof partial,
+      Head earlierFinalHead,
+      long provedPage,
+      long lastOldPage,
+      long archivedElsewhere) {
     Span span = ask.span();
     Head legacy = lastOldPage > 0 ? legacyWaypoint() : null;
     List<PageHeader> way = descend(earlierFinalHead, span);
@@ -79,7 +85,9 @@ final class Prover {
                 .map(PageHeader::head)
                 .toList();
     long archived =
-        span.unit() == Span.Unit.PAGES ? pages.archivedThrough(ask.log(), span.from()) : 0;
+        span.unit() == Span.Unit.PAGES
+            ? Math.max(archivedElsewhere, pages.archivedThrough(ask.log(), span.from()))
+            : 0;
     return new Proof(ask.id(), partial.path(), List.of(), vouched, archived);
   }
 

@@ -104,7 +104,8 @@ public final class StoredLogs {
             new UpgradedPages(
                 machine.disk(),
                 pages,
-                log -> Finality.holdsWhole(membership.directory(), self, log)));
+                log -> Finality.holdsWhole(membership.directory(), self, log)),
+            replication.archivedElsewhere());
     past = new PastRosters(membership, replication, finality, sources);
     polls =
         new MarkPolls(

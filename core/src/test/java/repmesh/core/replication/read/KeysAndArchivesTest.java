@@ -11,10 +11,10 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import repmesh.core.log.PageStore;
 import repmesh.core.log.StoredPage;
+import repmesh.core.replication.Outcome;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
-import repmesh.testing.KnownBug;
 
 /** What must outlive repair and archiving, besides the entries. */
 class KeysAndArchivesTest {
@@ -35,7 +35,6 @@ class KeysAndArchivesTest {
   }
 
   @Test
-  @KnownBug("archived-key-never-answers")
   void aRetryIsAnsweredThoughItsPageIsArchived() {
     TestMesh mesh = withTwentyPages();
     mesh.node(0).data().archive(0, 8);
@@ -44,7 +43,6 @@ class KeysAndArchivesTest {
   }
 
   @Test
-  @KnownBug("archive-forgotten")
   void archivedPagesAreNotMissedOnceEveryDiskHasBeenReplaced() {
     TestMesh mesh = withTwentyPages();
     mesh.nodes().forEach(node -> node.data().archive(0, 8));
@@ -71,6 +69,24 @@ class KeysAndArchivesTest {
     mesh.awaitAll(60_000, Reads::isRepaired);
 
     write(mesh, 0, 1, 12);
+  }
+
+  @Test
+  void soIsAReuseOfItsKeyAfterARestart() {
+    TestMesh mesh = TestMesh.ready(3, 1);
+    write(mesh, 0, 1, 80);
+    mesh.run(FINAL_MILLIS);
+    TestNode author = mesh.node(0);
+    author.data().archive(0, 72);
+    author.kill();
+    author.start();
+    mesh.awaitAll(30_000, Reads::isRepaired);
+
+    write(mesh, 0, 2, 2);
+    write(mesh, 0, 70, 70);
+    List<Outcome> reuse = author.post("key-2", Reads.verdict(3));
+    mesh.run(1_000);
+    assertThat(reuse).containsExactly(new Outcome.KeyReused());
   }
 
   private static TestMesh withTwentyPages() {

@@ -19,7 +19,6 @@ import repmesh.core.wire.MessageType;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.Tampering;
 import repmesh.lab.sim.world.SimulatedMachine;
-import repmesh.testing.KnownBug;
 
 /** Pages that were under way as a cut or a crash came. */
 class WaitingPagesTest {
@@ -33,7 +32,6 @@ class WaitingPagesTest {
   private final SimulatedMachine author = mesh.seat(0);
 
   @Test
-  @KnownBug("expired-ack")
   void aVerdictThatWasSignedAsALongCutBeganCountsOnceItIsAcknowledged() {
     Runnable heal = cutWithASignedPage(2, VERDICT);
     mesh.pass(OVER_A_LIFE_MILLIS);
@@ -43,7 +41,6 @@ class WaitingPagesTest {
   }
 
   @Test
-  @KnownBug("expired-ack")
   void soDoesOneWhoseAuthorWasDownForThatTime() {
     Runnable heal = cutWithASignedPage(2, VERDICT);
     mesh.seats(0, 2).forEach(SimulatedMachine::kill);
@@ -55,7 +52,6 @@ class WaitingPagesTest {
   }
 
   @Test
-  @KnownBug("expired-ack")
   void andOneWhoseAuthorWasPausedWithTheReceiptsOnTheirWay() {
     mesh.world().network().setSlower(200);
     author.ask(node -> node.post(List.of(VERDICT), "key", _ -> {}));
@@ -75,7 +71,6 @@ class WaitingPagesTest {
   }
 
   @Test
-  @KnownBug("expired-ack")
   void aVerdictInSuchAPageCountsToo() {
     crashWithAPageAtAll();
 
@@ -83,7 +78,6 @@ class WaitingPagesTest {
   }
 
   @Test
-  @KnownBug("expired-ack")
   void soDoesOneThatWasOnItsWayAsTheCutBegan() {
     long seals = author.seals();
     author.ask(node -> node.post(List.of(VERDICT), "key", _ -> {}));
@@ -99,7 +93,6 @@ class WaitingPagesTest {
   }
 
   @Test
-  @KnownBug("expired-ack")
   void andOneWhoseAuthorDiedBeforeItWasOut() {
     long seals = author.seals();
     author.ask(node -> node.post(List.of(VERDICT), "key", _ -> {}));
@@ -117,11 +110,22 @@ class WaitingPagesTest {
   }
 
   @Test
-  @KnownBug("expired-ack")
   void andOneWhoseAuthorRestartsBeforeTheRetry() {
     crashWithAPageAtAll();
     mesh.pass(2_000);
     author.kill();
+    mesh.start(List.of(author));
+
+    assertThatTheRetryCounts();
+  }
+
+  @Test
+  void andOneWhoseAuthorHasLostItsDataFolder() {
+    Runnable heal = cutWithASignedPage(2, VERDICT);
+    author.kill();
+    author.disk().damage(1);
+    heal.run();
+    mesh.pass(OVER_A_LIFE_MILLIS);
     mesh.start(List.of(author));
 
     assertThatTheRetryCounts();

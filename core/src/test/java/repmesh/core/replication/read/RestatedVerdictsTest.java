@@ -1,0 +1,38 @@
+package repmesh.core.replication.read;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static repmesh.core.replication.read.Reads.entries;
+import static repmesh.core.replication.read.Reads.read;
+import static repmesh.core.replication.read.Reads.readAt;
+import static repmesh.core.replication.read.Reads.verdict;
+import static repmesh.core.replication.read.Reads.write;
+
+import org.junit.jupiter.api.Test;
+import repmesh.core.roster.Rules;
+import repmesh.core.testing.TestMesh;
+
+/** A page that only restates verdicts has no entries, and no reader may trip over it. */
+class RestatedVerdictsTest {
+  @Test
+  void aLogReadsTheSameWithSuchAPageAtItsEndOrWithin() {
+    var mesh = new TestMesh(7, 1, new Rules(0.21, 30_000, 60_000));
+    mesh.awaitAll(20_000, node -> node.core().unreadyReason() == null);
+    write(mesh, 0, 1, 1);
+    mesh.cut(seat -> seat == 0);
+    var _ = mesh.node(0).post("key-2", verdict(2));
+    mesh.run(40_000);
+    mesh.heal();
+    mesh.run(10_000);
+
+    write(mesh, 0, 2, 2);
+    assertThat(mesh.node(0).core().lastPage(0).restatedCount()).isOne();
+    assertThat(readAt(mesh, _ -> true, 0, 100, false)).containsOnly(entries(1, 2));
+
+    write(mesh, 0, 2, 4);
+    Reads.wipe(mesh.node(0));
+    mesh.awaitAll(60_000, Reads::isRepaired);
+    assertThat(mesh.node(1).core().lastPage(0).number()).isEqualTo(5);
+    assertThat(readAt(mesh, _ -> true, 0, 100, true)).containsOnly(entries(1, 4));
+    assertThat(read(mesh, 1, 0, 3, 100, false)).isEqualTo(entries(3, 4));
+  }
+}
