@@ -14,5 +14,5 @@ Nine of the first 11 cases of `TakeoverTest` failed before the change. Nothing w
 ## Wrong guesses
 
 - The first rule ended a log once all remaining seats agreed. With 4 of 7 machines replaced, all who acknowledged a page can be gone, so the end must stay unknown.
-- That alone would leave no end after an orderly retirement of 3 of 7. So an author that was linked and heard at its retirement is taken to have stopped. A cut that begins under 3 s before defeats this: retired-as-a-cut-begins. The cure to try is the author's signed word that it has the roster.
+- That alone would leave no end after an orderly retirement of 3 of 7. So an author that was linked and heard at its retirement is taken to have stopped. A cut that begins under 3 s before defeats this: [retired-as-a-cut-begins](bugs/retired-as-a-cut-begins.md). The author's own word has replaced that guess.
 - A seat first said that it was fetching whenever repair was still checking a log. A retirement in a mesh that had just started then failed to take effect, most likely refused. It now says so only if it lacks final pages, or has yet to learn its marks.

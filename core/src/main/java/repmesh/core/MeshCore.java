@@ -59,6 +59,7 @@ import repmesh.core.status.StatusSection;
 import repmesh.core.status.SyncStatus;
 import repmesh.core.table.Salt;
 import repmesh.core.time.MeshClock;
+import repmesh.core.wire.MessageType;
 
 /**
  * One node's rules, joined up. One thread makes every call. After each batch of calls, and again
@@ -88,7 +89,6 @@ public final class MeshCore {
   }
 
   private final Listener listener;
-  private final PeerLinks links;
   private final Diagnostics diagnostics;
   private final Peers peers;
   private final Signatures signatures;
@@ -120,7 +120,7 @@ public final class MeshCore {
       @Nullable Invitation invitation,
       Listener listener) {
     this.listener = listener;
-    links = machine.links();
+    PeerLinks links = machine.links();
     diagnostics = new Diagnostics(listener::warn);
     SavedMembership saved = SavedMembership.load(machine, roster, invitation);
     int self = saved.directory().placeOf(machine.signer().key()).number();
@@ -259,14 +259,16 @@ public final class MeshCore {
   public boolean admit(int peer, int frameBytes) {
     Reporter sender = directory().find(peer);
     return sender != null
-        && !sender.retired()
+        && (!sender.retired() || storedLogs.farewells().awaits(peer))
         && peer != peers.self()
         && peers.admit(peer, frameBytes);
   }
 
   /** A frame that has just been admitted. */
   public void receive(int peer, byte[] frame) {
-    peers.receive(peer, frame);
+    if (!storedLogs.farewells().awaits(peer) || MessageType.of(frame) == MessageType.FAREWELL) {
+      peers.receive(peer, frame);
+    }
   }
 
   /** Logs 1 to {@link #MAX_REQUEST} entries, whole or not at all. Answers once, within 5 s. */
@@ -562,9 +564,8 @@ public final class MeshCore {
   }
 
   private void membershipChanged() {
-    // It looks at the links of retired keys, so it comes before they are closed.
     storedLogs.membershipChanged();
-    links.admit(membership.directory());
+    storedLogs.farewells().membershipChanged();
     certification.membershipChanged();
     if (!roster().equals(announced)) {
       announced = roster();

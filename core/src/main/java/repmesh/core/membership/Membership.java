@@ -436,10 +436,11 @@ public final class Membership {
     // Or, if they were a majority, those who leave would go on as a mesh of their own.
     var leaving =
         IntArrayList.toList(
-            newest().roster().listed().stream()
+            directory().reporters().stream()
+                .filter(it ->
+                    !it.retired() && it.sponsor() < rows.size() && rows.get(it.sponsor()).retired())
                 .mapToInt(Reporter::number)
-                .filter(
-                    seat -> seat < rows.size() && rows.get(seat).retired() && peers.isUp(seat)));
+                .filter(peers::isUp));
     peers.send(leaving, new Update(next, null, List.of()));
     terms.aimAt(next, dateMillis());
     saved.list(next, terms.counting());

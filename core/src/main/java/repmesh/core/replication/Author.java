@@ -42,6 +42,11 @@ final class Author {
   private final Backpressure backpressure;
   private long pageMillis = Long.MIN_VALUE;
 
+  /** The last page that another run has signed, as of this run's latest. */
+  private long inheritedPage;
+
+  private long signedPage = -1;
+
   Author(
       int self,
       Signatures signatures,
@@ -95,6 +100,12 @@ final class Author {
   /** For how long the last page's stamp keeps this node from signing another. */
   long aheadMillis() {
     return Math.max(0, file.tail().last().stampMillis() - clock.nowMillis() - AHEAD_MILLIS);
+  }
+
+  /** No later page has been acknowledged, in this run or another. */
+  long lastAcknowledgedPage() {
+    long last = file.tail().head().number();
+    return last == signedPage ? Math.max(inheritedPage, rounds.storedThrough()) : last;
   }
 
   /** Gives up the requests that have waited too long, and leaves them to be answered. */
@@ -180,6 +191,8 @@ final class Author {
   private void sign(
       long stampMillis, List<Entry> stated, int restated, List<StoredPage.Request> requests) {
     Tail tail = file.tail();
+    inheritedPage = tail.head().number() == signedPage ? inheritedPage : tail.head().number();
+    signedPage = tail.head().number() + 1;
     byte[] content = Page.encode(stated);
     var header =
         new PageHeader(

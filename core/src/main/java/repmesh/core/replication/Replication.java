@@ -194,6 +194,11 @@ public final class Replication {
     return recovery.isSettled();
   }
 
+  /** No later page of this node's log has been acknowledged. */
+  public long lastAcknowledgedPage() {
+    return knowsItsEnd() ? author.lastAcknowledgedPage() : PageHeader.LIMIT;
+  }
+
   /** This node's own pages up to this one are stored, and can have been acknowledged. */
   public long storedThrough() {
     return rounds.storedThrough();
@@ -347,7 +352,8 @@ public final class Replication {
 
   /** Makes a page if one is due, and returns the uptime at which to call again at the latest. */
   public long poll() {
-    if (recovery.isSettled()) {
+    // A retired key has told the others of its last acknowledgement.
+    if (recovery.isSettled() && !isRetired()) {
       acknowledgements.poll();
     }
     boolean maySign = recovery.isSettled() && barredKey() == null && delay() == null;
@@ -376,9 +382,13 @@ public final class Replication {
     return file.requests().indexedThrough() == file.tail().head().number();
   }
 
-  private @Nullable String barredKey() {
+  private boolean isRetired() {
     Reporter known = membership.directory().find(self);
-    if (known == null || known.retired()) {
+    return known == null || known.retired();
+  }
+
+  private @Nullable String barredKey() {
+    if (isRetired()) {
       return "its key has been retired";
     }
     if (recovery.isBarred()) {

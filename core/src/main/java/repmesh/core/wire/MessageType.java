@@ -30,6 +30,7 @@ public enum MessageType {
   ASK_RECEIPT(44, Urgency.PROMPT),
   ASK_END(42, Urgency.PROMPT),
   LOG_END(43, Urgency.PROMPT),
+  FAREWELL(45, Urgency.URGENT),
 
   // Final heads, reads and repair: 50 to 69.
   CHECKPOINT(50, Urgency.PROMPT),

@@ -25,17 +25,13 @@ final class PastRosters {
   /** For each log, the term before which its mark has all that was acknowledged. */
   private final Int2LongMap takenOver = new Int2LongOpenHashMap();
 
-  /**
-   * The keys that were in touch as this node retired them. It told them first, and they stopped.
-   */
-  private final BitSet stopped = new BitSet();
-
-  private final Sources sources;
+  private final Farewells farewells;
   private List<Owed> owed = List.of();
   private IntList newest = IntList.of();
 
-  PastRosters(Membership membership, Replication replication, Finality finality, Sources sources) {
-    this.sources = sources;
+  PastRosters(
+      Membership membership, Replication replication, Finality finality, Farewells farewells) {
+    this.farewells = farewells;
     this.membership = membership;
     this.replication = replication;
     this.finality = finality;
@@ -43,11 +39,6 @@ final class PastRosters {
   }
 
   void membershipChanged() {
-    for (Reporter author : membership.directory().reporters()) {
-      if (author.retired() && sources.isInTouch(author.number())) {
-        stopped.set(author.number());
-      }
-    }
     Roster roster = membership.directory().roster();
     newest = replication.sampleOf(roster.seats().stream().mapToInt(Reporter::number));
     owed = membership.pastTerms().stream().map(term -> new Owed(term, past(term, roster))).toList();
@@ -80,7 +71,9 @@ final class PastRosters {
         .filter(
             it -> it.term.endedBy() > takenOver.get(log) && !it.term.closed().get(author.sponsor()))
         .map(it ->
-            stopped.get(log) ? new Succession.Past(it.past.seats(), it.past.heirs(), 0) : it.past)
+            farewells.endsBy(log, finality.mark(log).number())
+                ? new Succession.Past(it.past.seats(), it.past.heirs(), 0)
+                : it.past)
         .toList();
   }
 

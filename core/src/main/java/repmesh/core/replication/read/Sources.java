@@ -91,10 +91,6 @@ final class Sources {
     return gossip.newest(node) != null && !isSilent(node);
   }
 
-  boolean isInTouch(int node) {
-    return peers.isUp(node) && isInReach(node);
-  }
-
   int liars() {
     return membership.inForce().liarsAtMost();
   }

@@ -51,6 +51,7 @@ public final class StoredLogs {
   private final MarkCatchUp catchUp;
   private final HeardPages heardPages;
   private final MissedEnds missedEnds;
+  private final Farewells farewells;
   private final PastRosters past;
   private final LogTakeover takeover;
   private final Repair repair;
@@ -106,7 +107,8 @@ public final class StoredLogs {
                 pages,
                 log -> Finality.holdsWhole(membership.directory(), self, log)),
             replication.archivedElsewhere());
-    past = new PastRosters(membership, replication, finality, sources);
+    farewells = new Farewells(machine, peers, membership, replication);
+    past = new PastRosters(membership, replication, finality, farewells);
     polls =
         new MarkPolls(
             machine,
@@ -158,6 +160,10 @@ public final class StoredLogs {
     } else {
       reads.findEnd(log, done);
     }
+  }
+
+  public Farewells farewells() {
+    return farewells;
   }
 
   public RepairStatus repairStatus() {
@@ -274,6 +280,7 @@ public final class StoredLogs {
     } else if (reviews.isDue(uptimeMillis)) {
       review();
     }
+    farewells.tick();
     heardPages.tick();
     replication.wanted().takeUnsought().forEach(this::seek);
     searches.tick();

@@ -25,7 +25,6 @@ import repmesh.core.testing.FakeSigner;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
-import repmesh.testing.KnownBug;
 
 /** What one roster has acknowledged, the next must not deny. */
 class TakeoverTest {
@@ -94,7 +93,6 @@ class TakeoverTest {
   }
 
   @Test
-  @KnownBug("retired-as-a-cut-begins")
   void aLogDoesNotEndIfItsAuthorNeverGotTheRosterThatRetiresIt() {
     TestMesh mesh = TestMesh.ready(7, 9);
     write(mesh, 0, 1, 2);
