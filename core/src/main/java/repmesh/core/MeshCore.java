@@ -253,6 +253,7 @@ public final class MeshCore {
 
   public void linkDown(int peer) {
     gossip.linkDown(peer);
+    replication.linkDown(peer);
   }
 
   /** Charges the peer for a frame before it is read. If this says false, the frame is dropped. */

@@ -330,6 +330,10 @@ public final class Replication {
     rounds.linkUp(peer);
   }
 
+  public void linkDown(int peer) {
+    rounds.linkDown(peer);
+  }
+
   /** {@code isRestLost}: whether no seat has the pages of its own log that this disk lacks. */
   public void tick(boolean isRestLost) {
     // Gossip drops a page that seems to be from the future, so the tail waits for the time.

@@ -197,6 +197,16 @@ final class Rounds {
     }
   }
 
+  /**
+   * The seat may have gone with its disk, so its receipts count toward no page that still waits.
+   */
+  void linkDown(int peer) {
+    for (Round round : rounds.values()) {
+      round.copies.receipts.remove(peer);
+      round.marks.receipts.remove(peer);
+    }
+  }
+
   void tick() {
     // Later receipts may have come, and wait to be read.
     long readMillis = clock.uptimeMillis() - (gossip.isBehind() ? MAX_LATENCY_MILLIS : 0);

@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.host.Clock;
+import repmesh.core.host.Disk;
 import repmesh.core.host.Every;
 import repmesh.core.host.Peers;
 import repmesh.core.host.Timing;
@@ -79,7 +80,7 @@ final class PageSearches {
    * @param mostAnswered whether most of the log's witnesses answered
    * @param fewAreSilent whether the witnesses that did not are under a fifth
    * @param isExhaustive whether {@linkplain Sources#leaveNoHope nobody is left} to wait for
-   * @param archivedThrough the last page from the span's first that the holders have archived, or 0
+   * @param archived what the holders have archived from the span's first page on
    */
   record Found(
       List<StoredPage> pages,
@@ -87,7 +88,16 @@ final class PageSearches {
       boolean mostAnswered,
       boolean fewAreSilent,
       boolean isExhaustive,
-      long archivedThrough) {}
+      Archived archived) {}
+
+  /**
+   * The holders' word on their archives.
+   *
+   * @param ends where those end, up to the last page that enough have archived. None if too few
+   *     have
+   * @param isUnanimous whether no holder was silent
+   */
+  record Archived(List<Long> ends, boolean isUnanimous) {}
 
   private final Peers peers;
   private final Clock clock;
@@ -96,6 +106,7 @@ final class PageSearches {
   private final RandomGenerator random;
   private final Waypoints waypoints;
   private final UpgradedPages upgraded;
+  private final Disk disk;
   private final ArchivedElsewhere elsewhere;
   private final Map<Long, Search> searches = new TreeMap<>();
 
@@ -120,7 +131,9 @@ final class PageSearches {
       RandomGenerator random,
       Waypoints waypoints,
       UpgradedPages upgraded,
+      Disk disk,
       ArchivedElsewhere elsewhere) {
+    this.disk = disk;
     this.elsewhere = elsewhere;
     this.upgraded = upgraded;
     this.waypoints = waypoints;
@@ -203,7 +216,10 @@ final class PageSearches {
       if (peer != peers.self()) {
         peers.charge(peer, proof.bytes() + prover.bytesRead() / 16);
       }
-      peers.send(peer, proof);
+      // An answer without pages says that this disk lacks them.
+      if (peer == peers.self() || !proof.pages().isEmpty() || !disk.mayHidePages()) {
+        peers.send(peer, proof);
+      }
     }
   }
 
@@ -382,7 +398,7 @@ final class PageSearches {
     private void finish(List<StoredPage> found) {
       searches.remove(id);
       if (!found.isEmpty()) {
-        done.accept(new Found(found, 0, false, false, false, 0));
+        done.accept(new Found(found, 0, false, false, false, new Archived(List.of(), false)));
         return;
       }
       IntList witnesses = sources.witnesses(query.log);
@@ -402,14 +418,13 @@ final class PageSearches {
               .findFirst()
               .map(last -> Math.min(last, query.anchor.number()))
               .orElse(0L);
-      // Only what no holder has is passed on, since a word that is repeated passes for two
-      // archives.
-      if (allAnswered
-          && query.reach == Reach.ALL
-          && query.span.unit() == Span.Unit.PAGES
-          && archivedThrough >= query.span.from()) {
-        elsewhere.add(query.log, query.span.from(), archivedThrough);
-      }
+      List<Long> ends =
+          archived.values().stream()
+              .map(last -> Math.min(last, archivedThrough))
+              .filter(last -> last >= query.span.from())
+              .distinct()
+              .sorted()
+              .toList();
       done.accept(
           new Found(
               found,
@@ -417,7 +432,7 @@ final class PageSearches {
               2 * heard > witnesses.size(),
               witnesses.size() - heard <= Roster.liarsAmong(witnesses.size()),
               sources.leaveNoHope(query.log, answered),
-              archivedThrough));
+              new Archived(ends, allAnswered)));
     }
   }
 }

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -25,6 +26,7 @@ import repmesh.core.log.PageHeader;
 import repmesh.core.log.PageStore;
 import repmesh.core.log.StoredPage;
 import repmesh.core.membership.Membership;
+import repmesh.core.replication.ArchivedElsewhere;
 import repmesh.core.replication.KeptPages;
 import repmesh.core.replication.finality.Finality;
 import repmesh.core.roster.Reporter;
@@ -86,6 +88,7 @@ final class Repair {
   /** For each log, where it ended as this node came back. */
   private final IntToLongFunction missedEnd;
 
+  private final ArchivedElsewhere elsewhere;
   private final Diagnostics diagnostics;
   private final Map<Start, Duty> duties = new TreeMap<>(ORDER);
 
@@ -112,6 +115,7 @@ final class Repair {
       PageSearches searches,
       IntToLongFunction extent,
       IntToLongFunction missedEnd,
+      ArchivedElsewhere elsewhere,
       Diagnostics diagnostics) {
     this.self = self;
     this.disk = machine.disk();
@@ -123,6 +127,7 @@ final class Repair {
     this.searches = searches;
     this.extent = extent;
     this.missedEnd = missedEnd;
+    this.elsewhere = elsewhere;
     this.diagnostics = diagnostics;
     saved = Objects.requireNonNullElse(disk.load(FILE), new byte[0]);
     var in = new ByteReader(saved);
@@ -352,6 +357,11 @@ final class Repair {
     /** Pages are acknowledged in order, so none was after one whose keys no holder has. */
     private boolean seeksKeys = true;
 
+    /**
+     * Where holders' archives end. It takes no new ones before the last, or liars could drag on.
+     */
+    private final NavigableSet<Long> archiveEnds = new TreeSet<>();
+
     Pass(Duty duty, Head mark) {
       this.duty = duty;
       this.log = duty.log;
@@ -432,14 +442,8 @@ final class Repair {
     }
 
     private void take(long first, PageSearches.Found found) {
-      if (found.archivedThrough() >= first) {
-        long unproved = pages.shelf().ceiling(log, Math.max(first, provedBefore + 1));
-        if (unproved > 0 && unproved <= found.archivedThrough()) {
-          passedOver.merge(log, unproved, Math::min);
-        }
-        duty.owedFrom =
-            failures == 0 ? Math.max(duty.owedFrom, found.archivedThrough() + 1) : duty.owedFrom;
-        proceed(found.archivedThrough() + 1);
+      if (!found.archived().ends().isEmpty()) {
+        passOver(first, found.archived());
         return;
       }
       if (found.pages().isEmpty()) {
@@ -448,6 +452,24 @@ final class Repair {
         return;
       }
       keep(found.pages());
+    }
+
+    /** A holder whose archive ends sooner than the others' may have the pages after it. */
+    private void passOver(long first, PageSearches.Archived archived) {
+      if (archiveEnds.ceiling(first) == null) {
+        archiveEnds.addAll(archived.ends());
+      }
+      long last = Math.min(archiveEnds.tailSet(first).first(), archived.ends().getLast());
+      long unproved = pages.shelf().ceiling(log, Math.max(first, provedBefore + 1));
+      if (unproved > 0 && unproved <= last) {
+        passedOver.merge(log, unproved, Math::min);
+      }
+      // A word that is repeated passes for another archive, so no holder may have the pages.
+      if (archived.isUnanimous()) {
+        elsewhere.add(log, first, last);
+      }
+      duty.owedFrom = failures == 0 ? Math.max(duty.owedFrom, last + 1) : duty.owedFrom;
+      proceed(last + 1);
     }
 
     /** Stores those, and goes on from the first that is here without its requests' keys. */

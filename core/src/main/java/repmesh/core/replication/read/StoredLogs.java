@@ -106,6 +106,7 @@ public final class StoredLogs {
                 machine.disk(),
                 pages,
                 log -> Finality.holdsWhole(membership.directory(), self, log)),
+            machine.disk(),
             replication.archivedElsewhere());
     farewells = new Farewells(machine, peers, membership, replication);
     past = new PastRosters(membership, replication, finality, farewells);
@@ -135,6 +136,7 @@ public final class StoredLogs {
             searches,
             log -> Math.max(catchUp.extent(log).page(), missedEnds.of(log)),
             missedEnds::of,
+            replication.archivedElsewhere(),
             diagnostics);
     takeover =
         new LogTakeover(membership, gossip, finality, past, replication.lostReceipts(), polls);

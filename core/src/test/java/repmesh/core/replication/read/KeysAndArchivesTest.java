@@ -89,6 +89,21 @@ class KeysAndArchivesTest {
     assertThat(reuse).containsExactly(new Outcome.KeyReused());
   }
 
+  @Test
+  void whatOnlyOneHolderHasArchivedIsFetchedFromAnother() {
+    TestMesh mesh = withTwentyPages();
+    // Or the refill of the evidence would bring the pages.
+    mesh.run(900_000);
+    mesh.nodes().forEach(node -> node.data().archive(0, 6));
+    mesh.node(0).data().archive(0, 12);
+
+    for (int seat : List.of(1, 2)) {
+      wipe(mesh.node(seat));
+      mesh.awaitAll(60_000, Reads::isRepaired);
+      assertThat(Reads.synced(mesh.node(seat), 0)).containsSequence(Reads.verdicts(7, 20));
+    }
+  }
+
   private static TestMesh withTwentyPages() {
     TestMesh mesh = TestMesh.ready(3, 1);
     write(mesh, 0, 1, 20);

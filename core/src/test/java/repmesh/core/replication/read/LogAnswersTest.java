@@ -71,4 +71,23 @@ class LogAnswersTest {
         .map(EntryQuery.Match::entry)
         .isSubsetOf(Reads.verdicts(1, 3));
   }
+
+  @Test
+  void theReceiptOfASeatThatHasSinceGoneIsNoThirdCopy() {
+    TestMesh mesh = TestMesh.ready(3, 1);
+    mesh.node(2).kill();
+    var _ = mesh.node(0).post("key-1", verdict(1));
+    mesh.run(5_000);
+    mesh.node(1).kill();
+    mesh.node(1).data().wipe();
+    mesh.node(2).start();
+    mesh.run(20_000);
+
+    List<Outcome> retry = mesh.node(0).post("key-1", verdict(1));
+    mesh.run(5_000);
+    assertThat(retry).singleElement().isInstanceOf(Outcome.NotDurable.class);
+    mesh.node(1).start();
+    mesh.run(10_000);
+    write(mesh, 0, 1, 1);
+  }
 }
