@@ -264,7 +264,7 @@ final class Rounds {
   }
 
   private boolean endIfStored(Round round) {
-    if (!placement.sample().isMostlyAmong(round.marks.receipts)
+    if (!placement.sample().isEnough(round.marks.receipts)
         || !placement.provesCopies(round.copies.receipts, round.keepersAsked)) {
       return false;
     }
@@ -298,7 +298,7 @@ final class Rounds {
     var bare = new Store(round.message.stored(), null);
     peers.send(ask(round, keepers, sent), bare);
     PrivateSample sample = placement.sample();
-    if (!sample.isMostlyAmong(round.marks.receipts)) {
+    if (!sample.isEnough(round.marks.receipts)) {
       round.lagging.removeAll(round.marks.receipts);
       peers.send(ask(round, round.lagging, sent), bare);
       askForMarks(round, sample, sent);
@@ -312,7 +312,7 @@ final class Rounds {
     var question = new AskReceipt(round.page(), isNew);
     var asked = new IntArrayList();
     for (int seat :
-        round.timeouts == 0 ? sample.likeliest(sent, page, peers::isUp) : sample.seats()) {
+        round.timeouts == 0 ? sample.likeliest(sent, page, peers::isUp) : widened(round, sample)) {
       if (!sent.contains(seat) && !round.marks.receipts.contains(seat)) {
         round.marks.atMillis.putIfAbsent(seat, clock.uptimeMillis());
         if (!(isNew && sample.owes(seat, page) && peers.isUp(seat))) {
@@ -324,6 +324,13 @@ final class Rounds {
       asked.forEach((int seat) -> sample.asked(seat, question.lastPage()));
     }
     peers.send(asked, question);
+  }
+
+  /** The whole sample. Every seat if that leaves a doubt, as with about a third of them away. */
+  private IntList widened(Round round, PrivateSample sample) {
+    return round.timeouts > 1 && sample.isMostlyAmong(round.marks.receipts)
+        ? placement.order()
+        : sample.seats();
   }
 
   private boolean isOnItsWay(Round round, int seat) {

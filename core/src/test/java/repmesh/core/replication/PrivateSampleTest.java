@@ -9,7 +9,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.bytes.Hash;
-import repmesh.testing.KnownBug;
 
 class PrivateSampleTest {
   private static final int AUTHORS = 200;
@@ -29,9 +28,10 @@ class PrivateSampleTest {
   }
 
   @Test
-  @KnownBug("sample-ack")
   void noAuthorAcknowledgesOnAnIslandOfUnderHalf() {
     assertThat(authorsThatAcknowledge(3_000, 1_350)).isZero();
+    assertThat(authorsThatAcknowledge(3_000, 1_500)).isZero();
+    assertThat(authorsThatAcknowledge(300, 150)).isZero();
   }
 
   private static long authorsThatAcknowledge(int seats, int onTheIsland) {
@@ -39,7 +39,7 @@ class PrivateSampleTest {
     IntSet island = IntOpenHashSet.toSet(IntStream.range(0, onTheIsland));
     return IntStream.range(0, AUTHORS)
         .mapToObj(author -> new PrivateSample(Keepers.inOrder(all, new Hash(author, 0, 0, 0))))
-        .filter(sample -> sample.isMostlyAmong(island))
+        .filter(sample -> sample.isEnough(island))
         .count();
   }
 }
