@@ -10,6 +10,7 @@ The core was written three times, and "the third core" is today's. **Start with 
 
 - [Writing a log: a tail, and one round of receipts](tail-and-receipts.md)
 - [Acknowledging on a majority of marks](majority-of-marks.md)
+- [Acknowledging on the marks of W seats](acknowledging-on-w.md)
 - [Final heads, proved reads and repair](final-heads.md)
 - [A mark binds a seat only once it is pledged](pledged-marks.md)
 - [What proves three copies](three-copies.md)

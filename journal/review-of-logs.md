@@ -38,7 +38,7 @@ The price is that a seat whose mark lags for longer stores no more of that log u
 
 ## Open
 
-- **old-allowance.** A node that was suspended counts no time as cut off, so it can still sign that page. By reading, so can one that restarts on an island with the old roster.
+- **old-allowance.** A node that was suspended counts no time as cut off, so it can still sign that page. By reading, so can one that restarts on an island with the old roster. [Fixed since.](bugs/old-allowance.md)
   The whole cure is for holders and gossip to admit the pages of a tail at any earlier roster's allowance, which needs a bound for liars.
 - **archived-start.** A lost index of keys is read back from the page of its oldest key, and a lost tail from page 1. Both wait for good for archived pages: the first if the node was also wiped, the second always.
   The first should skip what repair has found archived. The second could start from the last page on the disk, but the next link needs hashes that may be in the archive.

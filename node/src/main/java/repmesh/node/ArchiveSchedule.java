@@ -2,9 +2,11 @@ package repmesh.node;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import repmesh.node.config.RetentionSettings;
 import repmesh.node.logbook.Logbook;
 import repmesh.node.store.Archive;
@@ -21,10 +23,11 @@ final class ArchiveSchedule {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("archive").daemon().factory());
 
-  ArchiveSchedule(RetentionSettings retention, FileDisk disk) {
+  /** {@code sparing} raises an age, so that what must stay does. */
+  ArchiveSchedule(RetentionSettings retention, FileDisk disk, UnaryOperator<Duration> sparing) {
     var _ =
         thread.scheduleWithFixedDelay(
-            () -> archive(retention, disk), 0, PERIOD_MINUTES, TimeUnit.MINUTES);
+            () -> archive(retention, disk, sparing), 0, PERIOD_MINUTES, TimeUnit.MINUTES);
   }
 
   /** A move that is under way may be cut short at any point. */
@@ -32,7 +35,8 @@ final class ArchiveSchedule {
     thread.shutdown();
   }
 
-  private static void archive(RetentionSettings retention, FileDisk disk) {
+  private static void archive(
+      RetentionSettings retention, FileDisk disk, UnaryOperator<Duration> sparing) {
     // Made here, it might be hidden under a disk that is mounted later.
     if (!Files.isDirectory(retention.archiveDir())) {
       LOG.warn(
@@ -41,7 +45,8 @@ final class ArchiveSchedule {
     }
     try {
       Archive.Moved moved =
-          disk.archive(retention.archiveDir(), retention.age(), retention.maxVaultBytes());
+          disk.archive(
+              retention.archiveDir(), sparing.apply(retention.age()), retention.maxVaultBytes());
       if (moved.pages() > 0) {
         LOG.info("moved {} old pages to {}", moved.pages(), retention.archiveDir());
       }

@@ -4,6 +4,7 @@ import io.netty.util.NetUtil;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -14,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import repmesh.core.host.Clock;
@@ -118,13 +120,15 @@ public final class Node implements AutoCloseable {
       var sensors =
           new SensorTable(config.dataDir().resolve("sensors"), () -> System.nanoTime() / 1_000_000);
       stops.push(sensors::close);
+      UnaryOperator<Duration> sparing =
+          age -> onCore(() -> HeldVerdicts.orOlder(age, core, effective.rules()));
       var backing =
           new HttpApi.Backing(
               thread,
               core,
               events,
               () -> gauges(config),
-              disk::archive,
+              (folder, age) -> disk.archive(folder, sparing.apply(age)),
               enforcement,
               sensors,
               history,
@@ -139,7 +143,7 @@ public final class Node implements AutoCloseable {
           NetUtil.toSocketAddressString(apiAddress()));
       runOnCore(core::start);
       if (config.retention() != null) {
-        stops.push(new ArchiveSchedule(config.retention(), disk)::close);
+        stops.push(new ArchiveSchedule(config.retention(), disk, sparing)::close);
       }
     } catch (IOException | RuntimeException e) {
       close();

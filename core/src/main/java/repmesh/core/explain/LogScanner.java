@@ -87,8 +87,11 @@ final class LogScanner {
     boolean hasOtherStance = false;
     // Finding the start is not counted here, so that every slice gets further.
     long stopBytes = scan.readBytes() + SLICE_BYTES;
+    long firstPage = scan.nextPage();
     while (!scan.isDone()
-        && (scan.readBytes() < stopBytes || scan.nextPage() == PageHeader.LIMIT)) {
+        && ((scan.readBytes() < stopBytes
+                && (scan.nextPage() == firstPage || !disk.vault().isSlow()))
+            || scan.nextPage() == PageHeader.LIMIT)) {
       Page page = scan.step();
       if (page != null && isSearch) {
         if (!query.matchesIn(page).isEmpty()) {

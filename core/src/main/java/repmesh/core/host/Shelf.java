@@ -26,6 +26,11 @@ public interface Shelf {
   /** The lowest number, at least {@code from}, that is neither held nor archived. */
   long firstMissing(int reporter, long from);
 
+  /** Whether reads have held up this turn of the core so long that a batch had better end. */
+  default boolean isSlow() {
+    return false;
+  }
+
   /** The last of the archived pages that begin with this one, or 0. */
   default long archivedThrough(int reporter, long from) {
     long held = ceiling(reporter, from);

@@ -109,7 +109,7 @@ public final class PageIndex {
   }
 
   public void tick() {
-    for (long bytes = 0; bytes < BUILD_BYTES_PER_TICK && !due.isEmpty(); ) {
+    for (long bytes = 0; bytes < BUILD_BYTES_PER_TICK && !due.isEmpty() && !shelf.isSlow(); ) {
       Segment segment = due.element();
       StoredPage stored = pages.get(segment.log, segment.firstPage() + hashes.size());
       bytes += PrefixScan.costOf(stored);

@@ -279,7 +279,9 @@ final class Recovery {
         peers.self(),
         // A new key cannot tell which rosters came before it, and liars may be most of an early
         // one.
-        restMayLie && lastPage() == 0 ? placement.rosterAge() : since,
+        restMayLie && lastPage() == 0
+            ? RosterAge.asOfKey(membership.inForce(), peers.self()).notBefore(since)
+            : since,
         placement.order(),
         newKeysCount ? remembers : remembersAll);
   }
@@ -423,7 +425,8 @@ final class Recovery {
         break;
       }
       next.add(stored);
-      left -= stored.page().content().length;
+      left =
+          pages.shelf().isSlow() && log != peers.self() ? 0 : left - stored.page().content().length;
     }
     return next;
   }

@@ -39,6 +39,9 @@ public final class Replication {
   /** Promise 1. */
   public static final int COPIES = Placement.COPIES;
 
+  /** So that the node is not ready by the time that a post gets its 503. */
+  private static final long LATE_MILLIS = Post.TIMEOUT_MILLIS * 2 / 3;
+
   private final Machine machine;
   private final int self;
   private final Membership membership;
@@ -410,15 +413,17 @@ public final class Replication {
     if (author.aheadMillis() > 0) {
       return "its last page is stamped " + Math.ceilDiv(author.aheadMillis(), 1_000) + " s ahead";
     }
-    if (finality.isLongCutOff()) {
+    if (finality.isLongCutOff(clock.nowMillis())) {
       return "it has long been cut off from most seats, and may not know the newest roster";
     }
     return knowsKeys() ? null : "it is reading its idempotency keys back from its log";
   }
 
   private @Nullable String unstoredPage() {
-    IntList awaited =
-        rounds.awaited(rounds.storedThrough() < startPage ? 0 : Post.TIMEOUT_MILLIS * 2 / 3);
+    if (file.savingMillis() >= LATE_MILLIS) {
+      return "its disk has not synced its last page yet";
+    }
+    IntList awaited = rounds.awaited(rounds.storedThrough() < startPage ? 0 : LATE_MILLIS);
     return awaited.isEmpty()
         ? null
         : "too few seats have stored its last page; it waits for "

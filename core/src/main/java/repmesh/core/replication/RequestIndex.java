@@ -127,7 +127,7 @@ final class RequestIndex {
     }
     int self = last.reporter();
     long end = Math.min(lastPage, indexedThrough + PAGES_PER_STEP);
-    while (indexedThrough < end) {
+    while (indexedThrough < end && !pages.shelf().isSlow()) {
       StoredPage stored = pages.getWhole(self, indexedThrough + 1);
       if (stored != null) {
         add(stored);

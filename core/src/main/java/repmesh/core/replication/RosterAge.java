@@ -19,6 +19,22 @@ record RosterAge(long newestSeatMillis, int retiredKeys, int rows) {
     return new RosterAge(Math.max(0, author.countsFromMillis() - 1), 0, author.number() + 1);
   }
 
+  /** That roster, less the seats that were added after the reporter's key. */
+  static RosterAge asOfKey(Roster roster, int reporter) {
+    RosterAge now = of(roster);
+    long newestMillis =
+        roster.rows().stream()
+            .limit(reporter + 1L)
+            .mapToLong(Reporter::countsFromMillis)
+            .max()
+            .orElse(0);
+    return new RosterAge(Math.min(newestMillis, now.newestSeatMillis), now.retiredKeys, now.rows);
+  }
+
+  RosterAge notBefore(RosterAge other) {
+    return new RosterAge(Math.max(newestSeatMillis, other.newestSeatMillis), retiredKeys, rows);
+  }
+
   /** Whether the seat had another key then, whose receipts the present one knows nothing of. */
   boolean precedesKeyOf(Reporter seat) {
     return seat.number() >= rows && seat.number() != seat.seat();

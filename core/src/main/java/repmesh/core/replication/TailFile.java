@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.Hash;
+import repmesh.core.host.Clock;
 import repmesh.core.host.KeyFolder;
 import repmesh.core.host.Machine;
 import repmesh.core.legacy.LegacySeal;
@@ -31,6 +32,7 @@ final class TailFile {
     ANOTHER_LOG
   }
 
+  private final Clock clock;
   private final KeyFolder folder;
   private final RequestIndex requests;
   private final LegacyTail legacy;
@@ -39,8 +41,10 @@ final class TailFile {
   private Head synced;
   private @Nullable Head marker;
   private boolean isSaving;
+  private long savingSinceMillis;
 
   TailFile(Machine machine, Reporter self, Predicate<SignedHead> isGenuine) {
+    clock = machine.clock();
     folder = machine.keyFolder();
     requests = new RequestIndex(folder.requestKeys(), Salt.draw(machine.random()));
     tail = Tail.empty(self);
@@ -111,6 +115,11 @@ final class TailFile {
     return isSaving;
   }
 
+  /** For how long the present save has waited for the disk, or 0. */
+  long savingMillis() {
+    return isSaving ? clock.uptimeMillis() - savingSinceMillis : 0;
+  }
+
   /** The last page that has left the machine in this boot, as far as it knows. */
   long markedPage() {
     return marker == null ? 0 : marker.number();
@@ -137,6 +146,7 @@ final class TailFile {
   void save(Roster inForce, Runnable done) {
     tail = tail.under(RosterAge.of(inForce));
     isSaving = true;
+    savingSinceMillis = clock.uptimeMillis();
     Head head = tail.head();
     Runnable marked =
         () -> {

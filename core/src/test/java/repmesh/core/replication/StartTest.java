@@ -36,7 +36,6 @@ import repmesh.core.testing.FakeSigner;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
-import repmesh.testing.KnownBug;
 
 class StartTest {
   @Test
@@ -354,7 +353,6 @@ class StartTest {
   }
 
   @Test
-  @KnownBug("first-page-fork")
   void itRepeatsNoneEitherIfMostFoundersHaveJoinedTheNewSeats() {
     putBackToBeforeTheFirstPage(5, true);
   }

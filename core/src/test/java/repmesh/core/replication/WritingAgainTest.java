@@ -28,9 +28,31 @@ class WritingAgainTest {
   }
 
   @Test
-  @KnownBug("old-allowance")
   void norDoesOneThatWasSuspended() {
     missAGrowthAndWrite(node -> node.suspend(OVER_AN_HOUR_MILLIS, true));
+  }
+
+  @Test
+  void norDoesOneThatRestartsOnAnIsland() {
+    write(mesh, 0, 1);
+    mesh.cut(seat -> seat < 3);
+    SignedRoster grown =
+        TestMesh.sign(mesh.founders().roster().add(TestMesh.applicant(7), mesh.nowMillis()));
+    mesh.node(3).core().enrol(grown, _ -> {});
+    mesh.add(7, grown, null).start();
+    mesh.run(30_000);
+    mesh.nodes().subList(3, 8).forEach(TestNode::kill);
+    author.kill();
+    mesh.run(OVER_AN_HOUR_MILLIS);
+    author.start();
+    mesh.nodes().subList(3, 8).forEach(TestNode::start);
+    mesh.run(5_000);
+
+    assertThat(post(mesh, 0, "key-2", verdict(2))).isInstanceOf(Outcome.NotDurable.class);
+    mesh.heal();
+    mesh.run(30_000);
+
+    write(mesh, 0, 2);
   }
 
   @Test

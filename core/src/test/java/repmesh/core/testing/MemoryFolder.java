@@ -46,6 +46,7 @@ public final class MemoryFolder implements Disk, Shelf, SegmentLog {
   private final Map<Integer, Long> archivedThrough = new TreeMap<>();
   private long writes;
   private boolean isUnreadable;
+  private boolean isSlow;
 
   public MemoryFolder(Consumer<Runnable> afterSync) {
     this.afterSync = afterSync;
@@ -78,6 +79,15 @@ public final class MemoryFolder implements Disk, Shelf, SegmentLog {
   @Override
   public boolean mayHidePages() {
     return isUnreadable;
+  }
+
+  public void makeSlow() {
+    isSlow = true;
+  }
+
+  @Override
+  public boolean isSlow() {
+    return isSlow;
   }
 
   public void wipe() {

@@ -19,6 +19,7 @@ final class Vault implements Shelf {
 
   private final Journal journal;
   private final Volumes volumes;
+  private final ReadBudget budget = new ReadBudget(System.nanoTime());
 
   Vault(Journal journal, Volumes volumes) {
     this.journal = journal;
@@ -32,13 +33,21 @@ final class Vault implements Shelf {
 
   @Override
   public byte @Nullable [] get(int reporter, long number) {
+    long fromNanos = System.nanoTime();
     try {
       byte[] page = journal.get(RecordLabel.page(reporter, number));
       return page != null ? page : volumes.get(reporter, number);
     } catch (HungException | IOException _) {
       // The disk now says that it may hide pages.
       return null;
+    } finally {
+      budget.waited(fromNanos, System.nanoTime());
     }
+  }
+
+  @Override
+  public boolean isSlow() {
+    return budget.isSpent(System.nanoTime());
   }
 
   @Override

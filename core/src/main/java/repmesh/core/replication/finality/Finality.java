@@ -82,8 +82,8 @@ public final class Finality {
   }
 
   /** Whether it may also have missed a roster that has since lowered its allowance. */
-  public boolean isLongCutOff() {
-    return isolation.isLongCutOff();
+  public boolean isLongCutOff(long nowMillis) {
+    return isolation.isLongCutOff(nowMillis);
   }
 
   /** Comes before a receipt is synced. False if the key has forked, and so gets none. */

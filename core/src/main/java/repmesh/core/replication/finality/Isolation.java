@@ -1,5 +1,6 @@
 package repmesh.core.replication.finality;
 
+import java.util.List;
 import repmesh.core.gossip.Gossip;
 import repmesh.core.host.Every;
 import repmesh.core.host.Peers;
@@ -27,6 +28,10 @@ final class Isolation {
   private final Gossip gossip;
   private final Every reviews = new Every(REVIEW_MILLIS);
   private long majorityMillis = Timing.NEVER;
+
+  /** The same by heartbeats alone, since a link may have died in a pause. */
+  private long stampedMillis = Timing.NEVER;
+
   private long silentMillis;
   private long returningMillis;
 
@@ -44,8 +49,10 @@ final class Isolation {
     return returningMillis > 0;
   }
 
-  boolean isLongCutOff() {
-    return isCutOff() && cutMillis >= LONG_CUT_MILLIS;
+  /** A pause or a suspension counts here, since rosters change meanwhile. */
+  boolean isLongCutOff(long nowMillis) {
+    return (isCutOff() && cutMillis >= LONG_CUT_MILLIS)
+        || (stampedMillis != Timing.NEVER && nowMillis - stampedMillis >= LONG_CUT_MILLIS);
   }
 
   /** The stamp that the newest heartbeats of so many seats have reached. */
@@ -59,6 +66,9 @@ final class Isolation {
       long heardMillis =
           Math.max(
               reachedMillis(membership.inForce()), reachedMillis(membership.directory().roster()));
+      for (Roster roster : List.of(membership.inForce(), membership.directory().roster())) {
+        stampedMillis = Math.max(stampedMillis, heardMillis(Quorums.majority(roster), roster));
+      }
       silentMillis += REVIEW_MILLIS;
       // One more voice on an island moves it too, but only among the last words of the others.
       if (heardMillis >= majorityMillis + Timing.SPREAD_MILLIS) {

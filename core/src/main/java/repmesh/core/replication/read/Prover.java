@@ -21,6 +21,9 @@ final class Prover {
   /** An answer ends with the page that passes this. */
   private static final int BATCH_BYTES = 256 << 10;
 
+  /** Finding the first page takes about so many reads, so fewer would save little. */
+  private static final int SLOW_BATCH_PAGES = 8;
+
   private final PageStore pages;
   private final AskProof ask;
   private final Map<Long, Optional<StoredPage>> read = new TreeMap<>();
@@ -166,7 +169,8 @@ final class Prover {
       }
       run.add(next);
       bytes += Proof.bytesOf(next);
-      if (bytes >= BATCH_BYTES || ask.span().endsBy(next.page().header())) {
+      boolean isSlow = run.size() >= SLOW_BATCH_PAGES && pages.shelf().isSlow();
+      if (bytes >= BATCH_BYTES || isSlow || ask.span().endsBy(next.page().header())) {
         break;
       }
     }

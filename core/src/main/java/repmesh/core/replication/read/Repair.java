@@ -10,7 +10,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
@@ -21,7 +20,6 @@ import repmesh.core.host.Every;
 import repmesh.core.host.Machine;
 import repmesh.core.host.Signatures;
 import repmesh.core.log.Head;
-import repmesh.core.log.Page;
 import repmesh.core.log.PageHeader;
 import repmesh.core.log.PageStore;
 import repmesh.core.log.StoredPage;
@@ -41,9 +39,6 @@ final class Repair {
   private static final String FILE = "proved";
   private static final int MAX_RUNNING = 8;
   private static final long SAVE_MILLIS = 10_000;
-
-  /** A pass waits for a sync after so much, or a disk that stalls would run out of memory. */
-  private static final int MAX_UNSYNCED_BYTES = 1 << 20;
 
   /** A whole stretch stays so while its newest pages take no longer than this to come. */
   private static final long GRACE_MILLIS = 3_000;
@@ -76,7 +71,7 @@ final class Repair {
   private final int self;
   private final Disk disk;
   private final Clock clock;
-  private final Signatures signatures;
+
   private final Membership membership;
   private final PageStore pages;
   private final Finality finality;
@@ -89,7 +84,7 @@ final class Repair {
   private final IntToLongFunction missedEnd;
 
   private final ArchivedElsewhere elsewhere;
-  private final Diagnostics diagnostics;
+  private final RepairedCopies.Parts parts;
   private final Map<Start, Duty> duties = new TreeMap<>(ORDER);
 
   /** For each stretch, the page up to which all that the disk holds is on the final line. */
@@ -120,7 +115,7 @@ final class Repair {
     this.self = self;
     this.disk = machine.disk();
     this.clock = machine.clock();
-    this.signatures = signatures;
+
     this.membership = membership;
     this.pages = pages;
     this.finality = finality;
@@ -128,7 +123,14 @@ final class Repair {
     this.extent = extent;
     this.missedEnd = missedEnd;
     this.elsewhere = elsewhere;
-    this.diagnostics = diagnostics;
+    parts =
+        new RepairedCopies.Parts(
+            disk,
+            pages,
+            finality,
+            searches,
+            page -> page.signed().isGenuine(membership.directory(), signatures),
+            diagnostics);
     saved = Objects.requireNonNullElse(disk.load(FILE), new byte[0]);
     var in = new ByteReader(saved);
     while (in.remaining() > 0) {
@@ -351,11 +353,7 @@ final class Repair {
     private int searched;
     private int failures;
     private int unanswered;
-    private int fetched;
-    private long unsyncedBytes;
-
-    /** Pages are acknowledged in order, so none was after one whose keys no holder has. */
-    private boolean seeksKeys = true;
+    private final RepairedCopies copies;
 
     /**
      * Where holders' archives end. It takes no new ones before the last, or liars could drag on.
@@ -367,10 +365,13 @@ final class Repair {
       this.log = duty.log;
       this.settled = finality.finalHead(log);
       this.mark = mark;
+      this.copies = new RepairedCopies(log, parts, this::lacksKeys);
       this.provedThrough = Math.min(duty.last, settled.number());
       long before = proved.getOrDefault(duty.start, duty.start.page - 1);
       this.provedBefore =
-          log != self && finality.agreesWithDiskFrom(log, before + 1) && hasKeysAfter(before)
+          log != self
+                  && finality.agreesWithDiskFrom(log, before + 1)
+                  && copies.haveKeys(before + 1, Math.min(duty.last, provable()))
               ? Math.max(before, mark.number())
               : before;
     }
@@ -378,18 +379,6 @@ final class Repair {
     /** Pages that came one by one were checked against the mark then, and wait for a final head. */
     private long provable() {
       return Math.max(settled.number(), duty.health == Health.WHOLE ? 0 : mark.number());
-    }
-
-    /** False too if that takes more than a glance, so that searches read them in steps. */
-    private boolean hasKeysAfter(long page) {
-      long last = Math.min(duty.last, provable());
-      return last - page <= Proof.MAX_PAGES
-          && LongStream.rangeClosed(page + 1, last).noneMatch(this::lacksKeys);
-    }
-
-    private boolean lacksKeys(long page) {
-      StoredPage held = pages.get(log, page);
-      return held != null && !held.isWhole();
     }
 
     void proceed(long from) {
@@ -413,7 +402,7 @@ final class Repair {
       if (first <= last) {
         leaveOut(first, last, false);
       }
-      if (fetched > 0 || (duty.health != Health.WHOLE && failures == 0)) {
+      if (copies.hasPut() || (duty.health != Health.WHOLE && failures == 0)) {
         disk.syncSoon(() -> {
           duty.syncedThrough = failures == 0 ? mark.number() : duty.syncedThrough;
           end();
@@ -433,12 +422,7 @@ final class Repair {
     /** A proof covers neither a page's signature nor that its holder kept the requests' keys. */
     private boolean isFit(StoredPage stored) {
       return (log != self || stored.isWhole() || duty.hasLongLacked() || pages.holds(stored.page()))
-          && isSigned(stored);
-    }
-
-    private boolean isSigned(StoredPage stored) {
-      return pages.holds(stored.page())
-          || stored.page().signed().isGenuine(membership.directory(), signatures);
+          && copies.isSigned(stored);
     }
 
     private void take(long first, PageSearches.Found found) {
@@ -451,7 +435,8 @@ final class Repair {
         proceed(found.stuckAt() + 1);
         return;
       }
-      keep(found.pages());
+
+      copies.keep(found.pages(), this::proceed);
     }
 
     /** A holder whose archive ends sooner than the others' may have the pages after it. */
@@ -472,57 +457,10 @@ final class Repair {
       proceed(last + 1);
     }
 
-    /** Stores those, and goes on from the first that is here without its requests' keys. */
-    private void keep(List<StoredPage> run) {
-      Page keyless = null;
-      for (StoredPage stored : run) {
-        StoredPage held = pages.get(log, stored.page().head());
-        boolean hadKeys = held != null && held.isWhole();
-        if (keyless == null && seeksKeys && !hadKeys && !stored.isWhole()) {
-          keyless = stored.page();
-        }
-        if ((held == null || (!hadKeys && stored.isWhole()))
-            && !pages.isArchived(log, stored.page().number())
-            && !finality.isRival(stored.page())) {
-          // The signature of a page that was here already has not been checked again.
-          pages.put(held == null ? stored : new StoredPage(held.page(), stored.requests()));
-          fetched++;
-          unsyncedBytes += HeardPages.bytesOf(stored.page());
-          diagnostics.count("pages_repaired");
-        }
-      }
-      Head last = run.getLast().page().head();
-      long from = keyless == null ? 0 : keyless.number();
-      Runnable next = from == 0 ? () -> proceed(last.number() + 1) : () -> seekKeys(from, last);
-      if (unsyncedBytes < MAX_UNSYNCED_BYTES) {
-        next.run();
-      } else {
-        unsyncedBytes = 0;
-        disk.sync(next);
-      }
-    }
-
-    private void seekKeys(long first, Head last) {
-      searches.findInSpareTime(
-          new PageSearches.Query(
-              log,
-              last,
-              Span.pages(first, last.number()),
-              PageSearches.Reach.HOLDERS,
-              it -> it.getFirst().isWhole() && it.stream().allMatch(this::isSigned)),
-          found -> {
-            if (!found.pages().isEmpty()) {
-              keep(found.pages());
-              return;
-            }
-            seeksKeys = false;
-            if (!found.fewAreSilent()) {
-              leaveOut(first, last.number(), false);
-              provedThrough = Math.min(provedThrough, first - 1);
-              duty.doubtedFrom = Math.min(duty.doubtedFrom, first);
-            }
-            proceed(last.number() + 1);
-          });
+    private void lacksKeys(long page) {
+      leaveOut(page, page, false);
+      provedThrough = Math.min(provedThrough, page - 1);
+      duty.doubtedFrom = Math.min(duty.doubtedFrom, page);
     }
 
     private void leaveOut(long first, long last, boolean isExhaustive) {

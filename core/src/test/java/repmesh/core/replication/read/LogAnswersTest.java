@@ -18,6 +18,7 @@ import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.replication.Outcome;
 import repmesh.core.testing.TestMesh;
+import repmesh.core.wire.MessageType;
 import repmesh.testing.KnownBug;
 
 /** Posts, reads and searches agree on what is in a log. */
@@ -89,5 +90,35 @@ class LogAnswersTest {
     mesh.node(1).start();
     mesh.run(10_000);
     write(mesh, 0, 1, 1);
+  }
+
+  @Test
+  void slowDisksServeALogInSmallBatches() {
+    TestMesh mesh = TestMesh.ready(3, 1);
+    write(mesh, 0, 1, 40);
+    mesh.run(900_000);
+    mesh.nodes().subList(0, 2).forEach(node -> node.data().makeSlow());
+    var sizes = new ArrayList<Integer>();
+    mesh.filter((_, _, frame) ->
+        MessageType.of(frame) != MessageType.PROOF
+            || sizes.add(Proof.read(Reads.body(frame)).pages().size()));
+
+    Reads.wipe(mesh.node(2));
+    mesh.awaitAll(60_000, Reads::isRepaired);
+
+    assertThat(Reads.synced(mesh.node(2), 0)).isEqualTo(Reads.verdicts(1, 40));
+    assertThat(sizes).contains(8).allMatch(size -> size <= 8);
+  }
+
+  @Test
+  void aNodeWhoseSyncsHangIsNotReadyOnceAPostHasTimedOut() {
+    TestMesh mesh = TestMesh.ready(5, 1);
+    mesh.run(60_000);
+    mesh.node(0).takeForEachSync(60_000);
+
+    List<Outcome> outcome = mesh.node(0).post(null, verdict(1));
+    mesh.await(5_000, () -> !outcome.isEmpty());
+
+    assertThat(mesh.node(0).core().unreadyReason()).contains("disk");
   }
 }

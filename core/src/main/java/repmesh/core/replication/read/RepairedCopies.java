@@ -1,0 +1,123 @@
+package repmesh.core.replication.read;
+
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import repmesh.core.host.Diagnostics;
+import repmesh.core.host.Disk;
+import repmesh.core.log.Head;
+import repmesh.core.log.Page;
+import repmesh.core.log.PageStore;
+import repmesh.core.log.StoredPage;
+import repmesh.core.replication.finality.Finality;
+
+/** Stores what one pass of {@link Repair} has proved, and completes it with its requests' keys. */
+final class RepairedCopies {
+  /** It waits for a sync after so much, or a disk that stalls would run out of memory. */
+  private static final int MAX_UNSYNCED_BYTES = 1 << 20;
+
+  /** What it needs of its node. */
+  record Parts(
+      Disk disk,
+      PageStore pages,
+      Finality finality,
+      PageSearches searches,
+      Predicate<Page> isGenuine,
+      Diagnostics diagnostics) {}
+
+  private final int log;
+  private final Parts parts;
+  private final PageStore pages;
+  private final LongConsumer keysMayExist;
+  private boolean hasPut;
+  private long unsyncedBytes;
+
+  /** Pages are acknowledged in order, so none was after one whose keys no holder has. */
+  private boolean seeksKeys = true;
+
+  /** {@code keysMayExist} is told of a page whose keys only silent holders can have. */
+  RepairedCopies(int log, Parts parts, LongConsumer keysMayExist) {
+    this.log = log;
+    this.parts = parts;
+    this.pages = parts.pages;
+    this.keysMayExist = keysMayExist;
+  }
+
+  boolean hasPut() {
+    return hasPut;
+  }
+
+  /** Of those pages, the ones that are here. False too if that takes more than a glance. */
+  boolean haveKeys(long first, long last) {
+    return last - first < Proof.MAX_PAGES
+        && LongStream.rangeClosed(first, last)
+            .noneMatch(it -> pages.shelf().isSlow() || lacksKeys(it));
+  }
+
+  boolean isSigned(StoredPage stored) {
+    return pages.holds(stored.page()) || parts.isGenuine.test(stored.page());
+  }
+
+  /** Takes a run of proved pages, and gives the number from which the pass is to go on. */
+  void keep(List<StoredPage> run, LongConsumer proceed) {
+    long keyless = 0;
+    for (StoredPage stored : run) {
+      if (!put(stored) && keyless == 0 && seeksKeys) {
+        keyless = stored.page().number();
+      }
+    }
+    long first = keyless;
+    Head last = run.getLast().page().head();
+    Runnable next =
+        first == 0 ? () -> proceed.accept(last.number() + 1) : () -> seekKeys(first, last, proceed);
+    if (unsyncedBytes < MAX_UNSYNCED_BYTES) {
+      next.run();
+    } else {
+      unsyncedBytes = 0;
+      parts.disk.sync(next);
+    }
+  }
+
+  /** Tells whether this copy or the disk's has the keys. */
+  private boolean put(StoredPage stored) {
+    StoredPage held = pages.get(log, stored.page().head());
+    boolean hadKeys = held != null && held.isWhole();
+    if ((held == null || (!hadKeys && stored.isWhole()))
+        && !pages.isArchived(log, stored.page().number())
+        && !parts.finality.isRival(stored.page())) {
+      // The signature of a page that was here already has not been checked again.
+      pages.put(held == null ? stored : new StoredPage(held.page(), stored.requests()));
+      hasPut = true;
+      unsyncedBytes += HeardPages.bytesOf(stored.page());
+      parts.diagnostics.count("pages_repaired");
+    }
+    return hadKeys || stored.isWhole();
+  }
+
+  private void seekKeys(long first, Head last, LongConsumer proceed) {
+    parts.searches.findInSpareTime(
+        new PageSearches.Query(
+            log,
+            last,
+            Span.pages(first, last.number()),
+            PageSearches.Reach.HOLDERS,
+            it -> it.getFirst().isWhole() && it.stream().allMatch(this::isSigned)),
+        found -> {
+          if (!found.pages().isEmpty()) {
+            keep(found.pages(), proceed);
+            return;
+          }
+          seeksKeys = false;
+          if (!found.fewAreSilent()) {
+            keysMayExist.accept(first);
+          }
+          proceed.accept(last.number() + 1);
+        });
+  }
+
+  private boolean lacksKeys(long page) {
+    StoredPage held = pages.get(log, page);
+    return held != null && !held.isWhole();
+  }
+}
