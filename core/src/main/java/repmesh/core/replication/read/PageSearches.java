@@ -422,7 +422,6 @@ final class PageSearches {
           archived.values().stream()
               .map(last -> Math.min(last, archivedThrough))
               .filter(last -> last >= query.span.from())
-              .distinct()
               .sorted()
               .toList();
       done.accept(
