@@ -210,6 +210,7 @@ Those of the third core that are fixed:
 - [journal-rot-unseen: nobody looked for rot in the journal](bugs/journal-rot-unseen.md)
 - [large-import-stops](bugs/large-import-stops.md)
 - [large-limit-ends-early: a read was cut at 100,000 entries in silence](bugs/large-limit-ends-early.md)
+- [last-witness-punished](bugs/last-witness-punished.md)
 - [log-all-ends-early: `log --all` exited 0 with a third of a log](bugs/log-all-ends-early.md)
 - [log-tail-is-head: `log` showed the first entries in place of the last](bugs/log-tail-is-head.md)
 - [long-outage-accuses](bugs/long-outage-accuses.md)
@@ -220,6 +221,7 @@ Those of the third core that are fixed:
 - [nfdump-odd-rate](bugs/nfdump-odd-rate.md)
 - [nfdump-scaled-counts](bugs/nfdump-scaled-counts.md)
 - [note-is-altered](bugs/note-is-altered.md)
+- [old-attack-shields-smears](bugs/old-attack-shields-smears.md)
 - [old-template-after-restart](bugs/old-template-after-restart.md)
 - [one-archive-excuses-repair: one archive passed for three copies](bugs/one-archive-excuses-repair.md)
 - [open-ports-hide-scan](bugs/open-ports-hide-scan.md)

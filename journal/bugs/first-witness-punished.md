@@ -8,9 +8,9 @@
 Two more ways turned up in reading. A lone witness was punished for what it repeated after the attack's quorum. And that quorum was never certified if an outage, or a benign quorum, came within its first 10 minutes.
 
 **Fix.** A quorum's stretch runs up to the quorum. Its last 10 minutes cost nothing, but count toward the excuse, so a find now names its stamp and not its hour.
-A quorum that follows an opposite one is certified with no stretch, since nobody knows when the prefix changed. A quorum waits for its claim from when the node saw it.
+After an opposite quorum a stretch begins 11 minutes later. To give it none [shielded liars](old-attack-shields-smears.md). A quorum waits for its claim from when the node saw it.
 Remembering that a prefix was confirmed both ways was rejected: a restart forgets it.
 
 **Test.** `HonestSeatsTest`: `theFirstWitnessOf…`, `norOnceEveryNodeHasForgottenTheAttack` and `norDoesItsOnlyWitnessThatWentOnReportingIt`.
 
-**Cost.** A find takes 8 bytes of memory in place of 4, and the search also pulls the wrong verdicts of those 10 minutes. Lies between two opposite quorums are scored only if the second comes within 11 minutes, or by a signed outcome.
+**Cost.** A find takes 8 bytes of memory in place of 4, and the search also pulls the wrong verdicts of those 10 minutes.

@@ -71,11 +71,15 @@ final class CertifiedOutcomes {
     return version;
   }
 
-  /** Each runs up to its quorum, so that the seats which share a mistake are never cut apart. */
+  /**
+   * Each runs up to its quorum, and has a lead-in, so that the seats which share a mistake are
+   * never cut apart.
+   */
   Stream<LateOutcome> outcomes() {
     return statedMillis.keySet().stream()
         .map(CertifiedOutcomes::outcomeOf)
-        .filter(outcome -> !outcome.wasPromptFor(outcome.fromMillis()));
+        .filter(outcome -> !outcome.wasPromptFor(outcome.fromMillis()))
+        .flatMap(it -> it.truth() == Stance.CLEAR ? Stream.of(it.leadIn(), it) : Stream.of(it));
   }
 
   void certified(Finding.Confirmed finding, long turnMillis) {
@@ -161,12 +165,15 @@ final class CertifiedOutcomes {
         it.prefix(), it.truth(), it.fromMillis(), it.millis(), it.millis(), false);
   }
 
-  /** Nobody knows when a prefix changed between two opposite quorums, so the second has no past. */
+  /** A verdict that agrees with a quorum of the last minutes is not wrong if the prefix changes. */
   private Finding.Confirmed finding(ConfirmedQuorums.Seen own, long millis) {
     long afterMillis = Math.max(millis - LateOutcome.DAY_MILLIS, rememberedMillis);
     Finding.Confirmed last = lastOn(own.prefix());
     if (last != null && last.millis() >= afterMillis) {
-      afterMillis = last.truth() == own.truth() ? last.millis() : millis;
+      afterMillis =
+          last.truth() == own.truth()
+              ? last.millis()
+              : Math.min(millis, last.millis() + ConfirmedQuorums.CHANGE_MILLIS);
     }
     return new Finding.Confirmed(
         own.truth(), own.prefix(), (own.isChange() ? millis : afterMillis) + 1, millis);

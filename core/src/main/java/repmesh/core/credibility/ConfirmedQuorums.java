@@ -17,6 +17,9 @@ public final class ConfirmedQuorums {
   /** Verdicts of so long before a quorum are scored from the evidence. */
   public static final long PROMPT_MILLIS = Minutes.JUDGED_MILLIS - Minutes.MILLIS;
 
+  /** For so long a quorum shields the verdicts that agree with it from an opposite one. */
+  public static final long CHANGE_MILLIS = Minutes.JUDGED_MILLIS;
+
   /**
    * Confirmations from this time on make a quorum.
    *
@@ -96,7 +99,8 @@ public final class ConfirmedQuorums {
    * them.
    */
   private long dueMillis(Seen seen, Seats seats) {
-    long sinceMillis = Math.max(seen.millis - PROMPT_MILLIS, seen.oppositeMillis);
+    long sinceMillis =
+        Math.max(seen.millis + Outcomes.SLACK_MILLIS - PROMPT_MILLIS, seen.oppositeMillis);
     var accusers = new BitSet();
     evidence.forEachVerdict(
         seen.prefix,

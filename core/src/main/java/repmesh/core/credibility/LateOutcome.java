@@ -55,6 +55,17 @@ public record LateOutcome(
     return !isSigned && stampMillis > datedMillis - ConfirmedQuorums.PROMPT_MILLIS;
   }
 
+  /** The minutes before it, whose verdicts cost nothing but can show that a mistake was shared. */
+  public LateOutcome leadIn() {
+    return new LateOutcome(
+        prefix,
+        truth,
+        fromMillis - ConfirmedQuorums.PROMPT_MILLIS,
+        fromMillis - 1,
+        fromMillis - 1,
+        false);
+  }
+
   @Override
   public int compareTo(LateOutcome other) {
     return ORDER.compare(this, other);

@@ -41,8 +41,6 @@ public final class LateScores {
     /** Sorted codes, one for each claim. */
     final LongArrayList verdicts = new LongArrayList(0);
 
-    int wrong;
-
     /** Whether it is in force, and when that last changed. */
     boolean stands;
 
@@ -124,7 +122,6 @@ public final class LateScores {
     Verdicts score = scores.get(outcome);
     if (score != null && score.earliestOf(verdict) == verdict.afterMillis()) {
       score.verdicts.removeLong(score.placeOf(verdict));
-      score.wrong -= verdict.isWrong() ? 1 : 0;
       count(outcome, score, Stream.of(verdict), -1);
     }
   }
@@ -148,11 +145,13 @@ public final class LateScores {
       remove(outcome, JudgedVerdict.decode(score.verdicts.getLong(score.placeOf(verdict))));
     }
     score.verdicts.add(score.placeOf(verdict), verdict.code());
-    score.wrong += verdict.isWrong() ? 1 : 0;
     count(outcome, score, Stream.of(verdict), 1);
-    if (!outcome.isSigned() && !score.isExcused && score.wrong > SharedDebt.mostDebtors(inForce)) {
-      count(outcome, score, score.all().filter(JudgedVerdict::isWrong), -1);
-      score.isExcused = true;
+    if (verdict.isWrong()) {
+      partsOn(outcome.prefix())
+          .filter(held -> !held.getKey().isSigned() && !held.getValue().isExcused)
+          .filter(held -> sharesIn(held.getKey(), outcome, verdict))
+          .filter(held -> sharers(held.getKey()) > SharedDebt.mostDebtors(inForce))
+          .forEach(held -> excuse(held.getKey(), held.getValue()));
     }
   }
 
@@ -209,6 +208,32 @@ public final class LateScores {
         right.cardinality(),
         counts,
         wrong.stream().limit(SEATS_NAMED).boxed().toList());
+  }
+
+  /** Whether a verdict under that part makes the mistake that the quorum's part has found. */
+  private static boolean sharesIn(LateOutcome quorum, LateOutcome part, JudgedVerdict verdict) {
+    return verdict.isWrong()
+        && part.truth() == quorum.truth()
+        && isNear(quorum, verdict.stampUnder(part), verdict.stampUnder(part));
+  }
+
+  private static boolean isNear(LateOutcome part, long fromMillis, long toMillis) {
+    return toMillis >= part.fromMillis() - ConfirmedQuorums.PROMPT_MILLIS
+        && fromMillis <= part.datedMillis();
+  }
+
+  private long sharers(LateOutcome quorum) {
+    return partsOn(quorum.prefix())
+        .filter(held -> isNear(quorum, held.getKey().fromMillis(), held.getKey().toMillis()))
+        .flatMap(held -> held.getValue().all().filter(it -> sharesIn(quorum, held.getKey(), it)))
+        .mapToInt(JudgedVerdict::seat)
+        .distinct()
+        .count();
+  }
+
+  private void excuse(LateOutcome part, Verdicts score) {
+    count(part, score, score.all().filter(JudgedVerdict::isWrong), -1);
+    score.isExcused = true;
   }
 
   private Stream<Map.Entry<LateOutcome, Verdicts>> partsOn(Prefix prefix) {

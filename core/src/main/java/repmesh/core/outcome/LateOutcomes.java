@@ -168,6 +168,7 @@ public final class LateOutcomes {
                 signed.stream().map(entry -> report(entry.change().outcome(), entry)),
                 certification
                     .outcomes()
+                    .filter(outcome -> !outcome.wasPromptFor(outcome.fromMillis()))
                     .map(outcome -> report(outcome, null))
                     .filter(report -> !report.judged.isEmpty()))
             .toList());

@@ -110,6 +110,20 @@ class CaughtLiarsTest {
     assertThat(scored.credibilityOf(LIAR)).allMatch(it -> it < 0.1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOppositeQuorumOfHoursAgoShieldsNoLie(boolean accuses) {
+    scored.say(accuses ? Kind.CONFIRM_ATTACK : Kind.CONFIRM_BENIGN, LIES, 0, 1, 2);
+    scored.restartAllAfter(5 * 3_600_000);
+    scored.mesh.run(70_000);
+    scored.say(accuses ? Kind.ATTACK : Kind.CLEAR, LIES, LIAR);
+    scored.restartAllAfter(900_000);
+
+    scored.say(accuses ? Kind.CONFIRM_BENIGN : Kind.CONFIRM_ATTACK, LIES, 0, 1, 2);
+
+    scored.awaitBelow(0.1, LIAR);
+  }
+
   private void sinkByLateOutcomes() {
     scored.say(Kind.ATTACK, LIES, LIAR);
     scored.publishBenign(LIES, TestMesh.START_MILLIS, scored.mesh.nowMillis());

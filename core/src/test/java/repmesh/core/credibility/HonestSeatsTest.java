@@ -30,6 +30,23 @@ class HonestSeatsTest {
   }
 
   @Test
+  void norDoesTheLastWitnessADayLater() {
+    var scored = new ScoredMesh(6);
+    scored.say(Kind.ATTACK, SIXTY, 1, 2);
+    scored.restartAllAfter(300_000);
+    scored.say(Kind.ATTACK, SIXTY, 0);
+    scored.say(Kind.CONFIRM_ATTACK, SIXTY, 3, 4, 5);
+    scored.restartAllAfter(LateOutcome.DAY_MILLIS - 200_000);
+    scored.mesh.run(70_000);
+
+    scored.say(Kind.CONFIRM_BENIGN, SIXTY, 3, 4, 5);
+    scored.mesh.run(60_000);
+
+    assertThat(scored.mesh.node(0).core().outcomes().outcomes()).hasSize(60);
+    assertThat(scored.credibilityOf(0)).containsOnly(1.0);
+  }
+
+  @Test
   void norOnceEveryNodeHasForgottenTheAttack() {
     var scored = new ScoredMesh(6);
     scored.say(Kind.ATTACK, SIXTY, 0);
