@@ -199,11 +199,13 @@ Those of the third core that are fixed:
 - [flow-sampling](bugs/flow-sampling.md)
 - [followed-pipe-ends](bugs/followed-pipe-ends.md)
 - [fresh-before-refill](bugs/fresh-before-refill.md)
+- [full-table-stops-late-scoring](bugs/full-table-stops-late-scoring.md)
 - [Going back did not start](bugs/going-back-does-not-start.md)
 - [A growth in a cut made two meshes](bugs/growth-in-a-cut-ends-read.md)
 - [guest-log-404-after-wipe: a wiped node denied that a guest's log exists](bugs/guest-log-404-after-wipe.md)
 - [history-of-a-pause](bugs/history-of-a-pause.md)
 - [honeypot-own-download](bugs/honeypot-own-download.md)
+- [immortal-quorums](bugs/immortal-quorums.md)
 - [import-after-renewal-removes-nothing](bugs/import-after-renewal-removes-nothing.md)
 - [import-half-spreads](bugs/import-half-spreads.md)
 - [inherited-quorums-lost](bugs/inherited-quorums-lost.md)

@@ -44,6 +44,7 @@ final class CertifiedOutcomes {
       new TreeSet<>(
           Comparator.comparingLong(Finding.Confirmed::millis).reversed().thenComparing(BY_PREFIX));
   private final Set<Finding.Confirmed> toRestate = new TreeSet<>(BY_PREFIX);
+  private final Set<Finding.Confirmed> toLapse = new TreeSet<>(BY_PREFIX);
   private final ConfirmedQuorums seen;
   private final LateScores scores;
 
@@ -88,8 +89,9 @@ final class CertifiedOutcomes {
     version += newestFirst.add(finding) ? 1 : 0;
   }
 
+  /** Not one that is left to lapse, since to endorse it would state it again. */
   boolean holds(Finding.Confirmed finding) {
-    return statedMillis.containsKey(finding);
+    return statedMillis.containsKey(finding) && !toLapse.contains(finding);
   }
 
   boolean isNew(Finding.Confirmed finding, long turnMillis) {
@@ -97,6 +99,7 @@ final class CertifiedOutcomes {
     return stated != null
         ? turnMillis - stated >= restateMillis
         : statedMillis.size() < MOST_HELD
+            && finding.millis() > rememberedMillis
             && finding.millis() > lastMillis(finding.prefix()) + Timing.PROMISE_MILLIS;
   }
 
@@ -130,6 +133,7 @@ final class CertifiedOutcomes {
       version++;
     }
     toRestate.clear();
+    toLapse.clear();
     rememberedMillis = NEVER;
     int recent = 0;
     int judging = 0;
@@ -143,9 +147,14 @@ final class CertifiedOutcomes {
         matters =
             ageMillis < LateOutcome.LIFE_MILLIS && mayJudge(held) && judging++ < MOST_THAT_JUDGE;
       }
-      if (matters && isNew(held, nowMillis)) {
+      if (!matters) {
+        toLapse.add(held);
+      } else if (isNew(held, nowMillis)) {
         toRestate.add(held);
       }
+    }
+    if (statedMillis.size() >= MOST_HELD && scores.isSettled()) {
+      makeRoom();
     }
   }
 
@@ -153,6 +162,17 @@ final class CertifiedOutcomes {
     statedMillis.clear();
     newestFirst.clear();
     toRestate.clear();
+    toLapse.clear();
+    version++;
+  }
+
+  /** A burst gives up its own quorums first. None is new again, being too old to remember. */
+  private void makeRoom() {
+    newestFirst.stream()
+        .filter(toLapse::contains)
+        .limit(statedMillis.size() - MOST_HELD / 2)
+        .forEach(statedMillis::remove);
+    newestFirst.retainAll(statedMillis.keySet());
     version++;
   }
 
