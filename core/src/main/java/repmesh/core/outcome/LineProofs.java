@@ -55,6 +55,7 @@ final class LineProofs {
   private final LateScores scores;
   private final Membership membership;
   private final Machine machine;
+  private final RivalChecks rivals;
   private final Map<Integer, Queue> byLog = new TreeMap<>();
 
   /** The logs that have finds waiting, and none being proved. */
@@ -67,12 +68,18 @@ final class LineProofs {
     this.scores = scores;
     this.membership = membership;
     this.machine = machine;
+    rivals = new RivalChecks(logs, machine);
   }
 
   /** The page is genuine, and says what the finds do. */
   void score(List<Find> finds, Page page) {
     boolean isOnLine = !finds.isEmpty() && logs.holdsOnLine(page);
     finds.forEach(find -> score(find, page, isOnLine));
+    if (!isOnLine
+        && finds.stream().anyMatch(Find::isWrong)
+        && !membership.directory().get(page.reporter()).retired()) {
+      rivals.add(page);
+    }
   }
 
   private void score(Find find, Page page, boolean isOnLine) {
@@ -105,6 +112,7 @@ final class LineProofs {
 
   /** By lot within a log, so that true pages cannot keep false ones from their turn. */
   void tick() {
+    rivals.tick();
     for (int left = turns.size(); left > 0 && running < MOST_AT_ONCE; left--) {
       Queue queue = turns.remove();
       if (machine.clock().uptimeMillis() < queue.dueMillis) {

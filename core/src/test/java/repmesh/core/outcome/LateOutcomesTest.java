@@ -271,6 +271,16 @@ class LateOutcomesTest {
   }
 
   @Test
+  void anEarlierCopyOfItsLiesCostsALiarAllItsWeight() {
+    mesh.run(2_000);
+    offerOutsideTheLog(0, 0, 0, 12, Stance.CLEAR);
+    restartAll(120 * MINUTE);
+    post(0, Kind.ATTACK, 0, 12);
+    publish(false, 0, 12);
+    mesh.awaitAll(MINUTE, node -> credibility(node, 0) == 0);
+  }
+
+  @Test
   void theThiefOfAFormerKeyCannotSinkItsSeat() {
     Roster next =
         mesh.node(0).core().roster().roster().rotate("sensor-5", FakeSigner.numbered(6).key());

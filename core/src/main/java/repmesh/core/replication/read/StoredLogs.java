@@ -17,10 +17,12 @@ import repmesh.core.host.Machine;
 import repmesh.core.host.Peers;
 import repmesh.core.host.Signatures;
 import repmesh.core.host.Timing;
+import repmesh.core.log.ForkProof;
 import repmesh.core.log.Head;
 import repmesh.core.log.Page;
 import repmesh.core.log.PageHeader;
 import repmesh.core.log.PageStore;
+import repmesh.core.log.SignedHead;
 import repmesh.core.log.StoredPage;
 import repmesh.core.membership.Membership;
 import repmesh.core.replication.KeptPages;
@@ -261,6 +263,35 @@ public final class StoredLogs {
         found ->
             done.accept(
                 isInReach && found.pages().stream().anyMatch(it -> it.page().head().equals(page))));
+  }
+
+  /**
+   * Fetches the log's page of that number, or its last if it is shorter, and proves a fork if the
+   * two do not fit. Answers once, and later, whether it has had a page to compare.
+   */
+  public void seekRival(SignedHead signed, PageHeader header, Consumer<Boolean> done) {
+    Head anchor = anchorFor(signed.reporter(), header.number());
+    long number = Math.min(header.number(), anchor.number());
+    var query =
+        new PageSearches.Query(
+            signed.reporter(),
+            number > 0 ? anchor : header.head(),
+            Span.pages(Math.max(1, number), Math.max(1, number)),
+            number > 0 ? PageSearches.Reach.HOLDERS_FROM_NEAREST : PageSearches.Reach.NOBODY,
+            pages ->
+                pages.getFirst().page().signed().isGenuine(membership.directory(), signatures));
+    searches.find(
+        query,
+        found -> {
+          if (!found.pages().isEmpty()) {
+            Page own = found.pages().getFirst().page();
+            membership.prove(
+                number < header.number()
+                    ? new ForkProof(own.signed(), signed, header, own.header())
+                    : new ForkProof(own.signed(), signed, null));
+          }
+          done.accept(!found.pages().isEmpty());
+        });
   }
 
   /** The highest page number that this node knows the log to have, whatever its disk holds. */
