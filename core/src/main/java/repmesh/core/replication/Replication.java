@@ -368,7 +368,7 @@ public final class Replication {
   }
 
   private void restate(Post verdicts) {
-    author.post(verdicts, knowsLog());
+    author.post(verdicts, knowsLog(), true);
   }
 
   private boolean isArchived(long ownPage) {
