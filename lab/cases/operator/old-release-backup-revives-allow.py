@@ -16,9 +16,9 @@ def main(m):
     c.stop()
     shutil.copytree(c.data, m.folder / "before")
     m.program = NEW
-    for node in reversed(nodes):
+    for node in nodes:
         node.stop()
-        m.start([node])
+    m.start(nodes)
     c.stop()
     shutil.copytree(c.data, m.folder / "after")
     m.start([c])

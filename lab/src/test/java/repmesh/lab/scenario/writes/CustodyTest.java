@@ -22,8 +22,8 @@ class CustodyTest {
     ScriptedMesh mesh = ScriptedMesh.started(3);
     SimulatedMachine sponsor = mesh.seat(0);
     for (int guests = 1; guests <= 8; guests++) {
-      Runnable heal = mesh.cut(List.of(sponsor), Way.OUT);
       mesh.world().addGuest(sponsor);
+      Runnable heal = mesh.cut(List.of(sponsor), Way.BOTH);
       sponsor.losePower();
       sponsor.start();
 
