@@ -116,7 +116,7 @@ The core was written three times, and "the third core" is today's. **Start with 
 - [Taking logs over from an earlier roster](taking-over-logs.md)
 - [Replacing a policy key](policy-renewals.md): why a renewal is a copy that keeps its entry's place
 - [Requests that take long](long-requests.md): steps on the core, a worker for the rest, and lines that drop who has left.
-- [Late and partial certificates](late-certificates.md): a model of the drips, the cure that it broke, and the rules that it recommends.
+- [Late and partial certificates](late-certificates.md): a model of the drips, the cures that failed, and the rules that the code has.
 
 ## Checks and their results
 
@@ -290,6 +290,8 @@ Those of the third core that are fixed:
 - [verify-ignores-threshold](bugs/verify-ignores-threshold.md)
 - [verify-skips-a-mark](bugs/verify-skips-a-mark.md)
 - [voided-outcomes-return](bugs/voided-outcomes-return.md)
+- [vote-drip](bugs/vote-drip.md)
+- [short-drip](bugs/short-drip.md)
 - [wiped-majority](bugs/wiped-majority.md)
 - [never-fresh](bugs/never-fresh.md)
 - [weightless-seats-certify](bugs/weightless-seats-certify.md)

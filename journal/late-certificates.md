@@ -1,10 +1,10 @@
 # Late and partial certificates
 
-This is a design and its model. **None of it is in the code yet.** The words are those of [the protocol](../docs/protocol.md).
+The words are those of [the protocol](../docs/protocol.md).
 
 ## The problem
 
-Liars show a claim to W − 2f honest seats. They then hold a certificate that lacks only their own votes, and can complete any part of it, at any node, at any later time.
+A certificate used to be W − f endorsements. Liars show a claim to W − 2f honest seats. They then hold a certificate that lacks only their own votes, and can complete any part of it, at any node, at any later time.
 Whatever has a certificate is history, and a vote must name all its history. So liars decide what honest votes name.
 
 | bug | the liars' move | result |
@@ -15,7 +15,21 @@ Whatever has a certificate is history, and a vote must name all its history. So 
 
 A cut vote that says so cures the third. The earlier model of decisions had no masks, no size of a vote and no late completion, so it showed none of them.
 
-## The recommended rules
+## The rules in the code
+
+1. A seat that sees W − f seats vouch for a finding within 14 s of its claim says that it has **counted** it.
+2. A certificate is W counts, or W endorsements of the whole claim, or W − f names. As before, anyone takes one at any time.
+3. A maker also lists as parents what W − f seats have counted, for 20 s from that claim or from a certificate that it was sent. If W seats do not soon name such a claim, a join is due, and then overdue.
+4. A seat accepts a parent that W − f seats vouch for, or that 20% of the weight has counted, if it has the ancestors at hand.
+5. A vote without room names the newest earlier history that fits, with the time and the watermark of then.
+
+**Why it works.** Liars move a count by f at most. Whatever they can complete, W − f honest seats have counted in public. So every connected maker lists it, every connected seat accepts it, and the next honest claim covers it with every finding that they could add. A certificate that they save is then worthless.
+
+**It costs** a new link version. A certificate is half as large again, so at 3,000 seats a vote has 2.7 KiB, not 4. A claim that W seats do not endorse whole takes one more heartbeat. Blocks are enforced no later. History grows only while W seats answer, where W − f were enough for the 10 s that they stayed whole. Saved certificates of W − f endorsements count as names.
+
+## The first design, and a second reader's attack
+
+The first design had eight rules:
 
 1. A certificate is no longer history. A seat that has one within 12 s of the claim's turn says so in a third list of its vote, **counted**, until 14 s. Of a later one it says nothing. To name is also to count.
 2. A finding enters the history when W seats have counted it within 14 s; or over f current heartbeats name it, and its certificate is held; or as an ancestor; or from the node's own disk.
@@ -26,29 +40,21 @@ A cut vote that says so cures the third. The earlier model of decisions had no m
 7. Endorsed and counted claims take turns in the vote. Those that have had the fewest bytes, this turn's included, go first.
 8. In one turn of each 2 s, the maker also **adopts** as parents the tips of one random seat that are over 20 s old, and whose certificates it has. That calls for a join too.
 
-**Why it works.** Liars move a count by f at most, and W − 2f is over f. So what one honest seat holds, every connected maker lists, and what one maker lists, every connected seat accepts.
-Liars can still give one node a tip of its own. But the next honest claim covers it, with every finding that they could ever add, and no certificate is sent.
-Each step stays open for longer than the one above it, so the last second of one deadline is well within the next. No count makes a seat say more, so liars cannot keep one alive, and a crowded vote only delays.
+A model that had not written them attacked them by reading, and then wrote the code. It found no fault in the three counts, and these around them:
 
-Wipes are another matter: a seat that has forgotten must not be met before it has been fresh. The model needs that rule too.
-
-| class | change |
+| finding | what the code does |
 |---|---|
-| `Vote` | Gains `counted`, and a time in place of the mark of a cut. The split in `endorsed` goes. A mask too long for its room is said in pieces |
-| `Ballot` | A second counter, of seats that count or name. It needs no heartbeats |
-| `Ballots` | `settle` goes by rule 2, and `take` only fills a ballot. Ballots close by the claim's turn, at 30 s, or 20 s after a certificate that was asked for |
-| `ClaimFetcher`, `ClaimServer` | A certificate of an old claim that was not asked for is dropped unread. A request can name parents |
-| `Endorsements`, `Turns`, `OwnFindings` | Rules 4 and 7; rules 3 and 8; rule 5 |
-| `SeatVotes`, `Certification.section`, `CertifiedHistory` | Rule 6: the tips and watermarks of the last 10 s, and what a young claim covers |
-| `ClaimRef` | `inBrief` goes |
+| History could not be proved to another node, since it rested on what a node had heard in time. Half of rules 2, 4 and 5, and all of rule 8, made up for that, and catching up grew slower with the mesh | The W counts *are* the certificate. Catching up, saving and the recount for a new roster stay as they were |
+| The model fetches ancestors for nothing. Liars can chain claims that no history holds, wait until the first ballot closes, and be the only ones to have it | Such claims are kept while open ones build on them [`ClosedClaims`] |
+| An endorsement in the window's last moment is in one heartbeat, which the next can overtake | Each is repeated for 2 s |
+| A seat that holds a finding, but names an earlier history, would neither count nor name it | It goes on counting it |
+| Every block waited for a second round | W endorsements of a whole claim leave liars no part to choose, and make every seat count it |
 
-**It needs a new link version,** and all nodes must change together: an older node counts nothing, and names what the others must not hold. Saved certificates stay good, if a vote without the new fields still reads.
-
-**It costs** one more heartbeat before a block is certified, or a lift or a debt takes effect. Blocks are enforced no later. History now grows only while W seats answer, where W − f were enough for the 10 s that they stayed whole.
+Rule 7 had no broken variant, and was first left out. But honest claims with ragged masks then crowded out each other's counts: of 20,000 blocks on upgraded disks, 3,163 were certified in 40 s. With long counts first, for 2 s each, all took 12 s. The model still lets the newest go first.
 
 ## The options
 
-`scripts/model certificates` plays each option, and each rule with a broken variant. The cases are in `model/certificates/checks.py`.
+This table and the first three wrong guesses are of the first design, and use its rules' numbers. `scripts/model certificates` now plays the code's rules, the rejected options, and broken variants. The cases are in `model/certificates/checks.py`.
 A figure "of 80" is of 20 seeds at 7, 11, 16 and 21 seats. Those in this table are from before the model had volunteers, overdue joins and rule 8.
 
 | option | counterexample | runs |
@@ -75,19 +81,16 @@ Rule 7 and the exact deadlines have no broken variant.
 - Rules 1 to 7 passed on two seeds. On 80, `restart_all` left fresh nodes apart 4 times, since a tip that few hold waited for its holder's turn. At 3,000 seats that is 12 minutes. Hence rule 8.
 - `poison` made the mesh stale once in 80, when no honest seat had a turn for four heartbeats. Hence the overdue join.
 - `cut_vote` first took 3 of 7 seats down, and both cures gave the false block in all 20 runs. The other three and the liar are W − f but not W, so the debt never entered a history, as it does now. That is the cost named above, and such a debt was never due. The play now leaves W seats up.
+- With the five rules, the model passed even without listing. Its liars still acted at the old deadline of 12 s, which is harmless under one of 14 s. At the right one, `quiet_stolen_turns` went stale on both seeds, and the overdue join came back.
+- Asking more neighbours for certificates was to cure a drip of real certificates, saved through an outage. All 17 nodes still went stale (`ShortDripTest.norDoesItIfEachBitIsACertificate`). Hence listing after a certificate that was sent.
 
-## Where the recommended rules still fail
+## Limits
 
-None of these gave a false block, or a fresh node that lacked what was due.
-
-| case | result |
-|---|---|
-| `lossy_split`: just W honest seats, liars who split, and a tenth of heartbeats skipped | Some node is stale in 25 of 80 runs. With short masks it is 15, and with a watermark that waits for W votes to be heard and not met, 3 |
-| `stolen_turns`: just W honest seats, steady blocks, and splitting liars first in every turn | Some node is stale in 12 of 80 runs |
-| `quiet_stolen_turns`, `flood` and `decoys`, which hold on the everyday seeds | Stale in 5 and 1 of 80 runs, and a cut vote in 1. So `scripts/model full certificates` fails these three cases |
-| `restart_all` and `decoys` at 51 seats, before overdue joins | The last node took up to 25 s to be fresh, and in 1 of 6 runs fresh nodes differed for over 10 s. Liars who name old tips dilute rule 8, so expect worse in a larger mesh |
-
-The margin is thin because a private tip takes about three heartbeats to cover, and a watermark waits for that twice. Nobody but their author has attacked these rules yet.
+- **The argument needs W honest seats to stay connected for some seconds after a count.** Liars can save certificates through an outage that cuts this short. Each such claim is covered once they use it, but until then nodes must fetch. A large store of them, spent at a different node each, was not played.
+- The margin is thin with just W honest seats. On the everyday seeds the watermark lags by up to 10 of its 13 rounds. The first design went stale in up to 25 of 80 such runs. `scripts/model full certificates` was not run on the code's rules.
+- While liars split, nodes fetch certificates that a join would have brought. The model shows that they stay fresh without.
+- The deadline of counts and the date of an earlier history have no broken variant that fails. `NamedHistoryTest` checks the date.
+- Nobody but their author has attacked the five rules.
 
 ## What the model leaves out
 

@@ -1,6 +1,7 @@
 """checks.py everyday|full JOBS [TEXT]: plays each case, or those with TEXT in their title.
 
-A case `holds` if it shows no violation, and is `safe` if it shows neither of the first two:
+A case `holds` if it shows no violation, is `fresh` if it shows only the last, and is `safe` if it
+shows neither of the first two:
 
   false    a history has the false block
   lacks    a fresh seat lacks what W - f honest seats found 10 s ago
@@ -26,22 +27,23 @@ EVERYDAY_SEEDS = 2  # one quiet mesh and one busy
 EVERYDAY_SIZES = [16]
 FULL_SIZES = [7, 11, 16, 21]
 
-present = partial(varied, Seat)
+earlier = partial(varied, Seat)
 vouching = partial(varied, VouchingSeat)
 counting = partial(varied, CountingSeat)
+unaided = partial(varied, CountingSeat, fetches=False)
 
 # What is expected, a title, the rules, the play, and the size if it needs its own.
 CASES = [
-    ("holds", "present", present(), Play.silence),
-    ("holds", "present", present(), Play.even_drip),
-    ("stale", "present", present(), Play.vote_drip),
-    ("stale", "present", present(), Play.short_drip),
-    ("stale", "present", present(), Play.new_roster),
-    ("false", "present", present(), Play.wiped_island),
-    ("safe", "present", present(), Play.cut_vote),
-    ("false", "present, but a cut vote does not say so", present(says_cut=False, joins_unwhole=False), Play.cut_vote),
-    ("stale", "present, but a cut vote does not say so", present(says_cut=False, joins_unwhole=False), Play.vote_drip),
-    ("stale", "present, with short masks", present(short_masks=True), Play.short_drip),
+    ("holds", "earlier", earlier(), Play.silence),
+    ("holds", "earlier", earlier(), Play.even_drip),
+    ("stale", "earlier", earlier(), Play.vote_drip),
+    ("stale", "earlier", earlier(), Play.short_drip),
+    ("stale", "earlier", earlier(), Play.new_roster),
+    ("false", "earlier", earlier(), Play.wiped_island),
+    ("safe", "earlier", earlier(), Play.cut_vote),
+    ("false", "earlier, but a cut vote does not say so", earlier(says_cut=False, joins_unwhole=False), Play.cut_vote),
+    ("stale", "earlier, but a cut vote does not say so", earlier(says_cut=False, joins_unwhole=False), Play.vote_drip),
+    ("stale", "earlier, with short masks", earlier(short_masks=True), Play.short_drip),
 
     ("holds", "vouching", vouching(), Play.vote_drip),
     ("holds", "vouching", vouching(), Play.short_drip),
@@ -54,30 +56,26 @@ CASES = [
     ("stale", "vouching, and makers prove parents", vouching(proves_parents=True), Play.crowd),
 
     *[("holds", "counting", counting(), play) for play in (
-        Play.flood, Play.mixed, Play.silence, Play.vote_drip, Play.short_drip, Play.cut_vote,
-        Play.burst, Play.crowd, Play.split, Play.poison, Play.private_tips, Play.falls_behind,
-        Play.wiped_island, Play.fooled_seat, Play.restart_all, Play.one_disk, Play.late_seat,
-        Play.under_wide, Play.new_roster, Play.split_roster, Play.quiet_stolen_turns, Play.decoys)],
+        Play.silence, Play.vote_drip, Play.short_drip, Play.cut_vote, Play.burst, Play.crowd,
+        Play.wiped_island, Play.fooled_seat, Play.one_disk, Play.late_seat, Play.new_roster)],
+    *[("fresh", "counting", counting(), play) for play in (
+        Play.flood, Play.split, Play.mixed, Play.under_wide, Play.falls_behind, Play.restart_all,
+        Play.split_roster, Play.quiet_stolen_turns, Play.decoys)],
+    *[("holds", "counting, with no fetches", unaided(), play) for play in (
+        Play.flood, Play.split, Play.poison, Play.private_tips)],
     ("holds", "counting, at 51 seats", counting(), Play.one_disk, 51),
-    ("stale", "broken: a late certificate is counted", counting(counts_in_time=False), Play.burst),
-    ("false", "broken: no second round", counting(second_round=False), Play.fooled_seat),
+    ("stale", "broken: a join is never overdue", counting(hurries=False), Play.quiet_stolen_turns),
     ("stale", "broken: history at W - 1", counting(hold_short_by=1), Play.split),
-    ("stale", "broken: makers list only their tips", counting(lists=False), Play.private_tips),
-    ("stale", "broken: makers list at W - f + 1", counting(list_short_by=-1), Play.private_tips),
+    ("stale", "broken: makers list only their tips", unaided(lists=False), Play.private_tips),
+    ("stale", "broken: makers list at W - f + 1", unaided(list_short_by=-1), Play.private_tips),
     ("fetches", "broken: makers list at W - f - 1", counting(list_short_by=1), Play.poison),
     ("fetches", "broken: a good parent at f + 2", counting(accept_short_by=-1), Play.poison),
     ("false", "broken: a good parent at f", counting(accept_short_by=1), Play.fooled_seat),
-    ("stale", "broken: names bring no history", counting(takes_named=False), Play.late_seat),
-    ("stale", "broken: makers prove no parents", counting(proves_parents=False), Play.restart_all),
-    ("differs", "broken: makers adopt no tips", counting(adopts=False), Play.one_disk, 51),
-    ("stale", "broken: a join is never overdue", counting(hurries=False), Play.quiet_stolen_turns),
-    ("stale", "broken: only whole seats join", counting(joins_unwhole=False), Play.restart_all),
-    ("stale", "broken: no earlier history is named", counting(names_earlier=False), Play.flood),
-    ("stale", "broken: short masks in its place", counting(names_earlier=False, short_masks=True), Play.flood),
-    ("lacks", "broken: an earlier history is not dated", counting(dates_earlier=False), Play.falls_behind),
+    ("cut", "broken: no earlier history is named", unaided(names_earlier=False), Play.flood),
+    ("cut", "broken: short masks in its place", unaided(names_earlier=False, short_masks=True), Play.flood),
     ("false", "broken: a wiped seat votes", counting(waits_if_wiped=False), Play.wiped_island),
-    ("stale", "limit: counting", counting(), Play.lossy_split),
-    ("stale", "limit: counting", counting(), Play.stolen_turns),
+    ("fresh", "counting", counting(), Play.lossy_split),
+    ("fresh", "counting", counting(), Play.stolen_turns),
     ("safe", "counting, with a bolder watermark", counting(watermark_awaits_names=False), Play.lossy_split),
     ("safe", "counting, with short masks", counting(short_masks=True), Play.lossy_split),
 ]
@@ -90,7 +88,7 @@ def title_of(case):
 
 def check(is_full, index):
     expected, _, rules, play, *sizes = CASES[index]
-    must_fail = expected not in ("holds", "safe")
+    must_fail = expected not in ("holds", "fresh", "safe")
     meshes, shown = [], Counter()
     for size in sizes or (FULL_SIZES if is_full else EVERYDAY_SIZES):
         for seed in range(SEEDS if is_full or must_fail else EVERYDAY_SEEDS):
@@ -103,7 +101,7 @@ def check(is_full, index):
     if must_fail:
         passed = expected in shown and (is_safe or expected in UNSAFE)
     else:
-        passed = not shown if expected == "holds" else is_safe
+        passed = {"holds": not shown, "fresh": shown.keys() <= {"fetches"}, "safe": is_safe}[expected]
     return passed, describe(CASES[index], passed, meshes, shown)
 
 

@@ -2,7 +2,8 @@
 from collections import defaultdict, deque
 
 from seat import Seat
-from values import OPEN, PROMISE, ROOM, SPREAD, Ballot, Vote, beyond, merge, newest_first
+from values import (COUNTED, OPEN, PROMISE, ROOM, SPREAD, Ballot, Vote, Words, beyond, is_long,
+                    merge, newest_first)
 
 
 def varied(rules, **changes):
@@ -34,80 +35,90 @@ class VouchingSeat(Seat):
 
 
 class CountingSeat(Seat):
-    """Recommended: a seat says which certificates it has counted in time.
+    """The rules of docs/protocol.md. Here `certificates` are only what a seat has seen to be true.
 
-    Over f such words make a good parent, W - f a parent that a maker must list, and W history.
+    Over f counts make a good parent, W - f a parent that a maker lists, and W a certificate.
     Liars move a count by f at most. So what one seat holds, every maker lists, and what one maker
     lists, every seat accepts. Each step also stays open for longer than the one above it.
     """
 
-    waits_if_wiped = proves_parents = True
-    counts_in_time = True  # it says nothing of a certificate that comes late
-    second_round = True  # the three counts are of seats that have a certificate, not of endorsers
+    waits_if_wiped = True
+    fetches = True  # or no certificate is asked for, which in a large mesh would help little
+    hurries = True  # a join that has waited is overdue, as a block would be
     lists = True  # a maker lists more than its own tips
-    hurries = True  # what it has listed for a round, and no claim has as a parent, is overdue
-    adopts = True  # every 2 s a maker also lists the old tips of one other seat
-    takes_named = True  # what over f name is history
     names_earlier = True  # a vote that is too long names an earlier history
-    dates_earlier = True  # and says as of when
     hold_short_by = list_short_by = accept_short_by = 0  # each moves one of the three counts
     ballot_rounds = OPEN + PROMISE
 
     def restart(self):
         super().restart()
-        self.counted, self.last_listed = {}, {}
-        self.counts = defaultdict(Ballot)
+        self.counted, self.sent, self.raised, self.uneven = {}, {}, {}, {}
+        self.words = Words()
         self.earlier = deque(maxlen=PROMISE)
 
     def hear_vote(self, seat, vote, vouched):
         super().hear_vote(seat, vote, vouched)
-        for refs in (vote.counted, vote.named) if self.second_round else (vouched,):
-            for claim, mask in refs.items():
-                self.counts[claim].add(seat, mask)
+        self.words.add(seat, vote)
 
-    def counted_by(self, seats, rounds):
-        return {claim: ballot.reached_by(seats) for claim, ballot in self.counts.items()
-                if self.is_within(claim, rounds)}
+    def hear_certificates(self, refs):
+        """A real one brings the honest counts with it. Any other stands for liars' heartbeats."""
+        super().hear_certificates(refs)
+        real = {claim: mask & self.mesh.certifiable(claim) for claim, mask in refs.items()}
+        for claim in beyond(real, self.history):
+            self.raised[claim] = self.mesh.now
+            for seat, mask in self.mesh.words.counts[claim].by_seat.items():
+                self.words.counts[claim].add(seat, mask)
+        merge(self.sent, real)
 
-    def is_within(self, claim, rounds):
-        return self.age(claim) <= rounds or not self.counts_in_time
+    def served(self):
+        return self.history
+
+    def fetch(self):
+        if self.fetches:
+            super().fetch()
+
+    def end_overlap(self):
+        self.sent = {}
+        super().end_overlap()
+
+    def open_for(self, rounds):
+        return [claim for claim in {**self.ballots, **self.raised}
+                if self.mesh.now - self.raised.get(claim, claim.turn) <= rounds]
 
     def admitted(self):
-        wide = self.counted_by(self.mesh.wide - self.hold_short_by, PROMISE + 2 * SPREAD)
-        return merge(wide, self.named_by_over_f() if self.takes_named else {})
+        wide = self.mesh.wide - self.hold_short_by
+        self.sent = beyond(self.sent, self.history)
+        return merge(dict(self.sent), {claim: self.words.certify(claim, wide, self.mesh.certificate)
+                                       for claim in self.open_for(self.ballot_rounds)})
 
     def listed(self):
-        counted = self.counted_by(self.mesh.certificate - self.list_short_by, OPEN)
-        return {claim: mask for claim, mask in beyond(counted, self.history).items()
-                if self.lists and self.mesh.can_fetch(self, claim)}
+        seats = self.mesh.certificate - self.list_short_by
+        return {claim: self.words.counts[claim].reached_by(seats) for claim in self.open_for(OPEN)
+                if self.lists}
 
     def good_as_parent(self, claim):
-        counted = self.counts[claim].reached_by(self.mesh.f + 1 - self.accept_short_by)
-        is_open = self.is_within(claim, self.ballot_rounds)
-        return super().good_as_parent(claim) | (counted if is_open else 0)
-
-    def adoptable(self):
-        """For each seat that has some, its tips which are too old to be listed, and proved here."""
-        if not self.adopts or self.mesh.now % SPREAD:
-            return []
-        by_seat = ({tip: mask for tip, mask in beyond(vote.named, self.history).items()
-                    if self.age(tip) > OPEN and not beyond({tip: mask}, self.certificates)
-                    and self.mesh.can_fetch(self, tip)}
-                   for vote in self.current_votes().values())
-        return [tips for tips in by_seat if tips]
+        counted = self.words.counts[claim].reached_by(self.mesh.f + 1 - self.accept_short_by)
+        return self.certificates.get(claim, 0) | counted
 
     def parents(self):
-        adopted = self.mesh.random.choice(self.adoptable() or [{}])
-        return merge(merge(super().parents(), self.listed()), adopted)
+        return merge(super().parents(), {
+            claim: mask for claim, mask in beyond(self.listed(), self.history).items()
+            if self.mesh.can_fetch(self, claim)})
 
     def wants_join(self):
-        return super().wants_join() or bool(self.listed() or self.adoptable())
+        return super().wants_join() or (self.is_whole() and self.is_uneven())
 
     def is_overdue(self):
-        waiting = beyond(self.last_listed, self.history) if self.hurries else {}
-        for claim in self.endorsed:
-            waiting = beyond(waiting, claim.parents)
-        return bool(waiting) or super().is_overdue()
+        return super().is_overdue() or (self.hurries and self.is_uneven())
+
+    def is_uneven(self):
+        return any(since < self.mesh.now - 1 for since in self.uneven.values())
+
+    def in_turns(self, kind, refs):
+        """The newest first, and short masks before the older long ones."""
+        said = self.history if self.size(self.tips) <= ROOM else self.covered
+        waiting = newest_first(beyond(refs, said))
+        return self.first_that_fit(waiting[:1] + sorted(waiting[1:], key=lambda it: is_long(it[1])))
 
     def cut_vote(self):
         """The newest earlier history that fits, once one claim stands for all that it covers."""
@@ -116,18 +127,19 @@ class CountingSeat(Seat):
             for claim, mask in young:
                 named = merge(beyond(then.named, claim.ancestry), {claim: mask})
                 if self.size(named) <= ROOM:
-                    dated = then if self.dates_earlier else self.earlier[-1]
-                    return Vote(dated.as_of, dated.watermark, named)
+                    return Vote(then.as_of, then.watermark, named)
         return super().cut_vote()
 
     def vote(self):
-        self.last_listed = self.listed()
+        self.uneven = {claim: self.uneven.get(claim, self.mesh.now)
+                       for claim, mask in beyond(self.listed(), self.covered).items()
+                       if mask & ~self.words.names[claim].reached_by(self.mesh.wide)}
         self.earlier.append(Vote(self.mesh.now, self.watermark, dict(self.tips)))
         vote = super().vote()
-        merge(self.counted, {claim: mask for claim, mask in self.certificates.items()
-                             if self.is_within(claim, PROMISE + SPREAD)})
-        self.counted = {claim: mask for claim, mask in self.counted.items()
-                        if self.is_within(claim, PROMISE + 2 * SPREAD)}
-        if self.second_round:
-            vote.counted = self.in_turns("counted", self.counted)
+        merge(self.counted, self.within(self.certificates, COUNTED))
+        self.counted = self.within(self.counted, COUNTED + SPREAD)
+        vote.counted = self.in_turns("counted", self.counted)
         return vote
+
+    def within(self, refs, rounds):
+        return {claim: mask for claim, mask in refs.items() if self.age(claim) <= rounds}

@@ -1,5 +1,5 @@
 """The f liars. They act as one, hear every vote, cross every cut, and forge no signature."""
-from values import FALSE, MARGINAL, NEVER, OPEN, PROMISE, SPREAD, Vote, merge
+from values import COUNTED, FALSE, MARGINAL, NEVER, OPEN, PROMISE, SPREAD, Vote, merge
 
 FINDINGS = 2048
 LAST = 1 << FINDINGS - 1
@@ -79,7 +79,7 @@ class Liars:
         """
         mesh, plans = self.mesh, []
         sizes = sizes or [1, mesh.f, mesh.f + 1, mesh.certificate - 1, mesh.certificate, mesh.wide - 1]
-        delays = [2, 2, 2, PROMISE, PROMISE + SPREAD - 1, PROMISE + SPREAD, OPEN]
+        delays = [2, 2, 2, PROMISE, COUNTED - 1, COUNTED, COUNTED, OPEN]
 
         def move():
             for _ in range(claims_per_round):

@@ -2,7 +2,7 @@
 from collections import Counter, defaultdict, deque
 from random import Random
 
-from values import DEBT, FALSE, NEVER, PROMISE, Ballot, Claim, beyond, merge
+from values import DEBT, FALSE, NEVER, PROMISE, Ballot, Claim, Words, beyond, merge
 
 RECOVERY = 2 * PROMISE  # how long W honest seats must be connected before all have to be fresh
 TURNS_PER_ROUND = 2
@@ -23,6 +23,7 @@ class Mesh:
         self.liars_are_first = False  # in every turn
         self.overlap_end = NEVER
         self.signed, self.signed_before = defaultdict(Ballot), defaultdict(Ballot)
+        self.words, self.words_before = Words(), Words()
         self.claims, self.votes, self.answers = [], {}, []
         self.due = {}
         self.held_by_fresh = deque(maxlen=PROMISE)
@@ -48,6 +49,7 @@ class Mesh:
     def change_roster(self):
         """The harshest change: 10 s from now, no signature made so far counts."""
         self.signed_before, self.signed = self.signed, defaultdict(Ballot)
+        self.words_before, self.words = self.words, Words()
         self.overlap_end = self.now + PROMISE
 
     # What seats and liars can do
@@ -67,6 +69,11 @@ class Mesh:
         honest = self.certificate - self.f
         return self.signed[claim].reached_by(honest) | self.signed_before[claim].reached_by(honest)
 
+    def certifiable(self, claim):
+        """As provable, where a certificate takes counts."""
+        honest = self.wide - self.f, self.certificate - self.f
+        return self.words.certify(claim, *honest) | self.words_before.certify(claim, *honest)
+
     def serves(self, number, asker):
         return number < len(self.seats) and asker not in self.starved and any(
             asker in side and self.seats[number] in side for side in self.sides)
@@ -77,8 +84,8 @@ class Mesh:
             for each in [claim, *claim.ancestry])
 
     def ask(self, asker, number, claims):
-        held = self.seats[number].certificates
-        refs = beyond({claim: held.get(claim, 0) for claim in claims}, asker.certificates)
+        held = self.seats[number].served()
+        refs = beyond({claim: held.get(claim, 0) for claim in claims}, asker.served())
         if not self.loss and self.now - self.calm_since >= RECOVERY:
             self.forbid("fetches", any(self.now - claim.turn < RECOVERY for claim in refs))
         self.answers.append((asker, refs))
@@ -92,6 +99,7 @@ class Mesh:
             asker.hear_certificates(refs)
         if self.now == self.overlap_end:
             self.signed_before.clear()
+            self.words_before = Words()
             for seat in self.seats:
                 seat.end_overlap()
         liars.step()
@@ -106,6 +114,7 @@ class Mesh:
                     self.take_turn(seat, side)
         self.votes = {seat.number: seat.vote() for side in self.sides for seat in side}
         for number, vote in self.votes.items():
+            self.words.add(number, vote)
             for claim, mask in vote.vouched().items():
                 self.signed[claim].add(number, mask)
         self.judge()

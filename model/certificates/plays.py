@@ -162,8 +162,8 @@ class Play:
     def falls_behind(self):
         """One seat gets no more honest claims, while the others' votes name earlier histories."""
         self.liars.feign_watermarks = True
-        self.liars.keep_splitting(2, padded=True, sizes=[self.mesh.certificate])
-        self.run(PROMISE)
+        self.liars.keep_splitting(4, padded=True, sizes=[self.mesh.certificate])
+        self.run(OPEN)
         self.mesh.find("block", self.seats)
         self.mesh.starved = self.seats[:1]
         self.run(RECOVERY)

@@ -1,4 +1,4 @@
-"""An honest seat under the rules of docs/protocol.md: whatever has a certificate is history."""
+"""An honest seat without counts: whatever W - f seats vouch for is history. See cures.py."""
 from collections import Counter, defaultdict
 
 from values import (DEBT, FALSE, JOIN, LONG, MARGINAL, NEVER, OPEN, PROMISE, ROOM, SPREAD, Ballot,
@@ -55,6 +55,9 @@ class Seat:
     def hear_certificates(self, refs):
         merge(self.certificates, refs)
 
+    def served(self):
+        return self.certificates
+
     def hear_vote(self, seat, vote, vouched):
         self.before[seat] = self.newest.get(seat)
         self.newest[seat], self.heard[seat] = vote, self.mesh.now
@@ -69,7 +72,7 @@ class Seat:
 
     def step(self):
         for claim, ballot in self.ballots.items():
-            self.hear_certificates({claim: ballot.reached_by(self.mesh.certificate)})
+            merge(self.certificates, {claim: ballot.reached_by(self.mesh.certificate)})
         for claim, mask in newest_first(beyond(self.admitted(), self.history)):
             if self.mesh.can_fetch(self, claim):
                 self.hold(claim, mask)
@@ -146,7 +149,7 @@ class Seat:
 
     def fetch(self):
         """Asks up to four seats whose names stand still, or else one seat in 2 s."""
-        known = merge(dict(self.history), self.certificates)
+        known = merge(dict(self.history), self.served())
         ahead = [seat for seat, vote in self.current_votes().items()
                  if self.mesh.serves(seat, self) and beyond(vote.named, known)]
         self.mesh.random.shuffle(ahead)

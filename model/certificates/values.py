@@ -2,12 +2,14 @@
 
 A mask is an int with a bit for each finding. `refs` are dicts from a claim to a mask.
 """
+from collections import defaultdict
 from dataclasses import dataclass, field
 
 NEVER = -1000
 PROMISE = 13  # 10 s. A claim is endorsed for so long, and a watermark is good for so long.
 SPREAD = 3  # 2 s
 OPEN = 2 * PROMISE
+COUNTED = PROMISE + 2 * SPREAD  # a finding is counted if it is seen to be true within this
 
 # Each list of a vote has room for 12 short masks, or for two long ones and not three.
 ROOM = 12
@@ -85,3 +87,22 @@ class Ballot:
 
     def reached_by(self, seats):
         return self.levels[seats - 1] if seats <= len(self.levels) else 0
+
+
+class Words:
+    """What each seat has counted, named, or endorsed whole. To name is to say the others too."""
+
+    def __init__(self):
+        self.counts, self.names, self.wholes = (defaultdict(Ballot) for _ in range(3))
+
+    def add(self, seat, vote):
+        whole = {claim: mask for claim, mask in merge(dict(vote.named), vote.endorsed).items()
+                 if mask == claim.all}
+        for ballots, refs in ((self.counts, vote.counted), (self.counts, vote.named),
+                              (self.names, vote.named), (self.wholes, whole)):
+            for claim, mask in refs.items():
+                ballots[claim].add(seat, mask)
+
+    def certify(self, claim, wide, namers):
+        return (self.counts[claim].reached_by(wide) | self.wholes[claim].reached_by(wide)
+                | self.names[claim].reached_by(namers))

@@ -5,11 +5,16 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import repmesh.core.evidence.Weights;
 import repmesh.core.log.Heartbeat;
 import repmesh.core.log.Sections;
 import repmesh.core.membership.Quorums;
@@ -26,9 +31,43 @@ final class Ballot {
 
   private static final int SIGNED_HEAD_BYTES = 128;
 
-  private record Voucher(Heartbeat heartbeat, BitSet mask) {}
+  private record Voucher(Heartbeat heartbeat, SeatSupport support) {}
 
-  private record Count(Roster roster, SignerCount counter) {}
+  private record Count(Roster roster, Map<Backing, SignerCount> counters) {
+    private static final List<Backing> ALL = List.of(Backing.values());
+
+    Count(Roster roster, int findings) {
+      this(roster, new EnumMap<>(Backing.class));
+      ALL.forEach(
+          each -> counters.put(each, new SignerCount(findings, roster, each.seats(roster))));
+    }
+
+    /** Tells whether more may be certified now. */
+    boolean add(SeatSupport support, boolean hasForked) {
+      boolean certifiesMore = false;
+      for (Backing backing : ALL) {
+        BitSet mask = backing.in(support);
+        if (!mask.isEmpty() && counterOf(backing).add(mask, hasForked)) {
+          certifiesMore |= Backing.CERTIFYING.contains(backing);
+        }
+      }
+      return certifiesMore;
+    }
+
+    BitSet with(Backing backing) {
+      return counterOf(backing).enough();
+    }
+
+    private SignerCount counterOf(Backing backing) {
+      return Objects.requireNonNull(counters.get(backing));
+    }
+
+    BitSet certified() {
+      var certified = new BitSet();
+      Backing.CERTIFYING.forEach(backing -> certified.or(with(backing)));
+      return certified;
+    }
+  }
 
   private final Claim claim;
   private final long openedUptimeMillis;
@@ -38,9 +77,12 @@ final class Ballot {
   /** For the rosters last asked about, oldest first. */
   private final List<Count> counts = new ArrayList<>();
 
+  private long raisedMillis;
+
   Ballot(Claim claim, long uptimeMillis, IntPredicate hasForked) {
     this.hasForked = hasForked;
     this.claim = claim;
+    raisedMillis = claim.turnMillis();
     this.openedUptimeMillis = uptimeMillis;
   }
 
@@ -52,19 +94,23 @@ final class Ballot {
     return openedUptimeMillis;
   }
 
+  /** The claim's turn, or when a peer last sent a certificate for more of it. */
+  long raisedMillis() {
+    return raisedMillis;
+  }
+
+  void raise(long nowMillis) {
+    raisedMillis = Math.max(raisedMillis, nowMillis);
+  }
+
   Set<Integer> voters() {
     return bySeat.keySet();
   }
 
   /** Tells whether {@link #certifiedBy} now gives more, for a roster that it was asked about. */
   boolean add(Heartbeat heartbeat, Vote vote, int mostBytesPerSeat) {
-    BitSet mask = vote.maskFor(claim.id());
-    if (mask == null) {
-      return false;
-    }
-    int findings = claim.findingCount();
     return add(
-        new Voucher(heartbeat, mask.length() > findings ? mask.get(0, findings) : mask),
+        new Voucher(heartbeat, SeatSupport.of(vote, claim)),
         MAX_HEARTBEATS_PER_SEAT,
         mostBytesPerSeat);
   }
@@ -90,99 +136,136 @@ final class Ballot {
     counts.clear();
   }
 
-  /** The findings for which W - f seats of that roster vouch. */
-  @SuppressWarnings("ReferenceEquality")
   BitSet certifiedBy(Roster roster) {
-    for (Count count : counts) {
-      if (count.roster == roster) {
-        return count.counter.enough();
-      }
-    }
-    var counter = new SignerCount(claim.findingCount(), roster);
-    bySeat.forEach((seat, vouchers) -> {
-      if (counts(roster, seat)) {
-        counter.add(union(vouchers), hasForked.test(seat));
-      }
-    });
-    if (counts.size() == MOST_ROSTERS) {
-      counts.removeFirst();
-    }
-    counts.add(new Count(roster, counter));
-    return counter.enough();
+    return countBy(roster).certified();
   }
 
-  /** As few heartbeats as prove that much, the shortest first, since liars can pad theirs. */
+  BitSet with(Backing backing, Roster roster) {
+    return countBy(roster).with(backing);
+  }
+
+  /** Whether each of those findings has been counted by seats that cannot all be liars. */
+  boolean isCountedByAFifth(BitSet findings, Weights weights) {
+    long[] sums = new long[findings.length()];
+    bySeat.forEach((seat, vouchers) -> {
+      if (counts(weights.roster(), seat)) {
+        union(vouchers).counted().stream()
+            .takeWhile(finding -> finding < sums.length)
+            .forEach(finding -> sums[finding] += weights.of(seat));
+      }
+    });
+    return findings.stream().allMatch(finding -> weights.isAFifth(sums[finding]));
+  }
+
+  /** As few bytes as prove all that is certified, since liars can pad their heartbeats. */
   List<Heartbeat> certificate(Roster roster) {
     BitSet certified = certifiedBy(roster);
-    var counter = new SignerCount(claim.findingCount(), roster);
-    record Sized(List<Voucher> vouchers, int bytes) {}
-    List<Sized> seats =
-        bySeat.int2ObjectEntrySet().stream()
-            .filter(seat -> counts(roster, seat.getIntKey()))
-            .map(seat -> new Sized(seat.getValue(), bytesOf(seat.getValue())))
-            .sorted(Comparator.comparingInt(Sized::bytes))
-            .toList();
+    if (certified.isEmpty()) {
+      return List.of();
+    }
+    List<Voucher> unanimous = shortestProof(roster, certified);
+    if (!unanimous.isEmpty()) {
+      return unanimous.stream().map(Voucher::heartbeat).toList();
+    }
+    var count = new Count(roster, claim.findingCount());
+    Iterator<List<Voucher>> seats =
+        seatedIn(roster).sorted(Comparator.comparingInt(Ballot::bytesOf)).iterator();
     var heartbeats = new ArrayList<Heartbeat>();
-    for (int i = 0; !counter.enough().equals(certified); i++) {
-      List<Voucher> vouchers = seats.get(i).vouchers;
-      counter.add(union(vouchers), isOfAForker(vouchers.getFirst()));
+    while (!count.certified().equals(certified)) {
+      List<Voucher> vouchers = seats.next();
+      count.add(union(vouchers), isOfAForker(vouchers.getFirst()));
       vouchers.forEach(voucher -> heartbeats.add(voucher.heartbeat));
     }
     return heartbeats;
   }
 
   /**
-   * The shortest heartbeats that vouch for the first wanted finding, which fit in a frame since its
-   * proof came in one. Takes all that they agree on out of the wanted.
+   * The shortest heartbeats that certify the first wanted finding, which fit in a frame since its
+   * proof came in one. Takes that finding, and all that they certify, out of the wanted.
    */
   List<Heartbeat> takePart(Roster roster, BitSet wanted) {
-    int first = wanted.nextSetBit(0);
-    Comparator<Voucher> bySize = Comparator.comparingInt(voucher -> bytesOf(List.of(voucher)));
+    BitSet first = wanted.get(0, wanted.nextSetBit(0) + 1);
+    List<Voucher> part = shortestProof(roster, first);
+    var count = new Count(roster, claim.findingCount());
+    part.forEach(voucher -> count.add(voucher.support, isOfAForker(voucher)));
+    wanted.andNot(first);
+    wanted.andNot(part.isEmpty() ? (BitSet) wanted.clone() : count.certified());
+    return part.stream().map(Voucher::heartbeat).toList();
+  }
+
+  /** One heartbeat of each seat, and each for all those findings. Empty if there are too few. */
+  private List<Voucher> shortestProof(Roster roster, BitSet findings) {
+    return Backing.CERTIFYING.stream()
+        .filter(backing -> isWithin(findings, with(backing, roster)))
+        .map(backing -> shortestProof(roster, findings, backing))
+        .filter(proof -> !proof.isEmpty())
+        .min(Comparator.comparingInt(Ballot::bytesOf))
+        .orElse(List.of());
+  }
+
+  private List<Voucher> shortestProof(Roster roster, BitSet findings, Backing backing) {
+    Comparator<Voucher> bySize = Comparator.comparingInt(voucher -> bytesOf(voucher.heartbeat));
     List<Voucher> signers =
-        bySeat.values().stream()
-            .flatMap(all -> all.stream().filter(it -> it.mask.get(first)).min(bySize).stream())
-            .filter(voucher -> counts(roster, voucher.heartbeat.reporter()))
+        seatedIn(roster)
+            .flatMap(all ->
+                all.stream()
+                    .filter(it -> isWithin(findings, backing.in(it.support)))
+                    .min(bySize)
+                    .stream())
             .sorted(bySize)
             .toList();
-    List<Voucher> part =
+    int needed = backing.seats(roster);
+    List<Voucher> proof =
         Stream.concat(
-                signers.stream().filter(this::isOfAForker).limit(SignerCount.mostForked(roster)),
+                signers.stream()
+                    .filter(this::isOfAForker)
+                    .limit(needed - SignerCount.leastUnforked(roster)),
                 signers.stream().filter(voucher -> !isOfAForker(voucher)))
             .sorted(bySize)
-            .limit(Quorums.certificate(roster))
+            .limit(needed)
             .toList();
-    var agreed = (BitSet) wanted.clone();
-    part.forEach(voucher -> agreed.and(voucher.mask));
-    wanted.andNot(agreed);
-    return part.stream().map(Voucher::heartbeat).toList();
+    return proof.size() == needed ? proof : List.of();
+  }
+
+  private Stream<List<Voucher>> seatedIn(Roster roster) {
+    return bySeat.values().stream()
+        .filter(vouchers -> counts(roster, vouchers.getFirst().heartbeat.reporter()));
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private Count countBy(Roster roster) {
+    for (Count count : counts) {
+      if (count.roster == roster) {
+        return count;
+      }
+    }
+    var count = new Count(roster, claim.findingCount());
+    seatedIn(roster)
+        .forEach(vouchers -> count.add(union(vouchers), isOfAForker(vouchers.getFirst())));
+    if (counts.size() == MOST_ROSTERS) {
+      counts.removeFirst();
+    }
+    counts.add(count);
+    return count;
   }
 
   private boolean add(Voucher voucher, int mostPerSeat, int mostBytesPerSeat) {
     int seat = voucher.heartbeat.reporter();
-    List<Voucher> before = bySeat.get(seat);
-    if (before == null) {
-      return !voucher.mask.isEmpty() && put(seat, List.of(voucher), voucher.mask, mostBytesPerSeat);
-    }
-    BitSet known = union(before);
-    if (isWithin(voucher.mask, known)) {
+    List<Voucher> before = bySeat.getOrDefault(seat, List.of());
+    SeatSupport added = voucher.support.beyond(union(before));
+    if (added.isEmpty()) {
       return false;
     }
     var vouchers = new ArrayList<>(before);
-    vouchers.removeIf(older -> isWithin(older.mask, voucher.mask));
+    vouchers.removeIf(older -> older.support.beyond(voucher.support).isEmpty());
     vouchers.add(voucher);
-    var added = (BitSet) voucher.mask.clone();
-    added.andNot(known);
-    return vouchers.size() <= mostPerSeat && put(seat, vouchers, added, mostBytesPerSeat);
-  }
-
-  private boolean put(int seat, List<Voucher> vouchers, BitSet added, int mostBytesPerSeat) {
-    if (bytesOf(vouchers) > mostBytesPerSeat) {
+    if (vouchers.size() > mostPerSeat || bytesOf(voucher.heartbeat) > mostBytesPerSeat) {
       return false;
     }
-    bySeat.put(seat, vouchers);
+    bySeat.put(seat, List.copyOf(vouchers));
     boolean certifiesMore = false;
     for (Count count : counts) {
-      certifiesMore |= counts(count.roster, seat) && count.counter.add(added, hasForked.test(seat));
+      certifiesMore |= counts(count.roster, seat) && count.add(added, hasForked.test(seat));
     }
     return certifiesMore;
   }
@@ -195,9 +278,9 @@ final class Ballot {
     return new ClaimRef(claim.id(), some).isWithin(all);
   }
 
-  /** What the heartbeats of one seat may state, so that a certificate fits in a frame. */
+  /** What one heartbeat may state, so that a certificate fits in a frame. */
   static int mostBytesPerSeat(Roster roster) {
-    int share = (MessageType.MAX_FRAME_BYTES - 2 * Claim.MAX_BYTES) / Quorums.certificate(roster);
+    int share = (MessageType.MAX_FRAME_BYTES - 2 * Claim.MAX_BYTES) / Quorums.wide(roster);
     return Math.min(share, MAX_HEARTBEATS_PER_SEAT * Sections.MAX_BYTES);
   }
 
@@ -205,13 +288,10 @@ final class Ballot {
     return reporter < roster.rows().size() && roster.rows().get(reporter).isSeated();
   }
 
-  private static BitSet union(List<Voucher> vouchers) {
-    if (vouchers.size() == 1) {
-      return vouchers.getFirst().mask;
-    }
-    var all = new BitSet();
-    vouchers.forEach(voucher -> all.or(voucher.mask));
-    return all;
+  private static SeatSupport union(List<Voucher> vouchers) {
+    return vouchers.size() == 1
+        ? vouchers.getFirst().support
+        : vouchers.stream().map(Voucher::support).reduce(SeatSupport.NONE, SeatSupport::and);
   }
 
   static int bytesOf(Heartbeat heartbeat) {

@@ -9,7 +9,9 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Timing;
 import repmesh.core.log.Heartbeat;
@@ -20,8 +22,8 @@ import repmesh.core.time.MeshClock;
 
 /** Counts the votes on claims. A certified claim enters the history once its ancestors are here. */
 final class Ballots {
-  /** A claim is endorsed for half of this, and a slow node counts the votes in the rest. */
-  private static final long OPEN_MILLIS = 2 * Timing.PROMISE_MILLIS;
+  /** A claim that lists this one in its last moment is still endorsed for the rest of this. */
+  private static final long OPEN_MILLIS = CountedClaims.LISTED_MILLIS + Timing.PROMISE_MILLIS;
 
   private final CertifiedHistory history;
   private final SeatVotes votes;
@@ -38,6 +40,8 @@ final class Ballots {
 
   /** The ancestors that certified claims lack, each with one of the ballots that wait for it. */
   private final NavigableMap<ClaimId, Ballot> missing = new TreeMap<>();
+
+  private final ClosedClaims closed = new ClosedClaims();
 
   private Roster countedBy;
 
@@ -73,6 +77,19 @@ final class Ballots {
           }
           return ballot;
         });
+  }
+
+  @Nullable Ballot get(ClaimId id) {
+    return open.get(id);
+  }
+
+  Stream<Ballot> raisedSince(long millis) {
+    return open.values().stream().filter(ballot -> ballot.raisedMillis() >= millis);
+  }
+
+  /** The findings for which W - f seats vouch. */
+  BitSet trueIn(Ballot ballot) {
+    return byEitherRoster(ballot, roster -> ballot.with(Backing.TRUE, roster));
   }
 
   boolean isOpen(ClaimId id) {
@@ -141,7 +158,8 @@ final class Ballots {
       return ballot.claim();
     }
     Staged waiting = staged.get(id);
-    return waiting != null ? waiting.claim : history.find(id);
+    Claim claim = waiting != null ? waiting.claim : history.find(id);
+    return claim != null ? claim : closed.find(id);
   }
 
   /** As of the last {@link #settle}. */
@@ -156,9 +174,16 @@ final class Ballots {
     var lacking = new TreeMap<ClaimId, Long>();
     List.copyOf(unsettled).forEach(id -> settle(id, lacking));
     long oldestMillis = clock.uptimeMillis() - OPEN_MILLIS;
-    open.values()
-        .removeIf(ballot ->
-            ballot.openedUptimeMillis() < oldestMillis && !history.isTip(ballot.claim().id()));
+    List<Claim> closing =
+        open.values().stream()
+            .filter(ballot -> ballot.openedUptimeMillis() < oldestMillis)
+            .map(Ballot::claim)
+            .filter(claim -> !history.isTip(claim.id()))
+            .toList();
+    if (!closing.isEmpty()) {
+      closing.forEach(claim -> open.remove(claim.id()));
+      closed.keepAncestors(closing, open.values().stream().map(Ballot::claim), history);
+    }
   }
 
   /** A tip keeps its ballot, so whoever names a claim can prove it. */
@@ -255,13 +280,17 @@ final class Ballots {
   }
 
   private BitSet certified(Ballot ballot) {
+    return byEitherRoster(ballot, ballot::certifiedBy);
+  }
+
+  private BitSet byEitherRoster(Ballot ballot, Function<Roster, BitSet> count) {
     followRoster();
-    BitSet certified = ballot.certifiedBy(membership.inForce());
+    BitSet findings = count.apply(membership.inForce());
     Roster outgoing = membership.outgoingFor(ballot.claim().turnMillis());
     if (outgoing != null) {
-      certified.or(ballot.certifiedBy(outgoing));
+      findings.or(count.apply(outgoing));
     }
-    return certified;
+    return findings;
   }
 
   /**

@@ -4,6 +4,7 @@ import static repmesh.core.host.Timing.NEVER;
 
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteWriter;
@@ -62,6 +63,8 @@ public final class Certification {
   private final InheritedFindings inherited;
   private final InheritedDebts inheritedDebts;
   private final OwnFindings findings;
+  private final CountedClaims counted;
+  private final NamedHistory named;
   private final Endorsements endorsements;
   private final Turns turns;
   private final boolean isNew;
@@ -128,7 +131,9 @@ public final class Certification {
     findings =
         new OwnFindings(
             attacks, lifts, inherited, credibility, certified, history, freshness, membership);
-    endorsements = new Endorsements(history, findings);
+    counted = new CountedClaims(replica.ballots(), history, this::weights);
+    named = new NamedHistory(history);
+    endorsements = new Endorsements(history, counted, findings);
     turns =
         new Turns(
             peers,
@@ -138,6 +143,7 @@ public final class Certification {
             gossip,
             machine.random(),
             history,
+            counted,
             freshness,
             findings,
             this::onClaim);
@@ -261,12 +267,16 @@ public final class Certification {
   /** This seat's vote. */
   public byte[] section() {
     int mostBytes = Vote.mostBytes(membership.inForce());
+    Vote names = named.vote(mostBytes, freshness.watermarkMillis(), clock.nowMillis());
+    // To name a finding says the rest, but a vote that is short of room names not all that is held.
+    Predicate<ClaimRef> isSaid =
+        names.namedAtMillis() == Vote.NOW ? history::holds : history::covers;
     Vote vote =
-        Vote.within(
+        names.with(
             mostBytes,
-            freshness.watermarkMillis(),
-            Vote.inTurns(mostBytes, history.tips().reversed(), clock.nowMillis()),
-            endorsements.outstanding());
+            endorsements.outstanding().stream().filter(isSaid.negate()).toList(),
+            counted.toSay(clock.nowMillis()).stream().filter(isSaid.negate()).toList());
+    counted.said(vote.counted(), clock.nowMillis());
     return ByteWriter.encode((replica.hasForgotten() ? vote.forgotten() : vote)::write);
   }
 
@@ -294,6 +304,9 @@ public final class Certification {
     certified.rights().review(history.floorMillis(), clock.nowMillis());
     inherited.tick(freshness.isFresh());
     freshness.advanceWatermark(Math.min(tallies.talliedMillis(), findings.certifiedUntilMillis()));
+    named.tick(
+        Vote.mostBytes(membership.inForce()), freshness.watermarkMillis(), clock.nowMillis());
+    counted.tick(clock.nowMillis());
     turns.tick();
     endorsements.tick(clock.nowMillis());
   }
@@ -347,6 +360,7 @@ public final class Certification {
     inherited.takeCertified();
     certified.clear();
     endorsements.clear();
+    named.clear();
     freshness.startOver();
     for (Prefix prefix : prefixes) {
       evidence.alertAfter(prefix, Stance.ATTACK, NEVER);

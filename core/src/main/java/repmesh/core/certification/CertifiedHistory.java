@@ -50,6 +50,28 @@ final class CertifiedHistory {
     return known != null && ref.isWithin(known.certified);
   }
 
+  /** Whether a certified child names all those findings. */
+  boolean covers(ClaimRef ref) {
+    Held known = held.get(ref.id());
+    return known != null && ref.isWithin(known.covered);
+  }
+
+  BitSet lackingOf(ClaimRef ref) {
+    var lacking = (BitSet) ref.mask().clone();
+    Held known = held.get(ref.id());
+    if (known != null) {
+      lacking.andNot(known.certified);
+    }
+    return lacking;
+  }
+
+  /** What is certified of the claims of that turn and later, newest first. */
+  Stream<ClaimRef> since(long turnMillis) {
+    return held.descendingMap().values().stream()
+        .takeWhile(each -> each.claim.turnMillis() >= turnMillis)
+        .map(each -> new ClaimRef(each.claim.id(), (BitSet) each.certified.clone()));
+  }
+
   boolean holdsAll(List<ClaimRef> refs) {
     for (ClaimRef ref : refs) {
       if (!holds(ref)) {

@@ -277,6 +277,9 @@ final class ClaimFetcher {
 
   private void take(int peer, ClaimMessage.Certificate certificate) {
     if (ballots.take(certificate, heartbeat -> isGenuine(heartbeat, peer))) {
+      if (clock.isKnown()) {
+        ballots.open(certificate.claim()).raise(clock.nowMillis());
+      }
       lastAncestorMillis = clock.nowMillis();
       ballots.settle();
       fetchAncestors();

@@ -12,9 +12,13 @@ public record ClaimRef(ClaimId id, BitSet mask) {
   /** An even share of a full vote. */
   private static final int BRIEF_BYTES = Vote.MAX_BYTES / Vote.MAX_REFS;
 
+  boolean isBrief() {
+    return bytesOf(List.of(this)) <= BRIEF_BYTES;
+  }
+
   /** This if it is short, or else the run that has most of its findings, if one does. */
   @Nullable ClaimRef inBrief() {
-    if (bytesOf(List.of(this)) <= BRIEF_BYTES) {
+    if (isBrief()) {
       return this;
     }
     int half = mask.cardinality() / 2;

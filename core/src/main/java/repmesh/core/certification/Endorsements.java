@@ -33,6 +33,8 @@ final class Endorsements {
     /** As of the last news. To vouch for more would make an old claim a tip again, for nothing. */
     BitSet said = new BitSet();
 
+    long saidMillis;
+
     Open(Claim claim) {
       this.claim = claim;
       this.findings = claim.findings();
@@ -46,10 +48,12 @@ final class Endorsements {
   }
 
   private final CertifiedHistory history;
+  private final CountedClaims counted;
   private final OwnFindings own;
   private final NavigableMap<ClaimId, Open> open = new TreeMap<>();
 
-  Endorsements(CertifiedHistory history, OwnFindings own) {
+  Endorsements(CertifiedHistory history, CountedClaims counted, OwnFindings own) {
+    this.counted = counted;
     this.history = history;
     this.own = own;
   }
@@ -62,17 +66,16 @@ final class Endorsements {
   }
 
   void tick(long nowMillis) {
-    open.keySet().removeIf(id -> nowMillis - id.turnMillis() > Timing.PROMISE_MILLIS);
+    open.values().removeIf(each -> isLate(each, nowMillis) && hasSpread(each, nowMillis));
     open.values().forEach(each -> settle(each, nowMillis));
     open.values().forEach(each -> read(each, nowMillis));
   }
 
-  /** What has no certificate here yet, newest first. */
+  /** Newest first. */
   List<ClaimRef> outstanding() {
     return open.descendingMap().values().stream()
         .filter(each -> !each.unsettled.isEmpty() && each.claim.isWorthKeepingFor(each.news))
         .map(each -> new ClaimRef(each.claim.id(), each.said))
-        .filter(ref -> !history.holds(ref))
         .toList();
   }
 
@@ -84,7 +87,7 @@ final class Endorsements {
   /** A claim that another has overtaken may never be certified, and would fill every heartbeat. */
   private void settle(Open each, long nowMillis) {
     long turnMillis = each.claim.turnMillis();
-    if (nowMillis - turnMillis <= Timing.SPREAD_MILLIS) {
+    if (!hasSpread(each, nowMillis)) {
       return;
     }
     for (int i = each.unsettled.nextSetBit(0);
@@ -92,6 +95,20 @@ final class Endorsements {
         i = each.unsettled.nextSetBit(i)) {
       each.unsettled.clear(i);
     }
+  }
+
+  private static boolean isLate(Open each, long nowMillis) {
+    return nowMillis - each.claim.turnMillis() > Timing.PROMISE_MILLIS;
+  }
+
+  /** What only one heartbeat has said may have reached only the liars. */
+  private static boolean hasSpread(Open each, long nowMillis) {
+    return nowMillis - each.saidMillis > Timing.SPREAD_MILLIS;
+  }
+
+  private boolean evensOut(Finding finding, Claim claim) {
+    return finding.equals(Finding.Progress.NONE)
+        && claim.parents().stream().anyMatch(ref -> counted.needsAChild(ref, claim.turnMillis()));
   }
 
   /** A higher floor would drop blocks, and a parent below the real one is kept by nobody. */
@@ -106,7 +123,8 @@ final class Endorsements {
     if (each.undecided.isEmpty()
         || !own.mayEndorse(each.findings)
         || turnMillis > nowMillis
-        || !history.holdsAll(each.claim.parents())
+        || isLate(each, nowMillis)
+        || !counted.acceptsParentsOf(each.claim)
         || !hasRightFloor(each.claim)) {
       return;
     }
@@ -119,12 +137,13 @@ final class Endorsements {
       int index = next < 0 ? each.undecided.nextSetBit(0) : next;
       each.cursor = index + 1;
       Finding finding = each.findings.get(index);
+      boolean evensOut = index == 0 && evensOut(finding, each.claim);
       if (own.isHopeless(finding, turnMillis)) {
         each.undecided.clear(index);
-      } else if (own.isCertified(finding, turnMillis)) {
+      } else if (!evensOut && own.isCertified(finding, turnMillis)) {
         // Claims repeat those in flight. To leave these out would make every mask ragged, and long.
         each.endorse(index);
-      } else if (own.bearsOut(finding, turnMillis)) {
+      } else if (evensOut || own.bearsOut(finding, turnMillis)) {
         each.endorse(index);
         each.news++;
         each.unsettled.set(index);
@@ -137,6 +156,7 @@ final class Endorsements {
     }
     if (each.news > newsBefore) {
       each.said = (BitSet) each.endorsed.clone();
+      each.saidMillis = nowMillis;
     }
   }
 }

@@ -118,6 +118,10 @@ final class HistoryReplica {
     }
   }
 
+  Ballots ballots() {
+    return ballots;
+  }
+
   void followForks() {
     ballots.followForks();
   }

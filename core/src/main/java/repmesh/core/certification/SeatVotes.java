@@ -104,7 +104,7 @@ final class SeatVotes {
     return figure(reporter, stamps);
   }
 
-  /** The stamp of the seat's newest heartbeat that names nothing which this node lacks. */
+  /** The last time at which the seat is known to have held nothing that this node lacks. */
   long metMillis(int reporter) {
     return figure(reporter, met);
   }
@@ -130,7 +130,7 @@ final class SeatVotes {
     return namedMillis - history.newestTurnMillis();
   }
 
-  /** What the seat named when it was ahead, and has named again since. */
+  /** What the seat named when it was ahead, of the claims that it has named again since. */
   List<ClaimRef> stillNamedBy(int reporter) {
     Seat seat = seats.get(reporter);
     if (seat == null
@@ -138,7 +138,9 @@ final class SeatVotes {
         || seat.unmet.heartbeat.stampMillis() == seat.newest.heartbeat.stampMillis()) {
       return List.of();
     }
-    return seat.unmet.vote.named().stream().filter(seat.newest.vote.named()::contains).toList();
+    return seat.unmet.vote.named().stream()
+        .filter(ref -> Vote.maskIn(seat.newest.vote.named(), ref.id()) != null)
+        .toList();
   }
 
   /** The history has been emptied, so nothing is met any longer. */
@@ -156,14 +158,16 @@ final class SeatVotes {
   }
 
   private boolean holdsAllOf(Signed signed) {
-    return !signed.vote.isCut()
+    return signed.vote.namedAtMillis() != NEVER
         && history.holdsAll(signed.vote.named())
         && holdsRosterOf.test(signed.heartbeat);
   }
 
   private boolean meet(Signed signed) {
     int seat = signed.reporter;
-    long stampMillis = signed.stampMillis;
+    long namedAtMillis = signed.vote.namedAtMillis();
+    long stampMillis =
+        namedAtMillis == NEVER ? signed.stampMillis : Math.min(signed.stampMillis, namedAtMillis);
     if (stampMillis > met[seat] && !signed.vote.hasForgotten() && holdsAllOf(signed)) {
       met[seat] = stampMillis;
       watermarks[seat] =

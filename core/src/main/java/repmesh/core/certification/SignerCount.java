@@ -5,17 +5,21 @@ import repmesh.core.membership.Quorums;
 import repmesh.core.roster.Roster;
 
 /**
- * Finds the findings that W - f seats vouch for, of which at most f have forked. Debts and forks
- * keep no more than those under full weight, so the others hold 20% of all credibility.
+ * Finds the findings that enough seats vouch for, of which W - 2f have not forked. Debts and forks
+ * keep at most f seats, or the forkers, under full weight, so the others hold 20% of all
+ * credibility.
  */
 final class SignerCount {
   private final BitCounter all;
   private final BitCounter unforked;
 
-  SignerCount(int findings, Roster roster) {
-    all = new BitCounter(findings, Quorums.certificate(roster));
-    unforked =
-        new BitCounter(findings, Math.max(1, Quorums.certificate(roster) - mostForked(roster)));
+  SignerCount(int findings, Roster roster, int needed) {
+    all = new BitCounter(findings, needed);
+    unforked = new BitCounter(findings, leastUnforked(roster));
+  }
+
+  static int leastUnforked(Roster roster) {
+    return Math.max(1, Quorums.certificate(roster) - mostForked(roster));
   }
 
   /** To count none would let a liar void a certificate by forking afterwards. */

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.gossip.Gossip;
 import repmesh.core.host.Peers;
@@ -36,6 +37,7 @@ public final class Turns {
   private final Gossip gossip;
   private final RandomGenerator random;
   private final CertifiedHistory history;
+  private final CountedClaims counted;
   private final Freshness freshness;
   private final OwnFindings findings;
   private final Consumer<Claim> taken;
@@ -50,6 +52,7 @@ public final class Turns {
       Gossip gossip,
       RandomGenerator random,
       CertifiedHistory history,
+      CountedClaims counted,
       Freshness freshness,
       OwnFindings findings,
       Consumer<Claim> taken) {
@@ -60,6 +63,7 @@ public final class Turns {
     this.gossip = gossip;
     this.random = random;
     this.history = history;
+    this.counted = counted;
     this.freshness = freshness;
     this.findings = findings;
     this.taken = taken;
@@ -85,14 +89,19 @@ public final class Turns {
       return null;
     }
     List<Finding> found = findings.toClaim(turnMillis);
+    // Usually the names of W seats show within a heartbeat that all hold a claim.
+    if (counted.unevenSinceMillis() < turnMillis - Timing.HEARTBEAT_MILLIS - freshness.lagMillis()
+        && freshness.isWhole()) {
+      found =
+          Stream.concat(Stream.of(Finding.Progress.NONE), found.stream())
+              .limit(Claim.MAX_FINDINGS)
+              .toList();
+    }
     if (found.isEmpty()) {
       return null;
     }
     List<ClaimRef> parents =
-        history.tips().stream()
-            .filter(tip -> tip.id().turnMillis() < turnMillis)
-            .limit(Claim.MAX_PARENTS)
-            .toList();
+        counted.parentsFor(turnMillis).stream().limit(Claim.MAX_PARENTS).toList();
     while (ClaimRef.bytesOf(parents) > Claim.FREE_BYTES / 2) {
       parents = parents.subList(0, parents.size() / 2);
     }
@@ -109,7 +118,12 @@ public final class Turns {
 
   /** One slot, and four times as many for each turn by which something here is overdue. */
   private IntList slots(long turnMillis) {
-    long waitedMillis = turnMillis - Math.min(turnMillis, findings.waitingSinceMillis());
+    long waitedMillis =
+        Math.max(
+            turnMillis - Math.min(turnMillis, findings.waitingSinceMillis()),
+            turnMillis
+                - Math.min(turnMillis, counted.unevenSinceMillis())
+                - Timing.HEARTBEAT_MILLIS);
     int turnsOverdue = Math.clamp((waitedMillis - 2 * freshness.lagMillis()) / paceMillis(), 0, 8);
     return TurnOrder.first(
         Math.min(MOST_SLOTS, 1 << (2 * turnsOverdue)), membership.inForce(), turnMillis);

@@ -4,6 +4,7 @@ import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -18,48 +19,79 @@ import repmesh.core.roster.Roster;
  * @param watermarkMillis every block in its reach by this time is certified, in what it names
  * @param named its newest certified claims
  * @param endorsed findings that its own evidence bears out, and that have no certificate yet
- * @param isCut whether it has more tips than it names, so that nobody can tell from it what it
- *     holds
+ * @param counted findings for which it has seen W - f seats vouch in time
+ * @param namedAtMillis when what it names was all that it held: {@link #NOW}, an earlier time, or
+ *     NEVER if the list is cut
  * @param hasForgotten whether it has lost claims that it may have named. Nobody meets such a vote
  */
 public record Vote(
     long watermarkMillis,
     List<ClaimRef> named,
     List<ClaimRef> endorsed,
-    boolean isCut,
+    List<ClaimRef> counted,
+    long namedAtMillis,
     boolean hasForgotten) {
+  static final long NOW = Long.MAX_VALUE;
+
+  /** The time of a vote that has no list of counts, which only saved certificates still hold. */
+  static final long BEFORE_COUNTS = 1;
+
   /** In each list. */
   public static final int MAX_REFS = 64;
 
-  /** The same in a small mesh as at 3,000 seats, so that it meets the same limits. */
+  /** Until about 2,000 seats, from where a certificate must shrink its votes to fit a frame. */
   static final int MAX_BYTES = 4 << 10;
 
-  /** The watermark or the mark of a cut, and the lengths of the lists. */
-  private static final int FIXED_BYTES = 10;
+  /** Two times, two flags, and the lengths of the lists. */
+  private static final int FIXED_BYTES = 20;
 
   /** One that names all its seat's tips. */
-  public Vote(long watermarkMillis, List<ClaimRef> named, List<ClaimRef> endorsed) {
-    this(watermarkMillis, named, endorsed, false, false);
+  public Vote(
+      long watermarkMillis, List<ClaimRef> named, List<ClaimRef> endorsed, List<ClaimRef> counted) {
+    this(watermarkMillis, named, endorsed, counted, NOW, false);
   }
 
-  Vote forgotten() {
-    return new Vote(Timing.NEVER, named, endorsed, isCut, true);
+  /** A third of the room is kept for the other lists. A watermark needs all that it rests on. */
+  static Vote naming(int mostBytes, long watermarkMillis, List<ClaimRef> tips, long atMillis) {
+    List<ClaimRef> named = named(mostBytes, tips);
+    return named.size() < tips.size()
+        ? new Vote(Timing.NEVER, named, List.of(), List.of(), Timing.NEVER, false)
+        : new Vote(watermarkMillis, named, List.of(), List.of(), atMillis, false);
   }
 
   /**
-   * The first of both lists that fit. A third of the room is kept for endorsements, since only they
-   * can join the tips. A watermark is good only with all that it rests on.
+   * Fills the rest of the room, the newest claims first. Long counts go before all, in the order
+   * given, or new claims would crowd them out and none would be certified.
    */
-  static Vote within(
-      int mostBytes, long watermarkMillis, List<ClaimRef> tips, List<ClaimRef> endorsed) {
-    List<ClaimRef> named = named(mostBytes, tips);
-    boolean isCut = named.size() < tips.size();
+  Vote with(int mostBytes, List<ClaimRef> toEndorse, List<ClaimRef> toCount) {
+    List<Said> all =
+        Stream.concat(
+                toCount.stream().map(ref -> new Said(ref, true)),
+                toEndorse.stream().map(ref -> new Said(ref, false)))
+            .toList();
+    Stream<Said> rest = all.stream().filter(said -> !said.isLongCount()).sorted(Said.NEWEST_FIRST);
+    all = Stream.concat(all.stream().filter(Said::isLongCount), rest).toList();
+    List<Said> said = within(mostBytes - FIXED_BYTES - ClaimRef.bytesOf(named), all);
     return new Vote(
-        isCut ? Timing.NEVER : watermarkMillis,
+        watermarkMillis,
         named,
-        endorsed(mostBytes - FIXED_BYTES - ClaimRef.bytesOf(named), endorsed),
-        isCut,
-        false);
+        said.stream().filter(each -> !each.isCount).map(Said::ref).toList(),
+        said.stream().filter(Said::isCount).map(Said::ref).toList(),
+        namedAtMillis,
+        hasForgotten);
+  }
+
+  Vote forgotten() {
+    return new Vote(Timing.NEVER, named, endorsed, counted, namedAtMillis, true);
+  }
+
+  private record Said(ClaimRef ref, boolean isCount) {
+    static final Comparator<Said> NEWEST_FIRST =
+        Comparator.comparing(said -> said.ref.id(), Comparator.reverseOrder());
+
+    boolean isLongCount() {
+      return isCount && !ref.isBrief();
+    }
   }
 
   static boolean canName(int mostBytes, List<ClaimRef> tips) {
@@ -83,20 +115,37 @@ public record Vote(
   }
 
   /** Liars can always have the newest claims, so long masks leave room for the rest in brief. */
-  private static List<ClaimRef> endorsed(int room, List<ClaimRef> all) {
-    if (ClaimRef.firstWithin(room, MAX_REFS, all).size() == all.size()) {
+  private static List<Said> within(int room, List<Said> all) {
+    if (first(room, all).size() == all.size()) {
       return all;
     }
     // The newest stays whole, or a vote that names much could endorse no long mask at all.
-    int spare = Math.clamp(room - ClaimRef.bytesOf(all.subList(0, 1)), 0, room / 2);
-    int kept = Math.min(spare, ClaimRef.bytesOf(inBrief(all)));
-    var refs = new ArrayList<>(ClaimRef.firstWithin(room - kept, MAX_REFS, all));
-    refs.addAll(inBrief(all.subList(refs.size(), all.size())));
-    return ClaimRef.firstWithin(room, MAX_REFS, refs);
+    int spare = Math.clamp(room - bytesOf(all.subList(0, 1)), 0, room / 2);
+    int kept = Math.min(spare, bytesOf(inBrief(all)));
+    var said = new ArrayList<>(first(room - kept, all));
+    said.addAll(inBrief(all.subList(said.size(), all.size())));
+    return first(room, said);
   }
 
-  private static List<ClaimRef> inBrief(List<ClaimRef> refs) {
-    return refs.stream().flatMap(ref -> Stream.ofNullable(ref.inBrief())).limit(MAX_REFS).toList();
+  private static List<Said> first(int room, List<Said> all) {
+    return all.subList(0, ClaimRef.firstWithin(room, MAX_REFS, refsOf(all)).size());
+  }
+
+  private static int bytesOf(List<Said> all) {
+    return ClaimRef.bytesOf(refsOf(all));
+  }
+
+  private static List<ClaimRef> refsOf(List<Said> all) {
+    return all.stream().map(Said::ref).toList();
+  }
+
+  private static List<Said> inBrief(List<Said> all) {
+    return all.stream()
+        .sorted(Said.NEWEST_FIRST)
+        .flatMap(
+            said -> Stream.ofNullable(said.ref.inBrief()).map(ref -> new Said(ref, said.isCount)))
+        .limit(MAX_REFS)
+        .toList();
   }
 
   /** The heartbeat's other sections need room too. */
@@ -104,25 +153,35 @@ public record Vote(
     return Math.min(MAX_BYTES, Ballot.mostBytesPerSeat(roster) * 2 / 3);
   }
 
-  /** To name a finding is to vouch for it too. */
+  /** To name or count a finding is to vouch for it too. */
   List<ClaimRef> vouchedFor() {
     return new AbstractList<>() {
       @Override
       public ClaimRef get(int index) {
-        return index < named.size() ? named.get(index) : endorsed.get(index - named.size());
+        int beyond = index - named.size();
+        if (beyond < 0) {
+          return named.get(index);
+        }
+        return beyond < endorsed.size()
+            ? endorsed.get(beyond)
+            : counted.get(beyond - endorsed.size());
       }
 
       @Override
       public int size() {
-        return named.size() + endorsed.size();
+        return named.size() + endorsed.size() + counted.size();
       }
     };
   }
 
   /** All that it vouches for in that claim, or null if nothing. The mask is never changed. */
   @Nullable BitSet maskFor(ClaimId id) {
+    return maskIn(vouchedFor(), id);
+  }
+
+  static @Nullable BitSet maskIn(List<ClaimRef> refs, ClaimId id) {
     BitSet all = null;
-    for (ClaimRef ref : vouchedFor()) {
+    for (ClaimRef ref : refs) {
       if (!ref.id().equals(id)) {
         continue;
       }
@@ -141,21 +200,27 @@ public record Vote(
   }
 
   static Vote readAfter(long watermarkMillis, ByteReader in) {
+    List<ClaimRef> named = in.list(MAX_REFS, ClaimRef::read);
+    List<ClaimRef> endorsed = in.list(MAX_REFS, ClaimRef::read);
+    boolean isEarlier = in.remaining() > 0 && in.flag();
+    boolean hasForgotten = in.remaining() > 0 && in.flag();
+    if (in.remaining() == 0) {
+      return new Vote(watermarkMillis, named, endorsed, List.of(), BEFORE_COUNTS, hasForgotten);
+    }
+    List<ClaimRef> counted = in.list(MAX_REFS, ClaimRef::read);
     return new Vote(
-        watermarkMillis,
-        in.list(MAX_REFS, ClaimRef::read),
-        in.list(MAX_REFS, ClaimRef::read),
-        in.remaining() > 0 && in.flag(),
-        in.remaining() > 0 && in.flag());
+        watermarkMillis, named, endorsed, counted, isEarlier ? in.number() : NOW, hasForgotten);
   }
 
   public void write(ByteWriter out) {
     out.number(watermarkMillis);
     out.list(named, ClaimRef::write);
     out.list(endorsed, ClaimRef::write);
-    if (isCut || hasForgotten) {
-      out.flag(isCut);
-      out.flag(hasForgotten);
+    out.flag(namedAtMillis != NOW);
+    out.flag(hasForgotten);
+    out.list(counted, ClaimRef::write);
+    if (namedAtMillis != NOW) {
+      out.number(namedAtMillis);
     }
   }
 }

@@ -30,11 +30,13 @@ final class VoteReader {
       known = new Known(refs, Vote.readAfter(watermarkMillis, new ByteReader(refs)));
       places[place] = known;
     }
+    Vote same = known.vote;
     return new Vote(
         watermarkMillis,
-        known.vote.named(),
-        known.vote.endorsed(),
-        known.vote.isCut(),
-        known.vote.hasForgotten());
+        same.named(),
+        same.endorsed(),
+        same.counted(),
+        same.namedAtMillis(),
+        same.hasForgotten());
   }
 }

@@ -23,7 +23,7 @@ public final class Quorums {
     return (seats + Roster.liarsAmong(seats)) / 2 + 1;
   }
 
-  /** W - f: so many endorsements are a certificate. Any W seats include one of them. */
+  /** W - f: the word of so many shows a finding to be true. Any W seats include one of them. */
   public static int certificate(Roster roster) {
     return wide(roster) - roster.liarsAtMost();
   }

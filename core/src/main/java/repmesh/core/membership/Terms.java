@@ -132,8 +132,9 @@ final class Terms {
 
   /** Liars may own an earlier roster, so a vote under one counts only until the next has spread. */
   boolean counts(Heartbeat heartbeat) {
+    Term stated = MembershipSection.of(heartbeat).inForce();
     return wasSpreadingAt(heartbeat.stampMillis())
-        || !proven().isAfter(MembershipSection.of(heartbeat).inForce());
+        || (stated.isAfter(Term.NONE) && !proven().isAfter(stated));
   }
 
   long changedMillis() {

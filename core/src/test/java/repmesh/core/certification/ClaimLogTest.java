@@ -44,7 +44,7 @@ class ClaimLogTest {
   }
 
   private static Heartbeat vouching(Claim claim, long mask) {
-    var vote = new Vote(0, List.of(), List.of(ref(claim, mask)));
+    var vote = new Vote(0, List.of(), List.of(ref(claim, mask)), List.of());
     return heartbeat(ByteWriter.encode(vote::write));
   }
 

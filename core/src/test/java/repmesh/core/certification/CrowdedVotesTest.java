@@ -115,15 +115,25 @@ class CrowdedVotesTest {
     IntStream.range(0, Claim.MAX_FINDINGS / 2).forEach(i -> ragged.set(2 * i));
     List<ClaimRef> refs =
         IntStream.range(0, 8)
-            .mapToObj(i -> new ClaimRef(new ClaimId(i, Hash.NONE), ragged))
+            .mapToObj(i -> new ClaimRef(new ClaimId(8 - i, Hash.NONE), ragged))
             .toList();
 
-    Vote twoTips = Vote.within(Vote.MAX_BYTES, 7, refs.subList(0, 2), refs);
-    Vote manyTips = Vote.within(Vote.MAX_BYTES, 7, refs, refs);
+    Vote twoTips =
+        Vote.naming(Vote.MAX_BYTES, 7, refs.subList(0, 2), Vote.NOW)
+            .with(Vote.MAX_BYTES, refs, List.of());
+    Vote manyTips =
+        Vote.naming(Vote.MAX_BYTES, 7, refs, Vote.NOW).with(Vote.MAX_BYTES, refs, List.of());
 
-    assertThat(twoTips).isEqualTo(new Vote(7, refs.subList(0, 2), refs.subList(0, 1)));
+    assertThat(twoTips).isEqualTo(new Vote(7, refs.subList(0, 2), refs.subList(0, 1), List.of()));
     assertThat(manyTips)
-        .isEqualTo(new Vote(Timing.NEVER, refs.subList(0, 2), refs.subList(0, 1), true, false));
+        .isEqualTo(
+            new Vote(
+                Timing.NEVER,
+                refs.subList(0, 2),
+                refs.subList(0, 1),
+                List.of(),
+                Timing.NEVER,
+                false));
   }
 
   private void accuse(IntStream prefixes, int confidence) {

@@ -22,19 +22,18 @@ import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
-import repmesh.testing.KnownBug;
 
 /** Liars fill the honest seats' votes with long masks. Of 21 seats 4 lie, and 9 certify. */
 class FrozenMeshTest {
   private static final int HONEST = 17;
   private static final int LAST = Claim.MAX_FINDINGS - 1;
 
-  private final Story story = new Story(21, 1);
+  private final Story story = new Story(21, Long.getLong("seed", 1));
   private final List<Liar> liars = IntStream.range(HONEST, 21).mapToObj(story::capture).toList();
 
   @Test
   void certificatesThatLiarsCompleteOtherwiseForEachNodeAreJoined() {
-    List<ClaimMessage.Certificate> halves = halfCertificates();
+    List<ClaimMessage.Certificate> halves = halfCounted();
 
     for (TestNode node : story.honest()) {
       complete(halves.get(0), node, 1 + node.number());
@@ -49,7 +48,6 @@ class FrozenMeshTest {
   }
 
   @Test
-  @KnownBug("vote-drip")
   void certificatesThatLiarsCompleteBitByBitMakeNobodyStale() {
     List<ClaimMessage.Certificate> halves = halfCertificates();
 
@@ -67,7 +65,7 @@ class FrozenMeshTest {
 
   @Test
   void aCertificateThatLiarsHaveGrownBeyondAFrameStillSpreads() {
-    ClaimMessage.Certificate half = halfCertificates().getFirst();
+    ClaimMessage.Certificate half = halfCounted().getFirst();
 
     for (int bit = 1; bit <= 48; bit++) {
       for (TestNode node : story.honest().subList(0, 5)) {
@@ -113,6 +111,10 @@ class FrozenMeshTest {
     }
   }
 
+  private List<ClaimMessage.Certificate> halfCounted() {
+    return halfCertificates().stream().map(new Ring(story, liars.size())::asIfCounted).toList();
+  }
+
   /** Three claims that repeat one true finding, each with the votes of five honest seats. */
   private List<ClaimMessage.Certificate> halfCertificates() {
     var truth = new Finding.Quorum(Stance.ATTACK, TARGET, story.mesh.nowMillis());
@@ -149,7 +151,8 @@ class FrozenMeshTest {
   private void complete(ClaimMessage.Certificate half, TestNode to, int index, int padding) {
     var mask = new BitSet();
     IntStream.of(0, index, LAST).forEach(mask::set);
-    var vote = new Vote(NEVER, List.of(), List.of(new ClaimRef(half.claim().id(), mask)));
+    var vote =
+        new Vote(NEVER, List.of(new ClaimRef(half.claim().id(), mask)), List.of(), List.of());
     byte[] roster = to.core().sections().get(Sections.Tag.MEMBERSHIP, in -> in.raw(in.remaining()));
     Sections sections =
         Sections.NONE

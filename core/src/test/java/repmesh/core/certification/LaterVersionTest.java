@@ -92,7 +92,7 @@ class LaterVersionTest {
   @Test
   void aCertifiedFindingOfANewKindIsKeptAndServed() {
     Claim claim = laterClaim();
-    var vote = new Vote(0, List.of(), List.of(Liar.all(claim)));
+    var vote = new Vote(0, List.of(Liar.all(claim)), List.of(), List.of());
     List<Heartbeat> upgraded =
         IntStream.range(0, 4).mapToObj(seat -> new Liar(mesh, seat).heartbeat(vote)).toList();
     new Liar(mesh, 0).send(_ -> true, new ClaimMessage.Certificate(claim, upgraded));

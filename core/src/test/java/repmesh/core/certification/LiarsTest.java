@@ -144,7 +144,9 @@ class LiarsTest {
 
     for (int second = 0; second < 12; second++) {
       liars.forEach(liar ->
-          liar.vote(_ -> true, new Vote(story.mesh.nowMillis() + 60_000, List.of(), List.of())));
+          liar.vote(
+              _ -> true,
+              new Vote(story.mesh.nowMillis() + 60_000, List.of(), List.of(), List.of())));
       story.mesh.run(1_000);
     }
 
@@ -249,7 +251,7 @@ class LiarsTest {
   /** In heartbeats, and in a certificate that repeats each of them. */
   private void vouchFor(Claim... claims) {
     List<ClaimRef> refs = Stream.of(claims).map(Liar::all).toList();
-    var vote = new Vote(story.mesh.nowMillis(), refs, refs);
+    var vote = new Vote(story.mesh.nowMillis(), refs, refs, refs);
     liars.forEach(liar -> liar.vote(_ -> true, vote));
     List<Heartbeat> repeated =
         IntStream.range(0, 12).mapToObj(i -> liars.get(i % 3).heartbeat(vote)).toList();

@@ -97,7 +97,7 @@ class LateOutcomesTest {
     mesh.awaitAll(5_000, node -> Math.round(node.core().credibility().sharedErrors()) == 25);
     publish(false, 60, 120);
     awaitDebt(0, 0);
-    assertThat(mesh.node(3).core().credibility().sharedErrors()).isEqualTo(55);
+    mesh.awaitAll(1_000, node -> node.core().credibility().sharedErrors() == 55);
   }
 
   @Test

@@ -15,6 +15,7 @@ import java.util.random.RandomGenerator;
 import repmesh.core.MeshCore;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.certification.Claim;
+import repmesh.core.certification.ClaimRef;
 import repmesh.core.certification.Vote;
 import repmesh.core.host.Signatures;
 import repmesh.core.host.Timing;
@@ -125,9 +126,14 @@ public final class Adversary {
    */
   public List<Heartbeat> endorse(
       Claim claim, MeshCore model, long stampMillis, boolean withBorrowedKeys) {
+    return endorse(Overheard.whole(claim), model, stampMillis, withBorrowedKeys);
+  }
+
+  List<Heartbeat> endorse(
+      ClaimRef part, MeshCore model, long stampMillis, boolean withBorrowedKeys) {
     var keys = new TreeMap<>(withBorrowedKeys ? borrowed : Map.of());
     liars.forEach((seat, liar) -> keys.put(seat, liar.accomplice().key()));
-    var vote = new Vote(Timing.NEVER, List.of(), List.of(Overheard.whole(claim)));
+    var vote = new Vote(Timing.NEVER, List.of(part), List.of(), List.of());
     Sections sections =
         Sections.NONE
             .with(

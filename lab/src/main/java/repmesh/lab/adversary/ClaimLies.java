@@ -1,6 +1,7 @@
 package repmesh.lab.adversary;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -21,6 +22,7 @@ import repmesh.core.membership.TurnOrder;
 /** A liar's claims, and the certificates that it puts together. */
 final class ClaimLies {
   private static final int DEEPEST_DEBT = Account.MAX_LEVEL;
+  private static final int DRIPPED_FINDINGS = 64;
 
   private final Accomplice liar;
   private final Overheard overheard;
@@ -121,6 +123,9 @@ final class ClaimLies {
       liar.later(
           2_000, () -> liar.send(liar.phase().favoured(), new ClaimMessage.Claims(List.of(ghost))));
     }
+    if (liar.plays(Move.DRIP) && !overheard.news().isEmpty()) {
+      findings.addAll(Collections.nCopies(DRIPPED_FINDINGS, overheard.news().getLast()));
+    }
     if (!findings.isEmpty()) {
       var _ =
           claim(
@@ -151,31 +156,40 @@ final class ClaimLies {
     return claim;
   }
 
-  /** Completes an old claim's honest endorsements with the liars', and shows that to a few. */
+  /** Completes an old claim's honest votes with the liars', for a few or otherwise for each. */
   private void certifyLate() {
     if (overheard.endorsing().isEmpty()) {
       return;
     }
     Heartbeat old = liar.anyOf(overheard.endorsing());
-    ClaimId id = liar.anyOf(Overheard.voteIn(old).endorsed()).id();
+    ClaimId id = liar.anyOf(Overheard.pendingIn(old)).id();
+    List<Heartbeat> honest =
+        overheard.endorsing().stream()
+            .filter(heartbeat -> Math.abs(heartbeat.stampMillis() - old.stampMillis()) < 1_500)
+            .toList();
     for (Claim claim : overheard.claims()) {
-      if (claim.id().equals(id)) {
-        Stream<Heartbeat> honest =
-            overheard.endorsing().stream()
-                .filter(heartbeat -> Math.abs(heartbeat.stampMillis() - old.stampMillis()) < 1_500);
-        liar.send(
-            liar.phase().favoured(),
-            new ClaimMessage.Certificate(
-                claim,
-                Stream.concat(
-                        honest,
-                        liar
-                            .adversary()
-                            .endorse(claim, liar.core(), old.stampMillis(), false)
-                            .stream())
-                    .toList()));
+      if (!claim.id().equals(id)) {
+        continue;
+      }
+      if (!liar.plays(Move.DRIP)) {
+        complete(claim, honest, Overheard.whole(claim), old, liar.phase().favoured());
+        continue;
+      }
+      for (int peer : liar.peers()) {
+        var mask = new BitSet();
+        mask.set(liar.random().nextInt(claim.findingCount()));
+        complete(claim, honest, new ClaimRef(id, mask), old, List.of(peer));
       }
     }
+  }
+
+  private void complete(
+      Claim claim, List<Heartbeat> honest, ClaimRef part, Heartbeat old, List<Integer> to) {
+    List<Heartbeat> theirs = liar.adversary().endorse(part, liar.core(), old.stampMillis(), false);
+    liar.send(
+        to,
+        new ClaimMessage.Certificate(
+            claim, Stream.concat(honest.stream(), theirs.stream()).toList()));
   }
 
   private List<ClaimRef> tipsOf(int seat) {

@@ -82,10 +82,10 @@ final class HeartbeatLies {
     List<ClaimRef> endorsed = isFriend ? everything : List.of();
     List<ClaimRef> named = isFriend ? theirs.named() : List.of();
     if (!liar.plays(Move.WATERMARKS)) {
-      return new Vote(theirs.watermarkMillis(), named, endorsed);
+      return new Vote(theirs.watermarkMillis(), named, endorsed, endorsed);
     }
     return liar.phase().boasts()
-        ? new Vote(liar.nowMillis() + 999_000, named, endorsed)
-        : new Vote(Timing.NEVER, everything, endorsed);
+        ? new Vote(liar.nowMillis() + 999_000, named, endorsed, endorsed)
+        : new Vote(Timing.NEVER, everything, endorsed, endorsed);
   }
 }

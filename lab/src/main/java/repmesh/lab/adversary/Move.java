@@ -70,7 +70,11 @@ public enum Move {
   FLOOD_PAGES(0),
   FLOOD_REQUESTS(0),
   FLOOD_CONNECTIONS(0),
-  READ_SLOWLY(0);
+  READ_SLOWLY(0),
+  /**
+   * With FAVOUR: repeats a true finding, and completes another copy's certificate for each seat.
+   */
+  DRIP(2);
 
   /** It is played in one run of so many. With 0, only where a trick calls for it. */
   private final int odds;
@@ -102,6 +106,7 @@ public enum Move {
       case SKIP_PAGES -> List.of(HIDDEN_PAGES, SKIP_PAGES);
       case FALSE_NOTICES, LIE_IN_SNAPSHOTS -> List.of(FALSE_CLAIMS);
       case FALSE_QUORUMS -> List.of(FALSE_CLAIMS, SMEAR, WHITEWASH);
+      case DRIP_CERTIFICATES -> List.of(FAVOUR, DRIP);
       case FORGE, FORGE_EXCERPTS, SPOIL_SEALS -> List.of(GARBLE);
       case REPLAY -> List.of(REPLAY);
       case STORE_NOTHING -> List.of(STORE_NOTHING);

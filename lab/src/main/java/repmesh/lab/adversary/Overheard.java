@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.certification.Claim;
 import repmesh.core.certification.ClaimId;
@@ -50,7 +51,13 @@ final class Overheard {
   static Vote voteIn(@Nullable Heartbeat heartbeat) {
     Vote vote =
         heartbeat == null ? null : heartbeat.sections().get(Sections.Tag.CERTIFICATION, Vote::read);
-    return vote != null ? vote : new Vote(Timing.NEVER, List.of(), List.of());
+    return vote != null ? vote : new Vote(Timing.NEVER, List.of(), List.of(), List.of());
+  }
+
+  /** What it endorses or counts. */
+  static List<ClaimRef> pendingIn(Heartbeat heartbeat) {
+    Vote vote = voteIn(heartbeat);
+    return Stream.concat(vote.endorsed().stream(), vote.counted().stream()).toList();
   }
 
   void add(Claim claim) {
@@ -71,7 +78,7 @@ final class Overheard {
     Heartbeat before = newest.get(heartbeat.reporter());
     if (before == null || before.stampMillis() < heartbeat.stampMillis()) {
       newest.put(heartbeat.reporter(), heartbeat);
-      if (!voteIn(heartbeat).endorsed().isEmpty()) {
+      if (!pendingIn(heartbeat).isEmpty()) {
         keep(endorsing, heartbeat, KEPT);
       }
       return true;

@@ -35,6 +35,8 @@ public enum Trick {
   FALSE_NOTICES,
   /** Smears and clears, and calls and seconds those votes as quorums, at times backdated. */
   FALSE_QUORUMS,
+  /** Completes old certificates bit by bit, and otherwise for each seat. */
+  DRIP_CERTIFICATES,
   /** Gives one place for a guest to two keys. */
   TWIN_GUESTS,
   /** Sends pages, proofs and rosters in others' names. */

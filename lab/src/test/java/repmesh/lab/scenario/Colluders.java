@@ -153,7 +153,7 @@ public final class Colluders {
   private Heartbeat endorse(SimulatedMachine liar, Claim claim) {
     var all = new BitSet();
     all.set(0, claim.findingCount());
-    var vote = new Vote(Timing.NEVER, List.of(), List.of(new ClaimRef(claim.id(), all)));
+    var vote = new Vote(Timing.NEVER, List.of(new ClaimRef(claim.id(), all)), List.of(), List.of());
     byte[] roster =
         liar.meshCore().sections().get(Sections.Tag.MEMBERSHIP, in -> in.raw(in.remaining()));
     return Heartbeat.sign(

@@ -301,7 +301,7 @@ final class HostileFrames {
               .toList();
       sections =
           sections.with(
-              Sections.Tag.CERTIFICATION, Decoders.write(new Vote(nowMillis, refs, refs)));
+              Sections.Tag.CERTIFICATION, Decoders.write(new Vote(nowMillis, refs, refs, refs)));
     }
     pageBytes += sections.bytes().length;
     return sections;

@@ -69,9 +69,13 @@ final class FrameText {
                 time(signed.stampMillis()));
     return vote == null
         ? text
-        : "%s watermark %s names %s endorses %s"
+        : "%s watermark %s names %s endorses %s counts %s"
             .formatted(
-                text, time(vote.watermarkMillis()), ofRefs(vote.named()), ofRefs(vote.endorsed()));
+                text,
+                time(vote.watermarkMillis()),
+                ofRefs(vote.named()),
+                ofRefs(vote.endorsed()),
+                ofRefs(vote.counted()));
   }
 
   private static String ofClaim(Claim claim) {

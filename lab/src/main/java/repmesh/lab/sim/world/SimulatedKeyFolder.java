@@ -43,6 +43,10 @@ public final class SimulatedKeyFolder {
   /** As when the key alone is put on a new machine. */
   public void lose() {
     records.forEach(SimulatedSideRecord::lose);
+    loseHistory();
+  }
+
+  public void loseHistory() {
     emptyHistory.run();
   }
 

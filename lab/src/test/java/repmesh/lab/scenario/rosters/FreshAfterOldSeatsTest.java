@@ -37,6 +37,7 @@ class FreshAfterOldSeatsTest {
     SimulatedMachine victim = mesh.seat(0);
     victim.losePower();
     victim.disk().damage(1);
+    victim.keyFolder().loseHistory();
     Runnable heal = mesh.separate(List.of(victim), mesh.seats(4, 16));
     victim.start();
     Colluders.of(mesh, mesh.seats(1, 4))
