@@ -170,6 +170,7 @@ Those of the third core that are fixed:
 - [allowlist-vanishes-with-its-disk](bugs/allowlist-vanishes-with-its-disk.md)
 - [archive-read-empty-after-rotate: `archive read` printed nothing for a seat with a new key](bugs/archive-read-empty-after-rotate.md)
 - [archive-read-hides-loss: `archive read` exited 0 with half an archive](bugs/archive-read-hides-loss.md)
+- [attacks-lapse-first](bugs/attacks-lapse-first.md)
 - [backdated-lies](bugs/backdated-lies.md)
 - [backlog-gives-up](bugs/backlog-gives-up.md)
 - [buy-back-weight](bugs/buy-back-weight.md)

@@ -72,4 +72,3 @@ The second that a fall takes is its certificate's, and only a weight that moves 
   A cure needs the prompt errors of each minute for a day. With those of each hour, sleepers could save up against prompt errors.
 - Right verdicts that no quorum or outcome confirms make good no error that one finds. That is [a limit](../docs/limits.md#of-pooling). Among opinions alone, the order still matters.
 - A liar gets a burst of late lies free if it has 16 times as many prompt right verdicts in that hour. Those of that day suffice after a week.
-- An outcome lapses after 30 days, so attacks that were confirmed long before the mistakes lapse first.

@@ -19,6 +19,9 @@ import repmesh.core.roster.Reporter;
 final class LateDebts {
   private static final double HALF_LIFE_MILLIS = 7.0 * LateOutcome.DAY_MILLIS;
 
+  /** By then an outcome has been searched for, and its debts certified. */
+  private static final long SEARCH_MILLIS = LateOutcome.DAY_MILLIS / 4;
+
   private final RightVerdicts prompt;
   private final Map<Period, Int2ObjectMap<SeatDay>> days = new TreeMap<>();
 
@@ -69,15 +72,18 @@ final class LateDebts {
   }
 
   private Int2IntMap total(Seats seats, Int2IntMap certified, long nowMillis) {
-    Ledger ledger = fill(new Ledger(0, new int[0]), seats, nowMillis);
-    Ledger unexcused = fill(new Ledger(0, new int[0]).withTheSameWriteOffs(), seats, nowMillis);
+    Ledger ledger = fill(new Ledger(0, new int[0]), true, seats, nowMillis);
+    Ledger recent = fill(new Ledger(0, new int[0]), false, seats, nowMillis);
+    Ledger unexcused =
+        fill(new Ledger(0, new int[0]).withTheSameWriteOffs(), true, seats, nowMillis);
     writtenOff = ledger.writtenOff();
     held.keySet().removeIf(seat -> !seats.shared().holdsPlace(seat));
     var next = new Int2IntOpenHashMap();
     for (Reporter key : seats.listed()) {
       int seat = key.seat();
       int stated = Debt.under(certified.get(Account.LATE.of(seat)));
-      double debt = ledger.debt(seat);
+      // An old day's attacks can lapse before its mistakes, so it no longer raises a debt.
+      double debt = Math.min(ledger.debt(seat), Math.max(recent.debt(seat), stated));
       if (seats.shared().holdsPlace(seat)) {
         // Others' errors that are found after its fall excuse none of its own.
         double before = held.getOrDefault(seat, stated * weightOf(nowMillis)) / weightOf(nowMillis);
@@ -90,7 +96,7 @@ final class LateDebts {
     return next;
   }
 
-  private Ledger fill(Ledger ledger, Seats seats, long nowMillis) {
+  private Ledger fill(Ledger ledger, boolean withOldDays, Seats seats, long nowMillis) {
     double kept = 1 / weightOf(nowMillis);
     days.forEach((period, bySeat) ->
         bySeat.forEach((seat, day) -> {
@@ -101,7 +107,7 @@ final class LateDebts {
               owed > 0
                   ? owed * day.wrong.meanWeight()
                   : -owed * Debt.RIGHTS_PER_ERROR * day.right.meanWeight();
-          if (owed != 0) {
+          if (owed != 0 && (withOldDays || !isOld(period, day, nowMillis))) {
             ledger.add(seat, period.hour(), owed > 0, (int) Math.round(claims * kept));
           }
         }));
@@ -129,6 +135,11 @@ final class LateDebts {
       }
     }
     return Math.min(Math.min(spare, lacking), ordinary * Debt.RIGHTS_PER_ERROR);
+  }
+
+  private static boolean isOld(Period period, SeatDay day, long nowMillis) {
+    return nowMillis - period.fromMillis() > LateOutcome.LIFE_MILLIS
+        && !day.hasErrorsFoundSince(nowMillis - SEARCH_MILLIS);
   }
 
   private double weightOf(long millis) {

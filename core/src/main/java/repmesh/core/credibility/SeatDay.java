@@ -39,6 +39,10 @@ final class SeatDay {
     }
   }
 
+  boolean hasErrorsFoundSince(long millis) {
+    return wrongByDate.keySet().intStream().anyMatch(slot -> slot >= Slots.of(millis));
+  }
+
   /**
    * The right verdicts that count. Those after an error's outcome repay it only at the usual pace.
    */

@@ -60,6 +60,17 @@ class LateDebtsTest {
     assertThat(owed(START_MILLIS + 2 * DAY_MILLIS)).isEqualTo(60);
   }
 
+  @Test
+  void attacksThatLapseBeforeTheMistakesOfTheirDayLeaveNoDebt() {
+    late(970, false, START_MILLIS, START_MILLIS + HOUR_MILLIS);
+    late(30, true, START_MILLIS, START_MILLIS + 25 * DAY_MILLIS);
+    assertThat(owed(START_MILLIS + 30 * DAY_MILLIS)).isZero();
+
+    late(-970, false, START_MILLIS, START_MILLIS + HOUR_MILLIS);
+
+    assertThat(owed(START_MILLIS + 30 * DAY_MILLIS + HOUR_MILLIS)).isZero();
+  }
+
   private void promptly(int count, long stampMillis) {
     Period hour = Period.hourOf(stampMillis);
     prompt.certify(hour, 0, prompt.known(hour, 0) + count);
@@ -69,8 +80,9 @@ class LateDebtsTest {
     var outcome =
         new LateOutcome(
             Prefix.v4(0, 24), Stance.ATTACK, START_MILLIS, datedMillis, datedMillis, true);
-    for (int i = 0; i < count; i++) {
-      debts.count(outcome, JudgedVerdict.of(outcome, 0, areWrong, stampMillis), 1);
+    for (int i = 0; i < Math.abs(count); i++) {
+      debts.count(
+          outcome, JudgedVerdict.of(outcome, 0, areWrong, stampMillis), Integer.signum(count));
     }
   }
 
