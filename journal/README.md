@@ -258,6 +258,7 @@ Those of the third core that are fixed:
 - [A retired site lost its last entries](bugs/retired-site-loses-entries.md)
 - [retirement-erases-debts](bugs/retirement-erases-debts.md)
 - [right-repeat-punished](bugs/right-repeat-punished.md)
+- [rights-late](bugs/rights-late.md)
 - [New keys for all seats emptied the logs](bugs/rotate-all-empties-logs.md)
 - [rotate-all-loses-newest-blocks](bugs/rotate-all-loses-newest-blocks.md)
 - [New keys for most seats stopped the mesh](bugs/rotate-most-stops-mesh.md)

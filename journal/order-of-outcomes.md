@@ -68,7 +68,6 @@ The second that a fall takes is its certificate's, and only a weight that moves 
 
 ## Left
 
-- **rights-late** is open. Mistakes are confirmed at once, and the attacks only after their evidence has expired. Until then the seat looks like a caught liar, and must fall. But its debt then only fades, or is repaid by new verdicts.
-  A cure needs the prompt errors of each minute for a day. With those of each hour, sleepers could save up against prompt errors.
+- [rights-late](bugs/rights-late.md) has since been fixed.
 - Right verdicts that no quorum or outcome confirms make good no error that one finds. That is [a limit](../docs/limits.md#of-pooling). Among opinions alone, the order still matters.
 - A liar gets a burst of late lies free if it has 16 times as many prompt right verdicts in that hour. Those of that day suffice after a week.

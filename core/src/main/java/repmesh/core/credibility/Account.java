@@ -23,7 +23,11 @@ public enum Account {
   /** As {@link #RELIEF}, for {@link #OPINIONS}. */
   OPINIONS_RELIEF,
   /** 1 if the seat has been discredited for a minute, and so holds one of the {@link Places}. */
-  PLACE;
+  PLACE,
+  /** Comes off {@link #OUTCOMES} and {@link #OPINIONS}: see {@link Refunds}. */
+  REFUND,
+  /** As {@link #RELIEF}, for {@link #REFUND}. */
+  REFUND_RELIEF;
 
   public static final int MAX_LEVEL = Debt.MOST / Debt.LEVEL + 1;
 
@@ -41,6 +45,9 @@ public enum Account {
     if (OUTCOMES.has(account)) {
       return RELIEF.of(seatOf(account));
     }
+    if (REFUND.has(account)) {
+      return REFUND_RELIEF.of(seatOf(account));
+    }
     if (OPINIONS.has(account)) {
       return OPINIONS_RELIEF.of(seatOf(account));
     }
@@ -48,7 +55,10 @@ public enum Account {
   }
 
   static boolean isRelief(int account) {
-    return RELIEF.has(account) || LATE_RELIEF.has(account) || OPINIONS_RELIEF.has(account);
+    return RELIEF.has(account)
+        || LATE_RELIEF.has(account)
+        || OPINIONS_RELIEF.has(account)
+        || REFUND_RELIEF.has(account);
   }
 
   static int seatOf(int account) {
@@ -59,6 +69,7 @@ public enum Account {
   static int ofVerdicts(int seat, IntUnaryOperator levels) {
     return Math.max(
         levels.applyAsInt(LATE.of(seat)),
-        Math.max(levels.applyAsInt(OUTCOMES.of(seat)), levels.applyAsInt(OPINIONS.of(seat))));
+        Math.max(levels.applyAsInt(OUTCOMES.of(seat)), levels.applyAsInt(OPINIONS.of(seat)))
+            - levels.applyAsInt(REFUND.of(seat)));
   }
 }

@@ -17,6 +17,7 @@ import repmesh.core.credibility.ConfirmationTable.Filing;
 import repmesh.core.evidence.EvidenceStore;
 import repmesh.core.evidence.Stance;
 import repmesh.core.evidence.Weights;
+import repmesh.core.host.Every;
 import repmesh.core.log.PackedEntries;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
@@ -50,6 +51,8 @@ public final class Credibility {
   private Int2IntMap estimates = Int2IntMaps.EMPTY_MAP;
 
   private long estimatedMillis = NEVER;
+  private final Every refunding = new Every(Slots.MILLIS / 2);
+  private Int2IntMap refunds = Int2IntMaps.EMPTY_MAP;
 
   /** Since when this node has seen each discredited seat so. */
   private final Int2LongMap discreditedMillis = new Int2LongOpenHashMap();
@@ -228,13 +231,20 @@ public final class Credibility {
       lateScores
           .levels(prompt.seats(), certified.levels(), nowMillis)
           .forEach((int seat, int level) -> all.put(Account.LATE.of(seat), level));
+      if (refunding.isDue(nowMillis)) {
+        refunds = lateScores.refundsOf(prompt.closedDebts(), prompt.seats(), nowMillis);
+      }
+      refunds.forEach(
+          (int seat, int refund) -> all.put(Account.REFUND.of(seat), refund / Debt.LEVEL));
+      all.values().removeIf((int level) -> level == 0);
     }
     certified
         .levels()
         .forEach((int account, int level) -> {
-          if (Account.LATE.has(account) && lateScores.isSettled()) {
+          boolean isLate = Account.LATE.has(account) || Account.REFUND.has(account);
+          if (isLate && lateScores.isSettled()) {
             certified.relieve(account, all.get(account), all, nowMillis);
-          } else if (Account.LATE.has(account)) {
+          } else if (isLate) {
             all.put(account, level);
           }
         });

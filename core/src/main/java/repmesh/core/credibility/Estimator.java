@@ -193,12 +193,22 @@ final class Estimator {
         errors(
             guest != null
                 ? guest.errors()
-                : Math.max(verdicts.debt(seat), lateLevel * Debt.LEVEL) - shared),
-        errors(seat < charges.length ? charges[seat] - shared : 0),
+                : Math.max(verdicts.debt(seat) - refund(seat), lateLevel * Debt.LEVEL) - shared),
+        errors(seat < charges.length ? charges[seat] - refund(seat) - shared : 0),
         errors(guest != null ? guest.dues() : 0),
         verdicts.lately(seat, true),
         verdicts.lately(seat, false),
         outcomes.lastMistake(seat));
+  }
+
+  /** By seat, of those that cost weight. New lies always count in full. */
+  Int2IntMap closedDebts() {
+    var debts = new Int2IntOpenHashMap();
+    seats.listed().stream()
+        .map(Reporter::seat)
+        .filter(seat -> verdicts.debt(seat) > Debt.FREE)
+        .forEach(seat -> debts.put((int) seat, verdicts.closedDebt(seat)));
+    return debts;
   }
 
   Ledger.GuestDebt guestDebt(int guest) {
@@ -212,6 +222,10 @@ final class Estimator {
             opinions.debt(OpinionMatrix.FLEET) - Debt.FREE));
   }
 
+  private int refund(int seat) {
+    return Debt.under(certified.levels().get(Account.REFUND.of(seat)));
+  }
+
   private Places places() {
     if (places == null) {
       Int2IntMap levels = certified.levels();
@@ -220,7 +234,7 @@ final class Estimator {
               seats.shared(),
               seat ->
                   Math.max(
-                      Math.max(verdicts.debt(seat), charges[seat]),
+                      Math.max(verdicts.debt(seat), charges[seat]) - refund(seat),
                       levels.get(Account.LATE.of(seat)) * Debt.LEVEL));
     }
     return places;

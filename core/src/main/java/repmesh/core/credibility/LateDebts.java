@@ -67,6 +67,28 @@ final class LateDebts {
     return levels;
   }
 
+  boolean hasRights(int seat) {
+    return days.values().stream()
+        .anyMatch(bySeat -> bySeat.containsKey(seat) && bySeat.get(seat).right.count > 0);
+  }
+
+  /** Less as many of each hour as quorums confirmed at once, which may be the same verdicts. */
+  void addRights(int seat, Refunds refunds) {
+    for (Int2ObjectMap<SeatDay> bySeat : days.values()) {
+      Int2IntMap bySlot =
+          bySeat.containsKey(seat) ? bySeat.get(seat).rightBySlot : Int2IntMaps.EMPTY_MAP;
+      var byHour = new Int2IntOpenHashMap();
+      bySlot.forEach(
+          (int slot, int count) -> byHour.addTo(Period.hourOf(slot * Slots.MILLIS).hour(), count));
+      bySlot.forEach((int slot, int count) -> {
+        Period hour = Period.hourOf(slot * Slots.MILLIS);
+        long all = byHour.get(hour.hour());
+        refunds.lateRights(
+            seat, slot, (int) (count * Math.max(0, all - prompt.known(hour, seat)) / all));
+      });
+    }
+  }
+
   double writtenOffErrors() {
     return days.isEmpty() ? 0 : (double) writtenOff / Debt.ERROR;
   }
@@ -74,8 +96,7 @@ final class LateDebts {
   private Int2IntMap total(Seats seats, Int2IntMap certified, long nowMillis) {
     Ledger ledger = fill(new Ledger(0, new int[0]), true, seats, nowMillis);
     Ledger recent = fill(new Ledger(0, new int[0]), false, seats, nowMillis);
-    Ledger unexcused =
-        fill(new Ledger(0, new int[0]).withTheSameWriteOffs(), true, seats, nowMillis);
+    Ledger unexcused = fill(Ledger.withoutWriteOffs(0), true, seats, nowMillis);
     writtenOff = ledger.writtenOff();
     held.keySet().removeIf(seat -> !seats.shared().holdsPlace(seat));
     var next = new Int2IntOpenHashMap();

@@ -1,6 +1,7 @@
 package repmesh.core.credibility;
 
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -81,6 +82,7 @@ public final class LateScores {
   private final Map<Prefix, List<Repeat>> repeats = new TreeMap<>();
 
   private final LateDebts debts;
+  private List<LateOutcome> quorums = List.of();
   private boolean isSettled;
 
   LateScores(LateDebts debts) {
@@ -91,6 +93,8 @@ public final class LateScores {
   public Set<LateOutcome> follow(Collection<LateOutcome> given, long nowMillis) {
     Set<LateOutcome> outcomes = new TreeSet<>(LateOutcome.withoutOverlaps(given.stream()));
     List.copyOf(repeats.keySet()).forEach(this::restoreRepeats);
+    quorums =
+        given.stream().filter(it -> !it.isSigned() && !it.wasPromptFor(it.fromMillis())).toList();
     cut.clear();
     given.stream()
         .filter(it -> !outcomes.contains(it))
@@ -182,6 +186,41 @@ public final class LateScores {
   Int2IntMap levels(Seats seats, Int2IntMap certified, long nowMillis) {
     cut.forEach((prefix, given) -> repeats.computeIfAbsent(prefix, _ -> takeRepeats(given)));
     return debts.levels(seats, certified, nowMillis);
+  }
+
+  /** By seat, what comes off each of these prompt debts. */
+  Int2IntMap refundsOf(Int2IntMap promptDebts, Seats seats, long nowMillis) {
+    var due = new Int2IntOpenHashMap(promptDebts);
+    due.keySet().removeIf((int seat) -> !debts.hasRights(seat));
+    if (due.isEmpty()) {
+      return due;
+    }
+    var refunds = new Refunds(nowMillis);
+    due.keySet().forEach((int seat) -> debts.addRights(seat, refunds));
+    for (LateOutcome quorum : quorums) {
+      var erred = new BitSet();
+      for (var held :
+          partsOn(quorum.prefix())
+              .filter(it ->
+                  it.getValue().counts
+                      && isNear(quorum, it.getKey().fromMillis(), it.getKey().toMillis()))
+              .toList()) {
+        for (JudgedVerdict verdict :
+            held.getValue()
+                .all()
+                .filter(it -> due.containsKey(it.seat()) && sharesIn(quorum, held.getKey(), it))
+                .toList()) {
+          long stampMillis = verdict.stampUnder(held.getKey());
+          if (quorum.wasPromptFor(stampMillis) && !erred.get(verdict.seat())) {
+            erred.set(verdict.seat());
+            refunds.promptError(verdict.seat(), stampMillis, quorum.datedMillis());
+          }
+        }
+      }
+    }
+    refunds.total(seats);
+    due.replaceAll(refunds::of);
+    return due;
   }
 
   /** What the parts that stand for it have judged, each seat once. */

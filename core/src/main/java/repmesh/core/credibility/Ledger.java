@@ -56,6 +56,10 @@ final class Ledger {
     }
   }
 
+  static Ledger withoutWriteOffs(int firstOpenMinute) {
+    return new Ledger(firstOpenMinute, new int[0]).withTheSameWriteOffs();
+  }
+
   /**
    * For errors that liars can make up, against so many seats that they would seem shared. It is
    * excused only what this one is, and must be closed before this one, and totalled after.
@@ -124,6 +128,12 @@ final class Ledger {
 
   int debt(int seat) {
     return balances.containsKey(seat) ? balances.get(seat).debt() : 0;
+  }
+
+  /** The part of a debt that no open error can account for. */
+  int closedDebt(int seat) {
+    long newer = open.keySet().intStream().mapToLong(claimsOf(seat)::owedIn).sum();
+    return Math.clamp(debt(seat) - newer, 0, Debt.MOST);
   }
 
   GuestDebt guestDebt(int guest) {

@@ -24,7 +24,7 @@ final class SeatDay {
   /** By the slots of their outcomes' dates. */
   private final Int2IntMap wrongByDate = new Int2IntOpenHashMap(0);
 
-  private final Int2IntMap rightBySlot = new Int2IntOpenHashMap(0);
+  final Int2IntMap rightBySlot = new Int2IntOpenHashMap(0);
 
   void count(LateOutcome outcome, JudgedVerdict verdict, double weight, int sign) {
     Sum sum = verdict.isWrong() ? wrong : right;

@@ -32,7 +32,6 @@ import repmesh.core.testing.FakeSigner;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
-import repmesh.testing.KnownBug;
 
 /** Whole nodes, of which seat 0 smears 60 prefixes. */
 class LateOutcomesTest {
@@ -140,7 +139,6 @@ class LateOutcomesTest {
   }
 
   @Test
-  @KnownBug("rights-late")
   void attacksThatAreConfirmedLateMakeGoodMistakesThatWereConfirmedPromptly() {
     post(5, Kind.ATTACK, 0, 412);
     IntStream.of(0, 2).forEach(seat -> post(seat, Kind.CONFIRM_BENIGN, 400, 412));
@@ -149,6 +147,26 @@ class LateOutcomesTest {
     publish(true, 200, 400);
     mesh.run(MINUTE);
     assertThat(credibility(mesh.node(3), 5)).isGreaterThan(0.95);
+  }
+
+  @Test
+  void theyMakeGoodOnlySoManyAndOnlyThoseNearThemAndCanBeVoided() {
+    post(5, Kind.ATTACK, 1_000, 1_200);
+    restartAll(3 * MINUTE);
+    post(5, Kind.ATTACK, 0, 380);
+    IntStream.of(0, 1, 2).forEach(seat -> post(seat, Kind.CONFIRM_BENIGN, 320, 380));
+    restartAll(13 * MINUTE);
+    publish(true, 0, 160);
+    publish(true, 160, 320);
+    publish(true, 1_000, 1_200);
+    mesh.run(90_000);
+    assertThat(credibility(mesh.node(3), 5)).isBetween(0.12, 0.15);
+    wipe(0, 1, 2);
+    mesh.run(90_000);
+    assertThat(credibility(mesh.node(0), 5)).isBetween(0.12, 0.15);
+
+    operators.enrol(new PolicyKeys(Operators.KEYS, 2, 0));
+    mesh.awaitAll(MINUTE, node -> credibility(node, 5) < 0.05);
   }
 
   @Test
