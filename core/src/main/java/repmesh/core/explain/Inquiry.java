@@ -6,6 +6,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.certification.Certification;
+import repmesh.core.certification.QuorumTimes;
 import repmesh.core.decision.state.Block;
 import repmesh.core.evidence.Stance;
 import repmesh.core.evidence.Weights;
@@ -57,7 +58,7 @@ final class Inquiry {
     this.directory = membership.directory();
     this.weights = certification.weights();
     this.atMillis = past == null ? atMillis : past.atMillis();
-    Criteria accusing = accusing();
+    Criteria accusing = accusing(certification.certified(subject.prefix()).longest());
     accusations = new BestExhibits(accusing);
     clears = new BestExhibits(live(false));
     liveAccusations = new BestExhibits(live(true));
@@ -176,13 +177,17 @@ final class Inquiry {
   }
 
   /** The live accusations, unless the block has outlived its quorum. */
-  private Criteria accusing() {
+  private Criteria accusing(QuorumTimes.Attack certified) {
     Block block = subject.block();
     if (block == null || rules.isQuorum(subject.decision().support())) {
       return live(true);
     }
     long lifeMillis = rules.lifeMillis();
-    long quorumMillis = block.untilMillis() - rules.holdMillis() - lifeMillis;
+    // The block may have been made under other rules.
+    long quorumMillis =
+        certified.endMillis() == block.untilMillis()
+            ? certified.millis()
+            : block.untilMillis() - rules.holdMillis() - lifeMillis;
     long earlierMillis =
         Math.min(lifeMillis, lifeMillis * SEATS_FOR_A_WHOLE_LIFE / weights.roster().seatCount());
     if (question.past() != null) {

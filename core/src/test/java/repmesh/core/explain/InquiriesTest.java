@@ -336,6 +336,18 @@ class InquiriesTest {
     assertThat(search(mesh, 4).isComplete()).isFalse();
   }
 
+  @Test
+  void aBlockFromBeforeANewHoldIsStillExplained() {
+    TestMesh mesh = blocked(7, 1, 2);
+    mesh.run(30_000);
+    mesh.startWith(new Rules(0.21, 20_000, 60_000));
+    mesh.node(6).kill();
+    mesh.node(6).start();
+    mesh.run(15_000);
+
+    assertThat(provenAccusers(why(mesh, 6))).containsExactlyInAnyOrder(0, 1);
+  }
+
   private static EntryQuery.Matches search(TestMesh mesh, int node) {
     var answers = new ArrayList<EntryQuery.Matches>();
     mesh.node(node)

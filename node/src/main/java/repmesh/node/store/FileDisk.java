@@ -4,9 +4,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -180,6 +182,10 @@ public final class FileDisk implements Disk, AutoCloseable {
     if (realPathOf(target).startsWith(dataDir.toRealPath())) {
       throw new IOException("that is in the data folder. Name a folder outside it");
     }
+    if (isInMemory(target) && !isInMemory(dataDir)) {
+      throw new IOException(
+          "that is in memory, so a reboot would empty it. Name a folder on a disk");
+    }
     try {
       return upkeep.archive(
           target, Instant.now().minus(age), maxBytes, sizes.volumePages(), firstKept);
@@ -235,6 +241,18 @@ public final class FileDisk implements Disk, AutoCloseable {
     upkeep.scrub(scrubBytes);
     if (journal.failure() == null && journal.readFailure() == null) {
       upkeep.emptyJournal();
+    }
+  }
+
+  private static boolean isInMemory(Path path) {
+    Path parent = path.getParent();
+    try {
+      return (parent == null || Files.exists(path))
+          ? List.of("tmpfs", "ramfs").contains(Files.getFileStore(path).type())
+          : isInMemory(parent);
+    } catch (IOException _) {
+      // Some sandboxes hide their mounts.
+      return false;
     }
   }
 

@@ -3,12 +3,15 @@ package repmesh.node.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -211,5 +214,19 @@ class FileDiskTest {
     } catch (IOException refusal) {
       assertThat(refusal).hasMessageContaining(String.valueOf(store.getFileName()));
     }
+  }
+
+  @Test
+  void nothingIsArchivedFromADiskIntoMemory() throws IOException {
+    Path memory = Path.of("/dev/shm");
+    assumeTrue(Files.isDirectory(memory) && Files.getFileStore(memory).type().equals("tmpfs"));
+    assumeFalse(Files.getFileStore(folder).type().equals("tmpfs"));
+    Path cold = memory.resolve("repmesh-" + folder.getFileName());
+
+    try (var small = new SmallDisk(folder, drive)) {
+      assertThatThrownBy(() -> small.disk.archive(cold, Duration.ZERO))
+          .hasMessageContaining("in memory");
+    }
+    assertThat(cold).doesNotExist();
   }
 }

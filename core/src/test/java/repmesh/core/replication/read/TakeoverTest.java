@@ -203,6 +203,26 @@ class TakeoverTest {
     assertThat(readAt(mesh, _ -> true, 0, 100, false)).containsOnly(entries(1, 5));
   }
 
+  @Test
+  void aNewKeyAmongCutOffSeatsEndsNoLogEarly() {
+    TestMesh mesh = TestMesh.ready(5, 10);
+    write(mesh, 0, 1, 3);
+    mesh.run(5_000);
+    mesh.cut(seat -> seat >= 3);
+    write(mesh, 0, 4, 7);
+    mesh.run(12_000);
+
+    rotate(mesh, 1, true);
+    mesh.run(25_000);
+    assertThat(mesh.nodes().subList(3, 6))
+        .allMatch(node -> node.core().roster().roster().version() == 2);
+    assertNoShortRead(mesh, 7);
+
+    mesh.heal();
+    mesh.awaitAll(60_000, Reads::isRepaired);
+    assertThat(readAt(mesh, _ -> true, 0, 100, false)).containsOnly(entries(1, 7));
+  }
+
   private static void assertNoShortRead(TestMesh mesh, int acknowledged) {
     assertThat(readAt(mesh, _ -> true, 0, 100, false))
         .allMatch(it -> it instanceof Reading.Unavailable || it.equals(entries(1, acknowledged)));
