@@ -58,6 +58,35 @@ class NewMembersTest {
   }
 
   @Test
+  void norDoPollsAloneTeachThemTheThiefsLine() {
+    TestMesh mesh = TestMesh.ready(7, 1);
+    write(mesh, 0, 1, 5);
+    mesh.run(900_000);
+    Roster grown = mesh.founders().roster();
+    for (int seat = 7; seat < 24; seat++) {
+      grown = grown.add(TestMesh.applicant(seat), mesh.nowMillis());
+    }
+    SignedRoster next = enrol(mesh, grown);
+    var thief = new Thief(mesh, 0, 0);
+    long pollsMillis = mesh.nowMillis() + FINAL_MILLIS;
+    mesh.filter((from, _, frame) ->
+        from != 0
+            && (MessageType.of(frame) != MessageType.MARK || mesh.nowMillis() >= pollsMillis)
+            && MessageType.of(frame) != MessageType.CHECKPOINT
+            && MessageType.of(frame) != MessageType.ASK_CHECKPOINT);
+
+    IntStream.range(7, 24).forEach(seat -> mesh.add(seat, next, null).start());
+    IntStream.range(0, 8).forEach(_ -> thief.send(thief.forge(), node -> node >= 7));
+    mesh.await(FINAL_MILLIS, () -> synced(mesh.node(23), 0).contains(verdict(1_001)));
+    mesh.run(2 * FINAL_MILLIS);
+    thief.lieWith(List.of());
+    mesh.awaitAll(30_000, node -> node.number() == 0 || node.core().rosterWaitsFor() == null);
+    mesh.run(2 * FINAL_MILLIS);
+
+    assertThat(readAt(mesh, node -> node > 0, 0, 5, false)).containsOnly(entries(1, 5));
+  }
+
+  @Test
   void aRetiredSeatsLogTurnsFinalAndIsReadAndRepaired() {
     TestMesh mesh = TestMesh.ready(7, 2);
     write(mesh, 0, 1, 5);
