@@ -59,6 +59,7 @@ The core was written three times, and "the third core" is today's. **Start with 
 - [Whom an alert accuses](whom-an-alert-accuses.md)
 - [Flows that are sampled, have no flags, or show one direction](sensor-sampled-flows.md)
 - [Taking flows straight from routers](sensor-listen.md)
+- [Judging flows by what holds under every reading](sensor-lower-bounds.md)
 - [The two ends, tried again](ends-tried-again.md)
 
 ### Enforcers
@@ -177,6 +178,10 @@ Those of the third core that are fixed:
 - [cap-drops-deny-at-restart](bugs/cap-drops-deny-at-restart.md)
 - [cdn-accused-by-raw-rule](bugs/cdn-accused-by-raw-rule.md)
 - [confirmations-dropped](bugs/confirmations-dropped.md)
+- [broad-rule-accuses](bugs/broad-rule-accuses.md)
+- [cap-drops-deny-at-restart](bugs/cap-drops-deny-at-restart.md)
+- [cdn-accused-by-raw-rule](bugs/cdn-accused-by-raw-rule.md)
+- [copytruncate](bugs/copytruncate.md)
 - [customer-suspected-after-restart](bugs/customer-suspected-after-restart.md)
 - [cut-export-exits-0](bugs/cut-export-exits-0.md)
 - [cut-vote](bugs/cut-vote.md)
@@ -187,6 +192,7 @@ Those of the third core that are fixed:
 - [emptied-while-running: receipts for pages in a deleted file](bugs/emptied-while-running.md)
 - [empty-log-has-no-bookmark](bugs/empty-log-has-no-bookmark.md)
 - [entry-format-misdocumented: the manual gave the wrong bytes for an entry](bugs/entry-format-misdocumented.md)
+- [eve-flush-is-a-flood](bugs/eve-flush-is-a-flood.md)
 - [eve-proto-006](bugs/eve-proto-006.md)
 - [extra-debtor-frees-all](bugs/extra-debtor-frees-all.md)
 - [feed-hangs-in-an-answer](bugs/feed-hangs-in-an-answer.md)
@@ -196,22 +202,30 @@ Those of the third core that are fixed:
 - [firewall-created-events](bugs/firewall-created-events.md)
 - [first-packet-flags](bugs/first-packet-flags.md)
 - [first-witness-punished](bugs/first-witness-punished.md)
+- [flagless-first-keepalives](bugs/flagless-first-keepalives.md)
 - [flagless-keepalives](bugs/flagless-keepalives.md)
 - [floor-by-operators-clock](bugs/floor-by-operators-clock.md)
 - [flow-sampling](bugs/flow-sampling.md)
 - [followed-pipe-ends](bugs/followed-pipe-ends.md)
+- [followed-pipe-keeps-no-outbox](bugs/followed-pipe-keeps-no-outbox.md)
+- [forged-scan](bugs/forged-scan.md)
 - [fresh-before-refill](bugs/fresh-before-refill.md)
 - [full-table-stops-late-scoring](bugs/full-table-stops-late-scoring.md)
 - [Going back did not start](bugs/going-back-does-not-start.md)
 - [A growth in a cut made two meshes](bugs/growth-in-a-cut-ends-read.md)
+- [guessed-rate-doubles-a-stream](bugs/guessed-rate-doubles-a-stream.md)
 - [guest-log-404-after-wipe: a wiped node denied that a guest's log exists](bugs/guest-log-404-after-wipe.md)
 - [history-of-a-pause](bugs/history-of-a-pause.md)
+- [honeypot-calls-from-low-port](bugs/honeypot-calls-from-low-port.md)
 - [honeypot-own-download](bugs/honeypot-own-download.md)
 - [immortal-quorums](bugs/immortal-quorums.md)
 - [import-after-renewal-removes-nothing](bugs/import-after-renewal-removes-nothing.md)
 - [import-half-spreads](bugs/import-half-spreads.md)
 - [inherited-quorums-lost](bugs/inherited-quorums-lost.md)
+- [ipfix-restart-keeps-rate](bugs/ipfix-restart-keeps-rate.md)
+- [ipfix-uptime-counts-twice](bugs/ipfix-uptime-counts-twice.md)
 - [journal-rot-unseen: nobody looked for rot in the journal](bugs/journal-rot-unseen.md)
+- [kept-start-hides-flood](bugs/kept-start-hides-flood.md)
 - [large-import-stops](bugs/large-import-stops.md)
 - [large-limit-ends-early: a read was cut at 100,000 entries in silence](bugs/large-limit-ends-early.md)
 - [last-witness-punished](bugs/last-witness-punished.md)
@@ -221,13 +235,19 @@ Those of the third core that are fixed:
 - [lost-disk-hides-policy](bugs/lost-disk-hides-policy.md)
 - [many-lifts-late](bugs/many-lifts-late.md)
 - [mtr-is-a-scan](bugs/mtr-is-a-scan.md)
+- [nfdump-double-count](bugs/nfdump-double-count.md)
+- [nfdump-json-taken-for-repeat](bugs/nfdump-json-taken-for-repeat.md)
 - [nfdump-mixed-rates](bugs/nfdump-mixed-rates.md)
 - [nfdump-odd-rate](bugs/nfdump-odd-rate.md)
 - [nfdump-scaled-counts](bugs/nfdump-scaled-counts.md)
+- [no-duration-is-an-instant](bugs/no-duration-is-an-instant.md)
+- [no-start-between-logs](bugs/no-start-between-logs.md)
 - [note-is-altered](bugs/note-is-altered.md)
 - [old-attack-shields-smears](bugs/old-attack-shields-smears.md)
+- [old-flows-dated-now](bugs/old-flows-dated-now.md)
 - [old-template-after-restart](bugs/old-template-after-restart.md)
 - [one-archive-excuses-repair: one archive passed for three copies](bugs/one-archive-excuses-repair.md)
+- [one-session-is-many-logins](bugs/one-session-is-many-logins.md)
 - [open-ports-hide-scan](bugs/open-ports-hide-scan.md)
 - [outcome-counts-twice](bugs/outcome-counts-twice.md)
 - [outcomes-block-renewal](bugs/outcomes-block-renewal.md)
@@ -240,8 +260,12 @@ Those of the third core that are fixed:
 - [policy-change-returns](bugs/policy-change-returns.md)
 - [power-cut-logs-twice](bugs/power-cut-logs-twice.md)
 - [power-cut-strands-bans](bugs/power-cut-strands-bans.md)
+- [power-cut-then-rotation-skips](bugs/power-cut-then-rotation-skips.md)
 - [quick-flood-is-one-sample](bugs/quick-flood-is-one-sample.md)
+- [random-order-scan](bugs/random-order-scan.md)
 - [rate-of-another-interface](bugs/rate-of-another-interface.md)
+- [rate-of-another-monitor](bugs/rate-of-another-monitor.md)
+- [rate-of-another-template](bugs/rate-of-another-template.md)
 - [read-error-deletes-journal: a passing read error deleted an intact journal](bugs/read-error-deletes-journal.md)
 - [readers-stall-core](bugs/readers-stall-core.md)
 - [`recover` was taken with nobody in reach](bugs/recover-alone-not-refused.md)
@@ -251,8 +275,10 @@ Those of the third core that are fixed:
 - [renewal-undoes-removal](bugs/renewal-undoes-removal.md)
 - [renewals-lost](bugs/renewals-lost.md)
 - [renewed-policy-has-a-gap](bugs/renewed-policy-has-a-gap.md)
+- [repeated-hour-is-skipped](bugs/repeated-hour-is-skipped.md)
 - [repeated-on-call-allow](bugs/repeated-on-call-allow.md)
 - [Replaced seats took the logs with them](bugs/replaced-seats-take-the-logs.md)
+- [resent-syn-counts-twice](bugs/resent-syn-counts-twice.md)
 - [restart-after-rotation-forgets](bugs/restart-after-rotation-forgets.md)
 - [restart-in-burst-runs-out-of-memory](bugs/restart-in-burst-runs-out-of-memory.md)
 - [A retired site lost its last entries](bugs/retired-site-loses-entries.md)
@@ -275,17 +301,23 @@ Those of the third core that are fixed:
 - [A stale draft stranded a node](bugs/stale-draft-strands-node.md)
 - [A stale draft undid a roster](bugs/stale-draft-undoes-roster.md)
 - [stale-node-voids-policy](bugs/stale-node-voids-policy.md)
+- [stale-policy-passes-for-empty](bugs/stale-policy-passes-for-empty.md)
 - [stale-sampling-rate](bugs/stale-sampling-rate.md)
 - [stall-in-repair-ends-writes: a stall of 8 s during repair ended all writes until a restart](bugs/stall-in-repair-ends-writes.md)
+- [stop-drops-last-verdicts](bugs/stop-drops-last-verdicts.md)
 - [strangers-cut-bouncers](bugs/strangers-cut-bouncers.md)
 - [syslog-loses-lines](bugs/syslog-loses-lines.md)
 - [taxii-filter-hangs-api](bugs/taxii-filter-hangs-api.md)
 - [taxii-revokes-live-blocks](bugs/taxii-revokes-live-blocks.md)
+- [total-counts-are-added](bugs/total-counts-are-added.md)
 - [tunnelled-records-count-as-proof](bugs/tunnelled-records-count-as-proof.md)
 - [two-exporters-one-address](bugs/two-exporters-one-address.md)
+- [two-interfaces-double-tries](bugs/two-interfaces-double-tries.md)
 - [Two rosters had one version](bugs/two-rosters-one-version.md)
 - [two-routers-double-count](bugs/two-routers-double-count.md)
 - [two-routers-hide-flood](bugs/two-routers-hide-flood.md)
+- [two-timeouts-double-a-stream](bugs/two-timeouts-double-a-stream.md)
+- [udp-answers-are-a-scan](bugs/udp-answers-are-a-scan.md)
 - [unreachable-counts-as-answer](bugs/unreachable-counts-as-answer.md)
 - [An upgrade waited for the founders](bugs/upgrade-needs-founders.md)
 - [An upgrade shortened blocks](bugs/upgrade-shortens-blocks.md)
@@ -299,5 +331,7 @@ Those of the third core that are fixed:
 - [weightless-seats-certify](bugs/weightless-seats-certify.md)
 - [weightless-seats-set-time](bugs/weightless-seats-set-time.md)
 - [why-trusts-failed-disk: a holder that could not read called its scan complete](bugs/why-trusts-failed-disk.md)
+- [xff-escape](bugs/xff-escape.md)
 - [xff-overwrite-frames](bugs/xff-overwrite-frames.md)
+- [xff-overwrite-raw-rule](bugs/xff-overwrite-raw-rule.md)
 - [zeekctl-archive-skipped](bugs/zeekctl-archive-skipped.md)

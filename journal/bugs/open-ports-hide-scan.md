@@ -6,8 +6,8 @@
 
 **Cause.** Each hang-up counted as four successes.
 
-**Fix.** None: it is open. Counting a hang-up as one success, and as four only when its source came back, found the scan. But `bench carrier-day --seed 2` then blocked 5 of 20 monitors, so that was undone.
+**Fix.** Twenty real failures are a scan if they outnumber the successes, where a hang-up is one. Hang-ups add to the tries only among four times as many closed ports. An earlier attempt let them add always, and `bench carrier-day --seed 2` then blocked 5 of 20 monitors.
 
 **Test.** `IdsQuirksTest.openPortsDoNotHideAHalfOpenScan`
 
-**Cost.** None.
+**Cost.** A half-open monitor is accused once most of its targets, and 20, have been dead for an hour. One that completes its connections always was.

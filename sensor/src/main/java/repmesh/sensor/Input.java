@@ -81,12 +81,11 @@ sealed interface Input extends AutoCloseable {
     }
   }
 
-  /** Their records are dated by their arrival, so none is old. */
   record FromRouters(Collector collector, Detectors detectors) implements Input {
     @Override
     public @Nullable Found poll(Duration patience, long sinceMillis)
         throws IOException, InterruptedException {
-      collector.poll(patience, detectors::see);
+      collector.poll(patience, sinceMillis, detectors::see, detectors::seeOld);
       List<Entry> entries = detectors.conclude();
       return entries.isEmpty() ? null : new Found(entries, null);
     }
@@ -98,7 +97,7 @@ sealed interface Input extends AutoCloseable {
 
     @Override
     public Counts counts() {
-      return new Counts(collector.records(), 0, 0, collector.losses());
+      return new Counts(collector.records(), 0, collector.oldRecords(), collector.losses());
     }
 
     @Override

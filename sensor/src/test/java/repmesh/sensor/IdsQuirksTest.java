@@ -71,7 +71,6 @@ class IdsQuirksTest {
   }
 
   @Test
-  @KnownBug("broad-rule-accuses")
   void aRuleThatMatchesALibrarysUserAgentCannotBlockItsUser() {
     assertThat(
             confidences(
@@ -149,7 +148,6 @@ class IdsQuirksTest {
   }
 
   @Test
-  @KnownBug("open-ports-hide-scan")
   void openPortsDoNotHideAHalfOpenScan() throws Exception {
     assertThat(
             zeek(
@@ -159,7 +157,7 @@ class IdsQuirksTest {
   }
 
   @Test
-  @KnownBug("random-order-scan")
+  @KnownBug("shuffled-connect-scan")
   void aScanOfHighPortsIsFoundInAnyOrder() throws Exception {
     var draw = new Random(1);
     assertThat(
@@ -193,7 +191,6 @@ class IdsQuirksTest {
   }
 
   @Test
-  @KnownBug("nfdump-double-count")
   void eightSessionsThatNfdumpHasFromTwoRoutersAreNoGuessing() throws Exception {
     String log =
         lines(
@@ -209,6 +206,54 @@ class IdsQuirksTest {
     String line =
         "2026-01-01 10:00:00.000 00:00:10.000 UDP 198.51.100.7:50111 -> 203.0.113.5:27015 ........ 0 878.9K 52.7M 1";
     assertThat(DryRun.of(Format.NFDUMP, line).verdicts()).containsExactly(FLOOD);
+  }
+
+  @Test
+  @KnownBug("broad-rule-accuses")
+  void norCanOneWhoseNameHidesHowBroadItIs() {
+    assertThat(
+            confidences(
+                alert("ET VOIP Example INVITE Overflow Attempt", INBOUND + "'app_proto':'sip'")))
+        .allMatch(confidence -> confidence <= 15);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {40, 44, 46, 48, 52})
+  void aShuffledScanOfHighPortsIsFoundIfNoOperatingSystemMadeItsSyns(int size) throws Exception {
+    String log = lines(200, i -> conn(0, 61_000, i, 20_000 + 97 * i, "tcp REJ Sr"));
+    assertThat(zeek(log.replace(":120}", ":" + 2 * size + "}"))).hasSize(size <= 44 ? 1 : 0);
+  }
+
+  @Test
+  void aCallWithNoDurationIsNoFloodInAnyLog() throws Exception {
+    for (DryRun run :
+        List.of(
+            DryRun.of(Format.EVE, flow("UDP", 16_386, 30_011, 0).replace("\"age\":0,", "")),
+            DryRun.of(
+                Format.ZEEK,
+                conn(0, 16_384, 9, 16_386, "udp S0 D").replace("pkts\":2", "pkts\":30011")),
+            DryRun.of(
+                Format.FLOWS,
+                "1767261600000,198.51.100.7,203.0.113.9,16386,unanswered,30011,14600207,"),
+            DryRun.of(
+                Format.NFDUMP,
+                "ts,pr,sa,sp,da,dp,ipkt,ibyt\n1767261600,17,198.51.100.7,16384,203.0.113.9,16386,30011,14600207"))) {
+      assertThat(run.verdicts()).isEmpty();
+      assertThat(run.notes()).singleElement().asString().contains("lack a start or an end");
+    }
+  }
+
+  @Test
+  void failuresThatSuricataLogsTogetherAtItsStopAreNoFlood() throws Exception {
+    assertThat(
+            eve(
+                lines(
+                    300,
+                    i ->
+                        flow("TCP", 443, 1, 0)
+                            .replace(
+                                "\"age\"", "\"end\":%d,\"age\"".formatted(1_767_261_540 + i / 5)))))
+        .isEmpty();
   }
 
   private static List<String> zeek(String log) throws Exception {

@@ -147,6 +147,14 @@ class RouterTrafficTest {
         .hasSize(verdicts);
   }
 
+  @Test
+  void norIsAFloodsVictimAScannerWhileItsSynAcksGoOnlyToLowerPorts() throws Exception {
+    assertThat(
+            verdicts(
+                lines(100, i -> tcp(0, "198.51.100.7", i, 20_000 + 97 * i, "........", 1, 44))))
+        .isEmpty();
+  }
+
   private static String browsing(String network, int scale, boolean hasFlags) {
     return lines(
         240,

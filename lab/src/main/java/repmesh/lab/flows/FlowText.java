@@ -3,6 +3,7 @@ package repmesh.lab.flows;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.concurrent.atomic.AtomicInteger;
 import repmesh.core.log.entry.Prefix;
 import repmesh.sensor.read.Flow;
 import repmesh.sensor.read.Flow.Fate;
@@ -13,7 +14,8 @@ import repmesh.sensor.read.Format;
 final class FlowText {
   private static final DateTimeFormatter EVE_TIME =
       DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSSSSSZ").withZone(ZoneOffset.UTC);
-  private static final int SOURCE_PORT = 50_123;
+
+  private static final AtomicInteger CONNECTIONS = new AtomicInteger();
 
   private FlowText() {}
 
@@ -59,7 +61,7 @@ final class FlowText {
         seconds(flow.atMillis()),
         "CHhAvVGS1DHFjwGM9",
         address(flow.source()),
-        SOURCE_PORT,
+        nextSourcePort(),
         address(flow.destination()),
         flow.port(),
         "tcp\t-",
@@ -80,7 +82,7 @@ final class FlowText {
             seconds(flow.atMillis()),
             seconds(flow.durationMillis()),
             address(flow.source()),
-            SOURCE_PORT,
+            nextSourcePort(),
             address(flow.destination()),
             flow.port(),
             isRefused(flow) ? "......S." : "...AP.SF",
@@ -101,7 +103,7 @@ final class FlowText {
         .formatted(
             time,
             address(flow.source()),
-            SOURCE_PORT,
+            nextSourcePort(),
             address(flow.destination()),
             flow.port(),
             flow.packets(),
@@ -110,6 +112,11 @@ final class FlowText {
             flow.durationMillis() / 1000,
             isRefused(flow) ? "02" : "1b",
             isRefused(flow) ? "14" : "1b");
+  }
+
+  /** Records with the same ports and times would be copies of one connection. */
+  private static int nextSourcePort() {
+    return 32_768 + Math.floorMod(CONNECTIONS.getAndIncrement(), 28_232);
   }
 
   private static boolean isRefused(Flow flow) {

@@ -65,10 +65,7 @@ final class HoneypotSessions {
     if (other != null && beginsBeforeEndOf(half, other) && beginsBeforeEndOf(other, half)) {
       HalfSession visit = half.source().equals(ends.visitor) ? half : other;
       HalfSession answer = half.source().equals(ends.visitor) ? other : half;
-      // From such a port the honeypot may have called out, and then only the order tells.
-      if (Ports.isEphemeral(ends.port)
-          && visit.atMillis() - visit.durationMillis()
-              >= answer.atMillis() - answer.durationMillis()) {
+      if (mayHaveCalledOut(visit, answer)) {
         return null;
       }
       // With no size it is not counted as a guess a second time.
@@ -82,7 +79,17 @@ final class HoneypotSessions {
     return null;
   }
 
+  /** A call can come from any port that is no service's, and then only the order tells. */
+  private static boolean mayHaveCalledOut(HalfSession visit, HalfSession answer) {
+    return !Ports.isUsualForServices(visit.port())
+        && (visit.durationMillis() < 0
+            || answer.durationMillis() < 0
+            || visit.atMillis() - visit.durationMillis()
+                >= answer.atMillis() - answer.durationMillis());
+  }
+
   private static boolean beginsBeforeEndOf(HalfSession one, HalfSession other) {
-    return one.atMillis() - one.durationMillis() - CLOCK_SLACK_MILLIS <= other.atMillis();
+    return one.atMillis() - Math.max(0, one.durationMillis()) - CLOCK_SLACK_MILLIS
+        <= other.atMillis();
   }
 }

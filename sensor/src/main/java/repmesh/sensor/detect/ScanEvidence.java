@@ -8,10 +8,15 @@ import repmesh.sensor.read.Ports;
  * most is also judged alone, so that busy neighbours do not hide it.
  */
 final class ScanEvidence implements Recent.Reusable {
+  /** A health check hangs up on open ports as a scanner does, but finds few closed ones. */
+  private static final int CLOSED_PER_OPEN_PORT = 4;
+
+  private final int capacity;
   private final Tries tries;
   private long halvedMillis;
   private float failures;
   private float successes;
+  private float hangUps;
 
   /** Boyer and Moore's majority vote over the failures' sources, by hash. */
   private int leader;
@@ -22,6 +27,7 @@ final class ScanEvidence implements Recent.Reusable {
   private int lastPort = -1;
 
   ScanEvidence(int capacity) {
+    this.capacity = capacity;
     tries = new Tries(capacity);
   }
 
@@ -31,6 +37,7 @@ final class ScanEvidence implements Recent.Reusable {
     halvedMillis = 0;
     failures = 0;
     successes = 0;
+    hangUps = 0;
     leader = 0;
     lead = 0;
     leadersSuccesses = 0;
@@ -43,10 +50,9 @@ final class ScanEvidence implements Recent.Reusable {
     leadersSuccesses += flow.source().hashCode() == leader ? weight : 0;
   }
 
-  /** Counts double: clients are refused every day, but hardly ever hang up on an open port. */
-  void hungUp(Flow flow, int target, int perTarget) {
-    tries.add(target, flow.atMillis(), perTarget);
-    tries.add(target, flow.atMillis(), perTarget);
+  /** The last success was only a hang-up on an open port. */
+  void hungUp() {
+    hangUps++;
   }
 
   /** Takes the successes of the flow's own source, those before its first failure among them. */
@@ -74,6 +80,10 @@ final class ScanEvidence implements Recent.Reusable {
   /** The tries that count at that time. */
   int triesAt(long atMillis) {
     int count = tries.countAt(atMillis);
+    if (failures > successes + (CLOSED_PER_OPEN_PORT - 1) * hangUps) {
+      // Among so many closed ports each counts double, since clients hardly ever hang up.
+      return Math.min(capacity, count + 2 * Math.min((int) hangUps, count / CLOSED_PER_OPEN_PORT));
+    }
     if (failures > successes) {
       return count;
     }
@@ -89,7 +99,13 @@ final class ScanEvidence implements Recent.Reusable {
     boolean followsOn = lastPort < 0 || (host == lastHost) != (flow.port() == lastPort);
     lastHost = host;
     lastPort = flow.port();
-    return followsOn || Ports.isUsualForServices(flow.port());
+    return followsOn || Ports.isUsualForServices(flow.port()) || isHandMade(flow);
+  }
+
+  /** Every operating system's SYN has at least 8 bytes of options. Scanners make their own. */
+  private static boolean isHandMade(Flow flow) {
+    long optionBytes = flow.bytes() / Math.max(1, flow.packets()) - (flow.source().v6() ? 60 : 40);
+    return flow.fate() == Flow.Fate.REFUSED && (optionBytes == 0 || optionBytes == 4);
   }
 
   private void age(long atMillis) {
@@ -98,6 +114,7 @@ final class ScanEvidence implements Recent.Reusable {
       float kept = Math.scalb(1f, (int) -Math.min(halvings, Long.SIZE));
       failures *= kept;
       successes *= kept;
+      hangUps *= kept;
       lead *= kept;
       leadersSuccesses *= kept;
       halvedMillis = atMillis;

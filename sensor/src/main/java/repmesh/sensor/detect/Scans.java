@@ -26,9 +26,6 @@ final class Scans {
    */
   private static final int SYNS_PER_OTHER_SAMPLE = 8;
 
-  /** A health check hangs up on open ports as a scanner does, but finds few closed ones. */
-  private static final int CLOSED_PER_OPEN_PORT = 4;
-
   /** Where honest pollers ask hundreds of hosts, only one host in so many counts. */
   private static final int HOSTS_PER_TRY = 256;
 
@@ -50,6 +47,9 @@ final class Scans {
   /** Addresses that got through. A monitor's failures come in a row when a rack is down. */
   private final LastSeen clients = new LastSeen();
 
+  /** Addresses that send datagrams to ports where only clients are. */
+  private final LastSeen servers = new LastSeen();
+
   /** Takes any flow. */
   @Nullable Detection weigh(Prefix suspect, Flow flow) {
     return switch (flow.fate()) {
@@ -57,6 +57,7 @@ final class Scans {
         gotThrough(suspects.find(suspect), flow, flow.isSampled() ? SYNS_PER_OTHER_SAMPLE : 1);
         yield null;
       }
+
       case ABORTED -> tried(suspect, flow, target(flow));
       case REFUSED -> isInUse(flow) ? null : tried(suspect, flow, target(flow));
       case UNANSWERED ->
@@ -104,26 +105,41 @@ final class Scans {
   /** Datagrams that may have been answered count only in a pattern that no client has. */
   private @Nullable Detection ofUnknownFate(Prefix suspect, Flow flow) {
     int port = flow.port();
+    if (mayBeAnAnswer(flow)) {
+      return null;
+    }
     if (flow.samples() > TRIES_PER_TARGET || Ports.expectsSilence(port) || port == DNS) {
       return null;
     }
     if (Ports.isAmplifier(port)) {
       return tried(suspect, flow, target(flow));
     }
-    if (!Ports.isPrivileged(port) && port != SIP) {
-      return null;
-    }
+
     boolean hostCounts = flow.destination().hashCode() % HOSTS_PER_TRY == 0;
     return tried(suspect, flow, hostCounts ? target(flow) : port);
+  }
+
+  /** Now and then a busy server's client happens to have a service's port. */
+  private boolean mayBeAnAnswer(Flow flow) {
+    if (Ports.isPrivileged(flow.port())) {
+      return false;
+    }
+    long source = flow.source().hash(SALT);
+    if (Ports.isAmplifier(flow.port()) || flow.port() == SIP) {
+      return servers.count(source, flow.atMillis()) >= TRIES;
+    }
+    servers.add(source, flow.atMillis());
+    return true;
   }
 
   private @Nullable Detection tried(Prefix suspect, Flow flow, int itsTarget) {
     // At such a port, all hosts together are one target.
     int target = Ports.isOftenClosed(flow.port()) ? flow.port() : itsTarget;
     ScanEvidence evidence = suspects.use(suspect);
+
     if (flow.fate() == Fate.ABORTED) {
-      gotThrough(evidence, flow, CLOSED_PER_OPEN_PORT);
-      evidence.hungUp(flow, target, 2 * TRIES_PER_TARGET);
+      gotThrough(evidence, flow, 1);
+      evidence.hungUp();
     } else {
       boolean isSure = !flow.isSampled() && flow.fate() != Fate.ONE_WAY;
       evidence.failed(flow, target, isSure ? TRIES_PER_TARGET : 1);

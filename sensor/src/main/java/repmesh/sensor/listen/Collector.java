@@ -3,6 +3,7 @@ package repmesh.sensor.listen;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.function.Consumer;
+import repmesh.sensor.read.Flow;
 import repmesh.sensor.read.Sighting;
 
 /** Decodes what a receiver takes, and tells the operator what is lost. For one thread. */
@@ -12,6 +13,7 @@ public final class Collector {
   private final Receiver receiver;
   private final ExportDecoder decoder;
   private final Consumer<String> notes;
+  private long oldRecords;
   private Losses noted = Losses.NONE;
   private long notedNanos = System.nanoTime() - BETWEEN_NOTES.toNanos();
 
@@ -21,11 +23,25 @@ public final class Collector {
     this.notes = notes;
   }
 
-  /** Gives {@code out} what has come, or what comes first in that time. */
-  public void poll(Duration patience, Consumer<Sighting> out)
+  /**
+   * Gives {@code out} what has come, or what comes first in that time. Flows that ended before
+   * {@code sinceMillis} go to {@code old}.
+   */
+  public void poll(
+      Duration patience, long sinceMillis, Consumer<Sighting> out, Consumer<Sighting> old)
       throws IOException, InterruptedException {
     for (Datagram datagram : receiver.poll(patience)) {
-      decoder.decode(datagram, out);
+      decoder.decode(
+          datagram,
+          sighting -> {
+            boolean isOld = sighting.atMillis() < sinceMillis;
+            if (isOld && sighting instanceof Flow && oldRecords++ == 0) {
+              notes.accept(
+                  datagram.exporter()
+                      + ": flows that ended over 10 minutes ago are passed over; check its timeouts");
+            }
+            (isOld ? old : out).accept(sighting);
+          });
     }
     if (System.nanoTime() - notedNanos >= BETWEEN_NOTES.toNanos()) {
       noteLosses();
@@ -34,6 +50,10 @@ public final class Collector {
 
   public long records() {
     return decoder.records();
+  }
+
+  public long oldRecords() {
+    return oldRecords;
   }
 
   public Losses losses() {

@@ -89,6 +89,10 @@ final class DataRecord {
     return packet;
   }
 
+  int point() {
+    return (int) get(Element.INTERFACE);
+  }
+
   boolean hasAddresses() {
     return source != null && destination != null;
   }
@@ -102,9 +106,13 @@ final class DataRecord {
   }
 
   /** How long before its export the flow ended, by the router's clock or its uptime. */
-  long ageMillis(long exportMillis, @Nullable Integer uptimeMillis) {
+  long ageMillis(long exportMillis, @Nullable Integer uptimeMillis, long statedBootMillis) {
     if (uptimeMillis != null && has(Element.END_UPTIME)) {
       return (int) (uptimeMillis - get(Element.END_UPTIME));
+    }
+    long bootMillis = has(Element.BOOT_MILLIS) ? get(Element.BOOT_MILLIS) : statedBootMillis;
+    if (endMillis() == 0 && bootMillis > 0 && has(Element.END_UPTIME)) {
+      return (int) (exportMillis - bootMillis - get(Element.END_UPTIME));
     }
     return endMillis() == 0 ? 0 : exportMillis - endMillis();
   }
@@ -128,7 +136,8 @@ final class DataRecord {
         (int) get(Element.FLAGS) & 0xff,
         packets,
         bytes > 0 ? bytes : get(Element.PAYLOAD_BYTES) + packets * HEADER_BYTES,
-        rate);
+        rate,
+        point());
   }
 
   /** The other direction of a biflow. */
@@ -144,7 +153,8 @@ final class DataRecord {
         (int) get(Element.REVERSE_FLAGS) & 0xff,
         get(Element.REVERSE_PACKETS),
         get(Element.REVERSE_BYTES),
-        flow.sampling());
+        flow.sampling(),
+        flow.point());
   }
 
   private long durationMillis() {

@@ -24,6 +24,7 @@ enum Element {
   DESTINATION_V6,
   ICMP_TYPE_AND_CODE,
   ICMP_TYPE,
+  BOOT_MILLIS,
   START_UPTIME,
   END_UPTIME,
   START_SECONDS,
@@ -39,6 +40,11 @@ enum Element {
   FIREWALL_EVENT,
   INTERFACE,
   SAMPLER,
+  /** What an options record is about, if not an interface, a sampler or the whole exporter. */
+  TEMPLATE_SCOPE,
+  DOMAIN_SCOPE,
+  PROCESS_SCOPE,
+  OTHER_SCOPE,
   RATE,
   PACKETS_TAKEN,
   PACKETS_SKIPPED,
@@ -57,6 +63,26 @@ enum Element {
           default -> length > 0 && length <= Long.BYTES;
         };
     return fits ? element : IGNORED;
+  }
+
+  /** A field that says what an options record is about. NetFlow v9 has its own numbers for them. */
+  static Element ofScope(int number, int length, boolean isIpfix) {
+    Element scope =
+        isIpfix
+            ? switch (number) {
+              case 130, 131, 144 -> IGNORED;
+              case 143 -> PROCESS_SCOPE;
+              case 149 -> DOMAIN_SCOPE;
+              case 145 -> TEMPLATE_SCOPE;
+              default -> of(number, length) == IGNORED ? OTHER_SCOPE : of(number, length);
+            }
+            : switch (number) {
+              case 1 -> IGNORED;
+              case 2 -> INTERFACE;
+              case 5 -> TEMPLATE_SCOPE;
+              default -> OTHER_SCOPE;
+            };
+    return length > 0 && length <= Long.BYTES ? scope : IGNORED;
   }
 
   Element reversed() {
@@ -93,6 +119,7 @@ enum Element {
       case 153, 323 -> END_MILLIS;
       case 154, 156 -> START_NTP;
       case 155, 157 -> END_NTP;
+      case 160 -> BOOT_MILLIS;
       case 161 -> DURATION_MILLIS;
       case 233 -> FIREWALL_EVENT;
       case 10 -> INTERFACE;

@@ -12,8 +12,12 @@ final class ExporterRuns {
   /** No datagram is overtaken by one that was sent so much later. */
   private static final int LONGEST_DELAY_MILLIS = 10_000;
 
+  /** Nor by so many of IPFIX's records. */
+  private static final int MOST_OVERTAKING = 1 << 10;
+
   /** A domain's last datagram. */
-  private record Last(Scope sender, long run, int next, @Nullable Integer uptimeMillis) {}
+  private record Last(
+      Scope sender, long run, int sequence, int next, @Nullable Integer uptimeMillis) {}
 
   private final ScopeTable<Long> runs = new ScopeTable<>();
   private final ScopeTable<Last> lasts = new ScopeTable<>();
@@ -37,8 +41,8 @@ final class ExporterRuns {
   }
 
   /** {@code next} is the sequence number that should follow this datagram's. */
-  void heard(Scope sender, long run, int next, @Nullable Integer uptimeMillis) {
-    var last = new Last(sender, run, next, uptimeMillis);
+  void heard(Scope sender, long run, int sequence, int next, @Nullable Integer uptimeMillis) {
+    var last = new Last(sender, run, sequence, next, uptimeMillis);
     lasts.put(sender, last);
     // Any process may begin at these.
     if (next != 0 && next != 1) {
@@ -48,11 +52,16 @@ final class ExporterRuns {
 
   private static boolean hasRestarted(
       @Nullable Last last, long run, int sequence, @Nullable Integer uptimeMillis) {
-    return last != null
-        && last.run == run
-        && last.uptimeMillis != null
-        && uptimeMillis != null
-        && Integer.compareUnsigned(uptimeMillis, last.uptimeMillis) < 0
+    if (last == null || last.run != run) {
+      return false;
+    }
+    if (uptimeMillis == null || last.uptimeMillis == null) {
+      // IPFIX has no uptime, but its count of records falls back towards zero.
+      return sequence != last.next
+          && 2 * Integer.toUnsignedLong(sequence) < Integer.toUnsignedLong(last.sequence)
+          && (sequence == 0 || Math.abs(last.sequence - sequence) > MOST_OVERTAKING);
+    }
+    return Integer.compareUnsigned(uptimeMillis, last.uptimeMillis) < 0
         && Math.abs(uptimeMillis - last.uptimeMillis) > LONGEST_DELAY_MILLIS
         && Integer.compareUnsigned(sequence, last.next) < 0;
   }

@@ -5,6 +5,7 @@ import static repmesh.sensor.listen.Octets.u32;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Objects;
 import java.util.function.Consumer;
 import repmesh.sensor.read.RouterRecord;
 
@@ -19,12 +20,14 @@ final class Ipfix {
 
   private final ScopeTable<Template> templates = new ScopeTable<>();
   private final ExporterRuns runs = new ExporterRuns();
-  private final SamplingRates rates = new SamplingRates();
+  private final ScopeTable<Long> boots = new ScopeTable<>();
+  private final SamplingRates rates;
   private final DataRecord record = new DataRecord();
   private final Consumer<String> caveats;
 
   Ipfix(Consumer<String> caveats) {
     this.caveats = caveats;
+    rates = new SamplingRates(caveats);
   }
 
   /** Reads on after the version. */
@@ -36,10 +39,11 @@ final class Ipfix {
             ? Octets.take(datagram.bytes(), lengthOrCount - ID_AND_LENGTH_BYTES)
             : datagram.bytes();
     Integer uptimeMillis = isIpfix ? null : Integer.valueOf(in.getInt());
-    long exportMillis = u32(in) * 1000;
+    long exportMillis = datagram.exportMillis(u32(in));
     int sequence = in.getInt();
     Scope sender = Scope.ofDomain(datagram, version, u32(in));
     Scope domain = runs.find(sender, sequence, uptimeMillis);
+    long bootMillis = Objects.requireNonNullElse(boots.get(domain), 0L);
     var flows = new ArrayList<RouterRecord>();
     int records = 0;
     boolean lacksTemplate = false;
@@ -55,10 +59,16 @@ final class Ipfix {
       for (; template != null && template.readNext(set, record); records++) {
         if (template.isOptions()) {
           rates.learn(domain, record);
+          if (record.has(Element.BOOT_MILLIS)) {
+            bootMillis = record.get(Element.BOOT_MILLIS);
+            boots.put(domain, bootMillis);
+          }
         } else if (record.isPacketSample()) {
           PacketHeader packet = record.packet();
           if (packet != null) {
-            flows.add(packet.sampledAt(datagram.atMillis(), rates.of(domain, record)));
+            flows.add(
+                packet.sampledAt(
+                    datagram.atMillis(), rates.of(domain, id, record), record.point()));
           }
         } else if (record.hasAddresses() && record.hasService()) {
           // A firewall tells of a session at its first packet, and of its outcome later.
@@ -69,8 +79,9 @@ final class Ipfix {
                   > 0) {
             continue;
           }
-          long endMillis = datagram.endMillis(record.ageMillis(exportMillis, uptimeMillis));
-          RouterRecord flow = record.toFlow(endMillis, rates.of(domain, record));
+          long endMillis =
+              datagram.endMillis(record.ageMillis(exportMillis, uptimeMillis, bootMillis));
+          RouterRecord flow = record.toFlow(endMillis, rates.of(domain, id, record));
           flows.add(flow);
           if (record.get(Element.REVERSE_PACKETS) > 0) {
             flows.add(record.reverseOf(flow));
@@ -86,7 +97,7 @@ final class Ipfix {
       }
     }
     int step = isIpfix ? records : 1;
-    runs.heard(sender, domain.run(), sequence + step, uptimeMillis);
+    runs.heard(sender, domain.run(), sequence, sequence + step, uptimeMillis);
     return new Export(domain, sequence, step, isIpfix, lacksTemplate, flows);
   }
 

@@ -40,7 +40,9 @@ final class Netflow5 {
     ByteBuffer in = datagram.bytes();
     Prefix source = Octets.v4(in);
     Prefix destination = Octets.v4(in);
-    skip(in, 8); // The next hop and the interfaces.
+    skip(in, 4); // The next hop.
+    int point = u16(in);
+    skip(in, 2); // The way out.
     long packets = u32(in);
     long bytes = u32(in);
     int firstMillis = in.getInt();
@@ -65,6 +67,7 @@ final class Netflow5 {
         flags,
         packets,
         bytes,
-        rate);
+        rate,
+        point);
   }
 }

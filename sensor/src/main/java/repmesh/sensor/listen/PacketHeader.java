@@ -55,7 +55,7 @@ record PacketHeader(
     }
   }
 
-  RouterRecord sampledAt(long atMillis, int rate) {
+  RouterRecord sampledAt(long atMillis, int rate, int point) {
     return new RouterRecord(
         atMillis,
         0,
@@ -67,7 +67,8 @@ record PacketHeader(
         flags,
         1,
         bytes,
-        rate == 1 ? Sampling.EACH_PACKET : rate);
+        rate == 1 ? Sampling.EACH_PACKET : rate,
+        point);
   }
 
   private static boolean skipToIp(ByteBuffer in) {

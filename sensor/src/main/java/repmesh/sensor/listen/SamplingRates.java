@@ -1,11 +1,13 @@
 package repmesh.sensor.listen;
 
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import repmesh.sensor.read.Sampling;
 
 /**
- * The rates that exporters state in options records: for a sampler, an interface or everything.
- * Some state them in another observation domain than that of the flows.
+ * The rates that exporters state in options records. A rate holds only for a flow that is shown to
+ * lie in its scope: a sampler, an interface, a template, a domain or the whole exporter. Samplers
+ * and interfaces may be described in another domain than that of the flows.
  */
 final class SamplingRates {
   /** Apart from the numbers of samplers. */
@@ -13,12 +15,14 @@ final class SamplingRates {
 
   private static final long ANY_SAMPLER = FIRST_INTERFACE - 1;
 
-  private static final long ANY_INTERFACE = FIRST_INTERFACE - 2;
+  private static final long ANY_SCOPE = FIRST_INTERFACE - 2;
+  private static final long FIRST_TEMPLATE = 1L << 61;
   private static final long NONE = -1;
 
-  private record Question(Scope domain, long sampler, long port) {}
+  private record Question(Scope domain, int template, long sampler, long port) {}
 
   private final ScopeTable<Integer> rates = new ScopeTable<>();
+  private final Consumer<String> caveats;
   private boolean knowsInterfaces;
 
   /** Neighbouring flows mostly ask the same. */
@@ -26,12 +30,17 @@ final class SamplingRates {
 
   private int lastAnswer;
 
+  SamplingRates(Consumer<String> caveats) {
+    this.caveats = caveats;
+  }
+
   void learn(Scope domain, DataRecord options) {
     int rate = options.rate();
     if (rate == Sampling.UNSTATED) {
       return;
     }
     lastQuestion = null;
+    rates.put(domain.with(ANY_SCOPE), rate);
     if (options.has(Element.SAMPLER)) {
       put(domain.with(options.get(Element.SAMPLER)), rate);
       put(domain.with(ANY_SAMPLER), rate);
@@ -39,31 +48,43 @@ final class SamplingRates {
       knowsInterfaces = true;
       put(domain.with(FIRST_INTERFACE + options.get(Element.INTERFACE)), rate);
       // Interface 0 stands for all.
-      if (options.get(Element.INTERFACE) != 0) {
-        put(domain.with(ANY_INTERFACE), rate);
-        return;
+      if (options.get(Element.INTERFACE) == 0) {
+        put(domain, rate);
+      }
+    } else if (options.has(Element.TEMPLATE_SCOPE)) {
+      rates.put(domain.with(FIRST_TEMPLATE + options.get(Element.TEMPLATE_SCOPE)), rate);
+    } else if (!options.has(Element.OTHER_SCOPE)) {
+      if (options.has(Element.DOMAIN_SCOPE)) {
+        rates.put(domain.inDomain(options.get(Element.DOMAIN_SCOPE)), rate);
+      } else if (options.has(Element.PROCESS_SCOPE)) {
+        rates.put(domain, rate);
+      } else {
+        put(domain, rate);
       }
     }
-    // For flows that name neither.
-    put(domain, rate);
   }
 
-  int of(Scope domain, DataRecord flow) {
+  int of(Scope domain, int template, DataRecord flow) {
     int own = flow.rate();
     if (own != Sampling.UNSTATED) {
       return own;
     }
     long sampler = flow.has(Element.SAMPLER) ? flow.get(Element.SAMPLER) : NONE;
     long port = knowsInterfaces && flow.has(Element.INTERFACE) ? flow.get(Element.INTERFACE) : NONE;
-    var question = new Question(domain, sampler, port);
+    var question = new Question(domain, template, sampler, port);
     if (!question.equals(lastQuestion)) {
       lastQuestion = question;
-      lastAnswer = lookUp(domain, flow);
+      lastAnswer = lookUp(domain, template, flow);
+      if (lastAnswer == Sampling.UNSTATED && rates.get(domain.with(ANY_SCOPE)) != null) {
+        caveats.accept(
+            domain.exporter()
+                + ": some flows lie outside all that it states a rate for; if they are sampled, give --sampling N");
+      }
     }
     return lastAnswer;
   }
 
-  private int lookUp(Scope domain, DataRecord flow) {
+  private int lookUp(Scope domain, int template, DataRecord flow) {
     int rate = Sampling.UNSTATED;
     if (flow.has(Element.SAMPLER)) {
       rate = find(domain.with(flow.get(Element.SAMPLER)));
@@ -75,10 +96,8 @@ final class SamplingRates {
     if (rate == Sampling.UNSTATED && flow.has(Element.INTERFACE)) {
       rate = find(domain.with(FIRST_INTERFACE + flow.get(Element.INTERFACE)));
     }
-    rate = rate == Sampling.UNSTATED ? find(domain) : rate;
-    return rate == Sampling.UNSTATED && !flow.has(Element.INTERFACE)
-        ? find(domain.with(ANY_INTERFACE))
-        : rate;
+    rate = rate == Sampling.UNSTATED ? find(domain.with(FIRST_TEMPLATE + template)) : rate;
+    return rate == Sampling.UNSTATED ? find(domain) : rate;
   }
 
   private void put(Scope scope, int rate) {

@@ -25,6 +25,10 @@ record Scope(Prefix exporter, long run, int version, long domain, long id) imple
     return new Scope(exporter, run, version, ALL, id);
   }
 
+  Scope inDomain(long other) {
+    return new Scope(exporter, run, version, other, id);
+  }
+
   Scope inRun(long otherRun) {
     return new Scope(exporter, otherRun, version, domain, id);
   }

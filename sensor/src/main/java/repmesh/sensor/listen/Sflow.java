@@ -61,7 +61,8 @@ final class Sflow {
   }
 
   private static @Nullable RouterRecord sample(ByteBuffer in, boolean isExpanded, long atMillis) {
-    skip(in, isExpanded ? 12 : 8); // Its sequence number and its source.
+    skip(in, isExpanded ? 8 : 4); // Its sequence number, and its source's type.
+    int point = in.getInt();
     int rate = Math.clamp(u32(in), 1, Sampling.MAX_RATE);
     skip(in, isExpanded ? 24 : 16); // The pool, the drops and the interfaces.
     for (long left = u32(in); left > 0; left--) {
@@ -74,7 +75,7 @@ final class Sflow {
             default -> null;
           };
       if (packet != null) {
-        return packet.sampledAt(atMillis, rate);
+        return packet.sampledAt(atMillis, rate, point);
       }
     }
     return null;

@@ -12,8 +12,6 @@ final class Template {
   private static final int LONG_FORM = 0xff;
   private static final int ENTERPRISE_BIT = 0x8000;
   private static final int REVERSE_ENTERPRISE = 29_305;
-  private static final int V9_INTERFACE_SCOPE = 2;
-  private static final int INGRESS_INTERFACE = 10;
 
   private final Element[] elements;
   private final char[] lengths;
@@ -26,8 +24,8 @@ final class Template {
     int secondCount = isOptions ? u16(in) : 0;
     // Only here the counts are of bytes, and the scopes have numbers of their own.
     boolean isV9Options = isOptions && !isIpfix;
-    int v9Scopes = isV9Options ? firstCount / Integer.BYTES : 0;
-    int count = isV9Options ? v9Scopes + secondCount / Integer.BYTES : firstCount;
+    int scopes = isV9Options ? firstCount / Integer.BYTES : secondCount;
+    int count = isV9Options ? scopes + secondCount / Integer.BYTES : firstCount;
     ByteReader.require(count <= MAX_FIELDS, "a template has over 256 fields");
     elements = new Element[count];
     lengths = new char[count];
@@ -36,13 +34,13 @@ final class Template {
       lengths[i] = in.getChar();
       boolean isReverse =
           isIpfix && (number & ENTERPRISE_BIT) != 0 && in.getInt() == REVERSE_ENTERPRISE;
-      if (i < v9Scopes) {
-        number = number == V9_INTERFACE_SCOPE ? INGRESS_INTERFACE : 0;
-      }
+
       elements[i] =
           isReverse
               ? Element.of(number - ENTERPRISE_BIT, lengths[i]).reversed()
-              : Element.of(number, lengths[i]);
+              : i < scopes
+                  ? Element.ofScope(number, lengths[i], isIpfix)
+                  : Element.of(number, lengths[i]);
       leastBytes += lengths[i] == VARIABLE ? 1 : lengths[i];
     }
     // So the work for a datagram is bounded by its size.

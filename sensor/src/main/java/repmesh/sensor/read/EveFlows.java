@@ -1,5 +1,6 @@
 package repmesh.sensor.read;
 
+import java.time.ZoneOffset;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.entry.Prefix;
@@ -12,6 +13,7 @@ final class EveFlows {
 
   private final Sampling sampling;
   private final TapSides tap;
+  private final Times ends = new Times(ZoneOffset.UTC);
 
   EveFlows(int statedRate, Consumer<String> caveats) {
     sampling = Sampling.ofOwnCounts(statedRate, caveats);
@@ -32,18 +34,22 @@ final class EveFlows {
             ? ofTcp(row, packets, answers)
             : isQuestion(row) ? tap.ofDatagrams(packets, isAnswered) : null;
     if (fate != null) {
+      // Suricata logs all that it holds at once when it stops. Sessions, logged long after their
+      // end, must stay news.
+      boolean hasOwnTime = !fate.gotThrough() && row.find("flow.end") != null;
       long bytes = Math.max(0, row.count("flow.bytes_toserver") - packets * ETHERNET_BYTES);
       out.accept(
           sampling.estimate(
               new Flow(
-                  atMillis,
+                  hasOwnTime ? ends.millis(row, "flow.end") : atMillis,
                   source,
                   destination,
                   row.port("dest_port"),
                   fate,
                   packets,
                   bytes,
-                  row.millis("flow.age"))));
+                  row.millis("flow.age")),
+              row.find("flow.age") != null));
     }
   }
 

@@ -1,5 +1,6 @@
 package repmesh.sensor.read;
 
+import java.util.function.Consumer;
 import repmesh.core.log.entry.Prefix;
 
 /**
@@ -22,6 +23,10 @@ public record Flow(
     long durationMillis,
     int sampling)
     implements Sighting {
+  /** An IDS or a collector may keep one record for as long as a stream lasts. */
+  static final long LONGEST_LOGGED_MILLIS = Integer.MAX_VALUE;
+
+  private static final int LEAST_STREAM_PACKETS = 20;
 
   /** How far it got. Only {@link #COMPLETED} shows that the source is who it says. */
   public enum Fate {
@@ -41,7 +46,10 @@ public record Flow(
     ANSWERED,
     /** A few datagrams with no answer, in a log that would have shown one. */
     UNANSWERED,
-    /** Datagrams of which it is not known whether they were answered, or meant to be. */
+    /**
+     * Datagrams, or bare TCP with no flags, of which it is not known whether they were answered, or
+     * meant to be.
+     */
     ONE_WAY;
 
     /** Whether it seems to have been a conversation. */
@@ -75,5 +83,36 @@ public record Flow(
   /** The packets that were really seen. */
   public long samples() {
     return Math.max(1, packets / sampling);
+  }
+
+  Flow withFate(Fate other) {
+    return new Flow(
+        atMillis, source, destination, port, other, packets, bytes, durationMillis, sampling);
+  }
+
+  /** Its last {@code millis}, with that share of its counts. */
+  Flow lastPart(long millis, double share) {
+    return new Flow(
+        atMillis,
+        source,
+        destination,
+        port,
+        fate,
+        (long) (packets * share),
+        (long) (bytes * share),
+        millis,
+        sampling);
+  }
+
+  /**
+   * For a record with no duration. Only its rate tells a flood from a long call, so it is taken to
+   * be slow.
+   */
+  Flow untimed(long longestMillis, Consumer<String> caveats) {
+    if (fate != Fate.ONE_WAY || samples() < LEAST_STREAM_PACKETS) {
+      return this;
+    }
+    caveats.accept("some records lack a start or an end, so UDP floods in them may be missed");
+    return lastPart(longestMillis, 1);
   }
 }

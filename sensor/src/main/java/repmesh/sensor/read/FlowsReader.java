@@ -55,9 +55,12 @@ public final class FlowsReader implements LogReader {
       return false;
     }
     Flow flow;
+    boolean isTimed;
     try {
       BadLine.requireColumns(lacking);
-      flow = flow(columns.row(record, mayHaveMore));
+      Row row = columns.row(record, mayHaveMore);
+      flow = flow(row);
+      isTimed = row.find("duration_ms") != null;
     } catch (BadLine e) {
       if (hasFreeText && record.length() < MAX_RECORD_CHARS && csv.endsInQuotes(record)) {
         unfinished = record + "\n";
@@ -68,7 +71,7 @@ public final class FlowsReader implements LogReader {
       }
       return false;
     }
-    out.accept(sampling.estimate(flow));
+    out.accept(sampling.estimate(flow, isTimed));
     return true;
   }
 
@@ -132,19 +135,19 @@ public final class FlowsReader implements LogReader {
         row.address("src"),
         row.address("dst"),
         row.port("dst_port"),
-        fate(row.text("state"), packets, bytes),
+        fate(row.text("state"), packets, bytes, row.find("duration_ms") != null),
         packets,
         bytes,
         row.count("duration_ms"));
   }
 
-  private static Fate fate(String state, long packets, long bytes) {
+  private static Fate fate(String state, long packets, long bytes, boolean isTimed) {
     return switch (state.toLowerCase(Locale.ROOT)) {
       case "completed" -> Fate.COMPLETED;
       case "refused" -> Fate.REFUSED;
       // A source that goes on with data either has its answers by another path, or wants none.
       case "unanswered" ->
-          packets > TapSides.MOST_RETRIES && bytes / packets > MAX_SYN_BYTES
+          packets > TapSides.MOST_RETRIES && (bytes / packets > MAX_SYN_BYTES || !isTimed)
               ? Fate.ONE_WAY
               : Fate.REFUSED;
       case "aborted" -> Fate.ABORTED;

@@ -71,7 +71,9 @@ final class NfdumpReader implements LogReader {
     flows.read(
         new RouterRecord(
             endMillis,
-            Math.max(0, endMillis - startMillis),
+            row.find("te") == null && row.find("td") == null
+                ? RouterRecord.UNKNOWN_DURATION
+                : endMillis - startMillis,
             protocol,
             row.address("sa"),
             hasPorts ? row.neededPort("sp") : 0,
@@ -80,7 +82,8 @@ final class NfdumpReader implements LogReader {
             protocol == RouterRecord.TCP ? Packets.flags(row.textOr("flg", "")) : 0,
             packets,
             bytes,
-            Sampling.UNSTATED),
+            Sampling.UNSTATED,
+            0),
         out);
   }
 

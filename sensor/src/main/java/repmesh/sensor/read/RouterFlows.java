@@ -17,20 +17,21 @@ import repmesh.sensor.read.Flow.Fate;
 public final class RouterFlows {
   private static final int MAX_SYNS = 3;
   private static final int MAX_SYN_BYTES = 80;
+  private static final int BARE_SYN_BYTES = 44;
   private static final int V6_EXTRA_BYTES = 20;
 
   /** Bare packets that follow a SYN sooner than this are no retries: it was answered. */
   private static final int LEAST_RETRY_MILLIS = 400;
 
   private static final int FLAGLESS_BEFORE_CAVEAT = 20;
-  private static final int LEAST_FLOOD_PACKETS = 1_000;
+  static final int LEAST_FLOOD_PACKETS = 1_000;
 
   /** From this rate on, hardly any connection has both its first and its last packet sampled. */
   private static final int LEAST_TELLING_RATE = 8;
 
   private static final int LEAST_WHOLE_SESSIONS = 5;
   private static final int OTHERS_PER_WHOLE_SESSION = 8;
-  private static final int LEAST_STREAM_PACKETS = 20;
+
   private static final long LONGEST_ACTIVE_TIMEOUT_MILLIS = 30 * 60_000;
 
   private final Sampling sampling;
@@ -60,7 +61,7 @@ public final class RouterFlows {
       caveats.accept("records that count no packets, such as a firewall's events, say nothing");
       return;
     }
-    Fate fate = countedOnce(record, fate(record));
+    Fate fate = fate(record);
     // A handshake and whatever follows it are never one packet.
     if (record.protocol() == RouterRecord.TCP
         && has(record.flags(), SYN | ACK)
@@ -68,7 +69,7 @@ public final class RouterFlows {
       out.accept(
           new HalfSession(
               record.endMillis(),
-              Math.max(0, record.durationMillis()),
+              record.durationMillis(),
               record.source(),
               record.sourcePort(),
               record.destination(),
@@ -87,13 +88,20 @@ public final class RouterFlows {
               fate,
               record.packets(),
               record.bytes(),
-              durationMillis(record, fate));
-      out.accept(
+              Math.max(0, record.durationMillis()));
+      if (record.durationMillis() < 0) {
+        flow = flow.untimed(LONGEST_ACTIVE_TIMEOUT_MILLIS, caveats);
+      }
+      Flow scaled =
           switch (record.sampling()) {
             case Sampling.UNSTATED -> sampling.estimate(flow);
             case Sampling.EACH_PACKET -> Sampling.scaled(flow, Sampling.UNKNOWN_RATE, 1);
             default -> Sampling.scaled(flow, record.sampling(), record.sampling());
-          });
+          };
+      Flow news = seen.add(record, exporter, scaled);
+      if (news != null) {
+        out.accept(news);
+      }
     }
   }
 
@@ -114,32 +122,6 @@ public final class RouterFlows {
       caveats.accept("whole sessions come, so the stated rate is taken to be one of flows");
     }
     return doesSo;
-  }
-
-  private @Nullable Fate countedOnce(RouterRecord record, @Nullable Fate fate) {
-    if (fate == null) {
-      return null;
-    }
-    return switch (seen.add(record, exporter)) {
-      case NEW -> fate;
-      case COPY -> null;
-      // With no flags, a keep-alive looks like a try.
-      case MORE ->
-          record.flags() == 0 && (fate == Fate.REFUSED || fate == Fate.ABORTED) && !areSyns(record)
-              ? Fate.PARTIAL
-              : fate;
-    };
-  }
-
-  /** Only its rate tells a flood from a long call, so one of unknown length is taken to be slow. */
-  private long durationMillis(RouterRecord record, Fate fate) {
-    if (record.durationMillis() >= 0
-        || fate != Fate.ONE_WAY
-        || record.packets() < LEAST_STREAM_PACKETS) {
-      return Math.max(0, record.durationMillis());
-    }
-    caveats.accept("some records lack a start or an end, so UDP floods in them may be missed");
-    return LONGEST_ACTIVE_TIMEOUT_MILLIS;
   }
 
   /** Other protocols are tunnels and routing, whose speed says nothing. */
@@ -220,7 +202,8 @@ public final class RouterFlows {
   /** With these sizes of options a packet is a SYN. One of 40, 52 or 64 bytes may be a bare ACK. */
   private static boolean areSyns(RouterRecord record) {
     long size = meanBytes(record);
-    return record.bytes() % record.packets() == 0 && (size == 44 || size == 48 || size == 60);
+    return record.bytes() % record.packets() == 0
+        && (size == BARE_SYN_BYTES || size == 48 || size == 60);
   }
 
   /**
@@ -237,6 +220,9 @@ public final class RouterFlows {
     }
     long samples = samples(record);
     long size = meanBytes(record);
+    if (size == BARE_SYN_BYTES && !Ports.isUsualForServices(record.port())) {
+      return Fate.ONE_WAY; // A flood's victim answers forged SYNs with that size, at any port.
+    }
     boolean areSyns = areSyns(record);
     if (isSampled || samples < record.packets()) {
       return areSyns
@@ -254,9 +240,13 @@ public final class RouterFlows {
     if (size > MAX_SYN_BYTES) {
       return samples == MAX_SYNS ? Fate.CLAIMED : Fate.PARTIAL;
     }
-    return samples > 1 && !areSyns && record.durationMillis() < LEAST_RETRY_MILLIS
+    if (areSyns) {
+      return Fate.REFUSED;
+    }
+    // It may as well be a keep-alive, so it counts only in a pattern that no client has.
+    return samples > 1 && record.durationMillis() < LEAST_RETRY_MILLIS
         ? Fate.ABORTED
-        : Fate.REFUSED;
+        : Fate.ONE_WAY;
   }
 
   private long samples(RouterRecord record) {

@@ -10,6 +10,7 @@ import repmesh.core.log.entry.Prefix;
  * @param flags all that TCP's packets had, or 0 if the router does not say
  * @param sampling the rate that the router states, by which the counts are yet to be multiplied, or
  *     {@link Sampling#UNSTATED}
+ * @param point the interface at which the router saw it, or 0
  */
 public record RouterRecord(
     long endMillis,
@@ -22,7 +23,8 @@ public record RouterRecord(
     int flags,
     long packets,
     long bytes,
-    int sampling) {
+    int sampling,
+    int point) {
   public static final int ICMP = 1;
   public static final int TCP = 6;
   public static final int UDP = 17;
@@ -45,6 +47,7 @@ public record RouterRecord(
         flags,
         packets,
         bytes,
-        1);
+        1,
+        point);
   }
 }

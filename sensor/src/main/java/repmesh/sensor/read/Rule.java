@@ -61,6 +61,14 @@ final class Rule {
           FAMILY + "shellcode|^indicator (shellcode|obfuscation)|scan (icmp )?ping",
           "log[io]n fail|failed log[io]n|bad login");
 
+  private static final Predicate<String> USER_AGENT = words("user ?agent|ua\\b");
+
+  /** What only an attacker or a pentester runs. Any other program has honest users. */
+  private static final Predicate<String> ATTACK_TOOL =
+      words(
+          "nmap|sql|nikto|masscan|zgrab|zmap|nessus|openvas|acunetix|nuclei|wpscan|zmeu|morfeus",
+          "dirbuster|gobuster|hydra|havij|w3af|fuzz|scanner|vuln|inject|exploit");
+
   private static final Predicate<String> REPEATED = words("brute|multiple|repeated|excessive|many");
   private static final Predicate<String> COMPROMISE = words("attack response");
   private static final Predicate<String> CONTROL =
@@ -125,7 +133,10 @@ final class Rule {
   /** It finds something unusual, and names no attack. */
   boolean isVague() {
     return (EVERYDAY.test(name) && !REPEATED.test(name))
-        || (category == Category.OTHER && UNSURE_CLASS.test(ruleClass));
+        || (category == Category.OTHER && UNSURE_CLASS.test(ruleClass))
+        || ((category == Category.SCAN || category == Category.OTHER)
+            && USER_AGENT.test(name)
+            && !ATTACK_TOOL.test(name));
   }
 
   /** It counts a client's tries, whichever end's packet it matches. */

@@ -24,7 +24,7 @@ public final class Sampling {
 
   public static final int MAX_RATE = 1 << 24;
 
-  /** Stands for a rate that the records do not show. It never overstates a flood. */
+  /** Marks a flow as sampled at a rate that the records do not show. It multiplies no count. */
   static final int UNKNOWN_RATE = 2;
 
   /** Fewer equal packets at one instant may be real, and no router samples one in more. */
@@ -125,8 +125,13 @@ public final class Sampling {
       learn(!isSession, applied > 1);
     }
     return applied == 1 && !isSession && isSampled()
-        ? scaled(flow, UNKNOWN_RATE, UNKNOWN_RATE)
+        ? scaled(flow, UNKNOWN_RATE, 1)
         : scaled(flow, applied, 1);
+  }
+
+  /** The same for a log's record, which may lack its duration. */
+  Flow estimate(Flow flow, boolean isTimed) {
+    return estimate(isTimed ? flow : flow.untimed(Flow.LONGEST_LOGGED_MILLIS, caveats));
   }
 
   /** The flow as sampled at that rate, with its counts multiplied by {@code factor}. */

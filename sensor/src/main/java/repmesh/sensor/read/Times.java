@@ -18,7 +18,10 @@ final class Times {
   private String offset = "";
   private long minuteMillis;
 
-  /** {@code localZone} is that of a time with no offset. */
+  /**
+   * {@code localZone} is that of a time with no offset. In an hour that repeats it is the later
+   * one, so that no new record passes for old.
+   */
   Times(ZoneId localZone) {
     this.localZone = localZone;
   }
@@ -51,7 +54,11 @@ final class Times {
       String itsMinute = text.substring(0, MINUTE_CHARS);
       ZoneId zone = itsOffset.isEmpty() ? localZone : ZoneOffset.of(itsOffset);
       minuteMillis =
-          LocalDateTime.parse(itsMinute.replace(' ', 'T')).atZone(zone).toInstant().toEpochMilli();
+          LocalDateTime.parse(itsMinute.replace(' ', 'T'))
+              .atZone(zone)
+              .withLaterOffsetAtOverlap()
+              .toInstant()
+              .toEpochMilli();
       minute = itsMinute;
       offset = itsOffset;
     }

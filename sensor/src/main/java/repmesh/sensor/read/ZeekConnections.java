@@ -46,7 +46,8 @@ final class ZeekConnections {
                   fate,
                   packets,
                   bytes,
-                  durationMillis)));
+                  durationMillis),
+              row.find("duration") != null));
     }
   }
 

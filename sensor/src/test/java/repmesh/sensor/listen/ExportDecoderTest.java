@@ -67,7 +67,8 @@ class ExportDecoderTest {
                 netflow9(
                     256,
                     set(0, "0100 0009 0030 0001" + FIELDS)
-                        + set(256, "01" + FLOW + "02" + FLOW + "00" + FLOW))))
+                        + set(
+                            256, "01" + FLOW + "02" + another(1, FLOW) + "00" + another(2, FLOW)))))
         .extracting(Flow::sampling)
         .containsExactly(100, 10_000, 1);
   }
@@ -76,8 +77,10 @@ class ExportDecoderTest {
   void theOperatorsRateIsForExportersThatStateNone() {
     decoder = new ExportDecoder(500, caveats::add);
     assertThat(decode(netflow5(0, 0))).extracting(Flow::packets).containsExactly(500L);
-    assertThat(decode(netflow5(1, 100))).extracting(Flow::packets).containsExactly(100L);
-    assertThat(decode(netflow5(2, 1))).extracting(Flow::packets).containsExactly(1L);
+    assertThat(decode(another(1, netflow5(1, 100))))
+        .extracting(Flow::packets)
+        .containsExactly(100L);
+    assertThat(decode(another(2, netflow5(2, 1)))).extracting(Flow::packets).containsExactly(1L);
   }
 
   @Test
@@ -95,7 +98,7 @@ class ExportDecoderTest {
                 netflow9(
                     1,
                     set(0, "0100 000a 0016 0004 0015 0004" + FIELDS)
-                        + set(256, "fffff000 00000000" + FLOW)))
+                        + set(256, "fffff000 00000000" + another(1, FLOW))))
             .getFirst();
     assertThat(List.of(NOW - byUptime.atMillis(), byUptime.durationMillis())).containsOnly(4_096L);
   }
@@ -122,7 +125,7 @@ class ExportDecoderTest {
             netflow9(
                 1,
                 set(0, "0100 000a 0016 0004 0015 0004" + FIELDS)
-                    + set(256, "00001000 00000010" + call))));
+                    + set(256, "00001000 00000010" + another(1, call)))));
     assertThat(flows)
         .extracting(Flow::durationMillis)
         .containsExactly(1_800_000L, 1_800_000L, 1_800_000L);
@@ -153,6 +156,11 @@ class ExportDecoderTest {
                         + set(256, Exports.ENDS + "06"))))
         .isEmpty();
     assertThat(caveats).singleElement().asString().contains("template 256", "port");
+  }
+
+  /** From another source port, so that it is no copy of the first flow. */
+  private static String another(int number, String hex) {
+    return hex.replace("9c40", "9c4" + number);
   }
 
   private Losses losses() {

@@ -7,8 +7,12 @@ import static repmesh.sensor.listen.Exports.set;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.decision.state.Allowlist;
 import repmesh.core.log.entry.Prefix;
@@ -18,7 +22,6 @@ import repmesh.sensor.read.Flow;
 import repmesh.sensor.read.Flow.Fate;
 import repmesh.sensor.read.HalfSession;
 import repmesh.sensor.read.Sampling;
-import repmesh.testing.KnownBug;
 
 /** Routers and firewalls that share an address, restart, or say less than they seem to. */
 class ExporterQuirksTest {
@@ -72,7 +75,6 @@ class ExporterQuirksTest {
   }
 
   @Test
-  @KnownBug("flagless-first-keepalives")
   void theFirstKeepAlivesOfManyConnectionsAreNoScan() {
     send(TEMPLATE);
     for (int host = 0; host < 20; host++) {
@@ -112,7 +114,6 @@ class ExporterQuirksTest {
   }
 
   @Test
-  @KnownBug("ipfix-restart-keeps-rate")
   void norDoesARateOutliveARestartOfIpfixAtTheSamePort() {
     decode(
         Exports.ipfix(
@@ -126,7 +127,9 @@ class ExporterQuirksTest {
   @Test
   void anInterfacesRateHoldsForNoOther() {
     assertThat(send(TEMPLATE + rate(2, 1) + CALL)).extracting(Flow::sampling).containsExactly(1);
-    assertThat(send(rate(2, 2) + CALL)).extracting(Flow::sampling).containsExactly(1_000);
+    assertThat(send(rate(2, 2) + CALL.replace("4000 0016", "4002 0016")))
+        .extracting(Flow::sampling)
+        .containsExactly(1_000);
   }
 
   @Test
@@ -155,7 +158,6 @@ class ExporterQuirksTest {
   }
 
   @Test
-  @KnownBug("two-interfaces-double-tries")
   void soDoesAFailedTryThatOneRouterSeesOnTwoInterfaces() {
     String once = tcp(1, SYN, 1, 60);
     assertThat(send(TEMPLATE + once + once.replaceAll("02 00$", "03 00"))).hasSize(1);
@@ -190,7 +192,6 @@ class ExporterQuirksTest {
   }
 
   @Test
-  @KnownBug("kept-start-hides-flood")
   void aLastingFloodIsToldAgainThoughItsRecordsKeepTheFirstStart() {
     send(TEMPLATE);
     int told = 0;
@@ -209,6 +210,145 @@ class ExporterQuirksTest {
             NOW, honeypotBegan ? 2_050 : 1_950, HONEYPOT, 40_000, VISITOR, 50_000, true));
     detectors.see(new HalfSession(NOW, 2_000, VISITOR, 50_000, HONEYPOT, 40_000, true));
     assertThat(detectors.conclude()).hasSize(honeypotBegan ? 0 : 2);
+  }
+
+  @Test
+  void norIsOneFromALowPortOrOneOfUnknownLength() {
+    for (long millis : new long[] {2_050, -1}) {
+      detectors.see(new HalfSession(NOW, millis, HONEYPOT, 20_000, VISITOR, 50_000, true));
+      detectors.see(new HalfSession(NOW, 2_000, VISITOR, 50_000, HONEYPOT, 20_000, true));
+    }
+    assertThat(detectors.conclude()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aServerWhoseClientsHappenToHaveAnAmplifiersPortIsNoScanner(boolean hasOtherClients) {
+    for (int i = 0; i < 1_000; i++) {
+      int to = hasOtherClients && i % 20 > 0 ? 2_000 + 50 * i : 1_900;
+      detectors.see(
+          new Flow(NOW, VISITOR, Prefix.v4(0x05000000 + i, 32), to, Fate.ONE_WAY, 2, 393, 40));
+    }
+    assertThat(detectors.conclude()).hasSize(hasOtherClients ? 0 : 1);
+  }
+
+  @Test
+  void aSynThatIsSentAgainIsOneTry() {
+    assertThat(
+            send(
+                TEMPLATE
+                    + flow(50_000, 6, SYN, 5, 300, 15_000, 109_000)
+                    + flow(50_000, 6, SYN, 1, 60, 0, 93_000)
+                    + flow(50_000, 6, SYN, 1, 60, 0, 61_000)))
+        .hasSize(1);
+  }
+
+  @Test
+  void thePiecesOfASessionWithNoFlagsAreOneLogin() {
+    send(TEMPLATE);
+    for (int i = 0; i < 16; i++) {
+      send(flow(50_000, 6, 0, 24 + i, 1_700 + 71 * i, 4_000, (15 - i) * 30_000));
+    }
+    assertThat(detectors.conclude()).isEmpty();
+  }
+
+  /** Through one to three routers or caches, each with its own timeout and way to count. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aStreamIsAFloodOnlyByItsTrueRateHoweverItIsExported(int seed) {
+    var draw = new SplittableRandom(seed);
+    int perSecond = seed % 2 == 0 ? 18_001 : 22_001;
+    int[] ways = draw.ints(draw.nextInt(1, 4), 0, 16).toArray();
+    for (int second = 1; second <= 240; second++) {
+      for (int way : ways) {
+        int timeout = List.of(5, 10, 15, 60).get(way / 4);
+        if (second % timeout == 0) {
+          int span = way % 2 == 0 ? timeout : second;
+          address = "192.0.2.%d/32".formatted(way & 2);
+          send(
+              TEMPLATE
+                  + flow(
+                      45_000,
+                      17,
+                      0,
+                      perSecond * span,
+                      perSecond * span * 99 + 1,
+                      span * 1_000,
+                      (240 - second) * 1_000));
+        }
+      }
+    }
+    assertThat(detectors.conclude()).hasSize(seed % 2);
+  }
+
+  static IntStream seeds() {
+    return IntStream.range(0, 40);
+  }
+
+  @Test
+  void aStreamThatOneAgentSamplesAtTwoPortsCountsAtOne() {
+    String sample = Exports.sflow("0800" + Exports.IP_PACKET);
+    assertThat(decode(sample)).hasSize(1);
+    assertThat(decode(sample.replace("00000001 000003e8", "00000002 000003e8"))).isEmpty();
+    assertThat(decode(sample)).hasSize(1);
+  }
+
+  @Test
+  void aGuessThatPacketsAreSampledMultipliesNoCount() {
+    send(TEMPLATE + tcp(1, 0x10, 1, 52) + tcp(2, 0x10, 1, 52) + tcp(3, 0x10, 1, 52));
+    assertThat(send(CALL)).extracting(Flow::packets).containsExactly(3_001L);
+  }
+
+  @Test
+  void aSamplersRateHoldsForNoFlowThatDoesNotNameIt() {
+    send(set(1, "0101 0004 0008 0001 0004 0030 0001 0032 0004") + set(257, "00000000 01 000003e8"));
+    assertThat(send(TEMPLATE + CALL)).extracting(Flow::sampling).containsExactly(1);
+    assertThat(caveats).singleElement().asString().contains("--sampling");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3,7,1", "4,7,1", "5,300,1", "5,256,1000"})
+  void norDoesThatOfALineCardACacheOrAnotherTemplate(int scope, int number, int expected) {
+    assertThat(send(TEMPLATE + rate(scope, number) + CALL))
+        .extracting(Flow::sampling)
+        .containsExactly(expected);
+  }
+
+  @Test
+  void norDoesThatOfAnotherDomain() {
+    decode(
+        Exports.ipfix(
+            1, set(3, "0101 0002 0001 0095 0004 0022 0004") + set(257, "00000001 000003e8")));
+    assertThat(decode(Exports.ipfix(2, set(2, Exports.TEMPLATE) + set(256, Exports.FLOW))))
+        .extracting(Flow::sampling)
+        .containsExactly(1);
+  }
+
+  @Test
+  void anOldFlowKeepsItsAge() {
+    assertThat(send(TEMPLATE + flow(50_000, 6, SYN, 1, 60, 0, 3_600_000)))
+        .extracting(Flow::atMillis)
+        .containsExactly(NOW - 3_600_000);
+  }
+
+  @Test
+  void ipfixsUptimeCountsFromTheBootThatARecordOrAnOptionStates() {
+    String boot = "%016x".formatted(40_000);
+    String end = "%08x".formatted(53_000);
+    for (String datagram :
+        List.of(
+            Exports.ipfix(
+                1,
+                set(2, "0100 000a 00a0 0008 0015 0004" + Exports.FIELDS)
+                    + set(256, boot + end + Exports.FLOW)),
+            Exports.ipfix(
+                2,
+                set(3, "0101 0002 0001 008f 0004 00a0 0008")
+                    + set(257, "00000001" + boot)
+                    + set(2, "0100 0009 0015 0004" + Exports.FIELDS)
+                    + set(256, end + Exports.FLOW.replace("9c40", "9c41"))))) {
+      assertThat(decode(datagram)).extracting(Flow::atMillis).containsExactly(NOW - 7_000);
+    }
   }
 
   /** One in 1,000. Scope 1 is the system, and 2 an interface. */

@@ -37,7 +37,9 @@ class BadLineTest {
   @EnumSource(Format.class)
   void noDamageStopsAReaderOrSpoilsTheRecordsAfterIt(Format format) {
     String good = requireNonNull(GOOD.get(format));
-    List<Flow> flows = Read.of(format, good).flows();
+    // From ports of their own, or they would be copies of the damaged ones.
+    String after = good.replace("port\":40000", "port\":52222").replace("40000", "51111");
+    List<Flow> flows = Read.of(format, after).flows();
     var random = new Random(1);
     String alphabet = "0123456789-+.,:e \t\"{}[]x\u00ff\0";
     int faults = 0;
@@ -49,7 +51,7 @@ class BadLineTest {
         damaged.replace(
             at, end, alphabet.substring(random.nextInt(alphabet.length())).substring(0, 1));
       }
-      Read read = Read.of(format, damaged + "\n" + good);
+      Read read = Read.of(format, damaged + "\n" + after);
       assertThat(read.sightings()).as("after %s", damaged).endsWith(flows.toArray(Sighting[]::new));
       faults += read.faults().size();
     }

@@ -2,6 +2,8 @@ package repmesh.sensor.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
+import java.time.ZoneId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -73,7 +75,8 @@ class NfdumpReaderTest {
 
   @ParameterizedTest
   @CsvSource({
-    "0.000,1,64,REFUSED",
+    "0.000,1,60,REFUSED",
+    "0.000,1,64,ONE_WAY",
     "3.000,3,180,REFUSED",
     "0.002,3,156,ABORTED",
     "0.002,3,900,CLAIMED"
@@ -126,5 +129,11 @@ class NfdumpReaderTest {
         .singleElement()
         .asString()
         .contains("-6");
+  }
+
+  @Test
+  void theHourThatRepeatsInAutumnIsNeverTakenForAnHourAgo() {
+    assertThat(new Times(ZoneId.of("Europe/Berlin")).millis(_ -> "2026-10-25 02:30:00", "ts"))
+        .isEqualTo(Instant.parse("2026-10-25T01:30:00Z").toEpochMilli());
   }
 }

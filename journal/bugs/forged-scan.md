@@ -1,0 +1,13 @@
+# forged-scan
+
+**Found by** a model that wrote none of the code, reading the stated limits.
+
+**How it showed.** Twenty forged SYNs at 30% of the sensors block any prefix that is not allowed.
+
+**Cause.** A failed connection proves nothing about its source.
+
+**Fix.** None: it is open. [The records are the same](../sensor-lower-bounds.md#where-the-records-are-the-same).
+
+**Test.** `IdsQuirksTest.packetsThatAnyoneCanForgeGiveNoVerdictThatCanBlock`
+
+**Cost.** None.
