@@ -14,6 +14,8 @@ The node used to close a bouncer's connection after each answer, and now keeps i
 Two in a row show a lone bouncer, and a return to an older connection shows replicas. Without evidence, as behind a proxy, the node assumes replicas and repeats everything for 125 s.
 An acknowledgement only slows the repeats down, since a proxy that does not name itself could have swallowed the answer.
 
+**A wrong guess** was that the firewall bouncer would keep any connection that it may. It dropped every second one while answers were long, since it stops reading at the closing brace. That brace now comes in a chunk of its own, with the end of the body.
+
 ## Renewals in nftables mode
 
 | option | an attacker passes |

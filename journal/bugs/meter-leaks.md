@@ -4,7 +4,7 @@
 
 **How it showed.** A rate limit passed 120 of 2,000 SYNs from one address in 10 s.
 
-**Cause.** A SYN counted as a repeat by its addresses and ports, and a flood soon uses a source port again.
+**Cause.** A SYN counted as a repeat by its addresses and ports, and a flood soon uses a source port again. Of 500 SYNs from 50 ports, 53 passed.
 
 **Fix.** A repeat must have the same sequence number too.
 

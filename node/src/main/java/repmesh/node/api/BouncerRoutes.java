@@ -3,6 +3,7 @@ package repmesh.node.api;
 import static repmesh.node.crypto.NodeSalt.SALT;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -74,20 +75,43 @@ final class BouncerRoutes {
 
   private record News(List<Listed> deleted, List<Listed> added, Runnable undelivered) {}
 
-  private record Watched(Source source, Runnable ifCutShort) implements Source {
+  /**
+   * The closing brace is a chunk of its own. Go's client stops reading there, and keeps its
+   * connection only if it has buffered the end of the body by then.
+   */
+  private static final class Watched implements Source {
+    private final Source source;
+    private final Runnable ifCutShort;
+    private byte @Nullable [] brace;
+    private boolean isFinished;
+
+    Watched(Source source, Runnable ifCutShort) {
+      this.source = source;
+      this.ifCutShort = ifCutShort;
+    }
+
     @Override
     public byte @Nullable [] next() {
-      return source.next();
+      if (brace != null) {
+        isFinished = true;
+        return brace;
+      }
+      byte[] piece = source.next();
+      if (piece == null || !source.isFinished()) {
+        return piece;
+      }
+      brace = Arrays.copyOfRange(piece, piece.length - 1, piece.length);
+      return Arrays.copyOf(piece, piece.length - 1);
     }
 
     @Override
     public boolean isFinished() {
-      return source.isFinished();
+      return isFinished;
     }
 
     @Override
     public void close() {
-      if (!source.isFinished()) {
+      if (!isFinished) {
         ifCutShort.run();
       }
       source.close();

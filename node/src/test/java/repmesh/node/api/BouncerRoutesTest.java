@@ -25,6 +25,7 @@ import repmesh.node.http.Budget;
 import repmesh.node.http.Presence;
 import repmesh.node.http.Problem;
 import repmesh.node.http.Request;
+import repmesh.node.http.Source;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -72,6 +73,16 @@ final class BouncerRoutesTest {
     }
     answer.source().close();
     assertThat(bouncers.poll(CLIENT, CONNECTION, false, Uptime.millis()).added()).isEmpty();
+  }
+
+  @Test
+  void aLongAnswerEndsInAChunkOfOneByte() {
+    Source source = poll().source();
+    byte[] last = null;
+    while (!source.isFinished()) {
+      last = source.next();
+    }
+    assertThat(last).containsExactly('}');
   }
 
   @Test
