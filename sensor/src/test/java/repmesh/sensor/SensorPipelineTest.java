@@ -170,7 +170,7 @@ class SensorPipelineTest {
   void oldRecordsArePrintedByADryRunAndNeverPosted() throws Exception {
     append(probes("198.51.100.77", 0, 25).replaceAll("(?m)^\\d+", "1700000000000"));
     assertThat(run().oldRecords()).isEqualTo(25);
-    assertThat(node.posts()).isEmpty();
+    assertThat(node.requests()).noneMatch(request -> request.method().equals("POST"));
     assertThat(notes).anyMatch(note -> note.contains("time zone"));
 
     var printed = new StringWriter();

@@ -83,11 +83,18 @@ class ShortOfCpuTest {
     vote(List.of(author), Kind.ATTACK);
     slow.forEach(SimulatedMachine::resume);
     mesh.pass(30_000);
-    // The author's spot checks are the same message.
-    AtomicInteger fetches = Tampering.count(mesh.seats(1, SEATS), MessageType.ASK_PROOF);
+    long checksBefore = spotChecks(author);
+    AtomicInteger byAuthor = Tampering.count(List.of(author), MessageType.ASK_PROOF);
+    AtomicInteger byOthers = Tampering.count(mesh.seats(1, SEATS), MessageType.ASK_PROOF);
     mesh.pass(10_000);
 
-    assertThat(fetches).hasValue(0);
+    assertThat(byOthers).hasValue(0);
+    // The author's spot checks are the same message.
+    assertThat(byAuthor.longValue()).isEqualTo(spotChecks(author) - checksBefore);
+  }
+
+  private static long spotChecks(SimulatedMachine author) {
+    return author.core().status().counts().getOrDefault("spot_checks", 0L);
   }
 
   /** Returns once all are acknowledged. */
