@@ -249,7 +249,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, job: repmesh}
             exp_annotations:
-              summary: "Over 20% of the seats are silent. At 30%, a node that restarts takes no verdicts."
+              summary: "Over 20% of the seats are silent. At 30%, a node that reboots takes no verdicts."
 
   - name: a silent site is told once
     interval: 1m

@@ -161,7 +161,7 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: "Over 20% of the seats are silent. At 30%, a node that restarts takes no verdicts."
+          summary: "Over 20% of the seats are silent. At 30%, a node that reboots takes no verdicts."
 
       - alert: RepmeshSiteSilent
         expr: |
