@@ -6,8 +6,8 @@
 
 **Cause.** Only the first list got an entry for it.
 
-**Fix.** Each list has its own entry. A list that drops a network makes the older entries of other lists again, since a removal would end them.
+**Fix.** Each list has its own entry, and its changes replace only its own. The first fix caused [import-draft-revives-deny](import-draft-revives-deny.md).
 
 **Test.** `PolicyCommandsTest`, in every order of three lists.
 
-**Cost.** An entry that is made again has the date and the signers of that import.
+**Cost.** None.

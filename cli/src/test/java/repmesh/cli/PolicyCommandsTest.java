@@ -152,6 +152,19 @@ final class PolicyCommandsTest {
   }
 
   @Test
+  void twoListsDropANetworkThoughNeitherImportHasSeenTheOther() throws IOException {
+    for (String list : List.of("a", "b")) {
+      importList(list, List.of(NETWORK)).succeeds();
+      held.addAll(posted);
+    }
+    importList("a", List.of("203.0.113.0/24")).succeeds();
+    importList("b", List.of("203.0.113.0/24")).succeeds();
+    held.addAll(posted);
+
+    assertThat(denied()).containsExactly(Prefix.parse("203.0.113.0/24"));
+  }
+
+  @Test
   void aRosterFromAFastClockIsRefusedEvenWithDropPolicy() {
     publish(withFloor(now.plusSeconds(600)), "--drop-policy").failsWith(1, "clock");
   }

@@ -24,7 +24,7 @@ final class ListImport {
   private final PolicyDrafting drafting;
   private final Consumer<String> warn;
 
-  /** What is in force for each prefix, the oldest first. */
+  /** What is in force for each prefix. */
   private final Map<Prefix, List<PolicyChange>> entries = new TreeMap<>();
 
   ListImport(String name, PolicyDrafting drafting, Consumer<String> warn) {
@@ -44,39 +44,20 @@ final class ListImport {
     for (Prefix prefix : known) {
       List<PolicyChange> held = entries.getOrDefault(prefix, List.of());
       boolean isImported = held.stream().anyMatch(this::isOwn);
-      if (isImported != wanted.contains(prefix)) {
-        List<PolicyChange> more = isImported ? dropping(prefix, held) : adding(prefix, held);
-        if (more.isEmpty()) {
-          warn.accept(prefix + " is left as it is, since it has another entry");
-        }
-        changes.addAll(more);
+      if (isImported == wanted.contains(prefix)) {
+        continue;
+      }
+      if (isImported || held.stream().allMatch(ListImport::isOfAList)) {
+        changes.add(
+            drafting.changeOfList(
+                isImported ? PolicyChange.REMOVE : PolicyChange.DENY, prefix, note));
+      } else {
+        warn.accept(prefix + " is left as it is, since it has another entry");
       }
     }
     drafting.checkRoomFor(changes);
     drafting.checkHoldsNoSeat(List.copyOf(wanted));
     return changes;
-  }
-
-  private List<PolicyChange> adding(Prefix prefix, List<PolicyChange> held) {
-    long upToMillis = held.isEmpty() ? drafting.lastPlaceOf(prefix) : 0;
-    return held.stream().allMatch(ListImport::isOfAList)
-        ? List.of(drafting.changeUpTo(PolicyChange.DENY, prefix, upToMillis, note))
-        : List.of();
-  }
-
-  /** A change replaces all older entries of its prefix, so those of other lists are made again. */
-  private List<PolicyChange> dropping(Prefix prefix, List<PolicyChange> held) {
-    long ownMillis = held.stream().filter(this::isOwn).toList().getLast().placeMillis();
-    List<PolicyChange> older =
-        held.stream().filter(it -> !isOwn(it) && it.placeMillis() <= ownMillis).toList();
-    if (older.isEmpty()) {
-      return List.of(drafting.changeUpTo(PolicyChange.REMOVE, prefix, ownMillis, note));
-    }
-    return older.stream().allMatch(ListImport::isOfAList)
-        ? older.stream()
-            .map(it -> drafting.changeUpTo(PolicyChange.DENY, prefix, ownMillis, it.note()))
-            .toList()
-        : List.of();
   }
 
   private boolean isOwn(PolicyChange entry) {

@@ -179,13 +179,8 @@ final class PolicyDrafting {
         signedByNoneOf(exceptSignedBy), signers.getFirst().key(), roster.version());
   }
 
-  /** The place of the last change of that prefix that the node holds, or 0. */
-  long lastPlaceOf(Prefix prefix) {
-    return lastPlaceMillis.getOrDefault(prefix.toString(), 0L);
-  }
-
-  /** A change for good that leaves the entries after that place. */
-  PolicyChange changeUpTo(String kind, Prefix prefix, long upToMillis, String note) {
+  /** A change for good that replaces only the changes with its note. */
+  PolicyChange changeOfList(String kind, Prefix prefix, String note) {
     String subject = prefix.toString();
     return new PolicyChange(
         kind,
@@ -194,9 +189,9 @@ final class PolicyDrafting {
         false,
         timeFor(subject),
         PolicyChange.FOR_GOOD,
-        upToMillis,
+        lastPlaceMillis.getOrDefault(subject, 0L),
         note,
-        "");
+        PolicyChange.OF_ITS_LIST);
   }
 
   PolicyFile sign(List<PolicyChange> changes) {

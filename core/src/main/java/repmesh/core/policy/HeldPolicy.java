@@ -189,7 +189,7 @@ public final class HeldPolicy {
         || (voided.replacesUpToMillis() > 0
             && voided.placeMillis() > next.floorMillis()
             && kept.rivalsOf(voided).stream()
-                .filter(it -> it.mayReplace(voided))
+                .filter(it -> it.reachesAsFarAs(voided))
                 .noneMatch(it -> it.replacesUpToMillis() >= voided.replacesUpToMillis()));
   }
 

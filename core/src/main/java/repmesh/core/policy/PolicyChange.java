@@ -48,6 +48,10 @@ public record PolicyChange(
 
   public static final String ALL_SITES = "*";
   public static final String OUTCOME = "outcome";
+
+  /** The detail of an import's change, which replaces only those with its note. */
+  public static final String OF_ITS_LIST = "(of its list only)";
+
   public static final long FOR_GOOD = ByteReader.MAX_NUMBER;
   public static final long DAY_MILLIS = 86_400_000;
 
@@ -169,7 +173,18 @@ public record PolicyChange(
 
   /** Of a change of its topic. One key alone ends only what it has signed alone. */
   boolean mayReplace(PolicyChange other) {
-    return !onCall || (other.onCall && author.equals(other.author));
+    if (onCall) {
+      return other.onCall && author.equals(other.author);
+    }
+    return !detail.startsWith(OF_ITS_LIST) || (!other.onCall && note.equals(other.note));
+  }
+
+  /** Of a change of its topic: whether it may also replace all that the other does. */
+  boolean reachesAsFarAs(PolicyChange other) {
+    return mayReplace(other)
+        && (!detail.startsWith(OF_ITS_LIST)
+            || other.detail.startsWith(OF_ITS_LIST)
+            || other.replacesUpToMillis == 0);
   }
 
   /** Of a change of its topic. */

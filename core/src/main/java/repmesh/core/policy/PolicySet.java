@@ -219,7 +219,10 @@ final class PolicySet {
   }
 
   private static boolean drops(PolicyChange change, PolicyChange old) {
-    return !change.onCall() && !old.onCall() && old.timeMillis() <= change.replacesUpToMillis();
+    return !change.onCall()
+        && !old.onCall()
+        && old.timeMillis() <= change.replacesUpToMillis()
+        && change.reachesAsFarAs(old);
   }
 
   private boolean isSpareRenewal(PolicyChange change) {

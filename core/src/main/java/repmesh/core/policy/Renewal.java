@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Renewal(long placeMillis, long rosterVersion, List<String> firstSigners) {
   private static final Pattern DETAIL =
-      Pattern.compile("(?:\\S+ \\S+ \\S+ )?renews (\\d{1,17}) under (\\d{1,17}) by (\\S*)");
+      Pattern.compile("(?:.+ )?renews (\\d{1,17}) under (\\d{1,17}) by (\\S*)");
   private static final int LONGEST_NAMES = 140;
 
   /** Null if the change is no renewal. */
@@ -43,6 +43,9 @@ record Renewal(long placeMillis, long rosterVersion, List<String> firstSigners) 
     }
     String own =
         "renews " + placeMillis + " under " + rosterVersion + " by " + String.join(",", names);
+    if (entry.detail().startsWith(PolicyChange.OF_ITS_LIST)) {
+      return PolicyChange.OF_ITS_LIST + " " + own;
+    }
     return entry.kind().equals(PolicyChange.OUTCOME) ? entry.outcomeWords() + " " + own : own;
   }
 }
