@@ -50,6 +50,7 @@ The core was written three times, and "the third core" is today's. **Start with 
 - [Credibility without private state](certified-debts.md)
 - [Outcomes that come late](late-outcomes.md)
 - [An honest seat's weight must not hang on the order of its outcomes](order-of-outcomes.md)
+- [One rule for weights](one-rule-for-weights.md)
 
 ### Sensors
 
@@ -174,6 +175,7 @@ Those of the third core that are fixed:
 - [attacks-lapse-first](bugs/attacks-lapse-first.md)
 - [backdated-lies](bugs/backdated-lies.md)
 - [backlog-gives-up](bugs/backlog-gives-up.md)
+- [behind-scores-nothing](bugs/behind-scores-nothing.md)
 - [buy-back-weight](bugs/buy-back-weight.md)
 - [cap-drops-deny-at-restart](bugs/cap-drops-deny-at-restart.md)
 - [cdn-accused-by-raw-rule](bugs/cdn-accused-by-raw-rule.md)
@@ -193,6 +195,7 @@ Those of the third core that are fixed:
 - [empty-log-has-no-bookmark](bugs/empty-log-has-no-bookmark.md)
 - [entry-format-misdocumented: the manual gave the wrong bytes for an entry](bugs/entry-format-misdocumented.md)
 - [eve-flush-is-a-flood](bugs/eve-flush-is-a-flood.md)
+- [estimates-differ](bugs/estimates-differ.md)
 - [eve-proto-006](bugs/eve-proto-006.md)
 - [extra-debtor-frees-all](bugs/extra-debtor-frees-all.md)
 - [feed-hangs-in-an-answer](bugs/feed-hangs-in-an-answer.md)
@@ -200,6 +203,7 @@ Those of the third core that are fixed:
 - [feed-power-cut-loses-lines](bugs/feed-power-cut-loses-lines.md)
 - [feeds-hide-stale](bugs/feeds-hide-stale.md)
 - [firewall-created-events](bugs/firewall-created-events.md)
+- [first-confirmer-loses-say](bugs/first-confirmer-loses-say.md)
 - [first-packet-flags](bugs/first-packet-flags.md)
 - [first-witness-punished](bugs/first-witness-punished.md)
 - [flagless-first-keepalives](bugs/flagless-first-keepalives.md)

@@ -31,4 +31,25 @@ Only the chosen ones were built. The others were rejected by argument.
 
 - Opinions still took 15 errors from one of three seats that erred together on different prefixes. Their cap now takes the write-offs of the quorums' ledger, which liars cannot make up.
 - Reading a failure showed that a verdict between an attack's quorum and that of its end was wrong, even a confirmer's own. Now neither side is.
-- **A confirmer's say still depends on order.** The first to confirm that an attack is over contradicts a quorum until others follow. Its say has no relief, and returns at 5 errors a minute. The test holds says at full.
+- The first to confirm that an attack is over [lost its say](bugs/first-confirmer-loses-say.md). A say is that of the moment, so the test holds all at full.
+
+## The arena
+
+All studies but search were run at 100 seats with 2 seeds, before and after.
+
+| study fooled | before | after |
+|---|---|---|
+| Attackers blocked after aimed bait | 92.75% | **82.49%** |
+| After bait in turns | 98.82% | **96.53%** |
+| Honest seats under 0.5, an hour after bait in turns | 0 | **4** |
+| A caught liar's weight after 2 s, in those two | 0.97, 1.0 | 1.0, 1.0 |
+| The same after thin spoofing | 0.027 | 0.004 |
+
+**The study now exits 1,** since it asks for 85% of an unfooled mesh's blocks (aimed-bait-lasts). The old figures came from [extra-debtor-frees-all](bugs/extra-debtor-frees-all.md): the liar that is caught in minute 15 freed all 19 honest debtors.
+With that liar moved to minute 59, the old code gives 79.76%, 96.81% and 4 seats. Baited seats write the log of caught liars, so only a faster repayment for both would raise the figure. The limit was left as it is.
+
+## Left
+
+**order-still-matters.** Where no quorum confirms, an opinion is a running count of 16 bits, and the highest charge falls by an error a minute. With 100 seats and 3% errors, a seat whose mistakes were confirmed 12 s before its attacks fell to 0.18.
+Letting an opinion hold as much goodwill as grudge was built. That seat still had 0.18, and a sleeper with 270 lies kept 1.0 where it now has 0.03. It was dropped.
+Counting such right verdicts in the cap would let one friend excuse any liar. An exact cure needs each confirmer's counts for each seat and slot, which at 3,000 seats is 650 million.

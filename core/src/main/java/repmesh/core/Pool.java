@@ -12,6 +12,7 @@ import repmesh.core.decision.FirstTries;
 import repmesh.core.decision.RecalledVerdicts;
 import repmesh.core.decision.state.State;
 import repmesh.core.gossip.Gossip;
+import repmesh.core.host.Every;
 import repmesh.core.host.Machine;
 import repmesh.core.host.Peers;
 import repmesh.core.host.Signatures;
@@ -45,6 +46,7 @@ final class Pool implements Certification.Listener {
   private final Policy policy;
   private final MeshCore.Listener listener;
   private final Certification certification;
+  private final Every scoringWhileBehind = new Every(Timing.TICK_MILLIS);
   private final Decisions decisions;
   private final FirstTries firstTries;
   private final long startedUptimeMillis;
@@ -184,7 +186,7 @@ final class Pool implements Certification.Listener {
     }
     boolean isScoring =
         clock.isKnown()
-            && !gossip.isBehind()
+            && (!gossip.isBehind() || scoringWhileBehind.isDue(clock.nowMillis()))
             && certification
                 .credibility()
                 .step(clock.nowMillis(), certification.freshness().isWhole());

@@ -27,7 +27,9 @@ public enum Account {
   /** Comes off {@link #OUTCOMES} and {@link #OPINIONS}: see {@link Refunds}. */
   REFUND,
   /** As {@link #RELIEF}, for {@link #REFUND}. */
-  REFUND_RELIEF;
+  REFUND_RELIEF,
+  /** As {@link #RELIEF}, for {@link #CONFIRMATIONS}. */
+  CONFIRMATIONS_RELIEF;
 
   public static final int MAX_LEVEL = Debt.MOST / Debt.LEVEL + 1;
 
@@ -45,6 +47,9 @@ public enum Account {
     if (OUTCOMES.has(account)) {
       return RELIEF.of(seatOf(account));
     }
+    if (CONFIRMATIONS.has(account)) {
+      return CONFIRMATIONS_RELIEF.of(seatOf(account));
+    }
     if (REFUND.has(account)) {
       return REFUND_RELIEF.of(seatOf(account));
     }
@@ -58,7 +63,8 @@ public enum Account {
     return RELIEF.has(account)
         || LATE_RELIEF.has(account)
         || OPINIONS_RELIEF.has(account)
-        || REFUND_RELIEF.has(account);
+        || REFUND_RELIEF.has(account)
+        || CONFIRMATIONS_RELIEF.has(account);
   }
 
   static int seatOf(int account) {

@@ -332,6 +332,11 @@ final class Estimator {
           Account.OUTCOMES.of(seat), Debt.level(verdicts.debt(seat)), estimates, nowMillis);
       certified.relieve(
           Account.OPINIONS.of(seat), Debt.level(alleged.debt(seat)), estimates, nowMillis);
+      certified.relieve(
+          Account.CONFIRMATIONS.of(seat),
+          Debt.level(confirmations.debt(seat)),
+          estimates,
+          nowMillis);
     }
   }
 

@@ -48,6 +48,7 @@ final class Outcomes {
   private static final class Judged {
     final ScoredClaims verdicts = new ScoredClaims();
     final ScoredClaims confirmations = new ScoredClaims();
+    Confirmed seen = new Confirmed(NEVER, NEVER);
     long atMillis;
     long restsUntilMillis;
   }
@@ -56,6 +57,18 @@ final class Outcomes {
   private record Confirmed(long attackMillis, long benignMillis) {
     long millisFor(Stance stance) {
       return stance == Stance.ATTACK ? attackMillis : benignMillis;
+    }
+
+    /** The later of each, unless it is before the horizon. */
+    Confirmed with(Confirmed other, long horizonMillis) {
+      long attack = Math.max(attackMillis, other.attackMillis);
+      long benign = Math.max(benignMillis, other.benignMillis);
+      return new Confirmed(
+          attack < horizonMillis ? NEVER : attack, benign < horizonMillis ? NEVER : benign);
+    }
+
+    boolean isAny() {
+      return attackMillis != NEVER || benignMillis != NEVER;
     }
 
     long millisAgainst(Stance stance) {
@@ -165,17 +178,21 @@ final class Outcomes {
         new Confirmed(
             confirmers.quorumMillis(Stance.ATTACK, seats),
             confirmers.quorumMillis(Stance.CLEAR, seats));
-    if (confirmed.attackMillis != NEVER || confirmed.benignMillis != NEVER) {
+    long newestMillis = confirmers.newestMillis();
+    if (confirmed.isAny()) {
       quorums.saw(prefix, confirmed.attackMillis, confirmed.benignMillis);
-      long newestMillis = confirmers.newestMillis();
       long[] found = new Judgement(prefix, confirmed, seats, firstOpen).ofVerdicts();
       if (scored.verdicts.merge(
           found, seats, firstOpen, scorers.of(Account.OUTCOMES, newestMillis))) {
         onRescored.accept(prefix);
       }
+    }
+    // A quorum that has cost one of its own confirmers its say still judges those that follow.
+    scored.seen = scored.seen.with(confirmed, evidence.horizonMillis());
+    if (scored.seen.isAny()) {
       var _ =
           scored.confirmations.merge(
-              judgeConfirmers(confirmers, confirmed),
+              judgeConfirmers(confirmers, scored.seen),
               seats,
               firstOpen,
               scorers.of(Account.CONFIRMATIONS, newestMillis));

@@ -17,6 +17,7 @@ import repmesh.core.bytes.ByteWriter;
 import repmesh.core.certification.Certification;
 import repmesh.core.credibility.LateOutcome;
 import repmesh.core.credibility.LateScores;
+import repmesh.core.host.Every;
 import repmesh.core.host.Machine;
 import repmesh.core.host.Peers;
 import repmesh.core.host.Signatures;
@@ -40,7 +41,7 @@ import repmesh.core.wire.MessageType;
 /**
  * Follows the outcomes in force, searches this disk for them, and reads every seat's finds. So a
  * verdict is scored everywhere if one honest seat has its page. It works only while the node is
- * fresh and keeps up.
+ * fresh, and only once a second while it is behind.
  */
 public final class LateOutcomes {
   private static final int ASKS_PER_TICK = 16;
@@ -70,6 +71,7 @@ public final class LateOutcomes {
   private final FindList list;
   private final DiskSearch search;
   private final LineProofs proofs;
+  private final Every whileBehind = new Every(1_000);
   private final Int2ObjectMap<ListReader> readers = new Int2ObjectOpenHashMap<>();
 
   private List<PolicyView.InForce> signed = List.of();
@@ -138,7 +140,7 @@ public final class LateOutcomes {
       return;
     }
     follow(nowMillis);
-    if (isBehind) {
+    if (isBehind && !whileBehind.isDue(nowMillis)) {
       return;
     }
     wasRepaired = wasRepaired || (hasOutcomes && logs.repairStatus().repaired());

@@ -2,6 +2,7 @@ package repmesh.core.certification;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.log.entry.Category;
@@ -9,6 +10,7 @@ import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.testing.Attacks;
+import repmesh.core.testing.Bursts;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
 import repmesh.testing.KnownBug;
@@ -54,6 +56,35 @@ class BusyNodesTest {
       load(1);
       assertThat(Attacks.isFresh(slow)).as("fresh after %d s", second).isTrue();
     }
+  }
+
+  @Test
+  void aMeshThatStaysBehindStillSinksALiar() {
+    double usual = checksPerSecondOver(5);
+    mesh.nodes().forEach(node -> node.checkEachSecond(0.5 * usual));
+    load(4);
+    mesh.nodes().forEach(node -> node.checkEachSecond(0.35 * usual));
+    load(3);
+    mesh.node(6)
+        .post(
+            null,
+            Bursts.prefixes(0, 100).stream()
+                .map(it -> new Entry(Kind.ATTACK, it, Category.SCAN, 10))
+                .toArray(Entry[]::new));
+    load(1);
+    for (int seat = 0; seat < 3; seat++) {
+      mesh.node(seat)
+          .post(
+              null,
+              Bursts.prefixes(0, 100).stream()
+                  .map(it -> Entry.confirmation(it, false))
+                  .toArray(Entry[]::new));
+    }
+
+    load(15);
+
+    assertThat(mesh.nodes())
+        .allMatch(node -> node.core().credibility().standings().get(6).credibility() < 0.1);
   }
 
   private double checksPerSecondOver(int seconds) {

@@ -3,9 +3,13 @@ package repmesh.core.credibility;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.testing.Bursts;
@@ -134,6 +138,33 @@ class HonestSeatsTest {
   @Test
   void anOutcomeThatIsGivenAgainForALongerTimeCostsNoMoreThanTheLongerAlone() {
     assertThat(afterTwelveOutcomes(true)).isGreaterThan(afterTwelveOutcomes(false) - 0.01);
+  }
+
+  /** Single confirmers can make the estimates differ, but those move no weight. */
+  @Test
+  void underThinSpoofingNodesNeverDifferOnAWeightForTwoSeconds() {
+    var scored = new ScoredMesh(11);
+    var random = new SplittableRandom(1);
+    long agreedMillis = scored.mesh.nowMillis();
+    for (int round = 0; round < 30; round++) {
+      List<Prefix> spoofed = Bursts.prefixes(20 * round, 20);
+      Bursts.post(scored.mesh, Kind.ATTACK, 90, spoofed, random.nextInt(4));
+      Bursts.post(
+          scored.mesh,
+          Kind.CONFIRM_BENIGN,
+          Entry.CERTAIN,
+          spoofed,
+          random.ints(4, 10).distinct().limit(1 + round % 3).toArray());
+      for (int tick = 0; tick < 20; tick++) {
+        scored.mesh.run(125);
+        if (IntStream.range(0, 4)
+            .allMatch(it -> Set.copyOf(scored.credibilityOf(it)).size() == 1)) {
+          agreedMillis = scored.mesh.nowMillis();
+        }
+        assertThat(scored.mesh.nowMillis() - agreedMillis).isLessThan(2_000);
+      }
+    }
+    assertThat(IntStream.range(0, 4)).anyMatch(it -> scored.credibilityOf(it).getFirst() < 0.5);
   }
 
   private static double afterTwelveOutcomes(boolean hasShorterOnesFirst) {

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.roster.Rules;
+import repmesh.testing.KnownBug;
 
 /** Of 20 seats, 4 are a quorum. The last 3 lie. */
 class UnpaidLiesTest {
@@ -25,6 +26,21 @@ class UnpaidLiesTest {
     }
     node.tip(100);
     node.passMinutes(2);
+
+    node.tellAll(4, 12, CONFIRM_BENIGN, 0, 100);
+    node.passSeconds(2);
+
+    assertThat(node.conduct(19).wrongLately()).isEqualTo(100);
+  }
+
+  @Test
+  @KnownBug("restart-forgets-old-votes")
+  void alsoAfterARestartOfAll() {
+    node.tellAll(0, 2, ATTACK, 0, 100);
+    node.hear(new Observer.Told(19, node.nowMillis - 595_000, ATTACK, 0, 100));
+    node.tip(100);
+    node.passMinutes(2);
+    node.restartAfterMinutes(0);
 
     node.tellAll(4, 12, CONFIRM_BENIGN, 0, 100);
     node.passSeconds(2);

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.log.entry.Kind;
+import repmesh.testing.KnownBug;
 
 /**
  * Weights follow from verdicts and outcomes, whatever their order and wherever the minute turns.
@@ -137,6 +138,55 @@ class WeightRuleTest {
     node.tellAll(3, 7, Kind.CONFIRM_BENIGN, 0, 60);
     node.passMinutes(15);
     assertThat(node.underFull()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"WRWR", "WW RR", "RR WW"})
+  @KnownBug(
+      value = "order-still-matters",
+      cases = {"WW RR", "RR WW"})
+  void threeErrorsInAHundredCostNothingWhenOnlySingleSeatsConfirm(String order) {
+    var node = new Observer(100);
+    node.tell(0, Kind.ATTACK, 0, 6_000);
+    int first = 0;
+    for (int step : order.chars().toArray()) {
+      int count = step == 'W' ? 1 : 32;
+      for (int seat = 1; step != ' ' && seat < 90; seat++, first += count) {
+        node.tell(seat, step == 'W' ? Kind.CONFIRM_BENIGN : Kind.CONFIRM_ATTACK, first, count);
+      }
+      node.nowMillis++;
+      node.passSeconds(step == ' ' ? 12 : 0);
+    }
+    node.passSeconds(12);
+    assertThat(node.credibilityOf(0)).isOne();
+  }
+
+  @Test
+  void aGoodRecordWithSingleConfirmersBuysNoLies() {
+    var node = new Observer(100);
+    node.tell(0, Kind.ATTACK, 0, 9_000);
+    IntStream.range(1, 90).forEach(seat -> node.tell(seat, Kind.CONFIRM_ATTACK, 100 * seat, 100));
+    node.passMinutes(5);
+    node.tell(0, Kind.ATTACK, 9_000, 270);
+    IntStream.range(1, 90)
+        .forEach(seat -> node.tell(seat, Kind.CONFIRM_BENIGN, 9_000 + 3 * seat, 3));
+    node.passSeconds(3);
+    assertThat(node.credibilityOf(0)).isLessThan(0.1);
+  }
+
+  @Test
+  void theFirstToConfirmThatAnAttackIsOverHasItsSayBackOnceOthersFollow() {
+    var node = new Observer(7);
+    node.tellAll(3, 5, Kind.CONFIRM_ATTACK, 0, 100);
+    node.passMinutes(1);
+    for (int seat : List.of(3, 4)) {
+      node.tell(seat, Kind.CONFIRM_BENIGN, 0, 100);
+      node.passSeconds(12);
+    }
+    node.tell(0, Kind.ATTACK, 100, 100);
+    node.tellAll(3, 5, Kind.CONFIRM_BENIGN, 100, 100);
+    node.passSeconds(2);
+    assertThat(node.credibilityOf(0)).isLessThan(0.1);
   }
 
   private static double certified(Observer node, Account account, int seat) {

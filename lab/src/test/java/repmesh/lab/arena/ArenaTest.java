@@ -8,11 +8,13 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
+import repmesh.lab.arena.play.Aftermath;
 import repmesh.lab.arena.play.Attack;
 import repmesh.lab.arena.play.Bout;
 import repmesh.lab.arena.play.HonestTraffic;
 import repmesh.lab.arena.play.Tactics;
 import repmesh.lab.arena.play.Tactics.Move;
+import repmesh.testing.KnownBug;
 
 class ArenaTest {
   private final Arena arena = new Arena(30, 1, 2);
@@ -55,5 +57,13 @@ class ArenaTest {
   void aBoutDependsOnlyOnItsSeed() {
     Bout bout = Bout.of(30, 5, HonestTraffic.USUAL, Attack.BAIT.tactics(), 7);
     assertThat(bout.play()).usingRecursiveComparison().isEqualTo(bout.play());
+  }
+
+  @Test
+  @KnownBug("aimed-bait-lasts")
+  void baitThatIsAimedAtTheBusiestOfAHundredSensorsLeavesMostAttackersBlocked() {
+    double unfooled = new Aftermath(100, 1).play(Aftermath.Cause.NONE).attackersBlocked();
+    assertThat(new Aftermath(100, 1).play(Aftermath.Cause.AIMED).attackersBlocked())
+        .isGreaterThanOrEqualTo(0.85 * unfooled);
   }
 }
