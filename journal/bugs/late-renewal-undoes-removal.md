@@ -6,7 +6,7 @@
 
 **Cause.** The roster voided the entry and its removal. The renewal was dated after the floor, and nothing was left to end it.
 
-**Fix.** `policy publish` refuses a renewal from before the present roster whose entry the node no longer holds. `--revive` keeps the rescue after `--drop-policy`. Like the checks of `roster publish`, this is the command's: a draft that is posted to the API by hand is taken.
+**Fix.** `policy publish` refuses a renewal from before the present roster whose entry the node no longer holds. `--revive` keeps the rescue after `--drop-policy`. The node refuses it too, unless it is posted with `revive=true`.
 
 **Test.** `PolicyCommandsTest`, `KeyReplacementTest`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The second roster did not show that the key had ever been away.
 
-**Fix.** The roster names the last 32 keys that were taken away, and `roster policy` refuses them. A date for each key would have rested on the operator's clock. An allow by one key lasts a day at most, so older keys can be forgotten.
+**Fix.** The roster names the last 32 keys that were taken away, and `roster policy` and the node refuse them. A date for each key would have rested on the operator's clock. An allow by one key lasts a day at most, so older keys can be forgotten.
 
 **Test.** `KeyReplacementTest`.
 

@@ -37,7 +37,6 @@ import repmesh.core.membership.Membership;
 import repmesh.core.membership.SavedMembership;
 import repmesh.core.outcome.LateOutcomes;
 import repmesh.core.policy.Policy;
-import repmesh.core.policy.SeatAddresses;
 import repmesh.core.replication.Outcome;
 import repmesh.core.replication.Replication;
 import repmesh.core.replication.finality.Checkpoint;
@@ -441,8 +440,7 @@ public final class MeshCore {
         clock.nowMillis(),
         it -> {
           storedLogs.checkKeepsCopies(it, this::isFetching);
-          SeatAddresses.checkNewOnes(
-              it, roster().roster(), policy.view().denied().keySet(), _ -> List.of());
+          policy.checkRoster(it);
         },
         done);
   }

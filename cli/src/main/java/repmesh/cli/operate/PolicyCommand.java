@@ -114,7 +114,7 @@ public final class PolicyCommand {
     void finish(PolicyFile file, RunningNode node, Result result)
         throws IOException, InterruptedException {
       if (draft == null) {
-        send(file, node, result);
+        send(file, false, node, result);
       } else if (Files.exists(draft)) {
         throw new ConfigException(draft + " exists already; remove it or choose another name");
       } else {
@@ -350,7 +350,7 @@ public final class PolicyCommand {
             held,
             PolicyKeys.of(known.roster()))
         .forEach(result::warn);
-    send(timely, node, result);
+    send(timely, mayRevive, node, result);
   }
 
   @Command(description = "Show the entries that are in force.")
@@ -405,7 +405,7 @@ public final class PolicyCommand {
         Map.of("draft", draft.toString(), "changes", PolicyReport.json(file)));
   }
 
-  private static void send(PolicyFile file, RunningNode node, Result result)
+  private static void send(PolicyFile file, boolean mayRevive, RunningNode node, Result result)
       throws IOException, InterruptedException {
     JsonNode before = node.getJson("/v1/policy");
     int seats =
@@ -413,7 +413,8 @@ public final class PolicyCommand {
                 file.changes(),
                 batch -> {
                   String body = new PolicyFile(file.mesh(), batch).format();
-                  String answer = node.post("/v1/policy/changes", body);
+                  String answer =
+                      node.post("/v1/policy/changes" + (mayRevive ? "?revive=true" : ""), body);
                   return node.client().parse(answer).required("seats").asInt();
                 })
             .run();

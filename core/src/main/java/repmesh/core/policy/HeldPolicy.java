@@ -34,17 +34,8 @@ public final class HeldPolicy {
     return set.isReplaced(change);
   }
 
-  /**
-   * Whether it is a renewal from before a roster that has voided its entry. That roster also voided
-   * whatever had ended the entry meanwhile, so nobody can tell whether it should return.
-   */
   public boolean isRevivedBy(PolicyChange change, long rosterVersion) {
-    Renewal renewal = Renewal.of(change);
-    return renewal != null
-        && renewal.rosterVersion() < rosterVersion
-        && renewal.placeMillis() < keys.floorMillis()
-        && isInForce(change)
-        && set.rivalsOf(change).stream().noneMatch(change::isCopyOf);
+    return set.isRevivedBy(change, rosterVersion, keys, nowMillis);
   }
 
   /** The entries in force that the change would end. */

@@ -123,6 +123,16 @@ public final class Policy {
    * harm.
    */
   public void submit(List<SignedChange> changes, Consumer<Copies> done) {
+    long version = membership.newest().roster().version();
+    RefusedException.unless(
+        changes.stream()
+            .noneMatch(it -> set.isRevivedBy(it.change(), version, keys(), clock.nowMillis())),
+        "a roster has voided what this renews, and any removal of it; to bring it back, post with revive=true");
+    submitOrRevive(changes, done);
+  }
+
+  /** The same, even for renewals of what a roster has voided. */
+  public void submitOrRevive(List<SignedChange> changes, Consumer<Copies> done) {
     RefusedException.unless(
         changes.size() <= MAX_REQUEST
             && heldBack.size() + unpublished.size() + waiting.size() < MOST_WAITING,
@@ -146,6 +156,17 @@ public final class Policy {
       heldBack.add(request);
     } else {
       take(request);
+    }
+  }
+
+  /** Throws {@code RefusedException} if it cuts off a seat, or brings a removed key back. */
+  public void checkRoster(Roster next) {
+    Roster current = membership.newest().roster();
+    SeatAddresses.checkNewOnes(next, current, view.denied().keySet(), _ -> List.of());
+    try {
+      PolicyKeys.of(next).checkNoneWasTakenFrom(current);
+    } catch (MalformedException _) {
+      // Unusable keys sign nothing, and the next review warns of them.
     }
   }
 

@@ -93,12 +93,7 @@ public record PolicyKeys(
    */
   public Roster applyTo(Roster roster) {
     var removed = new ArrayList<>(roster.setting(REMOVED_KEY));
-    for (Named named : keys) {
-      RefusedException.unless(
-          !removed.contains(named.key.toString()),
-          "the key of %s was taken away earlier, and what it signed could return; make a new one with `repmesh key new`"
-              .formatted(named.name));
-    }
+    checkNoneWasTakenFrom(roster);
     Stream.concat(roster.setting(KEY).stream(), roster.setting(ON_CALL_KEY).stream())
         .map(line -> line.substring(line.indexOf('=') + 1))
         .filter(id -> keys.stream().noneMatch(named -> named.key.toString().equals(id)))
@@ -119,6 +114,19 @@ public record PolicyKeys(
             outcomesSinceMillis == 0 ? List.of() : List.of("" + outcomesSinceMillis),
             FLOOR,
             floorMillis == 0 ? List.of() : List.of("" + floorMillis)));
+  }
+
+  /**
+   * Throws {@link RefusedException} if one of these keys was taken away by that roster or before.
+   */
+  void checkNoneWasTakenFrom(Roster roster) {
+    List<String> removed = roster.setting(REMOVED_KEY);
+    for (Named named : keys) {
+      RefusedException.unless(
+          !removed.contains(named.key.toString()),
+          "the key of %s was taken away earlier, and what it signed could return; make a new one with `repmesh key new`"
+              .formatted(named.name));
+    }
   }
 
   /** The name of a key, or its id if it is none of these. */

@@ -125,6 +125,19 @@ final class PolicySet {
     };
   }
 
+  /**
+   * Whether it is a renewal from before a roster that has voided its entry. That roster also voided
+   * whatever had ended the entry meanwhile, so nobody can tell whether it should return.
+   */
+  boolean isRevivedBy(PolicyChange change, long rosterVersion, PolicyKeys keys, long nowMillis) {
+    Renewal renewal = Renewal.of(change);
+    return renewal != null
+        && renewal.rosterVersion() < rosterVersion
+        && renewal.placeMillis() < keys.floorMillis()
+        && isInForce(change, nowMillis)
+        && rivalsOf(change).stream().noneMatch(change::isCopyOf);
+  }
+
   boolean isNewestCopy(PolicyChange change) {
     return newerCopiesOf(change).findAny().isEmpty();
   }

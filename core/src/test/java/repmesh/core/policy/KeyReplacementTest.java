@@ -13,6 +13,7 @@ import static repmesh.core.policy.PolicyChange.REMOVE;
 
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -365,10 +366,19 @@ class KeyReplacementTest {
 
     assertThatThrownBy(() -> new PolicyKeys(Operators.KEYS, 2, 0).applyTo(later))
         .hasMessageContaining("the key of on-call was taken away");
+
+    operators.enrol(without);
+    Roster byHand =
+        away.core()
+            .roster()
+            .roster()
+            .set(Map.of("policy_on_call_key", List.of("again=" + ON_CALL.key())));
+    assertThatThrownBy(() -> away.core().enrol(TestMesh.sign(byHand), _ -> {}))
+        .hasMessageContaining("was taken away");
   }
 
   @Test
-  void aRenewalThatWouldBringBackAnEntryAfterItsRosterIsKnownForOne() {
+  void aRenewalThatIsPublishedAfterItsRosterBringsNothingBack() {
     operators.publish(operators.joint(DENY, NETWORK));
     SignedChange removal = operators.joint(REMOVE, NETWORK);
     PolicyKeys next = withoutCarol();
@@ -379,6 +389,8 @@ class KeyReplacementTest {
     publishIfNothingIsLost(next);
 
     assertThat(operators.held().isRevivedBy(draft[0].change(), operators.rosterVersion())).isTrue();
+    assertThatThrownBy(() -> operators.publish(draft)).hasMessageContaining("revive");
+    mesh.run(3_000);
     assertEverywhere(NETWORK, State.NONE);
   }
 

@@ -161,12 +161,13 @@ final class PolicyRoutes {
   }
 
   private CompletableFuture<Answer> change(Request request) {
+    boolean mayRevive = request.flag("revive");
     PolicyFile sent = parse(request.body());
     return core.<Policy.Copies>await(
             (node, done) -> {
               RefusedException.unless(
                   sent.mesh().equals(node.roster().roster().meshId()), "it is of another mesh");
-              node.changePolicy(sent.changes(), done);
+              node.changePolicy(sent.changes(), mayRevive, done);
             })
         .thenApply(copies -> {
           if (!copies.isDurable()) {

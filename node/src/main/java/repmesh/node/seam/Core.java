@@ -224,8 +224,13 @@ public final class Core {
   /**
    * Takes all the changes, or throws {@code RefusedException}. Answers once, in about 5 s at most.
    */
-  public void changePolicy(List<SignedChange> changes, Consumer<Policy.Copies> done) {
-    core.policy().submit(changes, done);
+  public void changePolicy(
+      List<SignedChange> changes, boolean mayRevive, Consumer<Policy.Copies> done) {
+    if (mayRevive) {
+      core.policy().submitOrRevive(changes, done);
+    } else {
+      core.policy().submit(changes, done);
+    }
   }
 
   /** What is amiss with the policy's keys or the mesh's rules, in sentences for an operator. */

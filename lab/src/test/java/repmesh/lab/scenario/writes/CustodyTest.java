@@ -22,6 +22,8 @@ class CustodyTest {
     ScriptedMesh mesh = ScriptedMesh.started(3);
     SimulatedMachine sponsor = mesh.seat(0);
     for (int guests = 1; guests <= 8; guests++) {
+      // So the others have the invitation before its own disk does.
+      sponsor.disk().setSlower(guests % 2 * 700);
       mesh.world().addGuest(sponsor);
       Runnable heal = mesh.cut(List.of(sponsor), Way.BOTH);
       sponsor.losePower();
