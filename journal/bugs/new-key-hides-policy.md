@@ -6,8 +6,8 @@
 
 **Cause.** A new key has a tail, so its empty policy passed for intact.
 
-**Fix.** A seat's later key counts as having lost its policy, unless it has the earlier key's data folder.
+**Fix.** A seat's later key counts as having lost its policy.
 
 **Test.** `KeyReplacementTest`, and its case.
 
-**Cost.** If most seats are rebuilt at once, nodes are stale until every seat is up or retired. They name the missing ones.
+**Cost.** If most seats get new keys at once, a mesh with policy keys is stale until every seat is up or retired. Nodes name the missing ones.

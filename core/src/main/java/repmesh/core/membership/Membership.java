@@ -461,7 +461,7 @@ public final class Membership {
       return;
     }
     saved.add(records);
-    saved.saveForks(besideKey);
+    saved.saveBesideKey(besideKey, signatures.signer().key());
     for (MemberRecord record : records) {
       if (saved.accuses(record)) {
         forkers.set(record.number());

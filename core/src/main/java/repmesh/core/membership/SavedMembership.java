@@ -13,6 +13,7 @@ import repmesh.core.host.Machine;
 import repmesh.core.legacy.LegacyMembers;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Invitation;
+import repmesh.core.roster.Key;
 import repmesh.core.roster.Lineage;
 import repmesh.core.roster.RefusedException;
 import repmesh.core.roster.Reporter;
@@ -41,7 +42,7 @@ public final class SavedMembership {
   private Directory directory;
   private @Nullable SignedRoster savedRoster;
   private int savedRecords;
-  private int savedForks;
+  private int savedBesideKey;
 
   /** Throws {@code RefusedException} if the roster or the invitation is not properly signed. */
   public static SavedMembership load(
@@ -58,7 +59,7 @@ public final class SavedMembership {
       List<MemberRecord> proofs = new ByteReader(forks).list(Integer.MAX_VALUE, MemberRecord::read);
       saved.add(proofs.stream().filter(saved::lacks).toList());
     }
-    saved.saveForks(machine.keyFolder().history());
+    saved.saveBesideKey(machine.keyFolder().history(), machine.signer().key());
     return saved;
   }
 
@@ -198,14 +199,23 @@ public final class SavedMembership {
     return hasNewRoster || hasNewRecords;
   }
 
-  /** A seat's vote rests on the seats' forks, so their proofs are kept beside the key too. */
-  void saveForks(Disk besideKey) {
-    List<MemberRecord> proofs = records().filter(record -> record.invitation() == null).toList();
-    if (proofs.size() != savedForks) {
-      savedForks = proofs.size();
+  /**
+   * A seat's vote rests on the seats' forks, and it must give no guest's place twice. So those
+   * proofs and its own invitations are kept beside the key too.
+   */
+  void saveBesideKey(Disk besideKey, Key self) {
+    List<MemberRecord> proofs = records().filter(record -> isSeatsForkOrBy(self, record)).toList();
+    if (proofs.size() != savedBesideKey) {
+      savedBesideKey = proofs.size();
       besideKey.save(FORKS, ByteWriter.encode(out -> out.list(proofs, MemberRecord::write)));
       besideKey.sync(() -> {});
     }
+  }
+
+  private boolean isSeatsForkOrBy(Key sponsor, MemberRecord record) {
+    Invitation invitation = record.invitation();
+    return invitation == null
+        || roster.roster().rows().get(invitation.sponsor()).key().equals(sponsor);
   }
 
   private boolean isOfAKnownRow(MemberRecord record) {

@@ -89,10 +89,10 @@ final class PolicyReplica {
     byte[] copy = disk.load(COPY);
     // The copy may be from a backup, and what had ended its voided entries is gone.
     Doubts ofCopy = load(copy, it -> saved != null && isVoid.test(it));
-    // A seat's later key has the earlier one's policy only if it has its data folder.
+    // A data folder, also that of the seat's earlier key, may be from a snapshot.
     Reporter self = membership.directory().get(peers.self());
     boolean isLaterKey = !Reporter.isGuest(self.number()) && self.seat() != self.number();
-    boolean hadMore = isLaterKey ? membership.hasNewDisk() : copy != null;
+    boolean hadMore = isLaterKey || copy != null;
     // An empty policy is never saved. The tail is made with the key, so it tells new from lost.
     doubts =
         saved != null

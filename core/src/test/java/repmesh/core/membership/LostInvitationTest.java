@@ -41,4 +41,27 @@ class LostInvitationTest {
 
     assertThat(confirmed).hasSize(1);
   }
+
+  @Test
+  void aWipedSponsorDoesNotGiveAgainThePlaceOfOneThatFailed() {
+    TestMesh mesh = TestMesh.ready(5, 1);
+    mesh.cut(seat -> seat < 2);
+    mesh.node(0).core().invite(FakeSigner.numbered(98).key(), "first", _ -> {});
+    mesh.run(3_000);
+    mesh.node(1).kill();
+    mesh.node(0).kill();
+    mesh.node(0).data().wipe();
+    mesh.heal();
+    mesh.node(0).start();
+    mesh.run(15_000);
+    var confirmed = new ArrayList<Invitation>();
+    mesh.node(0).core().invite(FakeSigner.numbered(99).key(), "second", confirmed::add);
+    mesh.run(2_000);
+
+    mesh.node(1).start();
+    mesh.run(10_000);
+
+    assertThat(mesh.nodes())
+        .allMatch(node -> node.core().directory().find(confirmed.getFirst().key()) != null);
+  }
 }

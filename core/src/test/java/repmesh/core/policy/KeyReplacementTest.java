@@ -221,15 +221,21 @@ class KeyReplacementTest {
     assertEverywhere(NETWORK, State.ALLOWED);
   }
 
-  @Test
-  void norDoesOneThatIsRebuiltWithANewKey() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesOneThatIsRebuiltWithANewKey(boolean isFromSnapshot) {
+    var snapshot = mesh.node(2).data().backup();
     List<TestNode> missed = allowWhileTwoAreDown();
     mesh.node(2).kill();
     mesh.cut(node -> node < 2);
     missed.forEach(TestNode::start);
     SignedRoster next =
         enrolAtAway(roster -> roster.rotate("sensor-2", FakeSigner.numbered(5).key()));
-    mesh.add(5, next, null).start();
+    TestNode rebuilt = mesh.add(5, next, null);
+    if (isFromSnapshot) {
+      rebuilt.data().restore(snapshot);
+    }
+    rebuilt.start();
 
     assertNoneIsFreshWithoutTheAllow();
 
