@@ -9,7 +9,6 @@ import java.util.TreeMap;
 import repmesh.core.host.Clock;
 import repmesh.core.host.Disk;
 import repmesh.core.host.Machine;
-import repmesh.core.host.Peers;
 import repmesh.core.host.Timing;
 import repmesh.core.membership.Membership;
 import repmesh.core.replication.finality.Finality;
@@ -29,7 +28,7 @@ final class ReceiptQueue {
 
   private final Disk disk;
   private final Clock clock;
-  private final Peers peers;
+  private final Detours detours;
   private final Membership membership;
   private final Finality finality;
   private final KeptPages kept;
@@ -42,10 +41,10 @@ final class ReceiptQueue {
   private long syncDueMillis;
 
   ReceiptQueue(
-      Machine machine, Peers peers, Membership membership, Finality finality, KeptPages kept) {
+      Machine machine, Detours detours, Membership membership, Finality finality, KeptPages kept) {
     this.disk = machine.disk();
     this.clock = machine.clock();
-    this.peers = peers;
+    this.detours = detours;
     this.membership = membership;
     this.finality = finality;
     this.kept = kept;
@@ -109,7 +108,7 @@ final class ReceiptQueue {
 
   private void send() {
     for (; batchesAnswered < Math.min(batchesSynced, batchesListed); batchesAnswered++) {
-      syncing.remove().forEach((log, receipts) -> receipts.forEach(it -> peers.send(log, it)));
+      syncing.remove().forEach((log, receipts) -> receipts.forEach(it -> detours.answer(log, it)));
     }
   }
 

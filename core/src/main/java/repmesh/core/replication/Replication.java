@@ -112,7 +112,8 @@ public final class Replication {
     if (machine.keyFolder().keptPages().load() == null) {
       machine.disk().sync(kept::saveIfMissing);
     }
-    receipts = new ReceiptQueue(machine, peers, membership, finality, kept);
+    var detours = new Detours(peers, signatures, membership, clock, gossip, machine.random());
+    receipts = new ReceiptQueue(machine, detours, membership, finality, kept);
     markReceipts = new MarkReceipts(peers, finality, receipts);
     wanted = new WantedPages(self);
     holder =
@@ -129,7 +130,7 @@ public final class Replication {
             wanted,
             diagnostics);
     placement = new Placement(peers, signatures, membership);
-    rounds = new Rounds(peers, machine.clock(), gossip, placement, holder, diagnostics);
+    rounds = new Rounds(peers, detours, machine.clock(), gossip, placement, holder, diagnostics);
     recovery =
         new Recovery(
             machine,

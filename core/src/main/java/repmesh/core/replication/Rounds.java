@@ -76,6 +76,7 @@ final class Rounds {
   }
 
   private final Peers peers;
+  private final Detours detours;
   private final Clock clock;
   private final Gossip gossip;
   private final Placement placement;
@@ -100,12 +101,14 @@ final class Rounds {
 
   Rounds(
       Peers peers,
+      Detours detours,
       Clock clock,
       Gossip gossip,
       Placement placement,
       Holder holder,
       Diagnostics diagnostics) {
     this.peers = peers;
+    this.detours = detours;
     this.clock = clock;
     this.gossip = gossip;
     this.placement = placement;
@@ -220,6 +223,11 @@ final class Rounds {
         round.timeouts++;
         judge(round);
         diagnostics.count("pages_resent");
+        if (round.timeouts > 1) {
+          detours.send(
+              IntStream.concat(round.copies.silent(), round.marks.silent()).distinct(),
+              new Store(round.message.stored(), null));
+        }
         send(round);
       }
     }
@@ -257,7 +265,10 @@ final class Rounds {
     placement.sample().answered(peer);
     long tookMillis =
         clock.uptimeMillis() - (isNewCopy ? round.copies : round.marks).atMillis.get(peer);
-    latencyMillis += (Math.min(tookMillis, MAX_LATENCY_MILLIS) - latencyMillis) / 8;
+    // A detour begins late, and must not make the next one later.
+    if (peers.isUp(peer)) {
+      latencyMillis += (Math.min(tookMillis, MAX_LATENCY_MILLIS) - latencyMillis) / 8;
+    }
     if (pending != null) {
       endIfStored(pending);
     }

@@ -31,6 +31,7 @@ public enum MessageType {
   ASK_END(42, Urgency.PROMPT),
   LOG_END(43, Urgency.PROMPT),
   FAREWELL(45, Urgency.URGENT),
+  FORWARD(46, Urgency.PROMPT),
 
   // Final heads, reads and repair: 50 to 69.
   CHECKPOINT(50, Urgency.PROMPT),

@@ -35,7 +35,6 @@ class LogAnswersTest {
   }
 
   @Test
-  @KnownBug("no-writes-in-partial-cut")
   void aNodeThatReachesAllThroughTwoOthersCanWrite() {
     TestMesh mesh = TestMesh.ready(7, 1);
     mesh.connect((one, other) -> Math.min(one, other) > 0 || Math.max(one, other) <= 2);
