@@ -191,7 +191,7 @@ final class Inquiry {
     long earlierMillis =
         Math.min(lifeMillis, lifeMillis * SEATS_FOR_A_WHOLE_LIFE / weights.roster().seatCount());
     if (question.past() != null) {
-      Criteria recorded = question.past().accusing(block, earlierMillis);
+      Criteria recorded = question.past().accusing(block, quorumMillis, earlierMillis);
       // A new block may rest on verdicts that are stamped a little ahead.
       boolean isNew = block.sinceMillis() > atMillis - Timing.SPREAD_MILLIS;
       return recorded.quorumMillis() > atMillis - lifeMillis && !isNew ? live(true) : recorded;

@@ -85,9 +85,9 @@ public record PastState(
   }
 
   /** The accusations behind a block that held then. Its recorded quorum may be a later one. */
-  Criteria accusing(Block block, long earlierMillis) {
+  Criteria accusing(Block block, long recordedMillis, long earlierMillis) {
     long lifeMillis = rules.lifeMillis();
-    long quorumMillis = block.untilMillis() - rules.holdMillis() - lifeMillis;
+    long quorumMillis = recordedMillis;
     if (quorumMillis > atMillis) {
       boolean heldByItsFirst = atMillis < block.sinceMillis() + rules.holdMillis();
       quorumMillis = (heldByItsFirst ? block.sinceMillis() : atMillis) - lifeMillis + 1;
