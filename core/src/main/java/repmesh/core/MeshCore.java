@@ -151,6 +151,7 @@ public final class MeshCore {
             membership,
             clock,
             pages,
+            machine.disk()::mayHidePages,
             machine.random(),
             diagnostics,
             rules,
@@ -314,7 +315,8 @@ public final class MeshCore {
 
   /** Answers once, within a second. Throws {@code RefusedException} if too many are open. */
   public void explain(Question question, Consumer<Explanation> done) {
-    inquiries.ask(question, condition() != Condition.FRESH, done);
+    boolean isStale = condition() != Condition.FRESH || decisions().isInDoubt(question.asked());
+    inquiries.ask(question, isStale, done);
   }
 
   /** Answers once, within 14 s. Throws {@code RefusedException} if too many are open. */

@@ -224,7 +224,7 @@ public final class Certification {
 
   /** Evidence expires behind the mesh's progress, so an outage of all loses nothing uncounted. */
   public long horizonMillis() {
-    return Math.max(NEVER, certified.countedMillis() - rules.memoryMillis());
+    return certified.keptFromMillis();
   }
 
   /** An earlier version had stopped by the time of the oldest certified claim. */
@@ -297,7 +297,7 @@ public final class Certification {
     }
     clock.atLeast(history.newestTurnMillis());
     weigh();
-    evidence.expire(horizonMillis());
+    evidence.expire(certified.countedMillis() - rules.memoryMillis(), horizonMillis());
     attacks.tick(freshness.isWhole());
     lifts.tick();
     certified.outcomes().review(history.floorMillis(), clock.nowMillis());

@@ -33,6 +33,7 @@ final class CertifiedFindings {
    */
   private @Nullable CertifiedDebts restated;
 
+  private final RunningTime runningTime = new RunningTime();
   private long progressMillis = NEVER;
   private long progressTurnMillis = NEVER;
 
@@ -80,6 +81,15 @@ final class CertifiedFindings {
     return Math.max(progressMillis, inheritedDebts.savedMillis());
   }
 
+  RunningTime runningTime() {
+    return runningTime;
+  }
+
+  /** Older verdicts can make no quorum that counts. */
+  long keptFromMillis() {
+    return runningTime.before(countedMillis(), rules.memoryMillis());
+  }
+
   boolean hasProgressInMinuteOf(long millis) {
     return progressTurnMillis / CertifiedDebts.MINUTE_MILLIS
         >= millis / CertifiedDebts.MINUTE_MILLIS;
@@ -104,6 +114,7 @@ final class CertifiedFindings {
   }
 
   void merge(Finding finding, long turnMillis) {
+    runningTime.certified(turnMillis);
     debts.noteClaim(turnMillis);
     if (restated != null) {
       restated.noteClaim(turnMillis);
@@ -129,6 +140,7 @@ final class CertifiedFindings {
       case Finding.Progress(long millis) -> {
         progressMillis = millis;
         progressTurnMillis = Math.max(progressTurnMillis, turnMillis);
+        runningTime.forgetBefore(keptFromMillis());
         forgetEnded();
         if (restated != null) {
           debts.replaceWith(restated);
@@ -143,6 +155,7 @@ final class CertifiedFindings {
 
   void clear() {
     quorums.clear();
+    runningTime.clear();
     outcomes.clear();
     rights.clear();
     restated = new CertifiedDebts();
@@ -170,10 +183,10 @@ final class CertifiedFindings {
     Iterator<QuorumTimes> oldestFirst = quorums.values().iterator();
     while (oldestFirst.hasNext()) {
       QuorumTimes times = oldestFirst.next();
-      // While its verdicts are in the evidence, longer rules would make a new block of them.
-      long keptMillis = Math.max(rules.spanMillis(), rules.memoryMillis());
+      // While its verdicts are in the evidence, they could be found again.
       long newestMillis = Math.max(times.attackMillis(), times.clearMillis());
-      if (Math.max(times.endMillis(), newestMillis + keptMillis) > progressMillis) {
+      if (Math.max(times.endMillis(), newestMillis + rules.spanMillis()) > progressMillis
+ || newestMillis >= keptFromMillis()) {
         return;
       }
       oldestFirst.remove();

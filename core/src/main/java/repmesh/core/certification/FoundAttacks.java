@@ -216,7 +216,7 @@ public final class FoundAttacks {
 
   /** A claim stays open so long after its maker found the quorum in time. */
   boolean isTooLateToEndorse(long quorumMillis) {
-    return tallies.isTooLate(quorumMillis + Timing.PROMISE_MILLIS);
+    return tallies.isTooLateBy(Timing.PROMISE_MILLIS, quorumMillis);
   }
 
   boolean bearsOut(Prefix prefix, long quorumMillis) {

@@ -1,5 +1,6 @@
 package repmesh.core.certification;
 
+import repmesh.core.credibility.CertifiedDebts;
 import static repmesh.core.host.Timing.NEVER;
 
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
@@ -46,6 +47,9 @@ public final class FoundLifts {
 
     boolean needsNoLiar;
 
+    /** Null until it has waited for a life. */
+    @Nullable Copy copy;
+
     Lift(long quorumMillis, long nowMillis, long sinceMillis) {
       this.quorumMillis = quorumMillis;
       this.seenMillis = nowMillis;
@@ -53,6 +57,9 @@ public final class FoundLifts {
       this.sinceMillis = sinceMillis;
     }
   }
+
+  /** The confidences for a lift and against it, which outlast the evidence. */
+  private record Copy(Int2IntMap clearers, Int2IntMap accusers, long madeMillis) {}
 
   private record Against(long accusers, long outOfReach) {}
 
@@ -83,6 +90,14 @@ public final class FoundLifts {
     Weights weights = tallies.weights();
     return new Wait(
         lift.quorumMillis, weights.share(against.accusers), weights.share(against.outOfReach));
+  }
+
+  /** Whether clears have long been a quorum, and only logs out of reach could outdo them. */
+  public boolean awaitsSeats(Prefix prefix) {
+    Lift lift = lifts.get(prefix);
+    return lift != null
+        && clock.nowMillis() - lift.foundMillis >= USUAL_MILLIS
+        && lift.newerAccusers < tallies.weights().findBar();
   }
 
   /** The evidence has raised its alert. */
@@ -180,7 +195,7 @@ public final class FoundLifts {
 
   private void review(Prefix prefix, Lift lift) {
     long nowMillis = clock.nowMillis();
-    long newestMillis = tallies.quorumMillis(prefix, Stance.CLEAR);
+    long newestMillis = Math.max(tallies.quorumMillis(prefix, Stance.CLEAR), copiedMillis(prefix, lift));
     long toBeatMillis = Math.max(attackMillis(prefix), certified.of(prefix).clearMillis());
     if (newestMillis < lift.quorumMillis
         || toBeatMillis >= (lift.provenMillis == NEVER ? lift.quorumMillis : lift.provenMillis)) {
@@ -206,7 +221,40 @@ public final class FoundLifts {
         && (!mayBeOutdone || nowMillis - lift.seenMillis > USUAL_MILLIS)) {
       lift.quorumMillis = newestMillis;
       lift.seenMillis = nowMillis;
+      lift.copy = null;
     }
+  }
+
+  /**
+   * Brings the copy up to date, and returns the quorum's time if that still bears it out. Clears that
+   * were found in time wait for as long as their block lasts. Once they may lift, they get a minute:
+   * too few seats may have a copy.
+   */
+  private long copiedMillis(Prefix prefix, Lift lift) {
+    long nowMillis = clock.nowMillis();
+    Copy last = lift.copy;
+    if (!tallies.isTooLate(lift.quorumMillis)
+        || tallies.hasExpired(last == null ? lift.quorumMillis : last.madeMillis)
+        || !certified.of(prefix).blocks(nowMillis)
+        || lift.provenAtMillis < nowMillis - CertifiedDebts.MINUTE_MILLIS) {
+      return NEVER;
+    }
+    Int2IntMap clearers = last == null ? tallies.clearersFrom(prefix, lift.quorumMillis) : last.clearers;
+    lift.copy = new Copy(clearers, accusers(prefix, lift), nowMillis);
+    Weights weights = tallies.weights();
+    long sum =
+        clearers.int2IntEntrySet().stream()
+            .mapToLong(it -> (long) weights.of(it.getIntKey()) * it.getIntValue())
+            .sum();
+    return sum >= weights.findBar() ? lift.quorumMillis : NEVER;
+  }
+
+  private Int2IntMap accusers(Prefix prefix, Lift lift) {
+    Int2IntMap accusers = tallies.accusersSince(prefix, lift.quorumMillis);
+    if (lift.copy != null) {
+      lift.copy.accusers.forEach((int seat, int confidence) -> accusers.mergeInt(seat, confidence, Math::max));
+    }
+    return accusers;
   }
 
   /**
@@ -217,7 +265,7 @@ public final class FoundLifts {
    */
   private Against against(Prefix prefix, Lift lift, long enough) {
     Weights weights = tallies.weights();
-    Int2IntMap accused = tallies.accusersSince(prefix, lift.quorumMillis);
+    Int2IntMap accused = accusers(prefix, lift);
     long accusers = 0;
     long outOfReach = 0;
     for (Reporter seat : weights.roster().seats()) {

@@ -114,24 +114,44 @@ final class Tallies {
 
   /** The highest confidence of each reporter that has accused the prefix since then. */
   Int2IntMap accusersSince(Prefix prefix, long sinceMillis) {
-    var accusers = new Int2IntOpenHashMap();
-    evidence.forEachVerdict(
+    return reporters(prefix, Stance.ATTACK, sinceMillis, Long.MAX_VALUE);
+  }
+
+  /** The same of those whose clears count toward a quorum of that time. */
+  Int2IntMap clearersFrom(Prefix prefix, long quorumMillis) {
+    return reporters(prefix, Stance.CLEAR, quorumMillis, quorumMillis + rules.lifeMillis());
+  }
+
+  private Int2IntMap reporters(Prefix prefix, Stance side, long sinceMillis, long untilMillis) {
+    var reporters = new Int2IntOpenHashMap();
+    evidence.forEachKeptVerdict(
         prefix,
         (reporter, stance, confidence, stampMillis) -> {
-          if (stance == Stance.ATTACK && stampMillis >= sinceMillis) {
-            accusers.mergeInt(reporter, confidence, Math::max);
+          if (stance == side && stampMillis >= sinceMillis && stampMillis < untilMillis) {
+            reporters.mergeInt(reporter, confidence, Math::max);
           }
         });
-    return accusers;
+    return reporters;
   }
 
   /** Whether the mesh ran on past the quorum's life before it came into this node's reach. */
   boolean isTooLate(long quorumMillis) {
-    return deadlineMillis(quorumMillis)
-        < Math.max(freshness.meshWatermarkMillis(), certified.countedMillis());
+    return isTooLateBy(0, quorumMillis);
   }
 
-  /** A quorum that has no certificate is lost once the mesh's watermark passes this time. */
+  boolean isTooLateBy(long millis, long quorumMillis) {
+    long passedMillis = Math.max(freshness.meshWatermarkMillis(), certified.countedMillis());
+    long runningMillis = deadlineMillis(quorumMillis) - quorumMillis + millis;
+    return quorumMillis + runningMillis < passedMillis
+        && quorumMillis < certified.runningTime().before(passedMillis, runningMillis);
+  }
+
+  /** Whether verdicts of that time have left the evidence. */
+  boolean hasExpired(long stampMillis) {
+    return stampMillis < evidence.keptFromMillis();
+  }
+
+  /** A quorum that has no certificate can be lost once the mesh's watermark passes this time. */
   long deadlineMillis(long quorumMillis) {
     return quorumMillis + rules.lifeMillis() + Timing.PROMISE_MILLIS;
   }

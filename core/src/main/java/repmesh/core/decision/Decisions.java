@@ -157,6 +157,11 @@ public final class Decisions {
     return false;
   }
 
+  /** Whether the prefix's block may be over. Its answer is then stale, even at a fresh node. */
+  public boolean isInDoubt(Prefix prefix) {
+    return pooled.get(prefix) != null && certification.lifts().awaitsSeats(prefix);
+  }
+
   /** The block of exactly this prefix that rests on a quorum, whatever the allowlist says. */
   public @Nullable Block pooledBlock(Prefix prefix) {
     PooledBlocks.Shown shown = pooled.get(prefix);

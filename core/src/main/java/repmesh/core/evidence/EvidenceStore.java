@@ -97,6 +97,7 @@ public final class EvidenceStore {
   private Pass nextPass = new Pass();
   private int passedRecord = NONE;
   private long nowMillis = NEVER;
+  private long horizonMillis = NEVER;
 
   public EvidenceStore(Rules rules, Weights weights, Salt salt) {
     this(rules, weights, salt, Worker.AT_ONCE);
@@ -132,7 +133,7 @@ public final class EvidenceStore {
 
   private void filePage(int reporter, long stampMillis, PackedEntries entries) {
     if (stampMillis == NEVER
-        || stampMillis < horizonMillis()
+        || stampMillis < keptFromMillis()
         || !retention.keeps(reporter, stampMillis)) {
       return;
     }
@@ -210,7 +211,16 @@ public final class EvidenceStore {
     return new Support(weights.share(attack.sum()), weights.share(clear.sum()), attack.sites());
   }
 
+  /** Those since the horizon. */
   public void forEachVerdict(Prefix prefix, Visitor visitor) {
+    forEachVerdictSince(horizonMillis, prefix, visitor);
+  }
+
+  public void forEachKeptVerdict(Prefix prefix, Visitor visitor) {
+    forEachVerdictSince(NEVER, prefix, visitor);
+  }
+
+  private void forEachVerdictSince(long sinceMillis, Prefix prefix, Visitor visitor) {
     worker.finish();
     VerdictChains.Reader reader = spareReader != null ? spareReader : chains.new Reader();
     spareReader = null;
@@ -218,24 +228,38 @@ public final class EvidenceStore {
       VerdictBuffer verdicts = reader.open(table.find(prefix, stance));
       reader.readRest(NEVER);
       for (int i = 0; i < verdicts.size(); i++) {
+        if (verdicts.stampMillis(i) >= sinceMillis) {
         visitor.verdict(
             verdicts.reporter(i), stance, verdicts.confidence(i), verdicts.stampMillis(i));
+        }
       }
     }
     spareReader = reader;
   }
 
+  /** Older verdicts are no longer scored. */
   public long horizonMillis() {
+    return horizonMillis;
+  }
+
+  /** Older ones are gone. It is the horizon, except for a while after an outage of the mesh. */
+  public long keptFromMillis() {
     return retention.horizonMillis();
   }
 
   /** Verdicts stamped before this count no longer. It never takes back an earlier call. */
-  public void expire(long horizonMillis) {
+  public void expire(long millis) {
+    expire(millis, millis);
+  }
+
+  /** The same, but those from {@code keptMillis} on still make quorums. */
+  public void expire(long millis, long keptMillis) {
     worker.finish();
+    horizonMillis = Math.max(horizonMillis, millis);
     long trimMillis = Math.ceilDiv(lifeMillis, TRIMS_PER_LIFE);
-    nextPass.trims |= horizonMillis / trimMillis > horizonMillis() / trimMillis;
-    if (retention.expire(horizonMillis)) {
-      if (horizonMillis > nowMillis - lifeMillis) {
+    nextPass.trims |= keptMillis / trimMillis > keptFromMillis() / trimMillis;
+    if (retention.expire(keptMillis)) {
+      if (keptMillis > nowMillis - lifeMillis) {
         oweReview(0, Weights.ANY_TALLY);
       }
     }
@@ -324,7 +348,7 @@ public final class EvidenceStore {
 
   private int fileOne(int record, int reporter, long stampMillis, int confidence) {
     int before = chains.count(record);
-    if (before == 0 || chains.newestMillis(record) < horizonMillis()) {
+    if (before == 0 || chains.newestMillis(record) < keptFromMillis()) {
       alerts.open(record);
     }
     chains.add(

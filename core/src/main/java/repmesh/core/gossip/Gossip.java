@@ -1,5 +1,6 @@
 package repmesh.core.gossip;
 
+import java.util.function.BooleanSupplier;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -64,6 +65,8 @@ public final class Gossip {
   /** The logs whose last page on this node's disk has been heard. */
   private final IntSet loaded = new IntOpenHashSet();
 
+  private boolean hasFailedToLoad;
+
   /**
    * @param horizonMillis pages stamped before this are not wanted. It is too low until the node has
    *     caught up
@@ -75,6 +78,7 @@ public final class Gossip {
       Membership membership,
       MeshClock clock,
       PageStore pages,
+      BooleanSupplier mayHidePages,
       RandomGenerator random,
       Diagnostics diagnostics,
       Rules rules,
@@ -88,7 +92,7 @@ public final class Gossip {
     this.diagnostics = diagnostics;
     this.horizonMillis = horizonMillis;
     logs = new HeardLogs(membership, clock, rules, legacyEndMillis);
-    holdings = new Holdings(logs, new PageCache(finalPage), new ArrivalFeed(random), pages);
+    holdings = new Holdings(logs, new PageCache(finalPage), new ArrivalFeed(random), pages, mayHidePages);
     intake = new ItemIntake(peers, signatures, membership, clock, holdings, diagnostics, listener);
     routes = new Routes(peers, membership::directory, seat -> !logs.isSilent(seat), random);
     relayer = new Relayer(peers, membership, routes, holdings, intake);
@@ -175,6 +179,13 @@ public final class Gossip {
    * last if that has expired. Nobody then waits for the pages up to there.
    */
   public byte[] section() {
+    PageHeader heard = last(peers.self());
+    long expired = heard.stampMillis() < logs.horizonMillis() ? heard.number() : 0;
+    long lastLost = Math.max(expired, holdings.mayHidePages() ? 0 : lastLostPage());
+    return lastLost == 0 ? new byte[0] : ByteWriter.encode(out -> out.number(lastLost));
+  }
+
+  private long lastLostPage() {
     Shelf shelf = holdings.disk().shelf();
     int self = peers.self();
     long lost = 0;
@@ -187,10 +198,7 @@ public final class Gossip {
     while (last >= next && holdings.cache().has(self, last)) {
       last--;
     }
-    PageHeader heard = last(self);
-    long expired = heard.stampMillis() < logs.horizonMillis() ? heard.number() : 0;
-    long lastLost = Math.max(expired, last >= next ? last : lost);
-    return lastLost == 0 ? new byte[0] : ByteWriter.encode(out -> out.number(lastLost));
+    return last >= next ? last : lost;
   }
 
   public void linkUp(int peer) {
@@ -245,6 +253,9 @@ public final class Gossip {
   /** After an outage of all, only the disks know where the logs of the dead end. */
   private void loadLastPages() {
     Collection<Reporter> reporters = membership.directory().reporters();
+    if (hasFailedToLoad && !holdings.mayHidePages()) {
+      loaded.clear();
+    }
     if (loaded.size() == reporters.size()) {
       return;
     }
@@ -257,6 +268,7 @@ public final class Gossip {
         logs.of(log).named(page.head());
       }
     }
+    hasFailedToLoad = holdings.mayHidePages();
   }
 
   private boolean isUnstored(int reporter, long number) {

@@ -131,6 +131,8 @@ final class GossipServer {
       }
     }
     peers.charge(peer, bytes + (long) SEEK_BYTES * ask.gaps().size());
-    peers.send(peer, new GossipMessage.Refilled(ask.nonce(), pages));
+    // A short answer says that there is no more. Without the nonce it is no answer, only pages.
+    boolean mayHaveMore = bytes < GossipMessage.Refilled.FULL_BYTES && holdings.mayHidePages();
+    peers.send(peer, new GossipMessage.Refilled(mayHaveMore ? ~ask.nonce() : ask.nonce(), pages));
   }
 }

@@ -32,6 +32,7 @@ final class HeardLog {
   private long lostUpTo;
   private long highest;
   private long oldEntries;
+  private long skippedMillis = NEVER;
 
   HeardLog(int reporter) {
     this.reporter = reporter;
@@ -66,6 +67,21 @@ final class HeardLog {
   void add(Page page) {
     runs.add(page);
     markEnd();
+  }
+
+  /** The page came too late for its entries to be read. */
+  void skipped(Page page) {
+    skippedMillis = Math.max(skippedMillis, page.stampMillis());
+  }
+
+  /** No page that is stamped then or later was skipped. */
+  long readFromMillis() {
+    return skippedMillis == NEVER ? NEVER : skippedMillis + 1;
+  }
+
+  /** The last page that its author says it cannot serve, or 0. */
+  long lostUpTo() {
+    return lostUpTo;
   }
 
   /** No allowance bounds heartbeats, so this does. Any that it drops, a later one replaces. */

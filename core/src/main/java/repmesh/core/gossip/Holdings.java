@@ -1,5 +1,6 @@
 package repmesh.core.gossip;
 
+import java.util.function.BooleanSupplier;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +12,12 @@ import repmesh.core.log.StoredPage;
 import repmesh.core.table.Salt;
 
 /** What this node has heard, and all that it can serve from. */
-record Holdings(HeardLogs logs, PageCache cache, ArrivalFeed feed, PageStore disk) {
+record Holdings(HeardLogs logs, PageCache cache, ArrivalFeed feed, PageStore disk, BooleanSupplier isUnreadable) {
+  /** Whether a page that seems to be missing may be on the disk. */
+  boolean mayHidePages() {
+    return isUnreadable.getAsBoolean();
+  }
+
   /** The signed head of a heard page, if it is still in memory. */
   @Nullable SignedHead signedAt(int reporter, long number) {
     SignedHead end = logs.of(reporter).runs().signedAt(number);

@@ -218,6 +218,7 @@ final class ItemIntake {
     log.add(page);
     logs.index().add(page);
     if (!counts(page)) {
+      log.skipped(page);
       log.runs().forgetBefore(logs.sinceMillis(page.reporter()));
       logs.changed(log);
       return false;

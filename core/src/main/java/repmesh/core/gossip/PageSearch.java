@@ -105,8 +105,12 @@ final class PageSearch {
     if (listed == null || (listed.contains(self) && !exhausted.contains(self))) {
       return true;
     }
-    return listed.intStream().filter(it -> !exhausted.contains(it) && isLive.test(it)).count()
-        > Math.min(liars, listed.size() / 3);
+    return holdersLeft(isLive) > Math.min(liars, listed.size() / 3);
+  }
+
+  /** How many live holders have yet to say that they have no more. */
+  long holdersLeft(IntPredicate isLive) {
+    return listed == null ? 0 : listed.intStream().filter(it -> !exhausted.contains(it) && isLive.test(it)).count();
   }
 
   /** The shortfall reaches further than was known, so every holder is worth asking again. */

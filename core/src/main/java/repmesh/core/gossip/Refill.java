@@ -1,5 +1,6 @@
 package repmesh.core.gossip;
 
+import java.util.function.IntPredicate;
 import static repmesh.core.host.Timing.NEVER;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -223,18 +224,24 @@ final class Refill {
     return owedMillis;
   }
 
-  /** Liars who hold most copies of a log are not waited for longer than its pages matter. */
+  /**
+   * Without limit while an honest holder may have pages that their author has not lost. Liars who
+   * hold most copies of a log are not waited for longer than its pages matter.
+   */
   private boolean isAwaited(PageSearch search) {
     PageSearch.Shortfall shortfall = search.shortfall();
-    return shortfall != null
-        && wasAwayAt(shortfall.sweptMillis())
-        && patience.nowMillis() - shortfall.sinceMillis() < logs.memoryMillis()
-        && patience.nowMillis() - Math.max(shortfall.sinceMillis(), servedMillis)
-            < MOST_UNSERVED_MILLIS
-        && search.isUnfinished(
-            peers.self(),
-            membership.directory().roster().liarsAtMost(),
-            holder -> peers.isUp(holder) && !logs.isSilent(holder));
+    if (shortfall == null || !wasAwayAt(shortfall.sweptMillis())) {
+      return false;
+    }
+    int liars = membership.directory().roster().liarsAtMost();
+    IntPredicate isLive = holder -> peers.isUp(holder) && !logs.isSilent(holder);
+    long first = Math.max(shortfall.first(), search.log().lostUpTo() + 1);
+    if (search.holdersLeft(isLive) > liars && logs.lacksAny(search.log(), first, shortfall.last())) {
+      return true;
+    }
+    return patience.nowMillis() - shortfall.sinceMillis() < logs.memoryMillis()
+        && patience.nowMillis() - Math.max(shortfall.sinceMillis(), servedMillis) < MOST_UNSERVED_MILLIS
+        && search.isUnfinished(peers.self(), liars, isLive);
   }
 
   /** The last logs may take a moment longer to be heard of than a wide majority's. */

@@ -18,21 +18,19 @@ import repmesh.testing.KnownBug;
 /** Lifts that wait for silent seats, or that a node hears of late. */
 class LateLiftsTest {
   @Test
-  @KnownBug("waiting-lift")
   void aBlockWhoseLiftWaitsIsNoFreshAnswer() {
     Story story = clearWithTheAccusersAway();
 
     story.mesh.run(Timing.PROMISE_MILLIS);
 
     assertThat(story.honest())
-        .filteredOn(Story::isFresh)
+        .filteredOn(Story::isSure)
         .map(node -> node.stateOf(TARGET))
         .doesNotContain(State.BLOCK);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {20, 720})
-  @KnownBug(value = "waiting-lift", cases = "720")
   void aLiftComesWhenTheSilentSeatsAreBackHoweverLongItWaited(int seconds) {
     Story story = clearWithTheAccusersAway();
     story.mesh.run(seconds * 1_000L);
@@ -62,6 +60,32 @@ class LateLiftsTest {
         600_000, () -> late.backlogMillis() == 0 && late.core().unreadyReason() == null);
 
     assertThat(late.changes()).map(TestNode.Change::to).doesNotContain(State.BLOCK, State.LOCAL);
+  }
+
+  @Test
+  void accusationsThatExpireWhileALiftWaitsStillCountAgainstIt() {
+    Story story = clearWithTheAccusersAway();
+    story.mesh.run(5_000);
+    story.say(Kind.ATTACK, TARGET, 3, 5);
+    story.mesh.run(780_000);
+
+    story.mesh.nodes().subList(7, 10).forEach(TestNode::start);
+    story.mesh.run(10_000);
+
+    story.always(20_000, Story::blocks);
+  }
+
+  @Test
+  @KnownBug("waiting-lift-forgotten")
+  void aLiftComesThoughTheNodesRestartedAfterItsClearsExpired() {
+    Story story = clearWithTheAccusersAway();
+    story.mesh.run(780_000);
+
+    story.restartAll(0);
+    story.mesh.nodes().subList(7, 11).forEach(TestNode::start);
+    story.mesh.run(30_000);
+
+    assertThat(story.honest()).map(node -> node.stateOf(TARGET)).doesNotContain(State.BLOCK);
   }
 
   private static Story clearWithTheAccusersAway() {

@@ -79,9 +79,10 @@ class LiftsTest {
     story.say(Kind.CLEAR, TARGET, 0, 3);
 
     story.always(30_000, node -> Story.isFresh(node) && Story.blocks(node));
+    assertThat(story.honest()).noneMatch(Story::isSure);
 
     story.say(Kind.CLEAR, TARGET, 3, 5);
-    story.await(node -> Story.isFresh(node) && !Story.blocks(node));
+    story.await(node -> Story.isSure(node) && !Story.blocks(node));
   }
 
   /** D9-large, D9-quick, J4-island, J5-unheard. */

@@ -126,6 +126,11 @@ final class Story {
     return node.core().condition() == Condition.FRESH;
   }
 
+  /** Whether its answer on the target is not marked stale. */
+  static boolean isSure(TestNode node) {
+    return isFresh(node) && !node.core().decisions().isInDoubt(TARGET);
+  }
+
   static boolean blocksIfFresh(TestNode node) {
     return !isFresh(node) || blocks(node);
   }

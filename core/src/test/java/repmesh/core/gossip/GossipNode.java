@@ -140,6 +140,7 @@ final class GossipNode implements Gossip.Listener, Clock, PeerLinks {
             membership,
             clock,
             pages,
+            machine.disk()::mayHidePages,
             machine.random(),
             diagnostics,
             mesh.rules,

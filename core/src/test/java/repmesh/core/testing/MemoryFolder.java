@@ -76,6 +76,10 @@ public final class MemoryFolder implements Disk, Shelf, SegmentLog {
     isUnreadable = true;
   }
 
+  public void makeReadable() {
+    isUnreadable = false;
+  }
+
   @Override
   public boolean mayHidePages() {
     return isUnreadable;

@@ -53,7 +53,7 @@ final class BlockLists implements DecisionWalks.Visitor {
                     block.untilMillis(),
                     state == State.BLOCK
                         ? Optional.of(node.isCertified(prefix))
-                        : Optional.empty()));
+                        : Optional.empty(), node.isInDoubt(prefix)));
           }
         });
   }

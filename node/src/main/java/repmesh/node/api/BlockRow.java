@@ -7,9 +7,9 @@ import repmesh.core.log.entry.Prefix;
 import tools.jackson.core.JsonGenerator;
 
 /** A block as it is listed. Only a pooled one can have a certificate. */
-record BlockRow(Prefix prefix, long sinceMillis, long untilMillis, Optional<Boolean> certified) {
+record BlockRow(Prefix prefix, long sinceMillis, long untilMillis, Optional<Boolean> certified, boolean inDoubt) {
   BlockRow cutTo(Prefix piece) {
-    return piece.equals(prefix) ? this : new BlockRow(piece, sinceMillis, untilMillis, certified);
+    return piece.equals(prefix) ? this : new BlockRow(piece, sinceMillis, untilMillis, certified, inDoubt);
   }
 
   /** The one row for two blocks of the same prefix that both hold now. */
@@ -18,7 +18,7 @@ record BlockRow(Prefix prefix, long sinceMillis, long untilMillis, Optional<Bool
         prefix,
         Math.min(sinceMillis, other.sinceMillis),
         Math.max(untilMillis, other.untilMillis),
-        certified.orElse(false) ? certified : other.certified);
+        certified.orElse(false) ? certified : other.certified, inDoubt && other.inDoubt);
   }
 
   Block block() {
@@ -30,5 +30,8 @@ record BlockRow(Prefix prefix, long sinceMillis, long untilMillis, Optional<Bool
     out.writeStringProperty("since", Instant.ofEpochMilli(sinceMillis).toString());
     out.writeStringProperty("until", PolicyRoutes.time(untilMillis));
     certified.ifPresent(is -> out.writeBooleanProperty("certified", is));
+    if (inDoubt) {
+      out.writeBooleanProperty("stale", true);
+    }
   }
 }

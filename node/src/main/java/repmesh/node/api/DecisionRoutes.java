@@ -49,12 +49,13 @@ final class DecisionRoutes {
 
   private record Marked<T>(T value, boolean stale) {}
 
-  private record Tallied(Decision decision, boolean partial, Optional<Boolean> certified) {
+  private record Tallied(Decision decision, boolean partial, boolean inDoubt, Optional<Boolean> certified) {
     static Tallied of(Prefix prefix, Core node) {
       Decision decision = node.decide(prefix);
       return new Tallied(
           decision,
           node.isPartial(),
+          node.isInDoubt(prefix),
           decision.state() == State.BLOCK
               ? Optional.of(node.isCertified(prefix))
               : Optional.empty());
@@ -258,7 +259,7 @@ final class DecisionRoutes {
     out.writeNumberProperty("clear", decision.clear());
     out.writeNumberProperty("sites", decision.sites());
     out.writeBooleanProperty("partial", tallied.partial);
-    out.writeBooleanProperty("stale", stale);
+    out.writeBooleanProperty("stale", stale || tallied.inDoubt);
     tallied.certified.ifPresent(certified -> out.writeBooleanProperty("certified", certified));
   }
 }

@@ -178,6 +178,10 @@ public final class Core {
   }
 
   /** Whether a pooled block has a certificate yet. */
+  public boolean isInDoubt(Prefix blocked) {
+    return core.decisions().isInDoubt(blocked);
+  }
+
   public boolean isCertified(Prefix blocked) {
     return core.decisions().isCertified(blocked);
   }

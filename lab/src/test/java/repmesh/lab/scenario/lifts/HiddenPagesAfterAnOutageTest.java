@@ -334,7 +334,6 @@ class HiddenPagesAfterAnOutageTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @KnownBug("hidden-quorum")
   void aHiddenBlockComesThoughItsVerdictsExpiredInTheOutage(boolean othersRestart) {
     startAll();
     stopCertifying();
