@@ -203,7 +203,7 @@ final class Pool implements Certification.Listener {
   }
 
   private boolean mayBeFresh() {
-    return isCurrent() && hasOwnVerdicts && !decisions.hasUnsureBlock();
+    return isCurrent() && hasOwnVerdicts && gossip.getsPages() && !decisions.hasUnsureBlock();
   }
 
   /**

@@ -89,7 +89,7 @@ public final class Decisions {
     this.clock = clock;
     this.listener = listener;
     this.salt = salt;
-    pooled = new PooledBlocks(certification, salt);
+    pooled = new PooledBlocks(certification, clock, salt);
     certain = new SensorAccusations(CERTAIN, MOST_TO_BLOCK, salt);
     likely = new SensorAccusations(LIKELY, MOST_TO_BLOCK, salt);
     possible = new SensorAccusations(POSSIBLE, MOST_TO_LIMIT, salt);
@@ -159,7 +159,8 @@ public final class Decisions {
 
   /** Whether the prefix's block may be over. Its answer is then stale, even at a fresh node. */
   public boolean isInDoubt(Prefix prefix) {
-    return pooled.get(prefix) != null && certification.lifts().awaitsSeats(prefix);
+    PooledBlocks.Shown shown = pooled.get(prefix);
+    return shown != null && (certification.lifts().awaitsSeats(prefix) || clock.doubt().mayHaveEnded(shown.quorumMillis(), shown.endMillis(), clock.nowMillis()));
   }
 
   /** The block of exactly this prefix that rests on a quorum, whatever the allowlist says. */

@@ -1,5 +1,7 @@
 package repmesh.core.decision;
 
+import repmesh.core.time.Doubt;
+import repmesh.core.time.MeshClock;
 import static repmesh.core.host.Timing.NEVER;
 
 import java.util.ArrayList;
@@ -48,6 +50,7 @@ final class PooledBlocks {
   }
 
   private final Certification certification;
+  private final MeshClock clock;
   private final ShownBlocks blocks;
 
   /** Oldest first. */
@@ -61,7 +64,8 @@ final class PooledBlocks {
   /** Found by weights that the node knows it may have lost, and not enforced until it has them. */
   private final Set<Prefix> withheld;
 
-  PooledBlocks(Certification certification, Salt salt) {
+  PooledBlocks(Certification certification, MeshClock clock, Salt salt) {
+    this.clock = clock;
     this.certification = certification;
     this.blocks = new ShownBlocks(salt);
     this.found = new SaltedSet<>(salt);
@@ -136,14 +140,16 @@ final class PooledBlocks {
     QuorumTimes times = certification.certified(prefix);
     FoundAttacks.Found own = certification.attacks().of(prefix);
     long ownMillis = own == null ? NEVER : own.quorumMillis();
-    long ownEndMillis = own == null ? NEVER : certification.attacks().endMillis(prefix, ownMillis);
-    if (times.blocks(nowMillis)) {
+    Doubt doubt = clock.doubt();
+    long endMillis = doubt.latestEndMillis(times.attackMillis(), times.endMillis());
+    long ownEndMillis = own == null ? NEVER : doubt.latestEndMillis(ownMillis, certification.attacks().endMillis(prefix, ownMillis));
+    if (times.blocksWith(times.attackMillis(), endMillis, nowMillis)) {
       long sinceMillis =
           before != null ? before.sinceMillis : Math.min(nowMillis, times.sinceMillis());
       return new Shown(
           prefix,
           Math.max(times.attackMillis(), ownMillis),
-          Math.max(times.endMillis(), ownEndMillis),
+          Math.max(endMillis, ownEndMillis),
           sinceMillis,
           Basis.CERTIFIED);
     }

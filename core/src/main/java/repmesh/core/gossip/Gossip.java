@@ -61,6 +61,7 @@ public final class Gossip {
   private final Refill refill;
   private final Sweeps sweeps;
   private final GossipServer server;
+  private final PageFlow flow;
 
   /** The logs whose last page on this node's disk has been heard. */
   private final IntSet loaded = new IntOpenHashSet();
@@ -100,6 +101,7 @@ public final class Gossip {
     var holders = new LikelyHolders(peers, membership, routes, logs, random);
     refill = new Refill(peers, membership, holdings, intake, holders, patience, random);
     sweeps = new Sweeps(peers, clock, holdings, intake, refill, partners, patience, random);
+    flow = new PageFlow(logs);
     server = new GossipServer(peers, clock, holdings);
     peers.on(MessageType.SWEEP, GossipMessage.Sweep::read, this::onSweep);
   }
@@ -164,6 +166,11 @@ public final class Gossip {
     return logs.isBehind() || logs.backlog().lagMillis() > Timing.SPREAD_MILLIS;
   }
 
+  /** Whether the recent pages of a wide majority have come, and not only their heartbeats. */
+  public boolean getsPages() {
+    return flow.isFlowing(clock.nowMillis());
+  }
+
   /** Whether the node has read enough, since it last asked for anything, to ask in this tick. */
   public boolean mayAsk() {
     return logs.backlog().mayAsk();
@@ -220,6 +227,7 @@ public final class Gossip {
     logs.reviewBacklog(peers.backlogMillis());
     logs.moveHorizon(horizonMillis.getAsLong());
     loadLastPages();
+    flow.tick(membership.inForce(), clock.nowMillis());
     holdings.feed().advance(clock.uptimeMillis());
     holdings.cache().expire(clock.uptimeMillis(), logs.horizonMillis(), this::isUnstored);
     if (isBehind()) {

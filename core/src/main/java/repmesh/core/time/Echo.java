@@ -20,24 +20,29 @@ public record Echo(
     long timeMillis,
     Certainty certainty,
     boolean hasRun,
-    long term)
+    long term,
+    Doubt doubt)
     implements Message {
   /** Beyond that of any roster. */
   public static final long LAST_TERM = 1L << 52;
 
   private static final List<Certainty> CERTAINTIES = List.of(Certainty.values());
 
+  public Echo(long askedMillis, long wallMillis, long timeMillis, Certainty certainty, boolean hasRun, long term) {
+    this(askedMillis, wallMillis, timeMillis, certainty, hasRun, term, Doubt.NONE);
+  }
+
   public static Echo read(ByteReader in) {
     var echo =
         new Echo(
-            in.number(), in.number(), in.number(), in.oneOf(CERTAINTIES), in.flag(), in.number());
+            in.number(), in.number(), in.number(), in.oneOf(CERTAINTIES), in.flag(), in.number(), in.remaining() > 0 ? Doubt.read(in) : Doubt.NONE);
     ByteReader.require(
         (echo.wallMillis | echo.timeMillis) < PageHeader.LIMIT, "a time is below 2^48");
     return echo;
   }
 
   Echo askedAt(long millis) {
-    return new Echo(millis, wallMillis, timeMillis, certainty, hasRun, term);
+    return new Echo(millis, wallMillis, timeMillis, certainty, hasRun, term, doubt);
   }
 
   @Override
@@ -53,5 +58,8 @@ public record Echo(
     out.u8(CERTAINTIES.indexOf(certainty));
     out.flag(hasRun);
     out.number(term);
+    if (!doubt.equals(Doubt.NONE)) {
+      doubt.write(out);
+    }
   }
 }

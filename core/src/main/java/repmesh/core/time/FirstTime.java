@@ -14,7 +14,7 @@ import repmesh.core.roster.Roster;
  */
 final class FirstTime {
   /** Clocks that no time service has set can be this far apart, and still start a mesh. */
-  private static final long ROUGH_MILLIS = 60_000;
+  static final long ROUGH_MILLIS = 60_000;
 
   /** How long after its start a node waits for seats that could overturn a majority. */
   private static final long LATECOMERS_MILLIS = Timing.PROMISE_MILLIS;
@@ -56,7 +56,7 @@ final class FirstTime {
       // Among fewer than 2f + 1 keepers this may be a liar's, however far behind.
       long offset = liars.highest(keepers);
       if (liars.lowest(keepers, TimeReading::offset) <= offset + AGREEMENT_MILLIS) {
-        if (!mayHaveSlept(keepers, liars)) {
+        if (!mayHaveSlept(keepers, liars, ROUGH_MILLIS)) {
           return new Step(Certainty.KEPT, offset);
         }
         OptionalLong clocks = byClocks(readings.ofClocks(), roster, liars, uptimeMillis);
@@ -77,12 +77,12 @@ final class FirstTime {
    * Keepers who are too few to settle a doubt cannot tell a suspension from a step of all clocks.
    * The clocks are believed only as far as they may be wrong at any start of all.
    */
-  private static boolean mayHaveSlept(TimeReadings keepers, LiarBound liars) {
+  static boolean mayHaveSlept(TimeReadings keepers, LiarBound liars, long mostMillis) {
     TimeReadings sure =
         keepers.where(it ->
             it.echo().certainty() == Certainty.KEPT
                 || it.echo().wallMillis() - it.echo().timeMillis() <= AGREEMENT_MILLIS
-                || it.echo().wallMillis() - it.echo().timeMillis() > ROUGH_MILLIS);
+                || it.echo().wallMillis() - it.echo().timeMillis() > mostMillis);
     return !keepers.areMost() && !liars.isExceededBy(sure);
   }
 

@@ -27,7 +27,7 @@ record LiarBound(int seats, @Nullable Weights weights) {
     return -highest(readings, reading -> -figure.applyAsLong(reading));
   }
 
-  private long highest(TimeReadings readings, ToLongFunction<TimeReading> figure) {
+  long highest(TimeReadings readings, ToLongFunction<TimeReading> figure) {
     List<TimeReading> falling =
         readings.all().stream().sorted(Comparator.comparingLong(figure).reversed()).toList();
     return figure.applyAsLong(falling.get(firstBeyond(falling)));

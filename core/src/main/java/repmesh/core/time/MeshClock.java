@@ -62,6 +62,7 @@ public final class MeshClock {
   /** The term in which this node took its time, or most seats last agreed with it. */
   private long keptTerm;
 
+  private Doubt doubt = Doubt.NONE;
   private boolean hasWarnedOfClock;
   private @Nullable Weights weights;
 
@@ -112,6 +113,13 @@ public final class MeshClock {
   public boolean isKnown() {
     long uptimeMillis = watchTheClock();
     return certainty == Certainty.KEPT && floorMillis - (uptimeMillis + offset) <= PRECISION_MILLIS;
+  }
+
+  /** The time has lost no more than this machine's clock says. */
+  public Doubt doubt() {
+    return doubt.lostMillis() == 0
+        ? doubt
+        : new Doubt(doubt.sinceMillis(), doubt.gainedMillis(), Math.clamp(errorMillis(), 0, doubt.lostMillis()));
   }
 
   /** What an operator must do for the time to be known, or null if nothing. */
@@ -190,7 +198,8 @@ public final class MeshClock {
         uptimeMillis + offset,
         certainty,
         savedMillis() != Timing.NEVER,
-        keptTerm);
+        keptTerm,
+        doubt);
   }
 
   private void start(long uptimeMillis) {
@@ -214,6 +223,7 @@ public final class MeshClock {
     if (certainty == Certainty.KEPT) {
       settledMillis = uptimeMillis;
       keptTerm = membership.term();
+      reviewDoubt(poll.ofAll(own).keepers(), true);
     }
   }
 
@@ -235,6 +245,8 @@ public final class MeshClock {
     LiarBound liars = liars();
     TimeReadings keepers = poll.ofAll(echo(uptimeMillis)).keepers();
     TimeReadings sample = poll.ofSample(echo(uptimeMillis));
+    // The others' answers take a moment to come.
+    reviewDoubt(keepers, certainty == Certainty.DOUBTED && uptimeMillis - settledMillis > SETTLING_MILLIS / 2);
     TimeReadings ahead =
         keepers
             .where(it -> it.offset() > offset + PRECISION_MILLIS)
@@ -274,6 +286,31 @@ public final class MeshClock {
           sample.reachedBy(sample.count() / 2 + 1, reading -> reading.wallOffset(wallOffset));
       moveTo(offset + Long.signum(median - offset));
       warnOfClock();
+    }
+  }
+
+  /** Takes the doubt that an honest seat has, or that these keepers leave if they are all. */
+  private void reviewDoubt(TimeReadings keepers, boolean areAll) {
+    LiarBound liars = liars();
+    long uptimeMillis = clock.uptimeMillis();
+    TimeReadings doubters = keepers.where(it -> !it.echo().doubt().equals(Doubt.NONE));
+    if (liars.isExceededBy(doubters)) {
+      doubt =
+          doubt.or(
+              new Doubt(
+                  liars.highest(doubters, it -> it.echo().doubt().sinceMillis()),
+                  liars.highest(doubters, it -> it.echo().doubt().gainedMillis()),
+                  liars.highest(doubters, it -> it.echo().doubt().lostMillis())).within(uptimeMillis + offset));
+    }
+    if (areAll
+        && liars.isExceededBy(keepers)
+        && FirstTime.mayHaveSlept(keepers, liars, Doubt.MOST_MILLIS)) {
+      long gainedMillis = Math.max(0, offset - liars.highest(keepers));
+      long lostMillis = Math.max(0, wallOffset - offset);
+      doubt = doubt.or(new Doubt(uptimeMillis + offset, gainedMillis, lostMillis));
+    }
+    if (uptimeMillis + offset - doubt.sinceMillis() > Doubt.MOST_MILLIS) {
+      doubt = Doubt.NONE;
     }
   }
 

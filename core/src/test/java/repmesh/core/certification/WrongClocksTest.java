@@ -130,7 +130,6 @@ class WrongClocksTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 50})
-  @KnownBug(value = "suspension-guess", cases = "50")
   void clocksThatStepWhileMostSeatsAreDownEndNoBlockEarly(int seconds) {
     var story = new Story(3, 1, new Rules(0.21, 20_000, 60_000));
     story.block(0, 2);
@@ -146,7 +145,6 @@ class WrongClocksTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  @KnownBug(value = "suspension-guess", cases = "false")
   void noFreshNodeShowsABlockThatEndedWhileTheOnlyRunningNodeWasSuspended(boolean isReported) {
     var story = new Story(3, 1);
     story.block(0, 2);
@@ -159,7 +157,7 @@ class WrongClocksTest {
     story.mesh.run(30_000);
 
     assertThat(story.honest())
-        .filteredOn(Story::isFresh)
+        .filteredOn(Story::isSure)
         .map(node -> node.stateOf(TARGET))
         .doesNotContain(State.BLOCK);
   }
@@ -226,6 +224,34 @@ class WrongClocksTest {
         story.mesh.founders().roster().retire("sensor-4").retire("sensor-5").retire("sensor-6"));
 
     story.mesh.awaitAll(30_000, Story::isFresh);
+  }
+
+  @Test
+  void nodesThatStartOneByOneShareTheSleepersDoubtOfOldBlocksOnly() {
+    var story = new Story(7, 1);
+    story.block(0, 2);
+    story.mesh.nodes().subList(3, 7).forEach(TestNode::kill);
+    story.mesh.running().forEach(node -> node.suspend(2 * HOUR, false));
+    story.mesh.run(2 * HOUR + 5_000);
+
+    for (TestNode node : story.mesh.nodes().subList(3, 7)) {
+      node.start();
+      story.always(8_000, it -> !Story.isSure(it));
+    }
+
+    story.say(Kind.ATTACK, TARGET, 0, 2);
+    story.await(node -> Story.isSure(node) && Story.blocks(node));
+  }
+
+  @Test
+  void clocksThatStepWhileTheMeshRunsLeaveNoDoubt() {
+    var story = new Story(7, 1);
+    story.block(0, 2);
+
+    story.mesh.nodes().forEach(node -> node.stepClock(2 * HOUR));
+    story.mesh.run(2_000);
+
+    story.always(10_000, node -> Story.isSure(node) && Story.blocks(node));
   }
 
   private static void startBeforeItsNetwork(TestMesh mesh, TestNode node) {

@@ -269,10 +269,12 @@ class MeshClockTest {
     assertTheTimeIsOffBy(0);
   }
 
-  /** A limit: they get the same messages as if the keeper had been suspended. */
+  /** They get the same messages as if the keeper had been suspended. */
   @Test
-  void clocksThatAllStepByUnderAMinuteWhileMostSeatsAreDownTakeTheMeshAhead() {
+  void clocksThatAllStepByUnderAMinuteWhileMostSeatsAreDownShortenNoBlock() {
     mesh = TestMesh.ready(3, 1);
+    block(mesh, 1);
+    long untilMillis = mesh.node(0).core().decisions().blocks().getFirst().untilMillis();
     nodes(1, 3).forEach(TestNode::kill);
     mesh.nodes().forEach(node -> node.stepClock(30_000));
 
@@ -280,17 +282,21 @@ class MeshClockTest {
 
     mesh.awaitAll(20_000, node -> node.core().unreadyReason() == null);
     assertTheTimeIsOffBy(30_000);
+    assertThat(mesh.node(1).core().decisions().blocks().getFirst().untilMillis() - untilMillis).isBetween(29_000L, 31_000L);
   }
 
   @Test
-  void aLoneKeeperThatWasSuspendedUnawaresLeavesTheMeshBehind() {
-    mesh = TestMesh.ready(3, 1);
+  void aLoneKeeperThatWasSuspendedUnawaresLeavesItsBlocksInDoubt() {
+    mesh = new TestMesh(3, 1, new Rules(0.21, 20_000, 60_000));
+    mesh.awaitAll(20_000, node -> node.core().unreadyReason() == null);
+    Prefix blocked = block(mesh, 1);
     nodes(1, 3).forEach(TestNode::kill);
     mesh.node(0).suspend(2 * MINUTE, false);
     mesh.run(2 * MINUTE + 1_000);
     nodes(1, 3).forEach(TestNode::start);
     mesh.awaitAll(20_000, node -> node.core().unreadyReason() == null);
     assertTheTimeIsOffBy(-2 * MINUTE);
+    assertThat(mesh.running()).allMatch(node -> node.core().decisions().isInDoubt(blocked));
   }
 
   @Test
