@@ -186,7 +186,7 @@ final class CertifiedFindings {
       // While its verdicts are in the evidence, they could be found again.
       long newestMillis = Math.max(times.attackMillis(), times.clearMillis());
       if (Math.max(times.endMillis(), newestMillis + rules.spanMillis()) > progressMillis
- || newestMillis >= keptFromMillis()) {
+          || newestMillis >= keptFromMillis()) {
         return;
       }
       oldestFirst.remove();

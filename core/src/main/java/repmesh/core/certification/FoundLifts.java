@@ -1,12 +1,12 @@
 package repmesh.core.certification;
 
-import repmesh.core.credibility.CertifiedDebts;
 import static repmesh.core.host.Timing.NEVER;
 
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.credibility.CertifiedDebts;
 import repmesh.core.evidence.Stance;
 import repmesh.core.evidence.Weights;
 import repmesh.core.gossip.Gossip;
@@ -195,7 +195,8 @@ public final class FoundLifts {
 
   private void review(Prefix prefix, Lift lift) {
     long nowMillis = clock.nowMillis();
-    long newestMillis = Math.max(tallies.quorumMillis(prefix, Stance.CLEAR), copiedMillis(prefix, lift));
+    long newestMillis =
+        Math.max(tallies.quorumMillis(prefix, Stance.CLEAR), copiedMillis(prefix, lift));
     long toBeatMillis = Math.max(attackMillis(prefix), certified.of(prefix).clearMillis());
     if (newestMillis < lift.quorumMillis
         || toBeatMillis >= (lift.provenMillis == NEVER ? lift.quorumMillis : lift.provenMillis)) {
@@ -226,9 +227,9 @@ public final class FoundLifts {
   }
 
   /**
-   * Brings the copy up to date, and returns the quorum's time if that still bears it out. Clears that
-   * were found in time wait for as long as their block lasts. Once they may lift, they get a minute:
-   * too few seats may have a copy.
+   * Brings the copy up to date, and returns the quorum's time if that still bears it out. Clears
+   * that were found in time wait for as long as their block lasts. Once they may lift, they get a
+   * minute: too few seats may have a copy.
    */
   private long copiedMillis(Prefix prefix, Lift lift) {
     long nowMillis = clock.nowMillis();
@@ -239,7 +240,8 @@ public final class FoundLifts {
         || lift.provenAtMillis < nowMillis - CertifiedDebts.MINUTE_MILLIS) {
       return NEVER;
     }
-    Int2IntMap clearers = last == null ? tallies.clearersFrom(prefix, lift.quorumMillis) : last.clearers;
+    Int2IntMap clearers =
+        last == null ? tallies.clearersFrom(prefix, lift.quorumMillis) : last.clearers;
     lift.copy = new Copy(clearers, accusers(prefix, lift), nowMillis);
     Weights weights = tallies.weights();
     long sum =
@@ -252,7 +254,8 @@ public final class FoundLifts {
   private Int2IntMap accusers(Prefix prefix, Lift lift) {
     Int2IntMap accusers = tallies.accusersSince(prefix, lift.quorumMillis);
     if (lift.copy != null) {
-      lift.copy.accusers.forEach((int seat, int confidence) -> accusers.mergeInt(seat, confidence, Math::max));
+      lift.copy.accusers.forEach(
+          (int seat, int confidence) -> accusers.mergeInt(seat, confidence, Math::max));
     }
     return accusers;
   }

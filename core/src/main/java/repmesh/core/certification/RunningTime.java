@@ -11,7 +11,8 @@ import repmesh.core.host.Timing;
 /** When the mesh has run, as its certificates show. Before the oldest it is taken to have run. */
 final class RunningTime {
   /** A running mesh certifies its progress in each minute. */
-  private static final long MOST_QUIET_MILLIS = CertifiedDebts.MINUTE_MILLIS + Timing.PROMISE_MILLIS;
+  private static final long MOST_QUIET_MILLIS =
+      CertifiedDebts.MINUTE_MILLIS + Timing.PROMISE_MILLIS;
 
   /** The last turn of each stretch without an outage, by its first. */
   private final NavigableMap<Long, Long> runs = new TreeMap<>();

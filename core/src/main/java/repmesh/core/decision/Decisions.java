@@ -160,7 +160,11 @@ public final class Decisions {
   /** Whether the prefix's block may be over. Its answer is then stale, even at a fresh node. */
   public boolean isInDoubt(Prefix prefix) {
     PooledBlocks.Shown shown = pooled.get(prefix);
-    return shown != null && (certification.lifts().awaitsSeats(prefix) || clock.doubt().mayHaveEnded(shown.quorumMillis(), shown.endMillis(), clock.nowMillis()));
+    return shown != null
+        && (certification.lifts().awaitsSeats(prefix)
+            || clock
+                .doubt()
+                .mayHaveEnded(shown.quorumMillis(), shown.endMillis(), clock.nowMillis()));
   }
 
   /** The block of exactly this prefix that rests on a quorum, whatever the allowlist says. */

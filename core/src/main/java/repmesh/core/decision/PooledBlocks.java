@@ -1,7 +1,5 @@
 package repmesh.core.decision;
 
-import repmesh.core.time.Doubt;
-import repmesh.core.time.MeshClock;
 import static repmesh.core.host.Timing.NEVER;
 
 import java.util.ArrayList;
@@ -18,6 +16,8 @@ import repmesh.core.host.Timing;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.table.Salt;
 import repmesh.core.table.SaltedSet;
+import repmesh.core.time.Doubt;
+import repmesh.core.time.MeshClock;
 
 /** The blocks that rest on a quorum, certified or found here. Only a fresh node ends one early. */
 final class PooledBlocks {
@@ -142,7 +142,11 @@ final class PooledBlocks {
     long ownMillis = own == null ? NEVER : own.quorumMillis();
     Doubt doubt = clock.doubt();
     long endMillis = doubt.latestEndMillis(times.attackMillis(), times.endMillis());
-    long ownEndMillis = own == null ? NEVER : doubt.latestEndMillis(ownMillis, certification.attacks().endMillis(prefix, ownMillis));
+    long ownEndMillis =
+        own == null
+            ? NEVER
+            : doubt.latestEndMillis(
+                ownMillis, certification.attacks().endMillis(prefix, ownMillis));
     if (times.blocksWith(times.attackMillis(), endMillis, nowMillis)) {
       long sinceMillis =
           before != null ? before.sinceMillis : Math.min(nowMillis, times.sinceMillis());

@@ -229,8 +229,8 @@ public final class EvidenceStore {
       reader.readRest(NEVER);
       for (int i = 0; i < verdicts.size(); i++) {
         if (verdicts.stampMillis(i) >= sinceMillis) {
-        visitor.verdict(
-            verdicts.reporter(i), stance, verdicts.confidence(i), verdicts.stampMillis(i));
+          visitor.verdict(
+              verdicts.reporter(i), stance, verdicts.confidence(i), verdicts.stampMillis(i));
         }
       }
     }

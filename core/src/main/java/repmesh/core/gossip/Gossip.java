@@ -1,11 +1,11 @@
 package repmesh.core.gossip;
 
-import java.util.function.BooleanSupplier;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
@@ -93,7 +93,8 @@ public final class Gossip {
     this.diagnostics = diagnostics;
     this.horizonMillis = horizonMillis;
     logs = new HeardLogs(membership, clock, rules, legacyEndMillis);
-    holdings = new Holdings(logs, new PageCache(finalPage), new ArrivalFeed(random), pages, mayHidePages);
+    holdings =
+        new Holdings(logs, new PageCache(finalPage), new ArrivalFeed(random), pages, mayHidePages);
     intake = new ItemIntake(peers, signatures, membership, clock, holdings, diagnostics, listener);
     routes = new Routes(peers, membership::directory, seat -> !logs.isSilent(seat), random);
     relayer = new Relayer(peers, membership, routes, holdings, intake);

@@ -68,16 +68,22 @@ final class HeardLogs {
   void changed(HeardLog log) {
     index.set(log.reporter(), HeardIndex.Stamp.NEWEST, log.newestMillis());
     index.set(log.reporter(), HeardIndex.Stamp.HEARD_UNTIL, heardUntilMillis(log));
-    index.set(log.reporter(), HeardIndex.Stamp.LAST_RUN_FROM, Math.max(log.runs().lastRunFromMillis(), log.readFromMillis()));
+    index.set(
+        log.reporter(),
+        HeardIndex.Stamp.LAST_RUN_FROM,
+        Math.max(log.runs().lastRunFromMillis(), log.readFromMillis()));
     index.set(log.reporter(), HeardIndex.Stamp.LAST_RUN_UNTIL, log.runs().lastRunUntilMillis());
   }
 
   long completeUntilMillis(int reporter, long sinceMillis) {
-    if (!Reporter.isGuest(reporter) && sinceMillis >= index.millis(reporter, HeardIndex.Stamp.LAST_RUN_FROM)) {
+    if (!Reporter.isGuest(reporter)
+        && sinceMillis >= index.millis(reporter, HeardIndex.Stamp.LAST_RUN_FROM)) {
       return index.millis(reporter, HeardIndex.Stamp.LAST_RUN_UNTIL);
     }
     HeardLog log = of(reporter);
-    return sinceMillis < log.readFromMillis() ? NEVER : log.runs().completeUntilMillis(sinceMillis, 0);
+    return sinceMillis < log.readFromMillis()
+        ? NEVER
+        : log.runs().completeUntilMillis(sinceMillis, 0);
   }
 
   /** Whether the reporter's heartbeats are within their budget. */

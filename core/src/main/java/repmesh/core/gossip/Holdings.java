@@ -1,8 +1,8 @@
 package repmesh.core.gossip;
 
-import java.util.function.BooleanSupplier;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Heartbeat;
 import repmesh.core.log.Page;
@@ -12,7 +12,12 @@ import repmesh.core.log.StoredPage;
 import repmesh.core.table.Salt;
 
 /** What this node has heard, and all that it can serve from. */
-record Holdings(HeardLogs logs, PageCache cache, ArrivalFeed feed, PageStore disk, BooleanSupplier isUnreadable) {
+record Holdings(
+    HeardLogs logs,
+    PageCache cache,
+    ArrivalFeed feed,
+    PageStore disk,
+    BooleanSupplier isUnreadable) {
   /** Whether a page that seems to be missing may be on the disk. */
   boolean mayHidePages() {
     return isUnreadable.getAsBoolean();

@@ -39,7 +39,9 @@ final class PageFlow {
       return;
     }
     int wide = Quorums.wide(inForce);
-    long heardMillis = Quorums.reachedBy(wide, inForce, seat -> logs.index().millis(seat, HeardIndex.Stamp.NEWEST));
+    long heardMillis =
+        Quorums.reachedBy(
+            wide, inForce, seat -> logs.index().millis(seat, HeardIndex.Stamp.NEWEST));
     if (nowMillis - heardMillis > Timing.PROMISE_MILLIS) {
       missedUntilMillis = nowMillis;
     }
@@ -48,7 +50,8 @@ final class PageFlow {
         Quorums.reachedBy(
             wide,
             inForce,
-            seat -> Math.max(logs.heardUntilMillis(seat), logs.completeUntilMillis(seat, sinceMillis)));
+            seat ->
+                Math.max(logs.heardUntilMillis(seat), logs.completeUntilMillis(seat, sinceMillis)));
     flowedMillis = Math.max(flowedMillis, completeMillis);
   }
 }

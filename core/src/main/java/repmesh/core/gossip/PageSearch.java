@@ -110,7 +110,9 @@ final class PageSearch {
 
   /** How many live holders have yet to say that they have no more. */
   long holdersLeft(IntPredicate isLive) {
-    return listed == null ? 0 : listed.intStream().filter(it -> !exhausted.contains(it) && isLive.test(it)).count();
+    return listed == null
+        ? 0
+        : listed.intStream().filter(it -> !exhausted.contains(it) && isLive.test(it)).count();
   }
 
   /** The shortfall reaches further than was known, so every holder is worth asking again. */

@@ -1,6 +1,5 @@
 package repmesh.core.gossip;
 
-import java.util.function.IntPredicate;
 import static repmesh.core.host.Timing.NEVER;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -18,6 +17,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import repmesh.core.host.Peers;
@@ -236,11 +236,13 @@ final class Refill {
     int liars = membership.directory().roster().liarsAtMost();
     IntPredicate isLive = holder -> peers.isUp(holder) && !logs.isSilent(holder);
     long first = Math.max(shortfall.first(), search.log().lostUpTo() + 1);
-    if (search.holdersLeft(isLive) > liars && logs.lacksAny(search.log(), first, shortfall.last())) {
+    if (search.holdersLeft(isLive) > liars
+        && logs.lacksAny(search.log(), first, shortfall.last())) {
       return true;
     }
     return patience.nowMillis() - shortfall.sinceMillis() < logs.memoryMillis()
-        && patience.nowMillis() - Math.max(shortfall.sinceMillis(), servedMillis) < MOST_UNSERVED_MILLIS
+        && patience.nowMillis() - Math.max(shortfall.sinceMillis(), servedMillis)
+            < MOST_UNSERVED_MILLIS
         && search.isUnfinished(peers.self(), liars, isLive);
   }
 

@@ -26,7 +26,10 @@ public record Doubt(long sinceMillis, long gainedMillis, long lostMillis) {
 
   /** Liars who own an earlier roster can give a node any doubt. */
   Doubt within(long nowMillis) {
-    return new Doubt(Math.min(sinceMillis, nowMillis), Math.min(gainedMillis, FirstTime.ROUGH_MILLIS), lostMillis);
+    return new Doubt(
+        Math.min(sinceMillis, nowMillis),
+        Math.min(gainedMillis, FirstTime.ROUGH_MILLIS),
+        lostMillis);
   }
 
   Doubt or(Doubt other) {

@@ -28,14 +28,26 @@ public record Echo(
 
   private static final List<Certainty> CERTAINTIES = List.of(Certainty.values());
 
-  public Echo(long askedMillis, long wallMillis, long timeMillis, Certainty certainty, boolean hasRun, long term) {
+  public Echo(
+      long askedMillis,
+      long wallMillis,
+      long timeMillis,
+      Certainty certainty,
+      boolean hasRun,
+      long term) {
     this(askedMillis, wallMillis, timeMillis, certainty, hasRun, term, Doubt.NONE);
   }
 
   public static Echo read(ByteReader in) {
     var echo =
         new Echo(
-            in.number(), in.number(), in.number(), in.oneOf(CERTAINTIES), in.flag(), in.number(), in.remaining() > 0 ? Doubt.read(in) : Doubt.NONE);
+            in.number(),
+            in.number(),
+            in.number(),
+            in.oneOf(CERTAINTIES),
+            in.flag(),
+            in.number(),
+            in.remaining() > 0 ? Doubt.read(in) : Doubt.NONE);
     ByteReader.require(
         (echo.wallMillis | echo.timeMillis) < PageHeader.LIMIT, "a time is below 2^48");
     return echo;

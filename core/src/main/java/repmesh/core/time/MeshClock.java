@@ -119,7 +119,10 @@ public final class MeshClock {
   public Doubt doubt() {
     return doubt.lostMillis() == 0
         ? doubt
-        : new Doubt(doubt.sinceMillis(), doubt.gainedMillis(), Math.clamp(errorMillis(), 0, doubt.lostMillis()));
+        : new Doubt(
+            doubt.sinceMillis(),
+            doubt.gainedMillis(),
+            Math.clamp(errorMillis(), 0, doubt.lostMillis()));
   }
 
   /** What an operator must do for the time to be known, or null if nothing. */
@@ -246,7 +249,9 @@ public final class MeshClock {
     TimeReadings keepers = poll.ofAll(echo(uptimeMillis)).keepers();
     TimeReadings sample = poll.ofSample(echo(uptimeMillis));
     // The others' answers take a moment to come.
-    reviewDoubt(keepers, certainty == Certainty.DOUBTED && uptimeMillis - settledMillis > SETTLING_MILLIS / 2);
+    reviewDoubt(
+        keepers,
+        certainty == Certainty.DOUBTED && uptimeMillis - settledMillis > SETTLING_MILLIS / 2);
     TimeReadings ahead =
         keepers
             .where(it -> it.offset() > offset + PRECISION_MILLIS)
@@ -298,9 +303,10 @@ public final class MeshClock {
       doubt =
           doubt.or(
               new Doubt(
-                  liars.highest(doubters, it -> it.echo().doubt().sinceMillis()),
-                  liars.highest(doubters, it -> it.echo().doubt().gainedMillis()),
-                  liars.highest(doubters, it -> it.echo().doubt().lostMillis())).within(uptimeMillis + offset));
+                      liars.highest(doubters, it -> it.echo().doubt().sinceMillis()),
+                      liars.highest(doubters, it -> it.echo().doubt().gainedMillis()),
+                      liars.highest(doubters, it -> it.echo().doubt().lostMillis()))
+                  .within(uptimeMillis + offset));
     }
     if (areAll
         && liars.isExceededBy(keepers)

@@ -46,7 +46,10 @@ class SlowRefillTest {
             && MessageType.of(frame) != MessageType.PROOF
             && MessageType.of(frame) != MessageType.PULLED);
     story.mesh.nodes().forEach(TestNode::start);
-    story.always(720_000, node -> Story.blocksIfFresh(node) && (node.number() < 4 || !node.core().hasWholeEvidence()));
+    story.always(
+        720_000,
+        node ->
+            Story.blocksIfFresh(node) && (node.number() < 4 || !node.core().hasWholeEvidence()));
 
     story.mesh.filter((_, _, _) -> true);
 

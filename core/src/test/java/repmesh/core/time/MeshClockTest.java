@@ -282,7 +282,8 @@ class MeshClockTest {
 
     mesh.awaitAll(20_000, node -> node.core().unreadyReason() == null);
     assertTheTimeIsOffBy(30_000);
-    assertThat(mesh.node(1).core().decisions().blocks().getFirst().untilMillis() - untilMillis).isBetween(29_000L, 31_000L);
+    assertThat(mesh.node(1).core().decisions().blocks().getFirst().untilMillis() - untilMillis)
+        .isBetween(29_000L, 31_000L);
   }
 
   @Test

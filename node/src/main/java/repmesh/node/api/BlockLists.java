@@ -51,9 +51,8 @@ final class BlockLists implements DecisionWalks.Visitor {
                     prefix,
                     block.sinceMillis(),
                     block.untilMillis(),
-                    state == State.BLOCK
-                        ? Optional.of(node.isCertified(prefix))
-                        : Optional.empty(), node.isInDoubt(prefix)));
+                    state == State.BLOCK ? Optional.of(node.isCertified(prefix)) : Optional.empty(),
+                    node.isInDoubt(prefix)));
           }
         });
   }

@@ -7,9 +7,16 @@ import repmesh.core.log.entry.Prefix;
 import tools.jackson.core.JsonGenerator;
 
 /** A block as it is listed. Only a pooled one can have a certificate. */
-record BlockRow(Prefix prefix, long sinceMillis, long untilMillis, Optional<Boolean> certified, boolean inDoubt) {
+record BlockRow(
+    Prefix prefix,
+    long sinceMillis,
+    long untilMillis,
+    Optional<Boolean> certified,
+    boolean inDoubt) {
   BlockRow cutTo(Prefix piece) {
-    return piece.equals(prefix) ? this : new BlockRow(piece, sinceMillis, untilMillis, certified, inDoubt);
+    return piece.equals(prefix)
+        ? this
+        : new BlockRow(piece, sinceMillis, untilMillis, certified, inDoubt);
   }
 
   /** The one row for two blocks of the same prefix that both hold now. */
@@ -18,7 +25,8 @@ record BlockRow(Prefix prefix, long sinceMillis, long untilMillis, Optional<Bool
         prefix,
         Math.min(sinceMillis, other.sinceMillis),
         Math.max(untilMillis, other.untilMillis),
-        certified.orElse(false) ? certified : other.certified, inDoubt && other.inDoubt);
+        certified.orElse(false) ? certified : other.certified,
+        inDoubt && other.inDoubt);
   }
 
   Block block() {

@@ -49,7 +49,8 @@ final class DecisionRoutes {
 
   private record Marked<T>(T value, boolean stale) {}
 
-  private record Tallied(Decision decision, boolean partial, boolean inDoubt, Optional<Boolean> certified) {
+  private record Tallied(
+      Decision decision, boolean partial, boolean inDoubt, Optional<Boolean> certified) {
     static Tallied of(Prefix prefix, Core node) {
       Decision decision = node.decide(prefix);
       return new Tallied(

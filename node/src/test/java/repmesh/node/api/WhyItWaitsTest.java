@@ -32,7 +32,9 @@ final class WhyItWaitsTest {
       assertThat(why(mesh, LIFTED).get("summary").asString())
           .startsWith("Blocked: 2 reporters")
           .contains("the lift waits", "out of reach (33.3%)", "accusers (0.0%)", "clears of 37.7%");
-      await("its row to be marked", () -> mesh.client(0).read("/v1/blocks").at("/blocks/0/stale").asBoolean(false));
+      await(
+          "its row to be marked",
+          () -> mesh.client(0).read("/v1/blocks").at("/blocks/0/stale").asBoolean(false));
       assertThat(mesh.client(0).read("/v1/prefixes/" + LIFTED).get("stale").asBoolean()).isTrue();
       assertThat(why(mesh, LIFTED).get("stale").asBoolean()).isTrue();
 

@@ -1,6 +1,5 @@
 package repmesh.lab.scenario.freshness;
 
-import repmesh.core.wire.MessageType;
 import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.lab.scenario.ScriptedMesh.PROMISED_MILLIS;
 import static repmesh.lab.scenario.ScriptedMesh.isFresh;
@@ -17,6 +16,7 @@ import repmesh.core.log.Heartbeat;
 import repmesh.core.log.Page;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
+import repmesh.core.wire.MessageType;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.Tampering;
 import repmesh.lab.sim.world.SimulatedMachine;
@@ -44,7 +44,8 @@ class RelayedHeartbeatsTest {
     assertThat(mesh.await(() -> isFresh(victim), PROMISED_MILLIS)).isTrue();
   }
 
-  private static void passOn(SimulatedMachine liar, SimulatedMachine victim, Predicate<Page> passes) {
+  private static void passOn(
+      SimulatedMachine liar, SimulatedMachine victim, Predicate<Page> passes) {
     Tampering.tamper(
         liar,
         (to, message) ->
@@ -52,8 +53,11 @@ class RelayedHeartbeatsTest {
                 ? message
                 : switch (message) {
                   case GossipMessage.Relay it -> new GossipMessage.Relay(only(passes, it.items()));
-                  case GossipMessage.Pulled it -> new GossipMessage.Pulled(it.answered(), only(passes, it.items()));
-                  case GossipMessage.Refilled it -> new GossipMessage.Refilled(it.nonce(), it.pages().stream().filter(passes).toList());
+                  case GossipMessage.Pulled it ->
+                      new GossipMessage.Pulled(it.answered(), only(passes, it.items()));
+                  case GossipMessage.Refilled it ->
+                      new GossipMessage.Refilled(
+                          it.nonce(), it.pages().stream().filter(passes).toList());
                   default -> message.type() == MessageType.PROOF ? null : message;
                 });
   }
@@ -63,7 +67,8 @@ class RelayedHeartbeatsTest {
         .flatMap(item ->
             item.page() == null || passes.test(item.page())
                 ? Stream.of(item)
-                : Stream.ofNullable(item.sections()).map(it -> Item.of(new Heartbeat(item.signed(), it))))
+                : Stream.ofNullable(item.sections())
+                    .map(it -> Item.of(new Heartbeat(item.signed(), it))))
         .toList();
   }
 }

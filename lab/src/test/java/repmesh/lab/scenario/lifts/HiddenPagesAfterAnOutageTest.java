@@ -28,7 +28,6 @@ import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.StolenLog;
 import repmesh.lab.scenario.Tampering;
 import repmesh.lab.sim.world.SimulatedMachine;
-import repmesh.testing.KnownBug;
 
 /**
  * After an outage of all, the pages from before it come late, or not at all. Seats 0 to 2 of 16
