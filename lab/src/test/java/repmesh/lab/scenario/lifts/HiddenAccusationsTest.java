@@ -296,7 +296,7 @@ class HiddenAccusationsTest {
   }
 
   @Test
-  void theyKeepNobodyStaleAndNeverCountIfTheyWaitForAWholeLife() {
+  void theyKeepNobodyStaleAndStillLiftIfTheyWaitForAWholeLife() {
     lifeMillis = 600_000;
     completeSlowClearsWithSixDead();
     mesh.pass(PROMISED_MILLIS);
@@ -306,7 +306,7 @@ class HiddenAccusationsTest {
 
     east().forEach(SimulatedMachine::start);
     mesh.pass(2 * PROMISED_MILLIS);
-    assertTheLiftWaitsAtFreshNodesUntil(4, west());
+    assertThat(freshWithout(west(), PREFIX)).isEqualTo(west());
   }
 
   @Test

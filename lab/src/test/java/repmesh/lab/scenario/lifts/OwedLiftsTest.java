@@ -117,7 +117,7 @@ class OwedLiftsTest {
   /** Of those who return, seat 6 alone holds the last block, and none its lift. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void clearsThatLiarsWithholdForALifeKeepNobodyStaleAndMustBeRepeated(boolean liftsFirst) {
+  void clearsThatLiarsWithholdForALifeKeepNobodyStaleAndStillLift(boolean liftsFirst) {
     mesh.start(mesh.seats(0, 11));
     mesh.pass(20_000);
     if (liftsFirst) {
@@ -149,7 +149,7 @@ class OwedLiftsTest {
     liars.desist();
     mesh.start(mesh.seats(2, 6));
     mesh.pass(PROMISED_MILLIS);
-    assertTheLiftWaitsAtFreshNodesUntil(3, mesh.seats(2, 11));
+    assertThat(freshWithout(mesh.seats(2, 11), PREFIX)).hasSize(9);
   }
 
   /** Of 33 seats six lie, and stay away. With the one that accuses again they would be a quorum. */

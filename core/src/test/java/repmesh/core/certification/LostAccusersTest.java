@@ -1,0 +1,77 @@
+package repmesh.core.certification;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static repmesh.core.certification.Story.TARGET;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.core.log.entry.Kind;
+import repmesh.core.roster.Rules;
+import repmesh.core.testing.TestNode;
+import repmesh.testing.KnownBug;
+
+/** An accuser loses its weight while only a part of the mesh has its block. */
+class LostAccusersTest {
+  /** Simulator seed 920490 at 32a8cf83, where the accuser forked. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @KnownBug(value = "stale-nodes-differ", cases = "true")
+  void aBareMajorityAgreesOnABlockThatOneOfItBroughtAlong(boolean isRetired) {
+    var story = new Story(13, 1);
+    story.mesh.cut(seat -> seat < 7);
+    story.mesh.run(15_000);
+    story.say(Kind.ATTACK, TARGET, 0, 3);
+    story.mesh.await(10_000, () -> Story.blocks(story.mesh.node(6)));
+    if (isRetired) {
+      story.mesh.node(1).kill();
+      story.publish(story.mesh.founders().roster().retire("sensor-1"));
+    }
+    story.mesh.run(500);
+
+    story.mesh.cut(seat -> seat < 6);
+    story.mesh.run(15_000);
+
+    assertThat(story.mesh.nodes().subList(6, 13).stream().map(Story::blocks).distinct()).hasSize(1);
+  }
+
+  @Test
+  @KnownBug("retired-block-stays")
+  void aBlockThatSeatsMadeAfterTheirRetirementEndsWithTheCut() {
+    var story = new Story(7, 12);
+    story.mesh.cut(seat -> seat < 2);
+    story.publish(story.mesh.founders().roster().retire("sensor-5").retire("sensor-6"));
+    story.say(Kind.ATTACK, TARGET, 5, 7);
+    story.mesh.run(25_000);
+
+    story.mesh.nodes().subList(5, 7).forEach(TestNode::kill);
+    story.mesh.heal();
+    story.mesh.run(30_000);
+
+    assertThat(story.honest()).noneMatch(Story::blocks);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @KnownBug(value = "last-renewal-lost", cases = "true")
+  void anUncertifiedRenewalOutlastsAnOutageOfAll(boolean isRetired) {
+    var story = new Story(7, 1);
+    story.block(0, 2);
+    story.mesh.nodes().subList(4, 7).forEach(TestNode::kill);
+    story.mesh.run(30_000);
+    long renewedMillis = story.mesh.nowMillis() - 1_000;
+    story.say(Kind.ATTACK, TARGET, 2, 4);
+    story.mesh.run(1_000);
+    story.mesh.running().forEach(TestNode::kill);
+
+    List.of(0, 1, 2, 4, 5, 6).forEach(seat -> story.mesh.node(seat).start());
+    if (isRetired) {
+      story.publish(story.mesh.founders().roster().retire("sensor-3"));
+    }
+    story.mesh.run(45_000);
+
+    assertThat(story.mesh.node(0).core().decisions().blocks().getFirst().untilMillis())
+        .isGreaterThan(renewedMillis + Rules.DEFAULT.spanMillis());
+  }
+}
