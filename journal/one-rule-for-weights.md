@@ -35,7 +35,7 @@ Only the chosen ones were built. The others were rejected by argument.
 
 ## The arena
 
-All studies but search were run at 100 seats with 2 seeds, before and after.
+All studies but search were run at 100 seats with 2 seeds, before and after. Outside fooled, no share moved by over 0.01 points, bait caused 159 mistaken blocks for 158, and the least honest seat with 10% and 20% errors gained 0.005 and 0.013.
 
 | study fooled | before | after |
 |---|---|---|
@@ -44,6 +44,7 @@ All studies but search were run at 100 seats with 2 seeds, before and after.
 | Honest seats under 0.5, an hour after bait in turns | 0 | **4** |
 | A caught liar's weight after 2 s, in those two | 0.97, 1.0 | 1.0, 1.0 |
 | The same after thin spoofing | 0.027 | 0.004 |
+| Seconds for which two viewers are a point apart: thin spoofing, aimed bait, bait in turns | 2, 2, 61 | **10, 63,** 2 |
 
 **The study now exits 1,** since it asks for 85% of an unfooled mesh's blocks (aimed-bait-lasts). The old figures came from [extra-debtor-frees-all](bugs/extra-debtor-frees-all.md): the liar that is caught in minute 15 freed all 19 honest debtors.
 With that liar moved to minute 59, the old code gives 79.76%, 96.81% and 4 seats. Baited seats write the log of caught liars, so only a faster repayment for both would raise the figure. The limit was left as it is.
