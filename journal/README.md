@@ -331,6 +331,10 @@ Those of the third core that are fixed:
 - [voided-outcomes-return](bugs/voided-outcomes-return.md)
 - [vote-drip](bugs/vote-drip.md)
 - [short-drip](bugs/short-drip.md)
+- [new-keys-forget-debts](bugs/new-keys-forget-debts.md)
+- [full-disk-vote-forgotten](bugs/full-disk-vote-forgotten.md)
+- [unsaved-claims-void-history](bugs/unsaved-claims-void-history.md)
+- [rotten-claim-drops-all-blocks](bugs/rotten-claim-drops-all-blocks.md)
 - [wiped-majority](bugs/wiped-majority.md)
 - [never-fresh](bugs/never-fresh.md)
 - [weightless-seats-certify](bugs/weightless-seats-certify.md)

@@ -496,7 +496,7 @@ public final class MeshCore {
 
   private void tick() {
     clock.tick();
-    membership.tick(clock.nowMillis(), clock.isKnown());
+    membership.tick(clock.nowMillis(), clock.isKnown(), certification.mayHaveForgotten());
     gossip.tick();
     if (policy.tick()) {
       listener.allowedByPolicy(policy.view().allowed());

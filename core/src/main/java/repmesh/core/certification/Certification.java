@@ -266,6 +266,9 @@ public final class Certification {
 
   /** This seat's vote. */
   public byte[] section() {
+    if (replica.cannotSave()) {
+      return ByteWriter.encode(Vote.NONE::write);
+    }
     int mostBytes = Vote.mostBytes(membership.inForce());
     Vote names = named.vote(mostBytes, freshness.watermarkMillis(), clock.nowMillis());
     // To name a finding says the rest, but a vote that is short of room names not all that is held.

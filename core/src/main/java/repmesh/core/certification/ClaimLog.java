@@ -88,7 +88,8 @@ final class ClaimLog {
 
   /** As many as fit share the slot's value, and each of the others gets its own. */
   void saveTips(List<SavedTip> tips, long newestTurnMillis) {
-    if (newestTurnMillis - slotBeganMillis >= Timing.PROMISE_MILLIS) {
+    // While claims cannot be written, the older slots are the only ones that have their ancestors.
+    if (newestTurnMillis - slotBeganMillis >= Timing.PROMISE_MILLIS && disk.failure() == null) {
       slotBeganMillis = newestTurnMillis;
       slot++;
     }

@@ -107,7 +107,7 @@ public final class Freshness {
 
   /** Whether no seat has any claim or proof that this node lacks, so that to wait is of no use. */
   boolean holdsWhatAllName() {
-    return membership.inForce().seats().stream()
+    return membership.newest().roster().listed().stream()
         .allMatch(
             seat -> isRecent(votes.stampMillis(seat.number())) && votes.holdsAllOf(seat.number()));
   }

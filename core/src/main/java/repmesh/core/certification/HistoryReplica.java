@@ -89,8 +89,12 @@ final class HistoryReplica {
     }
     saved = log.copiesAgree() ? toSave() : null;
     save();
+    boolean mayStandIn =
+        membership.hasNewDisk()
+            && membership.directory().roster().rows().stream().anyMatch(Reporter::retired);
     log.judge(
         self,
+        mayStandIn,
         clock.savedMillis(),
         ballots.missing().isEmpty() ? Long.MAX_VALUE : history.newestTurnMillis());
     List<ClaimRef> unproved =
@@ -108,6 +112,10 @@ final class HistoryReplica {
   /** Whether this seat may have named claims, or known of forks, that it no longer holds. */
   boolean hasForgotten() {
     return !log.isComplete();
+  }
+
+  boolean cannotSave() {
+    return log.cannotSave();
   }
 
   /** It holds again all that it may have named, or all of that which anyone has. */

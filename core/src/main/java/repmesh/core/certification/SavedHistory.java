@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import repmesh.core.host.Disk;
+import repmesh.core.host.KeyFolder;
 import repmesh.core.host.Machine;
 import repmesh.core.legacy.LegacyValues;
 
@@ -63,14 +64,17 @@ final class SavedHistory {
   /**
    * Finds out, once the tips are loaded, whether this key may have named more than is here.
    *
+   * @param mayStandIn whether it began on an empty disk, perhaps in place of a key that had voted
    * @param certifiedMillis the turn of the newest certificate that this key is known to have seen
    * @param heldMillis saved tips that are newer than this lack ancestors
    */
-  void judge(int self, long certifiedMillis, long heldMillis) {
+  void judge(int self, boolean mayStandIn, long certifiedMillis, long heldMillis) {
     byte[] word = keyDisk.load(IS_COMPLETE);
     // A power cut can take the ancestors of the last tips, but only damage those of earlier ones.
     boolean isDamaged = heldMillis < Math.max(besideKey.loadedMillis(2), inData.loadedMillis(2));
-    isComplete = !isDamaged && (word != null ? word[0] == 1 : needsNoWord(self, certifiedMillis));
+    isComplete =
+        !isDamaged
+            && (word != null ? word[0] == 1 : !mayStandIn && needsNoWord(self, certifiedMillis));
     if (!isComplete || word == null) {
       saveWord();
     }
@@ -78,6 +82,15 @@ final class SavedHistory {
 
   boolean isComplete() {
     return isComplete;
+  }
+
+  /** Whether neither folder takes writes, so that a restart would forget what is named now. */
+  boolean cannotSave() {
+    KeyFolder folder = machine.keyFolder();
+    return machine.disk().failure() != null
+        && (keyDisk.failure() != null
+            || Stream.of(folder.tail(), folder.marks(), folder.keptPages(), folder.certifiedTime())
+                .anyMatch(file -> file.failure() != null));
   }
 
   /** Comes after the save that makes it so. */

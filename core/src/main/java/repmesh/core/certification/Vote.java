@@ -36,6 +36,10 @@ public record Vote(
   /** The time of a vote that has no list of counts, which only saved certificates still hold. */
   static final long BEFORE_COUNTS = 1;
 
+  /** Vouches for nothing, and is met by nobody. */
+  static final Vote NONE =
+      new Vote(Timing.NEVER, List.of(), List.of(), List.of(), Timing.NEVER, false);
+
   /** In each list. */
   public static final int MAX_REFS = 64;
 

@@ -288,12 +288,12 @@ public final class Membership {
   }
 
   /** {@code nowMillis} is only the machine's guess unless the time {@code isKnown}. */
-  public void tick(long nowMillis, boolean isKnown) {
+  public void tick(long nowMillis, boolean isKnown, boolean hasForgotten) {
     offsetMillis = nowMillis - clock.uptimeMillis();
     isTimeKnown = isKnown;
     terms.aimAt(newest(), dateMillis());
     if (isKnown) {
-      terms.review(nowMillis, hasAsked(), saved.isUpgraded());
+      terms.review(nowMillis, hasAsked(), saved.isUpgraded(), hasForgotten);
     }
     noteTerm();
     exchange.tick(clock.uptimeMillis());

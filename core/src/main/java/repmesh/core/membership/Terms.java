@@ -181,12 +181,12 @@ final class Terms {
    * @param hasAsked whether the seats in reach have had time to show a proof
    * @param isUpgraded whether this disk ran in the mesh before rosters had proofs
    */
-  void review(long nowMillis, boolean hasAsked, boolean isUpgraded) {
+  void review(long nowMillis, boolean hasAsked, boolean isUpgraded, boolean hasForgotten) {
     if (!due.term.isAfter(proven())) {
       own = null;
       return;
     }
-    if (!isReady(nowMillis, hasAsked, isUpgraded)) {
+    if (!isReady(nowMillis, hasAsked, isUpgraded, hasForgotten)) {
       own = null;
     } else if (own == null || nowMillis - own.stampMillis() >= Timing.HEARTBEAT_MILLIS) {
       own = Readiness.sign(signatures, due.subject, self, nowMillis);
@@ -328,7 +328,8 @@ final class Terms {
                 && (!row.retired() || rows.get(row.number()).retired()));
   }
 
-  private boolean isReady(long nowMillis, boolean hasAsked, boolean isUpgraded) {
+  private boolean isReady(
+      long nowMillis, boolean hasAsked, boolean isUpgraded, boolean hasForgotten) {
     if (Reporter.isGuest(self) || !due.roster.rows().get(self).isSeated()) {
       return false;
     }
@@ -337,11 +338,11 @@ final class Terms {
     }
     // New seats that reach only each other must not found the mesh again, without its history.
     Roster oldest = newest.roster().at(0);
+    int needed = hasForgotten ? oldest.seatCount() : Quorums.majority(oldest);
     return due.term.version() == 1
         || (hasAsked && isUpgraded)
         || (hasAsked
-            && nowMillis
-                    - Quorums.reachedBy(Quorums.majority(oldest), oldest, this::lastWithoutProof)
+            && nowMillis - Quorums.reachedBy(needed, oldest, this::lastWithoutProof)
                 <= Timing.PROMISE_MILLIS);
   }
 

@@ -336,7 +336,7 @@ final class GossipNode implements Gossip.Listener, Clock, PeerLinks {
   private void tick() {
     MeshClock clock = run().clock;
     clock.tick();
-    membership().tick(clock.nowMillis(), clock.isKnown());
+    membership().tick(clock.nowMillis(), clock.isKnown(), false);
     gossip().tick();
     if (clock.isKnown()
         && clock.nowMillis() - beatMillis > Timing.HEARTBEAT_MILLIS - Timing.TICK_MILLIS / 2) {

@@ -396,6 +396,10 @@ class StartTest {
         TestMesh.sign(mesh.founders().roster().rotate("sensor-2", FakeSigner.numbered(3).key()));
     mesh.node(0).core().enrol(next, _ -> {});
     mesh.add(3, next, null).start();
+    // The absent seat and the lost one may have certified a block without the third.
+    mesh.run(20_000);
+    assertThat(mesh.running()).noneMatch(Attacks::isFresh);
+    assertThat(mesh.node(3).core().attestDisk()).isTrue();
 
     mesh.awaitAll(20_000, Attacks::isFresh);
     assertThat(mesh.running()).allMatch(node -> node.core().rosterInForce().version() == 2);

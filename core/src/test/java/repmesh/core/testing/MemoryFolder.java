@@ -45,6 +45,7 @@ public final class MemoryFolder implements Disk, Shelf, SegmentLog {
   private Content durable = Content.empty();
   private final Map<Integer, Long> archivedThrough = new TreeMap<>();
   private long writes;
+  private @Nullable String failure;
   private boolean isUnreadable;
   private boolean isSlow;
 
@@ -145,7 +146,12 @@ public final class MemoryFolder implements Disk, Shelf, SegmentLog {
 
   @Override
   public @Nullable String failure() {
-    return null;
+    return failure;
+  }
+
+  /** It only says so, and goes on working. */
+  public void report(@Nullable String failure) {
+    this.failure = failure;
   }
 
   @Override

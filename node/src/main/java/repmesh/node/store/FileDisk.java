@@ -153,6 +153,7 @@ public final class FileDisk implements Disk, AutoCloseable {
           .formatted(dataDir);
     }
     failure = failure == null ? journal.readFailure() : failure;
+    failure = failure == null ? segments.failure() : failure;
     return failure == null ? volumes.failure() : failure;
   }
 
@@ -231,6 +232,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   }
 
   void doChores(long scrubBytes) throws IOException {
+    segments.retry();
     try {
       files.requireGrowingInPlace();
     } catch (JournalFiles.GoneException e) {

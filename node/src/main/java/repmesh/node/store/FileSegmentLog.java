@@ -19,6 +19,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import repmesh.core.host.SegmentLog;
 import repmesh.node.logbook.Logbook;
 
@@ -41,6 +42,7 @@ final class FileSegmentLog implements SegmentLog, AutoCloseable {
   private long waitingBytes;
   private long dropBefore;
   private boolean isWriteQueued;
+  private volatile @Nullable String failure;
 
   FileSegmentLog(StoreFolder store) {
     this.store = store;
@@ -79,6 +81,18 @@ final class FileSegmentLog implements SegmentLog, AutoCloseable {
     waiting.headMap(segment).clear();
     dropBefore = Math.max(dropBefore, segment);
     queueWrite();
+  }
+
+  /** Why the last write failed, or null if it did not. */
+  @Nullable String failure() {
+    return failure;
+  }
+
+  /** In a quiet mesh the next record may be a minute away. */
+  synchronized void retry() {
+    if (failure != null) {
+      queueWrite();
+    }
   }
 
   /** Writes what waits, unless the disk hangs. */
@@ -128,7 +142,9 @@ final class FileSegmentLog implements SegmentLog, AutoCloseable {
           }
         }
       }
+      failure = null;
     } catch (IOException e) {
+      failure = "cannot write to " + folder + ": " + e.getMessage();
       LOG.warn("cannot write to {}: {}", folder, e.getMessage());
       putBack(batch, firstKept);
     }

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -57,6 +58,22 @@ class FileSegmentLogTest {
     }
 
     assertThat(replay()).containsExactly(1);
+  }
+
+  @Test
+  void aFailedWriteIsReportedUntilARetryWorks() throws IOException {
+    var drive = new FaultyDrive();
+    try (var log = new FileSegmentLog(StoreFolder.in(folder, drive))) {
+      drive.full = true;
+      log.append(1, new byte[] {1});
+      Awaitility.await().until(() -> log.failure() != null);
+
+      drive.full = false;
+      log.retry();
+
+      Awaitility.await().until(() -> log.failure() == null);
+      assertThat(replay()).containsExactly(1);
+    }
   }
 
   private List<Integer> replay() throws IOException {

@@ -1,0 +1,114 @@
+package repmesh.core.certification;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import repmesh.core.log.entry.Kind;
+import repmesh.core.roster.Roster;
+import repmesh.core.testing.MemoryFolder;
+import repmesh.core.testing.TestMesh;
+import repmesh.core.testing.TestNode;
+
+/** Of 5 seats, 3 are a wide majority. Seat 2 is all that two of those have in common. */
+class SavedHistoryTest {
+  private final Story story = new Story(5, 1);
+  private final List<TestNode> away = List.copyOf(story.mesh.nodes().subList(3, 5));
+  private final TestNode shared = story.mesh.node(2);
+
+  @Test
+  void aNewKeyOnAnEmptyMachineMakesNobodyFreshUntilItHasCaughtUp() {
+    away.forEach(TestNode::kill);
+    story.block(0, 2);
+    shared.kill();
+    story.mesh.cut(seat -> seat >= 2);
+    Roster next = story.mesh.founders().roster().rotate("sensor-2", TestMesh.applicant(5).key());
+    away.forEach(TestNode::start);
+    story.publish(next);
+    away.getFirst().core().enrol(TestMesh.sign(next), _ -> {});
+    story.mesh.add(5, TestMesh.sign(next), null).start();
+
+    story.always(40_000, Story::blocksIfFresh);
+    story.mesh.heal();
+
+    story.mesh.run(15_000);
+    story.always(1_000, node -> Story.isFresh(node) && Story.blocks(node));
+  }
+
+  @Test
+  void aDebtOutlastsNewMachinesForMostSeatsInACut() {
+    var seven = new Story(7, 1);
+    new Ring(seven, 1).sink(1);
+    seven.block(0, 2);
+    seven.mesh.cut(seat -> seat >= 2);
+    Roster next = seven.mesh.founders().roster();
+    for (int seat = 2; seat < 7; seat++) {
+      seven.mesh.node(seat).kill();
+      next = next.rotate("sensor-" + seat, TestMesh.applicant(seat + 5).key());
+    }
+    seven.publish(next);
+    for (int key = 7; key < 12; key++) {
+      seven.mesh.add(key, TestMesh.sign(next), null).start();
+    }
+    seven.mesh.run(45_000);
+
+    seven.mesh.heal();
+
+    seven.mesh.run(30_000);
+    seven.always(
+        1_000,
+        node ->
+            Story.isFresh(node)
+                && Story.blocks(node)
+                && node.core().credibility().standings().getLast().credibility() < 0.01);
+  }
+
+  @Test
+  void aSeatThatCanSaveNothingHelpsToCertifyNothing() {
+    away.forEach(TestNode::kill);
+    List.of(shared.data(), shared.besideKey()).forEach(folder -> folder.report("it is full"));
+
+    story.say(Kind.ATTACK, Story.TARGET, 0, 2);
+
+    story.always(15_000, node -> !node.core().decisions().isCertified(Story.TARGET));
+    List.of(shared.data(), shared.besideKey()).forEach(folder -> folder.report(null));
+    story.await(node -> node.core().decisions().isCertified(Story.TARGET));
+  }
+
+  @Test
+  void certificatesOfClaimsThatCouldNotBeWrittenLeaveTheOlderOnes() {
+    story.block(0, 2);
+    story.mesh.run(130_000);
+    var written = shared.data().backup().records();
+    shared.data().report("no new file can be made");
+    story.mesh.run(300_000);
+    shared.kill();
+    MemoryFolder.Content files = shared.data().backup();
+    shared.data().restore(new MemoryFolder.Content(files.values(), files.pages(), written));
+    shared.data().report(null);
+    shared.loseHistoryBesideKey();
+
+    assertStartsWithTheBlock();
+  }
+
+  @Test
+  void claimsThatRotInOneFolderAreWrittenAgainFromTheOther() {
+    story.block(0, 2);
+    story.mesh.run(300_000);
+
+    for (MemoryFolder folder : List.of(shared.data(), shared.besideKey())) {
+      shared.kill();
+      MemoryFolder.Content files = folder.backup();
+      files.records().clear();
+      folder.restore(files);
+      assertStartsWithTheBlock();
+    }
+  }
+
+  private void assertStartsWithTheBlock() {
+    story.mesh.cut(seat -> seat == 2);
+    shared.start();
+    story.mesh.run(11_000);
+    assertThat(Story.blocks(shared)).isTrue();
+  }
+}
