@@ -9,6 +9,7 @@ import repmesh.core.roster.Roster;
 import repmesh.core.testing.MemoryFolder;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
+import repmesh.testing.KnownBug;
 
 /** Of 5 seats, 3 are a wide majority. Seat 2 is all that two of those have in common. */
 class SavedHistoryTest {
@@ -18,6 +19,16 @@ class SavedHistoryTest {
 
   @Test
   void aNewKeyOnAnEmptyMachineMakesNobodyFreshUntilItHasCaughtUp() {
+    replaceTheSharedSeat(MemoryFolder.Content.empty());
+  }
+
+  @Test
+  @KnownBug("new-key-on-old-backup-votes")
+  void norDoesOneOnAnOldBackup() {
+    replaceTheSharedSeat(shared.data().backup());
+  }
+
+  private void replaceTheSharedSeat(MemoryFolder.Content data) {
     away.forEach(TestNode::kill);
     story.block(0, 2);
     shared.kill();
@@ -26,7 +37,8 @@ class SavedHistoryTest {
     away.forEach(TestNode::start);
     story.publish(next);
     away.getFirst().core().enrol(TestMesh.sign(next), _ -> {});
-    story.mesh.add(5, TestMesh.sign(next), null).start();
+    story.mesh.add(5, TestMesh.sign(next), null).data().restore(data);
+    story.mesh.node(5).start();
 
     story.always(40_000, Story::blocksIfFresh);
     story.mesh.heal();
