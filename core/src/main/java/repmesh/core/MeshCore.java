@@ -177,7 +177,8 @@ public final class MeshCore {
             this::sections,
             () -> condition() == Condition.FRESH,
             this::isOverloaded,
-            rules::lifeMillis);
+            rules::lifeMillis,
+            this::restated);
 
     storedLogs =
         new StoredLogs(
@@ -543,6 +544,10 @@ public final class MeshCore {
     if (lateOutcomes != null) {
       lateOutcomes.stored(page);
     }
+  }
+
+  private void restated(List<Entry> verdicts) {
+    pool.posted(verdicts, null);
   }
 
   private boolean isOverloaded() {

@@ -77,10 +77,10 @@ public final class RecalledVerdicts {
     for (long left = ENTRIES_PER_STEP; left > 0 && hasMore(); left -= ENTRIES_PER_PAGE) {
       Page page = hasMoreOnDisk ? readNext() : refilled.remove();
       if (page != null && isLive(page.stampMillis())) {
-        page.entries().stream()
+        page.stated().stream()
             .filter(decisions::isLocalEvidence)
             .forEach(entry -> decisions.recalled(entry, page.stampMillis()));
-        left -= page.header().entryCount();
+        left -= page.header().statedCount();
       }
     }
   }

@@ -87,7 +87,8 @@ public final class Replication {
       Supplier<Sections> sections,
       BooleanSupplier isFresh,
       BooleanSupplier isOverloaded,
-      LongSupplier lifeMillis) {
+      LongSupplier lifeMillis,
+      Consumer<List<Entry>> restated) {
     this.machine = machine;
     this.self = peers.self();
     this.membership = membership;
@@ -148,7 +149,8 @@ public final class Replication {
     archivedElsewhere = new ArchivedElsewhere(machine.disk());
     Salt salt = Salt.draw(machine.random());
     var unanswered =
-        new UnansweredRequests(machine.disk(), salt, file.tail(), clock, lifeMillis, this::restate);
+        new UnansweredRequests(
+            machine.disk(), salt, file.tail(), clock, lifeMillis, post -> restate(post, restated));
     acknowledgements =
         new Acknowledgements(
             self, pages, file, rounds, wanted, unanswered, this::isArchived, isFresh);
@@ -368,7 +370,8 @@ public final class Replication {
     return Math.min(maySign ? author.poll() : Long.MAX_VALUE, receipts.poll());
   }
 
-  private void restate(Post verdicts) {
+  private void restate(Post verdicts, Consumer<List<Entry>> restated) {
+    restated.accept(verdicts.entries());
     author.post(verdicts, knowsLog(), true);
   }
 

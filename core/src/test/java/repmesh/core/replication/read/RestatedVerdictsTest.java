@@ -8,6 +8,10 @@ import static repmesh.core.replication.read.Reads.verdict;
 import static repmesh.core.replication.read.Reads.write;
 
 import org.junit.jupiter.api.Test;
+import repmesh.core.decision.state.State;
+import repmesh.core.log.entry.Category;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.Kind;
 import repmesh.core.roster.Rules;
 import repmesh.core.testing.TestMesh;
 
@@ -34,5 +38,27 @@ class RestatedVerdictsTest {
     assertThat(mesh.node(1).core().lastPage(0).number()).isEqualTo(5);
     assertThat(readAt(mesh, _ -> true, 0, 100, true)).containsOnly(entries(1, 4));
     assertThat(read(mesh, 1, 0, 3, 100, false)).isEqualTo(entries(3, 4));
+  }
+
+  @Test
+  void aSureOneBlocksLocallyAgainAndAfterARestartToo() {
+    var mesh = new TestMesh(7, 2, new Rules(0.21, 60_000, 60_000));
+    mesh.awaitAll(20_000, node -> node.core().unreadyReason() == null);
+    var sure = new Entry(Kind.ATTACK, verdict(1).prefix(), Category.SCAN, 99);
+    mesh.cut(seat -> seat == 0);
+    var _ = mesh.node(0).post("key", sure);
+    mesh.run(70_000);
+    mesh.heal();
+    mesh.run(10_000);
+    assertThat(mesh.node(0).stateOf(sure.prefix())).isEqualTo(State.NONE);
+
+    var _ = mesh.node(0).post("key", sure);
+    mesh.run(2_000);
+    assertThat(mesh.node(0).stateOf(sure.prefix())).isEqualTo(State.LOCAL);
+
+    mesh.node(0).kill();
+    mesh.node(0).start();
+    mesh.run(15_000);
+    assertThat(mesh.node(0).stateOf(sure.prefix())).isEqualTo(State.LOCAL);
   }
 }
