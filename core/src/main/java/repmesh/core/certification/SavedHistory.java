@@ -84,13 +84,15 @@ final class SavedHistory {
     return isComplete;
   }
 
-  /** Whether neither folder takes writes, so that a restart would forget what is named now. */
+  /**
+   * Whether the folder beside the key takes no writes, so that a wipe would forget what is named
+   * now.
+   */
   boolean cannotSave() {
     KeyFolder folder = machine.keyFolder();
-    return machine.disk().failure() != null
-        && (keyDisk.failure() != null
-            || Stream.of(folder.tail(), folder.marks(), folder.keptPages(), folder.certifiedTime())
-                .anyMatch(file -> file.failure() != null));
+    return keyDisk.failure() != null
+        || Stream.of(folder.tail(), folder.marks(), folder.keptPages(), folder.certifiedTime())
+            .anyMatch(file -> file.failure() != null);
   }
 
   /** Comes after the save that makes it so. */

@@ -88,6 +88,18 @@ class SavedHistoryTest {
   }
 
   @Test
+  void norDoesOneThatCannotSaveBesideItsKey() {
+    away.forEach(TestNode::kill);
+    shared.besideKey().report("it is full");
+
+    story.say(Kind.ATTACK, Story.TARGET, 0, 2);
+
+    story.always(15_000, node -> !node.core().decisions().isCertified(Story.TARGET));
+    shared.besideKey().report(null);
+    story.await(node -> node.core().decisions().isCertified(Story.TARGET));
+  }
+
+  @Test
   void certificatesOfClaimsThatCouldNotBeWrittenLeaveTheOlderOnes() {
     story.block(0, 2);
     story.mesh.run(130_000);

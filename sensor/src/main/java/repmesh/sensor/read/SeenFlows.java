@@ -55,7 +55,7 @@ public final class SeenFlows {
     Flow news = flow;
     if (slots[at + CHECK] == (int) (hash >>> 32)
         && Math.abs(end - slots[at + END]) <= MEMORY_MILLIS) {
-      if (slots[at + PLACE] != place && start - slots[at + END] <= HANDOVER_MILLIS) {
+      if (slots[at + PLACE] != place && end - slots[at + END] <= HANDOVER_MILLIS) {
         return null;
       }
       var step =

@@ -192,6 +192,18 @@ class ExporterQuirksTest {
   }
 
   @Test
+  void aRecordFromBeforeTheRateHidesNoFloodThatKeepsItsFirstStart() {
+    send(TEMPLATE + flow(45_000, 17, 0, 6_001, 360_060, 60_000, 480_000));
+    send(rate(1, 0));
+    int told = 0;
+    for (int minute = 2; minute < 10; minute++) {
+      send(flow(45_000, 17, 0, 6_001, 360_060, 60_000 * minute, 60_000 * (9 - minute)));
+      told += detectors.conclude().size();
+    }
+    assertThat(told).isPositive();
+  }
+
+  @Test
   void aLastingFloodIsToldAgainThoughItsRecordsKeepTheFirstStart() {
     send(TEMPLATE);
     int told = 0;

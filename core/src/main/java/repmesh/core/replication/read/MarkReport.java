@@ -33,15 +33,16 @@ public record MarkReport(
   }
 
   public static MarkReport read(ByteReader in) {
-    return new MarkReport(
-        in.fixed64(),
-        Head.read(in),
-        Head.read(in),
-        in.number(),
-        in.number(),
-        in.flag(),
-        in.remaining() > 0 ? in.number() : ANY_TERM,
-        in.remaining() > 0 && in.flag());
+    long id = in.fixed64();
+    Head mark = Head.read(in);
+    Head finalHead = Head.read(in);
+    long lastReceipt = in.number();
+    long nextReceipt = in.number();
+    boolean hasSought = in.flag();
+    return in.remaining() == 0
+        ? new MarkReport(id, mark, finalHead, lastReceipt, nextReceipt, hasSought)
+        : new MarkReport(
+            id, mark, finalHead, lastReceipt, nextReceipt, hasSought, in.number(), in.flag());
   }
 
   @Override
