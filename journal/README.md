@@ -182,8 +182,6 @@ Those of the third core that are fixed:
 - [cdn-accused-by-raw-rule](bugs/cdn-accused-by-raw-rule.md)
 - [confirmations-dropped](bugs/confirmations-dropped.md)
 - [broad-rule-accuses](bugs/broad-rule-accuses.md)
-- [cap-drops-deny-at-restart](bugs/cap-drops-deny-at-restart.md)
-- [cdn-accused-by-raw-rule](bugs/cdn-accused-by-raw-rule.md)
 - [copytruncate](bugs/copytruncate.md)
 - [customer-suspected-after-restart](bugs/customer-suspected-after-restart.md)
 - [cut-export-exits-0](bugs/cut-export-exits-0.md)
