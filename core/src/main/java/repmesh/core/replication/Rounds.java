@@ -27,6 +27,9 @@ final class Rounds {
   private static final long MAX_LATENCY_MILLIS = Post.TIMEOUT_MILLIS / 3;
   private static final int MAX_DOUBLINGS = 2;
 
+  /** A post may wait so long for its page, and as long again for that to be stored. */
+  private static final long MAX_PACE_MILLIS = Post.TIMEOUT_MILLIS / 2;
+
   /** Those of the tail, and old pages whose requests are retried. */
   private static final int MAX_ROUNDS = 64;
 
@@ -164,7 +167,7 @@ final class Rounds {
         Math.max(
             storingMillis,
             oldest == null ? 0 : (double) (clock.uptimeMillis() - oldest.beganMillis));
-    return Math.min(MAX_LATENCY_MILLIS, Math.round(2 * (millis - PATIENCE_MILLIS)));
+    return Math.min(MAX_PACE_MILLIS, Math.round(2 * (millis - PATIENCE_MILLIS)));
   }
 
   long storedEntries() {
