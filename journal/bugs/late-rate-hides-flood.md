@@ -10,4 +10,4 @@
 
 **Test.** `ExporterQuirksTest`, and its case.
 
-**Cost.** None. The two minutes remain, as rerouted-flood-is-hidden.
+**Cost.** None. The two minutes remain, as moved-flow-waits.
