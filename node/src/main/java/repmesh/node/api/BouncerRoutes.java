@@ -2,12 +2,15 @@ package repmesh.node.api;
 
 import static repmesh.node.crypto.NodeSalt.SALT;
 
+import io.netty.util.NetUtil;
+import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -151,10 +154,7 @@ final class BouncerRoutes {
     Bouncers.Client bouncer = client(request);
     var filter = new DecisionFilter(request);
     boolean startup = "true".equalsIgnoreCase(request.parameter("startup"));
-    long connection =
-        OF_PROXIES.stream().anyMatch(request.headers()::contains)
-            ? Bouncers.NO_CONNECTION
-            : request.client().connection();
+    long connection = connectionOf(request);
     return oneList
         .pass(request, () -> offload.run(() -> news(bouncer, connection, filter, startup)))
         .thenApply(this::tell);
@@ -251,8 +251,26 @@ final class BouncerRoutes {
         !bouncers().isAddressKey(key)
             && !product.equals(TRAEFIK)
             && new DecisionFilter(request).wants("range");
-    return new Bouncers.Client(
-        key, request.client().address().getHostAddress(), product, takesRanges);
+    InetAddress address = forwardedFor(request).orElse(request.client().address());
+    return new Bouncers.Client(key, address.getHostAddress(), product, takesRanges);
+  }
+
+  private static long connectionOf(Request request) {
+    if (forwardedFor(request).isPresent()) {
+      return Bouncers.FORWARDED;
+    }
+    return OF_PROXIES.stream().anyMatch(request.headers()::contains)
+        ? Bouncers.NO_CONNECTION
+        : request.client().connection();
+  }
+
+  /** It only tells apart the holders of one key, so it need not be trusted. */
+  private static Optional<InetAddress> forwardedFor(Request request) {
+    return Stream.of("X-Forwarded-For", "X-Real-IP")
+        .flatMap(name -> Stream.ofNullable(request.header(name)))
+        .map(hops -> NetUtil.createInetAddressFromIpAddressString(hops.split(",", 2)[0].strip()))
+        .filter(Objects::nonNull)
+        .findFirst();
   }
 
   private OptionalInt keyOf(@Nullable String key) {

@@ -45,6 +45,7 @@ final class BouncerPosition {
   private static final List<Integer> REMINDER_MINUTES = List.of(1, 2, 4, 8, 16, 32);
 
   private static final long MARK_MILLIS = 1_000;
+  private static final int MOST_STARTS = 256;
 
   /** Every answer has had the changes up to this one since that much polling. */
   private record Sent(long change, long pollingMillis) {}
@@ -65,7 +66,11 @@ final class BouncerPosition {
   /** Repeats that are owed to a slow bouncer, oldest first. */
   private final SaltedSet<Prefix> backlog = new SaltedSet<>(SALT);
 
+  /** The last change in each, oldest first. */
+  private final ArrayDeque<Long> lastAnswers = new ArrayDeque<>();
+
   private final Bouncers.Client client;
+  private int starts;
   private long shortestGapMillis = Long.MAX_VALUE;
   private long countedMinutes;
   private long heardChange;
@@ -80,6 +85,7 @@ final class BouncerPosition {
     boolean wasAlone = connections.isAlone();
     if (startup) {
       connections.started(connection);
+      starts = Math.min(starts + 1, MOST_STARTS);
     }
     long sent =
         connections.polled(connection, log.lastChange(), LEAST_BACKLOG_PER_ANSWER, nowMillis);
@@ -88,6 +94,12 @@ final class BouncerPosition {
       marks.clear();
     }
     long heard = heardChange;
+    long roundAgo = noteAnswer(log.lastChange());
+    // Packets pass at each deletion, so a named machine gets one for each bouncer that it may run.
+    long renewed =
+        sent != UNKNOWN
+            ? sent
+            : connection == Bouncers.FORWARDED ? Math.max(heard, roundAgo) : heard;
     long gapMillis = Math.max(0, nowMillis - polledMillis);
     shortestGapMillis = Math.min(shortestGapMillis, gapMillis);
     polledMillis = nowMillis;
@@ -114,8 +126,7 @@ final class BouncerPosition {
     var poll = new Bouncers.Poll(new ArrayList<>(), new ArrayList<>(), owedLifts, owedAfter);
     for (Ban ban : told) {
       (log.isBanned(ban.prefix()) ? poll.added() : poll.deleted()).add(ban);
-      boolean isUnheard = ban.change() > (sent != UNKNOWN ? sent : heard);
-      if (client.ignoresRenewals() && !startup && ban.isRenewal() && isUnheard) {
+      if (client.ignoresRenewals() && !startup && ban.isRenewal() && ban.change() > renewed) {
         poll.deleted().add(ban);
       }
     }
@@ -125,7 +136,14 @@ final class BouncerPosition {
   void goBackTo(long change) {
     heardChange = Math.min(heardChange, change);
     marks.clear();
+    lastAnswers.clear();
     connections.goBackTo(change);
+  }
+
+  /** Returns the last change that has been in as many answers as bouncers have started. */
+  private long noteAnswer(long change) {
+    lastAnswers.add(change);
+    return lastAnswers.size() > Math.max(1, starts) ? lastAnswers.remove() : 0;
   }
 
   /** A slow bouncer's gap may be long just because it is busy. */

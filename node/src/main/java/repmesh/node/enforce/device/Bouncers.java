@@ -21,6 +21,9 @@ public final class Bouncers implements Device {
   /** For a poll whose connection says nothing about who sent it. */
   public static final long NO_CONNECTION = 0;
 
+  /** The same, but a proxy has named the machine that it came from. */
+  public static final long FORWARDED = -1;
+
   static final long SILENCE_MILLIS = 120_000;
   private static final String FIREWALL = "crowdsec-firewall-bouncer";
 

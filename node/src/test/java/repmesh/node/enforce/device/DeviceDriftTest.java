@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import repmesh.core.log.entry.Prefix;
 import repmesh.node.config.Enforcing;
+import repmesh.testing.KnownBug;
 
 /** Ways in which a bouncer could come to differ from what the node has decided. */
 final class DeviceDriftTest {
@@ -151,6 +152,46 @@ final class DeviceDriftTest {
       assertThat(millis < 60_000 || told.size() == burst.size()).isTrue();
     }
     assertThat(told.values()).allMatch(millis -> millis >= LEASE_MILLIS / 3);
+  }
+
+  @Test
+  void replicasThatStartOnOneConnectionOfAProxyEachGetABurst() {
+    eachPooledReplicaGetsABurst(true);
+  }
+
+  @Test
+  @KnownBug("unseen-replicas")
+  void soDoThoseThatStartedBeforeTheNodeDid() {
+    eachPooledReplicaGetsABurst(false);
+  }
+
+  private void eachPooledReplicaGetsABurst(boolean startsAreSeen) {
+    for (int poll = 0; poll < 18; poll++) {
+      if (poll == 12) {
+        bouncers.change(networks(5_000), List.of(), 10_000L * poll);
+      }
+      boolean starts = startsAreSeen && poll < 6;
+      assertThat(bouncers.poll(RANGES, CONNECTION, starts, 10_000L * poll).added().size())
+          .isEqualTo(poll < 12 ? 0 : 5_000);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,true", "1,false", "3,true"})
+  void eachBouncerOfAMachineThatAProxyNamesDeletesOnceForARenewal(int count, boolean starts) {
+    var deletions = new int[count];
+    for (int poll = 0; poll < 600; poll++) {
+      if (poll == 10 || poll == 300) {
+        bouncers.change(List.of(HOST), List.of(), 1_000L * poll);
+      }
+      deletions[poll % count] +=
+          bouncers
+              .poll(ADDRESSES, Bouncers.FORWARDED, starts && poll < count, 1_000L * poll)
+              .deleted()
+              .size();
+    }
+
+    assertThat(deletions).containsOnly(1);
   }
 
   private static List<Prefix> networks(int count) {

@@ -1,0 +1,15 @@
+# A proxy that shares one connection hid replicas (partly fixed)
+
+**Found by** a model that wrote none of the code, testing the fixes of the bouncers.
+
+**How it showed.** Six bouncers behind a proxy with one upstream connection and no header held between 199 and 1,000 of 1,000 bans.
+
+**Cause.** Two polls in a row on one connection were taken as proof of a lone bouncer, whose repeats are rationed.
+
+**Fix.** A new process cannot use an old connection. So a start on a used one proves a proxy, and that client's connections then count for nothing.
+
+It stays open where every replica started before the node. Their requests are then the same bytes, at the same times, as those of one bouncer that polls six times as often. That one [must not get a burst again at once](bouncer-repeats-delay-blocks.md), and they must. Two ways out were weighed and not built. A `Host` header with another port also marks every container with a mapped port. A late poll after a long answer shows a lone bouncer only after it has had the burst twice. What is left to try is to keep the proof across restarts.
+
+**Test.** `DeviceDriftTest.replicasThatStartOnOneConnectionOfAProxyEachGetABurst`. `soDoThoseThatStartedBeforeTheNodeDid` is expected to fail.
+
+**Cost.** A lone bouncer that restarts behind such a proxy gets the repeats of replicas.
