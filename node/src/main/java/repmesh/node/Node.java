@@ -115,6 +115,7 @@ public final class Node implements AutoCloseable {
       rosterCopy.keep(onCore(core::roster));
       onCore(core::warnings).forEach(warning -> LOG.warn("{}", warning));
       history.start(core);
+      events.takeDoubtsFrom(core::isInDoubt);
       stops.push(history::close);
       enforcement.start(core);
       var sensors =

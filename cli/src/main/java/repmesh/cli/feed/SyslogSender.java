@@ -49,8 +49,13 @@ final class SyslogSender implements AutoCloseable {
   private final boolean isTcp;
   private final Deque<Sent> recent = new ArrayDeque<>();
   private int failures;
+
+  /** Of idle connections. One may be a crash of the collector. */
+  private int resets;
+
   private boolean isImpatient;
   private long openAtNanos;
+  private long wroteAtNanos;
   private @Nullable Socket stream;
   private @Nullable DatagramSocket datagrams;
 
@@ -99,6 +104,13 @@ final class SyslogSender implements AutoCloseable {
         if (isImpatient) {
           keepBusy(again.getLast());
         }
+      }
+      // Some collectors reset idle connections, and each reset would bring all lines again.
+      if (resets > 1
+          && stream != null
+          && !stream.isOutputShutdown()
+          && openAtNanos - wroteAtNanos > LEAST_IDLE.toNanos()) {
+        stream.shutdownOutput();
       }
     } catch (IOException e) {
       throw failed(e);
@@ -161,6 +173,7 @@ final class SyslogSender implements AutoCloseable {
       String text =
           messages.stream().map(sent -> sent.message + "\n").collect(Collectors.joining());
       streamTo(address).getOutputStream().write(text.getBytes(UTF_8));
+      wroteAtNanos = System.nanoTime();
       return;
     }
     for (Sent sent : messages) {
@@ -170,7 +183,8 @@ final class SyslogSender implements AutoCloseable {
   }
 
   private Socket streamTo(InetSocketAddress address) throws IOException {
-    if (stream == null) {
+    if (stream == null || stream.isOutputShutdown()) {
+      close();
       stream = new Socket();
       stream.connect(address, DIALLING_MILLIS);
       stream.setSoTimeout(1);
@@ -198,6 +212,9 @@ final class SyslogSender implements AutoCloseable {
       return stream != null && stream.getInputStream().read() < 0;
     } catch (SocketTimeoutException _) {
       return false;
+    } catch (IOException e) {
+      resets++;
+      throw e;
     }
   }
 }

@@ -180,6 +180,36 @@ final class FeedCommandTest {
   }
 
   @Test
+  void aCollectorThatResetsIdleConnectionsIsLeftNoneToReset() throws IOException {
+    try (var collector = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        var sender = new SyslogSender(URI.create("tcp://127.0.0.1:" + collector.getLocalPort()))) {
+      sender.send(
+          "a",
+          List.of(JsonNodeFactory.instance.objectNode().put("event", "allow").put("time", "-")));
+      for (int resets = 0; resets < 2; resets++) {
+        try (Socket idle = collector.accept()) {
+          idle.setSoLinger(true, 0);
+        }
+        assertThatThrownBy(sender::check).hasMessageContaining("reset");
+        sender.check();
+      }
+
+      try (Socket idle = collector.accept()) {
+        idle.setSoTimeout(PATIENCE_MILLIS);
+        var all = threads.submit(() -> idle.getInputStream().readAllBytes());
+        while (!all.isDone()) {
+          sender.check();
+        }
+        assertThat(all.resultNow()).asString(UTF_8).hasLineCount(1);
+      }
+      sender.check();
+      assertThat(sender.failures()).isEqualTo(2);
+      collector.setSoTimeout(100);
+      assertThatThrownBy(collector::accept).isInstanceOf(SocketTimeoutException.class);
+    }
+  }
+
+  @Test
   void theResetAfterARestartWaitsForChangesThatAreSlowToCome(@TempDir Path folder)
       throws IOException {
     Path place = Files.writeString(folder.resolve("place"), "a-1\n" + PARTNER + "\n");

@@ -6,6 +6,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.decision.state.State;
 import repmesh.core.log.entry.Prefix;
@@ -32,6 +33,7 @@ public final class Events {
   private Condition condition = Condition.SYNCING;
   private Set<State> awaited = Set.of();
   private @Nullable Runnable waiting;
+  private Predicate<Prefix> isInDoubt = _ -> false;
 
   /** The node's state, and how many prefixes are in each, at one moment. */
   record Census(Condition condition, long[] prefixesByState, long blocksBegun) {
@@ -59,7 +61,8 @@ public final class Events {
   }
 
   public synchronized void changed(Prefix prefix, State from, State to) {
-    var change = new Change(prefix, from, to, isStale(), clock.getAsLong());
+    boolean stale = isStale() || (to == State.BLOCK && isInDoubt.test(prefix));
+    var change = new Change(prefix, from, to, stale, clock.getAsLong());
     ring.add(change);
     prefixesByState[from.ordinal()]--;
     prefixesByState[to.ordinal()]++;
@@ -69,6 +72,11 @@ public final class Events {
       waiting = null;
       wake.run();
     }
+  }
+
+  /** A block that may be over is told as stale. The test runs on the core's thread. */
+  public synchronized void takeDoubtsFrom(Predicate<Prefix> test) {
+    isInDoubt = test;
   }
 
   public synchronized void conditionChanged(Condition condition) {

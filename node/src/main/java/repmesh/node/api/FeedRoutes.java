@@ -68,7 +68,8 @@ final class FeedRoutes {
       Decision decision,
       @Nullable Block block,
       @Nullable Block repeatHold,
-      List<PolicyView.InForce> policy) {}
+      List<PolicyView.InForce> policy,
+      boolean inDoubt) {}
 
   private record Explained(List<Reason> reasons, boolean stale) {}
 
@@ -124,7 +125,8 @@ final class FeedRoutes {
         decision,
         node.pooledBlock(decision.prefix()),
         node.repeatHold(decision.prefix()),
-        isListed ? node.policy().around(decision.prefix()) : List.of());
+        isListed ? node.policy().around(decision.prefix()) : List.of(),
+        node.isInDoubt(decision.prefix()));
   }
 
   private static void write(Reason reason, double threshold, JsonGenerator out) {
@@ -135,6 +137,9 @@ final class FeedRoutes {
     out.writeNumberProperty("support", decision.support());
     out.writeNumberProperty("clear", decision.clear());
     out.writeNumberProperty("sites", decision.sites());
+    if (reason.inDoubt) {
+      out.writeBooleanProperty("stale", true);
+    }
     boolean isAllowed = decision.state() == State.ALLOWED;
     if (isAllowed || decision.state() == State.DENIED) {
       reason.policy.stream()
@@ -253,7 +258,9 @@ final class FeedRoutes {
                 file = file == null ? new IndicatorFile(indicators, mesh) : file;
                 IndicatorTable into = file.table();
                 into.beginWalk(nowMillis);
-                found.pieces(State.BLOCK).forEach(piece -> into.see(piece.block()));
+                found
+                    .pieces(State.BLOCK)
+                    .forEach(piece -> into.see(piece.block(), piece.inDoubt()));
                 into.endWalk();
                 file.save();
                 return into;

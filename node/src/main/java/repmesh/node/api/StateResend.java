@@ -63,7 +63,8 @@ final class StateResend implements DecisionWalks.Visitor {
     State state = formerStates.getOrDefault(prefix, node.stateOf(prefix));
     if (state != State.NONE && states.contains(state)) {
       Moment then = Objects.requireNonNull(start);
-      resend.add(new Change(prefix, State.NONE, state, then.stale, then.meshMillis));
+      boolean stale = then.stale || node.isInDoubt(prefix);
+      resend.add(new Change(prefix, State.NONE, state, stale, then.meshMillis));
     }
   }
 }

@@ -16,8 +16,9 @@ import repmesh.core.decision.state.Block;
  *
  * @param addedMicros when this node published it. No two have the same
  * @param hasEnded whether the block has run out, been lifted, or been allowed
+ * @param inDoubt whether it may have, as when its lift waits for silent seats
  */
-public record Indicator(UUID id, Block block, long addedMicros, boolean hasEnded) {
+public record Indicator(UUID id, Block block, long addedMicros, boolean hasEnded, boolean inDoubt) {
   private static final DateTimeFormatter MICROS =
       new DateTimeFormatterBuilder().appendInstant(6).toFormatter(Locale.ROOT);
 

@@ -23,10 +23,12 @@ import repmesh.core.log.entry.Prefix;
 
 /**
  * What the feeds have published, so that a later run can revoke it. A line is one version of an
- * indicator: {@code ID PREFIX SINCE UNTIL ADDED ENDED CHECKSUM}. For one thread at a time.
+ * indicator: {@code ID PREFIX SINCE UNTIL ADDED ENDED CHECKSUM}, where ENDED is true, false or
+ * maybe. For one thread at a time.
  */
 public final class IndicatorFile {
   private static final int SPARE_LINES = 10_000;
+  private static final String MAYBE = "maybe";
 
   private final Path file;
   private final Hash mesh;
@@ -84,7 +86,8 @@ public final class IndicatorFile {
       for (Indicator it : some) {
         Block block = it.block();
         String times = block.sinceMillis() + " " + block.untilMillis() + " " + it.addedMicros();
-        out.write(withChecksum(it.id() + " " + block.prefix() + " " + times + " " + it.hasEnded()));
+        String ended = it.inDoubt() ? MAYBE : Boolean.toString(it.hasEnded());
+        out.write(withChecksum(it.id() + " " + block.prefix() + " " + times + " " + ended));
         out.write('\n');
         lines++;
       }
@@ -97,7 +100,8 @@ public final class IndicatorFile {
         UUID.fromString(words[0]),
         new Block(Prefix.parse(words[1]), Long.parseLong(words[2]), Long.parseLong(words[3])),
         Long.parseLong(words[4]),
-        Boolean.parseBoolean(words[5]));
+        Boolean.parseBoolean(words[5]),
+        words[5].equals(MAYBE));
   }
 
   private String withChecksum(String text) {

@@ -42,7 +42,9 @@ public record MispEvent(Roster roster, long nowMillis) {
     out.writeStringProperty("value", value(indicator));
     out.writeStringProperty(
         "comment",
-        "A quorum accused it. Blocked until " + Json.time(indicator.block().untilMillis()));
+        (indicator.inDoubt() ? "Stale: it may be over. " : "")
+            + "A quorum accused it. Blocked until "
+            + Json.time(indicator.block().untilMillis()));
 
     out.writeStringProperty("timestamp", Long.toString(indicator.addedMicros() / 1_000_000));
     out.writeBooleanProperty("to_ids", !indicator.hasEnded());

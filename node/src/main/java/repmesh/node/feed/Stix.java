@@ -33,6 +33,9 @@ public final class Stix {
     out.writeStringProperty("valid_from", Json.time(block.sinceMillis()));
     out.writeStringProperty("valid_until", Json.time(block.untilMillis()));
     out.writeBooleanProperty("revoked", indicator.hasEnded());
+    if (indicator.inDoubt()) {
+      out.writeArrayPropertyStart("labels").writeString("stale").writeEndArray();
+    }
   }
 
   /** What a TAXII manifest says of it. */

@@ -74,12 +74,42 @@ final class FeedRoutesTest {
     }
   }
 
+  @Test
+  void everyFeedMarksABlockWhoseLiftWaitsForSilentSeats(@TempDir Path folder) throws IOException {
+    try (var mesh = new SmallMesh(folder, 7)) {
+      mesh.startAll();
+      CheckedClient client = mesh.client(0);
+      mesh.say("attack", PREFIXES.subList(0, 1), 1, 2);
+      Served.await("an indicator", () -> client.read(OBJECTS).has("objects"));
+      assertThat(client.read(OBJECTS).at("/objects/0").has("labels")).isFalse();
+
+      mesh.stop(5);
+      mesh.stop(6);
+      mesh.say("clear", PREFIXES.subList(0, 1), 3, 4);
+
+      Served.await(
+          "the label",
+          () -> client.get(OBJECTS).json().at("/objects/0/labels").toString().contains("stale"));
+      String event =
+          "/v1/misp/%s.json"
+              .formatted(client.read("/v1/misp/manifest.json").propertyNames().toArray());
+      assertThat(client.read(event).at("/Event/Attribute/0/comment").asString())
+          .startsWith("Stale");
+      assertThat(client.read("/v1/reasons?prefixes=192.0.2.7/32").findValuesAsString("stale"))
+          .contains("true");
+      try (var events = client.subscribe("/v1/events?states=block", "Last-Event-ID: 0")) {
+        assertThat(events.next().toString()).contains("\"stale\":true");
+      }
+    }
+  }
+
   /** Comparing each word with each indicator would be 50 billion steps. */
   @Test
   @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void aFilterOfManyWordsCostsNoMoreForEachIndicator(@TempDir Path folder) throws IOException {
     var table = new IndicatorTable(Hash.NONE);
-    IntStream.range(0, 100_000).forEach(i -> table.see(new Block(Prefix.v4(i << 8, 24), 1, 2)));
+    IntStream.range(0, 100_000)
+        .forEach(i -> table.see(new Block(Prefix.v4(i << 8, 24), 1, 2), false));
     String words =
         IntStream.range(0, 500_000).mapToObj(i -> "a" + i).collect(Collectors.joining(","));
     var request =
