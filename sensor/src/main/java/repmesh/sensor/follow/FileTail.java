@@ -133,7 +133,7 @@ final class FileTail implements LineSource {
   }
 
   /** Only a renaming shows that no bytes lie between the two files. */
-  private String lineToCarry() {
+  private String lineToCarry() throws IOException {
     String start =
         spentAt == null
             ? log.unfinishedLine()
@@ -142,7 +142,7 @@ final class FileTail implements LineSource {
       // What is lost may have ended inside a line.
       return Lines.GAP;
     }
-    boolean isSeamless = spentAt == null && log.isOriginal();
+    boolean isSeamless = spentAt == null && (log.isOriginal() || log.wasRenamedFrom(file));
     return isSeamless ? start : start.isEmpty() ? Lines.POSSIBLE_GAP : Lines.GAP;
   }
 

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
@@ -50,6 +51,21 @@ final class OpenLog implements Closeable {
   /** Whether the writer wrote to this very file, so that it lacks nothing. */
   boolean isOriginal() {
     return compressed == null && key().equals(mark.liveKey());
+  }
+
+  /** Whether it was compressed after a renaming. Copying and emptying keeps the live file's key. */
+  boolean wasRenamedFrom(Path live) throws IOException {
+    String before = mark.liveKey();
+    if (compressed == null || before == null) {
+      return false;
+    }
+    try {
+      String now = keyOf(live);
+      // A device may have another number after a reboot.
+      return !now.replaceFirst("dev=\\w+", "").equals(before.replaceFirst("dev=\\w+", ""));
+    } catch (NoSuchFileException _) {
+      return true;
+    }
   }
 
   static String keyOf(Path file) throws IOException {
