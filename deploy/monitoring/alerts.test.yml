@@ -45,7 +45,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, job: repmesh, instance: a, state: syncing}
             exp_annotations:
-              summary: "a has not caught up in 10 minutes. Check its CPU and its links."
+              summary: "a has been syncing at every scrape for 10 minutes. That takes 10 s, so it keeps restarting or is stuck."
 
   - name: a node that is behind but says fresh, and not one that is stale
     interval: 1m

@@ -22,7 +22,7 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has not caught up in 10 minutes. Check its CPU and its links."
+          summary: "{{ $labels.instance }} has been syncing at every scrape for 10 minutes. That takes 10 s, so it keeps restarting or is stuck."
 
       - alert: RepmeshNodeBehind
         expr: repmesh_lag_seconds > 5 and ignoring (state) repmesh_state{state="fresh"} == 1
