@@ -25,7 +25,10 @@ public final class SeenFlows {
   /** TCP's keep-alives are two hours apart unless a program asks for less. */
   private static final int MEMORY_MILLIS = 3 * 3_600_000;
 
-  /** Another place takes over once it has seen the connection for so much longer. */
+  /**
+   * Another place takes over once it has seen the connection for so much longer, or with a long
+   * record that begins where the last one ended. A short one may be a sample of the same time.
+   */
   private static final int HANDOVER_MILLIS = 120_000;
 
   /** Linux gives up a SYN after 127 s. */
@@ -55,7 +58,10 @@ public final class SeenFlows {
     Flow news = flow;
     if (slots[at + CHECK] == (int) (hash >>> 32)
         && Math.abs(end - slots[at + END]) <= MEMORY_MILLIS) {
-      if (slots[at + PLACE] != place && end - slots[at + END] <= HANDOVER_MILLIS) {
+      boolean goesOn =
+          start - slots[at + END] >= -SLACK_MILLIS
+              && end - start >= SHORTEST_ACTIVE_TIMEOUT_MILLIS - SLACK_MILLIS;
+      if (slots[at + PLACE] != place && !goesOn && end - slots[at + END] <= HANDOVER_MILLIS) {
         return null;
       }
       var step =

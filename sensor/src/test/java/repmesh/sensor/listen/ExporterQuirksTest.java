@@ -204,6 +204,33 @@ class ExporterQuirksTest {
   }
 
   @Test
+  void aFloodThatMovesToAnotherRouterCountsFromItsFirstRecordThere() {
+    send(TEMPLATE + flow(45_000, 17, 0, 10, 600, 1_000, 60_000));
+    address = "192.0.2.2/32";
+    send(TEMPLATE + flow(45_000, 17, 0, 3_000_001, 180_000_060, 60_000, 0));
+
+    assertThat(detectors.conclude()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1_500, 15_000, 58_500})
+  void twoRoutersThatTakeTurnsCountNoMomentTwice(int lagMillis) {
+    long packets = 0;
+    for (int age = 300_000; age >= 60_000; age -= 60_000) {
+      for (int router = 0; router < 2; router++) {
+        address = "192.0.2.%d/32".formatted(1 + router);
+        packets +=
+            send(TEMPLATE + flow(45_000, 17, 0, 6_000, 360_000, 60_000, age - router * lagMillis))
+                .stream()
+                .mapToLong(Flow::packets)
+                .sum();
+      }
+    }
+
+    assertThat(packets).isBetween(30_000L, 30_200L + lagMillis / 10);
+  }
+
+  @Test
   void aLastingFloodIsToldAgainThoughItsRecordsKeepTheFirstStart() {
     send(TEMPLATE);
     int told = 0;
