@@ -70,6 +70,7 @@ public final class Decisions {
   /** Were shown as allowed, and are in no other table any more. Oldest first. */
   private final SaltedSet<Prefix> onlyAllowed;
 
+  private final UnannouncedAllows unannounced;
   private RepeatOffenders repeats;
   private List<Prefix> allowedHere = List.of();
   private List<Prefix> allowedByPolicy = List.of();
@@ -96,6 +97,7 @@ public final class Decisions {
     suspected = new SensorAccusations(0, MOST_TO_LIMIT, salt);
     watched = new SaltedSet<>(salt);
     onlyAllowed = new SaltedSet<>(salt);
+    unannounced = new UnannouncedAllows(salt);
     repeats = new RepeatOffenders(rules.holdMillis(), 0, salt);
   }
 
@@ -388,6 +390,7 @@ public final class Decisions {
 
   /** Ends what has run out, and what the node can now be sure is over. */
   public void tick(boolean isTallied) {
+    unannounced.takeSome(this::announceFlip);
     repeats.expire(clock.nowMillis(), this::change);
     expire(certain, rules.lifeMillis());
     expire(possible, rules.lifeMillis());
@@ -436,25 +439,38 @@ public final class Decisions {
     var next =
         new Allowlist(Stream.concat(allowedHere.stream(), allowedByPolicy.stream()).toList());
     var before = new SaltedMap<Prefix, State>(salt);
+    Stream.concat(denied.keySet().stream(), nextDenied.keySet().stream())
+        .forEach(prefix -> before.put(prefix, announcedStateOf(prefix)));
     Allowlist changed = next.differenceFrom(allowlist);
     if (!changed.isEmpty()) {
-      Stream.of(
-              pooled.after(null).map(PooledBlocks.Shown::prefix),
-              certain.snapshot().stream(),
-              watched.stream(),
-              onlyAllowed.stream(),
-              denied.keySet().stream(),
-              repeats.prefixesHeld())
-          .flatMap(known -> known)
-          .filter(
-              prefix -> changed.covers(prefix) && allowlist.covers(prefix) != next.covers(prefix))
-          .forEach(prefix -> before.put(prefix, stateOf(prefix)));
+      unannounced.flip(
+          Stream.of(
+                  pooled.after(null).map(PooledBlocks.Shown::prefix),
+                  certain.snapshot().stream(),
+                  watched.stream(),
+                  onlyAllowed.stream(),
+                  repeats.prefixesHeld())
+              .flatMap(known -> known)
+              .filter(prefix ->
+                  changed.covers(prefix) && allowlist.covers(prefix) != next.covers(prefix))
+              .filter(prefix -> !before.containsKey(prefix)));
     }
-    Stream.concat(denied.keySet().stream(), nextDenied.keySet().stream())
-        .forEach(prefix -> before.put(prefix, stateOf(prefix)));
     allowlist = next;
     denied = nextDenied;
     before.forEach((prefix, state) -> announce(prefix, state, lessLocal(prefix, state), true));
+    unannounced.takeSome(this::announceFlip);
+  }
+
+  private State announcedStateOf(Prefix prefix) {
+    if (unannounced.take(prefix)) {
+      announceFlip(prefix);
+    }
+    return stateOf(prefix);
+  }
+
+  private void announceFlip(Prefix prefix) {
+    State before = allowlist.covers(prefix) ? stateUnlessAllowed(prefix) : State.ALLOWED;
+    announce(prefix, before, lessLocal(prefix, before), true);
   }
 
   /** Whatever is allowed or denied, which must not bear on anyone's credibility. */
@@ -483,9 +499,10 @@ public final class Decisions {
   }
 
   public State stateOf(Prefix prefix) {
-    if (allowlist.covers(prefix)) {
-      return State.ALLOWED;
-    }
+    return allowlist.covers(prefix) ? State.ALLOWED : stateUnlessAllowed(prefix);
+  }
+
+  private State stateUnlessAllowed(Prefix prefix) {
     if (denied.containsKey(prefix)) {
       return State.DENIED;
     }
@@ -580,7 +597,7 @@ public final class Decisions {
   }
 
   private void change(Prefix prefix, Runnable change) {
-    State before = stateOf(prefix);
+    State before = announcedStateOf(prefix);
     State beneath = lessLocal(prefix, before);
     boolean wasListed = before == State.ALLOWED && isListed(prefix);
     change.run();
@@ -598,7 +615,9 @@ public final class Decisions {
     if (after == State.ALLOWED && !isListed(prefix)) {
       if (wasListed && onlyAllowed.add(prefix) && onlyAllowed.size() > MOST_ONLY_ALLOWED) {
         // Its end could not be told later. A listing of the present would not have it either.
-        listener.changed(onlyAllowed.removeFirst(), State.ALLOWED, State.NONE);
+        Prefix oldest = onlyAllowed.removeFirst();
+        unannounced.take(oldest);
+        listener.changed(oldest, State.ALLOWED, State.NONE);
       }
     } else if (before == State.ALLOWED) {
       onlyAllowed.remove(prefix);

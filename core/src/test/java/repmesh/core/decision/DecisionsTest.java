@@ -3,6 +3,7 @@ package repmesh.core.decision;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import repmesh.core.decision.state.Block;
@@ -133,6 +134,33 @@ class DecisionsTest {
     node.core().decisions().allow(List.of());
 
     assertThat(node.changes().getLast().to()).isEqualTo(node.stateOf(TARGET));
+  }
+
+  @Test
+  void aWideAllowIsAnnouncedInStepsThatNeverSkipAState() {
+    Decisions decisions = node.core().decisions();
+    List<Prefix> many = IntStream.range(0, 70_000).mapToObj(i -> Prefix.v4(i << 8, 24)).toList();
+    many.forEach(it -> decisions.sensed(new Entry(Kind.ATTACK, it, Category.SCAN, 100), 0));
+    List<Prefix> all = List.of(Prefix.v4(0, 0));
+
+    decisions.allow(all);
+    assertThat(node.changes().size()).isLessThan(many.size() + 30_000);
+    assertThat(node.stateOf(many.getLast())).isEqualTo(State.ALLOWED);
+    decisions.suspect(many.getLast());
+    decisions.allow(List.of());
+    decisions.allow(all);
+    decisions.allow(List.of(Prefix.v4(0, 8)));
+    mesh.run(1_000);
+
+    var told = new TreeMap<Prefix, State>();
+    assertThat(
+            node.changes().stream()
+                .filter(it -> {
+                  State last = told.put(it.prefix(), it.to());
+                  return it.from() != (last == null ? State.NONE : last);
+                }))
+        .isEmpty();
+    assertThat(many.stream().filter(it -> told.get(it) != node.stateOf(it))).isEmpty();
   }
 
   private void restart() {
