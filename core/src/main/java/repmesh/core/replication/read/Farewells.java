@@ -4,11 +4,12 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.TreeMap;
-import repmesh.core.host.Clock;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.host.Disk;
 import repmesh.core.host.Machine;
 import repmesh.core.host.PeerLinks;
 import repmesh.core.host.Peers;
-import repmesh.core.host.Timing;
 import repmesh.core.membership.Membership;
 import repmesh.core.replication.Replication;
 import repmesh.core.roster.Reporter;
@@ -16,28 +17,32 @@ import repmesh.core.wire.MessageType;
 
 /**
  * The last words of retired keys. Only an author can say that it has stopped: a link that looks
- * sound may have been cut before the roster went over it.
+ * sound may have been cut before the roster went over it. It may do so at any time, but only over a
+ * link from before its retirement, since anyone may have the key afterwards.
  */
 public final class Farewells {
-  private static final long WAIT_MILLIS = Timing.SPREAD_MILLIS / 2;
+  private static final String SAVED = "farewells";
 
   private final Peers peers;
   private final PeerLinks links;
-  private final Clock clock;
+  private final Disk besideKey;
   private final Membership membership;
   private final Replication replication;
   private final Map<Integer, Long> lastPages = new TreeMap<>();
   private final BitSet retired = new BitSet();
   private final BitSet awaited = new BitSet();
-  private long dueMillis;
 
   Farewells(Machine machine, Peers peers, Membership membership, Replication replication) {
     this.peers = peers;
     this.links = machine.links();
-    this.clock = machine.clock();
+    this.besideKey = machine.keyFolder().history();
     this.membership = membership;
     this.replication = replication;
     membership.directory().reporters().forEach(it -> retired.set(it.number(), it.retired()));
+    byte[] saved = besideKey.load(SAVED);
+    for (var in = new ByteReader(saved == null ? new byte[0] : saved); in.remaining() > 0; ) {
+      lastPages.put((int) in.number(), in.number());
+    }
     peers.on(MessageType.FAREWELL, Farewell::read, this::onFarewell);
   }
 
@@ -51,28 +56,26 @@ public final class Farewells {
     return retired.get(log) && lastPages.getOrDefault(log, Long.MAX_VALUE) <= page;
   }
 
-  /** Has the links follow the directory, once those who leave have spoken. */
+  /** Has the links follow the directory, but for those of keys that have yet to speak. */
   public void membershipChanged() {
     for (Reporter author : membership.directory().reporters()) {
       int log = author.number();
-      if (author.retired() && !retired.get(log)) {
-        if (log == peers.self()) {
-          sayFarewell();
-        } else if (peers.isUp(log) && !lastPages.containsKey(log)) {
-          dueMillis = awaited.isEmpty() ? clock.uptimeMillis() + WAIT_MILLIS : dueMillis;
-          awaited.set(log);
-        }
-      }
+      boolean leaves = author.retired() && !retired.get(log);
       retired.set(log, author.retired());
+      if (leaves && log == peers.self()) {
+        sayFarewell();
+      } else if (leaves && lastPages.containsKey(log)) {
+        save();
+      } else if (leaves && peers.isUp(log)) {
+        await(log, true);
+      }
     }
-    admitUnlessWaiting();
+    links.admit(membership.directory());
   }
 
-  void tick() {
-    if (!awaited.isEmpty() && clock.uptimeMillis() >= dueMillis) {
-      awaited.clear();
-      admitUnlessWaiting();
-    }
+  /** Every log has been taken over. */
+  void stopWaiting() {
+    awaited.stream().boxed().toList().forEach(peer -> await(peer, false));
   }
 
   private void sayFarewell() {
@@ -88,14 +91,24 @@ public final class Farewells {
   private void onFarewell(int peer, Farewell farewell) {
     lastPages.merge(peer, farewell.lastPage(), Math::max);
     if (awaited.get(peer)) {
-      awaited.clear(peer);
-      admitUnlessWaiting();
+      await(peer, false);
+      save();
     }
   }
 
-  private void admitUnlessWaiting() {
-    if (awaited.isEmpty()) {
-      links.admit(membership.directory());
-    }
+  private void await(int peer, boolean isAwaited) {
+    awaited.set(peer, isAwaited);
+    links.keepListening(peer, isAwaited);
+  }
+
+  private void save() {
+    besideKey.save(
+        SAVED,
+        ByteWriter.encode(out ->
+            lastPages.forEach((log, page) -> {
+              out.number(log);
+              out.number(page);
+            })));
+    besideKey.sync(() -> {});
   }
 }

@@ -313,7 +313,10 @@ public final class StoredLogs {
     } else if (reviews.isDue(uptimeMillis)) {
       review();
     }
-    farewells.tick();
+    if (past.isEmpty()
+        && membership.inForce().version() == membership.newest().roster().version()) {
+      farewells.stopWaiting();
+    }
     heardPages.tick();
     replication.wanted().takeUnsought().forEach(this::seek);
     searches.tick();

@@ -93,6 +93,33 @@ class TakeoverTest {
   }
 
   @Test
+  void soDoesThatOfASeatThatWasPausedAsItWasRetired() {
+    TestMesh mesh = TestMesh.ready(7, 8);
+    write(mesh, 0, 1, 5);
+    mesh.node(0).pause(20_000);
+    mesh.node(6).core().enrol(retiring(mesh.founders().roster(), 4), _ -> {});
+    mesh.run(22_000);
+    mesh.nodes().subList(0, 4).forEach(TestNode::kill);
+
+    mesh.awaitAll(30_000, Reads::isRepaired);
+    assertThat(readAt(mesh, _ -> true, 0, 100, false)).containsOnly(entries(1, 5));
+  }
+
+  @Test
+  void farewellsOutlastARestartOfThoseWhoHeardThem() {
+    TestMesh mesh = TestMesh.ready(7, 8);
+    write(mesh, 0, 1, 5);
+    mesh.node(3).kill();
+    mesh.node(6).core().enrol(retiring(mesh.founders().roster(), 3), _ -> {});
+    mesh.run(5_000);
+    mesh.running().forEach(TestNode::kill);
+    mesh.nodes().subList(3, 7).forEach(TestNode::start);
+
+    mesh.awaitAll(60_000, Reads::isRepaired);
+    assertThat(readAt(mesh, _ -> true, 0, 100, false)).containsOnly(entries(1, 5));
+  }
+
+  @Test
   void aLogDoesNotEndIfItsAuthorNeverGotTheRosterThatRetiresIt() {
     TestMesh mesh = TestMesh.ready(7, 9);
     write(mesh, 0, 1, 2);

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +72,8 @@ final class SimulatedLinks implements PeerLinks {
   /** What waits for each dial that is under way. */
   private final Int2ObjectMap<List<byte[]>> dialling = new Int2ObjectLinkedOpenHashMap<>();
 
+  private final BitSet listenedTo = new BitSet();
+
   private @Nullable Directory directory;
   private long deafUntilMillis;
 
@@ -91,7 +94,7 @@ final class SimulatedLinks implements PeerLinks {
   private void carry(int peer, byte[] packet) {
     End end = ends.get(peer);
     if (end != null) {
-      if (end.other.inbound.size() < MAX_FRAMES) {
+      if (end.other.inbound.size() < MAX_FRAMES && !listenedTo.get(peer)) {
         end.other.carry(packet);
       }
     } else if (admits(peer) && !Reporter.isGuest(peer)) {
@@ -124,6 +127,11 @@ final class SimulatedLinks implements PeerLinks {
   }
 
   @Override
+  public void keepListening(int peer, boolean listens) {
+    listenedTo.set(peer, listens);
+  }
+
+  @Override
   public void admit(Directory directory) {
     this.directory = directory;
     machine.after(0, this::keepAlive);
@@ -137,8 +145,8 @@ final class SimulatedLinks implements PeerLinks {
       if (end.other.open && peer.isRunning() && world.network().carries(peer, machine)) {
         end.heardMillis = world.nowMillis();
       }
-      if (world.nowMillis() - end.heardMillis >= SimulatedNetwork.SILENCE_MILLIS
-          || !admits(peer.number())) {
+      boolean isSilent = world.nowMillis() - end.heardMillis >= SimulatedNetwork.SILENCE_MILLIS;
+      if ((isSilent || !admits(peer.number())) && !listenedTo.get(peer.number())) {
         close(end);
       }
     }
