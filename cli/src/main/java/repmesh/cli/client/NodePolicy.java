@@ -33,15 +33,22 @@ public record NodePolicy(Roster roster, PolicyFile file, long nowMillis) {
    * not enough, since it may have been cut off for some seconds.
    */
   public static NodePolicy readComplete(RunningNode node) throws IOException, InterruptedException {
+    completeTag(node, null);
+    return read(node, null);
+  }
+
+  /** The tag of the entries once they are complete. A {@code known} one saves their download. */
+  public static String completeTag(RunningNode node, @Nullable String known)
+      throws IOException, InterruptedException {
     Instant asked = meshTime(node);
-    JsonNode policy = node.getJson("/v1/policy");
+    JsonNode policy = node.getJson("/v1/policy" + (known == null ? "" : "?unless=" + known));
     for (long waited = 0; waited < 2 * Timing.PROMISE_MILLIS; waited += BETWEEN_LOOKS.toMillis()) {
       if (policy.required("stale").asBoolean()) {
         break;
       }
       if (!Instant.parse(policy.path("complete_until").asString(asked.toString()))
           .isBefore(asked)) {
-        return read(node, null);
+        return policy.required("tag").asString();
       }
       Thread.sleep(BETWEEN_LOOKS);
       policy = node.getJson("/v1/policy?unless=" + policy.required("tag").asString());

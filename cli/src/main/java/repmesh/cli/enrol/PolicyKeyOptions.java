@@ -97,14 +97,16 @@ final class PolicyKeyOptions {
   /**
    * Throws if the roster would end entries in passing, or void a change and not what that replaced.
    * With {@code mayDrop} it warns of those, and throws only for what cannot be meant.
+   *
+   * @return the tag of the policy for which that holds, or null if it holds for any
    */
-  static void checkNothingIsLost(
+  static @Nullable String checkNothingIsLost(
       Roster next, Roster current, RunningNode node, boolean mayDrop, Consumer<String> warn)
       throws IOException, InterruptedException {
     PolicyKeys keys = PolicyKeys.of(next);
     PolicyKeys before = PolicyKeys.of(current);
     if (keys.equals(before) || next.version() <= current.version()) {
-      return;
+      return null;
     }
     Instant now = NodePolicy.meshTime(node);
     long datedMillis =
@@ -120,11 +122,11 @@ final class PolicyKeyOptions {
               .formatted(Instant.ofEpochMilli(datedMillis), now));
     }
     if (!keys.mayVoidChangesOf(before)) {
-      return;
+      return null;
     }
     // Nothing may hold up taking a stolen key away, so a stale node will do for that.
-    HeldPolicy held =
-        (mayDrop ? NodePolicy.read(node, null) : NodePolicy.readComplete(node)).held();
+    String tag = mayDrop ? null : NodePolicy.completeTag(node, null);
+    HeldPolicy held = NodePolicy.read(node, null).held();
     if (!keys.takesOutcomes()
         && held.view().outcomes().stream()
             .anyMatch(it -> it.change().placeMillis() >= keys.outcomesSinceMillis())) {
@@ -140,7 +142,7 @@ final class PolicyKeyOptions {
     }
     List<SignedChange> lost = held.lostUnder(keys);
     if (lost.isEmpty()) {
-      return;
+      return tag;
     }
     if (!mayDrop) {
       throw new ConfigException(
@@ -156,6 +158,7 @@ final class PolicyKeyOptions {
               .formatted(Instant.ofEpochMilli(keys.floorMillis()), described(mistaken)));
     }
     warn.accept("this roster voids " + described(lost));
+    return tag;
   }
 
   private static String described(List<SignedChange> changes) {

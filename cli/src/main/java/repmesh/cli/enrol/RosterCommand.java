@@ -330,10 +330,11 @@ public final class RosterCommand {
     signed.check(Ed25519.verifier());
     JsonNode status = node.getJson("/v1/status");
     Roster current = RosterFile.parse(node.get("/v1/roster")).roster();
-    if (!again) {
-      PolicyKeyOptions.checkNothingIsLost(
-          signed.roster(), current, node, dropPolicy, target.result::warn);
-    }
+    String checkedTag =
+        again
+            ? null
+            : PolicyKeyOptions.checkNothingIsLost(
+                signed.roster(), current, node, dropPolicy, target.result::warn);
     // The node checks this too, but looks up no names.
     if (!again
         && !status.required("state").asString().equals("syncing")
@@ -345,7 +346,13 @@ public final class RosterCommand {
       checkNotOverdue(
           signed.roster(), current, Instant.parse(status.required("mesh_time").asString()));
     }
-    node.post("/v1/roster", RosterFile.format(signed));
+    if (checkedTag != null) {
+      // The node can refuse only for the changes that it has got.
+      NodePolicy.completeTag(node, checkedTag);
+    }
+    node.post(
+        "/v1/roster" + (checkedTag == null ? "" : "?policy=" + checkedTag),
+        RosterFile.format(signed));
     long version = signed.roster().version();
     JsonNode after = node.getJson("/v1/status");
     // Seats that are ready need a heartbeat or two to say so.

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import repmesh.core.roster.Invitation;
 import repmesh.core.roster.Key;
+import repmesh.core.roster.RefusedException;
 import repmesh.core.roster.SignedRoster;
 import repmesh.node.config.ConfigException;
 import repmesh.node.config.InvitationFile;
@@ -35,7 +36,14 @@ final class RosterRoutes {
 
   private CompletableFuture<Answer> enrol(Request request) {
     SignedRoster next = roster(request.body());
-    return core.<SignedRoster>awaitDisk((node, done) -> node.enrol(next, done))
+    String checkedTag = request.parameter("policy");
+    return core.<SignedRoster>awaitDisk(
+            (node, done) -> {
+              RefusedException.unless(
+                  checkedTag == null || checkedTag.equals(node.policy().tag().toString()),
+                  "the policy has changed since this roster was checked against it, so it is not published; try again");
+              node.enrol(next, done);
+            })
         .thenApply(RosterRoutes::answer);
   }
 

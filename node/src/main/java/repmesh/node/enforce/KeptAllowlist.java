@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -27,8 +28,17 @@ final class KeptAllowlist {
   private static final Logbook LOG = Logbook.of(KeptAllowlist.class);
   private static final Pattern TITLE = Pattern.compile("# Copy (\\d{1,18}) ");
 
+  /** A key's folder numbers its copies from a multiple of this, which it draws by lot. */
+  private static final long PER_SERIES = 1_000_000_000;
+
   private record Copy(long number, List<Allowed> entries) {
     static final Copy NONE = new Copy(0, List.of());
+
+    /** Whether the other is older, or of a series that was lost with the key's folder. */
+    boolean outdates(Copy other) {
+      return number > 0
+          && (other.number < number || other.number / PER_SERIES != number / PER_SERIES);
+    }
 
     /** The file itself is the original, so a damaged copy is only made anew. */
     static Copy read(Path path) {
@@ -68,6 +78,7 @@ final class KeptAllowlist {
 
   private final Path dataDir;
   private final Path inData;
+  private final PastAllowlists past;
   private Copy kept;
   private List<Allowed> lastGood;
   private @Nullable List<Allowed> firstRead;
@@ -77,6 +88,7 @@ final class KeptAllowlist {
     this.file = new AllowlistFile(path);
     this.besideKey = besideKey;
     first = besideKey.resolveSibling(besideKey.getFileName() + "-first");
+    past = new PastAllowlists(besideKey.resolveSibling(besideKey.getFileName() + "-past"));
     this.dataDir = dataDir;
     inData = dataDir.resolve("allowlist.copy");
     kept = Copy.read(besideKey);
@@ -111,8 +123,13 @@ final class KeptAllowlist {
     if (isCopied()) {
       return;
     }
-    var next = new Copy(Math.max(kept.number, Copy.read(inData).number) + 1, lastGood);
-    if (next.number == 1) {
+    Copy ofData = Copy.read(inData);
+    long last =
+        kept.number == 0
+            ? PER_SERIES * ThreadLocalRandom.current().nextLong(1, PER_SERIES)
+            : kept.outdates(ofData) ? kept.number : ofData.number;
+    var next = new Copy(last + 1, lastGood);
+    if (kept.number == 0) {
       new Copy(1, Objects.requireNonNullElse(firstRead, lastGood)).write(first);
     }
     next.write(besideKey);
@@ -120,6 +137,7 @@ final class KeptAllowlist {
     isDataCurrent = false;
     if (isInData()) {
       next.write(inData);
+      past.add(file.path(), lastGood, inData);
     }
     isDataCurrent = true;
   }
@@ -130,14 +148,24 @@ final class KeptAllowlist {
     }
     Copy ofData = Copy.read(inData);
     // What a link points to was not put back with it.
-    if (ofData.number < kept.number && !Files.isSymbolicLink(file.path())) {
-      Copy base = ofData.number == 0 ? Copy.read(first) : ofData;
-      List<Prefix> removed =
-          without(base.entries, kept.entries).stream().map(Allowed::network).toList();
-      file.change(removed, without(without(kept.entries, ofData.entries), file.read()));
+    boolean isPlain = !Files.isSymbolicLink(file.path());
+    isDataCurrent = ofData.equals(kept);
+    if (isPlain && kept.number > 0 && past.isPutBack(file.path(), file.read(), inData)) {
+      redo(file.read(), List.of());
+      isDataCurrent = false;
+    } else if (isPlain && kept.outdates(ofData)) {
+      redo((ofData.number == 0 ? Copy.read(first) : ofData).entries, ofData.entries);
+    }
+  }
+
+  /** Removes what of {@code old} is gone since, and adds what is not among the {@code known}. */
+  private void redo(List<Allowed> old, List<Allowed> known) {
+    List<Prefix> removed = without(old, kept.entries).stream().map(Allowed::network).toList();
+    List<Allowed> added = without(without(kept.entries, known), file.read());
+    if (!removed.isEmpty() || !added.isEmpty()) {
+      file.change(removed, added);
       LOG.info("restored the allowlist from {}", besideKey);
     }
-    isDataCurrent = ofData.equals(kept);
   }
 
   private boolean isInData() {

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import repmesh.node.config.RosterFile;
 import repmesh.node.http.Served;
 import tools.jackson.databind.JsonNode;
 
@@ -51,6 +53,25 @@ class PolicyRoutesTest {
       Served.await(
           "the bouncers have it",
           () -> other.read("/v1/status").at("/enforcers/0/prefixes").asInt() == 1);
+    }
+  }
+
+  @Test
+  void aRosterIsRefusedIfThePolicyHasChangedSinceItWasChecked(@TempDir Path folder)
+      throws IOException {
+    try (var mesh = new SmallMesh(folder, 3)) {
+      mesh.startAll();
+      CheckedClient client = mesh.client(0);
+
+      String checked = client.read("/v1/policy").get("tag").asString();
+      client.post(CHANGES, mesh.signedPolicy("allow", "198.51.100.0/25", "").format());
+      var current = RosterFile.parse(client.get("/v1/roster").body()).roster();
+      String next = RosterFile.format(mesh.sign(current.set(Map.of())));
+
+      assertThat(client.post("/v1/roster?policy=" + checked, next).status()).isEqualTo(409);
+
+      checked = client.read("/v1/policy").get("tag").asString();
+      assertThat(client.post("/v1/roster?policy=" + checked, next).status()).isEqualTo(200);
     }
   }
 }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
@@ -22,6 +23,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.log.entry.Prefix;
 
 final class LiveAllowlistTest {
@@ -154,6 +157,52 @@ final class LiveAllowlistTest {
     open();
 
     assertThat(applied.get()).containsExactlyInAnyOrder(OWN, PARTNER, Prefix.parse("10.0.0.0/16"));
+  }
+
+  @Test
+  void norDoesOneOfTheMachineThatThisOneReplaced(@TempDir Path otherKeys) throws IOException {
+    var old = new KeptAllowlist(file(), otherKeys.resolve("allowlist"), folder);
+    for (int i = 0; i < 5; i++) {
+      old.change(List.of(), List.of(new Allowed(Prefix.v4(i, 32), "", false)));
+      old.copy();
+    }
+    copyAll(folder, elsewhere);
+    wipe();
+    LiveAllowlist allowlist = open();
+    allowlist.add(PARTNER, "").join();
+    allowlist.close();
+
+    wipe();
+    copyAll(elsewhere, folder);
+    open();
+
+    assertThat(applied.get()).containsExactlyInAnyOrder(OWN, PARTNER);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norDoesABackupThatTookItsTwoFilesAtDifferentTimes(boolean listIsFirst) throws IOException {
+    List<Path> files = List.of(file(), folder.resolve("allowlist.copy"));
+    Prefix former = Prefix.parse("203.0.113.0/24");
+    LiveAllowlist allowlist = open();
+    allowlist.add(former, "").join();
+    for (Path file : listIsFirst ? files : files.reversed()) {
+      Files.copy(file, elsewhere.resolve(file.getFileName()), StandardCopyOption.COPY_ATTRIBUTES);
+      allowlist.add(PARTNER, "").join();
+    }
+    if (!listIsFirst) {
+      allowlist.remove(PARTNER).join();
+    }
+    List<Prefix> confirmed = applied.get();
+    allowlist.close();
+
+    wipe();
+    for (Path file : files) {
+      Files.copy(elsewhere.resolve(file.getFileName()), file, StandardCopyOption.COPY_ATTRIBUTES);
+    }
+    open();
+
+    assertThat(applied.get()).containsExactlyInAnyOrderElementsOf(confirmed);
   }
 
   @Test
