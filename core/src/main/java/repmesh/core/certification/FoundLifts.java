@@ -92,11 +92,11 @@ public final class FoundLifts {
         lift.quorumMillis, weights.share(against.accusers), weights.share(against.outOfReach));
   }
 
-  /** Whether clears have long been a quorum, and only logs out of reach could outdo them. */
+  /** Whether clears may long have been a quorum, and only logs out of reach could outdo them. */
   public boolean awaitsSeats(Prefix prefix) {
     Lift lift = lifts.get(prefix);
     return lift != null
-        && clock.nowMillis() - lift.foundMillis >= USUAL_MILLIS
+        && clock.nowMillis() - lift.sinceMillis >= USUAL_MILLIS
         && lift.newerAccusers < tallies.weights().findBar();
   }
 

@@ -29,6 +29,23 @@ class LateLiftsTest {
         .doesNotContain(State.BLOCK);
   }
 
+  @Test
+  void norJustAfterARestart() {
+    Story story = clearWithTheAccusersAway();
+    story.mesh.node(7).start();
+    story.mesh.run(Timing.PROMISE_MILLIS);
+    TestNode node = story.mesh.node(4);
+
+    node.kill();
+    node.start();
+    story.mesh.await(
+        20_000, () -> Story.isFresh(node) && node.core().decisions().decide(TARGET).clear() > 0.21);
+    story.mesh.run(Timing.TICK_MILLIS);
+
+    assertThat(node.stateOf(TARGET)).isEqualTo(State.BLOCK);
+    assertThat(Story.isSure(node)).isFalse();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {20, 720})
   void aLiftComesWhenTheSilentSeatsAreBackHoweverLongItWaited(int seconds) {
