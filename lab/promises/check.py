@@ -6,6 +6,7 @@
   check.py operations               those of operations.py: rollouts, rosters and outages
   check.py theft                    those of theft.py, which are aimed at the logs
   check.py features                 those of features.py: the policy, late outcomes, first sight, history and the fleet
+  check.py extremes                 those of extremes.py: the default life and hold, large rosters, thin links, read errors and large counts
   check.py list                     the scenarios
   check.py top-up slow              some scenarios
   check.py judge OUT/top-up-*       judges kept records again; --prefix P shows all that is known of P
@@ -32,6 +33,7 @@ from pathlib import Path
 sys.dont_write_bytecode = True
 os.environ["PYTHONDONTWRITEBYTECODE"] = "1"
 import directed
+import extremes
 import features
 import judge
 import operations
@@ -142,7 +144,8 @@ def main():
     if verb == "judge":
         results = [report(folder) for folder in rest]
     else:
-        if stage := {"directed": directed.Directed, "operations": operations.Operations, "theft": theft.Theft, "features": features.Features}.get(verb):
+        if stage := {"directed": directed.Directed, "operations": operations.Operations, "theft": theft.Theft, "features": features.Features,
+                     "extremes": extremes.Extremes}.get(verb):
             options.words = [name for name, (script, _) in reversed(SCENARIOS.items()) if getattr(script, "stage", Play) is stage
                              and not getattr(script, "is_long", False)]
         if unknown := set(options.words) - set(SCENARIOS):

@@ -41,7 +41,7 @@ class Directed(Play):
 
     def start(self, node):
         if self.plan.preloaded and not node.env:
-            (node.folder / "faults").write_bytes(bytes(16))
+            (node.folder / "faults").write_bytes(bytes(24))
             node.env = {"LD_PRELOAD": str(self.scratch / "faults.so"), "FAULTS": str(node.folder / "faults")}
         node.takes_orders = node in self.captives
         super().start(node)
@@ -74,25 +74,28 @@ class Directed(Play):
 
     # ---- clocks and disks
 
+    def turn(self, nodes, offset, value):
+        for node in nodes:
+            with open(node.folder / "faults", "r+b") as file:
+                os.pwrite(file.fileno(), struct.pack("q", value), offset)
+
     @contextlib.asynccontextmanager
     async def switched(self, kind, nodes, offset, value):
-        def turn(to):
-            for node in nodes:
-                with open(node.folder / "faults", "r+b") as file:
-                    os.pwrite(file.fileno(), struct.pack("q", to), offset)
-
         async with self.fault(kind, nodes, value=value) as note:
-            turn(value)
+            self.turn(nodes, offset, value)
             note["stopped"] = self.now()
             yield
             note["resumed"] = self.now()
-            turn(0)
+            self.turn(nodes, offset, 0)
 
     def wrong_clocks(self, nodes, seconds):
         return self.switched("clock", nodes, 8, seconds)
 
     def hung(self, nodes):
         return self.switched("hung", nodes, 0, 1)
+
+    def unreadable(self, nodes):
+        return self.switched("unreadable", nodes, 16, 1)
 
     async def give_small_disk(self, node):
         data = node.folder / "data"

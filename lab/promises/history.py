@@ -10,6 +10,7 @@ from reference import DUE, INF, Reference, Vote, wide_majority
 STALE_AFTER = 30
 MILD_DELAY = 0.6  # each way. With more, or short of CPU, a node is held only to what it says when fresh
 STARTS = ("start", "kill", "wipe", "old")
+STATES = {"allow": "allowed", "deny": "denied"}
 
 
 def load(folder):
@@ -59,7 +60,6 @@ class History:
         self.rosters = [{**roster, "seats": set(roster["seats"]), "over": after["t1"] if after else INF}
                         for roster, after in itertools.zip_longest(self.of["roster"], self.of["roster"][1:])]
         self.stories = {prefix: line["name"] for line in self.of["story"] for prefix in line["prefixes"]}
-        self.overridden = {line["prefix"] for line in self.of["policy"]}
         self.least_weight = collections.defaultdict(lambda: 1)
         for line in self.of["weights"]:
             for key, weight in line["other"].items():
@@ -69,6 +69,7 @@ class History:
         self.read_faults()
         self.read_reach()
         self.read_requests()
+        self.read_policy()
         self.read_views()
 
     def fail(self, rule, t, text, size=0):
@@ -204,6 +205,15 @@ class History:
         """The requests that were first sent, and acknowledged, in that time."""
         return [request for request in self.requests.values() if t0 < request["t"] and request["acked"] < t1]
 
+    def read_policy(self):
+        self.changes = collections.defaultdict(list)
+        for line in self.of["policy"]:
+            # One that was not acknowledged goes on spreading from a node that has shown it, once that is connected.
+            shown = min((one["t1"] for one in self.of["governed"] if one["t0"] > line["t1"]
+                         and (one["node"], one["prefix"], one["state"]) == (line["node"], line["prefix"], STATES.get(line["verb"]))), default=INF)
+            line["spreads"] = line["t1"] if line["done"] else next((end for start, end in self.apart[line["node"]] if start <= shown < end), shown)
+            self.changes[line["prefix"]].append(line)
+
     def read_views(self):
         self.views, self.events = collections.defaultdict(list), collections.defaultdict(list)
         for line in self.of["view"]:
@@ -211,8 +221,7 @@ class History:
             pauses = [f for f in self.faults[line["node"]] if f["kind"] == "pause" and "resumed" in f and f["stopped"] < line["t0"] < f["resumed"] < line["t1"]]
             self.views[line["node"]].append({**line, "t0": pauses[0]["resumed"]} if pauses else line)
         for line in sorted(self.of["event"] + self.of["open"], key=lambda line: (line["t"], line["k"] == "event")):
-            if line.get("prefix") not in self.overridden:
-                self.events[line["node"]].append(line)
+            self.events[line["node"]].append(line)
         shown = {prefix for line in self.of["view"] for prefix in line["add"]} | {line["prefix"] for line in self.of["event"]}
         self.votes = {prefix: [] for prefix in shown | set(self.stories)}
         for request in self.requests.values():
@@ -225,6 +234,7 @@ class History:
                     self.votes[prefix].append(Vote(node, stance, hundredths, request["sent"], request["acked"], reachable, node not in self.liars))
         known = {}
         self.references = {prefix: known.get(key := tuple(votes)) or known.setdefault(key, Reference(votes, self)) for prefix, votes in self.votes.items()}
+        self.references |= {prefix: Reference(self.votes[prefix], self, changes) for prefix, changes in self.changes.items()}
 
     def name(self, prefix):
         return f"{prefix} ({self.stories.get(prefix, 'background')})"

@@ -16,10 +16,6 @@ class Tally(collections.namedtuple("Tally", "share sites")):
 
 
 class DecisionRules(History):
-    def pooled(self):
-        """What the policy overrides is left to its own rule."""
-        return [(prefix, reference) for prefix, reference in self.references.items() if prefix not in self.overridden]
-
     def judge_views(self, node):
         """Returns, for each prefix, the stretches in which the node was fresh throughout and showed it, or did not."""
         tested, views = self.found.tested, self.views[node]
@@ -41,7 +37,7 @@ class DecisionRules(History):
                 goes_on = spells and spells[-1][1] == k and answers[k - 1]["at"] == answer["at"] - 1 and answer["t0"] - answers[k - 1]["t0"] <= 8
                 spells.append((spells.pop()[0] if goes_on else k, k + 1))
         stretches = {}
-        for prefix, reference in self.pooled():
+        for prefix, reference in self.references.items():
             turns = [0, *changes[prefix], len(answers)]
             pieces = [(k % 2 == 1, a, b) for k, (a, b) in enumerate(zip(turns, turns[1:])) if a < b]
             stretches[prefix] = [(on, ends[max(a, c)], starts[min(b, d) - 1]) for on, a, b in pieces for c, d in spells if max(a, c) < min(b, d)]
@@ -120,11 +116,11 @@ class DecisionRules(History):
         moving |= {event.get("prefix") for event in self.events[node] if event["t"] > end - 5}
         if views and views[-1]["state"] == "fresh" and self.connected(node, end - 5, end):
             self.found.tested["events_match"] += 1
-            if apart := (held ^ copy) - moving - self.overridden:
+            if apart := (held ^ copy) - moving:
                 self.fail("events_match", end, f"at node {node} the events and /v1/blocks differ on {len(apart)} prefixes, such as {self.name(min(apart))}")
 
     def judge_agreement(self, stretches):
-        for prefix, reference in self.pooled():
+        for prefix, reference in self.references.items():
             decided = [span for spans in reference.spans.values() for span in spans]
             self.found.tested["agreement"] += self.stories.get(prefix) in ("edge", "near-miss") or not touches(decided, 1e6, 1e6)
             sides = [[(a, b, node) for node in stretches for on, a, b in stretches[node][prefix] if on == side and b - a > DUE] for side in (True, False)]
@@ -174,7 +170,7 @@ class DecisionRules(History):
         return Tally(*map(min, zip(*least))), Tally(max(t.share for t in most), max(t.sites for t in most) + len(self.hostile))
 
     def judge_tallies(self):
-        """Items 41 and 42."""
+        """Items 33, 41 and 42."""
         for line in self.of["tally"]:
             if line["partial"] and not line["stale"] and self.connected(line["node"], line["t0"] - 60, line["t1"]):
                 self.fail("exact_support", line["t0"], f"{self.where(line['node'], line['t0'])} is still partial after a minute of being connected")
@@ -186,6 +182,8 @@ class DecisionRules(History):
                 least, most = self.bounds(line, stance)
                 if not least.share <= line[field] <= most.share:
                     self.fail("exact_support", line["t0"], f"{who} gives {name} a {field} of {line[field]}, not {least.share:.4f} to {most.share:.4f}")
+            if line["state"] == "block" and self.references[line["prefix"]].is_cleared(line["t0"], line["t1"]):
+                self.fail("lift_arrives", line["t0"], f"{who} has neither lifted {name} nor marked it stale")
             if line["state"] in ("watch", "limit", "none") and least.is_watch == most.is_watch:
                 self.found.tested["exact_watch"] += 1
                 if (line["state"] != "none") != least.is_watch:

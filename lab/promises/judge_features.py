@@ -2,14 +2,13 @@
 import bisect
 import collections
 
-from history import STARTS
+from history import STARTS, STATES
 from judge_decisions import DecisionRules
 from reference import DUE, INF, SKEW
 
 POLICY_SPREADS = 2
 SUSPICION_LASTS = 60
 WEIGHT_FALLS, WEIGHT_RISES = 15, 25  # "about 11 s", as for `liars_fall`, and 10 s more
-STATES = {"allow": "allowed", "deny": "denied"}
 
 
 class FeatureRules(DecisionRules):
@@ -59,7 +58,7 @@ class FeatureRules(DecisionRules):
             has_returned = any(change["spreads"] < f["t1"] < t0 and (f["kind"] in STARTS or f["t1"] - f["t0"] > DUE) for f in self.faults[node])
             return late > POLICY_SPREADS and self.connected(node, t0 - POLICY_SPREADS, t1) or is_fresh and late > (0 if has_returned else DUE)
 
-        changes = [line for line in self.of["policy"] if line["prefix"] == prefix and line["t0"] < t1]
+        changes = [line for line in self.changes.get(prefix, []) if line["t0"] < t1]
         due = max((k for k, change in enumerate(changes, 1) if is_due(change)), default=0)
         return bool(due), ([None] + [STATES.get(change["verb"]) for change in changes])[due:]
 
@@ -76,10 +75,6 @@ class FeatureRules(DecisionRules):
 
     def judge_policy(self):
         for line in self.of["policy"]:
-            # One that was not acknowledged goes on spreading from a node that has shown it, once that is connected.
-            shown = min((one["t1"] for one in self.of["governed"] if one["t0"] > line["t1"]
-                         and (one["node"], one["prefix"], one["state"]) == (line["node"], line["prefix"], STATES.get(line["verb"]))), default=INF)
-            line["spreads"] = line["t1"] if line["done"] else next((end for start, end in self.apart[line["node"]] if start <= shown < end), shown)
             if line["done"] != line["is_durable"]:
                 self.fail("policy_holds", line["t0"], f"at {self.where(line['node'], line['t0'])} a change was {'not ' * line['is_durable']}acknowledged")
         for line in self.of["governed"]:
@@ -87,6 +82,16 @@ class FeatureRules(DecisionRules):
             self.found.tested["policy_holds"] += self.policy_states(node, prefix, *when)[0]
             if right := self.wrong_state(node, prefix, line["state"], *when):
                 self.fail("policy_holds", line["t0"], f"{self.where(node, line['t0'])} says {line['state']} of {prefix} with stale={line['stale']}, where {right} is due")
+
+    def judge_listed_policy(self, node):
+        """The list of blocks has every deny, and nothing that is allowed."""
+        held = set()
+        for view in self.views[node]:
+            held = (held | self.changes.keys() & view["add"]) - set(view["drop"])
+            for prefix in self.changes if view["state"] in ("fresh", "stale") else []:
+                _, states = self.policy_states(node, prefix, view["t0"], view["t1"], view["state"] == "fresh")
+                if set(states) == {"allowed" if prefix in held else "denied"}:
+                    self.fail("policy_holds", view["t0"], f"the list of {self.where(node, view['t0'])} {'has' if prefix in held else 'lacks'} {prefix}, which is {states[0]}")
 
     def judge_outcomes(self):
         for given in self.of["outcome"]:
@@ -141,6 +146,8 @@ class FeatureRules(DecisionRules):
     def judge_features(self):
         self.judge_first_sight()
         self.judge_policy()
+        for node in list(self.views):
+            self.judge_listed_policy(node)
         self.judge_outcomes()
         self.judge_history()
         self.judge_fleet()

@@ -4,6 +4,8 @@ import collections
 from history import STALE_AFTER, History
 from reference import DUE, INF
 
+ENTRIES_A_SECOND = 750  # docs/api.md: a node refuses no post below that
+
 
 class LogRules(History):
     def judge_logs(self):
@@ -63,11 +65,8 @@ class LogRules(History):
             self.fail("repair", read["t0"], f"node {read['node']} said repaired without entry {beyond} of its own log")
         if not read["local"] and not read.get("final") and read["code"] == 200:
             tested["read_is_complete"] += 1
-            if short and promised[beyond][1] < read["t0"] - DUE and self.connected(read["node"], read["t0"] - DUE, read["t1"]):
+            if short and promised[beyond][1] < read["t0"]:  # however new the entry is, and wherever the reader is
                 self.fail("read_is_complete", read["t0"], f"{name} ends before entry {beyond}, acknowledged at {promised[beyond][1]:.1f} s")
-        # A strict read may not end before any acknowledged entry, however new that is, and wherever the reader is.
-        if read.get("strict") and short and promised[beyond][1] < read["t0"]:
-            self.fail("read_is_complete", read["t0"], f"{name} is said to end before entry {beyond}")
         if read.get("owed"):
             self.found.tested["nothing_lost"] += 1
             if read["code"] != 200:
@@ -142,20 +141,26 @@ class LogRules(History):
         for request in self.requests.values():
             node = request["node"]
             for one in request["tries"] if node not in self.hostile and not request["entries"][0][1].startswith("is-") else []:
+                if any(line["t"] < one["t1"] and one["t0"] < line["t"] + DUE for line in self.of["thinned"]):
+                    continue  # item 27 gives 10 s to find the way round a cut
                 if self.connected(node, one["t0"], one["t1"]) and writes_from[node, max(t for t in started[node] if t <= one["t0"])] < one["t0"]:
                     self.found.tested["available"] += 1
                     waits.append(one["t1"] - one["t0"])
-                    if one["code"] not in (200, 429):
+                    if one["code"] != 200 and not (one["code"] == 429 and self.was_hasty(node, one["t1"])):
                         self.fail("available", one["t0"], f"{self.where(node, one['t0'])} answered {one['code']}: {one['detail']}")
         self.note_times("seconds to an acknowledgement at a connected node", waits)
 
+    def was_hasty(self, node, t):
+        """Whether the node was offered more than its rate in some second of the last 20."""
+        sends = [(at, len(request["entries"])) for request in self.requests.values() if request["node"] == node for at in request["sends"] if t - 20 < at <= t]
+        return any(sum(count for at, count in sends if end - 1 < at <= end) > ENTRIES_A_SECOND for end, _ in sends)
+
     def note_refusals(self):
-        """`available` lets a 429 pass, so the report says how many there were."""
         refused = [one for request in self.requests.values() for one in request["tries"] if one["code"] == 429 and request["node"] not in self.hostile]
         self.found.notes.append(f"posts refused with 429: {len(refused)}" + "".join(f", such as at {one['t0']:.1f} s: {one['detail']}" for one in refused[:1]))
 
     def judge_writing(self):
-        """`available` lets a 429 pass, and asks nothing of a node that has not written since its start."""
+        """`available` asks nothing of a node that has not written since its start."""
         for line in self.of["must_write"]:
             request = self.requests[line["id"]]
             self.found.tested["returns"] += 1

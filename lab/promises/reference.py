@@ -5,6 +5,7 @@ time (from acknowledged honest verdicts at 21%) and a latest possible one (from 
 Between the two, either answer is right.
 """
 import collections
+import itertools
 import math
 
 INF = float("inf")
@@ -46,7 +47,7 @@ def tenth_up(t):
 class Reference:
     """`spans` maps "block", "never", "lifted" and "expired" to the stretches of time in which a current node must agree."""
 
-    def __init__(self, votes, run):
+    def __init__(self, votes, run, policy=()):
         self.votes, self.run = votes, run
         possible = {stance: self.possible(stance) for stance in ("attack", "clear")}
         certain = {"attack": self.certain_attacks(), "clear": self.certain_clears()}
@@ -73,6 +74,17 @@ class Reference:
                 continue
             spans = self.spans[state]
             spans.append((spans.pop()[0] if spans and spans[-1][1] == start else start, end))
+        for change, after in itertools.zip_longest(policy, policy[1:]):
+            if state := {"allow": "lifted", "deny": "block"}.get(change["verb"]):
+                self.override(state, change, after or dict(t0=INF, spreads=INF))
+
+    def override(self, state, change, after):
+        """Lays an entry of the policy over the pool. Here a change has 10 s, as a fresh node does. `policy_holds` has the 2 s of a connected one."""
+        for spans in self.spans.values():
+            spans[:] = [(a, b) for start, end in spans for a, b in ((start, min(end, change["t0"])), (max(start, after["spreads"] + DUE), end)) if a < b]
+        if change["spreads"] + DUE < after["t0"]:
+            self.spans[state] = sorted(self.spans[state] + [(change["spreads"] + DUE, after["t0"])])
+        self.may_clear_from = min(self.may_clear_from, (change if state == "lifted" else after)["t0"])
 
     def possible(self, stance):
         """Steps (from when, latest possible time of a quorum), under any roster that has been in force."""
@@ -128,6 +140,14 @@ class Reference:
             return bare
         is_wide = len(seats - away) >= wide_majority(seats)
         return quorum_time(clears, 21 * len(seats) + 100 * most_liars(seats), self.run.life) if is_wide else -INF
+
+    def is_cleared(self, t0, t1):
+        """Whether a quorum of clears has been the newer one for 10 s. Its lift may still wait for silent seats."""
+        run = self.run
+        clears = [v for v in self.votes if v.stance == "clear" and v.truthful and v.reachable < min(t0 - DUE, v.sent + run.life - DUE - SKEW)]
+        cleared = min(quorum_time([(v.sent, v.reachable + DUE + SKEW, v.node, v.hundredths * run.least_weight[v.node]) for v in clears if v.node in roster["seats"]],
+                                  21 * len(roster["seats"]), run.life) for roster in run.rosters_in(0, t1))
+        return cleared > max((at for t, at in self.possible("attack") if t <= t1), default=-INF) + SKEW
 
     def holds(self, state, t0, t1):
         return any(start <= t0 and t1 < end for start, end in self.spans[state])

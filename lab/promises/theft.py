@@ -38,6 +38,8 @@ class Theft(Directed):
         await sleep(FINAL)
         for author in self.nodes:
             await self.read(author, self.honest() if author.gone else self.random.sample(self.honest(), 3), owed=True)
+            for read in await gather(*(node.api.read_log(author.fields, 1, self.last[author], local=True) for node in self.honest())):
+                self.record.write("read", **read, final=True)
 
     async def write(self, author, pages):
         for _ in range(pages):
@@ -52,7 +54,7 @@ class Theft(Directed):
         """Asks for all that was acknowledged. A short 200 is wrong, and so is a 503 if the entries are `owed`."""
         reads = await gather(*(node.api.read_log(author.fields, 1, self.last[author], local) for node in nodes))
         for read in reads:
-            self.record.write("read", **read, strict=not local, owed=owed)
+            self.record.write("read", **read, owed=owed)
         self.say(f"log {author.i} has {self.last[author]} entries; read:", sorted({(read["code"], len(read["entries"])) for read in reads}))
 
     async def holders(self, author):
@@ -144,9 +146,9 @@ async def unstored_head(m):
 
 @theft(captives=1)
 async def stolen_after_a_cut(m):
-    """A bare majority stores pages. The thief gives the rest others. The log may stay split there (docs/limits.md), but no read may give a forgery."""
+    """A bare majority stores pages. The thief gives the rest others. No read may give a forgery, and the true pages are still owed."""
     thief, island = m.captives[0], m.nodes[:len(m.nodes) // 2 + 1]
-    rest, final = m.others(island), m.last[thief]
+    rest = m.others(island)
     await sleep(FINAL)
     async with m.cut(m.others(rest + [thief]), bridge=[thief]):
         async with m.hidden_pages(thief, island):
@@ -157,8 +159,7 @@ async def stolen_after_a_cut(m):
         await sleep(3)
         await m.read(thief, m.honest())
     await sleep(FINAL + 10)
-    await m.read(thief, m.honest())
-    m.last[thief] = final
+    await gather(m.read(thief, m.honest()), m.read(thief, m.honest(), local=True))
 
 
 @theft(captives=1)
@@ -225,7 +226,6 @@ async def stolen_barely_stored(m):
     """The fewest seats store a page, and are cut off. A thief gives the rest another, and then all lose power. No read may give it, or end early."""
     thief = m.captives[0]
     await sleep(FINAL)
-    final = m.last[thief]
     await m.snapshot(thief)
     async with m.barely_stored(thief) as rest:
         await m.capture([thief])
@@ -239,8 +239,7 @@ async def stolen_barely_stored(m):
     await m.read(thief, m.honest())
     await lasting(m.down(m.honest(), reboot=True), 0)
     await sleep(FINAL)
-    await m.read(thief, m.honest())
-    m.last[thief] = final  # the log may stay split (docs/limits.md)
+    await gather(m.read(thief, m.honest()), m.read(thief, m.honest(), local=True))
 
 
 @theft(**LYING_HOLDERS, liars=-1)

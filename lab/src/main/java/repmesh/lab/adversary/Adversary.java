@@ -88,6 +88,10 @@ public final class Adversary {
     return bridge.carries(Bridge.Load.HEARTBEATS, author, peer);
   }
 
+  public boolean passesOnPage(int author, int peer, boolean accuses) {
+    return bridge.carries(accuses ? Bridge.Load.ALL : Bridge.Load.CLEARS, author, peer);
+  }
+
   Bridge bridge() {
     return bridge;
   }

@@ -55,6 +55,16 @@ final class CaptureScript {
    * that this node knows. What they certify to it must be gone once it is fresh.
    */
   void certifyByAnOldRoster() {
+    outgrow(60_000);
+  }
+
+  /** The same, while they play all their tricks. */
+  void certifyAnythingByAnOldRoster() {
+    run.referee().atTheMercyOfLiars(liars.victim());
+    outgrow(0);
+  }
+
+  private void outgrow(int strikeAfterMillis) {
     // By that roster the liars are over a fifth, so their receipts would pass for honest copies.
     run.stories().stop();
     SimulatedMachine victim = liars.victim();
@@ -67,7 +77,7 @@ final class CaptureScript {
     pass(20_000);
     List<SimulatedMachine> captured = founders.subList(0, certificate);
     captured.forEach(SimulatedMachine::kill);
-    liars.corrupt(captured, 60_000);
+    liars.corrupt(captured, strikeAfterMillis);
     captured.forEach(SimulatedMachine::start);
     Prefix prefix = run.stories().newPrefix();
     captured.forEach(liar -> liar.order("hide-papers"));

@@ -3,6 +3,7 @@ package repmesh.lab.sim;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import repmesh.core.roster.RefusedException;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.SignedRoster;
 import repmesh.core.status.Condition;
@@ -15,7 +16,7 @@ import repmesh.node.seam.Core;
  * with it, so the operator looks again after a while, and repeats what has not taken effect.
  */
 final class Operator {
-  private static final int LOOK_AGAIN_MILLIS = 10_000;
+  static final int LOOK_AGAIN_MILLIS = 10_000;
 
   private final World world;
   private final RandomGenerator random;
@@ -58,6 +59,17 @@ final class Operator {
     world.note("retires " + seats);
     seats.forEach(world::retire);
     enrol(world.roster(), List.of());
+  }
+
+  /** A node may refuse it, as while the seats that stay are down. */
+  void handNewestTo(SimulatedMachine machine) {
+    machine.ask(node -> {
+      try {
+        node.enrol(world.roster(), _ -> {});
+      } catch (RefusedException e) {
+        world.note(machine + " refuses the roster: " + e.getMessage());
+      }
+    });
   }
 
   void addGuest(SimulatedMachine sponsor) {

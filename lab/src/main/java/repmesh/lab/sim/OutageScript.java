@@ -38,6 +38,37 @@ final class OutageScript {
     cast.start(honest.subList(0, cast.spare()));
   }
 
+  /**
+   * Most seats are down for up to two lives. Meanwhile each of the rest is suspended unawares for
+   * part of that time, or has its clock set ahead for a while.
+   */
+  void misleadTheLastClocks() {
+    cast.pass(15_000, 30_000);
+    int keepers = 1 + run.random().nextInt((world.seats().size() - 1) / 2);
+    List<SimulatedMachine> running = honest.subList(0, keepers);
+    var down = new ArrayList<>(world.seats());
+    down.removeAll(running);
+    long millis = run.random().nextLong(5_000, 2 * Math.max(60_000, world.rules().lifeMillis()));
+    run.stories().rest(millis);
+    cast.losePower(down);
+    cast.pass(0, 15_000);
+    if (run.random().nextBoolean()) {
+      run.inject("suspend " + running, () -> running.forEach(SimulatedMachine::suspend));
+      cast.pass(millis, millis);
+      run.inject("wake " + running, () -> running.forEach(SimulatedMachine::resume));
+    } else {
+      run.inject(
+          "step " + running + " by " + millis + " ms",
+          () -> running.forEach(it -> it.setClockError(millis)));
+      cast.pass(1_000, 20_000);
+      running.forEach(it -> it.setClockError(0));
+    }
+    cast.pass(0, 10_000);
+    run.stories().rest(0);
+    cast.start(down);
+    cast.pass(45_000, 45_000);
+  }
+
   /** All stop, and all disks but one are wiped. Up to 16 seats, that one has every log too. */
   void keepOneDisk() {
     cast.pass(10_000, 30_000);

@@ -53,12 +53,15 @@ public enum Scenario {
   QUEUED_RENEWAL,
   STOLEN_KEY,
   OUTGROWN_ROSTER,
-  SPLIT_QUORUM;
+  SPLIT_QUORUM,
+  OUTGROWN_LIARS,
+  ANY_ROSTER,
+  LONG_SLEEP;
 
   /** 0 for a short life, 1 for a short hold too, 4 for a hold of minutes, or else the default. */
   int drawRules(RandomGenerator random) {
     return switch (this) {
-      case LATE_WIPE, HIDDEN_RENEWAL, OLD_CLEARS, OUTGROWN_ROSTER -> 2;
+      case LATE_WIPE, HIDDEN_RENEWAL, OLD_CLEARS, OUTGROWN_ROSTER, OUTGROWN_LIARS -> 2;
       case QUEUED_RENEWAL -> 4;
       case LATE_HEAL, THREE_ISLANDS, ACCUSERS_DIE -> 0;
       case NO_AMNESTY -> 1;
@@ -120,6 +123,9 @@ public enum Scenario {
       case QUEUED_RENEWAL -> new TurnScript(run)::renewInTheQueue;
       case STOLEN_KEY -> new CaptureScript(run)::rewriteALog;
       case OUTGROWN_ROSTER -> new CaptureScript(run)::certifyByAnOldRoster;
+      case OUTGROWN_LIARS -> new CaptureScript(run)::certifyAnythingByAnOldRoster;
+      case ANY_ROSTER -> new RosterScript(run)::changeInTrouble;
+      case LONG_SLEEP -> new OutageScript(run)::misleadTheLastClocks;
     };
   }
 }

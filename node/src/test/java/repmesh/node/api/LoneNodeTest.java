@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import repmesh.node.http.RawClient;
 import repmesh.node.http.RawClient.Reply;
-import repmesh.node.http.Served;
 import tools.jackson.databind.JsonNode;
 
 /** The API of a node that reaches none of its peers. */
@@ -64,9 +63,6 @@ final class LoneNodeTest {
       mesh.start(0);
       mesh.skip(31_000);
       CheckedClient client = mesh.client(0);
-      Served.await(
-          "the first tick after the skip",
-          () -> !client.read("/v1/status").get("state").asString().equals("syncing"));
       assertThat(client.read("/v1/blocks").toString()).isEqualTo("{\"stale\":true,\"blocks\":[]}");
       assertThat(client.read("/v1/blocks/newest").get("stale").asBoolean()).isTrue();
       assertThat(client.get("/readyz").body()).contains("The node is stale");

@@ -111,21 +111,33 @@ class UpgradeTest {
   @ValueSource(ints = {6, 7, 8})
   void archivesAreRead(int version) throws IOException {
     JsonNode requests = RecordedMesh.unpack("archive-" + version, folder);
+    // The recording has only the start of its volume, which is whole as one that is not full yet.
+    try (var files = Files.walk(folder)) {
+      Path volume = files.filter(it -> it.endsWith("1.full")).findAny().orElseThrow();
+      Files.move(volume, volume.resolveSibling("1.part"));
+    }
     var log = new ArrayList<String>();
-    var archived =
-        new ArchivedLog(
-            Archive.open(folder.resolve("archive")),
-            0,
-            new Directory(roster()),
-            Ed25519.verifier());
-    // The recording has only the start of its volume.
-    assertThatThrownBy(() ->
-            archived.read(
-                1, Long.MAX_VALUE, (entry, _) -> log.add(entry.prefix().toString()), log::add))
-        .hasMessageContaining("1.full is damaged");
+    readArchive(log);
     assertThat(requests)
         .isNotEmpty()
         .allSatisfy(request -> checkLogged(log, request, request.get("first_seq").asInt()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {6, 7, 8})
+  void oneThatIsCutShortGivesWhatItHasAndThenAnError(int version) throws IOException {
+    JsonNode requests = RecordedMesh.unpack("archive-" + version, folder);
+    var log = new ArrayList<String>();
+    assertThatThrownBy(() -> readArchive(log)).hasMessageContaining("1.full is damaged");
+    assertThat(requests)
+        .isNotEmpty()
+        .allSatisfy(request -> checkLogged(log, request, request.get("first_seq").asInt()));
+  }
+
+  private void readArchive(List<String> log) throws IOException {
+    new ArchivedLog(
+            Archive.open(folder.resolve("archive")), 0, new Directory(roster()), Ed25519.verifier())
+        .read(1, Long.MAX_VALUE, (entry, _) -> log.add(entry.prefix().toString()), log::add);
   }
 
   private Roster roster() {

@@ -12,6 +12,7 @@ import repmesh.core.roster.Cells;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
+import repmesh.testing.KnownBug;
 
 class WitnessAuditTest {
   /** Each of 16 witnesses has its turn within this time. */
@@ -25,6 +26,23 @@ class WitnessAuditTest {
     withhold(mesh, 3, answers);
 
     mesh.run(90_000);
+
+    assertThat(complaints(mesh)).singleElement().asString().startsWith("sensor-3 ");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  @KnownBug(value = "slow-receipts-stop-checks", cases = "2")
+  void soIsOneWhoseReceiptsAreLate(int dead) {
+    TestMesh mesh = TestMesh.ready(6, 1);
+    mesh.nodes().subList(6 - dead, 6).forEach(TestNode::kill);
+    mesh.node(3).takeForEachSync(1_500);
+    withhold(mesh, 3, false);
+
+    for (int second = 1; second <= 150; second++) {
+      var _ = mesh.node(0).post(null, Reads.verdict(second));
+      mesh.run(1_000);
+    }
 
     assertThat(complaints(mesh)).singleElement().asString().startsWith("sensor-3 ");
   }

@@ -25,8 +25,8 @@ import tools.jackson.databind.json.JsonMapper;
 /**
  * Follows one node's stream of blocks, through restarts. A block is shown when it is read here.
  *
- * <p>What a restart has undone is dated from the stream's opening, when a client empties its copy.
- * A busy node takes seconds to send its state again, and may have turned fresh by then.
+ * <p>What a restart has undone is dated from the stream's opening if the node marks its state
+ * stale. A busy node takes seconds to send that again, and may have turned fresh by then.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Any failure closes the connection.
 final class BlockWatcher {
@@ -97,6 +97,9 @@ final class BlockWatcher {
     private @Nullable String id;
     private long openedMillis;
 
+    /** Since when the node counts as lacking what its state does not name. */
+    private long lackedMillis;
+
     @Override
     public void channelActive(ChannelHandlerContext context) {
       FullHttpRequest request =
@@ -132,6 +135,7 @@ final class BlockWatcher {
     private void opened(HttpResponse response) {
       hasOpened = true;
       openedMillis = clock.millis();
+      lackedMillis = openedMillis;
       if (RESEND_ID.equals(response.headers().get("Last-Event-ID"))) {
         unconfirmed.addAll(sightings.enforced(sensor));
         background.execute(this::checkForEmptyState);
@@ -159,7 +163,7 @@ final class BlockWatcher {
     }
 
     private void endResend() {
-      unconfirmed.forEach(prefix -> sightings.saw(sensor, prefix, false, openedMillis));
+      unconfirmed.forEach(prefix -> sightings.saw(sensor, prefix, false, lackedMillis));
       unconfirmed.clear();
     }
 
@@ -184,8 +188,9 @@ final class BlockWatcher {
       String prefix = data.required("prefix").asString();
       String state = data.required("state").asString();
       boolean isResent = RESEND_ID.equals(id);
-      boolean isUndone =
-          isResent && data.required("stale").asBoolean() && sightings.hasShown(sensor, prefix);
+      boolean isStale = data.required("stale").asBoolean();
+      lackedMillis = isStale ? lackedMillis : nowMillis;
+      boolean isUndone = isResent && isStale && sightings.hasShown(sensor, prefix);
       long atMillis = isUndone ? openedMillis : nowMillis;
       if (state.equals("local")) {
         sightings.sawLocal(sensor, prefix, atMillis);

@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
 import repmesh.core.decision.state.Block;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.status.Condition;
@@ -32,7 +31,6 @@ import repmesh.lab.sim.world.World;
 /** Promises 2 and 3: each node's blocks, against the reference and against each other's. */
 final class BlockCheck implements Watcher {
   static final int PROMISED_MILLIS = Promises.DEADLINE_MILLIS;
-  private static final int CATCH_UP_MILLIS = 3_000;
 
   private static final int LISTS_REMEMBERED = 16;
 
@@ -45,9 +43,6 @@ final class BlockCheck implements Watcher {
 
   /** Most nodes list the same blocks, look after look, and then share one set. */
   private final Map<List<Prefix>, Set<Prefix>> listed = new HashMap<>();
-
-  /** When each block was last seen to be {@link #isStranded}. */
-  private final Map<Prefix, Long> strandedMillis = new HashMap<>();
 
   /** The nodes that kept up at the last look, and when each had started. */
   private final Map<SimulatedMachine, Long> keepingUp = new HashMap<>();
@@ -89,6 +84,7 @@ final class BlockCheck implements Watcher {
     views.putAll(fresh);
     List<Prefix> lacking = lackingInAny(shared(views));
     List<Prefix> lifted = lifted();
+    Set<Prefix> cleared = lifts.waiting();
     List<Prefix> due = due(lacking.stream().filter(not(Set.copyOf(lifted)::contains)).toList());
     List<Prefix> staying = staying(lacking);
     connected.forEach((machine, blocks) -> {
@@ -105,15 +101,12 @@ final class BlockCheck implements Watcher {
       checkHolds(machine, blocks, due, FRESH_MEANS_CURRENT);
       checkHolds(machine, blocks, staying, FRESH_MEANS_CURRENT);
       checkLifted(machine, blocks, lifted, FRESH_MEANS_CURRENT);
+      checkMarked(machine, blocks, cleared);
     });
-    Set<SimulatedMachine> mayWait =
-        connected.keySet().stream()
-            .filter(it -> !fresh.containsKey(it) && !lifts.bind(it))
-            .collect(Collectors.toSet());
     Set<Set<Prefix>> distinct = shared(connected);
     for (Prefix prefix : reference.prefixes()) {
       if (!isSettled(prefix, distinct)) {
-        checkAgreed(prefix, connected, mayWait);
+        checkAgreed(prefix, connected);
       }
     }
   }
@@ -138,10 +131,7 @@ final class BlockCheck implements Watcher {
     return shown.computeIfAbsent(machine, _ -> new ShownSince(world.nowMillis()));
   }
 
-  /**
-   * In a bare majority a node says stale where it would turn fresh, and owes as much. But it cannot
-   * tell that a bridged cut has just ended, and may have caught up with its own side alone.
-   */
+  /** In a bare majority a node says stale where it would turn fresh, and owes as much. */
   private void checkThoseThatKeepUpAgain() {
     for (SimulatedMachine machine : world.honestMembers()) {
       if (!machine.keepsUp()
@@ -150,8 +140,7 @@ final class BlockCheck implements Watcher {
       } else if (!Objects.equals(
               keepingUp.put(machine, machine.startedMillis()), machine.startedMillis())
           && machine.core().condition() != Condition.FRESH
-          && reach.connectedMillis(machine) > 0
-          && !reach.wasJustBridged(machine)) {
+          && reach.connectedMillis(machine) > 0) {
         checkCaughtUp(machine, lifts.bind(machine));
       }
     }
@@ -180,6 +169,18 @@ final class BlockCheck implements Watcher {
     }
   }
 
+  /** A lift may wait for silent seats, but the block's answers must then say stale or partial. */
+  private void checkMarked(SimulatedMachine machine, Set<Prefix> blocks, Set<Prefix> cleared) {
+    for (Prefix prefix : cleared) {
+      if (blocks.contains(prefix)
+          && !machine.core().isInDoubt(prefix)
+          && !machine.core().isPartial()) {
+        throw FRESH_MEANS_CURRENT.broken(
+            machine + " has neither lifted nor marked " + machine.core().decide(prefix));
+      }
+    }
+  }
+
   private void checkHolds(
       SimulatedMachine machine, Set<Prefix> blocks, List<Prefix> due, Invariant name) {
     for (Prefix prefix : due) {
@@ -189,68 +190,29 @@ final class BlockCheck implements Watcher {
     }
   }
 
-  /** {@code mayWait}: those that owe no lift, since they say stale and lack W honest seats. */
-  private void checkAgreed(
-      Prefix prefix, Map<SimulatedMachine, Set<Prefix>> connected, Set<SimulatedMachine> mayWait) {
+  private void checkAgreed(Prefix prefix, Map<SimulatedMachine, Set<Prefix>> connected) {
     SimulatedMachine blocker = null;
     SimulatedMachine other = null;
-    int blockers = 0;
     for (var view : connected.entrySet()) {
       SimulatedMachine machine = view.getKey();
       boolean blocks = view.getValue().contains(prefix);
       if (world.nowMillis() - shownBy(machine).sinceMillis(prefix) >= PROMISED_MILLIS) {
-        blocker = blocks && (blocker == null || mayWait.contains(blocker)) ? machine : blocker;
+        blocker = blocks ? machine : blocker;
         other = blocks ? other : machine;
         if (blocks) {
           holds.holds(machine, prefix);
         }
       }
-      blockers += blocks ? 1 : 0;
     }
-    if (blockers > 0
-        && blockers < connected.size()
-        && (reference.spansARosterChange(prefix) || reach.tooFewHaveEverCaughtUp())
-        && (isStranded(prefix, true, connected) || isStranded(prefix, false, connected))) {
-      strandedMillis.put(prefix, world.nowMillis());
-    }
-    if (blocker != null && reference.hasRunOut(prefix)) {
+    if (blocker != null && reference.hasRunOut(prefix) && !blocker.core().isInDoubt(prefix)) {
       throw BLOCKS_END.broken(blocker + " still blocks " + prefix);
     }
-    if (blocker != null
-        && other != null
-        && !(mayWait.contains(blocker) && reference.mayBeLifted(prefix))
-        && strandedMillis.getOrDefault(prefix, 0L) <= world.nowMillis() - PROMISED_MILLIS) {
+    if (blocker != null && other != null) {
       throw CONNECTED_NODES_AGREE.broken(
           "for 10 s %s has shown %s, and %s %s"
               .formatted(
                   blocker, blocker.core().decide(prefix), other, other.core().decide(prefix)));
     }
-  }
-
-  /**
-   * A block or a lift of an earlier roster spreads if more seats hold it than can be liars, and is
-   * withdrawn if most seats were there to see it made and did not. That leaves one that can do
-   * neither.
-   */
-  private boolean isStranded(
-      Prefix prefix, boolean block, Map<SimulatedMachine, Set<Prefix>> connected) {
-    List<SimulatedMachine> seats = world.seats();
-    long sinceMillis = world.nowMillis() - reference.firstVoteMillis(prefix) + CATCH_UP_MILLIS;
-    int holders = 0;
-    int deniers = 0;
-    for (SimulatedMachine seat : seats) {
-      Set<Prefix> blocks = connected.get(seat);
-      if (blocks != null && blocks.contains(prefix) == block) {
-        holders++;
-      } else if (blocks != null && reach.connectedMillis(seat) >= sinceMillis) {
-        deniers++;
-      }
-    }
-    return holders <= Promises.mostLiars(seats.size())
-        && 2 * deniers <= seats.size()
-        && (block
-            ? !reference.mustLift(prefix, world.nowMillis() - PROMISED_MILLIS)
-            : reference.mayBeLifted(prefix));
   }
 
   /** The reference is slow, so it is not asked whether a block is due that all show. */

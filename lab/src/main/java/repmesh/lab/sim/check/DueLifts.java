@@ -1,6 +1,7 @@
 package repmesh.lab.sim.check;
 
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.Set;
 import repmesh.core.log.entry.Prefix;
 import repmesh.lab.sim.world.SimulatedMachine;
@@ -15,6 +16,7 @@ final class DueLifts {
   private final Reference reference;
   private final Reach reach;
   private final Set<Prefix> owed = new HashSet<>();
+  private final Set<Prefix> waiting = new LinkedHashSet<>();
 
   DueLifts(World world, Reference reference, Reach reach) {
     this.world = world;
@@ -26,6 +28,7 @@ final class DueLifts {
     long acknowledgedMillis = world.nowMillis() - BlockCheck.PROMISED_MILLIS;
     if (!reference.mustLift(prefix, acknowledgedMillis)) {
       owed.remove(prefix);
+      waiting.remove(prefix);
       return false;
     }
     if (!owed.contains(prefix)
@@ -33,7 +36,17 @@ final class DueLifts {
         && reference.mustLiftSafely(prefix, acknowledgedMillis, this::isWidelyLinked)) {
       owed.add(prefix);
     }
-    return owed.contains(prefix);
+    if (owed.contains(prefix)) {
+      waiting.remove(prefix);
+      return true;
+    }
+    waiting.add(prefix);
+    return false;
+  }
+
+  /** The prefixes that {@link #has} last found cleared by a newer quorum, and yet not owed. */
+  Set<Prefix> waiting() {
+    return new LinkedHashSet<>(waiting);
   }
 
   /** Whether a connected node is held to them, even if it says stale. */

@@ -17,6 +17,7 @@ import repmesh.lab.sim.world.OpenedPage;
 import repmesh.lab.sim.world.PagePlace;
 import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.lab.sim.world.Watcher;
+import repmesh.lab.sim.world.World;
 
 /** Promise 4. */
 final class FreshnessCheck implements Watcher, Clients.Listener {
@@ -29,11 +30,13 @@ final class FreshnessCheck implements Watcher, Clients.Listener {
   /** A clock that jumps ahead looks like a suspension, until the sample has been asked the time. */
   private static final int DOUBT_MILLIS = 3_000;
 
+  private final World world;
   private final Reach reach;
   private final Set<PagePlace> sealedWhileNotFresh = new HashSet<>();
   private final Map<SimulatedMachine, Long> lastSealed = new HashMap<>();
 
-  FreshnessCheck(Reach reach) {
+  FreshnessCheck(World world, Reach reach) {
+    this.world = world;
     this.reach = reach;
   }
 
@@ -68,7 +71,10 @@ final class FreshnessCheck implements Watcher, Clients.Listener {
         request.confirms()
             && (isLongCutOff(machine) || machine.core().condition() != Condition.FRESH);
     return outcome -> {
-      if (mustRefuse && !(outcome instanceof Outcome.NotFresh)) {
+      boolean isRefused =
+          outcome instanceof Outcome.NotFresh
+              || (world.isRetired(machine) && outcome instanceof Outcome.NotDurable);
+      if (mustRefuse && !isRefused) {
         throw ONLY_A_FRESH_NODE_CONFIRMS.broken(request + " was answered " + outcome);
       }
     };

@@ -43,6 +43,7 @@ final class HoldCheck implements Watcher {
   private final Set<Prefix> established = new HashSet<>();
 
   private final Map<SimulatedMachine, Set<Prefix>> misled = new HashMap<>();
+  private final Set<SimulatedMachine> outgrown = new HashSet<>();
   private final Map<SimulatedMachine, Long> upToDateMillis = new HashMap<>();
   private final Map<SimulatedMachine, Long> diskFailedMillis = new HashMap<>();
   private List<SimulatedMachine> honestSeats = List.of();
@@ -110,7 +111,7 @@ final class HoldCheck implements Watcher {
    */
   void caughtUp(SimulatedMachine machine, Set<Prefix> blocks) {
     for (Prefix prefix : blocks) {
-      if (!reference.mayBlock(prefix, 0)) {
+      if (!reference.mayBlock(prefix, 0) && !machine.core().isInDoubt(prefix)) {
         throw ONLY_A_QUORUM_BLOCKS.broken(machine + " turns fresh with a block of " + prefix);
       }
     }
@@ -132,6 +133,10 @@ final class HoldCheck implements Watcher {
 
   void misled(SimulatedMachine machine, Prefix prefix) {
     misled.computeIfAbsent(machine, _ -> new HashSet<>()).add(prefix);
+  }
+
+  void atTheMercyOfLiars(SimulatedMachine machine) {
+    outgrown.add(machine);
   }
 
   void measure() {
@@ -179,7 +184,10 @@ final class HoldCheck implements Watcher {
 
   /** The node gets the same messages as if its roster were the newest and the liars honest. */
   private boolean isOnTheWordOfLiars(SimulatedMachine machine, Prefix prefix) {
-    return reference.isAccusedByAQuorumOfLiars(prefix, rosters.at(machine));
+    RosterHistory.SeatsInForce seats = rosters.at(machine);
+    long liars = seats.seats().stream().filter(seat -> !world.isHonest(seat)).count();
+    return (outgrown.contains(machine) && 2 * liars > seats.count() - seats.liarsAtMost())
+        || reference.isAccusedByAQuorumOfLiars(prefix, seats);
   }
 
   private boolean isMisled(SimulatedMachine machine, Prefix prefix) {

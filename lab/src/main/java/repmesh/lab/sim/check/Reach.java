@@ -6,16 +6,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.roster.Reporter;
+import repmesh.core.log.entry.Kind;
 import repmesh.core.status.Condition;
-import repmesh.lab.reference.Promises;
 import repmesh.lab.sim.check.RosterHistory.SeatsInForce;
+import repmesh.lab.sim.world.OpenedPage;
 import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.lab.sim.world.SimulatedNetwork;
 import repmesh.lab.sim.world.Watcher;
@@ -40,8 +38,11 @@ final class Reach implements Watcher {
   private final Map<SimulatedMachine, Long> widelyInTouchMillis = new HashMap<>();
   private final Map<List<SimulatedMachine>, Long> lastApartMillis = new HashMap<>();
   private final Map<SimulatedMachine, Steady> steadiness = new HashMap<>();
-  private final Map<SimulatedMachine, Long> bridgedMillis = new HashMap<>();
+
   private final Set<SimulatedMachine> everFresh = new HashSet<>();
+
+  /** Each node and seat between which liars are the only way, and have dropped a page. */
+  private final Set<List<SimulatedMachine>> withheld = new HashSet<>();
 
   /** For each node, when its connections of 10 s or more began, and when they were last seen. */
   private final Map<SimulatedMachine, NavigableMap<Long, Long>> connections = new HashMap<>();
@@ -93,9 +94,32 @@ final class Reach implements Watcher {
         .orElse(Long.MAX_VALUE);
   }
 
-  /** The first moment since then at which the mesh ran, or the far future. */
-  long firstRanMillis(long sinceMillis) {
-    return Objects.requireNonNullElse(ranMillis.ceiling(sinceMillis), Long.MAX_VALUE);
+  /** The first moment by which the mesh had run for so long since then, or the far future. */
+  long hadRunMillis(long sinceMillis, long forMillis) {
+    long leftMillis = forMillis;
+    long lastMillis = sinceMillis;
+    for (long millis : ranMillis.tailSet(sinceMillis)) {
+      leftMillis -= Math.min(millis - lastMillis, Referee.ROUND_MILLIS);
+      lastMillis = millis;
+      if (leftMillis <= 0) {
+        return millis;
+      }
+    }
+    return Long.MAX_VALUE;
+  }
+
+  /** An honest page has reached its first disk. */
+  void published(OpenedPage page) {
+    if (world.listedSeats().stream().allMatch(SimulatedMachine::isHonest)) {
+      return;
+    }
+    SimulatedMachine author = world.machine(page.place().reporter());
+    boolean accuses = page.entries().get().stream().anyMatch(it -> it.kind() == Kind.ATTACK);
+    for (SimulatedMachine machine : world.honestMembers()) {
+      if (!world.adversary().passesOnPage(author.number(), machine.number(), accuses)) {
+        withheld.add(List.of(machine, author));
+      }
+    }
   }
 
   @Override
@@ -138,18 +162,6 @@ final class Reach implements Watcher {
     return lengths[most];
   }
 
-  /** Whether, within 10 s, liars have made a majority of its side of a cut and of the other too. */
-  boolean wasJustBridged(SimulatedMachine machine) {
-    return bridgedMillis.getOrDefault(machine, Long.MIN_VALUE)
-        > world.nowMillis() - BlockCheck.PROMISED_MILLIS;
-  }
-
-  /** An agreement takes 2f + 1 seats, and one that has never caught up takes no part. */
-  boolean tooFewHaveEverCaughtUp() {
-    return world.seats().stream().filter(everFresh::contains).count()
-        <= 2L * rosters.newest().liarsAtMost();
-  }
-
   /** For the last 10 s, or for as much of that as the node has been up. */
   boolean hasBeenInReach(SimulatedMachine machine, SimulatedMachine seat) {
     long sinceMillis =
@@ -161,16 +173,26 @@ final class Reach implements Watcher {
     List<SimulatedMachine> seats = world.everSeated();
     List<SimulatedMachine> present = world.listedSeats().stream().filter(this::isPresent).toList();
     SeatsInForce newest = rosters.newest();
-    present.stream().filter(Reach::isFresh).forEach(everFresh::add);
+    withheld.removeIf(pair ->
+        world.network().joins(pair.getFirst(), pair.getLast())
+            || world
+                .adversary()
+                .passesOnPage(pair.getLast().number(), pair.getFirst().number(), true));
     for (SimulatedMachine machine : world.honestMembers()) {
       List<SimulatedMachine> linked =
           present.stream().filter(seat -> canLink(machine, seat)).toList();
+      if (machine.keepsUp()) {
+        everFresh.add(machine);
+      }
+      // A new node's own roster may still wait for the seats of the one before.
+      SeatsInForce inForce =
+          machine.isUp() && everFresh.contains(machine)
+              ? rosters.at(machine)
+              : rosters.lastInEffect();
       // A starved node is held only to what it says when fresh.
       List<SimulatedMachine> reached =
           linked.stream().filter(seat -> seat.lateMillis() == 0).toList();
-      if (areWide(linked, newest)
-          && areWide(linked, rosters.at(machine))
-          && !reachesOnlyNewcomers(machine, linked, newest)) {
+      if (areWide(linked, newest) && areWide(linked, inForce)) {
         widelyLinkedSince.putIfAbsent(machine, world.nowMillis());
       } else {
         widelyLinkedSince.remove(machine);
@@ -178,15 +200,14 @@ final class Reach implements Watcher {
       if (machine.isRunning()
           && machine.lateMillis() == 0
           && areMost(reached, newest)
-          && areMost(reached, rosters.at(machine))
-          && !reachesOnlyNewcomers(machine, reached, newest)) {
+          && areMost(reached, inForce)) {
         connectedSince.putIfAbsent(machine, world.nowMillis());
       } else {
         connectedSince.remove(machine);
       }
       if (connectedSince.containsKey(machine)
           && areWide(reached, newest)
-          && areWide(reached, rosters.at(machine))) {
+          && areWide(reached, inForce)) {
         widelyConnectedSince.putIfAbsent(machine, world.nowMillis());
       } else {
         widelyConnectedSince.remove(machine);
@@ -233,24 +254,6 @@ final class Reach implements Watcher {
       widelyInTouchMillis.merge(machine, world.nowMillis() - narrowMillis, Math::max);
       inTouchMillis.merge(machine, world.nowMillis() - cutOffMillis, Math::max);
     }
-    measureBridges(newest);
-  }
-
-  private void measureBridges(SeatsInForce newest) {
-    List<SimulatedMachine> up = world.seats().stream().filter(SimulatedMachine::isUp).toList();
-    List<SimulatedMachine> heldUpByLiars =
-        world.honestMembers().stream()
-            .filter(it -> it.isUp() && !connectedSince.containsKey(it))
-            .filter(it -> areMost(up.stream().filter(seat -> reaches(it, seat)).toList(), newest))
-            .toList();
-    for (SimulatedMachine machine : heldUpByLiars) {
-      List<SimulatedMachine> side =
-          up.stream().filter(it -> it.isHonest() && reaches(machine, it)).toList();
-      if (heldUpByLiars.stream()
-          .anyMatch(it -> side.stream().noneMatch(seat -> reaches(it, seat)))) {
-        bridgedMillis.put(machine, world.nowMillis());
-      }
-    }
   }
 
   /**
@@ -290,31 +293,6 @@ final class Reach implements Watcher {
     }
   }
 
-  /**
-   * Seats that count before they have ever caught up know nothing of the mesh's past. While they
-   * are all that makes a majority, a node has to wait for the founders.
-   */
-  private boolean reachesOnlyNewcomers(
-      SimulatedMachine machine, List<SimulatedMachine> reached, SeatsInForce newest) {
-    List<Reporter> rows = world.roster().roster().rows();
-    Predicate<SimulatedMachine> isFounder = seat -> rows.get(seat.number()).isFounder();
-    List<SimulatedMachine> counting =
-        reached.stream().filter(seat -> newest.has(seat.number())).toList();
-    long informed = counting.stream().filter(isFounder.or(everFresh::contains)).count();
-    long founders = world.seats().stream().filter(isFounder).count();
-    long lying = Promises.mostLiars((int) founders);
-    return !isFresh(machine)
-        && informed <= 2L * newest.liarsAtMost()
-        && counting.stream().filter(isFounder).count()
-            < Math.min(founders - lying, newest.liarsAtMost() + 1 + lying)
-        && world.seats().stream()
-            .anyMatch(seat -> isFounder.test(seat) && seat.isHonest() && !reached.contains(seat));
-  }
-
-  private static boolean isFresh(SimulatedMachine machine) {
-    return machine.core().condition() == Condition.FRESH || machine.keepsUp();
-  }
-
   private boolean areMost(List<SimulatedMachine> reached, SeatsInForce seats) {
     return 2 * reached.stream().filter(seat -> seats.has(seat.number())).count() > seats.count();
   }
@@ -350,11 +328,12 @@ final class Reach implements Watcher {
     return from.isRunning() && to.isRunning() && world.network().joins(from, to);
   }
 
-  /** A node may be fresh on relayed heartbeats, and must then be current. */
+  /** Relayed heartbeats end a cut only while no page of that seat is kept back. */
   private boolean hearsThroughALiar(SimulatedMachine machine, SimulatedMachine seat) {
     return machine.isRunning()
         && seat.isRunning()
         && world.adversary().passesOnHeartbeats(seat.number(), machine.number())
+        && !withheld.contains(List.of(machine, seat))
         && world.listedSeats().stream()
             .anyMatch(liar -> !liar.isHonest() && reaches(machine, liar) && reaches(liar, seat));
   }

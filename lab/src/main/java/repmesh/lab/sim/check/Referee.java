@@ -60,7 +60,7 @@ public final class Referee {
     var lifts = new DueLifts(world, reference, reach);
     holds = new HoldCheck(world, reference, lifts, rosters, reach);
     blocks = new BlockCheck(world, reference, lifts, reach, holds);
-    freshness = new FreshnessCheck(reach);
+    freshness = new FreshnessCheck(world, reach);
     var localBlocks = new LocalBlockCheck(world, holds);
     List.of(lies, custody, reach, rosterCheck, holds, blocks, localBlocks, freshness)
         .forEach(world::watch);
@@ -89,6 +89,11 @@ public final class Referee {
    */
   public void misled(SimulatedMachine machine, Prefix prefix) {
     holds.misled(machine, prefix);
+  }
+
+  /** The same for any block, for as long as the liars alone make a certificate of its roster. */
+  public void atTheMercyOfLiars(SimulatedMachine machine) {
+    holds.atTheMercyOfLiars(machine);
   }
 
   /** Whether every honest node runs, is fresh, can write and has the newest roster. */
@@ -228,6 +233,7 @@ public final class Referee {
 
   private void published(OpenedPage page) {
     reference.logged(page);
+    reach.published(page);
     freshness.published(page);
   }
 

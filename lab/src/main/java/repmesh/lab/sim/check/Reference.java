@@ -34,13 +34,8 @@ import repmesh.lab.sim.world.World;
 final class Reference implements Clients.Listener {
   private static final long NEVER = Long.MIN_VALUE;
 
-  /** At the edge, nodes judge a claim by each seat's highest weight of up to 35 s. */
-  private static final long FALL_MILLIS = 35_000 + SKEW_MILLIS + Referee.ROUND_MILLIS;
-
-  /** A rise counts once it has lasted 7 s at the node, and 7 s at its peers when it compares. */
-  private static final long RISE_MILLIS = 20_000;
-
-  private static final long COMPARING_MILLIS_PER_PAIR = 4;
+  /** A weight that a node has left may count until the certificates of that time are due. */
+  private static final long REWEIGH_MILLIS = BlockCheck.PROMISED_MILLIS + SKEW_MILLIS;
 
   private record Vote(ClientRequest request, int reporter, boolean attack, double confidence) {}
 
@@ -131,17 +126,11 @@ final class Reference implements Clients.Listener {
     return mustLead(prefix, false, acknowledgedMillis, _ -> false);
   }
 
-  /**
-   * The same, of a quorum that needs no liar, or that is alive and that the other seats cannot have
-   * outdone.
-   */
+  /** The same, of a quorum that needs no liar, or that the other seats cannot have outdone. */
   boolean mustLiftSafely(
       Prefix prefix, long acknowledgedMillis, Predicate<SimulatedMachine> isInReach) {
     return mustLead(
-        prefix,
-        false,
-        acknowledgedMillis,
-        from -> reach.mayBeForgotten(from) || !cannotBeOutdone(prefix, from, isInReach));
+        prefix, false, acknowledgedMillis, from -> !cannotBeOutdone(prefix, from, isInReach));
   }
 
   /** Whether the seats out of reach and those that have accused since then are no quorum. */
@@ -163,7 +152,7 @@ final class Reference implements Clients.Listener {
   /** {@code needsSpareSeats}: whether a quorum of that time must do without any f of its seats. */
   private boolean mustLead(
       Prefix prefix, boolean attack, long acknowledgedMillis, LongPredicate needsSpareSeats) {
-    long lifeMillis = rules.lifeMillis() - slackMillis();
+    long lifeMillis = rules.lifeMillis() - SKEW_MILLIS;
     if (areTooFew((attack ? accusedSums : clearedSums).getDouble(prefix))) {
       return false;
     }
@@ -194,7 +183,7 @@ final class Reference implements Clients.Listener {
       List<Vote> newer,
       long acknowledgedMillis,
       LongPredicate needsSpareSeats) {
-    long lifeMillis = rules.lifeMillis() - slackMillis();
+    long lifeMillis = rules.lifeMillis() - SKEW_MILLIS;
     for (Vote oldest : newer) {
       long from = oldest.request.postedMillis();
       long reachedMillis = Math.min(acknowledgedMillis, from + lifeMillis);
@@ -242,8 +231,7 @@ final class Reference implements Clients.Listener {
    */
   private boolean mustReach(
       Map<Integer, Double> confidences, SeatsInForce seats, long fromMillis, int spareSeats) {
-    long sinceMillis =
-        fromMillis - RISE_MILLIS - COMPARING_MILLIS_PER_PAIR * seats.count() * seats.count();
+    long sinceMillis = fromMillis - REWEIGH_MILLIS;
     List<Map.Entry<Integer, Double>> counting =
         confidences.entrySet().stream().filter(vote -> seats.has(vote.getKey())).toList();
     double bar = rules.threshold() * seats.count() + spareSeats;
@@ -264,13 +252,13 @@ final class Reference implements Clients.Listener {
   /** Whether a block can still rest on a quorum of some roster that was in force since then. */
   boolean mayBlock(Prefix prefix, long sinceMillis) {
     return latestQuorumMillis(prefix, true, sinceMillis)
-        > world.nowMillis() - rules.lifeMillis() - rules.holdMillis() - slackMillis();
+        > world.nowMillis() - rules.lifeMillis() - rules.holdMillis() - SKEW_MILLIS;
   }
 
   /** Liars can backdate their part of a quorum by a whole life, so then only the hold is sure. */
   boolean mayHaveEnded(Prefix prefix) {
     boolean hasLiars = world.everSeated().stream().anyMatch(seat -> !seat.isHonest());
-    long lastsMillis = rules.holdMillis() + (hasLiars ? 0 : rules.lifeMillis()) - slackMillis();
+    long lastsMillis = rules.holdMillis() + (hasLiars ? 0 : rules.lifeMillis()) - SKEW_MILLIS;
     return world.nowMillis() >= firstVoteMillis(prefix) + lastsMillis || mayBeLifted(prefix);
   }
 
@@ -323,7 +311,7 @@ final class Reference implements Clients.Listener {
   /** Whether the last honest accusation is so old that no block can still rest on it. */
   boolean hasRunOut(Prefix prefix) {
     long logged = lastLoggedMillis.getOrDefault(prefix, world.nowMillis());
-    return world.nowMillis() > logged + rules.lifeMillis() + rules.holdMillis() + slackMillis();
+    return world.nowMillis() > logged + rules.lifeMillis() + rules.holdMillis() + SKEW_MILLIS;
   }
 
   long firstVoteMillis(Prefix prefix) {
@@ -372,9 +360,9 @@ final class Reference implements Clients.Listener {
   /** Seats captured later are no excuse: liars are never a quorum of an earlier, smaller roster. */
   private boolean mayBeQuorum(Side side, Vote oldest, SeatsInForce seats) {
     long fromMillis = latestLoggedMillis(oldest);
-    long weighedMillis = oldest.request.postedMillis() - FALL_MILLIS;
+    long weighedMillis = oldest.request.postedMillis() - REWEIGH_MILLIS;
     long untilMillis =
-        Math.min(fromMillis + rules.lifeMillis() + slackMillis(), rosters.lastMillis(seats));
+        Math.min(fromMillis + rules.lifeMillis() + SKEW_MILLIS, rosters.lastMillis(seats));
     var support = new HashMap<Integer, Double>();
     for (Vote vote : side.cast) {
       if (seats.weighs(vote.reporter)
@@ -397,11 +385,6 @@ final class Reference implements Clients.Listener {
             .mapToDouble(Double::doubleValue)
             .sum();
     return sum(support) + liars >= lowestBar(seats);
-  }
-
-  /** The pool may keep time in twelfths of the life. */
-  private long slackMillis() {
-    return rules.lifeMillis() / 12 + SKEW_MILLIS;
   }
 
   private List<Vote> votesOn(Prefix prefix) {

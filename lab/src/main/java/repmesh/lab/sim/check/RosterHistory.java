@@ -3,8 +3,10 @@ package repmesh.lab.sim.check;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.stream.Stream;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
@@ -56,10 +58,12 @@ final class RosterHistory {
 
   private final World world;
   private final Map<SeatsInForce, Long> lastMillis = new LinkedHashMap<>();
+  private final SequencedSet<SeatsInForce> tookEffect = new LinkedHashSet<>();
   private int fewestSeats = Integer.MAX_VALUE;
 
   RosterHistory(World world) {
     this.world = world;
+    tookEffect.add(newest());
     measure();
   }
 
@@ -72,7 +76,11 @@ final class RosterHistory {
         rosters.put(rosterOf(machine).version(), rosterOf(machine));
         noteInForce(machine);
       }
+      if (machine.keepsUp()) {
+        tookEffect.add(at(machine));
+      }
     }
+    note(lastInEffect());
     rosters.values().forEach(this::record);
   }
 
@@ -80,6 +88,11 @@ final class RosterHistory {
   void decidesNow(SimulatedMachine machine) {
     record(rosterOf(machine));
     noteInForce(machine);
+  }
+
+  /** The last that a fresh node has gone by. It stays in force while all are down. */
+  SeatsInForce lastInEffect() {
+    return tookEffect.getLast();
   }
 
   SeatsInForce newest() {

@@ -101,32 +101,8 @@ final class VerdictReach implements Clients.Listener {
   /** The same for what a node has had since then, and a majority from {@code spreadMillis} on. */
   boolean stayedOutOfReach(SimulatedMachine holder, long sinceMillis, long spreadMillis) {
     long dueMillis = Math.min(reach.firstConnectedMillis(holder, sinceMillis), spreadMillis);
-    return reach.firstRanMillis(sinceMillis + world.rules().lifeMillis()) - REDIAL_MILLIS
+    return reach.hadRunMillis(sinceMillis, world.rules().lifeMillis()) - REDIAL_MILLIS
         < Math.min(dueMillis, world.nowMillis());
-  }
-
-  /**
-   * Whether verdicts of that time have expired, and either their evidence has too, or fewer than W
-   * honest seats have run ever since they had them in reach.
-   */
-  boolean mayBeForgotten(long millis) {
-    long endMillis = millis + world.rules().lifeMillis();
-    if (!hasRunPast(endMillis)) {
-      return false;
-    }
-    long remembering =
-        world.seats().stream()
-            .filter(seat -> seat.isHonest() && seat.isRunning())
-            .mapToLong(
-                seat -> reach.firstConnectedMillis(seat, Math.max(millis, seat.startedMillis())))
-            .filter(connectedMillis -> connectedMillis <= endMillis - BlockCheck.PROMISED_MILLIS)
-            .count();
-    return hasRunPast(millis + world.rules().memoryMillis() - 2 * BlockCheck.PROMISED_MILLIS)
-        || 2 * remembering <= rosters.newest().count() + rosters.newest().liarsAtMost();
-  }
-
-  private boolean hasRunPast(long millis) {
-    return reach.firstRanMillis(millis) < world.nowMillis() - BlockCheck.PROMISED_MILLIS;
   }
 
   @Override

@@ -166,6 +166,12 @@ public final class SimulatedDisk implements Disk, SegmentLog {
     };
   }
 
+  /** The same data folder under a new key. Both nodes are down. */
+  public void takeFrom(SimulatedDisk other) {
+    medium.copyFrom(other.cache);
+    cache.copyFrom(medium);
+  }
+
   /** The process is gone, and with it any of the writes that no sync had covered. */
   void crash(boolean powerLost) {
     waiters.clear();

@@ -121,6 +121,17 @@ class BlockWatcherTest {
   }
 
   @Test
+  void soIsWhatItLeavesOut() throws Exception {
+    restart();
+    long freshMillis = passAMoment();
+
+    tell("b-0", KEPT, "block", false);
+    await(OTHER, Showing.NONE);
+
+    assertThat(timeline(OTHER).millisOf(1)).isGreaterThan(freshMillis);
+  }
+
+  @Test
   void aNodeThatComesBackWithNothingHasLostAllItsBlocks() throws Exception {
     answer(restart());
 

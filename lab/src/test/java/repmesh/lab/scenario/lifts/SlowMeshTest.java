@@ -149,6 +149,22 @@ class SlowMeshTest {
   }
 
   @Test
+  void sixClearsThatThePausedSeatsCouldOutdoLiftOrMarkTheBlockInTenSeconds() {
+    start(Rules.DEFAULT, 60);
+    slowDown(300);
+    acknowledged(mesh.seats(0, 12), ACCUSATION);
+    mesh.pass(20_000);
+
+    acknowledged(mesh.seats(6, 12), CLEAR);
+    mesh.seats(0, 6).forEach(SimulatedMachine::pause);
+    mesh.pass(10_000);
+
+    assertThat(mesh.seats(6, SEATS))
+        .filteredOn(it -> isFresh(it) && !it.core().isInDoubt(ATTACKER))
+        .noneMatch(SlowMeshTest::blocks);
+  }
+
+  @Test
   void aNodeThatStartsWhileALiftWaitsIsNotFreshOnItsPeersWord() {
     start(Rules.DEFAULT, 60);
     slowDown(300);

@@ -1,0 +1,49 @@
+# Making the judges as strict as the promises
+
+## The problem
+
+`check.py` passed 29 runs of 29 on `32a8cf83`, which had about 150 bugs. A model that wrote none of the code read the history, and listed 21 places where a check demanded less than a promise, mostly since a run had failed.
+
+## Each place, and what became of it
+
+| id | what the check let pass | now |
+|---|---|---|
+| inverted-tests | Tests that had passed asserted the worse outcome | `WaitingPagesTest` and the outage of 720 s are back. The lift of a mesh that is 8 s behind is the known bug short-of-cpu. Not done yet: the bridged cut of 8 s |
+| split-quorum | `fresh` without a quorum whose accusers are on both sides of a cut | Relayed heartbeats end a cut only while no page is kept back. Not done yet: the rest |
+| theft-owed | Two thefts struck acknowledged entries from their audit | Nothing is struck. Every theft ends with a local read of each log at each node, and demands three whole copies |
+| bugs-as-passes | Tests of open bugs asserted the bad outcome | They [demand the right one](changed-tests-second-reading.md#as-strict-or-stricter) |
+| reference-slack | 37 s for a fall, over 20 s for a rise, 52 s at a block's end, "stranded" blocks, and two excuses for new seats and bridged cuts | 12 s for a change of weight, and 2 s at a block's end. The excuses are deleted |
+| lifts-may-wait | A lift could wait unmarked, be forgotten, or differ between stale nodes | The simulator and `check.py` demand a lift or a mark in 10 s. A lift stays owed, and connected nodes must agree. `SlowMeshTest` has its six clears again |
+| island-block | One fresh moment counted as a life for which the mesh ran | The time is added up |
+| policy-prefixes | A prefix that the policy ever named left the rules for lists, events and agreement | The policy is laid over the reference, and the list has 2 s. Two new plants show it |
+| planted | Some invariants had no plant | Not done yet |
+| scaled-gone | No judged run used the sampled acknowledgement | Not done yet |
+| hidden-page | No test on real processes hid an acknowledged page | Not done yet |
+| s2-rerun | A failure was run again, and not traced | `RestartedNodesTest` isolates it, as stale-in-a-cut-after-restart |
+| lone-node | Up to 60 s of 503s | The test does not wait. A node works its condition out when it is asked |
+| suspicions-unseen | A dry run could post suspicions | The test allows no post |
+| seat-zero-fetches | All the author's requests for proofs | Only its spot checks are subtracted |
+| rig-load | The rig's test lost the load beside it | Unchanged, with its 15 s. It is the known issue rig-falls-behind |
+| lost-seeds | Suspensions of 45 s at most | The scenario `long-sleep` has up to 20 minutes, and clocks that step while most seats are down |
+| bench-dating | What a resent state lacked was dated from the stream's opening | Only if the node marks that state stale |
+| outgrown-liars | The liars at a misled node made one claim | The scenario `outgrown-liars` plays all their tricks, and all must be gone once it has the roster |
+| padding-budget | f liars may cost a node 77 Mbit/s in heartbeats | Unchanged. All seats' heartbeats share 12 MB/s, which is a bound for all liars together |
+| smaller-ports | Smaller meshes, and five tests not ported | One is ported, and found slow-receipts-stop-checks. `UpgradeTest` has the key without `last-seal`. A read that all holders drop does go to every seat, since volunteers are private. The twin guests, the repeats after a fork and the old sizes are not done |
+
+`check.py` also fails a 429 below 750 entries a second, and a short read however new the missing entry is.
+
+## What they found
+
+| id | by | cause |
+|---|---|---|
+| [restart-unmarks-waiting-lift](bugs/restart-unmarks-waiting-lift.md) | the rule on marks | A restart began the 4 s anew |
+| ring-certifies-nothing | `check.py ring`: all were `stale` for 79 s | Sweeps bring pages and heartbeats over any number of hops, but not claims. A claim that is fetched on its vouchers' word is counted, and never endorsed |
+| slow-receipts-stop-checks | a ported test | No spot check is made while storing is slow, and a witness whose receipt is needed decides that |
+
+## Wrong guesses
+
+- I expected the slack to hide many failures. Taking it out failed none of the suite's seeds.
+- The excuse for new seats had a sound part: their roster waits for the seats of the one before. A node that has never been fresh is now judged by the last roster that took effect.
+- The simulator took a signed roster to be the only one in force while all nodes were down, and demanded a block of verdicts that expired before it took effect.
+- A waiting lift was first marked by its quorum's age. Newer clears move that, and seed 930228 lost its mark for half a second.
+- `thin-links` first demanded a 200 in the seconds in which a node's links die. It now gives the 10 s of item 27, in that scenario and `ring` only.
