@@ -42,6 +42,7 @@ The core was written three times, and "the third core" is today's. **Start with 
 - [Stopping a watched source at first sight](first-sight.md)
 - [A roster takes effect by a proof](roster-proofs.md)
 - [A time that never goes back](time-that-never-goes-back.md)
+- [Disputed outages](disputed-outages.md)
 - [Bugs of blocks that are left open](blocks-left-open.md)
 
 ### Credibility

@@ -8,7 +8,7 @@
 
 **Fix.** A time that is over 20 minutes beyond the saved one takes a wide majority of clocks. Latecomers could not overturn that, and fewer seats cannot be fresh anyway.
 Asking for all but f would keep 10 right clocks of 16 from starting beside 6 slow ones.
-Smaller errors stay open, as clocks-minutes-ahead. They look like a short outage, after which a bare majority must write. Its stamps then bind the mesh.
+Smaller errors were left to [clocks-minutes-ahead](clocks-minutes-ahead.md). They look like a short outage, after which a bare majority must write. Its stamps then bind the mesh.
 
 **Test.** `WrongClocksTest`, `FewWrongClocksTest`
 

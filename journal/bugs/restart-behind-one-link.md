@@ -10,4 +10,4 @@
 
 **Test.** `RestartedNodesTest`, `MeshClockTest.aLoneNeighbourCanNeitherForgeNorReplayTheOthersAnswers`
 
-**Cost.** Two messages. A question is relayed once, so that liars cannot multiply it. A node that is further out still does not learn the time, which is open as restart-behind-two-links. A random walk over three relays passed that test.
+**Cost.** Two messages. A question is relayed once, so that liars cannot multiply it. A node that is further out was left to [restart-behind-two-links](restart-behind-two-links.md). A random walk over three relays passed that test.

@@ -60,6 +60,7 @@ final class Pool implements Certification.Listener {
 
   private Condition condition = Condition.SYNCING;
   private long firstFreshUptimeMillis = Long.MAX_VALUE;
+  private long doubtedMillis;
   private boolean hasCaughtUp;
   private boolean hasKnownTheTime;
   private boolean hasOwnVerdicts;
@@ -234,6 +235,10 @@ final class Pool implements Certification.Listener {
       recalled.startOver();
     } else if (!hasKnownTheTime) {
       guessed.addAll(changed);
+    }
+    if (clock.doubt().gainedMillis() != doubtedMillis) {
+      doubtedMillis = clock.doubt().gainedMillis();
+      changed.addAll(certification.certifiedPrefixes());
     }
     while (!changed.isEmpty()) {
       decisions.review(changed.removeFirst(), isTallied);

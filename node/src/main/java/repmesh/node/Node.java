@@ -19,6 +19,7 @@ import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import repmesh.core.host.Clock;
+import repmesh.core.membership.SavedMembership;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.RefusedException;
 import repmesh.core.roster.Reporter;
@@ -70,16 +71,19 @@ public final class Node implements AutoCloseable {
       CoreStart.checkTail(config.keyFile(), own.key().key());
       FileDisk disk = FileDisk.open(config.dataDir(), this::atNextBeat);
       stops.push(disk::close);
-      FileDisk historyBesideKey =
-          FileDisk.open(
-              SideFile.historyFolder(config.keyFile(), own.key().key()), this::atNextBeat);
-      stops.push(historyBesideKey::close);
       // The roster file may be older than the disk's, or a draft that lost to another.
       Directory members = CoreStart.directoryAtStart(config, own, disk::load, verifier);
       Roster roster = members.roster();
       members.withKey(own.key().key()).stream()
           .filter(it -> !it.retired() && !Reporter.isGuest(it.number()))
           .forEach(it -> SeatFiles.takeOver(config.keyFile(), roster.meshId() + " " + it.seat()));
+      if (!SavedMembership.isBlank(disk::load)) {
+        SeatFiles.takeOverHistory(config.keyFile(), own.key().key(), roster);
+      }
+      FileDisk historyBesideKey =
+          FileDisk.open(
+              SideFile.historyFolder(config.keyFile(), own.key().key()), this::atNextBeat);
+      stops.push(historyBesideKey::close);
       Config effective = config.under(roster);
       stops.push(() -> undo(sideRecords));
       var rosterCopy = new RosterCopy(config, own.roster());

@@ -7,7 +7,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Stream;
+import repmesh.core.roster.Key;
+import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Roster;
 import repmesh.node.config.ConfigException;
 import repmesh.node.config.SideFile;
 import repmesh.node.config.TextFile;
@@ -44,6 +48,24 @@ final class SeatFiles {
     } catch (IOException | ConfigException e) {
       LOG.warn(
           "cannot carry the allowlist's copy over to a key in another file: {}", e.getMessage());
+    }
+  }
+
+  /**
+   * Gives a new key the history of the seat's last one, which says whether it is complete. Not for
+   * a node whose data folder has been emptied: that machine may be from a snapshot.
+   */
+  static void takeOverHistory(Path keyFile, Key id, Roster roster) throws IOException {
+    Path own = SideFile.historyFolder(keyFile, id);
+    var lastKeys = new TreeMap<Integer, Key>();
+    for (Reporter row : roster.rows()) {
+      Key last = lastKeys.put(row.seat(), row.key());
+      if (last != null && row.key().equals(id) && Files.notExists(own)) {
+        Path former = SideFile.historyFolder(keyFile, last);
+        if (Files.exists(former)) {
+          Files.move(former, own, ATOMIC_MOVE);
+        }
+      }
     }
   }
 

@@ -2,6 +2,7 @@ package repmesh.core.certification;
 
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.MalformedException;
+import repmesh.core.host.Timing;
 import repmesh.core.membership.Membership;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.Rules;
@@ -33,10 +34,38 @@ final class BlockSpan {
     return millis;
   }
 
-  /** Whether that block had another span, and had run out when the roster took effect. */
-  boolean hasChangedSince(QuorumTimes.Attack attack) {
-    return attack.endMillis() <= membership.changedMillis()
-        && attack.endMillis() - attack.millis() != millis();
+  /**
+   * That of a quorum on a prefix with those certificates. A renewal from before the roster has been
+   * shown with the span of its block, so a shorter one does not apply to it.
+   */
+  long millis(QuorumTimes times, long quorumMillis) {
+    return quorumMillis <= formerUntilMillis() ? longestMillis(times, quorumMillis) : millis();
+  }
+
+  /** Seats differ on when the roster took effect, and must still agree on some span. */
+  boolean allows(QuorumTimes times, Finding.Quorum quorum) {
+    return quorum.spanMillis() == millis()
+        || (quorum.spanMillis() == longestMillis(times, quorum.millis())
+            && quorum.millis() - Timing.PROMISE_MILLIS <= formerUntilMillis());
+  }
+
+  /** Until then a seat may have gone by the roster before the newest. */
+  long formerUntilMillis() {
+    return membership.inForce().version() < membership.directory().roster().version()
+        ? Long.MAX_VALUE
+        : membership.changedMillis() + Timing.SPREAD_MILLIS;
+  }
+
+  /** Whether it would have renewed a block of a shorter span, and run out before the roster. */
+  boolean hadRunOut(QuorumTimes times, long quorumMillis) {
+    long formerMillis = times.newest().spanMillis();
+    return quorumMillis < times.endMillis()
+        && formerMillis < millis()
+        && quorumMillis + formerMillis <= membership.changedMillis();
+  }
+
+  private long longestMillis(QuorumTimes times, long quorumMillis) {
+    return Math.max(millis(), times.blocks(quorumMillis) ? times.newest().spanMillis() : 0);
   }
 
   /** No node starts on a bad value, and a running one warns of it. */

@@ -107,8 +107,8 @@ public final class Certification {
     credibility =
         new Credibility(
             evidence, debts, membership::directory, this::weights, membership::hasForked, salt);
-    certified = new CertifiedFindings(rules, debts, credibility, inheritedDebts, salt);
     history = new CertifiedHistory(rules, this::onCertified);
+    certified = new CertifiedFindings(rules, debts, credibility, inheritedDebts, history, salt);
     var votes = new SeatVotes(history, membership::holdsRosterOf);
     replica =
         new HistoryReplica(
@@ -299,6 +299,7 @@ public final class Certification {
       replica.caughtUp();
     }
     clock.atLeast(history.newestTurnMillis());
+    clock.forgetBefore(history.floorMillis());
     weigh();
     evidence.expire(certified.countedMillis() - rules.memoryMillis(), horizonMillis());
     attacks.tick(freshness.isWhole());

@@ -23,6 +23,7 @@ final class CertifiedFindings {
   private final CertifiedOutcomes outcomes;
   private final CertifiedRights rights;
   private final InheritedDebts inheritedDebts;
+  private final CertifiedHistory history;
 
   /** In the order of their last change, which is nearly that in which they end. */
   private final SaltedMap<Prefix, QuorumTimes> quorums;
@@ -42,7 +43,9 @@ final class CertifiedFindings {
       CertifiedDebts debts,
       Credibility credibility,
       InheritedDebts inheritedDebts,
+      CertifiedHistory history,
       Salt salt) {
+    this.history = history;
     this.inheritedDebts = inheritedDebts;
     this.rules = rules;
     this.debts = debts;
@@ -183,10 +186,11 @@ final class CertifiedFindings {
     Iterator<QuorumTimes> oldestFirst = quorums.values().iterator();
     while (oldestFirst.hasNext()) {
       QuorumTimes times = oldestFirst.next();
-      // While its verdicts are in the evidence, they could be found again.
+      // While its verdicts are in the evidence, they could be found again. And until the floor
+      // has passed it, a doubt of the time may prolong its block.
       long newestMillis = Math.max(times.attackMillis(), times.clearMillis());
       if (Math.max(times.endMillis(), newestMillis + rules.spanMillis()) > progressMillis
-          || newestMillis >= keptFromMillis()) {
+          || newestMillis >= Math.min(keptFromMillis(), history.floorMillis())) {
         return;
       }
       oldestFirst.remove();

@@ -4,6 +4,7 @@ import static repmesh.core.host.Timing.NEVER;
 
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -96,15 +97,25 @@ public final class FoundAttacks {
     return found != null ? found : inherited.dueBlock(prefix);
   }
 
-  /** When the block of such a quorum would end. */
-  public long endMillis(Prefix prefix, long quorumMillis) {
-    return quorumMillis + inherited.spanMillis(prefix, quorumMillis).orElse(span.millis());
+  /** When the block of such a quorum would end, by the reading of the time that keeps it longer. */
+  public long latestEndMillis(Prefix prefix, long quorumMillis) {
+    return clock.doubt().latestEndMillis(quorumMillis, endMillis(prefix, quorumMillis));
+  }
+
+  private long endMillis(Prefix prefix, long quorumMillis) {
+    return quorumMillis
+        + inherited
+            .spanMillis(prefix, quorumMillis)
+            .orElse(span.millis(certified.of(prefix), quorumMillis));
   }
 
   /** Or liars could make a true block end when they like. */
   boolean hasRightSpan(Finding.Quorum quorum) {
+    OptionalLong own = inherited.spanMillis(quorum.prefix(), quorum.millis());
     return quorum.stance() == Stance.CLEAR
-        || quorum.millis() + quorum.spanMillis() == endMillis(quorum.prefix(), quorum.millis());
+        || (own.isPresent()
+            ? quorum.spanMillis() == own.getAsLong()
+            : span.allows(certified.of(quorum.prefix()), quorum));
   }
 
   private @Nullable Found inEvidence(Prefix prefix) {
@@ -221,7 +232,7 @@ public final class FoundAttacks {
 
   boolean bearsOut(Prefix prefix, long quorumMillis) {
     if (isTooLateToEndorse(quorumMillis)
-        || isSpent(certified.of(prefix), quorumMillis)
+        || isSpent(prefix, quorumMillis)
         || quorumMillis < inherited.millisOf(prefix, Stance.CLEAR)) {
       return false;
     }
@@ -253,7 +264,7 @@ public final class FoundAttacks {
         Math.max(
             found.lapsesAtMillis,
             announced.contains(prefix) ? partialMillis + STAND_BY_MILLIS : NEVER);
-    long endMillis = Math.min(lapsesAtMillis, endMillis(prefix, found.quorumMillis));
+    long endMillis = Math.min(lapsesAtMillis, latestEndMillis(prefix, found.quorumMillis));
     return clock.nowMillis() >= endMillis || tallies.isTooLateToFind(found.quorumMillis);
   }
 
@@ -266,7 +277,8 @@ public final class FoundAttacks {
     alerted(prefix, quorumMillis);
   }
 
-  private void file(Prefix prefix, long talliedMillis) {
+  private void file(Prefix prefix, long newestMillis) {
+    long talliedMillis = endingLast(prefix, newestMillis);
     // What is due holds the watermark back, so it must be what the seats will bear out.
     long quorumMillis =
         Math.max(
@@ -274,9 +286,9 @@ public final class FoundAttacks {
             tallies.byItsOwnRoster(prefix, Stance.ATTACK, talliedMillis, 0));
     QuorumTimes times = certified.of(prefix);
     long nowMillis = clock.nowMillis();
-    if (isSpent(times, quorumMillis)
+    if (isSpent(prefix, quorumMillis)
         || quorumMillis < inherited.millisOf(prefix, Stance.CLEAR)
-        || !times.blocksWith(quorumMillis, endMillis(prefix, quorumMillis), nowMillis)) {
+        || !times.blocksWith(quorumMillis, latestEndMillis(prefix, quorumMillis), nowMillis)) {
       drop(
           prefix, Math.max(talliedMillis, Math.max(times.attackMillis(), times.clearMillis() - 1)));
       return;
@@ -302,10 +314,32 @@ public final class FoundAttacks {
     changed.accept(prefix);
   }
 
-  /** Whether it is certified, or belongs to a block that ran out under the rules before. */
-  private boolean isSpent(QuorumTimes times, long quorumMillis) {
+  /** That quorum, or an uncertified one from before a shorter span. The newer is found again. */
+  private long endingLast(Prefix prefix, long quorumMillis) {
+    QuorumTimes times = certified.of(prefix);
+    if (times.newest().spanMillis() <= span.millis() || quorumMillis <= span.formerUntilMillis()) {
+      return quorumMillis;
+    }
+    long formerMillis =
+        attackMillisBetween(prefix, times.attackMillis() + 1, span.formerUntilMillis());
+    return formerMillis != NEVER
+            && tallies.isFoundByAll(formerMillis)
+            && endMillis(prefix, formerMillis) > endMillis(prefix, quorumMillis)
+        ? formerMillis
+        : quorumMillis;
+  }
+
+  /** Whether it is certified, or was complete and has run out under the rules before. */
+  private boolean isSpent(Prefix prefix, long quorumMillis) {
+    QuorumTimes times = certified.of(prefix);
+    long formerEndMillis = quorumMillis + times.newest().spanMillis();
     return quorumMillis <= times.attackMillis()
-        || (quorumMillis < times.endMillis() && span.hasChangedSince(times.newest()));
+        || (span.hadRunOut(times, quorumMillis)
+            && attackMillisBetween(prefix, quorumMillis, formerEndMillis) != NEVER);
+  }
+
+  private long attackMillisBetween(Prefix prefix, long fromMillis, long untilMillis) {
+    return tallies.attackMillisBetween(prefix, fromMillis, untilMillis, tallies.weights());
   }
 
   private Stream<Map.Entry<Prefix, Found>> oldRenewals() {

@@ -90,7 +90,7 @@ final class HistoryReplica {
     saved = log.copiesAgree() ? toSave() : null;
     save();
     boolean mayStandIn =
-        membership.hasNewDisk()
+        (membership.hasNewDisk() || log.isOfANewKey(self, clock.savedMillis()))
             && membership.directory().roster().rows().stream().anyMatch(Reporter::retired);
     log.judge(
         self,

@@ -14,6 +14,10 @@ public record QuorumTimes(Attack newest, Attack longest, long clearMillis, long 
   /** An attack quorum's time, and when its block ends by the rules of that time. */
   public record Attack(long millis, long endMillis) {
     private static final Attack NONE = new Attack(NEVER, NEVER);
+
+    long spanMillis() {
+      return endMillis - millis;
+    }
   }
 
   public long attackMillis() {

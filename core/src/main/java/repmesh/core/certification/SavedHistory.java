@@ -11,7 +11,9 @@ import java.util.stream.Stream;
 import repmesh.core.host.Disk;
 import repmesh.core.host.KeyFolder;
 import repmesh.core.host.Machine;
+import repmesh.core.legacy.LegacyMembers;
 import repmesh.core.legacy.LegacyValues;
+import repmesh.core.roster.SignedRoster;
 
 /**
  * The history on disk, twice. The copy beside the key outlives a wipe or a roll-back of the data
@@ -64,7 +66,8 @@ final class SavedHistory {
   /**
    * Finds out, once the tips are loaded, whether this key may have named more than is here.
    *
-   * @param mayStandIn whether it began on an empty disk, perhaps in place of a key that had voted
+   * @param mayStandIn whether it is new, and perhaps in place of a key that had voted. Its data
+   *     folder proves nothing then, since that may be an old backup
    * @param certifiedMillis the turn of the newest certificate that this key is known to have seen
    * @param heldMillis saved tips that are newer than this lack ancestors
    */
@@ -78,6 +81,13 @@ final class SavedHistory {
     if (!isComplete || word == null) {
       saveWord();
     }
+  }
+
+  /** Whether the key has neither seen a certificate, nor run before there were any. */
+  boolean isOfANewKey(int self, long certifiedMillis) {
+    SignedRoster upgraded = LegacyMembers.in(machine.disk()::load).roster();
+    return certifiedMillis == NEVER
+        && (upgraded == null || self >= upgraded.roster().rows().size());
   }
 
   boolean isComplete() {

@@ -143,10 +143,7 @@ final class PooledBlocks {
     Doubt doubt = clock.doubt();
     long endMillis = doubt.latestEndMillis(times.attackMillis(), times.endMillis());
     long ownEndMillis =
-        own == null
-            ? NEVER
-            : doubt.latestEndMillis(
-                ownMillis, certification.attacks().endMillis(prefix, ownMillis));
+        own == null ? NEVER : certification.attacks().latestEndMillis(prefix, ownMillis);
     if (times.blocksWith(times.attackMillis(), endMillis, nowMillis)) {
       long sinceMillis =
           before != null ? before.sinceMillis : Math.min(nowMillis, times.sinceMillis());

@@ -63,7 +63,12 @@ public final class SavedMembership {
     return saved;
   }
 
-  /** The same from the values of a data folder, and the record of the roster in force. */
+  /** Whether no node has run on the data folder with those values. */
+  public static boolean isBlank(Values values) {
+    return values.load(ROSTER) == null;
+  }
+
+  /** As {@link #load}, from the values of a data folder, and the record of the roster in force. */
   public SavedMembership(
       Values values,
       byte @Nullable [] inForce,

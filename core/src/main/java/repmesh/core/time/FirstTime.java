@@ -25,7 +25,7 @@ final class FirstTime {
   private final long startedMillis;
 
   /** What this node's disk proves the time to have reached by its start, or NEVER. */
-  private final long savedMillis;
+  private long savedMillis;
 
   private boolean needsMoreClocks;
   private long majoritySinceMillis = Long.MAX_VALUE;
@@ -41,6 +41,24 @@ final class FirstTime {
   /** Whether most seats have long answered, and their clocks are too few to be believed. */
   boolean needsMoreClocks(long uptimeMillis) {
     return needsMoreClocks && uptimeMillis - LATECOMERS_MILLIS >= majoritySinceMillis;
+  }
+
+  /** The disk has a certificate of that time. */
+  void certified(long millis) {
+    savedMillis = Math.max(savedMillis, millis);
+  }
+
+  long savedMillis() {
+    return savedMillis;
+  }
+
+  /**
+   * The latest time on an honest disk, or NEVER. This node may have stopped long before the rest.
+   */
+  long savedMillis(TimeReadings answers, LiarBound liars) {
+    return liars.isExceededBy(answers)
+        ? Math.max(savedMillis, liars.highest(answers, it -> it.echo().savedMillis()))
+        : savedMillis;
   }
 
   /** Null while the readings of all seats allow no step. */
@@ -156,11 +174,12 @@ final class FirstTime {
 
   /** Whether it is far beyond the disks, and the silent seats' clocks could still refute that. */
   private boolean isALeap(TimeReadings answers, LiarBound liars, long offset) {
+    long disksMillis = savedMillis(answers, liars);
     long provedOffset =
-        Math.max(savedMillis - startedMillis, provedOffset(answers, liars).orElse(Long.MIN_VALUE));
+        Math.max(disksMillis - startedMillis, provedOffset(answers, liars).orElse(Long.MIN_VALUE));
     TimeReadings clocks = answers.where(it -> !isRefuted(it));
     int silent = answers.seats() - answers.count();
-    return savedMillis != Timing.NEVER
+    return disksMillis != Timing.NEVER
         && offset > provedOffset + USUAL_OUTAGE_MILLIS
         && !haveReached(clocks, wideOf(clocks.count() + silent, liars), offset);
   }

@@ -14,6 +14,7 @@ import repmesh.core.host.Peers;
 import repmesh.core.host.Signatures;
 import repmesh.core.host.Timing;
 import repmesh.core.membership.Membership;
+import repmesh.core.membership.Quorums;
 import repmesh.core.roster.Roster;
 import repmesh.core.wire.MessageType;
 
@@ -63,6 +64,7 @@ public final class MeshClock {
   private long keptTerm;
 
   private Doubt doubt = Doubt.NONE;
+  private Outage outage;
   private boolean hasWarnedOfClock;
   private @Nullable Weights weights;
 
@@ -76,6 +78,7 @@ public final class MeshClock {
     this.membership = membership;
     this.diagnostics = diagnostics;
     saved = new SavedTime(machine.keyFolder().certifiedTime());
+    outage = saved.outage();
     poll = new TimePoll(peers, clock, machine.random(), roster());
     relay = new TimeRelay(machine, peers, signatures, membership, poll, () -> echo(0));
     settledMillis = clock.uptimeMillis();
@@ -117,12 +120,14 @@ public final class MeshClock {
 
   /** The time has lost no more than this machine's clock says. */
   public Doubt doubt() {
-    return doubt.lostMillis() == 0
-        ? doubt
-        : new Doubt(
-            doubt.sinceMillis(),
-            doubt.gainedMillis(),
-            Math.clamp(errorMillis(), 0, doubt.lostMillis()));
+    long lostMillis =
+        doubt.lostMillis() == 0 ? 0 : Math.clamp(errorMillis(), 0, doubt.lostMillis());
+    return new Doubt(doubt.sinceMillis(), doubt.gainedMillis(), lostMillis).or(outage.doubt());
+  }
+
+  /** The mesh has run for longer than any block from before that time can last. */
+  public void forgetBefore(long millis) {
+    outage = outage.endMillis() < millis ? Outage.NONE : outage;
   }
 
   /** What an operator must do for the time to be known, or null if nothing. */
@@ -140,6 +145,9 @@ public final class MeshClock {
       long least = certifiedMillis - watchTheClock();
       provedOffset = Math.max(provedOffset, least);
       offset = Math.max(offset, least);
+    }
+    if (certainty == Certainty.GUESSED) {
+      firstTime.certified(certifiedMillis);
     }
     saved.certified(certifiedMillis);
   }
@@ -171,15 +179,22 @@ public final class MeshClock {
     } else {
       follow(uptimeMillis);
     }
+    boolean isDisputed = certainty == Certainty.KEPT && reviewOutage(echo(uptimeMillis));
     // To ask all is to dial all, which a node that is merely slow to start can least afford.
-    if (uptimeMillis - settledMillis > SETTLING_MILLIS / 2 + poll.askingAllMillis()) {
+    if (isDisputed || uptimeMillis - settledMillis > SETTLING_MILLIS / 2 + poll.askingAllMillis()) {
       poll.askAll();
     }
     poll.tick(
         certainty == Certainty.KEPT && settledMillis == uptimeMillis
             ? TimePoll.Pace.IDLE
             : TimePoll.Pace.URGENT);
-    relay.tick(settledMillis != uptimeMillis);
+    relay.tick(isDisputed || settledMillis != uptimeMillis);
+  }
+
+  /** Tells whether all seats must be asked. */
+  private boolean reviewOutage(Echo own) {
+    outage = outage.inViewOf(poll.ofAll(own), offset, Quorums.wide(roster()), liars());
+    return outage.isDisputedIn(poll.ofSample(own), offset);
   }
 
   /** The seats that count, by their newest keys: retired ones cannot answer, and may be most. */
@@ -202,7 +217,9 @@ public final class MeshClock {
         certainty,
         savedMillis() != Timing.NEVER,
         keptTerm,
-        doubt);
+        doubt,
+        certainty.keepsTheTime() ? Timing.NEVER : firstTime.savedMillis(),
+        outage);
   }
 
   private void start(long uptimeMillis) {
@@ -221,6 +238,9 @@ public final class MeshClock {
     // A reading is behind by its delay, so a guess that is just ahead of it is the better.
     if (offset < step.offset() || offset > step.offset() + delayMillis(poll.ofAll(own))) {
       offset = Math.max(step.offset(), provedOffset);
+    }
+    if (certainty == Certainty.PROPOSED && step.certainty() == Certainty.KEPT) {
+      outage = outage.plus(firstTime.savedMillis(poll.ofAll(own), liars()), uptimeMillis + offset);
     }
     certainty = step.certainty();
     if (certainty == Certainty.KEPT) {
@@ -272,7 +292,7 @@ public final class MeshClock {
       certainty = Certainty.KEPT;
       keptTerm = membership.term();
       // Without most seats nothing is acknowledged, and a wrong time would outlast a restart.
-      saved.known(uptimeMillis + offset, keptTerm);
+      saved.known(uptimeMillis + offset, keptTerm, outage);
     }
     // Or seats that liars have started behind would follow nobody, and keep the rest from being
     // most.

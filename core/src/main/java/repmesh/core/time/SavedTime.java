@@ -19,6 +19,7 @@ final class SavedTime {
   private long certifiedMillis = NEVER;
   private long knownMillis = NEVER;
   private long knownTerm;
+  private Outage outage = Outage.NONE;
   private long toldMillis = NEVER;
   private boolean isSaving;
 
@@ -31,8 +32,13 @@ final class SavedTime {
       if (in.remaining() > 0) {
         knownMillis = in.number();
         knownTerm = in.number();
+        outage = in.remaining() > 0 ? Outage.read(in) : Outage.NONE;
       }
     }
+  }
+
+  Outage outage() {
+    return outage;
   }
 
   long certifiedMillis() {
@@ -54,13 +60,14 @@ final class SavedTime {
   }
 
   /** A node that has just been held up has better things to do first. */
-  void known(long millis, long term) {
+  void known(long millis, long term, Outage open) {
     boolean wasHeldUp = millis - toldMillis > 2 * PERIOD_MILLIS;
     toldMillis = millis;
     boolean isDue = millis - knownMillis >= PERIOD_MILLIS - Timing.TICK_MILLIS || term != knownTerm;
     if (isDue && !wasHeldUp && !isSaving && file.failure() == null) {
       knownMillis = millis;
       knownTerm = term;
+      outage = open;
       save();
     }
   }
@@ -72,6 +79,7 @@ final class SavedTime {
           out.number(certifiedMillis);
           out.number(knownMillis);
           out.number(knownTerm);
+          outage.write(out);
         }),
         () -> isSaving = false);
   }

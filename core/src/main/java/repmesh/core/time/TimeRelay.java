@@ -2,9 +2,11 @@ package repmesh.core.time;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import repmesh.core.bytes.ByteWriter;
@@ -15,6 +17,7 @@ import repmesh.core.host.Peers;
 import repmesh.core.host.Signatures;
 import repmesh.core.host.Timing;
 import repmesh.core.membership.Membership;
+import repmesh.core.membership.Quorums;
 import repmesh.core.roster.Reporter;
 import repmesh.core.wire.MessageType;
 
@@ -44,6 +47,9 @@ final class TimeRelay {
   private final Map<Long, Long> askedMillisByNonce = new TreeMap<>();
   private final Map<Integer, Integer> servedByPeer = new TreeMap<>();
 
+  /** As of this round's start. */
+  private List<Integer> linked = List.of();
+
   private int served;
   private int answers;
 
@@ -71,6 +77,7 @@ final class TimeRelay {
       askedMillisByNonce.values().removeIf(this::isTooOld);
       servedByPeer.clear();
       served = 0;
+      linked = otherSeats(peers::isUp);
       if (lacksTheTime && poll.isAskingAll()) {
         ask(nowMillis);
       }
@@ -79,13 +86,7 @@ final class TimeRelay {
   }
 
   private void ask(long nowMillis) {
-    var linked = new ArrayList<Integer>();
-    var unlinked = new ArrayList<Integer>();
-    for (Reporter seat : membership.directory().roster().seats()) {
-      if (seat.number() != peers.self()) {
-        (peers.isUp(seat.number()) ? linked : unlinked).add(seat.number());
-      }
-    }
+    var unlinked = new ArrayList<>(otherSeats(seat -> !peers.isUp(seat)));
     if (linked.isEmpty() || unlinked.isEmpty()) {
       return;
     }
@@ -95,7 +96,8 @@ final class TimeRelay {
     int count = Math.min(unlinked.size(), LEAST_QUESTIONS + QUESTIONS_PER_ANSWER * answers);
     for (int seat : unlinked.subList(0, count)) {
       peers.send(
-          linked.get(random.nextInt(linked.size())), new RelayedProbe(peers.self(), seat, nonce));
+          linked.get(random.nextInt(linked.size())),
+          new RelayedProbe(peers.self(), seat, nonce, List.of()));
     }
   }
 
@@ -106,17 +108,43 @@ final class TimeRelay {
       Echo echo = ownEcho.get();
       byte[] signature = signatures.sign(Signatures.Use.TIME, subject(probe, echo));
       peers.send(peer, new RelayedEcho(probe, echo, signature));
-    } else if (probe.asker() == peer && peers.isUp(probe.seat()) && mayServe(peer)) {
-      peers.send(probe.seat(), probe);
+    } else if (probe.path().getLast() == peer
+        && probe.relays().size() < RelayedProbe.MOST_RELAYS
+        && mayServe(peer)) {
+      passOn(peer, probe.through(peers.self()));
     }
+  }
+
+  /** One copy, whose sender pays for the longest way. Through most links, enough seats answer. */
+  private void passOn(int peer, RelayedProbe probe) {
+    if (peers.isUp(probe.seat())) {
+      peers.send(probe.seat(), probe);
+    } else if (linked.size() + 1 < Quorums.majority(membership.directory().roster())) {
+      var next = new ArrayList<>(linked);
+      next.removeAll(probe.path());
+      if (!next.isEmpty()) {
+        peers.chargeSignatures(peer, RelayedProbe.MOST_RELAYS - probe.relays().size());
+        peers.send(next.get(random.nextInt(next.size())), probe);
+      }
+    }
+  }
+
+  private List<Integer> otherSeats(Predicate<Integer> test) {
+    return membership.directory().roster().seats().stream()
+        .map(Reporter::number)
+        .filter(seat -> seat != peers.self() && test.test(seat))
+        .toList();
   }
 
   private void onEcho(int peer, RelayedEcho answer) {
     RelayedProbe probe = answer.probe();
-    if (probe.asker() == peers.self()) {
+    List<Integer> path = probe.path();
+    int place = path.indexOf(peers.self());
+    int sender = place + 1 < path.size() ? path.get(place + 1) : probe.seat();
+    if (place == 0) {
       take(peer, probe, answer);
-    } else if (probe.seat() == peer && peers.isUp(probe.asker()) && mayServe(peer)) {
-      peers.send(probe.asker(), answer);
+    } else if (place > 0 && sender == peer && peers.isUp(path.get(place - 1)) && mayServe(peer)) {
+      peers.send(path.get(place - 1), answer);
     }
   }
 

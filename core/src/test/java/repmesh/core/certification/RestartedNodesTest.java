@@ -78,6 +78,15 @@ class RestartedNodesTest {
   }
 
   @Test
+  void aMeshThatRestartsIntoARingIsFresh() {
+    var story = new Story(11, 1);
+    story.mesh.connect((one, other) -> Math.abs(one - other) % 9 == 1);
+    story.restartAll(60_000);
+
+    story.mesh.awaitAll(20_000, Story::isFresh);
+  }
+
+  @Test
   void aMeshThatRestartsIntoAStarIsFresh() {
     var story = new Story(11, 1);
     story.mesh.connect((one, other) -> Math.min(one, other) == 0);
@@ -87,12 +96,13 @@ class RestartedNodesTest {
     story.mesh.awaitAll(20_000, Story::isFresh);
   }
 
-  @Test
-  @KnownBug("restart-behind-two-links")
-  void aNodeAtTheEndOfALineTakesTheMeshsTimeAndNotItsClocks() {
+  @ParameterizedTest
+  @ValueSource(ints = {10, 7})
+  void aNodeAtTheEndOfALineTakesTheMeshsTimeAndNotItsClocks(int wellLinked) {
     var story = new Story(12, 1);
     TestNode remote = story.mesh.node(11);
-    story.mesh.connect((one, other) -> Math.max(one, other) < 10 || Math.abs(one - other) == 1);
+    story.mesh.connect(
+        (one, other) -> Math.max(one, other) < wellLinked || Math.abs(one - other) == 1);
     remote.kill();
     remote.stepClock(-3_600_000);
     story.mesh.run(60_000);

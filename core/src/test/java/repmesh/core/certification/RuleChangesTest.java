@@ -6,12 +6,17 @@ import static repmesh.core.certification.Story.TARGET;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.decision.state.State;
 import repmesh.core.evidence.Stance;
 import repmesh.core.host.Timing;
+import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
+import repmesh.core.log.entry.Prefix;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.Rules;
+import repmesh.core.testing.Bursts;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
 
@@ -88,10 +93,65 @@ class RuleChangesTest {
         .allMatch(millis -> Math.abs(millis - Rules.DEFAULT.spanMillis()) < 1_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {90, 600})
+  void aVerdictFromTheLastSecondsOfABlockCountsTowardTheNext(int nextLifeSeconds) {
+    var story = new Story(5, 1, new Rules(0.21, 90_000, 10_000));
+    story.block(0, 2);
+    story.mesh.run(95_000);
+    story.say(Kind.ATTACK, TARGET, 2, 3);
+    story.mesh.run(nextLifeSeconds == 90 ? 8_000 : 102_000);
+    change(story, new Rules(0.21, nextLifeSeconds * 1_000L, 3_600_000), 0);
+    story.restartAll(0);
+    story.awaitReady();
+
+    story.say(Kind.ATTACK, TARGET, 3, 4);
+
+    story.mesh.run(Timing.PROMISE_MILLIS);
+    assertThat(story.honest())
+        .allMatch(node -> Story.blocks(node) == (node.core().decisions().support(TARGET) > 0.21))
+        .allMatch(node -> Story.blocks(node) || nextLifeSeconds > 90);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"nothing", "a restart", "more verdicts"})
+  void aShorterHoldMovesNoEndOfARenewalThatWaits(String next) {
+    var story = new Story(5, 1);
+    List<Prefix> prefixes = Bursts.prefixes(0, 4_000);
+    Bursts.post(story.mesh, Kind.ATTACK, Entry.CERTAIN, prefixes, 0, 1);
+    story.mesh.run(45_000);
+    long endMillis = story.mesh.nowMillis() + Rules.DEFAULT.spanMillis();
+    Bursts.post(story.mesh, Kind.ATTACK, Entry.CERTAIN, prefixes, 0, 1);
+    story.mesh.run(1_000);
+
+    change(story, new Rules(0.21, 600_000, 600_000), 0);
+    story.mesh.run(4_000);
+    switch (next) {
+      case "a restart" -> story.restartAll(0);
+      case "more verdicts" -> Bursts.post(story.mesh, Kind.ATTACK, Entry.CERTAIN, prefixes, 2, 3);
+      default -> {}
+    }
+
+    story.awaitReady();
+    story.always(70_000, Story::isFresh);
+    for (TestNode node : story.honest()) {
+      assertThat(
+              node.core().decisions().blocks().stream()
+                  .filter(block -> Math.abs(block.untilMillis() - endMillis) < 2_000)
+                  .count())
+          .isEqualTo(prefixes.size());
+    }
+  }
+
   private static Story blockAndChange(Rules before, Rules after, int restarts) {
     var story = new Story(5, 1, before);
     story.block(0, 2);
     story.mesh.run(60_000);
+    change(story, after, restarts);
+    return story;
+  }
+
+  private static void change(Story story, Rules after, int restarts) {
 
     Roster old = story.mesh.founders().roster();
     story.publish(
@@ -108,6 +168,5 @@ class RuleChangesTest {
       node.start();
       story.mesh.run(20_000);
     }
-    return story;
   }
 }

@@ -9,7 +9,6 @@ import repmesh.core.roster.Roster;
 import repmesh.core.testing.MemoryFolder;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
-import repmesh.testing.KnownBug;
 
 /** Of 5 seats, 3 are a wide majority. Seat 2 is all that two of those have in common. */
 class SavedHistoryTest {
@@ -23,7 +22,6 @@ class SavedHistoryTest {
   }
 
   @Test
-  @KnownBug("new-key-on-old-backup-votes")
   void norDoesOneOnAnOldBackup() {
     replaceTheSharedSeat(shared.data().backup());
   }

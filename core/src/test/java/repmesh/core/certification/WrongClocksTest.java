@@ -15,7 +15,6 @@ import repmesh.core.roster.Rules;
 import repmesh.core.testing.Bursts;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
-import repmesh.testing.KnownBug;
 
 /** Nodes start on wrong clocks. The cases that pass are the controls. */
 class WrongClocksTest {
@@ -107,7 +106,6 @@ class WrongClocksTest {
 
   @ParameterizedTest
   @ValueSource(ints = {10, 30})
-  @KnownBug(value = "clocks-minutes-ahead", cases = "10")
   void norIfTheyAreOnlyMinutesFast(int minutes) {
     var story = new Story(7, 1, new Rules(0.21, 60_000, 120_000));
     assertFourFastClocksEndNoBlock(story, minutes * 60_000L);
@@ -180,6 +178,7 @@ class WrongClocksTest {
     assertThat(story.honest()).map(node -> node.stateOf(TARGET)).containsOnly(State.NONE);
   }
 
+  /** Until more are right, the two look like fast clocks after a short outage. */
   @Test
   void norDoMostClocksIfTheirOwnDisksRefuteThem() {
     var story = new Story(7, 1);
@@ -190,6 +189,11 @@ class WrongClocksTest {
     story.mesh.nodes().subList(0, 5).forEach(node -> node.stepClock(-24 * HOUR));
     story.mesh.nodes().forEach(TestNode::start);
     story.awaitReady();
+    story.always(10_000, node -> !(Story.isSure(node) && Story.blocks(node)));
+    assertThat(story.honest())
+        .allMatch(it -> Math.abs(it.core().meshMillis() - story.mesh.nowMillis()) < 1_000);
+    story.mesh.nodes().subList(0, 3).forEach(node -> node.stepClock(24 * HOUR));
+    story.mesh.run(2_000);
 
     assertThat(story.honest()).map(node -> node.stateOf(TARGET)).containsOnly(State.NONE);
   }

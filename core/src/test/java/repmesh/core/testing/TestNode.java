@@ -28,6 +28,8 @@ public final class TestNode implements MeshCore.Listener, Clock, PeerLinks {
   /** A change that the node announced. */
   public record Change(long atMillis, Prefix prefix, State from, State to) {}
 
+  private static final String HISTORY_VALUES = "certificates-.*|inherited-tips|forks|is-complete";
+
   private final TestMesh mesh;
   private final int number;
   private final Signer signer;
@@ -154,10 +156,16 @@ public final class TestNode implements MeshCore.Listener, Clock, PeerLinks {
   public void loseHistoryBesideKey() {
     MemoryFolder.Content files = besideKey.backup();
     files.records().clear();
-    files
-        .values()
-        .keySet()
-        .removeIf(name -> name.matches("certificates-.*|inherited-tips|forks|is-complete"));
+    files.values().keySet().removeIf(name -> name.matches(HISTORY_VALUES));
+    besideKey.restore(files);
+  }
+
+  /** As a new key on that node's machine: it gets the data folder and the old key's history. */
+  public void takeOverMachineOf(TestNode former) {
+    data.restore(former.data.backup());
+    MemoryFolder.Content files = former.besideKey.backup();
+    files.values().keySet().removeIf(name -> !name.matches(HISTORY_VALUES));
+    files.values().putAll(besideKey.backup().values());
     besideKey.restore(files);
   }
 

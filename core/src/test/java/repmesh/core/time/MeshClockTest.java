@@ -377,7 +377,9 @@ class MeshClockTest {
           0,
           6,
           new RelayedEcho(
-              new RelayedProbe(6, old.probe().seat(), nonce), old.echo(), old.signature()));
+              new RelayedProbe(6, old.probe().seat(), nonce, old.probe().relays()),
+              old.echo(),
+              old.signature()));
     }
     mesh.run(1_000);
 

@@ -290,7 +290,7 @@ class TakeoverTest {
       mesh.node(seat).kill();
       TestNode node = mesh.add(seats + seat, next, null);
       if (keepDisks) {
-        node.data().restore(mesh.node(seat).data().backup());
+        node.takeOverMachineOf(mesh.node(seat));
       }
       node.start();
     }
