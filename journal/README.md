@@ -14,6 +14,7 @@ The core was written three times, and "the third core" is today's. **Start with 
 - [Final heads, proved reads and repair](final-heads.md)
 - [A mark binds a seat only once it is pledged](pledged-marks.md)
 - [What proves three copies](three-copies.md)
+- [Public holders, and an exact count of marks](public-holders.md)
 - [One rule for which signatures are valid](signatures.md)
 - [Logs on nodes that are short of CPU](slow-holders.md)
 - [What it costs to store a page](cost-of-storing.md)
@@ -231,6 +232,7 @@ Those of the third core that are fixed:
 - [ipfix-restart-keeps-rate](bugs/ipfix-restart-keeps-rate.md)
 - [ipfix-uptime-counts-twice](bugs/ipfix-uptime-counts-twice.md)
 - [journal-rot-unseen: nobody looked for rot in the journal](bugs/journal-rot-unseen.md)
+- [keeper-not-replaced](bugs/keeper-not-replaced.md)
 - [kept-start-hides-flood](bugs/kept-start-hides-flood.md)
 - [large-import-stops](bugs/large-import-stops.md)
 - [large-limit-ends-early: a read was cut at 100,000 entries in silence](bugs/large-limit-ends-early.md)

@@ -2,7 +2,8 @@
 
 **Found by** the outside checks of `237feff`, among the documented limits.
 
-**Open.** `KeepersTest.anAcknowledgedPageHasMoreHoldersThanCanBeCaptured` shows it, and is expected to fail. A fix exists, and was built and run. It is left out since it is not shown to keep promise 2 at 3,000 seats.
+**Fixed** by [public holders](../public-holders.md), which has the cost. The test is `KeepersTest.noPageIsStoredOnFewerSeatsThanCanBeCaptured`.
+The rest of this page is about an earlier fix, which was built and run, and left out since it was not shown to keep promise 2 at 3,000 seats.
 
 At 3,000 seats a page is acknowledged on about 58 disks, and 599 seats may lie. Liars who were chosen before the keepers were drawn are nearly never enough of them.
 But whoever learns a log's keepers can capture just those, the witnesses and the author. From about 180 seats they are few enough for that.

@@ -11,3 +11,7 @@
 **Test.** `PrivateSampleTest.noAuthorAcknowledgesOnAnIslandOfUnderHalf`.
 
 **Cost.** None up to 256 seats. From 360 on, an author asks 202 seats for each page, up from 145. With about 30% or more away it asks every seat, and a post takes a second longer. That was not measured at 3,000 seats. The odds still assume that liars cannot pick an author's sample.
+
+## The sample is gone
+
+Liars choose their seats, so they could be all 256. Marks are now [counted over all seats](../public-holders.md). The test is `MarkersTest.marksAreCountedExactlyWhoeverGivesThem`.

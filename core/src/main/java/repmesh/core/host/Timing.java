@@ -23,6 +23,8 @@ public final class Timing {
   /** So a busy reporter needs no heartbeats between its pages. */
   private static final long MOST_PAGE_MILLIS = HEARTBEAT_MILLIS - 100;
 
+  private static final int MESH_PAGES_TO_MARK_PER_SECOND = 2_300;
+
   private Timing() {}
 
   /** The least gap between the bundles that a witness relays to its cell. */
@@ -35,5 +37,18 @@ public final class Timing {
    */
   public static long pageMillis(int seats) {
     return Math.clamp(seats * 1_000L / MESH_PAGES_PER_SECOND, LEAST_PAGE_MILLIS, MOST_PAGE_MILLIS);
+  }
+
+  /**
+   * The gap that an author keeps besides. Most seats give a receipt for each page, so in the
+   * largest meshes this is the longer one.
+   */
+  public static long receiptMillis(int seats) {
+    return Math.min(seats * 1_000L / MESH_PAGES_TO_MARK_PER_SECOND, 2 * MOST_PAGE_MILLIS);
+  }
+
+  /** A link that carries a receipt for each page of a busy author needs no keep-alives. */
+  public static long keepAliveMillis(int seats) {
+    return Math.max(1_000, receiptMillis(seats) * 3 / 2);
   }
 }

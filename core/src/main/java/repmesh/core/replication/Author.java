@@ -141,13 +141,18 @@ final class Author {
         post.entries().size(),
         queue.entries() + acknowledgements.entries(),
         clock.uptimeMillis() - oldest.arrivedMillis(),
-        allowance().pageGapMillis(),
+        gapMillis(),
         clock.uptimeMillis());
   }
 
   private long pageDueMillis() {
     boolean isFull = queue.entries() >= PageHeader.MAX_ENTRIES / 2;
-    return pageMillis + Math.max(allowance().pageGapMillis(), isFull ? 0 : rounds.paceMillis());
+    return pageMillis + Math.max(gapMillis(), isFull ? 0 : rounds.paceMillis());
+  }
+
+  private long gapMillis() {
+    return Math.max(
+        allowance().pageGapMillis(), Timing.receiptMillis(membership.inForce().seatCount()));
   }
 
   private void makePage() {

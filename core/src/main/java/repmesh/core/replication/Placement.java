@@ -11,27 +11,21 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import repmesh.core.bytes.Hash;
 import repmesh.core.host.Peers;
-import repmesh.core.host.Signatures;
 import repmesh.core.membership.Membership;
 import repmesh.core.membership.Quorums;
 import repmesh.core.roster.Cells;
-import repmesh.core.roster.Domain;
+import repmesh.core.roster.Holders;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 
 /**
- * Who holds this node's pages, and which receipts make one stored: the marks of most of its sample,
- * its own copy, copies in cells that have over half the seats, and proof of two honest ones besides
- * its own. Where each seat is a cell, that comes to a majority and f + 3.
+ * Who holds this node's pages, and which receipts make one stored: enough marks, its own copy,
+ * copies in cells that have over half the seats, and f + 2 copies besides its own.
  */
 final class Placement {
-  static final int COPIES = 3;
-
   private final Peers peers;
   private final Membership membership;
-  private final Hash secret;
 
   /** Seats that have let a page wait, and have given no receipt since. */
   private final IntSet passedOver = new IntOpenHashSet();
@@ -50,13 +44,11 @@ final class Placement {
       Int2IntMap lineOfSeat,
       Keepers keepers,
       IntList order,
-      PrivateSample sample) {}
+      Markers markers) {}
 
-  Placement(Peers peers, Signatures signatures, Membership membership) {
+  Placement(Peers peers, Membership membership) {
     this.peers = peers;
     this.membership = membership;
-    // The same key draws the same keepers after each start, so a restart gives liars no new chance.
-    secret = Hash.of(signatures.signer().sign(Domain.SAMPLE.message(signatures.mesh(), _ -> {})));
     layout = draw();
   }
 
@@ -80,44 +72,17 @@ final class Placement {
     return layout().age;
   }
 
-  IntList keepers() {
-    return layout().keepers.seats();
+  Keepers keepers() {
+    return layout().keepers;
   }
 
-  /** Every seat, in the private order. */
+  /** Every seat, in the order of this node's log: those first that are likeliest to have a page. */
   IntList order() {
     return layout().order;
   }
 
-  /** Every seat, those first that are likeliest to know of a page: witnesses, then the sample. */
-  IntList likelyHolders() {
-    IntSet seats = new IntLinkedOpenHashSet();
-    layout().lines.forEach(line -> seats.add(line.getInt(0)));
-    seats.addAll(order());
-    return new IntArrayList(seats);
-  }
-
-  /** What the sample would be if those were the seats. */
-  IntList sampleOf(IntSet seats) {
-    return new PrivateSample(Keepers.inOrder(seats, secret)).seats();
-  }
-
-  PrivateSample sample() {
-    return layout().sample;
-  }
-
-  /**
-   * Whether this seat keeps that whole log in place of retired keepers. Only the author knew those,
-   * and it may be gone too, so each seat decides by a private draw.
-   */
-  boolean volunteersFor(Reporter author) {
-    Roster roster = membership.directory().roster();
-    double retiredShare =
-        author.retired()
-            ? 1
-            : (double) (roster.rows().size() - roster.listed().size()) / roster.seatCount();
-    double draw = (Keepers.rank(secret, Reporter.LIMIT + author.number()) >>> 11) * 0x1p-53;
-    return !Reporter.isGuest(peers.self()) && draw < layout().keepers.volunteerChance(retiredShare);
+  Markers markers() {
+    return layout().markers;
   }
 
   void doubt(int seat, boolean isDoubted) {
@@ -134,20 +99,19 @@ final class Placement {
 
   void answered(int seat) {
     passedOver.remove(seat);
+    keepers().answered(seat);
   }
 
-  boolean provesCopies(IntSet receipts, int keepersAsked) {
-    return receipts.contains(peers.self())
-        && coversMostSeats(receipts)
-        && seated(receipts).count() >= COPIES
-        && layout().keepers.proveCopies(others(receipts), keepersAsked);
-  }
-
-  /** Without most cells the fault is an overload or this node's own, and more keepers add to it. */
-  void resizeKeepers(IntSet receipts, int keepersAsked) {
-    if (coversMostSeats(receipts)) {
-      layout().keepers.resize(others(receipts), keepersAsked);
-    }
+  /** A guest's own copy is on no seat, and is not counted among the three. */
+  boolean isStored(IntSet marks, IntSet copies) {
+    int needed = Holders.copiesNeeded(layout().roster);
+    // It is asked at every receipt, so the quick tests come first.
+    return copies.size() >= needed
+        && copies.contains(peers.self())
+        && markers().isEnough(marks)
+        && seated(copies).count() >= Holders.HONEST_COPIES
+        && seated(copies).filter(seat -> seat != peers.self()).count() >= needed - 1
+        && coversMostSeats(copies);
   }
 
   private boolean coversMostSeats(IntSet receipts) {
@@ -159,10 +123,6 @@ final class Placement {
 
   private IntStream seated(IntSet receipts) {
     return receipts.intStream().filter(layout().lineOfSeat::containsKey);
-  }
-
-  private IntSet others(IntSet receipts) {
-    return IntOpenHashSet.toSet(seated(receipts).filter(seat -> seat != peers.self()));
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -177,7 +137,12 @@ final class Placement {
     Roster roster = membership.inForce();
     Cells cells = membership.directory().cells();
     IntSet candidates = IntOpenHashSet.toSet(roster.seats().stream().mapToInt(Reporter::number));
-    IntList order = Keepers.inOrder(candidates, secret);
+    Holders holders = membership.directory().holders();
+    IntSet inOrder = new IntLinkedOpenHashSet(holders.order(peers.self()));
+    inOrder.retainAll(candidates);
+    // The roster in force may still have keys that the directory has retired.
+    roster.seats().forEach(seat -> inOrder.add(seat.number()));
+    var order = new IntArrayList(inOrder);
     var lines = new ArrayList<IntList>();
     var lineOfSeat = new Int2IntOpenHashMap();
     IntPredicate isUnplaced = seat -> candidates.contains(seat) && !lineOfSeat.containsKey(seat);
@@ -189,19 +154,10 @@ final class Placement {
       }
       if (!line.isEmpty()) {
         lines.add(line);
-        candidates.remove(line.getInt(0));
       }
     }
-    candidates.remove(peers.self());
-    var keepers = new Keepers(candidates, secret, roster.liarsAtMost(), lines.size());
+    var keepers = new Keepers(roster, order, holders.of(peers.self()));
     return new Layout(
-        roster,
-        RosterAge.of(roster),
-        cells,
-        lines,
-        lineOfSeat,
-        keepers,
-        order,
-        new PrivateSample(order));
+        roster, RosterAge.of(roster), cells, lines, lineOfSeat, keepers, order, new Markers(order));
   }
 }

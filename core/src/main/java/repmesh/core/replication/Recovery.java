@@ -55,8 +55,7 @@ final class Recovery {
   /** Time for the last seats to answer. One of them may have a page that was never stored. */
   private static final long GRACE_MILLIS = 1_000;
 
-  /** The likely holders are usually enough, so the others are added slowly. */
-  private static final int MORE_SEATS_PER_TICK = 6;
+  private static final int MOST_TICKS_TO_ASK_ALL = 40;
 
   private static final int ANSWER_BYTES = 128 << 10;
 
@@ -89,7 +88,6 @@ final class Recovery {
   private Phase phase;
   private boolean isVouchedFor;
   private int nextToAsk;
-  private int seatsToAsk = PrivateSample.MOST;
   private long settleAtMillis = Long.MAX_VALUE;
 
   /** The highest page that this key is known to have signed. No count of answers outweighs it. */
@@ -194,7 +192,7 @@ final class Recovery {
   }
 
   private boolean isMostOfSample(IntPredicate test) {
-    IntList sample = placement.sample().seats();
+    IntList sample = placement.order();
     return 2 * sample.intStream().filter(test).count() > sample.size();
   }
 
@@ -265,7 +263,7 @@ final class Recovery {
     }
     Directory directory = membership.directory();
     RosterAge since = file.tail().roster();
-    IntList sample = placement.sample().seats();
+    IntList sample = placement.order();
     IntPredicate remembers = seat -> agreeing.contains(seat) && !forgetful.contains(seat);
     IntPredicate remembersAll = remembers.and(seat -> !since.precedesKeyOf(directory.get(seat)));
     boolean restMayLie =
@@ -298,10 +296,10 @@ final class Recovery {
   }
 
   private void askSome() {
-    IntList seats = placement.likelyHolders();
-    seatsToAsk = Math.min(seats.size(), seatsToAsk + MORE_SEATS_PER_TICK);
-    for (int i = 0, asked = 0; i < seatsToAsk && asked < QUESTIONS_PER_TICK; i++) {
-      nextToAsk %= seatsToAsk;
+    IntList seats = placement.order();
+    int most = Math.max(QUESTIONS_PER_TICK, seats.size() / MOST_TICKS_TO_ASK_ALL);
+    for (int i = 0, asked = 0; i < seats.size() && asked < most; i++) {
+      nextToAsk %= seats.size();
       int seat = seats.getInt(nextToAsk++);
       if (!agrees(seat) && clock.uptimeMillis() >= askAgainMillis.get(seat)) {
         ask(seat);

@@ -22,7 +22,7 @@ final class RecoveryQuorum {
    * sample of every roster under which it may have written, since a majority of five seats is lost
    * among thirty.
    *
-   * @param order every seat, in the author's private order
+   * @param order every seat
    */
   static @Nullable String shortfall(
       Roster roster, int author, RosterAge since, IntList order, IntPredicate answered) {
@@ -32,7 +32,7 @@ final class RecoveryQuorum {
       retiredByJoining.merge(millis, row.retired() ? 1 : 0, Integer::sum);
     }
     RosterAge now = RosterAge.of(roster);
-    int liars = Roster.liarsAmong(Math.min(PrivateSample.MOST, order.size()));
+    int liars = Roster.liarsAmong(order.size());
     int retired = now.retiredKeys();
     int retiredSince = Math.max(0, retired - since.retiredKeys());
     for (Map.Entry<Long, Integer> joining : retiredByJoining.descendingMap().entrySet()) {
@@ -41,7 +41,6 @@ final class RecoveryQuorum {
               .intStream()
               .mapToObj(roster.rows()::get)
               .filter(seat -> seat.countsFromMillis() <= joining.getKey())
-              .limit(PrivateSample.MOST)
               .toList();
       List<Reporter> missing =
           missing(sample, Math.min(retired, retiredSince), liars, author, answered);
@@ -72,7 +71,7 @@ final class RecoveryQuorum {
             .filter(seat -> !answered.test(seat.number()))
             .sorted(Comparator.comparingInt(Reporter::number))
             .toList();
-    int seats = Math.min(PrivateSample.MOST, sample.size() + (silent.size() > liars ? retired : 0));
+    int seats = sample.size() + (silent.size() > liars ? retired : 0);
     return others.size() - silent.size() < Quorums.meetingAnyMajority(seats) ? silent : List.of();
   }
 }

@@ -1,7 +1,7 @@
 package repmesh.core.replication;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -30,6 +30,7 @@ import repmesh.core.membership.Membership;
 import repmesh.core.replication.finality.Finality;
 import repmesh.core.roster.Cells;
 import repmesh.core.roster.Directory;
+import repmesh.core.roster.Holders;
 import repmesh.core.roster.Reporter;
 import repmesh.core.table.Salt;
 import repmesh.core.time.MeshClock;
@@ -37,7 +38,7 @@ import repmesh.core.time.MeshClock;
 /** Writes this node's log, and stores the pages that other authors send it. */
 public final class Replication {
   /** Promise 1. */
-  public static final int COPIES = Placement.COPIES;
+  public static final int COPIES = Holders.HONEST_COPIES;
 
   /** So that the node is not ready by the time that a post gets its 503. */
   private static final long LATE_MILLIS = Post.TIMEOUT_MILLIS * 2 / 3;
@@ -130,7 +131,7 @@ public final class Replication {
             receipts,
             wanted,
             diagnostics);
-    placement = new Placement(peers, signatures, membership);
+    placement = new Placement(peers, membership);
     rounds = new Rounds(peers, detours, machine.clock(), gossip, placement, holder, diagnostics);
     recovery =
         new Recovery(
@@ -231,19 +232,14 @@ public final class Replication {
     return remembers(log) && log != self ? holder.nextReceipt(log, mark) : 0;
   }
 
-  /** Whether this node keeps that whole log though it is no witness of it. */
-  public boolean volunteersFor(Reporter author) {
-    return placement.volunteersFor(author);
-  }
-
-  /** The seats of which most mark each of this node's pages. No other node may learn this. */
+  /** The seats that a poll of marks asks: all that count. */
   public IntList sample() {
-    return placement.sample().seats();
+    return placement.order();
   }
 
   /** What the sample would be if those were the seats. */
   public IntList sampleOf(IntStream seats) {
-    return placement.sampleOf(IntOpenHashSet.toSet(seats));
+    return IntArrayList.toList(seats);
   }
 
   /** While a witness is in doubt, the next seat of its cell gets each new page too. */

@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.gossip.Gossip;
@@ -64,7 +65,6 @@ final class Rounds {
     final IntList lagging = new IntArrayList();
 
     final long beganMillis;
-    int keepersAsked;
     int timeouts;
     long dueMillis;
 
@@ -87,7 +87,7 @@ final class Rounds {
   private final Diagnostics diagnostics;
   private final NavigableMap<Long, Round> rounds = new TreeMap<>();
 
-  /** A stored page whose late receipts still show who is silent, and how few keepers would do. */
+  /** A stored page whose late receipts still show who is silent. */
   private @Nullable Round watched;
 
   private List<Head> resumed = List.of();
@@ -190,7 +190,7 @@ final class Rounds {
 
   /** What was sent before the link came up may have been dropped. */
   void linkUp(int peer) {
-    placement.sample().askAgain(peer);
+    placement.markers().askAgain(peer);
     for (Round round : rounds.values()) {
       if (round.timeouts > 0 && round.copies.awaits(peer)) {
         peers.send(peer, new Store(round.message.stored(), null));
@@ -238,8 +238,11 @@ final class Rounds {
 
   private void judge(Round round) {
     round.copies.silent().forEach(placement::passOver);
-    round.marks.silent().forEach(placement.sample()::passOver);
-    placement.resizeKeepers(round.copies.receipts, round.keepersAsked);
+    round.marks.silent().forEach(placement.markers()::passOver);
+    // Without the marks the fault is an overload or this node's own, and more copies add to it.
+    if (placement.markers().isEnough(round.marks.receipts)) {
+      round.copies.silent().forEach(placement.keepers()::passOver);
+    }
   }
 
   private void onReceipt(int peer, Receipt receipt) {
@@ -254,7 +257,7 @@ final class Rounds {
       }
       return;
     }
-    if (placement.sample().mayOwe(peer)) {
+    if (placement.markers().mayOwe(peer)) {
       round.marks.atMillis.putIfAbsent(peer, round.beganMillis);
     }
     boolean isNewMark = round.marks.takeReceipt(peer);
@@ -265,7 +268,7 @@ final class Rounds {
     } else if (!isNewMark) {
       return;
     }
-    placement.sample().answered(peer);
+    placement.markers().answered(peer);
     long tookMillis =
         clock.uptimeMillis() - (isNewCopy ? round.copies : round.marks).atMillis.get(peer);
     // A detour begins late, and must not make the next one later.
@@ -278,8 +281,7 @@ final class Rounds {
   }
 
   private boolean endIfStored(Round round) {
-    if (!placement.sample().isEnough(round.marks.receipts)
-        || !placement.provesCopies(round.copies.receipts, round.keepersAsked)) {
+    if (!placement.isStored(round.marks.receipts, round.copies.receipts)) {
       return false;
     }
     rounds.remove(round.page().number());
@@ -307,44 +309,43 @@ final class Rounds {
     var relays = new IntArrayList(gossip.witnesses());
     relays.addAll(placement.witnesses());
     peers.send(ask(round, relays, sent), round.message);
-    IntList keepers = placement.keepers();
-    round.keepersAsked = Math.max(round.keepersAsked, keepers.size());
+
+    Markers markers = placement.markers();
+    boolean isMarked = markers.isEnough(round.marks.receipts);
+    IntPredicate isQuick =
+        isMarked
+            ? round.marks.receipts::contains
+            : seat -> peers.isUp(seat) && !markers.isSlow(seat);
+    IntList keepers = placement.keepers().seats(sent, isMarked && round.timeouts > 1, isQuick);
     var bare = new Store(round.message.stored(), null);
     peers.send(ask(round, keepers, sent), bare);
-    PrivateSample sample = placement.sample();
-    if (!sample.isEnough(round.marks.receipts)) {
+
+    if (!isMarked) {
       round.lagging.removeAll(round.marks.receipts);
       peers.send(ask(round, round.lagging, sent), bare);
-      askForMarks(round, sample, sent);
+      askForMarks(round, markers, sent);
     }
   }
 
-  /** A question to the whole sample never stands, or slowness would bring lasting work. */
-  private void askForMarks(Round round, PrivateSample sample, IntSet sent) {
+  /** A question to every seat never stands, or slowness would bring lasting work. */
+  private void askForMarks(Round round, Markers markers, IntSet sent) {
     long page = round.page().number();
     boolean isNew = round.timeouts == 0 && round.message.sections() != null;
     var question = new AskReceipt(round.page(), isNew);
     var asked = new IntArrayList();
     for (int seat :
-        round.timeouts == 0 ? sample.likeliest(sent, page, peers::isUp) : widened(round, sample)) {
+        round.timeouts == 0 ? markers.likeliest(sent, page, peers::isUp) : placement.order()) {
       if (!sent.contains(seat) && !round.marks.receipts.contains(seat)) {
         round.marks.atMillis.putIfAbsent(seat, clock.uptimeMillis());
-        if (!(isNew && sample.owes(seat, page) && peers.isUp(seat))) {
+        if (!(isNew && markers.owes(seat, page) && peers.isUp(seat))) {
           asked.add(seat);
         }
       }
     }
     if (isNew) {
-      asked.forEach((int seat) -> sample.asked(seat, question.lastPage()));
+      asked.forEach((int seat) -> markers.asked(seat, question.lastPage()));
     }
     peers.send(asked, question);
-  }
-
-  /** The whole sample. Every seat if that leaves a doubt, as with about a third of them away. */
-  private IntList widened(Round round, PrivateSample sample) {
-    return round.timeouts > 1 && sample.isMostlyAmong(round.marks.receipts)
-        ? placement.order()
-        : sample.seats();
   }
 
   private boolean isOnItsWay(Round round, int seat) {

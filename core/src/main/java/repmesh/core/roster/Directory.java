@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class Directory {
   private final Roster roster;
   private final Cells cells;
+  private final Holders holders;
 
   /** In the order in which they came. */
   private final Map<Integer, Invitation> invitations;
@@ -42,6 +43,7 @@ public final class Directory {
   private Directory(Roster roster, Cells cells, Map<Integer, Invitation> invitations) {
     this.roster = roster;
     this.cells = cells;
+    this.holders = new Holders(roster, cells);
     this.invitations = invitations;
     this.rows = roster.rows().toArray(Reporter[]::new);
     roster.rows().forEach(this::list);
@@ -106,6 +108,10 @@ public final class Directory {
   /** Those who relay pages to each other. Each cell has one witness of each log. */
   public Cells cells() {
     return cells;
+  }
+
+  public Holders holders() {
+    return holders;
   }
 
   /** In the order in which they came, which decides between two for one key. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.core.replication.Writes.awaitWritable;
 import static repmesh.core.replication.Writes.entriesAt;
 import static repmesh.core.replication.Writes.is;
+import static repmesh.core.replication.Writes.isNeededToWrite;
 import static repmesh.core.replication.Writes.numbers;
 import static repmesh.core.replication.Writes.post;
 import static repmesh.core.replication.Writes.verdict;
@@ -15,7 +16,6 @@ import java.util.List;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -181,19 +181,5 @@ class HoldersTest {
   private static void takeReceiptsOf(TestMesh mesh, IntPredicate seats) {
     mesh.filter((from, _, frame) ->
         is(MessageType.RECEIPT, frame) ? seats.test(from) : isNeededToWrite(frame));
-  }
-
-  /** Writing rests on no other message, and a large mesh is much quicker without them. */
-  private static boolean isNeededToWrite(byte[] frame) {
-    return Stream.of(
-            MessageType.PROBE,
-            MessageType.ECHO,
-            MessageType.STORE,
-            MessageType.RELAY,
-            MessageType.ASK_RECEIPT,
-            MessageType.RECEIPT,
-            MessageType.ASK_END,
-            MessageType.LOG_END)
-        .anyMatch(type -> is(type, frame));
   }
 }

@@ -63,12 +63,11 @@ class RecoveryQuorumTest {
   }
 
   @Test
-  void theSampleStandsForALargeMeshAndNoOtherSeatsStandForIt() {
+  void aLargeMeshIsCountedExactlyToo() {
     Roster roster = roster(3_000);
 
-    assertThat(shortfall(roster, roster, seat -> seat <= 179)).isNull();
-    assertThat(shortfall(roster, roster, seat -> seat <= 178 || seat >= 256))
-        .contains("waits for sensor-179");
+    assertThat(shortfall(roster, roster, seat -> seat <= 2_099)).isNull();
+    assertThat(shortfall(roster, roster, seat -> seat <= 2_098)).contains("waits for sensor-2099");
   }
 
   private static @Nullable String shortfall(Roster now, Roster then, IntPredicate answered) {

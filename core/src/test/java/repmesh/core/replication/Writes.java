@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.log.PageStore;
@@ -90,6 +91,20 @@ final class Writes {
 
   static boolean is(MessageType type, byte[] frame) {
     return MessageType.of(frame) == type;
+  }
+
+  /** Writing rests on no other message, and a large mesh is much quicker without them. */
+  static boolean isNeededToWrite(byte[] frame) {
+    return Stream.of(
+            MessageType.PROBE,
+            MessageType.ECHO,
+            MessageType.STORE,
+            MessageType.RELAY,
+            MessageType.ASK_RECEIPT,
+            MessageType.RECEIPT,
+            MessageType.ASK_END,
+            MessageType.LOG_END)
+        .anyMatch(type -> is(type, frame));
   }
 
   /** A copy of a machine's disks. */

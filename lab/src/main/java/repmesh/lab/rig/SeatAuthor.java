@@ -40,6 +40,7 @@ final class SeatAuthor {
   private final boolean writesRequests;
   private final Signatures signatures;
   private final Allowance allowance;
+  private final long gapMillis;
   private final SplittableRandom random;
   private final List<Entry> request = new ArrayList<>();
   private final List<Entry> entries = new ArrayList<>();
@@ -63,6 +64,7 @@ final class SeatAuthor {
     this.pulse = pulse;
     signatures = cast.signatures(seat);
     allowance = Allowance.toWrite(cast.directory.roster(), seat);
+    gapMillis = Math.max(allowance.pageGapMillis(), Timing.receiptMillis(cast.seats()));
     random = new SplittableRandom(seat);
     last = PageHeader.origin(seat);
   }
@@ -75,7 +77,7 @@ final class SeatAuthor {
   void offer(Entry entry) {
     if (offered == 0 && request.isEmpty()) {
       floodedAtMillis = cast.clock.uptimeMillis();
-      pageDueMillis = floodedAtMillis + random.nextLong(allowance.pageGapMillis());
+      pageDueMillis = floodedAtMillis + random.nextLong(gapMillis);
     }
     request.add(entry);
   }
@@ -94,7 +96,7 @@ final class SeatAuthor {
       return null;
     }
     if (!entries.isEmpty() && uptimeMillis >= pageDueMillis) {
-      pageDueMillis = uptimeMillis + allowance.pageGapMillis();
+      pageDueMillis = uptimeMillis + gapMillis;
       if (floods) {
         flood(uptimeMillis, stampMillis);
       }

@@ -26,6 +26,7 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.host.Timing;
 import repmesh.core.roster.Key;
 import repmesh.core.wire.MessageType;
 import repmesh.node.config.Address;
@@ -40,8 +41,8 @@ final class SeatSockets implements AutoCloseable {
   private static final long REDIAL_MILLIS = 400;
   private static final int MOST_WAITING = 16;
 
-  /** After this a real peer closes the link, and dials again when it next has something to say. */
-  private static final int SILENCE_SECONDS = 4;
+  /** A real peer closes a link whose keep-alive is so long overdue. */
+  private static final long SILENCE_MILLIS = 3_000;
 
   private static final WriteBufferWaterMark CONGESTED =
       new WriteBufferWaterMark(512 << 10, 512 << 10);
@@ -192,12 +193,14 @@ final class SeatSockets implements AutoCloseable {
         new SeatConnection(
             seat, channel, dialled, cast.oneWayMillis(seat, cast.node), wire, events);
     station.lines.add(line);
+    long keepAliveMillis = Timing.keepAliveMillis(cast.seats());
     channel.config().setWriteBufferWaterMark(CONGESTED);
     channel.closeFuture().addListener(_ -> events.down(line));
     channel
         .pipeline()
         .addLast(
-            new IdleStateHandler(SILENCE_SECONDS, 1, 0),
+            new IdleStateHandler(
+                keepAliveMillis + SILENCE_MILLIS, keepAliveMillis, 0, TimeUnit.MILLISECONDS),
             station.tls.newHandler(dialled, handshakes),
             // A real node writes all that one turn has for a peer at once.
             new FlushConsolidationHandler(MOST_WAITING, true),

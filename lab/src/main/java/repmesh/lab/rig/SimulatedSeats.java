@@ -12,6 +12,8 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import repmesh.core.gossip.GossipMessage;
 import repmesh.core.gossip.Item;
 import repmesh.core.log.Head;
@@ -19,21 +21,18 @@ import repmesh.core.log.Page;
 import repmesh.core.log.Sections;
 import repmesh.core.log.StoredPage;
 import repmesh.core.log.entry.Entry;
+import repmesh.core.membership.Quorums;
 import repmesh.core.replication.AskReceipt;
 import repmesh.core.replication.Receipt;
 import repmesh.core.replication.Store;
+import repmesh.core.roster.Holders;
 import repmesh.core.roster.SignedRoster;
 import repmesh.core.time.Probe;
 import repmesh.core.wire.MessageType;
 
 /** The simulated seats as a real node meets them. */
 final class SimulatedSeats implements AutoCloseable, SeatConnection.Listener {
-  // A node draws so many of each, and so on average is drawn by as many.
-  private static final int KEEPERS = 18;
-
-  /** An author asks 9 in 16 of at most so many seats for their marks. */
-  private static final int SAMPLE = 256;
-
+  /** A node draws so many, and so on average is drawn by as many. */
   private static final int TIME_SAMPLE = 64;
 
   private static final long PROBE_MILLIS = 16_000;
@@ -59,8 +58,10 @@ final class SimulatedSeats implements AutoCloseable, SeatConnection.Listener {
   SimulatedSeats(RigSeats cast, SignedRoster roster, RigHealth pulse) {
     this.cast = cast;
     this.pulse = pulse;
-    keptByNode = draw(KEEPERS);
-    markedByNode = draw(Math.min(SAMPLE, cast.directory.roster().seatCount()) * 9 / 16);
+    Holders holders = cast.directory.holders();
+    int markers = Holders.withSpares(Quorums.wide(cast.seats()));
+    keptByNode = logsWhere(log -> holders.includes(cast.node, log));
+    markedByNode = logsWhere(log -> holders.order(log).indexOf(cast.node) < markers);
     timingCellmate = cast.simulated().filter(this::isCellmate).findFirst().orElse(cast.node);
     exchange = new SeatSockets(cast, pulse, this);
     relay = new CellRelay(cast, exchange);
@@ -219,6 +220,10 @@ final class SimulatedSeats implements AutoCloseable, SeatConnection.Listener {
 
   private boolean isCellmate(int seat) {
     return cast.cellOf(seat) == cast.cellOf(cast.node);
+  }
+
+  private Set<Integer> logsWhere(IntPredicate test) {
+    return cast.simulated().filter(test).boxed().collect(Collectors.toSet());
   }
 
   private Set<Integer> draw(int count) {

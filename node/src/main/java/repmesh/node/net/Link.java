@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.MalformedException;
+import repmesh.core.host.Timing;
 
 /**
  * One connection: a socket, TLS on it, and frames in and out.
@@ -33,8 +34,9 @@ final class Link {
   static final byte[] KEEP_ALIVE = {};
 
   private static final int TICKS_A_SECOND = 1000 / TICK_MILLIS;
-  private static final int KEEP_ALIVE_TICKS = TICKS_A_SECOND;
-  private static final int SILENCE_TICKS = 4 * TICKS_A_SECOND;
+
+  /** How long a keep-alive may be overdue. */
+  private static final int SILENCE_TICKS = 3 * TICKS_A_SECOND;
 
   /** How long a first dial waits for the peer's part of the handshake. */
   static final int HANDSHAKE_TICKS = 8 * TICKS_A_SECOND;
@@ -70,6 +72,9 @@ final class Link {
 
   /** Hears what happens on the socket. */
   interface Owner {
+    /** Of the mesh. */
+    int seats();
+
     void secured(Link link, SSLEngine engine);
 
     /** Bytes have come, which may have completed a frame. */
@@ -232,12 +237,16 @@ final class Link {
 
   boolean isExpired() {
     return stage == Stage.UP
-        ? silentTicks > SILENCE_TICKS || unusedTicks > UNUSED_TICKS
+        ? silentTicks > keepAliveTicks() + SILENCE_TICKS || unusedTicks > UNUSED_TICKS
         : waitedTicks > handshakeTicks;
   }
 
   boolean needsKeepAlive() {
-    return stage == Stage.UP && quietTicks >= KEEP_ALIVE_TICKS;
+    return stage == Stage.UP && quietTicks >= keepAliveTicks();
+  }
+
+  private long keepAliveTicks() {
+    return Math.ceilDiv(Timing.keepAliveMillis(owner.seats()), TICK_MILLIS);
   }
 
   /** How much received memory it has tied up, and for how long. */

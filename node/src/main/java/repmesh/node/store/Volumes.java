@@ -27,7 +27,9 @@ import repmesh.node.logbook.Logbook;
  */
 final class Volumes {
   private static final Logbook LOG = Logbook.of(Volumes.class);
-  private static final int MAX_INDEXED = 512;
+
+  /** More than the volumes that grow at once: at 3,000 seats 680 logs, and the index of each. */
+  private static final int MAX_INDEXED = 2_048;
 
   /** Volumes are numbered from 1. */
   record Volume(int reporter, long number) implements Salted {

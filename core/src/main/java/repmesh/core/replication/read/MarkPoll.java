@@ -100,6 +100,10 @@ final class MarkPoll {
     return succession.term();
   }
 
+  int answers() {
+    return reports.size();
+  }
+
   long ageMillis() {
     return clock.uptimeMillis() - startMillis;
   }

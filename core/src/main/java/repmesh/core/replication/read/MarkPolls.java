@@ -24,10 +24,15 @@ final class MarkPolls {
   /** What a walk down a line on the disk is worth. */
   private static final int WALK_BYTES = 16 << 10;
 
+  private static final int WEIGHINGS = 128;
+
   /** All polls together ask every seat no faster than this. */
   private static final int SEATS_PER_SECOND = 1_000;
 
-  /** For upkeep. The later a node is, the more logs it doubts, and the less time it has. */
+  /**
+   * For upkeep, or one poll. The later a node is, the more logs it doubts, and the less time it
+   * has.
+   */
   static final int QUESTIONS_PER_SECOND = 200;
 
   /** A client waits for a read. Upkeep has a budget, and never asks every seat. */
@@ -83,7 +88,7 @@ final class MarkPolls {
     return spentUntilMillis <= clock.uptimeMillis() && !sources.isBehind();
   }
 
-  /** The poll goes on until it is closed. {@code changed} is told of each answer. */
+  /** The poll goes on until it is closed. {@code changed} is told as answers come. */
   MarkPoll open(Purpose purpose, int log, Head sought, Runnable changed) {
     var poll =
         new MarkPoll(
@@ -135,7 +140,7 @@ final class MarkPolls {
     if (running.purpose == Purpose.UPKEEP) {
       spentUntilMillis =
           Math.max(spentUntilMillis, clock.uptimeMillis() - 1_000)
-              + asked * 1_000L / QUESTIONS_PER_SECOND;
+              + asked * 1_000L / Math.max(QUESTIONS_PER_SECOND, membership.inForce().seatCount());
     }
   }
 
@@ -173,7 +178,10 @@ final class MarkPolls {
       if (own != null && !own.equals(report.mark()) && comparisons.isDue(clock.uptimeMillis())) {
         forks.compare(running.poll.log(), own, report.mark());
       }
-      running.changed.run();
+      // Weighing a poll sorts all seats, so in a large mesh it is not done for every answer.
+      if (running.poll.answers() % Math.ceilDiv(membership.inForce().seatCount(), WEIGHINGS) == 0) {
+        running.changed.run();
+      }
     }
   }
 }

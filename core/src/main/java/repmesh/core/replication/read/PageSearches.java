@@ -2,6 +2,7 @@ package repmesh.core.replication.read;
 
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -54,9 +55,9 @@ final class PageSearches {
     NOBODY,
     /** The witness in this node's cell and two other holders: enough on a liar's mere word. */
     FEW,
-    /** The log's witnesses and its author. */
+    /** The log's witnesses and its author, and then some of its keepers. */
     HOLDERS,
-    /** Those, and then every seat. */
+    /** Those, then all its keepers, and then every seat. */
     ALL,
     /** The same, but first the witness in this node's cell, which needs no new link. */
     ALL_FROM_NEAREST,
@@ -78,7 +79,8 @@ final class PageSearches {
    * @param pages the first of the span, or none
    * @param stuckAt if none, the page from which nobody showed the way on
    * @param mostAnswered whether most of the log's witnesses answered
-   * @param fewAreSilent whether the witnesses that did not are under a fifth
+   * @param fewAreSilent whether the holders within the search's reach that did not are under a
+   *     fifth
    * @param isExhaustive whether {@linkplain Sources#leaveNoHope nobody is left} to wait for
    * @param archived what the holders have archived from the span's first page on
    */
@@ -275,6 +277,9 @@ final class PageSearches {
       if (query.reach != Reach.NOBODY) {
         groups.add(() -> sources.holders(query.log).stream().limit(holders).toList());
       }
+      if (query.reach == Reach.HOLDERS || query.reach == Reach.HOLDERS_FROM_NEAREST) {
+        groups.add(() -> sources.someKeepers(query.log));
+      }
       if (query.reach == Reach.ALL || query.reach == Reach.ALL_FROM_NEAREST) {
         groups.add(() -> sources.others(query.log));
       }
@@ -395,6 +400,15 @@ final class PageSearches {
       }
     }
 
+    private boolean fewAreSilent(IntList witnesses) {
+      var holders = new IntArrayList(witnesses);
+      if (query.reach == Reach.ALL) {
+        holders.addAll(sources.keepers(query.log));
+      }
+      return holders.intStream().filter(it -> !answered.contains(it)).count()
+          <= Roster.liarsAmong(holders.size());
+    }
+
     private void finish(List<StoredPage> found) {
       searches.remove(id);
       if (!found.isEmpty()) {
@@ -429,7 +443,7 @@ final class PageSearches {
               found,
               anchor.number(),
               2 * heard > witnesses.size(),
-              witnesses.size() - heard <= Roster.liarsAmong(witnesses.size()),
+              fewAreSilent(witnesses),
               sources.leaveNoHope(query.log, answered),
               new Archived(ends, allAnswered)));
     }

@@ -27,13 +27,15 @@ import repmesh.core.membership.Membership;
 import repmesh.core.replication.ArchivedElsewhere;
 import repmesh.core.replication.KeptPages;
 import repmesh.core.replication.finality.Finality;
+import repmesh.core.roster.Holders;
 import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Roster;
 
 /**
- * Keeps on this disk the node's own log, those that it witnesses, and the stretches for which it
- * gave receipts. A pass over a stretch fetches what is missing up to the mark, and proves each page
- * once against a final head. The disk is the first holder that a search asks, so the two are one
- * step.
+ * Keeps on this disk the node's own log, those of which it is a holder, and the stretches for which
+ * it gave receipts. A pass over a stretch fetches what is missing up to the mark, and proves each
+ * page once against a final head. The disk is the first holder that a search asks, so the two are
+ * one step.
  */
 final class Repair {
   private static final String FILE = "proved";
@@ -48,6 +50,8 @@ final class Repair {
 
   /** Liars may have said that pages are archived, so those are sought again this often. */
   private static final long RECHECK_MILLIS = 600_000;
+
+  private static final long RECHECK_MILLIS_PER_QUESTION = 4;
 
   /** A search in vain asks every seat, so the time between two grows with the mesh. */
   private static final long BACKOFF_MILLIS_PER_SEAT = 1_000;
@@ -126,6 +130,7 @@ final class Repair {
     parts =
         new RepairedCopies.Parts(
             disk,
+            clock,
             pages,
             finality,
             searches,
@@ -201,6 +206,18 @@ final class Repair {
     }
   }
 
+  private Backoff newBackoff() {
+    return new Backoff(BACKOFF_MILLIS_PER_SEAT * membership.inForce().seatCount());
+  }
+
+  /** Each of a node's logs may take a question to every seat. */
+  private long recheckMillis() {
+    Roster roster = membership.inForce();
+    return Math.max(
+        RECHECK_MILLIS,
+        RECHECK_MILLIS_PER_QUESTION * Holders.copiesNeeded(roster) * roster.seatCount());
+  }
+
   private void vouch(Start start) {
     if (start.page == 1) {
       searches.provedUpTo(
@@ -230,8 +247,8 @@ final class Repair {
   private final class Duty {
     private final Start start;
     private final int log;
-    private final Backoff backoff =
-        new Backoff(BACKOFF_MILLIS_PER_SEAT * membership.inForce().seatCount());
+    private final Backoff backoff = newBackoff();
+    private final Backoff keySearches = newBackoff();
     private Health health = Health.LACKING;
     private long last;
     private long doubtedFrom = Long.MAX_VALUE;
@@ -249,7 +266,7 @@ final class Repair {
     /** Later pages that are on the shelf may have come by gossip, and not be synced yet. */
     private long syncedThrough;
 
-    private final Every rechecks = new Every(RECHECK_MILLIS);
+    private final Every rechecks = new Every(recheckMillis());
 
     /** When a pass last ended with nothing missing, or with someone to wait for. */
     private long hopeMillis = clock.uptimeMillis();
@@ -365,7 +382,7 @@ final class Repair {
       this.log = duty.log;
       this.settled = finality.finalHead(log);
       this.mark = mark;
-      this.copies = new RepairedCopies(log, parts, this::lacksKeys);
+      this.copies = new RepairedCopies(log, parts, duty.keySearches, this::lacksKeys);
       this.provedThrough = Math.min(duty.last, settled.number());
       long before = proved.getOrDefault(duty.start, duty.start.page - 1);
       this.provedBefore =

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import repmesh.core.host.Clock;
 import repmesh.core.host.Diagnostics;
 import repmesh.core.host.Disk;
 import repmesh.core.log.Head;
@@ -20,6 +21,7 @@ final class RepairedCopies {
   /** What it needs of its node. */
   record Parts(
       Disk disk,
+      Clock clock,
       PageStore pages,
       Finality finality,
       PageSearches searches,
@@ -30,6 +32,10 @@ final class RepairedCopies {
   private final Parts parts;
   private final PageStore pages;
   private final LongConsumer keysMayExist;
+
+  /** A liar can give its keys to nobody, page after page. Between these only few are asked. */
+  private final Backoff wideSearches;
+
   private boolean hasPut;
   private long unsyncedBytes;
 
@@ -37,7 +43,8 @@ final class RepairedCopies {
   private boolean seeksKeys = true;
 
   /** {@code keysMayExist} is told of a page whose keys only silent holders can have. */
-  RepairedCopies(int log, Parts parts, LongConsumer keysMayExist) {
+  RepairedCopies(int log, Parts parts, Backoff wideSearches, LongConsumer keysMayExist) {
+    this.wideSearches = wideSearches;
     this.log = log;
     this.parts = parts;
     this.pages = parts.pages;
@@ -96,12 +103,13 @@ final class RepairedCopies {
   }
 
   private void seekKeys(long first, Head last, LongConsumer proceed) {
+    boolean isWide = wideSearches.isDue(parts.clock.uptimeMillis());
     parts.searches.findInSpareTime(
         new PageSearches.Query(
             log,
             last,
             Span.pages(first, last.number()),
-            PageSearches.Reach.HOLDERS,
+            isWide ? PageSearches.Reach.ALL : PageSearches.Reach.HOLDERS,
             it -> it.getFirst().isWhole() && it.stream().allMatch(this::isSigned)),
         found -> {
           if (!found.pages().isEmpty()) {
@@ -111,6 +119,8 @@ final class RepairedCopies {
           seeksKeys = false;
           if (!found.fewAreSilent()) {
             keysMayExist.accept(first);
+          } else if (isWide) {
+            wideSearches.failed(parts.clock.uptimeMillis());
           }
           proceed.accept(last.number() + 1);
         });

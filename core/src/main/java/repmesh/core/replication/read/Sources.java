@@ -1,6 +1,7 @@
 package repmesh.core.replication.read;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -125,12 +126,30 @@ final class Sources {
     return shuffled(holders);
   }
 
-  /** The seats that may have been the log's keepers, stand-ins or earlier witnesses. */
+  /** The log's holders that are neither its witnesses nor its author. */
+  IntSet keepers(int log) {
+    IntSet keepers = new IntLinkedOpenHashSet(membership.directory().holders().of(log));
+    keepers.removeAll(witnesses(log));
+    keepers.remove(log);
+    return keepers;
+  }
+
+  /** No more than it has witnesses, and others each time: a search in vain must stay cheap. */
+  List<Integer> someKeepers(int log) {
+    var heard = new TreeSet<>(keepers(log));
+    heard.removeIf(this::isSilent);
+    return shuffled(heard).stream().limit(membership.directory().cells().count()).toList();
+  }
+
+  /** The log's keepers, and then the seats that may have been stand-ins or earlier holders. */
   List<Integer> others(int log) {
     var others = new TreeSet<>(seats());
     holders(log).forEach(others::remove);
     others.removeIf(this::isSilent);
-    return shuffled(others);
+    IntSet keepers = keepers(log);
+    List<Integer> order = shuffled(others);
+    order.sort(Comparator.comparing(seat -> !keepers.contains((int) seat)));
+    return order;
   }
 
   private List<Integer> shuffled(Set<Integer> nodes) {

@@ -29,7 +29,8 @@ import repmesh.core.replication.KeptPages;
 import repmesh.core.replication.Replication;
 import repmesh.core.replication.WantedPages;
 import repmesh.core.replication.finality.Finality;
-import repmesh.core.roster.Cells;
+import repmesh.core.roster.Directory;
+import repmesh.core.roster.Holders;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 import repmesh.core.time.MeshClock;
@@ -61,7 +62,7 @@ public final class StoredLogs {
   private final long startedMillis;
   private final Every reviews = new Every(REVIEW_MILLIS);
 
-  /** This node's own log, and those that it witnesses. */
+  /** This node's own log, and those of which it is a holder. */
   private final Set<Integer> wholeLogs = new TreeSet<>();
 
   /** Those, and the logs of which it keeps a stretch. */
@@ -212,15 +213,13 @@ public final class StoredLogs {
     past.membershipChanged();
     Reporter own = membership.directory().get(self);
     // A waiting seat fetches what it will hold, since the old seats may leave as soon as it counts.
-    Cells cells =
+    Holders holders =
         own.waiting()
-            ? new Cells(membership.newest().roster().at(own.countsFromMillis()))
-            : membership.directory().cells();
+            ? new Directory(membership.newest().roster().at(own.countsFromMillis())).holders()
+            : membership.directory().holders();
     wholeLogs.clear();
     for (Reporter author : membership.directory().reporters()) {
-      if (author.number() == self
-          || cells.witness(cells.cellOf(own), author.number()) == self
-          || replication.volunteersFor(author)) {
+      if (author.number() == self || holders.includes(self, author.number())) {
         wholeLogs.add(author.number());
       }
     }

@@ -260,9 +260,11 @@ class RepairTest {
     assertThat((long) questions.size()).isEqualTo(spotChecks(node) - checksBefore);
   }
 
-  @Test
-  void whereAllWitnessesMayLieALogOutlivesItsAuthorAndKeepers() {
-    TestMesh mesh = TestMesh.ready(84, 12);
+  /** A seat's new key takes over its logs, and the next seat of the order a retired seat's. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whereAllWitnessesMayLieALogOutlivesItsAuthorAndKeepers(boolean seatsStay) {
+    TestMesh mesh = TestMesh.ready(seatsStay ? 84 : 89, 12);
     write(mesh, 0, 1, 3);
     mesh.awaitAll(FINAL_MILLIS, node -> node.core().finalHead(0).number() == 3);
     List<Integer> witnesses = witnesses(mesh, 0);
@@ -270,15 +272,48 @@ class RepairTest {
     for (TestNode node : mesh.nodes()) {
       if (!witnesses.contains(node.number()) && !synced(node, 0).isEmpty()) {
         node.kill();
-        next = next.rotate("sensor-" + node.number(), TestMesh.applicant(next.rows().size()).key());
+        String name = "sensor-" + node.number();
+        next =
+            seatsStay
+                ? next.rotate(name, TestMesh.applicant(next.rows().size()).key())
+                : next.retire(name);
       }
     }
+
     mesh.running().getFirst().core().enrol(TestMesh.sign(next), _ -> {});
+    for (int key = mesh.nodes().size(); key < next.rows().size(); key++) {
+      mesh.add(key, TestMesh.sign(next), null).start();
+    }
     mesh.run(5_000);
     mesh.awaitAll(30_000, Reads::isRepaired);
+
     assertThat(mesh.running())
         .filteredOn(it -> !witnesses.contains(it.number()) && synced(it, 0).equals(verdicts(1, 3)))
-        .hasSizeBetween(3, 60);
+        .hasSizeBetween(5, 60);
+  }
+
+  /** As for a page of an earlier version, which had other keepers: no list says what was held. */
+  @Test
+  void aKeeperThatLosesBothItsFoldersFetchesItsLogsAgainThoughTheirAuthorsAreDead() {
+    TestMesh mesh = TestMesh.ready(84, 12);
+    write(mesh, 0, 1, 3);
+    mesh.awaitAll(FINAL_MILLIS, node -> node.core().finalHead(0).number() == 3);
+    mesh.node(0).kill();
+    List<Integer> witnesses = witnesses(mesh, 0);
+    List<TestNode> keepers =
+        mesh.running().stream()
+            .filter(it -> !witnesses.contains(it.number()) && !synced(it, 0).isEmpty())
+            .toList();
+
+    for (TestNode keeper : keepers) {
+      keeper.kill();
+      keeper.besideKey().wipe();
+      keeper.data().wipe();
+      keeper.start();
+    }
+
+    assertThat(keepers).isNotEmpty();
+    mesh.await(30_000, () -> keepers.stream().allMatch(it -> synced(it, 0).equals(verdicts(1, 3))));
   }
 
   @Test

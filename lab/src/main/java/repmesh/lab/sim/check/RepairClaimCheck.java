@@ -85,10 +85,9 @@ final class RepairClaimCheck {
 
   private static boolean keepsLogOf(SimulatedMachine holder, SimulatedMachine author) {
     Directory directory = holder.core().directory();
-    int cell = directory.cells().cellOf(directory.get(holder.number()));
     return directory.find(author.number()) != null
         && (author.equals(holder)
-            || directory.cells().witness(cell, author.number()) == holder.number());
+            || directory.holders().includes(holder.number(), author.number()));
   }
 
   /**

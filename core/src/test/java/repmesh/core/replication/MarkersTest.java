@@ -1,0 +1,38 @@
+package repmesh.core.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class MarkersTest {
+  /** The first of the order are those whom an author asks, and so those whom liars would take. */
+  @ParameterizedTest
+  @CsvSource({"17,9", "33,17", "100,51", "256,129", "300,151", "3000,1501"})
+  void marksAreCountedExactlyWhoeverGivesThem(int seats, int needed) {
+    Markers markers = among(seats);
+
+    assertThat(markers.isEnough(range(0, needed - 1))).isFalse();
+    assertThat(markers.isEnough(range(0, needed))).isTrue();
+    assertThat(markers.isEnough(range(seats - needed + 1, seats))).isFalse();
+    assertThat(markers.isEnough(range(seats - needed, seats))).isTrue();
+  }
+
+  @Test
+  void keysThatDoNotCountMarkNothing() {
+    assertThat(among(100).isEnough(range(50, 200))).isFalse();
+  }
+
+  private static Markers among(int seats) {
+    return new Markers(IntArrayList.toList(IntStream.range(0, seats)));
+  }
+
+  private static IntSet range(int from, int to) {
+    return IntOpenHashSet.toSet(IntStream.range(from, to));
+  }
+}
