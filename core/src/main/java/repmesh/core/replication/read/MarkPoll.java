@@ -141,7 +141,11 @@ final class MarkPoll {
 
   void answered(int peer, MarkReport report) {
     waiting.remove(peer);
-    reports.put(peer, report);
+    MarkReport before = reports.put(peer, report);
+    // What it said before it had taken the log over says nothing of the earlier terms.
+    if (before != null && before.term() < report.term()) {
+      endsBy.remove(peer);
+    }
     Head said = report.finalHead();
     if (said.number() > finality.finalHead(log).number() && isVouchedFor(said)) {
       finality.adopt(log, said);

@@ -231,6 +231,28 @@ class TakeoverTest {
   }
 
   @Test
+  void norDoTheirAnswersFromTheCutEndAReadThatOutlastsIt() {
+    TestMesh mesh = TestMesh.ready(5, 1);
+    write(mesh, 0, 1, 2);
+    grow(mesh, 10, 30_000);
+    mesh.run(29_000);
+    mesh.cut(seat -> seat < 3);
+    mesh.run(20_000);
+    write(mesh, 0, 3, 5);
+    // The others take the log over first.
+    mesh.filter(
+        (from, to, frame) -> to != 9 || (from > 2 && MessageType.of(frame) == MessageType.MARK));
+
+    List<Reading> readings = mesh.node(9).read(0, 3, 100, false);
+    mesh.run(500);
+    mesh.heal();
+
+    mesh.await(20_000, () -> !readings.isEmpty());
+    assertThat(readings)
+        .allMatch(it -> it instanceof Reading.Unavailable || it.equals(entries(3, 5)));
+  }
+
+  @Test
   void aNewKeyAmongCutOffSeatsEndsNoLogEarly() {
     TestMesh mesh = TestMesh.ready(5, 10);
     write(mesh, 0, 1, 3);
