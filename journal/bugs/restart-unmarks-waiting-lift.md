@@ -6,8 +6,8 @@
 
 **Cause.** A lift was marked as waiting 4 s after the node had found it, and a restart finds it anew.
 
-**Fix.** The 4 s count from the last moment up to which the node had tallied everything. A node that starts has no such moment, so it marks the prefix at once.
+**Fix.** The 4 s count from the last moment up to which the node had tallied everything. A node that starts has no such moment, so it marks the prefix at once. So does one that has been out of touch since, which a later seed showed after a cut.
 
-**Test.** `LateLiftsTest.norJustAfterARestart`
+**Test.** `LateLiftsTest.norJustAfterARestart`, `norJustAfterACut`
 
 **Cost.** After a start, a lift that would come within a second is marked too. A node that still fetches its evidence may not know of the clears, and its answer says only `partial`.

@@ -96,7 +96,8 @@ public final class FoundLifts {
   public boolean awaitsSeats(Prefix prefix) {
     Lift lift = lifts.get(prefix);
     return lift != null
-        && clock.nowMillis() - lift.sinceMillis >= USUAL_MILLIS
+        && (clock.nowMillis() - lift.sinceMillis >= USUAL_MILLIS
+            || tallies.wasOutOfTouchSince(lift.sinceMillis))
         && lift.newerAccusers < tallies.weights().findBar();
   }
 

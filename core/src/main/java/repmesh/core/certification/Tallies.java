@@ -67,6 +67,10 @@ final class Tallies {
     return talliedMillis;
   }
 
+  boolean wasOutOfTouchSince(long millis) {
+    return millis <= freshness.joinedMillis();
+  }
+
   Weights weights() {
     return weights;
   }

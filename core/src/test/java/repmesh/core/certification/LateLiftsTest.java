@@ -30,6 +30,25 @@ class LateLiftsTest {
   }
 
   @Test
+  void norJustAfterACut() {
+    var story = new Story(16, 3);
+    story.block(12, 16);
+    story.mesh.nodes().subList(12, 16).forEach(TestNode::kill);
+    TestNode node = story.mesh.node(6);
+    story.mesh.cut(seat -> seat == 6 || seat == 7);
+    story.mesh.run(12_000);
+    story.say(Kind.CLEAR, TARGET, 0, 4);
+    story.mesh.run(Timing.PROMISE_MILLIS);
+
+    story.mesh.heal();
+    story.mesh.await(20_000, () -> Story.isFresh(node) && !node.core().isPartial());
+    story.mesh.run(Timing.TICK_MILLIS);
+
+    assertThat(node.stateOf(TARGET)).isEqualTo(State.BLOCK);
+    assertThat(Story.isSure(node)).isFalse();
+  }
+
+  @Test
   void norJustAfterARestart() {
     Story story = clearWithTheAccusersAway();
     story.mesh.node(7).start();
