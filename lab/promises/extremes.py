@@ -107,13 +107,13 @@ async def large_retirement(m):
         await sleep(10)
     await m.read_all_logs()
     await m.until_repaired(m.honest())
-    island, m.seats_count_from = m.some(0.6), None
-    growing = m.spawn(m.grow(len(m.seats), 45))
-    while not m.seats_count_from or m.now() < m.seats_count_from - 1:
-        await sleep(0.1)
-    async with m.cut(island):
+    most, m.seats_count_from = m.some(0.6), None
+    growing = m.spawn(m.grow(len(m.seats), 45, waits=20 + DUE))
+    while not m.seats_count_from or m.now() < m.seats_count_from - 1.2:
+        await sleep(0.05)
+    async with m.cut([node for node in m.honest() if node not in most]):
         await gather(growing, sleep(20))
-        await m.read_all_logs()
+    await m.read_all_logs()
     await sleep(25)
 
 

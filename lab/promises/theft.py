@@ -38,7 +38,7 @@ class Theft(Directed):
         await sleep(FINAL)
         for author in self.nodes:
             await self.read(author, self.honest() if author.gone else self.random.sample(self.honest(), 3), owed=True)
-            for read in await gather(*(node.api.read_log(author.fields, 1, self.last[author], local=True) for node in self.honest())):
+            for read in await gather(*(node.api.read_log(author.fields, 1, self.last[author] if author.gone else None, local=True) for node in self.honest())):
                 self.record.write("read", **read, final=True)
 
     async def write(self, author, pages):

@@ -16,6 +16,7 @@ import repmesh.lab.sim.world.World;
 final class RosterScript {
   private static final int MOST_SEATS = 16;
   private static final int CHANGE_MILLIS = 12_000;
+  private static final int PATIENCE_MILLIS = 60_000;
 
   private final SeedRun run;
   private final World world;
@@ -109,19 +110,25 @@ final class RosterScript {
     leaving.forEach(operator::handNewestTo);
   }
 
-  /** A few seconds later, or once the machine is up again and has taken the roster. */
+  /** Once the machine has taken the roster, or has had a minute to. */
   private void switchOff(SimulatedMachine seat, Runnable then) {
+    switchOff(seat, world.nowMillis() + PATIENCE_MILLIS, then);
+  }
+
+  private void switchOff(SimulatedMachine seat, long latestMillis, Runnable then) {
     disruptions.after(
         random.nextInt(1_000, 5_000),
         "the operator comes to " + seat,
         () -> {
-          if (seat.isUp()
-              && seat.core().roster().roster().version() == world.roster().roster().version()) {
+          if (world.nowMillis() > latestMillis
+              || (seat.isUp()
+                  && seat.core().roster().roster().version()
+                      == world.roster().roster().version())) {
             seat.kill();
             then.run();
           } else {
             publish(List.of(seat));
-            switchOff(seat, then);
+            switchOff(seat, latestMillis, then);
           }
         });
   }
