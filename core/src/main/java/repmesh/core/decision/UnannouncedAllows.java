@@ -25,14 +25,16 @@ final class UnannouncedAllows {
 
   /** One that was waiting is now back in its announced state. A prefix may be named twice. */
   void flip(Stream<Prefix> moved) {
-    var next = new SaltedSet<Prefix>(salt);
-    moved.forEach(next::add);
-    for (Prefix waiting : prefixes) {
-      if (!next.remove(waiting)) {
-        next.add(waiting);
+    var distinct = new SaltedSet<>(moved.toList(), salt);
+    if (prefixes.isEmpty()) {
+      prefixes = distinct;
+      return;
+    }
+    for (Prefix prefix : distinct) {
+      if (!prefixes.remove(prefix)) {
+        prefixes.addAndMoveToFirst(prefix);
       }
     }
-    prefixes = next;
   }
 
   boolean take(Prefix prefix) {
