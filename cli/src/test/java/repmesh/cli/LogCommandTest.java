@@ -11,9 +11,15 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import repmesh.core.roster.Charter;
+import repmesh.core.roster.Roster;
+import repmesh.core.roster.SignedRoster;
+import repmesh.node.config.RosterFile;
+import repmesh.node.crypto.Ed25519;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Against a stand-in for a node, which can give the first entry of a log but not the second. */
@@ -70,6 +76,45 @@ class LogCommandTest {
       assertThat(JsonMapper.shared().readTree(run.succeeds().out()).findValuesAsString("seq"))
           .hasSize(count)
           .endsWith("10005");
+    } finally {
+      node.stop(0);
+    }
+  }
+
+  @Test
+  void aSearchByNameCoversTheSeatsEarlierKeys() throws IOException {
+    Ed25519 signer = Ed25519.generate();
+    Roster first =
+        Roster.found(
+            new Charter("test", List.of(signer.key()), 1),
+            Stream.of("liar", "b", "c")
+                .map(name ->
+                    new Roster.Applicant(Ed25519.generate().key(), name, name, name + ":7401"))
+                .toList());
+    String old = first.rows().getFirst().key().toString();
+    Roster next = first.rotate("liar", Ed25519.generate().key());
+    HttpServer node =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    node.createContext("/", LogCommandTest::answer);
+    node.createContext(
+        "/v1/roster",
+        call -> send(call, 200, RosterFile.format(SignedRoster.unsigned(next).signedBy(signer))));
+    node.createContext(
+        "/v1/logs/",
+        call ->
+            send(
+                call,
+                200,
+                "{'complete':true,'entries':[{'seq':%d,'outcome':'attack','prefix':'192.0.2.0/24'}]}"
+                    .formatted(call.getRequestURI().getPath().contains(old) ? 9 : 1)));
+    node.start();
+    try {
+      String api = "--api=http://127.0.0.1:" + node.getAddress().getPort();
+      Run run = repmesh("log", "liar", "--prefix=192.0.2.0/24", "--json", api, "--token=token");
+
+      var found = JsonMapper.shared().readTree(run.succeeds().out());
+      assertThat(found.findValuesAsString("seq")).containsExactly("9", "1");
+      assertThat(found.at("/entries/0/reporter").asString()).isEqualTo(old);
     } finally {
       node.stop(0);
     }

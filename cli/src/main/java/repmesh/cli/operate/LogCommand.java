@@ -2,10 +2,13 @@ package repmesh.cli.operate;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -22,6 +25,7 @@ import repmesh.cli.print.Show;
 import repmesh.core.log.entry.Prefix;
 import repmesh.node.config.RosterFile;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** {@code repmesh log}: what a reporter has said. Entries are printed as they come. */
 @Command(
@@ -112,9 +116,6 @@ public final class LogCommand implements Callable<Integer> {
     long lastSeq = reporter.required("last_seq").asLong();
     long first = fromSeq != null ? fromSeq : all || isSearch() ? 1 : startOfTail(id, lastSeq);
     print(id, first, all ? Long.MAX_VALUE : limit, lastSeq);
-    if (isSearch()) {
-      nameEarlierKeys(reporter.required("name").asString());
-    }
     return 0;
   }
 
@@ -174,14 +175,15 @@ public final class LogCommand implements Callable<Integer> {
     end(true, out);
   }
 
-  private void nameEarlierKeys(String name) throws IOException, InterruptedException {
-    PrintWriter err = command.commandLine().getErr();
-    RosterFile.parse(node.get("/v1/roster")).roster().rows().stream()
-        .filter(row -> row.retired() && row.name().equals(name))
-        .forEach(row ->
-            err.printf(
-                "NOT SEARCHED: the log of an earlier key. Give %s in place of %s.%n",
-                row.key(), name));
+  /** A name stands for all of its seat's keys, oldest first. */
+  private List<String> logsToSearch(String id) throws IOException, InterruptedException {
+    String name = who != null ? who : node.getJson("/v1/status").required("name").asString();
+    return Stream.concat(
+            RosterFile.parse(node.get("/v1/roster")).roster().rows().stream()
+                .filter(row -> row.retired() && row.name().equals(name))
+                .map(row -> row.key().toString()),
+            Stream.of(id))
+        .toList();
   }
 
   private boolean isSearch() {
@@ -190,14 +192,13 @@ public final class LogCommand implements Callable<Integer> {
 
   private void search(String id, long most, PrintWriter out)
       throws IOException, InterruptedException {
-    String path =
-        "/v1/logs/%s?limit=%d%s%s"
+    String query =
+        "?limit=%d%s%s"
             .formatted(
-                id,
-                Math.min(most, BATCH),
-                prefix == null ? "" : "&prefix=" + prefix,
-                times.query());
-    JsonNode found = node.getJson(path);
+                Math.min(most, BATCH), prefix == null ? "" : "&prefix=" + prefix, times.query());
+    Iterator<String> logs = logsToSearch(id).iterator();
+    String log = logs.next();
+    JsonNode found = node.getJson("/v1/logs/" + log + query);
     out.print(heading(id));
     long seen = 0;
     boolean isComplete = true;
@@ -205,14 +206,19 @@ public final class LogCommand implements Callable<Integer> {
       while (true) {
         isComplete &= found.required("complete").asBoolean();
         for (JsonNode entry : found.required("entries")) {
+          if (!log.equals(id)) {
+            ((ObjectNode) entry).put("reporter", log);
+          }
           out.print(seen < most ? line(entry, seen) : "");
           seen++;
         }
         out.flush();
-        if (seen >= most || !found.has("resume")) {
+        if (seen >= most || !(found.has("resume") || logs.hasNext())) {
           break;
         }
-        found = node.getJson(path + "&resume=" + found.required("resume").asLong());
+        String resume = found.has("resume") ? "&resume=" + found.required("resume").asLong() : "";
+        log = resume.isEmpty() ? logs.next() : log;
+        found = node.getJson("/v1/logs/" + log + query + resume);
       }
       if (!isComplete) {
         throw new IOException(
@@ -223,7 +229,7 @@ public final class LogCommand implements Callable<Integer> {
       throw failure;
     }
     end(true, out);
-    if (seen > most || found.has("resume")) {
+    if (seen > most || found.has("resume") || logs.hasNext()) {
       command.commandLine().getErr().println("There may be more; --all shows them.");
     }
   }
@@ -279,6 +285,6 @@ public final class LogCommand implements Callable<Integer> {
         isVerdict ? entry.required("category").asString() : "-",
         isVerdict ? Show.decimal(entry.required("confidence")) : "-",
         entry.required("prefix").asString(),
-        entry.path("time").asString("-"));
+        entry.path("time").asString("-") + (entry.has("reporter") ? "  (earlier key)" : ""));
   }
 }

@@ -1,6 +1,7 @@
 package repmesh.core.explain;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -15,9 +16,10 @@ import repmesh.core.log.entry.Prefix;
 import repmesh.core.replication.read.Anchor;
 
 /**
- * Searches one log at three holders. A holder can hide a page, hurry or drag on, so what any finds
- * counts, and the search has come only as far as most of them have. Like a read, it first finds the
- * log's end, and gives only pages that are proved against that.
+ * Searches one log at more holders than can be liars, or at three if this node holds it too. A
+ * holder can hide a page, hurry or drag on, so what any finds counts, and the search has come only
+ * as far as most of them have, and an honest one. Like a read, it first finds the log's end, and
+ * gives only pages that are proved against that.
  */
 final class EntrySearch {
   private static final int HOLDERS = 3;
@@ -65,6 +67,7 @@ final class EntrySearch {
   }
 
   private final EntryQuery query;
+  private final int liars;
   private final SearchRounds.Context context;
   private final Consumer<EntryQuery.Matches> done;
   private @Nullable Anchor anchor;
@@ -73,7 +76,12 @@ final class EntrySearch {
   private final NavigableMap<Long, List<Shown>> byPage = new TreeMap<>();
   private int proving;
 
-  EntrySearch(EntryQuery query, SearchRounds.Context context, Consumer<EntryQuery.Matches> done) {
+  EntrySearch(
+      EntryQuery query,
+      int liars,
+      SearchRounds.Context context,
+      Consumer<EntryQuery.Matches> done) {
+    this.liars = liars;
     this.query = query;
     this.context = context;
     this.done = done;
@@ -132,7 +140,10 @@ final class EntrySearch {
 
   private boolean take(int holder, Page page, Cursor cursor) {
     context.peers().chargeSignatures(holder, 1);
-    if (page.number() < cursor.nextPage || !context.isGenuine().test(page)) {
+    boolean isKnown =
+        byPage.getOrDefault(page.number(), List.of()).stream()
+            .anyMatch(it -> it.head.equals(page.head()));
+    if (page.number() < cursor.nextPage || !(isKnown || context.isGenuine().test(page))) {
       return false;
     }
     List<EntryQuery.Match> matches = query.matchesIn(page);
@@ -170,10 +181,12 @@ final class EntrySearch {
   }
 
   private void recruit() {
+    Cursor own = byHolder.get(context.peers().self());
+    int more = byHolder.isEmpty() || (own != null && own.isSound()) ? 0 : liars;
     long lacking =
         Math.min(
-            MOST_TRIED - byHolder.size(),
-            HOLDERS - byHolder.values().stream().filter(Cursor::isSound).count());
+            MOST_TRIED + 3L * more - byHolder.size(),
+            HOLDERS + more - byHolder.values().stream().filter(Cursor::isSound).count());
     for (int holder :
         context
             .logs()
@@ -209,13 +222,25 @@ final class EntrySearch {
                 cursor.id, query.log(), criteria, cursor.nextPage, wanted, last().number()));
   }
 
+  private long reachedByAnHonestHolder() {
+    Cursor own = byHolder.get(context.peers().self());
+    long byOthers =
+        byHolder.values().stream()
+            .filter(Cursor::isSound)
+            .map(it -> it.nextPage)
+            .sorted(Comparator.reverseOrder())
+            .skip(liars)
+            .findFirst()
+            .orElse(0L);
+    return own != null && own.isSound() ? Math.max(own.nextPage, byOthers) : byOthers;
+  }
+
   private EntryQuery.Matches matches(boolean knowsEnd) {
     List<Cursor> moved =
         byHolder.values().stream()
             .filter(it -> it.stage != Stage.FAILED && it.nextPage > query.fromPage())
             .toList();
     boolean isAnySound = moved.stream().anyMatch(Cursor::isSound);
-    boolean isComplete = isAnySound;
     long[] reached =
         moved.stream()
             .filter(it -> it.isSound() || !isAnySound)
@@ -223,6 +248,9 @@ final class EntrySearch {
             .sorted()
             .toArray();
     long nextPage = reached.length == 0 ? END : reached[(reached.length - 1) / 2];
+    long honestPage = reachedByAnHonestHolder();
+    boolean isComplete = honestPage > query.fromPage();
+    nextPage = isComplete ? Math.min(nextPage, honestPage) : nextPage;
     var found = new ArrayList<EntryQuery.Match>();
     for (Map.Entry<Long, List<Shown>> page : byPage.headMap(nextPage).entrySet()) {
       boolean isLate = page.getValue().stream().anyMatch(it -> it.standing == Standing.UNPROVED);

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import repmesh.core.certification.Certification;
 import repmesh.core.decision.Decisions;
 import repmesh.core.host.Clock;
@@ -52,6 +53,7 @@ public final class Inquiries {
   private final Function<Question, Inquiry> begin;
   private final List<Open> open = new ArrayList<>();
   private final SearchRounds.Context context;
+  private final IntSupplier liars;
   private final List<EntrySearch> searches = new ArrayList<>();
 
   public Inquiries(
@@ -75,6 +77,7 @@ public final class Inquiries {
             machine.random(),
             logs,
             page -> page.signed().isGenuine(membership.directory(), signatures));
+    liars = () -> membership.inForce().liarsAtMost();
     begin =
         question ->
             new Inquiry(
@@ -108,7 +111,7 @@ public final class Inquiries {
   /** Answers once, within 14 s. Throws {@link RefusedException} if too many are open. */
   public void search(EntryQuery query, Consumer<EntryQuery.Matches> done) {
     requireRoom();
-    searches.add(new EntrySearch(query, context, done));
+    searches.add(new EntrySearch(query, liars.getAsInt(), context, done));
   }
 
   public void tick() {

@@ -32,6 +32,7 @@ import repmesh.core.testing.Attacks;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
+import repmesh.testing.KnownBug;
 
 class InquiriesTest {
   private static final Prefix TARGET = Prefix.parse("198.51.100.0/24");
@@ -288,6 +289,30 @@ class InquiriesTest {
   }
 
   @Test
+  void norDoAllTheLiarsThatTheMeshTolerates() {
+    TestMesh mesh = ready(16, 11);
+    say(mesh, Kind.ATTACK, 10, 0, 1);
+    mesh.run(1_000);
+    mesh.node(5).data().wipe();
+    var liars = new TreeSet<Integer>();
+    mesh.filter((from, to, frame) -> {
+      if (MessageType.of(frame) != MessageType.ASK_SCAN
+          || (liars.size() == 3 && !liars.contains(to))) {
+        return true;
+      }
+      liars.add(to);
+      mesh.inject(to, from, new Scanned(decode(frame, AskScan::read).id(), null, 0, true));
+      return false;
+    });
+
+    EntryQuery.Matches answer = search(mesh, 5);
+
+    assertThat(liars).hasSize(3);
+    assertThat(answer.isComplete()).isTrue();
+    assertThat(answer.found()).hasSize(1);
+  }
+
+  @Test
   void aPastBlockIsExplainedByItsRenewalWhileThatLivedAndElseByTheQuorumOnRecord() {
     TestMesh mesh = blocked(6, 12, 2);
     var recorded =
@@ -341,6 +366,22 @@ class InquiriesTest {
     TestMesh mesh = blocked(7, 1, 2);
     mesh.run(30_000);
     mesh.startWith(new Rules(0.21, 20_000, 60_000));
+    mesh.node(6).kill();
+    mesh.node(6).start();
+    mesh.run(15_000);
+
+    assertThat(provenAccusers(why(mesh, 6))).containsExactlyInAnyOrder(0, 1);
+  }
+
+  @Test
+  @KnownBug("old-rules-unexplained")
+  void soIsOneWhoseAccusersWereFurtherApartThanTheNewLife() {
+    TestMesh mesh = ready(7, 1);
+    say(mesh, Kind.ATTACK, 90, 0, 1);
+    mesh.run(14_000);
+    say(mesh, Kind.ATTACK, 90, 1, 2);
+    mesh.run(30_000);
+    mesh.startWith(new Rules(0.21, 10_000, RULES.holdMillis()));
     mesh.node(6).kill();
     mesh.node(6).start();
     mesh.run(15_000);
