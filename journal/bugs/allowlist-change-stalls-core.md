@@ -10,4 +10,4 @@
 
 **Test.** `DecisionsTest.aWideAllowIsAnnouncedInStepsThatNeverSkipAState`, and its case.
 
-**Cost.** Events of the last watched prefixes come up to 13 s after such a change. Finding the prefixes is still one task.
+**Cost.** Events of the last watched prefixes come up to 13 s after such a change. Finding the prefixes is still one task: in that case it took 2.4 to 2.8 s on an overloaded machine, and no post was refused.

@@ -1,4 +1,4 @@
-# A proxy that shares one connection hid replicas (partly fixed)
+# A proxy that shares one connection hid replicas
 
 **Found by** a model that wrote none of the code, testing the fixes of the bouncers.
 
@@ -8,8 +8,8 @@
 
 **Fix.** A new process cannot use an old connection. So a start on a used one proves a proxy, and that client's connections then count for nothing.
 
-It stays open where every replica started before the node. Their requests are then the same bytes, at the same times, as those of one bouncer that polls six times as often. That one [must not get a burst again at once](bouncer-repeats-delay-blocks.md), and they must. Two ways out were weighed and not built. A `Host` header with another port also marks every container with a mapped port. A late poll after a long answer shows a lone bouncer only after it has had the burst twice. What is left to try is to keep the proof across restarts.
+The node keeps that, and the count of starts, beside its key. A limit remains where it has never seen a replica start. Their requests are then the same bytes, at the same times, as those of one bouncer that polls six times as often. That one [must not get a burst again at once](bouncer-repeats-delay-blocks.md), and they must. Two ways out were weighed and not built. A `Host` header with another port also marks every container with a mapped port. A late poll after a long answer shows a lone bouncer only after it has had the burst twice.
 
-**Test.** `DeviceDriftTest.replicasThatStartOnOneConnectionOfAProxyEachGetABurst`. `soDoThoseThatStartedBeforeTheNodeDid` is expected to fail.
+**Test.** `DeviceDriftTest.replicasThatStartOnOneConnectionOfAProxyEachGetABurst`.
 
 **Cost.** A lone bouncer that restarts behind such a proxy gets the repeats of replicas.

@@ -20,6 +20,7 @@ import repmesh.node.config.Limiting;
 import repmesh.node.config.SideFile;
 import repmesh.node.enforce.device.Bird;
 import repmesh.node.enforce.device.BouncerLimits;
+import repmesh.node.enforce.device.BouncerStarts;
 import repmesh.node.enforce.device.Bouncers;
 import repmesh.node.enforce.device.CidrList;
 import repmesh.node.enforce.device.Device;
@@ -56,7 +57,7 @@ public final class Enforcement implements AutoCloseable {
     long leaseMillis = config.enforcing().leaseMillis();
     long limitLeaseMillis = Math.min(leaseMillis, LIMIT_LEASE_MILLIS);
     for (Enforcing.Plan plan : config.enforcing().plans()) {
-      blockers.add(add(plan, device(plan.target(), leaseMillis), leaseMillis, config));
+      blockers.add(add(plan, device(plan.target(), leaseMillis, config), leaseMillis, config));
       if (plan.states().contains(State.LIMIT)) {
         var ofLimits =
             new Enforcing.Plan(
@@ -226,13 +227,14 @@ public final class Enforcement implements AutoCloseable {
     };
   }
 
-  private Device device(Enforcing.Target target, long leaseMillis) {
+  private Device device(Enforcing.Target target, long leaseMillis, Config config) {
     return switch (target) {
       case Enforcing.ToNftables nftables -> new Nftables(nftables.table(), leaseMillis, true);
       case Enforcing.ToBird bird -> new Bird(bird, leaseMillis);
       case Enforcing.ToList list -> new CidrList(list);
       case Enforcing.ToBouncers crowdsec -> {
-        bouncers = new Bouncers(crowdsec, leaseMillis);
+        var starts = BouncerStarts.keptIn(SideFile.beside(config.keyFile(), "bouncers"));
+        bouncers = new Bouncers(crowdsec, leaseMillis, false, starts);
         yield bouncers;
       }
     };

@@ -20,9 +20,6 @@ final class BouncerConnections {
   private long sharedUntilMillis = Long.MIN_VALUE;
   private boolean isAlone;
 
-  /** A bouncer has started on a used connection, so the connections are a proxy's. */
-  private boolean isPooled;
-
   /**
    * Notes a poll that will be answered up to {@code change}. Returns up to which change this very
    * bouncer has been answered before, or {@link #UNKNOWN}.
@@ -36,7 +33,7 @@ final class BouncerConnections {
     if (sent.size() > MOST_CONNECTIONS) {
       sent.pollFirstEntry();
     }
-    if (connection <= Bouncers.NO_CONNECTION || isPooled || last == null) {
+    if (connection <= Bouncers.NO_CONNECTION || last == null) {
       isAlone = false;
       return UNKNOWN;
     }
@@ -55,13 +52,17 @@ final class BouncerConnections {
     return own;
   }
 
+  boolean isUsed(long connection) {
+    return connection > Bouncers.NO_CONNECTION && sent.containsKey(connection);
+  }
+
   boolean isAlone() {
     return isAlone;
   }
 
   /** A bouncer has started, which has nothing, and may be one more replica. */
   void started(long connection) {
-    isPooled |= sent.remove(connection) != null && connection > Bouncers.NO_CONNECTION;
+    sent.remove(connection);
     acknowledgedChange = 0;
     isAlone = false;
   }

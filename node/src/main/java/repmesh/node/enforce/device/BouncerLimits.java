@@ -18,7 +18,7 @@ public final class BouncerLimits {
 
   public BouncerLimits(
       Enforcing.ToBouncers target, long leaseMillis, Limiting limiting, Bouncers bans) {
-    this.limits = new Bouncers(target, leaseMillis, true);
+    this.limits = new Bouncers(target, leaseMillis, true, BouncerStarts.inMemory());
     this.bans = bans;
     this.statedType = limiting.bouncerType();
   }

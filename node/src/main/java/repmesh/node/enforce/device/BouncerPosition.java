@@ -45,7 +45,6 @@ final class BouncerPosition {
   private static final List<Integer> REMINDER_MINUTES = List.of(1, 2, 4, 8, 16, 32);
 
   private static final long MARK_MILLIS = 1_000;
-  private static final int MOST_STARTS = 256;
 
   /** Every answer has had the changes up to this one since that much polling. */
   private record Sent(long change, long pollingMillis) {}
@@ -70,36 +69,44 @@ final class BouncerPosition {
   private final ArrayDeque<Long> lastAnswers = new ArrayDeque<>();
 
   private final Bouncers.Client client;
-  private int starts;
+  private final BouncerStarts starts;
   private long shortestGapMillis = Long.MAX_VALUE;
   private long countedMinutes;
   private long heardChange;
   private long polledMillis;
   private long pollingMillis;
 
-  BouncerPosition(Bouncers.Client client) {
+  BouncerPosition(Bouncers.Client client, BouncerStarts starts) {
+    this.starts = starts;
     this.client = client;
   }
 
   Bouncers.Poll answer(BanLog log, long connection, boolean startup, long nowMillis) {
     boolean wasAlone = connections.isAlone();
     if (startup) {
+      starts.add(client, connections.isUsed(connection));
       connections.started(connection);
-      starts = Math.min(starts + 1, MOST_STARTS);
     }
+    BouncerStarts.Seen seen = starts.of(client);
     long sent =
-        connections.polled(connection, log.lastChange(), LEAST_BACKLOG_PER_ANSWER, nowMillis);
+        connections.polled(
+            seen.isPooled() ? Bouncers.NO_CONNECTION : connection,
+            log.lastChange(),
+            LEAST_BACKLOG_PER_ANSWER,
+            nowMillis);
     if (startup || (wasAlone && !connections.isAlone())) {
       heardChange = 0;
       marks.clear();
     }
     long heard = heardChange;
-    long roundAgo = noteAnswer(log.lastChange());
-    // Packets pass at each deletion, so a named machine gets one for each bouncer that it may run.
+    long roundAgo = noteAnswer(log.lastChange(), seen.starts());
+    // Packets pass at each deletion, so there is only one for each bouncer that may be polling.
     long renewed =
         sent != UNKNOWN
             ? sent
-            : connection == Bouncers.FORWARDED ? Math.max(heard, roundAgo) : heard;
+            : connection == Bouncers.FORWARDED || seen.starts() > 0
+                ? Math.max(heard, roundAgo)
+                : heard;
     long gapMillis = Math.max(0, nowMillis - polledMillis);
     shortestGapMillis = Math.min(shortestGapMillis, gapMillis);
     polledMillis = nowMillis;
@@ -141,9 +148,9 @@ final class BouncerPosition {
   }
 
   /** Returns the last change that has been in as many answers as bouncers have started. */
-  private long noteAnswer(long change) {
+  private long noteAnswer(long change, int replicas) {
     lastAnswers.add(change);
-    return lastAnswers.size() > Math.max(1, starts) ? lastAnswers.remove() : 0;
+    return lastAnswers.size() > Math.max(1, replicas) ? lastAnswers.remove() : 0;
   }
 
   /** A slow bouncer's gap may be long just because it is busy. */

@@ -43,6 +43,7 @@ public final class Bouncers implements Device {
   private final int firstAddressKey;
   private final long leaseMillis;
   private final boolean limits;
+  private final BouncerStarts starts;
   private final BanLog ranges = new BanLog();
   private final LinkedHashMap<Client, BouncerPosition> positions =
       new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
@@ -91,10 +92,12 @@ public final class Bouncers implements Device {
   private record Expanded(RangeExpansion bans, Client client, long askedMillis) {}
 
   public Bouncers(Enforcing.ToBouncers target, long leaseMillis) {
-    this(target, leaseMillis, false);
+    this(target, leaseMillis, false, BouncerStarts.inMemory());
   }
 
-  Bouncers(Enforcing.ToBouncers target, long leaseMillis, boolean limits) {
+  public Bouncers(
+      Enforcing.ToBouncers target, long leaseMillis, boolean limits, BouncerStarts starts) {
+    this.starts = starts;
     this.limits = limits;
     this.keys = target.allKeys().stream().map(key -> key.getBytes(UTF_8)).toList();
     this.firstRangeKey = target.keys().size();
@@ -252,7 +255,8 @@ public final class Bouncers implements Device {
   }
 
   private BouncerPosition positionOf(Client client) {
-    BouncerPosition position = positions.computeIfAbsent(client, _ -> new BouncerPosition(client));
+    BouncerPosition position =
+        positions.computeIfAbsent(client, _ -> new BouncerPosition(client, starts));
     if (positions.size() > MOST_POSITIONS) {
       positions.pollFirstEntry();
     }

@@ -5,13 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import repmesh.core.log.entry.Prefix;
 import repmesh.node.config.Enforcing;
-import repmesh.testing.KnownBug;
 
 /** Ways in which a bouncer could come to differ from what the node has decided. */
 final class DeviceDriftTest {
@@ -154,24 +155,24 @@ final class DeviceDriftTest {
     assertThat(told.values()).allMatch(millis -> millis >= LEASE_MILLIS / 3);
   }
 
-  @Test
-  void replicasThatStartOnOneConnectionOfAProxyEachGetABurst() {
-    eachPooledReplicaGetsABurst(true);
-  }
-
-  @Test
-  @KnownBug("unseen-replicas")
-  void soDoThoseThatStartedBeforeTheNodeDid() {
-    eachPooledReplicaGetsABurst(false);
-  }
-
-  private void eachPooledReplicaGetsABurst(boolean startsAreSeen) {
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void replicasThatStartOnOneConnectionOfAProxyEachGetABurst(boolean nodeRestarts) {
+    var file = new AtomicReference<>("");
+    Supplier<Bouncers> start =
+        () ->
+            new Bouncers(
+                new Enforcing.ToBouncers(List.of("key"), List.of(), List.of()),
+                LEASE_MILLIS,
+                false,
+                new BouncerStarts(String.valueOf(file.get()), Runnable::run, file::set));
+    Bouncers node = start.get();
     for (int poll = 0; poll < 18; poll++) {
+      node = nodeRestarts && poll == 7 ? start.get() : node;
       if (poll == 12) {
-        bouncers.change(networks(5_000), List.of(), 10_000L * poll);
+        node.change(networks(5_000), List.of(), 10_000L * poll);
       }
-      boolean starts = startsAreSeen && poll < 6;
-      assertThat(bouncers.poll(RANGES, CONNECTION, starts, 10_000L * poll).added().size())
+      assertThat(node.poll(RANGES, CONNECTION, poll < 6, 10_000L * poll).added().size())
           .isEqualTo(poll < 12 ? 0 : 5_000);
     }
   }
