@@ -34,13 +34,13 @@ def each(act, items):
         return list(pool.map(act, items))
 
 
-def old_version():
-    """Builds the last release from this checkout's history, unless OLD_CHECKOUT names a built one."""
-    if "OLD_CHECKOUT" not in os.environ:
+def old_version(commit=OLD_COMMIT, variable="OLD_CHECKOUT"):
+    """Builds a release from this checkout's history, unless that variable names a built one."""
+    if variable not in os.environ:
         folder = tempfile.mkdtemp(prefix="repmesh-old-")
-        os.environ["OLD_CHECKOUT"] = os.environ["OPS_REMOVE"] = folder
-        subprocess.run(f"git archive {OLD_COMMIT} | tar -x -C {folder} && {folder}/repmesh --version >/dev/null", shell=True, check=True)
-    return os.environ["OLD_CHECKOUT"] + "/repmesh"
+        os.environ[variable] = os.environ["OPS_REMOVE"] = folder
+        subprocess.run(f"git archive {commit} | tar -x -C {folder} && {folder}/repmesh --version >/dev/null", shell=True, check=True)
+    return os.environ[variable] + "/repmesh"
 
 
 def run(main, needs_old=False, seconds=900):

@@ -3,9 +3,11 @@ package repmesh.core.policy;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import repmesh.core.bytes.Hash;
 import repmesh.core.roster.Key;
 
 /**
@@ -55,21 +57,13 @@ public final class HeldPolicy {
   /**
    * A renewal of each trusted entry that several keys have signed, with outcomes last. What has
    * ended an entry is renewed too if a renewal of that entry is dated after it, since a floor could
-   * then void the one and spare the other. A node that is away may hold such a renewal, so the last
-   * day's removals are renewed in any case.
+   * then void the one and spare the other. A node that is away may hold such a renewal, so other
+   * removals are renewed too.
    */
   public List<PolicyChange> renewals(
       Predicate<SignedChange> isTrusted, Key author, long rosterVersion) {
     PolicySet trusted = PolicySet.of(set.all().stream().filter(isTrusted).toList());
-    var recent = new TreeSet<>(PolicySet.BY_BITS);
-    trusted.all().stream()
-        .map(SignedChange::change)
-        .filter(
-            it -> it.kind().equals(PolicyChange.REMOVE) && !it.onCall() && trusted.isNewestCopy(it))
-        .filter(it -> !set.isReplaced(it) && nowMillis - it.placeMillis() < PolicyChange.DAY_MILLIS)
-        .sorted(Comparator.comparingLong(PolicyChange::placeMillis).reversed())
-        .limit(MOST_RECENT_REMOVALS)
-        .forEach(it -> recent.add(it.id()));
+    Set<Hash> recent = removalsToRenew(trusted);
     return trusted.all().stream()
         .filter(it -> !it.change().onCall() && trusted.isNewestCopy(it.change()))
         .filter(it ->
@@ -140,6 +134,27 @@ public final class HeldPolicy {
         .filter(it -> kept.isInForce(it.change(), nowMillis) && kept.isNewestCopy(it.change()))
         .filter(it -> restsOnAGoneKey(it, next))
         .toList();
+  }
+
+  /** The newest, as far as half the room goes, and the last day's in any case. */
+  private Set<Hash> removalsToRenew(PolicySet trusted) {
+    List<PolicyChange> removals =
+        trusted.all().stream()
+            .map(SignedChange::change)
+            .filter(it -> it.kind().equals(PolicyChange.REMOVE) && !it.onCall())
+            .filter(it -> trusted.isNewestCopy(it) && !set.isReplaced(it))
+            .sorted(Comparator.comparingLong(PolicyChange::placeMillis).reversed())
+            .toList();
+    long ofLastDay =
+        removals.stream()
+            .limit(MOST_RECENT_REMOVALS)
+            .filter(it -> nowMillis - it.placeMillis() < PolicyChange.DAY_MILLIS)
+            .count();
+    var ids = new TreeSet<>(PolicySet.BY_BITS);
+    removals.stream()
+        .limit(Math.max(ofLastDay, PolicySet.MOST_JOINT / 2 - view().entries().size()))
+        .forEach(it -> ids.add(it.id()));
+    return ids;
   }
 
   private boolean restsOnAGoneKey(SignedChange signed, PolicyKeys next) {

@@ -63,6 +63,7 @@ public final class Policy {
   private final MeshClock clock;
   private final Diagnostics diagnostics;
   private final PolicyReplica replica;
+  private final int self;
   private final String site;
   private final long startedUptimeMillis;
   private Roster inForce;
@@ -72,6 +73,7 @@ public final class Policy {
   private @Nullable SignedRoster reviewedRoster;
   private long reviewAtMillis;
   private boolean wasTimeKnown;
+  private boolean hasMet;
   private long metMillis = NEVER;
   private long vouchedMillis = NEVER;
   private long doubtedUptimeMillis;
@@ -88,6 +90,7 @@ public final class Policy {
     this.membership = membership;
     this.clock = clock;
     this.diagnostics = diagnostics;
+    self = peers.self();
     site = membership.directory().get(peers.self()).site();
     startedUptimeMillis = clock.uptimeMillis();
     doubtedUptimeMillis = startedUptimeMillis;
@@ -224,12 +227,18 @@ public final class Policy {
         || !membership.newest().equals(reviewedRoster)) {
       review();
     }
+    boolean isRetired = membership.directory().get(self).retired();
+    if (isRetired && hasMet) {
+      replica.handOver();
+    }
     if (clock.isKnown()) {
       replica.tick(membership.directory(), clock.uptimeMillis());
     }
     noteRetirements();
     metMillis = replica.seats().metMillis(inForce, !keys.keys().isEmpty());
-    if (!replica.doubts().equals(PolicyReplica.Doubts.NONE)
+    hasMet |= isAfter(metMillis, startedUptimeMillis);
+    if (!isRetired
+        && !replica.doubts().equals(PolicyReplica.Doubts.NONE)
         && isAfter(metMillis, doubtedUptimeMillis)) {
       replica.endDoubts();
       review();

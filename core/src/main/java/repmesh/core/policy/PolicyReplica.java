@@ -42,9 +42,14 @@ final class PolicyReplica {
    *
    * @param isLost the node may lack changes that its seat, or seats that have left, acknowledged
    * @param voided changes that a roster has voided, and whose renewals may be on their way
+   * @param leftBy the key that held all this when it learnt of its retirement, or -1
    */
-  record Doubts(boolean isLost, List<SignedChange> voided) {
+  record Doubts(boolean isLost, List<SignedChange> voided, int leftBy) {
     static final Doubts NONE = new Doubts(false, List.of());
+
+    Doubts(boolean isLost, List<SignedChange> voided) {
+      this(isLost, voided, -1);
+    }
   }
 
   private final PolicySet set;
@@ -89,15 +94,25 @@ final class PolicyReplica {
     byte[] copy = disk.load(COPY);
     // The copy may be from a backup, and what had ended its voided entries is gone.
     Doubts ofCopy = load(copy, it -> saved != null && isVoid.test(it));
-    // A data folder, also that of the seat's earlier key, may be from a snapshot.
+    // A data folder, also that of the seat's earlier key, may be from a snapshot. One from after
+    // that key's retirement lacks nothing.
     Reporter self = membership.directory().get(peers.self());
-    boolean isLaterKey = !Reporter.isGuest(self.number()) && self.seat() != self.number();
-    boolean hadMore = isLaterKey || copy != null;
+    int earlierKey =
+        membership.newest().roster().rows().stream()
+            .filter(it -> !Reporter.isGuest(self.number()) && it.seat() == self.seat())
+            .mapToInt(Reporter::number)
+            .filter(number -> number < self.number())
+            .max()
+            .orElse(-1);
+    boolean isNewKey = earlierKey >= 0 && machine.keyFolder().certifiedTime().load() == null;
+    boolean hadMore = isNewKey ? ofCopy.leftBy != earlierKey : copy != null;
     // An empty policy is never saved. The tail is made with the key, so it tells new from lost.
     doubts =
         saved != null
             ? savedDoubts
             : new Doubts(hadMore || machine.keyFolder().tail().load() == null, ofCopy.voided);
+    // The next start would take a copy without a file of this key for a loss.
+    syncedVersion = saved == null && copy != null ? -1 : 0;
     held = new AskPolicy(set.digests());
     flood = new DigestFlood<>(peers, random, offer -> !seats.hasHad(offer.digest()), () -> held);
     peers.on(MessageType.POLICY_DIGEST, PolicyDigest::read, flood::offered);
@@ -127,6 +142,11 @@ final class PolicyReplica {
   void markLost() {
     doubts = new Doubts(true, doubts.voided);
     seats.forgetIntact();
+  }
+
+  /** This key is retired, so its seat's next one may take the data folder's copy for whole. */
+  void handOver() {
+    doubts = new Doubts(doubts.isLost, doubts.voided, doubts.isLost ? -1 : peers.self());
   }
 
   void endDoubts() {
@@ -171,8 +191,14 @@ final class PolicyReplica {
             out.list(set.all(), SignedChange::write);
             out.flag(doubts.isLost);
             out.list(doubts.voided, SignedChange::write);
+            if (doubts.leftBy >= 0) {
+              out.number(doubts.leftBy);
+            }
           });
       disk.save(COPY, bytes);
+      if (doubts.leftBy >= 0) {
+        disk.sync(() -> {});
+      }
       file.save(
           bytes,
           () -> {
@@ -192,7 +218,10 @@ final class PolicyReplica {
         .filter(isLeftOut.negate())
         .forEach(this::add);
     return in.remaining() > 0
-        ? new Doubts(in.flag(), in.list(Integer.MAX_VALUE, SignedChange::read))
+        ? new Doubts(
+            in.flag(),
+            in.list(Integer.MAX_VALUE, SignedChange::read),
+            in.remaining() > 0 ? (int) in.number() : -1)
         : Doubts.NONE;
   }
 

@@ -31,6 +31,7 @@ import repmesh.core.testing.FakeSigner;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
+import repmesh.testing.KnownBug;
 
 /** Carol's key is replaced, in a mesh of five seats, of which three are a wide majority. */
 class KeyReplacementTest {
@@ -310,6 +311,53 @@ class KeyReplacementTest {
     mesh.run(10_000);
 
     assertEverywhere(NETWORK, State.NONE);
+  }
+
+  @Test
+  void norOneWhoseDraftWasDaysOld() {
+    assertThat(renewedOfOldRemovals(1_100)).isEqualTo(1_100);
+  }
+
+  @Test
+  @KnownBug("unrenewed-removals")
+  void norOneInAPolicyThatIsOverHalfFull() {
+    assertThat(renewedOfOldRemovals(5_100)).isEqualTo(5_100);
+  }
+
+  private int renewedOfOldRemovals(int count) {
+    List<SignedChange> removals =
+        IntStream.range(0, count)
+            .mapToObj(i -> operators.joint(REMOVE, Prefix.v4((45 << 24) + (i << 8), 24)))
+            .toList();
+    long laterMillis = mesh.nowMillis() + 3 * PolicyChange.DAY_MILLIS;
+    return new HeldPolicy(removals, PolicyKeys.of(away.core().roster().roster()), laterMillis)
+        .renewals(_ -> true, ALICE.key(), 2)
+        .size();
+  }
+
+  @Test
+  void newKeysForRunningSeatsWaitForNoSeatThatIsDown() {
+    TestMesh seven = TestMesh.ready(7, 1);
+    var its = new Operators(seven);
+    its.publish(its.joint(DENY, NETWORK));
+    seven.node(6).kill();
+    Roster roster = seven.node(3).core().roster().roster();
+    for (int seat = 0; seat < 3; seat++) {
+      roster = roster.rotate("sensor-" + seat, FakeSigner.numbered(7 + seat).key());
+    }
+    SignedRoster next = TestMesh.sign(roster);
+    seven.node(3).core().enrol(next, _ -> {});
+    seven.run(1_000);
+    for (int seat = 0; seat < 3; seat++) {
+      seven.node(seat).kill();
+      TestNode heir = seven.add(7 + seat, next, null);
+      heir.data().restore(seven.node(seat).data().backup());
+      heir.start();
+    }
+    long startedMillis = seven.nowMillis();
+
+    seven.awaitAll(30_000, node -> node.core().policy().metMillis() > startedMillis);
+    assertThat(seven.running()).allMatch(node -> node.stateOf(NETWORK) == State.DENIED);
   }
 
   @Test

@@ -178,6 +178,8 @@ public final class StoredLogs {
     wholeLogs.stream().filter(this::awaitsTakeover).forEach(left::add);
     boolean isSound = isFresh.getAsBoolean() && machine.disk().failure() == null;
     var shortOfCopies = new TreeSet<>(repair.givenUp());
+    // A wipe takes a guest's invitation. Its log is left to repair, but nobody can name it yet.
+    shortOfCopies.removeIf(log -> membership.directory().find(log) == null);
     boolean hasListened = machine.clock().uptimeMillis() - startedMillis >= Timing.PROMISE_MILLIS;
     if (hasListened
         && replication.head().number() > 0

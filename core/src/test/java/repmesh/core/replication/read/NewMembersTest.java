@@ -25,6 +25,7 @@ import repmesh.core.roster.SignedRoster;
 import repmesh.core.roster.Signer;
 import repmesh.core.testing.FakeSigner;
 import repmesh.core.testing.TestMesh;
+import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
 
 class NewMembersTest {
@@ -97,6 +98,28 @@ class NewMembersTest {
     assertThat(readAt(mesh, _ -> true, 0, 100, false)).containsOnly(entries(1, 5));
     mesh.await(20_000, () -> isRepaired(mesh.node(2)));
     assertThat(synced(mesh.node(2), 0)).isEqualTo(verdicts(1, 5));
+  }
+
+  @Test
+  void aWipedNodeNamesNoLogOfAGuestThatItHasForgotten() {
+    TestMesh mesh = TestMesh.ready(4, 3);
+    int guest = Reporter.FIRST_GUEST;
+    var invited = new ArrayList<Invitation>();
+    mesh.node(0).core().invite(FakeSigner.numbered(guest).key(), "guest", invited::add);
+    mesh.run(2_000);
+    mesh.add(guest, mesh.founders(), invited.getFirst()).start();
+    mesh.awaitAll(20_000, node -> node.core().unreadyReason() == null);
+    write(mesh, guest, 1, 3);
+    mesh.run(5_000);
+    TestNode wiped = mesh.node(3);
+    wiped.kill();
+    wiped.data().wipe();
+    mesh.cut(seat -> seat == 3);
+    wiped.start();
+    mesh.run(90_000);
+
+    assertThat(wiped.core().status().repair().shortOfCopies())
+        .allMatch(log -> wiped.core().directory().find(log) != null);
   }
 
   @Test

@@ -2,6 +2,7 @@ package repmesh.node.enforce.device;
 
 import static repmesh.node.crypto.NodeSalt.SALT;
 
+import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,7 @@ final class RangeExpansion {
   private final BanLog ranges;
   private final long lastRunEndsMillis;
   private long room = MOST_ADDRESSES;
+  private boolean hasNewRoom;
   private long liftAtMillis = Long.MIN_VALUE;
 
   /** By {@code lastRunEndsMillis}, all that the last run banned has run out. */
@@ -67,6 +69,7 @@ final class RangeExpansion {
     }
     waitingForRoom.remove(prefix);
     boolean wasExpanded = expanded.remove(prefix);
+    hasNewRoom |= wasExpanded;
     room += wasExpanded ? cost(prefix) : 0;
     owedLifts.remove(prefix);
     if (wasExpanded || cost(prefix) == 0) {
@@ -96,10 +99,16 @@ final class RangeExpansion {
         : "%,d of the ranges, such as %s".formatted(owedLifts.size(), owedLifts.getLast());
   }
 
-  /** Gives the room that lifts have made to the bans that have waited longest. */
+  /** Gives the room that lifts have made to the bans that fit and have waited longest. */
   void fill(long nowMillis) {
-    while (!waitingForRoom.isEmpty() && cost(waitingForRoom.first()) <= room) {
-      ban(waitingForRoom.first(), nowMillis);
+    if (!hasNewRoom) {
+      return;
+    }
+    hasNewRoom = false;
+    for (Prefix waiting : List.copyOf(waitingForRoom)) {
+      if (cost(waiting) <= room) {
+        ban(waiting, nowMillis);
+      }
     }
   }
 

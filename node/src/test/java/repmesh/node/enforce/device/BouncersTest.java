@@ -194,6 +194,20 @@ final class BouncersTest {
     assertThat(bouncers.complaint(1_000)).isNull();
   }
 
+  @Test
+  void aRangeThatDoesNotFitHoldsUpNoneThatDoes() {
+    List<Prefix> full = networks(RangeExpansion.MOST_ADDRESSES / 256);
+    bouncers.change(full, List.of(), 0);
+    bouncers.change(List.of(Prefix.parse("45.1.0.0/16"), A), List.of(), 0);
+    bouncers.poll(NO_RANGES, CONNECTION, true, 0);
+
+    bouncers.change(List.of(), List.of(full.getFirst()), 1_000);
+    bouncers.tend(1_000);
+
+    assertThat(bouncers.poll(NO_RANGES, CONNECTION, false, 1_000).added().getLast().value())
+        .isEqualTo("10.0.1.255");
+  }
+
   private static List<Prefix> networks(int count) {
     return IntStream.range(0, count).mapToObj(i -> Prefix.v4((11 << 24) + (i << 8), 24)).toList();
   }
