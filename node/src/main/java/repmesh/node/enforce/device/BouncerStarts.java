@@ -2,8 +2,8 @@ package repmesh.node.enforce.device;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
@@ -25,7 +25,7 @@ public final class BouncerStarts {
 
   record Seen(int starts, boolean isPooled) {}
 
-  private final SequencedMap<String, Seen> byClient = new LinkedHashMap<>();
+  private final SequencedMap<String, Seen> byClient = new TreeMap<>();
   private final Executor disk;
   private final Consumer<String> store;
   private boolean isSaveDue;
@@ -71,7 +71,7 @@ public final class BouncerStarts {
 
   synchronized void add(Bouncers.Client client, boolean onAUsedConnection) {
     Seen before = of(client);
-    byClient.putLast(
+    byClient.put(
         nameOf(client),
         new Seen(Math.min(before.starts + 1, MOST_STARTS), before.isPooled || onAUsedConnection));
     if (byClient.size() > MOST_CLIENTS) {
