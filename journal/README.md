@@ -177,6 +177,7 @@ Those of the third core that are fixed:
 - [allowlist-vanishes-with-its-disk](bugs/allowlist-vanishes-with-its-disk.md)
 - [archive-read-empty-after-rotate: `archive read` printed nothing for a seat with a new key](bugs/archive-read-empty-after-rotate.md)
 - [archive-read-hides-loss: `archive read` exited 0 with half an archive](bugs/archive-read-hides-loss.md)
+- [archive-sync-fails](bugs/archive-sync-fails.md)
 - [attacks-lapse-first](bugs/attacks-lapse-first.md)
 - [backdated-lies](bugs/backdated-lies.md)
 - [backlog-gives-up](bugs/backlog-gives-up.md)
@@ -216,6 +217,7 @@ Those of the third core that are fixed:
 - [followed-pipe-ends](bugs/followed-pipe-ends.md)
 - [followed-pipe-keeps-no-outbox](bugs/followed-pipe-keeps-no-outbox.md)
 - [forged-scan](bugs/forged-scan.md)
+- [forgotten-syncs](bugs/forgotten-syncs.md)
 - [fresh-before-refill](bugs/fresh-before-refill.md)
 - [full-table-stops-late-scoring](bugs/full-table-stops-late-scoring.md)
 - [Going back did not start](bugs/going-back-does-not-start.md)
@@ -298,6 +300,7 @@ Those of the third core that are fixed:
 - [New keys for most seats stopped the mesh](bugs/rotate-most-stops-mesh.md)
 - [A damaged list of receipts ended a read](bugs/rotten-kept-pages-ends-read.md)
 - [Seats that were put off counted at once](bugs/schedule-seats-count-at-once.md)
+- [rotten-value-forgotten](bugs/rotten-value-forgotten.md)
 - [second-renewal-ends-allow](bugs/second-renewal-ends-allow.md)
 - [sensor-hangs-in-an-answer](bugs/sensor-hangs-in-an-answer.md)
 - [sflow-every-packet](bugs/sflow-every-packet.md)
@@ -329,6 +332,7 @@ Those of the third core that are fixed:
 - [unreachable-counts-as-answer](bugs/unreachable-counts-as-answer.md)
 - [An upgrade waited for the founders](bugs/upgrade-needs-founders.md)
 - [An upgrade shortened blocks](bugs/upgrade-shortens-blocks.md)
+- [unreadable-passes-for-searched](bugs/unreadable-passes-for-searched.md)
 - [verify-ignores-threshold](bugs/verify-ignores-threshold.md)
 - [verify-skips-a-mark](bugs/verify-skips-a-mark.md)
 - [voided-outcomes-return](bugs/voided-outcomes-return.md)

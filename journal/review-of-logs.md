@@ -35,6 +35,7 @@ At 7 seats, let four acknowledge a page, one of them beyond a gap, and wipe that
 
 That needs a bound, which is 15 s of pages at the fastest pace: 500 at 7 seats, and 24 at 3,000, or 2 for a guest. By calculation, 599 liars can then add 330 kB to the file, and all their guests 220 kB.
 The price is that a seat whose mark lags for longer stores no more of that log until it has caught up. A restart of a large mesh may meet that. It was not measured.
+Among 16 simulated seats it holds up no write, even if gossip fills no gap, since marks catch up by their own polls (`LaggingMarksTest`).
 
 ## Open
 
@@ -50,7 +51,7 @@ The price is that a seat whose mark lags for longer stores no more of that log u
 - A damaged `marks` or `kept-pages` beside a sound tail reads as empty, and a founder does not say that it has forgotten anything. Nor does a recovered node after its next start.
 - Going back from the upgrade leaves signed pages that the restored logs then contradict. After a second upgrade, whoever kept one can prove its author forked.
 - A machine that is put back to before the upgrade follows its new pages before it has found its key window. It then reads all of its log for keys, and a lost old page stops it.
-- If an archive's sync fails and the file cannot be cut back either, the next run's sync can succeed without the pages.
+- If an archive's sync fails and the file cannot be cut back either, the next run's sync can succeed without the pages. [Fixed since](bugs/archive-sync-fails.md).
 
 ## Read, with nothing found
 

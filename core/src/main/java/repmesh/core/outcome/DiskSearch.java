@@ -13,6 +13,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.credibility.ConfirmedQuorums;
 import repmesh.core.credibility.LateOutcome;
+import repmesh.core.host.Disk;
 import repmesh.core.log.Page;
 import repmesh.core.log.PageIndex;
 import repmesh.core.log.PrefixScan;
@@ -33,6 +34,7 @@ final class DiskSearch {
   /** A stretch of time, and the prefixes of the outcomes within it. */
   private record Stretch(long fromMillis, long toMillis, Set<Prefix> prefixes) {}
 
+  private final Disk disk;
   private final PageIndex index;
 
   private final Membership membership;
@@ -52,8 +54,15 @@ final class DiskSearch {
   /** The pass is for all the outcomes that the node had by this time. */
   private long passMillis = NEVER;
 
-  DiskSearch(PageIndex index, Membership membership, MeshClock clock, FindList list, Salt salt) {
+  DiskSearch(
+      Disk disk,
+      PageIndex index,
+      Membership membership,
+      MeshClock clock,
+      FindList list,
+      Salt salt) {
 
+    this.disk = disk;
     this.index = index;
 
     this.membership = membership;
@@ -99,7 +108,7 @@ final class DiskSearch {
       passMillis = clock.nowMillis();
       plan();
     }
-    for (long bytes = 0; bytes < BYTES_PER_TICK && !stretches.isEmpty(); ) {
+    for (long bytes = 0; bytes < BYTES_PER_TICK && !stretches.isEmpty() && !disk.mayHidePages(); ) {
       bytes += step(stretches.element());
     }
     if (stretches.isEmpty()) {
@@ -132,8 +141,10 @@ final class DiskSearch {
             ? scan
             : index.scan(log, stretch.prefixes, stretch.fromMillis, stretch.toMillis, 0);
     Optional.ofNullable(running.step()).ifPresent(this::examine);
-    scan = running.isDone() ? null : running;
-    if (scan == null && ++log == membership.directory().roster().rows().size()) {
+    // A scan passes over what it cannot read, so that log is then searched again.
+    boolean hasReadAll = !disk.mayHidePages();
+    scan = running.isDone() || !hasReadAll ? null : running;
+    if (scan == null && hasReadAll && ++log == membership.directory().roster().rows().size()) {
       log = 0;
       stretches.remove();
     }

@@ -108,7 +108,7 @@ public final class LateOutcomes {
     random = machine.random();
     scores = certification.credibility().lateScores();
     list = new FindList(peers, new PageStore(machine.disk().vault()));
-    search = new DiskSearch(index, membership, clock, list, salt);
+    search = new DiskSearch(machine.disk(), index, membership, clock, list, salt);
     proofs = new LineProofs(logs, scores, membership, machine);
     peers.on(MessageType.FINDS, Finds::read, this::onFinds);
   }

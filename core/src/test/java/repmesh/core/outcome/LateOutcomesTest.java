@@ -74,6 +74,25 @@ class LateOutcomesTest {
   }
 
   @Test
+  void aSearchIsNotDoneBeforeTheDiskCanBeRead() {
+    post(0, Kind.ATTACK, 0, 60);
+    post(0, Kind.ATTACK, 100, 101);
+    restartAll(13 * MINUTE);
+    publish(false, 0, 20);
+    awaitDebt(0, 20);
+    mesh.run(20_000);
+
+    mesh.nodes().forEach(node -> node.data().makeUnreadable());
+    long publishedMillis = mesh.nowMillis();
+    publish(false, 20, 60);
+    mesh.run(20_000);
+    assertThat(mesh.node(3).core().outcomes().searchedMillis()).isLessThan(publishedMillis + 1_000);
+
+    mesh.nodes().forEach(node -> node.data().makeReadable());
+    awaitDebt(0, 60);
+  }
+
+  @Test
   void rightVerdictsMakeGoodTheErrorsOfTheirDay() {
     post(0, Kind.ATTACK, 0, 180);
     publish(true, 20, 180);

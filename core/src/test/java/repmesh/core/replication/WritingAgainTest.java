@@ -6,9 +6,13 @@ import static repmesh.core.replication.Writes.post;
 import static repmesh.core.replication.Writes.verdict;
 import static repmesh.core.replication.Writes.write;
 
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import repmesh.core.log.PageStore;
+import repmesh.core.log.StoredPage;
 import repmesh.core.roster.SignedRoster;
 import repmesh.core.testing.MemoryFolder;
 import repmesh.core.testing.TestMesh;
@@ -65,6 +69,26 @@ class WritingAgainTest {
     author.start();
     mesh.run(60_000);
 
+    write(mesh, 0, 101);
+  }
+
+  @Test
+  void norForMoreThanOneHolderThatHasEachPagesKeys() {
+    IntStream.rangeClosed(1, 100).forEach(seq -> write(mesh, 0, seq));
+    mesh.run(15_000);
+    author.cutPower();
+    for (TestNode holder : mesh.nodes().subList(1, 6)) {
+      var disk = new PageStore(holder.data());
+      disk.put(new StoredPage(Objects.requireNonNull(disk.get(0, 1)).page(), List.of()));
+    }
+    author.data().wipe();
+    MemoryFolder.Content folder = author.besideKey().backup();
+    folder.values().remove("keys");
+    author.besideKey().restore(folder);
+    author.start();
+    mesh.run(20_000);
+
+    write(mesh, 0, 1);
     write(mesh, 0, 101);
   }
 

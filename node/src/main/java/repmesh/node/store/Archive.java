@@ -1,5 +1,7 @@
 package repmesh.node.store;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -104,13 +106,22 @@ public final class Archive {
         copy.add(new StoredRecord(RecordLabel.page(volume.reporter(), number), page));
       }
     }
-    return copy.finish();
+    Moved moved = copy.finish();
+    // After a failed sync the kernel may show pages that it will never write. A scrub asks the
+    // disk.
+    to.scrub(volume);
+    if (to.failure() != null
+        || copy.numbers.longStream().anyMatch(it -> to.ceiling(volume.reporter(), it) != it)) {
+      throw new IOException(to.pathOf(volume) + " does not give back what was written");
+    }
+    return moved;
   }
 
   private static final class Copy {
     private final Volume volume;
     private final Volumes to;
     private final List<StoredRecord> step = new ArrayList<>();
+    private final LongList numbers = new LongArrayList();
     private long stepBytes;
     private Moved moved = Moved.NOTHING;
 
@@ -120,6 +131,7 @@ public final class Archive {
     }
 
     void add(StoredRecord page) throws IOException {
+      numbers.add(page.label().number());
       byte[] archived = to.get(volume.reporter(), page.label().number());
       if (archived != null) {
         if (Arrays.equals(archived, page.content())) {

@@ -1,15 +1,15 @@
 package repmesh.node.store;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.List;
 import java.util.Queue;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -30,7 +30,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   private static final long UPKEEP_MILLIS = 5_000;
   private static final long SCRUB_BYTES_PER_UPKEEP = 5 << 20;
 
-  /** Past this, a failed disk forgets new callbacks: whoever waited has long given up. */
+  /** Past this a failed disk stays so, since it can no longer call back all who wait. */
   private static final int MAX_WAITERS = 100_000;
 
   private record Waiter(long ticket, Runnable done) {}
@@ -180,16 +180,19 @@ public final class FileDisk implements Disk, AutoCloseable {
       Path folder, Duration age, long maxBytes, ToLongBiFunction<Volumes, Integer> firstKept)
       throws IOException {
     Path target = folder.toAbsolutePath().normalize();
-    if (realPathOf(target).startsWith(dataDir.toRealPath())) {
-      throw new IOException("that is in the data folder. Name a folder outside it");
-    }
-    if (isInMemory(target) && !isInMemory(dataDir)) {
-      throw new IOException(
-          "that is in memory, so a reboot would empty it. Name a folder on a disk");
+    ArchiveTarget.check(target, dataDir);
+    String note = "archived-to-" + UUID.nameUUIDFromBytes(target.toString().getBytes(UTF_8));
+    if (load(note) != null) {
+      ArchiveTarget.requireArchive(target);
     }
     try {
-      return upkeep.archive(
-          target, Instant.now().minus(age), maxBytes, sizes.volumePages(), firstKept);
+      Archive.Moved moved =
+          upkeep.archive(
+              target, Instant.now().minus(age), maxBytes, sizes.volumePages(), firstKept);
+      if (moved.pages() > 0) {
+        save(note, new byte[] {1});
+      }
+      return moved;
     } catch (IOException e) {
       throw new IOException(
           "cannot write to %s (%s). Nothing is lost: mend that, and archive again"
@@ -246,30 +249,13 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
   }
 
-  private static boolean isInMemory(Path path) {
-    Path parent = path.getParent();
-    try {
-      return (parent == null || Files.exists(path))
-          ? List.of("tmpfs", "ramfs").contains(Files.getFileStore(path).type())
-          : isInMemory(parent);
-    } catch (IOException _) {
-      // Some sandboxes hide their mounts.
-      return false;
-    }
-  }
-
-  private static Path realPathOf(Path path) throws IOException {
-    Path parent = path.getParent();
-    return parent == null || path.toFile().exists()
-        ? path.toRealPath()
-        : realPathOf(parent).resolve(path.getFileName());
-  }
-
   private void callWhenDurable(long ticket, Runnable done) {
     if (waiterCount < MAX_WAITERS || journal.failure() == null) {
       waiters.add(new Waiter(ticket, done));
       waiterCount++;
       callBackIfDue();
+    } else {
+      journal.overflow();
     }
   }
 

@@ -43,6 +43,7 @@ final class Journal {
   private final WatchedReads reads;
   private final KernelPageCache cache;
   private final RecentItems recent;
+  private final SpareValues spares = new SpareValues();
   private final long originNanos = System.nanoTime();
 
   /** Every label that is held. The place is null until the first commit of that label. */
@@ -76,7 +77,7 @@ final class Journal {
     this.sizes = sizes;
     this.recent = new RecentItems(sizes.recentBytes());
     for (RecordFile file : files.closed()) {
-      file.scan((item, offset) -> place(item.label(), new Place(file, offset, item.size())));
+      file.scan((item, offset) -> place(item, new Place(file, offset, item.size())));
     }
   }
 
@@ -102,6 +103,11 @@ final class Journal {
     }
     Place place = places.get(label);
     byte[] content = place == null ? null : read(place, label);
+    StoredRecord spare = content == null ? spares.get(label) : null;
+    if (spare != null) {
+      note(spare);
+      return spare.content();
+    }
     if (content == null) {
       forget(label);
     }
@@ -185,7 +191,7 @@ final class Journal {
       return;
     }
     LOG.warn("{} is damaged at byte {}", place.file.path(), place.offset);
-    StoredRecord inMemory = recent.get(label);
+    StoredRecord inMemory = inMemory(label);
     if (inMemory == null) {
       forget(label);
     } else {
@@ -267,7 +273,7 @@ final class Journal {
   private synchronized long finish(Batch batch, JournalFiles.Place start) {
     long offset = start.offset();
     for (StoredRecord item : batch.items) {
-      place(item.label(), new Place(start.file(), offset, item.size()));
+      place(item, new Place(start.file(), offset, item.size()));
       offset += item.size();
       recent.add(item);
       if (backlog.remove(item.label(), item)) {
@@ -298,7 +304,7 @@ final class Journal {
   }
 
   /** Once an item is dropped, no later sync could be true to its word. */
-  private void overflow() {
+  void overflow() {
     giveUp(
         "more waits to be written to %s than fits in memory. Mend the disk, and restart the node."
             .formatted(root));
@@ -343,7 +349,14 @@ final class Journal {
     }
   }
 
-  private void place(RecordLabel label, Place place) {
+  private @Nullable StoredRecord inMemory(RecordLabel label) {
+    StoredRecord item = recent.get(label);
+    return item == null ? spares.get(label) : item;
+  }
+
+  private void place(StoredRecord item, Place place) {
+    RecordLabel label = item.label();
+    spares.add(item);
     count(label);
     logs.add(label.reporter());
     Place replaced = places.put(label, place);

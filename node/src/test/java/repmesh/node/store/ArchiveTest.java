@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static repmesh.node.store.FileDiskTest.page;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.SplittableRandom;
@@ -92,6 +95,48 @@ class ArchiveTest {
     var reader = new Archive(archive, SmallDisk.SIZES.volumePages());
     for (int number = 1; number <= 8; number++) {
       assertThat(reader.get(1, number)).isEqualTo(page(number));
+    }
+  }
+
+  /** After a failed sync the kernel shows pages that it will never write, and syncs succeed. */
+  @Test
+  void aCopyThatTheArchivesDiskDoesNotGiveBackIsNoCopy() throws IOException {
+    withOldPages(10).close();
+    var forgetful =
+        new Drive() {
+          @Override
+          void sync(Path path, FileChannel file) throws IOException {
+            if (path.startsWith(archive)) {
+              write(path, file, ByteBuffer.allocate((int) file.size() / 2), 0);
+            }
+          }
+        };
+    try (var small = new SmallDisk(folder, forgetful)) {
+      assertThatThrownBy(() -> small.archiveByAge(archive, DAY))
+          .hasMessageContaining("Nothing is lost");
+      assertThat(small.disk.vault().get(1, 1)).isEqualTo(page(1));
+    }
+
+    try (var small = new SmallDisk(folder, drive)) {
+      assertThat(small.archiveByAge(archive, DAY).pages()).isEqualTo(8);
+    }
+    assertThat(new Archive(archive, 8).get(1, 1)).isEqualTo(page(1));
+  }
+
+  @Test
+  void anArchiveThatIsNoLongerMountedTakesNothing(@TempDir Path elsewhere) throws IOException {
+    Path mountPoint = archive.resolve("cold");
+    try (var small = withOldPages(30)) {
+      small.disk.archive(mountPoint, DAY, Long.MAX_VALUE, (_, _) -> 2);
+      small.restart();
+      Files.move(mountPoint, elsewhere.resolve("cold"));
+      Files.createDirectory(mountPoint);
+
+      assertThatThrownBy(() -> small.archiveByAge(mountPoint, DAY)).hasMessageContaining("Mount");
+      assertThat(small.disk.vault().get(1, 9)).isEqualTo(page(9));
+
+      Files.move(elsewhere.resolve("cold"), mountPoint, StandardCopyOption.REPLACE_EXISTING);
+      assertThat(small.archiveByAge(mountPoint, DAY).pages()).isEqualTo(16);
     }
   }
 

@@ -216,6 +216,31 @@ class FileDiskTest {
     }
   }
 
+  /**
+   * Whoever waits for a sync that was forgotten would wait for good, on a disk that seems sound.
+   */
+  @Test
+  void aDiskThatMustForgetASyncSaysSoUntilARestart() throws IOException {
+    try (var small = new SmallDisk(folder, drive)) {
+      drive.full = true;
+      small.disk.save("value", new byte[8]);
+      assertThat(small.trySync()).isFalse();
+
+      for (int i = 0; i <= 100_000; i++) {
+        small.disk.sync(() -> {});
+      }
+
+      assertThat(small.disk.failure()).contains("restart the node");
+    }
+  }
+
+  /** The service has such folders of its own, which are deleted when it stops. */
+  @Test
+  void nothingIsArchivedIntoATemporaryFolder() {
+    assertThatThrownBy(() -> ArchiveTarget.check(Path.of("/var/tmp/cold"), Path.of("/usr")))
+        .hasMessageContaining("Name a folder on a disk");
+  }
+
   @Test
   void nothingIsArchivedFromADiskIntoMemory() throws IOException {
     Path memory = Path.of("/dev/shm");

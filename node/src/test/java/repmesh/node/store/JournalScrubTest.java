@@ -43,6 +43,27 @@ class JournalScrubTest {
     assertThat(DataFolder.readValue(folder, "value")).isEqualTo(page(1));
   }
 
+  /** No peer repairs a value, and the core saves it again only when it changes. */
+  @Test
+  void soIsAValueOfAnEarlierRunHoweverManyPagesHaveComeSince() throws IOException {
+    try (var disk = FileDisk.openWithoutChores(folder, Runnable::run, Sizes.REAL, new Drive())) {
+      disk.save("value", page(1));
+    }
+    try (var disk = FileDisk.openWithoutChores(folder, Runnable::run, Sizes.REAL, new Drive())) {
+      for (int number = 1; number <= 100; number++) {
+        disk.vault().put(1, number, new byte[64 << 10]);
+      }
+      var synced = new CompletableFuture<Void>();
+      disk.sync(() -> synced.complete(null));
+      assertThat(synced).succeedsWithin(Duration.ofSeconds(60));
+      flipABitOfTheFirstRecord();
+
+      disk.doChores(ALL_BYTES);
+    }
+
+    assertThat(DataFolder.readValue(folder, "value")).isEqualTo(page(1));
+  }
+
   @Test
   void nothingIsDurableInAJournalThatHasBeenDeleted() throws IOException {
     try (var small = withPages(1)) {

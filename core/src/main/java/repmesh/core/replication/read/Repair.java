@@ -404,6 +404,14 @@ final class Repair {
       long first = unproved == 0 || unproved > provable() ? missing : Math.min(missing, unproved);
       Head anchor = first <= settled.number() ? settled : mark;
       long last = Math.min(duty.last, anchor.number());
+      if (disk.mayHidePages()) {
+        // What it could not read is neither proved nor known to be missing.
+        failures++;
+        unanswered++;
+        provedThrough = 0;
+        end();
+        return;
+      }
       if (first <= last && disk.failure() == null) {
         searched++;
         searches.findInSpareTime(

@@ -91,6 +91,7 @@ final class RepairedCopies {
     StoredPage held = pages.get(log, stored.page().head());
     boolean hadKeys = held != null && held.isWhole();
     if ((held == null || (!hadKeys && stored.isWhole()))
+        && !parts.disk.mayHidePages()
         && !pages.isArchived(log, stored.page().number())
         && !parts.finality.isRival(stored.page())) {
       // The signature of a page that was here already has not been checked again.
