@@ -33,14 +33,15 @@
 #ifndef TO_PROVE
 #define TO_PROVE (F + 2)
 #endif
+#define ACKNOWLEDGING MAX(N / 2 + 1, N - ((N + F) / 2 + 1) + F + 1)
 #ifndef TO_MARK
-#define TO_MARK (N / 2 + 1) /* seats, with the author. Its sample is the whole mesh here */
+#define TO_MARK ACKNOWLEDGING /* seats, with the author */
 #endif
 #ifndef TO_ANSWER
-#define TO_ANSWER (N - (N / 2 + 1) + F + 1)
+#define TO_ANSWER (N - ACKNOWLEDGING + F + 1)
 #endif
 #ifndef TO_FINAL
-#define TO_FINAL MAX((N - 1 + F) / 2 + 1, N - MAX(N / 2 + 1, F + 3) + F)
+#define TO_FINAL MAX((N - 1 + F) / 2 + 1, N - MAX(ACKNOWLEDGING, F + 3) + F)
 #endif
 
 /* The world. Power cuts and restarts come at any time. */

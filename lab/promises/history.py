@@ -5,7 +5,7 @@ import itertools
 import json
 from pathlib import Path
 
-from reference import DUE, INF, Reference, Vote, wide_majority
+from reference import DUE, INF, Reference, Vote, acknowledging, wide_majority
 
 STALE_AFTER = 30
 MILD_DELAY = 0.6  # each way. With more, or short of CPU, a node is held only to what it says when fresh
@@ -137,7 +137,7 @@ class History:
             harmed[line["node"]].append((line["t"] - 2, INF))
         harmed = {i: merged(harmed[i]) for i in self.nodes}
         edges = sorted({t for spans in harmed.values() for span in spans for t in span} | {roster["t0"] for roster in self.rosters} | {INF})
-        no_majority, too_few = [], []
+        no_majority, too_few, no_writes = [], [], []
         for start, end in zip(edges, edges[1:]):
             seats = self.seats_at(start)
             in_touch = sum(not any(a <= start < b for a, b in harmed[i]) for i in seats - self.hostile)
@@ -145,6 +145,9 @@ class History:
                 no_majority.append((start, end))
             if 2 * in_touch <= len(seats) + (len(seats) - 1) // 5:
                 too_few.append((start, end))
+            if in_touch < acknowledging(seats):
+                no_writes.append((start, end))
+        self.too_few_to_write = merged(no_writes)
         self.too_few_for_fresh = merged(too_few)
         self.apart = {i: merged(harmed[i] + no_majority) for i in self.nodes}
 
@@ -175,6 +178,9 @@ class History:
 
     def connected(self, node, t0, t1):
         return not touches(self.apart[node], t0, t1)
+
+    def can_write(self, node, t0, t1):
+        return self.connected(node, t0, t1) and not touches(self.too_few_to_write, t0, t1)
 
     def long_cut(self, node, t0, t1):
         return any(start + STALE_AFTER < t0 and t1 < end for start, end in self.cut_off[node])

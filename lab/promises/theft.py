@@ -5,6 +5,7 @@ import shutil
 from asyncio import gather, sleep
 
 from directed import Directed, directed
+from reference import acknowledging
 from scenarios import lasting
 from wire import verdict
 
@@ -147,7 +148,7 @@ async def unstored_head(m):
 @theft(captives=1)
 async def stolen_after_a_cut(m):
     """A bare majority stores pages. The thief gives the rest others. No read may give a forgery, and the true pages are still owed."""
-    thief, island = m.captives[0], m.nodes[:len(m.nodes) // 2 + 1]
+    thief, island = m.captives[0], m.nodes[:acknowledging(m.nodes)]
     rest = m.others(island)
     await sleep(FINAL)
     async with m.cut(m.others(rest + [thief]), bridge=[thief]):
@@ -208,7 +209,7 @@ async def put_back(m):
 @theft()
 async def lost_marks(m):
     """A bare majority stores pages. All of it but the author and one holder loses both its folders, and joins the seats that missed them."""
-    island = m.nodes[:len(m.nodes) // 2 + 1]
+    island = m.nodes[:acknowledging(m.nodes)]
     author, lost = island[0], island[2:]
     async with contextlib.AsyncExitStack() as later:
         async with m.hidden_pages(author, island):
@@ -297,14 +298,14 @@ async def missed_final_head(m):
 
 @theft(**FORTY)
 async def island_of_witnesses(m):
-    """A third of the seats, with most witnesses, are posted to while they are cut off, and then a bare majority is. The others are asked where the log ends."""
+    """A third of the seats, with most witnesses, are posted to while they are cut off, and then the fewest that can acknowledge are. The others are asked where the log ends."""
     author = m.nodes[0]
     witnesses = await m.holders(author)
     async with m.cut([author] + witnesses[:12]):
         request = author.api.draft([verdict(m.record.unique(), hundredths=1)])
         m.require(await author.api.attempt(request) == 503, "a third of the seats acknowledged")
     await m.write(author, 1)
-    island = [author] + (witnesses + m.others([author] + witnesses))[:20]
+    island = [author] + (witnesses + m.others([author] + witnesses))[:acknowledging(m.nodes) - 1]
     async with m.cut(island):
         await m.write(author, 2)
         await sleep(FINAL)
@@ -314,9 +315,10 @@ async def island_of_witnesses(m):
 
 @theft(**FORTY)
 async def island_of_stand_ins(m):
-    """A bare majority of the seats, none of them a witness, store pages behind a cut. Their author is put back whole among the others."""
+    """The fewest seats that can, with the fewest witnesses, store pages behind a cut. Their author is put back whole among the others."""
     author = m.nodes[0]
-    stand_ins = m.others([author] + await m.holders(author))[:20]
+    witnesses = await m.holders(author)
+    stand_ins = (m.others([author] + witnesses) + witnesses)[:acknowledging(m.nodes) - 1]
     await m.snapshot(author)
     async with m.cut(stand_ins, bridge=[author]), contextlib.AsyncExitStack() as later:
         async with m.cut(m.others([author] + stand_ins)):

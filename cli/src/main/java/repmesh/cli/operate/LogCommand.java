@@ -91,6 +91,8 @@ public final class LogCommand implements Callable<Integer> {
   /** Whether the last batch ended before an entry that the node could not give. */
   private boolean isCutShort;
 
+  private long provisionalFrom = Long.MAX_VALUE;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (limit < 1 || (fromSeq != null && fromSeq < 1)) {
@@ -245,10 +247,22 @@ public final class LogCommand implements Callable<Integer> {
   }
 
   private void end(boolean isComplete, PrintWriter out) {
+    boolean isProvisional = provisionalFrom != Long.MAX_VALUE;
     if (result.isJson()) {
-      out.println(isComplete ? "]}" : "],\"incomplete\":true}");
+      out.println(
+          "]"
+              + (isProvisional ? ",\"provisional_from\":" + provisionalFrom : "")
+              + (isComplete ? "}" : ",\"incomplete\":true}"));
     }
     out.flush();
+    if (isProvisional) {
+      command
+          .commandLine()
+          .getErr()
+          .printf(
+              "PROVISIONAL from entry %d: too few seats are in reach to rule out a stolen key.%n",
+              provisionalFrom);
+    }
   }
 
   /** A liar can seal entries that nobody stores. Those before them are still shown. */
@@ -269,10 +283,13 @@ public final class LogCommand implements Callable<Integer> {
   }
 
   private JsonNode fetch(String id, long from, long most) throws IOException, InterruptedException {
-    return node.getJson(
+    JsonNode answer =
+        node.getJson(
             "/v1/logs/%s?from=%d&limit=%d&local=%s"
-                .formatted(id, from, Math.min(most, BATCH), local))
-        .required("entries");
+                .formatted(id, from, Math.min(most, BATCH), local));
+    provisionalFrom =
+        Math.min(provisionalFrom, answer.path("provisional_from").asLong(Long.MAX_VALUE));
+    return answer.required("entries");
   }
 
   private static String row(JsonNode entry) {

@@ -37,8 +37,25 @@ public final class Quorums {
     return figures[figures.length - count];
   }
 
-  /** So many of those seats include more of any majority of them than can be liars. */
+  /**
+   * A: a page is acknowledged on the marks of so many seats. They are most, and share an honest
+   * seat with any W. It is W or W - 1.
+   */
+  public static int acknowledging(int seats) {
+    return Math.max(seats / 2 + 1, meetingAny(wide(seats), seats));
+  }
+
+  /** So many seats, W at most, include an honest one of any that have acknowledged a page. */
+  public static int meetingAnyAcknowledging(int seats) {
+    return meetingAny(acknowledging(seats), seats);
+  }
+
+  /** The same for any majority, on whose marks earlier versions acknowledged a page. */
   public static int meetingAnyMajority(int seats) {
-    return seats - (seats / 2 + 1) + Roster.liarsAmong(seats) + 1;
+    return meetingAny(seats / 2 + 1, seats);
+  }
+
+  private static int meetingAny(int group, int seats) {
+    return seats - group + Roster.liarsAmong(seats) + 1;
   }
 }

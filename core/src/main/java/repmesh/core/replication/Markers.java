@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
+import repmesh.core.membership.Quorums;
 import repmesh.core.roster.Holders;
 
 /** Whom this node asks to mark its pages, and whose marks are enough. Every seat counts. */
@@ -28,7 +29,7 @@ final class Markers {
   /** {@code order} has every seat. */
   Markers(IntList order) {
     this.order = order;
-    needed = order.size() / 2 + 1;
+    needed = Quorums.acknowledging(order.size());
   }
 
   /** Whether those marks acknowledge a page. */

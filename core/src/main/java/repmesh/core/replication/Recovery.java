@@ -27,6 +27,7 @@ import repmesh.core.log.PageStore;
 import repmesh.core.log.SignedHead;
 import repmesh.core.log.StoredPage;
 import repmesh.core.membership.Membership;
+import repmesh.core.membership.Quorums;
 import repmesh.core.replication.finality.Finality;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.RefusedException;
@@ -176,8 +177,8 @@ final class Recovery {
     // One word stands in for the tail or for the answers. Both take two, and a majority.
     boolean isForAnswers = phase == Phase.ASKING;
     RefusedException.unless(
-        !isForAnswers || file.found() == TailFile.Found.OWN || isMostOfSample(this::agrees),
-        "this node has lost last-seal, and no majority bears out the end of its log; start more seats");
+        !isForAnswers || file.found() == TailFile.Found.OWN || couldAcknowledge(this::agrees),
+        "this node has lost last-seal, and no majority that could store a page bears out the end of its log; start more seats");
     diagnostics.warn(
         "an operator has attested that this node's disk is neither new nor an old copy");
     isVouchedFor = isForAnswers;
@@ -185,15 +186,15 @@ final class Recovery {
     return true;
   }
 
-  /** Whether it is asking where its log ends, and most seats have yet to answer. */
+  /** Whether it is asking where its log ends, and too few have answered to store a page. */
   boolean lacksMostAnswers() {
     return phase == Phase.ASKING
-        && !isMostOfSample(seat -> agrees(seat) || answered.contains(seat));
+        && !couldAcknowledge(seat -> agrees(seat) || answered.contains(seat));
   }
 
-  private boolean isMostOfSample(IntPredicate test) {
-    IntList sample = placement.order();
-    return 2 * sample.intStream().filter(test).count() > sample.size();
+  private boolean couldAcknowledge(IntPredicate test) {
+    IntList seats = placement.order();
+    return seats.intStream().filter(test).count() >= Quorums.acknowledging(seats.size());
   }
 
   /** A word for many nodes is taken only by those that know of nothing against their disks. */
@@ -263,15 +264,14 @@ final class Recovery {
     }
     Directory directory = membership.directory();
     RosterAge since = file.tail().roster();
-    IntList sample = placement.order();
+    IntList seats = placement.order();
     IntPredicate remembers = seat -> agreeing.contains(seat) && !forgetful.contains(seat);
     IntPredicate remembersAll = remembers.and(seat -> !since.precedesKeyOf(directory.get(seat)));
     boolean restMayLie =
-        sample.intStream().filter(seat -> !agrees(seat)).count()
-            <= Roster.liarsAmong(sample.size());
+        seats.intStream().filter(seat -> !agrees(seat)).count() <= Roster.liarsAmong(seats.size());
     // Else one silent liar and one replaced key would stop this node's writes for good.
     boolean newKeysCount =
-        restMayLie && 2 * sample.intStream().filter(remembersAll).count() >= sample.size();
+        restMayLie && 2 * seats.intStream().filter(remembersAll).count() >= seats.size();
     return RecoveryQuorum.shortfall(
         membership.inForce(),
         peers.self(),
@@ -281,6 +281,7 @@ final class Recovery {
             ? RosterAge.asOfKey(membership.inForce(), peers.self()).notBefore(since)
             : since,
         placement.order(),
+        count -> finality.seatsToEnd(peers.self(), count),
         newKeysCount ? remembers : remembersAll);
   }
 

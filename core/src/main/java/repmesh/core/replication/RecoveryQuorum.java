@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.membership.Quorums;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 
@@ -18,14 +18,19 @@ final class RecoveryQuorum {
   private RecoveryQuorum() {}
 
   /**
-   * For whom the author waits, in words for an operator, or null. The count must be met in its
-   * sample of every roster under which it may have written, since a majority of five seats is lost
-   * among thirty.
+   * For whom the author waits, in words for an operator, or null. The count must be met in every
+   * roster under which it may have written, since three of five seats are lost among thirty.
    *
    * @param order every seat
+   * @param needed how many must answer, of so many seats
    */
   static @Nullable String shortfall(
-      Roster roster, int author, RosterAge since, IntList order, IntPredicate answered) {
+      Roster roster,
+      int author,
+      RosterAge since,
+      IntList order,
+      IntUnaryOperator needed,
+      IntPredicate answered) {
     var retiredByJoining = new TreeMap<Long, Integer>();
     for (Reporter row : roster.rows()) {
       long millis = Math.max(row.countsFromMillis(), since.newestSeatMillis());
@@ -36,14 +41,14 @@ final class RecoveryQuorum {
     int retired = now.retiredKeys();
     int retiredSince = Math.max(0, retired - since.retiredKeys());
     for (Map.Entry<Long, Integer> joining : retiredByJoining.descendingMap().entrySet()) {
-      List<Reporter> sample =
+      List<Reporter> listed =
           order
               .intStream()
               .mapToObj(roster.rows()::get)
               .filter(seat -> seat.countsFromMillis() <= joining.getKey())
               .toList();
       List<Reporter> missing =
-          missing(sample, Math.min(retired, retiredSince), liars, author, answered);
+          missing(listed, Math.min(retired, retiredSince), liars, author, needed, answered);
       if (!missing.isEmpty()) {
         return "it may have been put back to an earlier state, and too few of the seats%s have said where its log ends; it waits for %s. Start those, or see `repmesh recover --help` and `repmesh policy vouch --help`"
             .formatted(
@@ -64,14 +69,19 @@ final class RecoveryQuorum {
 
   /** A retired key cannot answer, so the rest make up for it, as far as liars cannot stop that. */
   private static List<Reporter> missing(
-      List<Reporter> sample, int retired, int liars, int author, IntPredicate answered) {
-    List<Reporter> others = sample.stream().filter(seat -> seat.number() != author).toList();
+      List<Reporter> listed,
+      int retired,
+      int liars,
+      int author,
+      IntUnaryOperator needed,
+      IntPredicate answered) {
+    List<Reporter> others = listed.stream().filter(seat -> seat.number() != author).toList();
     List<Reporter> silent =
         others.stream()
             .filter(seat -> !answered.test(seat.number()))
             .sorted(Comparator.comparingInt(Reporter::number))
             .toList();
-    int seats = sample.size() + (silent.size() > liars ? retired : 0);
-    return others.size() - silent.size() < Quorums.meetingAnyMajority(seats) ? silent : List.of();
+    int seats = listed.size() + (silent.size() > liars ? retired : 0);
+    return others.size() - silent.size() < needed.applyAsInt(seats) ? silent : List.of();
   }
 }

@@ -1,6 +1,5 @@
 package repmesh.core.replication;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +26,7 @@ import repmesh.core.log.Sections;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.RequestKey;
 import repmesh.core.membership.Membership;
+import repmesh.core.membership.Quorums;
 import repmesh.core.replication.finality.Finality;
 import repmesh.core.roster.Cells;
 import repmesh.core.roster.Directory;
@@ -102,6 +102,7 @@ public final class Replication {
     startPage = file.synced().number();
     lostReceipts = new LostReceipts(machine, file, directory, self, diagnostics);
     kept = new KeptPages(machine.keyFolder().keptPages(), finality::resume);
+    finality.resumedAll();
     if (file.tail().lacksLastPage()) {
       kept.inherit(
           file.legacy()
@@ -232,16 +233,6 @@ public final class Replication {
     return remembers(log) && log != self ? holder.nextReceipt(log, mark) : 0;
   }
 
-  /** The seats that a poll of marks asks: all that count. */
-  public IntList sample() {
-    return placement.order();
-  }
-
-  /** What the sample would be if those were the seats. */
-  public IntList sampleOf(IntStream seats) {
-    return IntArrayList.toList(seats);
-  }
-
   /** While a witness is in doubt, the next seat of its cell gets each new page too. */
   public void doubt(int witness, boolean isDoubted) {
     placement.doubt(witness, isDoubted);
@@ -318,7 +309,7 @@ public final class Replication {
     return wasWaiting;
   }
 
-  /** Whether it is asking where its log ends, and most seats have yet to answer. */
+  /** Whether it is asking where its log ends, and too few have answered to store a page. */
   public boolean lacksMostAnswers() {
     return recovery.lacksMostAnswers();
   }
@@ -424,9 +415,11 @@ public final class Replication {
       return "its disk has not synced its last page yet";
     }
     IntList awaited = rounds.awaited(rounds.storedThrough() < startPage ? 0 : LATE_MILLIS);
+    int seats = membership.inForce().seatCount();
     return awaited.isEmpty()
         ? null
-        : "too few seats have stored its last page; it waits for "
+        : "too few seats have stored its last page, which takes %d of the %d; it waits for "
+                .formatted(Quorums.acknowledging(seats), seats)
             + RecoveryQuorum.names(
                 awaited.intStream().mapToObj(membership.directory()::get).toList());
   }

@@ -37,8 +37,9 @@ import repmesh.core.wire.MessageType;
 
 class HoldersTest {
   @ParameterizedTest
-  @CsvSource({"3,3", "5,3", "7,4", "11,6", "16,9"})
-  void whereEverySeatIsAWitnessItTakesAMajorityAndThreeMoreThanTheLiars(int seats, int needed) {
+  @CsvSource({"3,3", "5,3", "7,4", "11,7", "16,10"})
+  void whereEverySeatIsAWitnessItTakesAnHonestSeatOfAnyFreshSideAndThreeMoreThanTheLiars(
+      int seats, int needed) {
     TestMesh mesh = TestMesh.ready(seats, 1);
     takeReceiptsOf(mesh, seat -> seat < needed - 1);
     assertThat(post(mesh, 0, "key-1", verdict(1))).isInstanceOf(Outcome.NotDurable.class);

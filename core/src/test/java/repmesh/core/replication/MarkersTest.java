@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class MarkersTest {
   /** The first of the order are those whom an author asks, and so those whom liars would take. */
   @ParameterizedTest
-  @CsvSource({"17,9", "33,17", "100,51", "256,129", "300,151", "3000,1501"})
+  @CsvSource({"7,4", "9,5", "11,7", "17,10", "33,20", "100,60", "256,154", "300,180", "3000,1800"})
   void marksAreCountedExactlyWhoeverGivesThem(int seats, int needed) {
     Markers markers = among(seats);
 
@@ -25,7 +25,7 @@ class MarkersTest {
 
   @Test
   void keysThatDoNotCountMarkNothing() {
-    assertThat(among(100).isEnough(range(50, 200))).isFalse();
+    assertThat(among(100).isEnough(range(41, 200))).isFalse();
   }
 
   private static Markers among(int seats) {

@@ -9,6 +9,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import repmesh.core.membership.Quorums;
 import repmesh.core.roster.Charter;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
@@ -66,13 +67,14 @@ class RecoveryQuorumTest {
   void aLargeMeshIsCountedExactlyToo() {
     Roster roster = roster(3_000);
 
-    assertThat(shortfall(roster, roster, seat -> seat <= 2_099)).isNull();
-    assertThat(shortfall(roster, roster, seat -> seat <= 2_098)).contains("waits for sensor-2099");
+    assertThat(shortfall(roster, roster, seat -> seat <= 1_800)).isNull();
+    assertThat(shortfall(roster, roster, seat -> seat <= 1_799)).contains("waits for sensor-1800");
   }
 
   private static @Nullable String shortfall(Roster now, Roster then, IntPredicate answered) {
     IntList order = IntArrayList.toList(now.seats().stream().mapToInt(Reporter::number));
-    return RecoveryQuorum.shortfall(now, 0, RosterAge.of(then), order, answered);
+    return RecoveryQuorum.shortfall(
+        now, 0, RosterAge.of(then), order, Quorums::meetingAnyAcknowledging, answered);
   }
 
   private static Roster roster(int seats) {

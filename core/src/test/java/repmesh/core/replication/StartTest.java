@@ -15,6 +15,7 @@ import static repmesh.core.replication.Writes.verdicts;
 import static repmesh.core.replication.Writes.write;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -195,12 +196,14 @@ class StartTest {
     var cells = mesh.node(0).core().directory().cells();
     List<Integer> standIns =
         IntStream.range(1, 40)
-            .filter(seat ->
-                IntStream.range(0, cells.count()).noneMatch(cell -> cells.witness(cell, 0) == seat))
-            .limit(20)
             .boxed()
+            .sorted(
+                Comparator.comparing(seat ->
+                    IntStream.range(0, cells.count())
+                        .anyMatch(cell -> cells.witness(cell, 0) == seat)))
+            .limit(23)
             .toList();
-    mesh.cut(seat -> seat == 0 || standIns.subList(0, 19).contains(seat));
+    mesh.cut(seat -> seat == 0 || standIns.subList(0, 22).contains(seat));
     assertThat(post(mesh, 0, "key-2", verdict(2))).isInstanceOf(Outcome.NotDurable.class);
     mesh.cut(seat -> seat == 0 || standIns.contains(seat));
     write(mesh, 0, 2);

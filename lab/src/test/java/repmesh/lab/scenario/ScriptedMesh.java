@@ -181,6 +181,30 @@ public record ScriptedMesh(World world) {
     assertThat(post(author, SAID, null)).isEqualTo(new Outcome.Acknowledged(seq, seq));
   }
 
+  /**
+   * Posts at each. After that time the verdict is acknowledged, or else most seats have it, three
+   * of them on their disks, and are only too few for that.
+   */
+  public void giveToMost(List<SimulatedMachine> reporters, Kind kind, Prefix prefix, long millis) {
+    List<List<Outcome>> outcomes =
+        reporters.stream().map(it -> post(List.of(it), kind, prefix, 100)).toList();
+    long postedMillis = meshMillis();
+    pass(millis);
+    for (int i = 0; i < reporters.size(); i++) {
+      if (outcomes.get(i).stream().noneMatch(Outcome.Acknowledged.class::isInstance)) {
+        Page page = pagesAt(reporters.get(i), reporters.get(i)).getLast();
+        assertThat(page.stampMillis()).as("set-up").isGreaterThan(postedMillis - 1_000);
+        assertThat(page.entries()).contains(new Entry(kind, prefix, Category.OTHER, 100));
+        assertThat(world.seats())
+            .as("set-up")
+            .filteredOn(it -> it.isUp() && it.core().lastPage(page.reporter()) >= page.number())
+            .hasSizeGreaterThan(world.seats().size() / 2)
+            .filteredOn(it -> new PageStore(it.disk().vault()).holds(page))
+            .hasSizeGreaterThanOrEqualTo(3);
+      }
+    }
+  }
+
   public Reading read(
       SimulatedMachine reader, SimulatedMachine author, long from, int limit, boolean local) {
     var readings = new ArrayList<Reading>();

@@ -304,7 +304,7 @@ final class LogRoutes {
   private Answer list(Reading reading) {
     return switch (reading) {
       case Reading.Unavailable(String reason) -> unavailable(reason).toAnswer();
-      case Reading.Entries(long firstSeq, List<Entry> entries) -> {
+      case Reading.Entries(long firstSeq, List<Entry> entries, long provisionalFrom) -> {
         if (entries.size() > MAX_LIMIT) {
           throw Problem.badField(
               "limit",
@@ -313,7 +313,11 @@ final class LogRoutes {
         var seq = new AtomicLong(firstSeq);
         yield Listing.answer(
             answers,
-            _ -> {},
+            out -> {
+              if (provisionalFrom > 0) {
+                out.writeNumberProperty("provisional_from", provisionalFrom);
+              }
+            },
             "entries",
             entries,
             (entry, out) -> {

@@ -34,7 +34,7 @@ final class RecoveryRoute {
     RefusedException.unless(node.status().self().key().equals(id), "that is another node's id");
     RefusedException.unless(
         !node.lacksMostAnswers(),
-        "no majority of the seats has answered this node since its start; start more seats, and try again");
+        "no majority of the seats has answered this node since its start, or too small a one to store a page; start more seats, and try again");
     return node.attestDisk();
   }
 }

@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.Hash;
@@ -34,7 +35,10 @@ final class CheckpointTally {
 
     /** No later head has long been final. */
     CURRENT,
-    FINAL
+    FINAL,
+
+    /** It covers whatever an earlier version has acknowledged. */
+    COVERING
   }
 
   interface Result {
@@ -43,23 +47,6 @@ final class CheckpointTally {
 
   CheckpointTally(Hash hash) {
     this.hash = hash;
-  }
-
-  /**
-   * How many seats besides a log's author make its head final. Two such groups share an honest
-   * seat. And each has an honest seat of any majority, so a stolen key cannot displace a stored
-   * page with the help of the seats that missed it.
-   */
-  static int finalQuorum(Roster roster, boolean authorIsSeated) {
-    int others = roster.seatCount() - (authorIsSeated ? 1 : 0);
-    int liars = roster.liarsAtMost();
-    return Math.max((others + liars) / 2, others - Quorums.majority(roster) + liars) + 1;
-  }
-
-  /** So many seats include an honest author, or an honest endorser of each final head. */
-  static int learningQuorum(Roster roster, boolean authorIsSeated) {
-    int others = roster.seatCount() - (authorIsSeated ? 1 : 0);
-    return others - finalQuorum(roster, authorIsSeated) + roster.liarsAtMost() + 1;
   }
 
   Hash hash() {
@@ -88,20 +75,21 @@ final class CheckpointTally {
   }
 
   /** Counts if there is anything new, and tells whether W seats have then taken part. */
-  boolean count(Roster roster, Directory directory, Result result) {
+  boolean count(
+      Roster roster, Directory directory, IntFunction<FinalQuorum> quorums, Result result) {
 
     if (checkpoint == null
         || counted == exceptBySeat.size()
         || finalRows.cardinality() == rows.size()
-        || exceptBySeat.size() < learningQuorum(roster, true)) {
+        || exceptBySeat.size() < FinalQuorum.leastToLearn(roster)) {
       return false;
     }
     counted = exceptBySeat.size();
-    var seated = new BitSet();
+
     var voters = new BitSet();
     int[] objections = new int[rows.size()];
     for (Reporter seat : roster.seats()) {
-      seated.set(seat.number());
+
       BitSet except = exceptBySeat.get(seat.number());
       if (except != null && !directory.get(seat.number()).retired()) {
         voters.set(seat.number());
@@ -114,16 +102,20 @@ final class CheckpointTally {
       int votes = voted - objections[i];
       BitSet authors = voters.get(log) ? exceptBySeat.get(log) : null;
       int others = votes - (authors != null && !authors.get(i) ? 1 : 0);
+      FinalQuorum quorum = quorums.apply(log);
       boolean isFinal =
-          others >= finalQuorum(roster, seated.get(log))
-              && isWitnessed(i, voters, roster, directory.cells());
+          others >= quorum.toBeFinal() && isWitnessed(i, voters, roster, directory.cells());
       if (votes > roster.liarsAtMost() && directory.find(log) != null) {
-        finalRows.set(i, isFinal);
+        boolean covers = isFinal && others >= quorum.toCover();
+        finalRows.set(i, covers);
         Support unlessFinal =
-            votes >= learningQuorum(roster, seated.get(log))
+            votes >= quorum.toLearn()
                 ? Support.CURRENT
                 : votes >= Quorums.certificate(roster) ? Support.COMMON : Support.MARKED;
-        result.endorsed(log, rows.get(i).head(), isFinal ? Support.FINAL : unlessFinal);
+        result.endorsed(
+            log,
+            rows.get(i).head(),
+            covers ? Support.COVERING : isFinal ? Support.FINAL : unlessFinal);
       }
     }
     return voted >= Quorums.wide(roster);

@@ -158,7 +158,7 @@ public final class Checkpoints {
     boolean mayAsk = gossip.mayAsk() && asks.isDue(uptimeMillis);
     turns.forEach((number, turn) -> {
       for (CheckpointTally tally : turn.tallies.values()) {
-        if (tally.count(membership.inForce(), membership.directory(), result)) {
+        if (tally.count(membership.inForce(), membership.directory(), this::quorum, result)) {
           repeatDueMillis = uptimeMillis + REPEAT_MILLIS;
         } else if (mayAsk && isMissed(tally)) {
           askFor(number, tally);
@@ -178,6 +178,18 @@ public final class Checkpoints {
   /** What a checkpoint would list now, or nothing if none is due. */
   List<Checkpoint.Row> dueRows() {
     return isDue() && canSucceed() ? rows() : List.of();
+  }
+
+  private FinalQuorum quorum(int log) {
+    Roster roster = membership.inForce();
+    FinalQuorum.Author author = FinalQuorum.Author.UNSEATED;
+    if (log < roster.rows().size() && roster.rows().get(log).isSeated()) {
+      author =
+          membership.hasForked(log)
+              ? FinalQuorum.Author.SEATED_AND_FORKED
+              : FinalQuorum.Author.SEATED;
+    }
+    return FinalQuorum.of(roster, author, marks.inherited().contains(log));
   }
 
   private List<HeadEndorsement> readSection(ByteReader in) {
@@ -201,8 +213,7 @@ public final class Checkpoints {
     boolean rosterWaits = membership.newest().roster().version() > roster.version();
     long heardMillis =
         isolation.heardMillis(
-            rosterWaits ? CheckpointTally.learningQuorum(roster, true) : Quorums.wide(roster),
-            roster);
+            rosterWaits ? FinalQuorum.leastToLearn(roster) : Quorums.wide(roster), roster);
     return clock.nowMillis() - heardMillis < Timing.PROMISE_MILLIS;
   }
 
@@ -280,7 +291,7 @@ public final class Checkpoints {
     Line line = marks.line(row.log());
     long number = row.head().number();
     return (number == 0 || marks.hasLearnt(row.log()))
-        && number >= line.finalHead().number()
+        && number >= Math.max(line.finalHead().number(), marks.inherited().floor(row.log()))
         && row.head().equals(line.at(number));
   }
 

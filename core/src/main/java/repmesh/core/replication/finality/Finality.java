@@ -16,6 +16,7 @@ import repmesh.core.log.Page;
 import repmesh.core.log.PageHeader;
 import repmesh.core.log.PageStore;
 import repmesh.core.membership.Membership;
+import repmesh.core.membership.Quorums;
 import repmesh.core.roster.Cells;
 import repmesh.core.roster.Directory;
 import repmesh.core.time.MeshClock;
@@ -111,6 +112,27 @@ public final class Finality {
   /** Whether the log has old pages, or may have, and this node knows of no new one after them. */
   public boolean mayEndInOldPages(int reporter) {
     return marks.mayEndInOldPages(reporter);
+  }
+
+  /** Whether a bare majority may have acknowledged its last pages, under an earlier version. */
+  public boolean isInherited(int reporter) {
+    return marks.inherited().contains(reporter);
+  }
+
+  /** So many of those seats include an honest one of any that acknowledged a page of that log. */
+  public int seatsToEnd(int reporter, int seats) {
+    return isInherited(reporter)
+        ? Quorums.meetingAnyMajority(seats)
+        : Quorums.meetingAnyAcknowledging(seats);
+  }
+
+  public boolean hasForked(int reporter) {
+    return membership.hasForked(reporter);
+  }
+
+  /** Comes once at a start, after the last {@link #resume} of a saved mark. */
+  public void resumedAll() {
+    marks.inherited().setFloors(log -> marks.line(log).lastMarked());
   }
 
   public Head finalHead(int reporter) {
@@ -257,8 +279,11 @@ public final class Finality {
       return;
     }
     marks.learn(log, head);
-    if (support == CheckpointTally.Support.FINAL) {
+    if (support != CheckpointTally.Support.CURRENT) {
       adopt(log, head);
+    }
+    if (support == CheckpointTally.Support.COVERING) {
+      marks.endInheritance(log);
     }
     if (mark(log).number() >= head.number()) {
       endorsed.put(log, new Extent(head.number(), clock.uptimeMillis()));

@@ -93,6 +93,11 @@ final class Line {
         : List.copyOf(receipted.tailMap(mark.number(), false).values());
   }
 
+  /** The highest page that can have been acknowledged on this node's word. */
+  long lastMarked() {
+    return Math.max(mark.number(), receipted.isEmpty() ? 0 : receipted.lastKey());
+  }
+
   boolean hasReceiptedRivalOf(Head page) {
     SavedMark.Receipted own = page.number() > mark.number() ? receipted.get(page.number()) : null;
     return own != null && !own.equals(SavedMark.Receipted.of(page));

@@ -60,6 +60,7 @@ final class Marks {
    */
   private final Set<Integer> begunElsewhere = new TreeSet<>();
 
+  private final InheritedLogs inherited = new InheritedLogs();
   private long version;
   private long markVersion;
   private long finalVersion;
@@ -79,8 +80,20 @@ final class Marks {
     this.membership = membership;
     byte[] saved = file.load();
     Reporter own = membership.directory().get(self);
+    boolean isOfThisVersion = saved != null && saved.length > 0 && InheritedLogs.areListedIn(saved);
+    if (!isOfThisVersion) {
+      byte[] tail = folder.tail().load();
+      if (saved != null || (tail != null && tail.length > 0) || isBeingUpgraded(tail, self)) {
+        membership.directory().reporters().forEach(log -> inherited.add(log.number()));
+      }
+      savedMillis = clock.uptimeMillis();
+      markVersion = ++version;
+    }
     if (saved != null && saved.length > 0) {
       var in = new ByteReader(saved);
+      if (isOfThisVersion) {
+        inherited.read(in);
+      }
       unlearnt.addAll(in.list(Reporter.LIMIT, Reporter::readNumber));
       while (in.remaining() > 0) {
         line(Reporter.readNumber(in)).read(in, clock.uptimeMillis());
@@ -113,6 +126,18 @@ final class Marks {
 
   boolean hasLearnt(int log) {
     return !unlearnt.contains(log);
+  }
+
+  InheritedLogs inherited() {
+    return inherited;
+  }
+
+  /** A checkpoint covers the log. That shows nothing of what an earlier roster acknowledged. */
+  void endInheritance(int log) {
+    if (inherited.contains(log) && membership.pastTerms().isEmpty()) {
+      inherited.remove(log);
+      markVersion = ++version;
+    }
   }
 
   boolean mayEndInOldPages(int log) {
@@ -258,6 +283,7 @@ final class Marks {
     savingVersion = version;
     savedMillis = clock.uptimeMillis();
     var out = new ByteWriter();
+    inherited.write(out);
     out.list(unlearnt, (log, to) -> to.number(log));
     for (int log : logsWhere(line -> line.mark().number() > 0)) {
       out.number(log);

@@ -139,6 +139,11 @@ final class LogReads {
 
     private Head passedFrom = Head.NONE;
 
+    /** The entries of later pages under the present anchor are provisional. */
+    private long sureThrough = Long.MAX_VALUE;
+
+    private long provisionalFrom;
+
     Read(int log, long fromSeq, int limit, boolean local, Consumer<Reading> done) {
       this.log = log;
       this.fromSeq = fromSeq;
@@ -204,7 +209,10 @@ final class LogReads {
       if (poll == null) {
         return new Anchor(settled, false);
       }
-      Head stored = finality.onLine(log, Math.max(settled.number(), poll.stored()));
+      long sure = Math.max(settled.number(), poll.stored());
+      long shown = local ? Math.max(sure, poll.provisional()) : sure;
+      sureThrough = shown > sure ? sure : Long.MAX_VALUE;
+      Head stored = finality.onLine(log, shown);
       if (stored == null) {
         return new Anchor(settled, false);
       }
@@ -213,7 +221,7 @@ final class LogReads {
       boolean isEnd =
           Math.max(poll.end(), mark != null && mark.isLegacy() ? mark.number() : 0)
               <= stored.number();
-      return new Anchor(isEnd || local ? stored : settled, isEnd);
+      return new Anchor(stored, isEnd);
     }
 
     private void noteOwnHead() {
@@ -281,6 +289,9 @@ final class LogReads {
       } else if (local && !pages.holds(page)) {
         succeed();
       } else {
+        if (provisionalFrom == 0 && page.number() > sureThrough) {
+          provisionalFrom = nextSeq();
+        }
         try {
           page.entries().stream()
               .skip(skipped)
@@ -308,7 +319,7 @@ final class LogReads {
       if (local && entries.size() < limit && machine.disk().mayHidePages()) {
         fail();
       } else {
-        finish(new Reading.Entries(fromSeq, entries));
+        finish(new Reading.Entries(fromSeq, entries, provisionalFrom));
       }
     }
 

@@ -32,7 +32,7 @@ final class LogTakeover {
   private final Map<Integer, MarkPoll> asking = new TreeMap<>();
   private final Deque<Integer> unasked = new ArrayDeque<>();
 
-  /** For each log, the last term in which the whole sample had nothing beyond this node's mark. */
+  /** For each log, the last term in which every seat had nothing beyond this node's mark. */
   private final Map<Integer, Long> unanimousIn = new TreeMap<>();
 
   LogTakeover(

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import repmesh.core.host.Clock;
 import repmesh.core.host.Peers;
@@ -22,12 +24,10 @@ import repmesh.core.roster.Roster;
 /**
  * What other nodes say of one log's end, beyond its final head.
  *
- * <p>A page is acknowledged by a majority. So if all but a majority, and one more than the liars,
- * have marks on this node's line, one of them is honest and has marked each acknowledged page. That
- * is exact when it is counted over all seats. It is first counted over the log's witnesses and over
- * a private sample, which must both agree, and which in a small mesh are all seats.
+ * <p>A page is acknowledged by A seats. So if all but A, and one more than the liars, have marks on
+ * this node's line, one of them is honest and has marked each acknowledged page.
  *
- * <p>A majority of an earlier roster need not meet one of the present. So until this node has taken
+ * <p>Those of an earlier roster need not meet so many of the present. So until this node has taken
  * the log over, the count must hold among the earlier seats too, where a retired key is silent.
  */
 final class MarkPoll {
@@ -39,7 +39,7 @@ final class MarkPoll {
   private final Sources sources;
   private final Finality finality;
   private final IntList witnesses;
-  private final IntList sample;
+
   private final IntList seats;
   private final Succession succession;
   private final long startMillis;
@@ -65,7 +65,6 @@ final class MarkPoll {
       long id,
       int log,
       Head sought,
-      IntList sample,
       Succession succession,
       Peers peers,
       Clock clock,
@@ -79,7 +78,7 @@ final class MarkPoll {
     this.sources = sources;
     this.finality = finality;
     this.witnesses = sources.witnesses(log);
-    this.sample = sample;
+
     this.succession = succession;
     this.seats = sources.seats();
     this.startMillis = clock.uptimeMillis();
@@ -111,10 +110,8 @@ final class MarkPoll {
   /**
    * Asks again whoever has answered, ever more seldom, and now and then the silent too. Returns how
    * many it has asked.
-   *
-   * @param mayDial whether to ask witnesses without a link too. Each log has others
    */
-  int askPanelIfDue(boolean mayDial) {
+  int askIfDue() {
     if (clock.uptimeMillis() < dueMillis) {
       return 0;
     }
@@ -124,9 +121,7 @@ final class MarkPoll {
       waiting.clear();
     }
     int before = waiting.size();
-    IntList atHand =
-        IntArrayList.toList(witnesses.intStream().filter(seat -> mayDial || peers.isUp(seat)));
-    List.of(atHand, sample, IntList.of(log), succession.panel()).forEach(this::ask);
+    List.of(witnesses, seats, IntList.of(log), succession.panel()).forEach(this::ask);
     return waiting.size() - before;
   }
 
@@ -135,15 +130,12 @@ final class MarkPoll {
     reports.forEach(this::weigh);
   }
 
-  void askEverySeat() {
-    ask(seats);
-  }
-
   void answered(int peer, MarkReport report) {
     waiting.remove(peer);
     MarkReport before = reports.put(peer, report);
-    // What it said before it had taken the log over says nothing of the earlier terms.
-    if (before != null && before.term() < report.term()) {
+    // What it said before it had taken the log over says nothing of earlier terms or versions.
+    if (before != null
+        && (before.term() < report.term() || before.isInherited() != report.isInherited())) {
       endsBy.remove(peer);
     }
     Head said = report.finalHead();
@@ -163,27 +155,52 @@ final class MarkPoll {
     return reports.values().stream().anyMatch(report -> report.mark().number() > own);
   }
 
-  /** The highest page of this node's line that most have marked. */
+  /**
+   * The highest page of this node's line that so many have marked that no rival of it can have been
+   * acknowledged. The author's signature stands for its mark.
+   */
   long stored() {
-    return Stream.of(witnesses, sample, seats)
-        .mapToLong(group -> nthLowest(group, marked, group.size() - group.size() / 2))
-        .max()
-        .orElseThrow();
+    int needed = Math.max(Quorums.wide(seats.size()), finality.seatsToEnd(log, seats.size()));
+    return markedBy(needed, finality.mark(log).number());
+  }
+
+  /**
+   * The highest page that has the marks to be acknowledged, once no more are to be expected. A
+   * thief and the liars can give a rival as many.
+   */
+  long provisional() {
+    boolean mayGetMore =
+        ageMillis() < Timing.SPREAD_MILLIS / 2
+            && seats.intStream().filter(sources::isInReach).count() >= Quorums.wide(seats.size());
+    return mayGetMore || finality.hasForked(log)
+        ? 0
+        : markedBy(Quorums.acknowledging(seats.size()), marked.get(log));
+  }
+
+  private long markedBy(int needed, long byAuthor) {
+    if (marked.size() + 1 < needed) {
+      return 0;
+    }
+    return nthLowest(
+        seats.intStream().mapToLong(seat -> seat == log ? byAuthor : marked.get(seat)),
+        seats.size() - needed + 1);
   }
 
   /** No page beyond this one of this node's line, and none off it, had been acknowledged. */
   long end() {
     long next = finality.mark(log).number() + 1;
     endsBy.keySet().removeIf((int peer) -> nextReceipts.get(peer) <= next);
-    // Until a page has spread, its author's sample may be too small to be missed by these counts.
+    // An author that is heard gets time to answer, since seats may have been put back unawares.
     long byAuthor = endsBy.get(log);
     if (sources.isSilent(log) || ageMillis() >= Timing.SPREAD_MILLIS) {
       // An old page was acknowledged by its holders alone.
-      long byWitnesses = finality.mayEndInOldPages(log) ? endAmong(witnesses) : 0;
-      byAuthor = Math.min(byAuthor, Math.max(byWitnesses, endByHolders()));
+      long byWitnesses =
+          finality.mayEndInOldPages(log)
+              ? endBy(witnesses.intStream(), Quorums.meetingAnyMajority(witnesses.size()))
+              : 0;
+      byAuthor = Math.min(byAuthor, byWitnesses);
     }
-    long byPresent = Math.min(endAmong(seats), Math.max(endAmong(witnesses), endAmong(sample)));
-    return Math.max(Math.max(byAuthor, byPresent), endOfThePast());
+    return Math.max(Math.max(byAuthor, endAmong(seats)), endOfThePast());
   }
 
   /**
@@ -193,13 +210,13 @@ final class MarkPoll {
   boolean leavesNoOtherLine() {
     IntList newest = succession.newest();
     return newest.intStream().filter(marked::containsKey).count() >= Quorums.wide(newest.size())
-        && sample.intStream().filter(it -> sources.isSeat(it) && !marked.containsKey(it)).count()
-            <= Roster.liarsAmong(sample.size());
+        && seats.intStream().filter(it -> sources.isSeat(it) && !marked.containsKey(it)).count()
+            <= Roster.liarsAmong(seats.size());
   }
 
-  /** Whether the whole sample has answered, with nothing beyond or off this node's line. */
+  /** Whether every seat has answered, with nothing beyond or off this node's line. */
   boolean isUnanimous() {
-    return sample.intStream().allMatch(marked::containsKey);
+    return seats.intStream().allMatch(marked::containsKey);
   }
 
   /** Whether the sought head is on the lines of more than can be liars, or of most of a group. */
@@ -208,7 +225,7 @@ final class MarkPoll {
         succession.pasts().stream()
             .mapToInt(Succession.Past::doubtedMarks)
             .reduce(liars, Math::min);
-    return Stream.of(witnesses, sample, seats)
+    return Stream.of(witnesses, seats)
         .anyMatch(group ->
             group
                     .intStream()
@@ -246,37 +263,18 @@ final class MarkPoll {
     }
   }
 
-  /** The seats that may have more than this page are too few, or in too few cells, to store one. */
-  private long endByHolders() {
-    int others = seats.size() - (seats.contains(log) ? 1 : 0);
-    long end = nthLowest(seats, endsBy, others - sample.size() / 2 + 1);
-    var cellEnds = new TreeMap<Long, Integer>();
-    for (IntList cell : sources.cells()) {
-      cellEnds.merge(
-          cell.intStream().mapToLong(endsBy::get).max().orElse(0), cell.size(), Integer::sum);
-    }
-    int left = seats.size();
-    for (Map.Entry<Long, Integer> cells : cellEnds.entrySet()) {
-      left -= cells.getValue();
-      if (left <= seats.size() / 2) {
-        return Math.min(end, cells.getKey());
-      }
-    }
-    return end;
-  }
-
   /** By the author, by an honest seat that has taken the log over, or by each earlier term. */
   private long endOfThePast() {
     if (succession.pasts().isEmpty()) {
       return 0;
     }
     long bySuccessors =
-        sample
+        seats
             .intStream()
             .filter(seat -> says(seat, it -> it.term() >= term()))
             .mapToLong(endsBy::get)
             .sorted()
-            .skip(Roster.liarsAmong(sample.size()))
+            .skip(Roster.liarsAmong(seats.size()))
             .findFirst()
             .orElse(Long.MAX_VALUE);
     long byTerms = succession.pasts().stream().mapToLong(this::endIn).max().orElseThrow();
@@ -285,7 +283,7 @@ final class MarkPoll {
 
   /** If too few of its keys are left to meet every majority, it takes all that is left of it. */
   private long endIn(Succession.Past past) {
-    IntList left = past.heirs().isEmpty() ? sample : past.heirs();
+    IntList left = past.heirs().isEmpty() ? seats : past.heirs();
     long remembering =
         past.heirs()
             .intStream()
@@ -293,7 +291,7 @@ final class MarkPoll {
             .count();
     return Math.min(
         endAmong(past.seats()),
-        remembering < past.needed() ? Long.MAX_VALUE : nthLowest(left, endsBy, left.size()));
+        remembering < past.needed() ? Long.MAX_VALUE : endBy(left.intStream(), left.size()));
   }
 
   private boolean says(int seat, Predicate<MarkReport> test) {
@@ -302,19 +300,21 @@ final class MarkPoll {
   }
 
   private long endAmong(IntList group) {
-    return nthLowest(group, endsBy, Quorums.meetingAnyMajority(group.size()));
+    if (endsBy.size() < Quorums.meetingAnyAcknowledging(group.size())) {
+      return Long.MAX_VALUE;
+    }
+    return Math.min(
+        endBy(
+            group.intStream().filter(seat -> says(seat, it -> !it.isInherited())),
+            Quorums.meetingAnyAcknowledging(group.size())),
+        endBy(group.intStream(), Quorums.meetingAnyMajority(group.size())));
   }
 
-  private static long nthLowest(IntList group, Int2LongMap figures, int nth) {
-    if (2 * figures.size() < group.size()) {
-      return figures.defaultReturnValue();
-    }
-    return group
-        .intStream()
-        .mapToLong(figures::get)
-        .sorted()
-        .skip(nth - 1L)
-        .findFirst()
-        .orElseThrow();
+  private long endBy(IntStream group, int needed) {
+    return nthLowest(group.mapToLong(endsBy::get), needed);
+  }
+
+  private static long nthLowest(LongStream pages, int nth) {
+    return pages.sorted().skip(nth - 1L).findFirst().orElse(Long.MAX_VALUE);
   }
 }

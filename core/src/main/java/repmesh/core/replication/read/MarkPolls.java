@@ -1,7 +1,5 @@
 package repmesh.core.replication.read;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
@@ -26,16 +24,13 @@ final class MarkPolls {
 
   private static final int WEIGHINGS = 128;
 
-  /** All polls together ask every seat no faster than this. */
-  private static final int SEATS_PER_SECOND = 1_000;
-
   /**
    * For upkeep, or one poll. The later a node is, the more logs it doubts, and the less time it
    * has.
    */
   static final int QUESTIONS_PER_SECOND = 200;
 
-  /** A client waits for a read. Upkeep has a budget, and never asks every seat. */
+  /** A client waits for a read. Upkeep has a budget. */
   enum Purpose {
     READ,
     UPKEEP
@@ -54,11 +49,8 @@ final class MarkPolls {
   private final RandomGenerator random;
   private final Map<Long, Running> polls = new TreeMap<>();
 
-  /** The polls that may yet ask every seat, the oldest first. */
-  private final Deque<MarkPoll> narrow = new ArrayDeque<>();
-
   private final Every comparisons = new Every(Timing.SPREAD_MILLIS);
-  private long widenMillis;
+
   private long spentUntilMillis;
 
   MarkPolls(
@@ -91,28 +83,17 @@ final class MarkPolls {
   /** The poll goes on until it is closed. {@code changed} is told as answers come. */
   MarkPoll open(Purpose purpose, int log, Head sought, Runnable changed) {
     var poll =
-        new MarkPoll(
-            random.nextLong(),
-            log,
-            sought,
-            replication.sample(),
-            past.of(log),
-            peers,
-            clock,
-            sources,
-            finality);
+        new MarkPoll(random.nextLong(), log, sought, past.of(log), peers, clock, sources, finality);
+
     var running = new Running(purpose, poll, changed);
     polls.put(poll.id(), running);
-    if (purpose == Purpose.READ) {
-      narrow.add(poll);
-    }
+
     ask(running);
     return poll;
   }
 
   void close(MarkPoll poll) {
     polls.remove(poll.id());
-    narrow.remove(poll);
   }
 
   void tick() {
@@ -122,21 +103,10 @@ final class MarkPolls {
         ask(running);
       }
     }
-    if (!narrow.isEmpty()
-        && narrow.element().ageMillis() >= Timing.SPREAD_MILLIS
-        && clock.uptimeMillis() >= widenMillis) {
-      widenMillis =
-          clock.uptimeMillis() + membership.inForce().seatCount() * 1_000L / SEATS_PER_SECOND;
-      narrow.remove().askEverySeat();
-    }
   }
 
   private void ask(Running running) {
-    // The sample alone usually bears out a page.
-    int asked =
-        running.poll.askPanelIfDue(
-            running.purpose == Purpose.READ
-                || running.poll.ageMillis() >= Timing.SPREAD_MILLIS / 2);
+    int asked = running.poll.askIfDue();
     if (running.purpose == Purpose.UPKEEP) {
       spentUntilMillis =
           Math.max(spentUntilMillis, clock.uptimeMillis() - 1_000)
@@ -165,7 +135,8 @@ final class MarkPolls {
               replication.nextReceipt(log, mark),
               hasSought,
               past.owes(log) ? 0 : membership.term(),
-              membership.hasNewDisk()));
+              membership.hasNewDisk(),
+              finality.isInherited(log)));
     }
   }
 

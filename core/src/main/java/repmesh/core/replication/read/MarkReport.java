@@ -13,6 +13,7 @@ import repmesh.core.wire.MessageType;
  * @param nextReceipt it has given none for a page of its line between the mark and this one
  * @param term its mark has all that was acknowledged before this term of the roster
  * @param hasNewDisk whether its data folder began under its present key
+ * @param isInherited a bare majority may have acknowledged a page that is not final there
  */
 public record MarkReport(
     long id,
@@ -22,14 +23,15 @@ public record MarkReport(
     long nextReceipt,
     boolean hasSought,
     long term,
-    boolean hasNewDisk)
+    boolean hasNewDisk,
+    boolean isInherited)
     implements Message {
   /** Stands for the term in a report that states none. */
   private static final long ANY_TERM = Long.MAX_VALUE;
 
   public MarkReport(
       long id, Head mark, Head finalHead, long lastReceipt, long nextReceipt, boolean hasSought) {
-    this(id, mark, finalHead, lastReceipt, nextReceipt, hasSought, ANY_TERM, false);
+    this(id, mark, finalHead, lastReceipt, nextReceipt, hasSought, ANY_TERM, false, false);
   }
 
   public static MarkReport read(ByteReader in) {
@@ -42,7 +44,15 @@ public record MarkReport(
     return in.remaining() == 0
         ? new MarkReport(id, mark, finalHead, lastReceipt, nextReceipt, hasSought)
         : new MarkReport(
-            id, mark, finalHead, lastReceipt, nextReceipt, hasSought, in.number(), in.flag());
+            id,
+            mark,
+            finalHead,
+            lastReceipt,
+            nextReceipt,
+            hasSought,
+            in.number(),
+            in.flag(),
+            in.flag());
   }
 
   @Override
@@ -61,6 +71,7 @@ public record MarkReport(
     if (term != ANY_TERM) {
       out.number(term);
       out.flag(hasNewDisk);
+      out.flag(isInherited);
     }
   }
 }

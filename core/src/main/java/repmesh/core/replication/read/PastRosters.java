@@ -8,18 +8,17 @@ import java.util.BitSet;
 import java.util.List;
 import repmesh.core.membership.Membership;
 import repmesh.core.membership.PastTerm;
-import repmesh.core.membership.Quorums;
-import repmesh.core.replication.Replication;
 import repmesh.core.replication.finality.Finality;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 
 /** For each log, the earlier terms from which this node has yet to take over its end. */
 final class PastRosters {
-  private record Owed(PastTerm term, Succession.Past past) {}
+  /** {@code size} is how many of its seats can have held a page that this node has not seen. */
+  private record Owed(PastTerm term, IntList seats, IntList heirs, int size) {}
 
   private final Membership membership;
-  private final Replication replication;
+
   private final Finality finality;
 
   /** For each log, the term before which its mark has all that was acknowledged. */
@@ -29,19 +28,18 @@ final class PastRosters {
   private List<Owed> owed = List.of();
   private IntList newest = IntList.of();
 
-  PastRosters(
-      Membership membership, Replication replication, Finality finality, Farewells farewells) {
+  PastRosters(Membership membership, Finality finality, Farewells farewells) {
     this.farewells = farewells;
     this.membership = membership;
-    this.replication = replication;
+
     this.finality = finality;
     membershipChanged();
   }
 
   void membershipChanged() {
     Roster roster = membership.directory().roster();
-    newest = replication.sampleOf(roster.seats().stream().mapToInt(Reporter::number));
-    owed = membership.pastTerms().stream().map(term -> new Owed(term, past(term, roster))).toList();
+    newest = IntArrayList.toList(roster.seats().stream().mapToInt(Reporter::number));
+    owed = membership.pastTerms().stream().map(term -> owed(term, roster)).toList();
   }
 
   boolean isEmpty() {
@@ -71,14 +69,18 @@ final class PastRosters {
         .filter(
             it -> it.term.endedBy() > takenOver.get(log) && !it.term.closed().get(author.sponsor()))
         .map(it ->
-            farewells.endsBy(log, finality.mark(log).number())
-                ? new Succession.Past(it.past.seats(), it.past.heirs(), 0)
-                : it.past)
+            new Succession.Past(
+                it.seats,
+                it.heirs,
+                finality.seatsToEnd(log, it.seats.size()),
+                farewells.endsBy(log, finality.mark(log).number())
+                    ? 0
+                    : finality.seatsToEnd(log, it.size)))
         .toList();
   }
 
-  private Succession.Past past(PastTerm term, Roster roster) {
-    IntList seats = replication.sampleOf(term.seats().stream());
+  private Owed owed(PastTerm term, Roster roster) {
+    IntList seats = IntArrayList.toList(term.seats().stream());
     var places = new BitSet();
     seats.forEach(key -> places.set(roster.rows().get(key).seat()));
     IntList heirs =
@@ -88,6 +90,6 @@ final class PastRosters {
                 .mapToInt(Reporter::number));
     // A disk from before this key, or before the upgrade, has seen the retired seats leave.
     int size = term.isGuessed() && !membership.hasNewDisk() ? heirs.size() : places.cardinality();
-    return new Succession.Past(seats, heirs, Quorums.meetingAnyMajority(size));
+    return new Owed(term, seats, heirs, size);
   }
 }

@@ -57,11 +57,6 @@ final class Sources {
     return IntArrayList.toList(membership.inForce().seats().stream().mapToInt(Reporter::number));
   }
 
-  List<IntList> cells() {
-    Cells cells = membership.directory().cells();
-    return IntStream.range(0, cells.count()).mapToObj(cells::members).toList();
-  }
-
   IntList witnesses(int log) {
     Cells cells = membership.directory().cells();
     return IntArrayList.toList(

@@ -112,7 +112,7 @@ public final class StoredLogs {
             machine.disk(),
             replication.archivedElsewhere());
     farewells = new Farewells(machine, peers, membership, replication);
-    past = new PastRosters(membership, replication, finality, farewells);
+    past = new PastRosters(membership, finality, farewells);
     polls =
         new MarkPolls(
             machine,

@@ -3,12 +3,10 @@ package repmesh.core.replication.read;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
-import repmesh.core.membership.Quorums;
 import repmesh.core.roster.Roster;
 
 /**
- * Who besides the seats in force has a say in where a log ends, after a change of roster. All lists
- * are this node's private samples.
+ * Who besides the seats in force has a say in where a log ends, after a change of roster.
  *
  * @param term the one in force
  * @param pasts the earlier terms from which this node has yet to take the log over
@@ -19,10 +17,11 @@ record Succession(long term, List<Past> pasts, IntList newest) {
    * One earlier term.
    *
    * @param heirs the present keys of its seats. A new key may have its seat's disk
-   * @param needed so many of them must have their keys or their disks of that term, or else all the
+   * @param toEnd the word of so many of its seats ends the log
+   * @param needed so many heirs must have their keys or their disks of that term, or else all the
    *     honest holders of a page may be gone
    */
-  record Past(IntList seats, IntList heirs, int needed) {
+  record Past(IntList seats, IntList heirs, int toEnd, int needed) {
     /**
      * How many marks of a page can be passed over as lies: none if the keys that are left cannot
      * end the log without them, since one of those may then have the last copy of an acknowledged
@@ -31,7 +30,7 @@ record Succession(long term, List<Past> pasts, IntList newest) {
     int doubtedMarks() {
       int liars = Roster.liarsAmong(seats.size());
       long left = heirs.intStream().filter(seats::contains).count();
-      return left - liars >= Quorums.meetingAnyMajority(seats.size()) ? liars : 0;
+      return left - liars >= toEnd ? liars : 0;
     }
   }
 

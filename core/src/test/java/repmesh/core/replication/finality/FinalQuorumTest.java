@@ -15,17 +15,26 @@ import repmesh.core.testing.TestMesh;
 class FinalQuorumTest {
   @ParameterizedTest
   @ValueSource(ints = {3, 4, 5, 6, 7, 10, 11, 16, 21, 40, 100, 3_000})
-  void itSharesAnHonestSeatWithAnotherAndWithEachMajorityAndNeedsNoLiar(int seats) {
+  void itSharesAnHonestSeatWithAnotherAndWithThoseThatAcknowledgedAndNeedsNoLiar(int seats) {
     var charter = new Charter("test", List.of(FakeSigner.numbered(-1).key()), 1);
     Roster roster =
         Roster.found(charter, IntStream.range(0, seats).mapToObj(TestMesh::applicant).toList());
     int liars = roster.liarsAtMost();
     for (int author = 0; author <= 1; author++) {
-      int quorum = CheckpointTally.finalQuorum(roster, author == 1);
+      var kind = author == 1 ? FinalQuorum.Author.SEATED : FinalQuorum.Author.UNSEATED;
       int others = seats - author;
-      assertThat(2 * quorum - others).isGreaterThan(liars);
-      assertThat(quorum + Quorums.majority(roster) - author - others).isGreaterThan(liars - author);
-      assertThat(quorum).isLessThanOrEqualTo(others - liars);
+      for (boolean isInherited : List.of(false, true)) {
+        FinalQuorum quorums = FinalQuorum.of(roster, kind, isInherited);
+        int quorum = quorums.toBeFinal();
+        int acknowledged = isInherited ? Quorums.majority(roster) : Quorums.acknowledging(seats);
+        assertThat(2 * quorum - others).isGreaterThan(liars);
+        assertThat(quorum + acknowledged - author - others).isGreaterThan(liars - author);
+        assertThat(quorum + quorums.toLearn() - others).isGreaterThan(liars);
+        assertThat(quorum).isLessThanOrEqualTo(others - liars);
+        assertThat(quorums.toLearn()).isLessThanOrEqualTo(Quorums.wide(roster));
+      }
     }
+    int ofForker = FinalQuorum.of(roster, FinalQuorum.Author.SEATED_AND_FORKED, false).toBeFinal();
+    assertThat(2 * ofForker - (seats - 1)).isGreaterThan(Math.max(0, liars - 1));
   }
 }

@@ -19,12 +19,10 @@ import repmesh.core.log.entry.Kind;
 import repmesh.core.replication.Outcome;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.wire.MessageType;
-import repmesh.testing.KnownBug;
 
 /** Posts, reads and searches agree on what is in a log. */
 class LogAnswersTest {
   @Test
-  @KnownBug("fresh-mesh-cannot-read")
   void whatAWideMajorityAcknowledgesItCanRead() {
     TestMesh mesh = TestMesh.ready(11, 1);
     mesh.cut(seat -> seat >= 7);
@@ -32,6 +30,8 @@ class LogAnswersTest {
     mesh.run(FINAL_MILLIS);
 
     assertThat(read(mesh, 1, 0, 1, 1, false)).isEqualTo(entries(1, 1));
+    assertThat(read(mesh, 1, 0, 1, 100, false)).isEqualTo(entries(1, 1));
+    assertThat(read(mesh, 1, 10, 1, 100, false)).isEqualTo(entries(1, 0));
   }
 
   @Test

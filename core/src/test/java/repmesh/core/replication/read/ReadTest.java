@@ -23,6 +23,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.core.membership.Quorums;
 import repmesh.core.replication.Outcome;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
@@ -153,7 +154,7 @@ class ReadTest {
     TestMesh mesh = TestMesh.ready(40, 8);
     write(mesh, 0, 1, 3);
     mesh.run(FINAL_MILLIS);
-    List<Integer> holders = Reads.likeliestHolders(mesh, 0, 20);
+    List<Integer> holders = Reads.likeliestHolders(mesh, 0, 23);
     Reads.writeOnTheSmallestIsland(mesh, holders, 4);
     mesh.run(FINAL_MILLIS);
     assertThat(readAt(mesh, node -> node > 0 && !holders.contains(node), 0, 100, false))
@@ -182,22 +183,25 @@ class ReadTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {7, 16})
-  void aBareMajorityReadsItsOwnDisksAndAnAuthorItsLog(int seats) {
+  @ValueSource(ints = {7, 17})
+  void theFewestThatAcknowledgeReadTheirOwnDisksAndAnAuthorItsLog(int seats) {
     TestMesh mesh = TestMesh.ready(seats, 5);
-    int majority = seats / 2 + 1;
-    IntStream.range(majority, seats).forEach(node -> mesh.node(node).kill());
+    int fewest = Quorums.acknowledging(seats);
+    IntStream.range(fewest, seats).forEach(node -> mesh.node(node).kill());
     write(mesh, 0, 1, 3);
     mesh.run(2 * FINAL_MILLIS);
-    assertThat(readAt(mesh, _ -> true, 0, 100, true)).containsOnly(entries(1, 3));
+
+    var provisional = new Reading.Entries(1, verdicts(1, 3), 1);
+    assertThat(readAt(mesh, node -> node > 0, 0, 100, true)).containsOnly(provisional);
+    assertThat(readLocal(mesh, 0, 0)).isEqualTo(entries(1, 3));
     assertThat(readAll(mesh, 0, 0)).isEqualTo(entries(1, 3));
     assertThat(readAll(mesh, 1, 0)).isInstanceOf(Reading.Unavailable.class);
 
     wipe(mesh.node(1));
     mesh.await(10_000, () -> synced(mesh.node(1), 0).equals(verdicts(1, 3)));
-    assertThat(readLocal(mesh, 1, 0)).isEqualTo(entries(1, 3));
+    assertThat(readLocal(mesh, 1, 0)).isEqualTo(provisional);
 
-    IntStream.range(majority, seats == 7 ? 5 : 11).forEach(node -> mesh.node(node).start());
+    IntStream.range(fewest, Quorums.wide(seats)).forEach(node -> mesh.node(node).start());
     assertThat(readAt(mesh, _ -> true, 0, 100, false)).containsOnly(entries(1, 3));
   }
 

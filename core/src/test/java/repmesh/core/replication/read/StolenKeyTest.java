@@ -26,13 +26,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.host.Timing;
 import repmesh.core.log.StoredPage;
+import repmesh.core.membership.Quorums;
 import repmesh.core.replication.AskReceipt;
 import repmesh.core.roster.Roster;
 import repmesh.core.testing.MemoryFolder;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
-import repmesh.testing.KnownBug;
 
 /** Seat 0 is captured. It and its helpers are as many as there may be liars. */
 class StolenKeyTest {
@@ -240,22 +240,36 @@ class StolenKeyTest {
     assertThat(readAt(mesh, captured.negate(), 0, 5, false)).containsOnly(entries(1, 5));
     assertThat(readAt(mesh, captured.negate(), 0, 6, false))
         .hasOnlyElementsOfType(Reading.Unavailable.class);
-    assertThat(mesh.nodes().subList(helpers(seats) + 1, seats / 2 + 1))
+    assertThat(mesh.nodes().subList(helpers(seats) + 1, Quorums.acknowledging(seats)))
         .allMatch(node -> synced(node, 0).equals(verdicts(1, 6)));
   }
 
-  @Test
-  @KnownBug("local-forgery")
-  void noLocalReadGivesAForgeryAtAnAcknowledgedNumber() {
-    TestMesh mesh = withFinalPast(7);
-    Thief thief = splitAfterPageFive(mesh, 7);
+  @ParameterizedTest
+  @ValueSource(ints = {11, 16})
+  void noLocalReadGivesAForgeryAtAnAcknowledgedNumber(int seats) {
+    TestMesh mesh = withFinalPast(seats);
+    splitAfterPageFive(mesh, seats);
 
-    assertThat(readLocal(mesh, 6, 0)).isNotEqualTo(thief.reading());
+    assertThat(readLocal(mesh, seats - 1, 0)).isInstanceOf(Reading.Unavailable.class);
+  }
+
+  /** The thief and three misled seats look like four that have just acknowledged the page. */
+  @Test
+  void whereItHasAsManyMarksAsAnAcknowledgedPageItIsProvisionalUntilTheForkIsProved() {
+    TestMesh mesh = withFinalPast(7);
+    splitAfterPageFive(mesh, 7);
+    assertThat(readLocal(mesh, 6, 0))
+        .isInstanceOfSatisfying(
+            Reading.Entries.class, it -> assertThat(it.provisionalFrom()).isEqualTo(6));
+
+    mesh.heal();
+    mesh.run(FINAL_MILLIS);
+    assertThat(readLocal(mesh, 6, 0)).isInstanceOf(Reading.Unavailable.class);
   }
 
   private static Thief splitAfterPageFive(TestMesh mesh, int seats) {
     IntPredicate captured = node -> node <= helpers(seats);
-    IntPredicate missed = node -> node > seats / 2;
+    IntPredicate missed = node -> node >= Quorums.acknowledging(seats);
     mesh.run(FINAL_MILLIS);
     List<Runnable> putBack = snapshots(mesh.nodes().subList(0, helpers(seats) + 1));
     mesh.cut(missed);
@@ -310,7 +324,7 @@ class StolenKeyTest {
   @ValueSource(ints = {11, 16, 30})
   void seatsThatKnewTheyWereCutOffGiveUpAForgedLineAndTheTrueOneTurnsFinal(int seats) {
     TestMesh mesh = withFinalPast(seats);
-    IntPredicate missed = node -> node > seats * 0.55;
+    IntPredicate missed = node -> node >= Quorums.acknowledging(seats);
     mesh.cut(missed);
     mesh.run(FINAL_MILLIS);
     write(mesh, 0, 6, 9);
@@ -338,7 +352,7 @@ class StolenKeyTest {
   void aThiefDisplacesNoPageThatAMinorityHasStored() {
     TestMesh mesh = withAPageOnFewHonestDisks();
     var thief = new Thief(mesh, 0, 5);
-    List<Integer> honest = Reads.likeliestHolders(mesh, 0, 20).subList(helpers(40), 20);
+    List<Integer> honest = Reads.likeliestHolders(mesh, 0, 23).subList(helpers(40), 23);
     mesh.cut(honest::contains);
     thief.send(thief.forge(), node -> !honest.contains(node));
     mesh.run(FINAL_MILLIS);
@@ -431,9 +445,9 @@ class StolenKeyTest {
     TestMesh mesh = withFinalPast(11);
     mesh.run(FINAL_MILLIS);
     List<Runnable> putBack = snapshots(mesh.nodes().subList(0, 3));
-    mesh.cut(node -> node < 6);
+    mesh.cut(node -> node < 7);
     write(mesh, 0, 6, 6);
-    mesh.cut(node -> node >= 3 && node < 6);
+    mesh.cut(node -> node >= 3 && node < 7);
     putBack.forEach(Runnable::run);
     mesh.run(FINAL_MILLIS);
 
@@ -444,7 +458,7 @@ class StolenKeyTest {
   private static TestMesh withAPageOnFewHonestDisks() {
     TestMesh mesh = withFinalPast(40);
     mesh.run(FINAL_MILLIS);
-    List<Integer> holders = Reads.likeliestHolders(mesh, 0, 20);
+    List<Integer> holders = Reads.likeliestHolders(mesh, 0, 23);
     List<Integer> liars = holders.subList(0, helpers(40));
     List<Runnable> putBack = snapshots(liars.stream().map(mesh::node).toList());
     IntPredicate island = node -> node == 0 || holders.contains(node);

@@ -135,12 +135,12 @@ class TakeoverTest {
 
   @Test
   void aRetiredSitesLogDoesNotEndWhileItsLastHolderIsDown() {
-    TestMesh mesh = TestMesh.ready(11, 3);
+    TestMesh mesh = TestMesh.ready(12, 3);
     write(mesh, 0, 1, 2);
-    List<TestNode> away = mesh.nodes().subList(6, 11);
+    List<TestNode> away = mesh.nodes().subList(7, 12);
     away.forEach(TestNode::kill);
     write(mesh, 0, 3, 5);
-    SignedRoster next = retiring(mesh.founders().roster(), 5);
+    SignedRoster next = retiring(mesh.founders().roster(), 6);
     mesh.running().forEach(TestNode::kill);
     mesh.nodes().forEach(node -> node.enrolled(next));
     away.forEach(TestNode::start);
@@ -153,7 +153,7 @@ class TakeoverTest {
     assertNoShortRead(mesh, 5);
     assertThat(away).noneMatch(Reads::isRepaired);
 
-    mesh.node(5).start();
+    mesh.node(6).start();
     mesh.awaitAll(90_000, Reads::isRepaired);
     assertThat(mesh.running()).allMatch(node -> synced(node, 0).equals(verdicts(1, 5)));
     assertThat(readAt(mesh, _ -> true, 0, 5, false)).containsOnly(entries(1, 5));

@@ -12,6 +12,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.status.Condition;
+import repmesh.lab.reference.Promises;
 import repmesh.lab.sim.check.RosterHistory.SeatsInForce;
 import repmesh.lab.sim.world.OpenedPage;
 import repmesh.lab.sim.world.SimulatedMachine;
@@ -281,8 +282,8 @@ final class Reach implements Watcher {
         reached.stream().filter(seat -> seat.disk().isSound()).toList();
     if (!machine.isRunning()
         || !machine.disk().isSound()
-        || holders.stream().filter(seat -> newest.has(seat.number())).count() < CustodyCheck.COPIES
-        || !areMost(holders, newest)
+        || holders.stream().filter(seat -> newest.has(seat.number())).count()
+            < Math.max(CustodyCheck.COPIES, Promises.acknowledging(newest.count()))
         || !newest.equals(rosters.at(machine))) {
       steadiness.remove(machine);
       return;

@@ -219,7 +219,7 @@ public final class Referee {
                 : Math.min(1_000, truth.size() - soFar.size()),
             false,
             reading -> {
-              if (!(reading instanceof Reading.Entries(long firstSeq, List<Entry> entries))
+              if (!(reading instanceof Reading.Entries(long firstSeq, List<Entry> entries, _))
                   || firstSeq != soFar.size() + 1L
                   || entries.isEmpty()) {
                 throw ACKNOWLEDGED_IS_NEVER_LOST_OR_ALTERED.broken(

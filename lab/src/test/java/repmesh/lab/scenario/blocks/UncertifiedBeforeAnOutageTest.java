@@ -10,7 +10,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
-import repmesh.core.replication.Outcome;
 import repmesh.lab.scenario.Colluders;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.Tampering;
@@ -26,7 +25,7 @@ class UncertifiedBeforeAnOutageTest {
   @Test
   void nobodyIsFreshBeforeItHasTheBlock() {
     stopCertifying();
-    acknowledge(mesh.seats(3, 7), Kind.ATTACK);
+    giveToMost(mesh.seats(3, 7), Kind.ATTACK);
 
     restartAllAfter(OUTAGE_MILLIS, mesh.seats(0, 16));
 
@@ -40,13 +39,13 @@ class UncertifiedBeforeAnOutageTest {
   /** The outage is short, but the first verdict of the quorum was about to expire as it began. */
   @Test
   void aQuorumWhoseOldestVerdictExpiresInAShortOutageBlocks() {
-    acknowledge(mesh.seats(3, 4), Kind.ATTACK);
+    giveToMost(mesh.seats(3, 4), Kind.ATTACK);
     mesh.members().forEach(SimulatedMachine::kill);
     mesh.pass(500_000);
     mesh.start(mesh.seats(0, 16));
     mesh.pass(30_000);
     stopCertifying();
-    acknowledge(mesh.seats(4, 7), Kind.ATTACK);
+    giveToMost(mesh.seats(4, 7), Kind.ATTACK);
 
     restartAllAfter(90_000, mesh.seats(0, 16));
     mesh.pass(PROMISED_MILLIS);
@@ -56,9 +55,9 @@ class UncertifiedBeforeAnOutageTest {
 
   @Test
   void clearsWhoseReportersAreDeadWaitForMoreAndKeepNobodyStale() {
-    acknowledge(mesh.seats(9, 13), Kind.ATTACK);
+    giveToMost(mesh.seats(9, 13), Kind.ATTACK);
     stopCertifying();
-    acknowledge(mesh.seats(3, 7), Kind.CLEAR);
+    giveToMost(mesh.seats(3, 7), Kind.CLEAR);
     Colluders.of(mesh, mesh.seats(0, 3)).hide((_, log, _) -> log >= 3);
 
     restartAllAfter(OUTAGE_MILLIS, mesh.seats(7, 16));
@@ -70,10 +69,10 @@ class UncertifiedBeforeAnOutageTest {
 
   @Test
   void toppedUpClearsLiftNothingThatWasAccusedAfterThem() {
-    acknowledge(mesh.seats(9, 13), Kind.ATTACK);
+    giveToMost(mesh.seats(9, 13), Kind.ATTACK);
     stopCertifying();
-    acknowledge(mesh.seats(3, 4), Kind.CLEAR);
-    acknowledge(mesh.seats(4, 8), Kind.ATTACK);
+    giveToMost(mesh.seats(3, 4), Kind.CLEAR);
+    giveToMost(mesh.seats(4, 8), Kind.ATTACK);
     mesh.seats(0, 3).forEach(Tampering::behave);
     mesh.seats(3, 8).forEach(SimulatedMachine::kill);
     post(mesh.seats(0, 3), Kind.CLEAR, PREFIX, 100);
@@ -92,7 +91,7 @@ class UncertifiedBeforeAnOutageTest {
   @Test
   void oldVerdictsGainNothingFromARosterThatHasShrunk() {
     stopCertifying();
-    acknowledge(mesh.seats(3, 6), Kind.ATTACK);
+    giveToMost(mesh.seats(3, 6), Kind.ATTACK);
     mesh.members().forEach(SimulatedMachine::kill);
     mesh.pass(OUTAGE_MILLIS);
     mesh.seats(12, 16).forEach(it -> mesh.world().retire(it));
@@ -138,20 +137,15 @@ class UncertifiedBeforeAnOutageTest {
     assertThat(blocking(five.seats(0, 2), PREFIX)).hasSize(2);
   }
 
-  /**
-   * The liars give receipts, so verdicts are acknowledged. Without their votes nothing is
-   * certified.
-   */
+  /** Nine seats store the verdicts, liars included. Without their votes nothing is certified. */
   private void stopCertifying() {
     mesh.seats(9, 16).forEach(SimulatedMachine::kill);
     mesh.seats(0, 3).forEach(Tampering::abstain);
     mesh.pass(40_000);
   }
 
-  private void acknowledge(List<SimulatedMachine> reporters, Kind kind) {
-    List<Outcome> outcomes = post(reporters, kind, PREFIX, 100);
-    mesh.pass(5_000);
-    assertThat(outcomes).hasSameSizeAs(reporters).allMatch(Outcome.Acknowledged.class::isInstance);
+  private void giveToMost(List<SimulatedMachine> reporters, Kind kind) {
+    mesh.giveToMost(reporters, kind, PREFIX, 5_000);
   }
 
   private void restartAllAfter(long millis, List<SimulatedMachine> returning) {

@@ -14,7 +14,6 @@ import repmesh.core.replication.Outcome;
 import repmesh.lab.scenario.Colluders;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.sim.world.SimulatedMachine;
-import repmesh.testing.KnownBug;
 
 /** A fresh node owes every quorum that was acknowledged 10 s before, on either side of a cut. */
 class AcknowledgedAcrossACutTest {
@@ -22,44 +21,41 @@ class AcknowledgedAcrossACutTest {
 
   private final ScriptedMesh mesh = ScriptedMesh.started(16);
   private final List<SimulatedMachine> east = mesh.seats(3, 9);
-  private final List<SimulatedMachine> west = mesh.seats(9, 16);
 
   @Test
-  @KnownBug("larger-side-fresh")
   void theLargerSideIsNotFreshWithoutABlockThatTheSmallerAcknowledged() {
-    bridge();
+    bridge(mesh, 9);
     mesh.pass(2 * PROMISED_MILLIS);
 
     assertThat(freshWithoutTheBlockOf(east)).isEmpty();
   }
 
   @Test
-  @KnownBug("split-quorum")
   void norWithoutOneWhoseAccusersAreOnBothSides() {
-    bridge();
+    bridge(mesh, 9);
     mesh.pass(2 * PROMISED_MILLIS);
 
     assertThat(freshWithoutTheBlockOf(mesh.seats(7, 11))).isEmpty();
   }
 
-  /** The cut ends before anyone has turned stale. */
+  /** Of 17 seats, both sides can acknowledge. The cut ends before anyone has turned stale. */
   @Test
   void nobodyIsFreshWithoutALiftThatTookBothSidesOfACutOfEightSeconds() {
-    post(east.subList(0, 4), Kind.ATTACK, PREFIX, 100);
-    mesh.pass(PROMISED_MILLIS);
-    mesh.seat(15).kill();
-    Runnable heal = bridge();
-    List<Outcome> cleared = post(mesh.seats(7, 11), Kind.CLEAR, PREFIX, 100);
-    long cutMillis = mesh.meshMillis();
-    mesh.await(() -> cleared.size() == 4, 4_000);
-    long dueMillis = mesh.meshMillis() + PROMISED_MILLIS;
+    var larger = ScriptedMesh.started(17);
+    post(larger.seats(3, 7), Kind.ATTACK, PREFIX, 100);
+    larger.pass(PROMISED_MILLIS);
+    Runnable heal = bridge(larger, 10);
+    List<Outcome> cleared = post(larger.seats(8, 12), Kind.CLEAR, PREFIX, 100);
+    long cutMillis = larger.meshMillis();
+    larger.await(() -> cleared.size() == 4, 4_000);
+    long dueMillis = larger.meshMillis() + PROMISED_MILLIS;
     assertThat(cleared).hasSize(4).allMatch(Outcome.Acknowledged.class::isInstance);
-    mesh.pass(cutMillis + 8_000 - mesh.meshMillis());
 
+    larger.pass(cutMillis + 8_000 - larger.meshMillis());
     heal.run();
-    mesh.pass(dueMillis - mesh.meshMillis());
+    larger.pass(dueMillis - larger.meshMillis());
 
-    assertThat(blocking(mesh.seats(3, 15), PREFIX)).noneMatch(ScriptedMesh::isFresh);
+    assertThat(blocking(larger.seats(3, 17), PREFIX)).noneMatch(ScriptedMesh::isFresh);
   }
 
   /** Nothing is owed if fewer than a quorum are acknowledged. */
@@ -71,10 +67,10 @@ class AcknowledgedAcrossACutTest {
     return acknowledged < 4 ? List.of() : freshWithout(mesh.seats(3, 16), PREFIX);
   }
 
-  /** Seats 0 to 2 are the liars, and the sides meet at seat 9. */
-  private Runnable bridge() {
+  /** Seats 0 to 2 are the liars, and the sides meet at that seat. */
+  private static Runnable bridge(ScriptedMesh mesh, int meet) {
     Colluders.of(mesh, mesh.seats(0, 3))
-        .hide((to, log, _) -> log >= 3 && (log < 9) != (to.number() < 9));
-    return mesh.separate(east, west);
+        .hide((to, log, _) -> log >= 3 && (log < meet) != (to.number() < meet));
+    return mesh.separate(mesh.seats(3, meet), mesh.seats(meet, mesh.members().size()));
   }
 }

@@ -114,7 +114,7 @@ class FreshButWrongTest {
     mesh.pass(PROMISED_MILLIS);
     List<Outcome> accused = post(east, Kind.ATTACK, ATTACKER, 100);
     mesh.pass(2 * PROMISED_MILLIS);
-    assertThat(accused).hasSize(6).allMatch(Outcome.Acknowledged.class::isInstance);
+    assertThat(accused).hasSize(6).allMatch(Outcome.NotDurable.class::isInstance);
     assertThat(blocking(west, ATTACKER)).isEqualTo(west);
 
     post(mesh.seats(0, 3), Kind.CLEAR, ATTACKER, 100);
@@ -181,7 +181,7 @@ class FreshButWrongTest {
     assertThat(east).allMatch(ScriptedMesh::isFresh);
   }
 
-  /** One seat is down, so neither side is wide. Each has acknowledged half a quorum. */
+  /** One seat is down, so neither side is wide. Each has logged half a quorum. */
   @Test
   void whenABridgedCutEndsNobodyTurnsFreshWithoutALiftThatTookBothSides() {
     List<SimulatedMachine> honest = mesh.seats(3, 15);
@@ -192,7 +192,7 @@ class FreshButWrongTest {
     mesh.pass(PROMISED_MILLIS);
     List<Outcome> cleared = post(mesh.seats(7, 11), Kind.CLEAR, PARTNER, 100);
     mesh.pass(40_000);
-    assertThat(cleared).hasSize(4).allMatch(Outcome.Acknowledged.class::isInstance);
+    assertThat(cleared).hasSize(4).allMatch(Outcome.NotDurable.class::isInstance);
 
     heal.run();
     for (long millis = 0; millis < PROMISED_MILLIS; millis += 10) {
@@ -214,7 +214,7 @@ class FreshButWrongTest {
     mesh.pass(PROMISED_MILLIS);
     List<Outcome> posted = post(mesh.seats(7, 11), kind, PARTNER, 100);
     mesh.pass(40_000);
-    assertThat(posted).hasSize(4).allMatch(Outcome.Acknowledged.class::isInstance);
+    assertThat(posted).hasSize(4).filteredOn(Outcome.Acknowledged.class::isInstance).hasSize(2);
 
     heal.run();
     for (long millis = 0; millis < PROMISED_MILLIS; millis += 10) {
@@ -238,8 +238,8 @@ class FreshButWrongTest {
     Runnable heal = bridge(mesh.seats(3, 9), mesh.seats(9, 15));
     List<Outcome> cleared = post(mesh.seats(7, 11), Kind.CLEAR, PARTNER, 100);
     long cutMillis = mesh.meshMillis();
-    mesh.await(() -> cleared.size() == 4, 4_000);
-    assertThat(cleared).hasSize(4).allMatch(Outcome.Acknowledged.class::isInstance);
+    mesh.await(() -> cleared.size() == 4, 5_000);
+    assertThat(cleared).hasSize(4).allMatch(Outcome.NotDurable.class::isInstance);
     mesh.pass(cutMillis + 8_000 - mesh.meshMillis());
 
     heal.run();
@@ -258,7 +258,7 @@ class FreshButWrongTest {
     mesh.pass(PROMISED_MILLIS);
     List<Outcome> accused = post(mesh.seats(7, 11), Kind.ATTACK, ATTACKER, 100);
     mesh.pass(40_000);
-    assertThat(accused).hasSize(4).allMatch(Outcome.Acknowledged.class::isInstance);
+    assertThat(accused).hasSize(4).allMatch(Outcome.NotDurable.class::isInstance);
 
     for (SimulatedMachine other : mesh.seats(0, 15)) {
       tamper(
@@ -279,12 +279,9 @@ class FreshButWrongTest {
     assertThat(isFresh(mute)).isTrue();
   }
 
-  /**
-   * The liars give receipts, so verdicts are acknowledged. Without their votes nothing is
-   * certified.
-   */
+  /** Nine seats store the verdicts, liars included. Without their votes nothing is certified. */
   @Test
-  void aQuorumThatWasAcknowledgedInALongOutageBlocksOnceThatIsOver() {
+  void aQuorumThatWasLoggedInALongOutageBlocksOnceThatIsOver() {
     List<SimulatedMachine> away = mesh.seats(9, 16);
     List<SimulatedMachine> rest = mesh.seats(3, 9);
     away.forEach(SimulatedMachine::kill);
@@ -292,7 +289,7 @@ class FreshButWrongTest {
     mesh.pass(40_000);
     List<Outcome> accused = post(rest, Kind.ATTACK, ATTACKER, 100);
     mesh.pass(720_000);
-    assertThat(accused).hasSize(6).allMatch(Outcome.Acknowledged.class::isInstance);
+    assertThat(accused).hasSize(6).allMatch(Outcome.NotDurable.class::isInstance);
 
     away.forEach(SimulatedMachine::start);
     mesh.pass(60_000);

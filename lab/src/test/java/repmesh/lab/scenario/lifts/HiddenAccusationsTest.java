@@ -17,7 +17,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.gossip.GossipMessage;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
-import repmesh.core.replication.Outcome;
 import repmesh.core.roster.Rules;
 import repmesh.core.time.Echo;
 import repmesh.lab.scenario.Colluders;
@@ -41,9 +40,9 @@ class HiddenAccusationsTest {
   void aTopUpAcrossABridgedCutLiftsNothingThenOrLater() {
     blockAndClearOnce();
     Runnable heal = bridge(_ -> false);
-    acknowledge(east(), Kind.ATTACK, PROMISED_MILLIS);
+    giveToMost(east(), Kind.ATTACK, PROMISED_MILLIS);
 
-    acknowledge(liars(), Kind.CLEAR, 1_000);
+    giveToMost(liars(), Kind.CLEAR, 1_000);
     assertTheWestBlocksFor(3 * LIFE_MILLIS);
 
     heal.run();
@@ -55,9 +54,9 @@ class HiddenAccusationsTest {
   void norIfTheLiarsPassOnTheLogsThatHaveNotAccused() {
     blockAndClearOnce();
     bridge(log -> log >= 7);
-    acknowledge(mesh.seats(3, 7), Kind.ATTACK, PROMISED_MILLIS);
+    giveToMost(mesh.seats(3, 7), Kind.ATTACK, PROMISED_MILLIS);
 
-    acknowledge(liars(), Kind.CLEAR, 1_000);
+    giveToMost(liars(), Kind.CLEAR, 1_000);
 
     assertTheWestBlocksFor(3 * LIFE_MILLIS);
   }
@@ -66,9 +65,9 @@ class HiddenAccusationsTest {
   void norIfItComesBeforeTheCutCanBeNoticed() {
     blockAndClearOnce();
     bridge(_ -> false);
-    acknowledge(east(), Kind.ATTACK, 2_000);
+    giveToMost(east(), Kind.ATTACK, 2_000);
 
-    acknowledge(liars(), Kind.CLEAR, 1_000);
+    giveToMost(liars(), Kind.CLEAR, 1_000);
 
     assertTheWestBlocksFor(2 * PROMISED_MILLIS);
   }
@@ -79,10 +78,10 @@ class HiddenAccusationsTest {
     blockAndClearOnce();
     bridge(_ -> false);
     mesh.pass(PROMISED_MILLIS);
-    acknowledge(liars(), Kind.CLEAR, 3_000);
-    acknowledge(east(), Kind.ATTACK, PROMISED_MILLIS);
+    giveToMost(liars(), Kind.CLEAR, 3_000);
+    giveToMost(east(), Kind.ATTACK, PROMISED_MILLIS);
 
-    acknowledge(mesh.seats(14, 15), Kind.CLEAR, 1_000);
+    giveToMost(mesh.seats(14, 15), Kind.CLEAR, 1_000);
 
     assertTheWestBlocksFor(2 * PROMISED_MILLIS);
   }
@@ -157,8 +156,8 @@ class HiddenAccusationsTest {
   private SimulatedMachine holdTheLiftAndReachOneEasternSeat() {
     blockAndClearOnce();
     Runnable heal = bridge(_ -> false);
-    acknowledge(east(), Kind.ATTACK, PROMISED_MILLIS);
-    acknowledge(liars(), Kind.CLEAR, 1_000);
+    giveToMost(east(), Kind.ATTACK, PROMISED_MILLIS);
+    giveToMost(liars(), Kind.CLEAR, 1_000);
     assertTheWestBlocksFor(PROMISED_MILLIS);
     mesh.separate(mesh.seats(3, 8), west());
     heal.run();
@@ -170,10 +169,10 @@ class HiddenAccusationsTest {
     block();
     bridge(_ -> false);
     mesh.pass(PROMISED_MILLIS);
-    acknowledge(mesh.seats(15, 16), Kind.CLEAR, 1_500);
-    acknowledge(east(), Kind.ATTACK, 1_500);
+    giveToMost(mesh.seats(15, 16), Kind.CLEAR, 1_500);
+    giveToMost(east(), Kind.ATTACK, 1_500);
 
-    acknowledge(liars(), Kind.CLEAR, 1_000);
+    giveToMost(liars(), Kind.CLEAR, 1_000);
 
     assertTheWestBlocksFor(PROMISED_MILLIS);
   }
@@ -184,7 +183,7 @@ class HiddenAccusationsTest {
   void aTopUpAfterAShortCutLiftsNothing(long cutMillis, long laterMillis) {
     blockAndClearOnce();
     Runnable heal = mesh.cut(west());
-    acknowledge(east(), Kind.ATTACK, cutMillis);
+    giveToMost(east(), Kind.ATTACK, cutMillis);
     bridge(_ -> false);
     heal.run();
     mesh.pass(laterMillis);
@@ -246,7 +245,7 @@ class HiddenAccusationsTest {
     block();
     east().forEach(SimulatedMachine::kill);
     mesh.pass(PROMISED_MILLIS);
-    acknowledge(mesh.seats(15, 16), Kind.CLEAR, 3_000);
+    giveToMost(mesh.seats(15, 16), Kind.CLEAR, 3_000);
 
     post(liars(), Kind.CLEAR, PREFIX, 100);
     mesh.pass(PROMISED_MILLIS);
@@ -276,9 +275,9 @@ class HiddenAccusationsTest {
     block();
     east().forEach(SimulatedMachine::kill);
     mesh.pass(PROMISED_MILLIS);
-    acknowledge(mesh.seats(15, 16), Kind.CLEAR, gapMillis);
+    giveToMost(mesh.seats(15, 16), Kind.CLEAR, gapMillis);
 
-    acknowledge(mesh.seats(9, 12), Kind.CLEAR, PROMISED_MILLIS);
+    giveToMost(mesh.seats(9, 12), Kind.CLEAR, PROMISED_MILLIS);
 
     assertThat(blocking(west(), PREFIX).size()).isIn(0, 7);
   }
@@ -327,13 +326,13 @@ class HiddenAccusationsTest {
   private void block() {
     mesh = ScriptedMesh.of(16, new Rules(0.21, lifeMillis, 10 * lifeMillis));
     mesh.start(mesh.seats(0, 16));
-    acknowledge(west(), Kind.ATTACK, PROMISED_MILLIS);
+    giveToMost(west(), Kind.ATTACK, PROMISED_MILLIS);
     assertThat(blocking(west(), PREFIX)).as("set-up").hasSize(7);
   }
 
   private void blockAndClearOnce() {
     block();
-    acknowledge(mesh.seats(15, 16), Kind.CLEAR, 6_000);
+    giveToMost(mesh.seats(15, 16), Kind.CLEAR, 6_000);
   }
 
   private Runnable bridge(IntPredicate isPassedOn) {
@@ -347,13 +346,8 @@ class HiddenAccusationsTest {
             to.number() >= fromSeat && log >= 3 && log < 9 && !isPassedOn.test(log));
   }
 
-  private void acknowledge(List<SimulatedMachine> reporters, Kind kind, long millis) {
-    List<Outcome> outcomes = post(reporters, kind, PREFIX, 100);
-    mesh.pass(millis);
-    assertThat(outcomes)
-        .as("set-up")
-        .hasSameSizeAs(reporters)
-        .allMatch(Outcome.Acknowledged.class::isInstance);
+  private void giveToMost(List<SimulatedMachine> reporters, Kind kind, long millis) {
+    mesh.giveToMost(reporters, kind, PREFIX, millis);
   }
 
   private void assertTheWestBlocksFor(long millis) {

@@ -71,7 +71,7 @@ class HiddenPagesAfterAnOutageTest {
     startAll();
     mesh.seats(9, 16).forEach(SimulatedMachine::kill);
     mesh.pass(PROMISED_MILLIS);
-    acknowledge(mesh.seats(3, 7), Kind.ATTACK);
+    giveToMost(mesh.seats(3, 7), Kind.ATTACK);
     killAll();
     mesh.pass(OUTAGE_MILLIS);
     for (SimulatedMachine holder : mesh.seats(6, 9)) {
@@ -114,7 +114,7 @@ class HiddenPagesAfterAnOutageTest {
   void aBlockWhosePagesTheLiarsHidComesWithTheirHolders() {
     startAll();
     stopCertifying();
-    acknowledge(mesh.seats(3, 7), Kind.ATTACK);
+    giveToMost(mesh.seats(3, 7), Kind.ATTACK);
     returnToLiarsWhoShow(List.of(), 60_000);
     assertThat(mesh.seats(9, 16)).as("set-up").allMatch(ScriptedMesh::isFresh);
 
@@ -130,7 +130,7 @@ class HiddenPagesAfterAnOutageTest {
   void itComesThoughTheNodesThatAwaitedThemHaveRestarted(int atOnce) {
     startAll();
     stopCertifying();
-    acknowledge(mesh.seats(3, 7), Kind.ATTACK);
+    giveToMost(mesh.seats(3, 7), Kind.ATTACK);
     returnToLiarsWhoShow(List.of(), 60_000);
     mesh.pass(30_000);
     restartThoseWhoReturned(atOnce);
@@ -196,9 +196,9 @@ class HiddenPagesAfterAnOutageTest {
   @Test
   void trueClearsFromBeforeAShortOutageLiftOnceThreeHoldersAreBack() {
     startAll();
-    acknowledge(mesh.seats(9, 13), Kind.ATTACK);
+    giveToMost(mesh.seats(9, 13), Kind.ATTACK);
     stopCertifying();
-    acknowledge(mesh.seats(3, 7), Kind.CLEAR);
+    giveToMost(mesh.seats(3, 7), Kind.CLEAR);
     killAll();
     mesh.pass(60_000);
     mesh.seats(0, 3).forEach(Tampering::behave);
@@ -219,9 +219,9 @@ class HiddenPagesAfterAnOutageTest {
   @ValueSource(booleans = {false, true})
   void aTrueLiftWaitsAtFreshNodesWhileItsHoldersStayAway(boolean doTheyRestart) {
     startAll();
-    acknowledge(mesh.seats(9, 13), Kind.ATTACK);
+    giveToMost(mesh.seats(9, 13), Kind.ATTACK);
     stopCertifying();
-    acknowledge(mesh.seats(3, 7), Kind.CLEAR);
+    giveToMost(mesh.seats(3, 7), Kind.CLEAR);
     returnToLiarsWhoShow(List.of(3, 4, 5, 6), OUTAGE_MILLIS);
     mesh.pass(30_000);
     if (doTheyRestart) {
@@ -236,10 +236,10 @@ class HiddenPagesAfterAnOutageTest {
   @ValueSource(booleans = {false, true})
   void pagesThatOnlyLiarsHoldKeepNobodyStale(boolean doTheyAnswer) {
     startAll();
-    acknowledge(mesh.seats(9, 13), Kind.ATTACK);
+    giveToMost(mesh.seats(9, 13), Kind.ATTACK);
     stopCertifying();
-    acknowledge(mesh.seats(3, 7), Kind.CLEAR);
-    acknowledge(mesh.seats(7, 8), Kind.ATTACK);
+    giveToMost(mesh.seats(3, 7), Kind.CLEAR);
+    giveToMost(mesh.seats(7, 8), Kind.ATTACK);
     killAll();
     for (SimulatedMachine liar : mesh.seats(0, 3)) {
       StolenLog log = StolenLog.atItsEnd(mesh, liar);
@@ -261,13 +261,13 @@ class HiddenPagesAfterAnOutageTest {
   @Test
   void norDoLiarsWhoStayAwayFromALargerMesh() {
     mesh = ScriptedMesh.started(33);
-    acknowledge(mesh.seats(17, 24), Kind.ATTACK);
+    giveToMost(mesh.seats(17, 24), Kind.ATTACK);
     mesh.pass(15_000);
     mesh.seats(17, 33).forEach(SimulatedMachine::kill);
     mesh.seats(0, 6).forEach(Tampering::abstain);
     mesh.pass(40_000);
-    acknowledge(mesh.seats(6, 13), Kind.CLEAR);
-    acknowledge(mesh.seats(13, 14), Kind.ATTACK);
+    giveToMost(mesh.seats(6, 13), Kind.CLEAR);
+    giveToMost(mesh.seats(13, 14), Kind.ATTACK);
     assertThat(blocking(mesh.seats(6, 17), PREFIX)).as("set-up").hasSize(11);
     killAll();
     mesh.pass(OUTAGE_MILLIS);
@@ -282,16 +282,16 @@ class HiddenPagesAfterAnOutageTest {
   @Test
   void liarsLiftNothingAtNodesThatWereCutOffOnlyForSeconds() {
     startAll();
-    acknowledge(mesh.seats(9, 13), Kind.ATTACK);
-    acknowledge(mesh.seats(3, 4), Kind.CLEAR);
+    giveToMost(mesh.seats(9, 13), Kind.ATTACK);
+    giveToMost(mesh.seats(3, 4), Kind.CLEAR);
     Runnable heal = mesh.cut(mesh.seats(9, 16));
-    acknowledge(mesh.seats(4, 8), Kind.ATTACK);
+    giveToMost(mesh.seats(4, 8), Kind.ATTACK);
     mesh.seats(3, 9).forEach(SimulatedMachine::kill);
     Colluders.of(mesh, mesh.seats(0, 3)).hide((_, log, _) -> log > 3 && log < 9);
     heal.run();
     mesh.pass(PROMISED_MILLIS);
 
-    acknowledge(mesh.seats(0, 3), Kind.CLEAR);
+    giveToMost(mesh.seats(0, 3), Kind.CLEAR);
     mesh.pass(PROMISED_MILLIS);
 
     assertThat(blocking(mesh.seats(9, 16), PREFIX)).hasSize(7);
@@ -301,7 +301,7 @@ class HiddenPagesAfterAnOutageTest {
   void nodesThatStoppedJustAfterTheirFirstStartDoNotTakeTheMeshForNew() {
     mesh.start(mesh.seats(0, 16));
     stopCertifying();
-    acknowledge(mesh.seats(3, 7), Kind.ATTACK);
+    giveToMost(mesh.seats(3, 7), Kind.ATTACK);
     killAll();
     mesh.pass(OUTAGE_MILLIS);
 
@@ -336,7 +336,7 @@ class HiddenPagesAfterAnOutageTest {
   void aHiddenBlockComesThoughItsVerdictsExpiredInTheOutage(boolean othersRestart) {
     startAll();
     stopCertifying();
-    acknowledge(mesh.seats(3, 7), Kind.ATTACK);
+    giveToMost(mesh.seats(3, 7), Kind.ATTACK);
     returnToLiarsWhoShow(List.of(), OUTAGE_MILLIS);
     if (othersRestart) {
       restartThoseWhoReturned(7);
@@ -356,12 +356,12 @@ class HiddenPagesAfterAnOutageTest {
 
   private void topUpAClearAfterAccusations() {
     startAll();
-    acknowledge(mesh.seats(9, 13), Kind.ATTACK);
+    giveToMost(mesh.seats(9, 13), Kind.ATTACK);
     stopCertifying();
-    acknowledge(mesh.seats(3, 4), Kind.CLEAR);
-    acknowledge(mesh.seats(4, 8), Kind.ATTACK);
+    giveToMost(mesh.seats(3, 4), Kind.CLEAR);
+    giveToMost(mesh.seats(4, 8), Kind.ATTACK);
     mesh.seats(0, 3).forEach(Tampering::behave);
-    acknowledge(mesh.seats(0, 3), Kind.CLEAR);
+    giveToMost(mesh.seats(0, 3), Kind.CLEAR);
   }
 
   private void restartThoseWhoReturned(int atOnce) {
@@ -397,20 +397,15 @@ class HiddenPagesAfterAnOutageTest {
     mesh.pass(20_000);
   }
 
-  /**
-   * The liars give receipts, so verdicts are acknowledged. Without their votes nothing is
-   * certified.
-   */
+  /** Nine seats store the verdicts, liars included. Without their votes nothing is certified. */
   private void stopCertifying() {
     mesh.seats(9, 16).forEach(SimulatedMachine::kill);
     mesh.seats(0, 3).forEach(Tampering::abstain);
     mesh.pass(40_000);
   }
 
-  private void acknowledge(List<SimulatedMachine> reporters, Kind kind) {
-    List<Outcome> outcomes = post(reporters, kind, PREFIX, 100);
-    mesh.pass(5_000);
-    assertThat(outcomes).hasSameSizeAs(reporters).allMatch(Outcome.Acknowledged.class::isInstance);
+  private void giveToMost(List<SimulatedMachine> reporters, Kind kind) {
+    mesh.giveToMost(reporters, kind, PREFIX, 5_000);
   }
 
   private void killAll() {

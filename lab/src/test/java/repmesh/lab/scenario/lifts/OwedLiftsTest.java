@@ -17,7 +17,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.evidence.Stance;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
-import repmesh.core.replication.Outcome;
 import repmesh.lab.scenario.Colluders;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.Tampering;
@@ -35,7 +34,7 @@ class OwedLiftsTest {
   @CsvSource({"0, 5", "1, 6"})
   void thoseWhoReturnLiftThoughMostOfTheOthersHaveLeft(int firstToClear, int endOfThose) {
     blockAndLoseFiveSeats();
-    acknowledge(mesh.seats(firstToClear, endOfThose), Kind.CLEAR);
+    giveToMost(mesh.seats(firstToClear, endOfThose), Kind.CLEAR);
     mesh.pass(OUTAGE_MILLIS);
     mesh.seats(2, 6).forEach(SimulatedMachine::kill);
 
@@ -52,8 +51,8 @@ class OwedLiftsTest {
     mesh.pass(20_000);
     mesh.seats(6, 11).forEach(SimulatedMachine::kill);
     mesh.pass(5_000);
-    acknowledge(mesh.seats(2, 6), Kind.ATTACK);
-    acknowledge(mesh.seats(1, 4), Kind.CLEAR);
+    giveToMost(mesh.seats(2, 6), Kind.ATTACK);
+    giveToMost(mesh.seats(1, 4), Kind.CLEAR);
     mesh.pass(OUTAGE_MILLIS);
     mesh.seats(2, 6).forEach(SimulatedMachine::kill);
 
@@ -68,7 +67,7 @@ class OwedLiftsTest {
   @ValueSource(ints = {3, 4})
   void clearsThatNeedTheLiarsLiftNothingHoweverLongTheyLed(int endOfThoseWhoClear) {
     blockAndLoseFiveSeats();
-    acknowledge(mesh.seats(0, endOfThoseWhoClear), Kind.CLEAR);
+    giveToMost(mesh.seats(0, endOfThoseWhoClear), Kind.CLEAR);
     mesh.pass(60_000);
 
     accuseAgainAndReturnToLiarsWhoHideThat();
@@ -80,7 +79,7 @@ class OwedLiftsTest {
   @Test
   void norDoHonestClearsThatWereOutdoneBeforeTheirLiftWasOwed() {
     blockAndLoseFiveSeats();
-    acknowledge(mesh.seats(2, 6), Kind.CLEAR);
+    giveToMost(mesh.seats(2, 6), Kind.CLEAR);
 
     accuseAgainAndReturnToLiarsWhoHideThat();
 
@@ -90,10 +89,10 @@ class OwedLiftsTest {
   @Test
   void norDoesAnOwedLiftCarryATopUpAgainstALaterBlock() {
     blockAndLoseFiveSeats();
-    acknowledge(mesh.seats(2, 6), Kind.CLEAR);
+    giveToMost(mesh.seats(2, 6), Kind.CLEAR);
     mesh.pass(20_000);
-    acknowledge(mesh.seats(2, 6), Kind.ATTACK);
-    acknowledge(mesh.seats(0, 3), Kind.CLEAR);
+    giveToMost(mesh.seats(2, 6), Kind.ATTACK);
+    giveToMost(mesh.seats(0, 3), Kind.CLEAR);
     mesh.pass(20_000);
 
     accuseAgainAndReturnToLiarsWhoHideThat();
@@ -104,7 +103,7 @@ class OwedLiftsTest {
   @Test
   void aNewBlockThatLiarsHideAfterAnOwedLiftComesWithOneHolder() {
     blockAndLoseFiveSeats();
-    acknowledge(mesh.seats(2, 6), Kind.CLEAR);
+    giveToMost(mesh.seats(2, 6), Kind.CLEAR);
     mesh.pass(20_000);
     accuseAgainAndReturnToLiarsWhoHideThat();
 
@@ -121,21 +120,21 @@ class OwedLiftsTest {
     mesh.start(mesh.seats(0, 11));
     mesh.pass(20_000);
     if (liftsFirst) {
-      acknowledge(mesh.seats(6, 10), Kind.ATTACK);
+      giveToMost(mesh.seats(6, 10), Kind.ATTACK);
       mesh.pass(PROMISED_MILLIS);
     }
     mesh.seats(7, 11).forEach(SimulatedMachine::kill);
     mesh.pass(5_000);
     if (liftsFirst) {
-      acknowledge(mesh.seats(1, 6), Kind.CLEAR);
+      giveToMost(mesh.seats(1, 6), Kind.CLEAR);
       mesh.pass(20_000);
     }
     long blockedMillis = mesh.meshMillis();
-    acknowledge(mesh.seats(2, 6), Kind.ATTACK);
+    giveToMost(mesh.seats(2, 6), Kind.ATTACK);
     post(mesh.seats(6, 7), Kind.CLEAR, PREFIX, 100);
     mesh.pass(1_000);
     mesh.seat(6).kill();
-    acknowledge(mesh.seats(0, 2), Kind.CLEAR);
+    giveToMost(mesh.seats(0, 2), Kind.CLEAR);
     mesh.pass(OUTAGE_MILLIS);
     mesh.seats(2, 6).forEach(SimulatedMachine::kill);
     Colluders liars =
@@ -156,14 +155,14 @@ class OwedLiftsTest {
   @Test
   void liarsWhoStayAwayFromALargerMeshHoldUpNoLiftThatWasOwed() {
     mesh = ScriptedMesh.started(33);
-    acknowledge(mesh.seats(26, 33), Kind.ATTACK);
+    giveToMost(mesh.seats(26, 33), Kind.ATTACK);
     mesh.pass(15_000);
     mesh.seats(20, 33).forEach(SimulatedMachine::kill);
     mesh.seats(0, 6).forEach(Tampering::abstain);
     mesh.pass(40_000);
-    acknowledge(mesh.seats(6, 19), Kind.CLEAR);
+    giveToMost(mesh.seats(6, 19), Kind.CLEAR);
     mesh.pass(PROMISED_MILLIS);
-    acknowledge(mesh.seats(19, 20), Kind.ATTACK);
+    giveToMost(mesh.seats(19, 20), Kind.ATTACK);
     assertThat(blocking(mesh.seats(6, 20), PREFIX)).as("set-up").hasSize(14);
     killAll();
     mesh.pass(OUTAGE_MILLIS);
@@ -179,13 +178,13 @@ class OwedLiftsTest {
   @Test
   void norOneThatTheyCouldNotHaveOutdone() {
     mesh = ScriptedMesh.started(35);
-    acknowledge(mesh.seats(27, 35), Kind.ATTACK);
+    giveToMost(mesh.seats(27, 35), Kind.ATTACK);
     mesh.pass(15_000);
     mesh.seats(18, 35).forEach(SimulatedMachine::kill);
     mesh.seats(0, 6).forEach(Tampering::abstain);
     mesh.pass(40_000);
-    acknowledge(mesh.seats(6, 14), Kind.CLEAR);
-    acknowledge(mesh.seats(14, 15), Kind.ATTACK);
+    giveToMost(mesh.seats(6, 14), Kind.CLEAR);
+    giveToMost(mesh.seats(14, 15), Kind.ATTACK);
     assertThat(blocking(mesh.seats(6, 18), PREFIX)).as("set-up").hasSize(12);
     killAll();
     mesh.pass(OUTAGE_MILLIS);
@@ -207,19 +206,19 @@ class OwedLiftsTest {
     List<SimulatedMachine> honest = new ArrayList<>(mesh.seats(0, 33));
     honest.removeAll(absent);
     honest.removeAll(liars);
-    acknowledge(mesh.seats(20, 27), Kind.ATTACK);
+    giveToMost(mesh.seats(20, 27), Kind.ATTACK);
     mesh.pass(15_000);
     honest.stream().filter(it -> !others.contains(it)).forEach(SimulatedMachine::kill);
     liars.forEach(Tampering::abstain);
     mesh.pass(40_000);
-    acknowledge(others.subList(0, 1), Kind.CLEAR);
-    acknowledge(others.subList(1, 2), Kind.ATTACK);
+    giveToMost(others.subList(0, 1), Kind.CLEAR);
+    giveToMost(others.subList(1, 2), Kind.ATTACK);
     IntPredicate isAbsent = log -> absent.contains(mesh.seat(log));
     Colluders.of(mesh, liars).hide((_, log, _) -> isAbsent.test(log));
     mesh.separate(absent, others);
     post(absent, Kind.ATTACK, PREFIX, 100);
     mesh.pass(5_000);
-    acknowledge(liars, Kind.CLEAR);
+    giveToMost(liars, Kind.CLEAR);
     killAll();
     mesh.pass(OUTAGE_MILLIS);
 
@@ -233,7 +232,7 @@ class OwedLiftsTest {
   @Test
   void threeClearsWaitForMore() {
     blockAndLoseFiveSeats();
-    acknowledge(mesh.seats(2, 5), Kind.CLEAR);
+    giveToMost(mesh.seats(2, 5), Kind.CLEAR);
     mesh.pass(OUTAGE_MILLIS);
     mesh.seats(2, 6).forEach(SimulatedMachine::kill);
 
@@ -250,7 +249,7 @@ class OwedLiftsTest {
   private void blockAndLoseFiveSeats() {
     mesh.start(mesh.seats(0, 11));
     mesh.pass(20_000);
-    acknowledge(mesh.seats(6, 10), Kind.ATTACK);
+    giveToMost(mesh.seats(6, 10), Kind.ATTACK);
     mesh.pass(PROMISED_MILLIS);
     mesh.seats(6, 11).forEach(SimulatedMachine::kill);
     mesh.pass(5_000);
@@ -258,7 +257,7 @@ class OwedLiftsTest {
 
   private void accuseAgainAndReturnToLiarsWhoHideThat() {
     long hiddenMillis = mesh.meshMillis();
-    acknowledge(mesh.seats(2, 6), Kind.ATTACK);
+    giveToMost(mesh.seats(2, 6), Kind.ATTACK);
     killAll();
     mesh.pass(OUTAGE_MILLIS);
     Colluders.of(mesh, mesh.seats(0, 2))
@@ -268,10 +267,8 @@ class OwedLiftsTest {
     mesh.pass(2 * PROMISED_MILLIS);
   }
 
-  private void acknowledge(List<SimulatedMachine> reporters, Kind kind) {
-    List<Outcome> outcomes = post(reporters, kind, PREFIX, 100);
-    mesh.pass(5_000);
-    assertThat(outcomes).hasSameSizeAs(reporters).allMatch(Outcome.Acknowledged.class::isInstance);
+  private void giveToMost(List<SimulatedMachine> reporters, Kind kind) {
+    mesh.giveToMost(reporters, kind, PREFIX, 5_000);
   }
 
   private void killAll() {

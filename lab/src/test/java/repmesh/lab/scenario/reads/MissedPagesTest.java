@@ -28,7 +28,7 @@ import repmesh.lab.sim.world.SimulatedMachine;
  */
 class MissedPagesTest {
   @ParameterizedTest
-  @CsvSource({"16, 3, 7, 0", "16, 3, 6, 0", "16, 3, 7, 10000", "7, 1, 3, 0", "11, 2, 5, 0"})
+  @CsvSource({"17, 3, 7, 0", "16, 3, 6, 0", "17, 3, 7, 10000", "7, 1, 3, 0", "12, 2, 5, 0"})
   void theyNeitherReplaceTheEntryNorGiveAnother(int seats, int liarCount, int away, long millis) {
     var mesh = ScriptedMesh.started(seats);
     List<SimulatedMachine> all = mesh.members();
@@ -64,7 +64,7 @@ class MissedPagesTest {
   void thoseWhoKnewThatTheyWereCutOffCastNoDoubt() {
     var mesh = ScriptedMesh.started(16);
 
-    mislead(mesh, mesh.seats(1, 3), mesh.seats(9, 16), 10_000);
+    mislead(mesh, mesh.seats(1, 3), mesh.seats(10, 16), 10_000);
 
     assertThat(mesh.read(mesh.seat(3), mesh.seat(0), 1, 1, true)).isEqualTo(ScriptedMesh.TRUTH);
   }
@@ -92,10 +92,10 @@ class MissedPagesTest {
 
   /** They see what those in the last test see, but nobody lies. */
   @Test
-  void aBareMajorityShowsWhatItHasAcknowledged() {
+  void theFewestThatAcknowledgeAnEntryShowIt() {
     var mesh = ScriptedMesh.started(16);
     List<SimulatedMachine> all = mesh.members();
-    all.subList(9, 16).forEach(SimulatedMachine::kill);
+    all.subList(10, 16).forEach(SimulatedMachine::kill);
 
     mesh.acknowledges(all.getFirst(), 1);
 
@@ -126,9 +126,9 @@ class MissedPagesTest {
     List<SimulatedMachine> all = mesh.members();
     SimulatedMachine author = all.getFirst();
     List<SimulatedMachine> liars = all.subList(1, 3);
-    List<SimulatedMachine> misled = all.subList(9, 16);
+    List<SimulatedMachine> misled = all.subList(10, 16);
     Runnable bridge = mesh.separate(all.subList(0, 3), misled);
-    mesh.separate(all.subList(3, 9), misled);
+    mesh.separate(all.subList(3, 10), misled);
     mesh.acknowledges(author, 1);
     author.kill();
 

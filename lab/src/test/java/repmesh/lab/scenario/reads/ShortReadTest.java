@@ -43,14 +43,14 @@ class ShortReadTest {
   /** A node that has just started can write a moment before it is fresh, too. */
   @Test
   void butOneThatHasFoundItsEndReadsItsOwnLogThoughItIsStale() {
-    var mesh = ScriptedMesh.started(11);
+    var mesh = ScriptedMesh.started(12);
     SimulatedMachine author = mesh.seat(0);
     mesh.acknowledges(author, 1);
     wipe(author);
     mesh.pass(15_000);
-    mesh.seats(7, 11).forEach(SimulatedMachine::kill);
+    mesh.seats(8, 12).forEach(SimulatedMachine::kill);
     mesh.pass(5_000);
-    mesh.seat(6).kill();
+    mesh.seat(7).kill();
     mesh.pass(15_000);
     mesh.acknowledges(author, 2);
 

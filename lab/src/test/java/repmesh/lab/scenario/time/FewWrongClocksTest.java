@@ -6,7 +6,6 @@ import static repmesh.lab.scenario.ScriptedMesh.blocking;
 import static repmesh.lab.scenario.ScriptedMesh.decide;
 import static repmesh.lab.scenario.ScriptedMesh.freshWithout;
 import static repmesh.lab.scenario.ScriptedMesh.isFresh;
-import static repmesh.lab.scenario.ScriptedMesh.isStale;
 import static repmesh.lab.scenario.ScriptedMesh.post;
 import static repmesh.lab.scenario.Tampering.tamper;
 
@@ -300,7 +299,12 @@ class FewWrongClocksTest {
     mesh.seats(0, 9).forEach(SimulatedMachine::start);
     mesh.pass(20_000);
 
-    assertThat(mesh.seats(0, 9)).allMatch(it -> isStale(it) && it.core().status().writable());
+    assertThat(mesh.seats(0, 9))
+        .allMatch(ScriptedMesh::isStale)
+        .allSatisfy(it ->
+            assertThat(it.core().writeObstacles())
+                .as("all that it may still wait for")
+                .allMatch(why -> why.contains("too few seats have stored")));
     assertThat(blocking(mesh.seats(0, 9), ATTACKER)).hasSize(9);
   }
 

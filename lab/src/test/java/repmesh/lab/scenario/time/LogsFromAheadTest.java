@@ -80,7 +80,7 @@ class LogsFromAheadTest {
     mesh.pass(40_000);
     List<Outcome> accused = post(mesh.seats(0, 4), Kind.ATTACK, AFTER, 100);
     mesh.pass(720_000);
-    assertThat(accused).hasSize(4).allMatch(Outcome.Acknowledged.class::isInstance);
+    assertThat(accused).hasSize(4).allMatch(Outcome.NotDurable.class::isInstance);
     away.forEach(SimulatedMachine::start);
     mesh.pass(60_000);
 

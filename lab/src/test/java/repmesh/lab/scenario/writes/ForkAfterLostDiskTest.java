@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import repmesh.core.replication.Outcome;
 import repmesh.core.roster.Cells;
 import repmesh.core.roster.Roster;
+import repmesh.lab.reference.Promises;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.sim.world.SimulatedMachine;
 
@@ -46,7 +47,7 @@ class ForkAfterLostDiskTest {
                 mesh.members().stream()
                     .filter(it -> it.number() != 0 && !witnesses.contains(it))
                     .sorted(Comparator.comparingInt(it -> placeInCell(mesh, cells, it)))
-                    .limit(35))
+                    .limit(Promises.acknowledging(70) - 1))
             .toList();
 
     Runnable heal = acknowledgeOn(mesh, island, island.subList(1, 1 + Roster.liarsAmong(70)), true);
@@ -166,8 +167,10 @@ class ForkAfterLostDiskTest {
     }
     List<SimulatedMachine> witnesses = mesh.witnessesOf(mesh.seat(0));
     mesh.members().stream()
-        .filter(it -> it.number() != 0 && !witnesses.contains(it))
-        .limit(Math.max(0, mesh.world().seats().size() / 2 + 1 - island.size()))
+        .filter(it -> !island.contains(it))
+        .sorted(Comparator.comparing(witnesses::contains))
+        .limit(Math.max(0, Promises.acknowledging(mesh.world().seats().size()) - island.size()))
+        .toList()
         .forEach(island::add);
     return island;
   }

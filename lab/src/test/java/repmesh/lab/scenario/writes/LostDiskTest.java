@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.replication.Outcome;
 import repmesh.core.roster.Roster;
+import repmesh.lab.reference.Promises;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.sim.world.SimulatedMachine;
 
@@ -156,7 +157,7 @@ class LostDiskTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"17, 8", "20, 10", "27, 13", "32, 16", "20, 11", "32, 17"})
+  @CsvSource({"17, 8", "20, 10", "27, 13", "32, 16", "20, 11", "32, 17", "20, 12", "32, 19"})
   void allTheLiarsThatThereCanBeCannotForkALog(int seats, int islandSeats) {
     var mesh = ScriptedMesh.started(seats);
     SimulatedMachine author = mesh.seat(0);
@@ -175,7 +176,8 @@ class LostDiskTest {
 
     startsAndRepeatsNoNumber(mesh, author);
 
-    assertThat(first instanceof Outcome.Acknowledged).isEqualTo(2 * islandSeats > seats);
+    assertThat(first instanceof Outcome.Acknowledged)
+        .isEqualTo(islandSeats >= Promises.acknowledging(seats));
     goesOnAfter(heal, mesh, author);
   }
 

@@ -77,15 +77,17 @@ class StaleConfirmationTest {
         .hasExactlyElementsOfTypes(Outcome.Overloaded.class, Outcome.NotDurable.class);
   }
 
-  /** Six of eleven can write, but are too few to say fresh. Slow links keep a page in the tail. */
+  /**
+   * Seven of twelve can write, but are too few to say fresh. Slow links keep a page in the tail.
+   */
   @ParameterizedTest
   @ValueSource(ints = {200, 250, 300, 350})
   void aVerdictBesideAConfirmationIsLoggedOnceAsTheNodeTurnsStale(int slowerMillis) {
-    var eleven = ScriptedMesh.started(11);
-    SimulatedMachine writer = eleven.seat(0);
-    eleven.pass(5_000);
-    eleven.seats(6, 11).forEach(SimulatedMachine::kill);
-    eleven.world().network().setSlower(slowerMillis);
+    var twelve = ScriptedMesh.started(12);
+    SimulatedMachine writer = twelve.seat(0);
+    twelve.pass(5_000);
+    twelve.seats(7, 12).forEach(SimulatedMachine::kill);
+    twelve.world().network().setSlower(slowerMillis);
     var verdicts = new TreeMap<Integer, Outcome>();
     var confirmations = new ArrayList<Outcome>();
     int posted = 0;
@@ -94,15 +96,15 @@ class StaleConfirmationTest {
       String key = index % 2 == 0 ? "key-" + index : null;
       writer.ask(node -> node.post(List.of(verdict(index)), key, it -> verdicts.put(index, it)));
       writer.ask(node -> node.post(List.of(BENIGN), null, confirmations::add));
-      eleven.pass(100);
+      twelve.pass(100);
     }
     assertThat(isFresh(writer)).as("set-up").isFalse();
-    eleven.pass(6_000);
+    twelve.pass(6_000);
 
     assertThat(verdicts.values()).hasSize(posted).hasOnlyElementsOfType(Outcome.Acknowledged.class);
     var readings = new ArrayList<Reading>();
     writer.ask(node -> node.read(0, 1, 1_000, true, readings::add));
-    eleven.pass(1_000);
+    twelve.pass(1_000);
     List<Entry> log = ((Reading.Entries) readings.getFirst()).entries();
     assertThat(log)
         .hasSize(

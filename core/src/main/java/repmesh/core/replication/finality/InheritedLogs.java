@@ -1,0 +1,58 @@
+package repmesh.core.replication.finality;
+
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.roster.Reporter;
+
+/**
+ * The logs whose last pages an earlier version may have acknowledged on the marks of a bare
+ * majority. Their ends and final heads take the counts that meet any majority.
+ *
+ * <p>A seat endorses no head of such a log below what it had marked at its start. So a final head
+ * with an honest endorser from each such majority covers those pages, and ends all this.
+ */
+final class InheritedLogs {
+  /** Begins the file of marks. Earlier ones began with a count of logs, which is never so high. */
+  private static final long TAG = Reporter.LIMIT + 1L;
+
+  /** For each log, the lowest page that this seat may endorse. */
+  private final Map<Integer, Long> floors = new TreeMap<>();
+
+  static boolean areListedIn(byte[] file) {
+    return new ByteReader(file).number() == TAG;
+  }
+
+  void add(int log) {
+    floors.put(log, Long.MAX_VALUE);
+  }
+
+  boolean contains(int log) {
+    return floors.containsKey(log);
+  }
+
+  /** Called once all that the seat has saved of its marks is read. */
+  void setFloors(IntToLongFunction lastMarked) {
+    floors.replaceAll((log, _) -> lastMarked.applyAsLong(log));
+  }
+
+  long floor(int log) {
+    return floors.getOrDefault(log, 0L);
+  }
+
+  void remove(int log) {
+    floors.remove(log);
+  }
+
+  void read(ByteReader in) {
+    in.number();
+    in.list(Reporter.LIMIT, Reporter::readNumber).forEach(this::add);
+  }
+
+  void write(ByteWriter out) {
+    out.number(TAG);
+    out.list(floors.keySet(), (log, to) -> to.number(log));
+  }
+}

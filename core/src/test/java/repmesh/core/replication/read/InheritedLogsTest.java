@@ -1,0 +1,108 @@
+package repmesh.core.replication.read;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static repmesh.core.replication.read.Reads.FINAL_MILLIS;
+import static repmesh.core.replication.read.Reads.entries;
+import static repmesh.core.replication.read.Reads.readAt;
+import static repmesh.core.replication.read.Reads.synced;
+import static repmesh.core.replication.read.Reads.verdict;
+import static repmesh.core.replication.read.Reads.verdicts;
+import static repmesh.core.replication.read.Reads.write;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.roster.Reporter;
+import repmesh.core.testing.MemoryFolder;
+import repmesh.core.testing.TestMesh;
+import repmesh.core.testing.TestNode;
+import repmesh.core.wire.MessageType;
+
+/**
+ * Six of 11 seats mark entry 2, which an earlier version took for enough, and all are upgraded. Its
+ * author and two liars are put back to before it, so only seats 3 to 5 own up to it.
+ */
+class InheritedLogsTest {
+  private static final List<MessageType> WITH_PAGES =
+      List.of(MessageType.REFILL, MessageType.PROOF, MessageType.PULLED);
+
+  private final TestMesh mesh = TestMesh.ready(11, 1);
+
+  @BeforeEach
+  void upgradeJustAfterABareMajorityHasMarkedAPage() {
+    write(mesh, 0, 1, 1);
+    mesh.run(2 * FINAL_MILLIS);
+    List<Runnable> putBack =
+        mesh.nodes().subList(0, 3).stream().map(InheritedLogsTest::snapshot).toList();
+    mesh.cut(seat -> seat < 6);
+    mesh.node(0).post("key-2", verdict(2));
+    mesh.run(3_000);
+    assertThat(mesh.nodes().subList(0, 6)).allMatch(it -> synced(it, 0).equals(verdicts(1, 2)));
+    mesh.nodes().forEach(TestNode::cutPower);
+    putBack.forEach(Runnable::run);
+    mesh.nodes().forEach(InheritedLogsTest::giveAnEarlierFileOfMarks);
+    mesh.run(60_000);
+    mesh.cut(seat -> seat >= 3 && seat < 6);
+    mesh.nodes().forEach(TestNode::start);
+    mesh.run(2 * FINAL_MILLIS);
+  }
+
+  @Test
+  void noReadEndsBeforeItAndItsNumberIsNotUsedAgainEvenAfterAnotherRestart() {
+    for (int starts = 0; starts < 2; starts++) {
+      assertThat(readAt(mesh, _ -> true, 0, 100, false)).doesNotContain(entries(1, 1));
+      assertThat(mesh.node(0).core().writeObstacle()).contains("sensor-3, sensor-4, sensor-5");
+      mesh.nodes().forEach(TestNode::cutPower);
+      mesh.nodes().forEach(TestNode::start);
+      mesh.run(2 * FINAL_MILLIS);
+    }
+  }
+
+  @Test
+  void checkpointsOfThePageBeforeDoNotMakeTheSmallerCountSuffice() {
+    mesh.node(0).kill();
+    mesh.filter((_, _, frame) -> !WITH_PAGES.contains(MessageType.of(frame)));
+    mesh.heal();
+    mesh.run(4 * FINAL_MILLIS);
+    mesh.cut(seat -> seat >= 3 && seat < 6);
+    mesh.filter((_, _, _) -> true);
+
+    assertThat(readAt(mesh, seat -> seat >= 6, 0, 100, false))
+        .hasOnlyElementsOfType(Reading.Unavailable.class);
+  }
+
+  @Test
+  void onceItIsFinalSevenSeatsWriteAndReadToTheEnd() {
+    mesh.heal();
+    mesh.run(3 * FINAL_MILLIS);
+    mesh.nodes().subList(2, 6).forEach(TestNode::kill);
+    write(mesh, 0, 3, 3);
+
+    assertThat(readAt(mesh, _ -> true, 0, 100, false)).containsOnly(entries(1, 3));
+  }
+
+  private static Runnable snapshot(TestNode node) {
+    MemoryFolder.Content data = node.data().backup();
+    MemoryFolder.Content besideKey = node.besideKey().backup();
+    return () -> {
+      node.data().restore(data);
+      node.besideKey().restore(besideKey);
+    };
+  }
+
+  /** It has neither the tag nor the list of inherited logs. */
+  private static void giveAnEarlierFileOfMarks(TestNode node) {
+    MemoryFolder.Content folder = node.besideKey().backup();
+    byte[] marks = Objects.requireNonNull(folder.values().get("marks"));
+    var in = new ByteReader(marks);
+    in.number();
+    assertThat(in.list(Reporter.LIMIT, Reporter::readNumber)).isEmpty();
+    folder
+        .values()
+        .put("marks", Arrays.copyOfRange(marks, marks.length - in.remaining(), marks.length));
+    node.besideKey().restore(folder);
+  }
+}
