@@ -37,6 +37,8 @@
 | id | by | cause |
 |---|---|---|
 | [restart-unmarks-waiting-lift](bugs/restart-unmarks-waiting-lift.md) | the rule on marks | A restart began the 4 s anew |
+| [heal-ends-read-early](bugs/heal-ends-read-early.md) | `check.py large-retirement` | A poll mixed two answers of one seat |
+| [inherited-block-stops-mesh](bugs/inherited-block-stops-mesh.md) | the scenario `any-roster` | Its holders were too few to certify it, and too many to do without |
 | ring-certifies-nothing | `check.py ring`: all were `stale` for 79 s | Sweeps bring pages and heartbeats over any number of hops, but not claims. A claim that is fetched on its vouchers' word is counted, and never endorsed |
 | slow-receipts-stop-checks | a ported test | No spot check is made while storing is slow, and a witness whose receipt is needed decides that |
 

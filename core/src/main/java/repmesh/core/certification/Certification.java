@@ -306,7 +306,8 @@ public final class Certification {
     lifts.tick();
     certified.outcomes().review(history.floorMillis(), clock.nowMillis());
     certified.rights().review(history.floorMillis(), clock.nowMillis());
-    inherited.tick(freshness.isFresh());
+    inherited.tick(
+        freshness.isFresh() || (!inherited.isEmpty() && freshness.haveTooFewLeftToCertify()));
     freshness.advanceWatermark(Math.min(tallies.talliedMillis(), findings.certifiedUntilMillis()));
     named.tick(
         Vote.mostBytes(membership.inForce()), freshness.watermarkMillis(), clock.nowMillis());

@@ -100,6 +100,13 @@ public final class Freshness {
     return isFresh() || (left < present.seatCount() && hasMet(next));
   }
 
+  /** Whether the seats without a watermark are too few to certify what they still wait for. */
+  boolean haveTooFewLeftToCertify() {
+    Roster roster = membership.inForce();
+    int enough = roster.seatCount() - Quorums.wide(roster) + roster.liarsAtMost() + 1;
+    return isRecent(Quorums.reachedBy(enough, roster, votes::watermarkMillis));
+  }
+
   /** Whether W seats of that roster have lately named no claim or roster that this node lacks. */
   boolean hasMet(Roster roster) {
     return isRecent(Quorums.reachedBy(Quorums.wide(roster), roster, votes::metMillis));

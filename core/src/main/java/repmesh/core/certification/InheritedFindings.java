@@ -27,7 +27,7 @@ import repmesh.core.time.MeshClock;
  * vouch for them. Their verdicts may have expired, so its own record is the evidence.
  *
  * <pre>
- * a block  due      --a certificate covers it, or the mesh is fresh without--> offered
+ * a block  due      --a certificate covers it, or too few still wait for one-> offered
  * a lift            offered from the start
  * either   offered  --certified, or the mesh's progress is 3 minutes old-->    forgotten
  * </pre>
@@ -165,9 +165,9 @@ final class InheritedFindings {
     }
   }
 
-  /** Once W seats have a watermark, whatever W − f honest disks had is certified. */
-  void tick(boolean isFresh) {
-    if (isFresh || certified.progressMillis() != NEVER) {
+  /** Once under W − f seats lack a watermark, whatever W − f honest disks had is certified. */
+  void tick(boolean isCertified) {
+    if (isCertified || certified.progressMillis() != NEVER) {
       List.copyOf(due).forEach(this::settle);
       if (mayBeMisled) {
         quorums.clear();

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.roster.Roster;
@@ -27,6 +29,24 @@ class NewKeysForAllTest {
 
     story.always(30_000, Story::blocksIfFresh);
     story.await(Story::isFresh);
+  }
+
+  /** Three of seven are too few to certify it, and the other four too few to make anyone fresh. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4})
+  void allTurnFreshHoweverFewFoldersHaveABlock(int holders) {
+    var lacking = story.mesh.nodes().subList(holders, SEATS);
+    var backups = lacking.stream().map(node -> node.data().backup()).toList();
+    story.block(0, 2);
+    story.mesh.run(2_000);
+    for (int i = 0; i < lacking.size(); i++) {
+      lacking.get(i).data().restore(backups.get(i));
+    }
+
+    rotateAll();
+
+    story.mesh.awaitAll(20_000, Story::isFresh);
+    story.always(5_000, node -> Story.isFresh(node) && Story.blocks(node) == (holders == 4));
   }
 
   @Test
