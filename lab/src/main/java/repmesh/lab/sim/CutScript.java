@@ -137,6 +137,18 @@ final class CutScript {
     heal.run();
   }
 
+  /** One node gets only what liars relay, which is no page. It misses no block meanwhile. */
+  void cutWhileNothingIsDue() {
+    run.stories().stop();
+    cast.pass(12_000, 12_000);
+    Runnable heal = cast.bridge(split(1), Bridge.Load.CERTIFICATES, false);
+    for (int round = 0; round < 20; round++) {
+      honest.forEach(seat -> run.clients().post(seat, List.of()));
+      cast.pass(2_000, 2_000);
+    }
+    heal.run();
+  }
+
   /** Each way takes up to 0.6 s, which is as slow as a connected node may be. */
   void slowTheLinks() {
     run.inject("slow the links", () -> world.network().setSlower(SLOWEST_MILLIS));

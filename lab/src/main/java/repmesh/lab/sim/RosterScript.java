@@ -18,6 +18,9 @@ final class RosterScript {
   private static final int CHANGE_MILLIS = 12_000;
   private static final int PATIENCE_MILLIS = 60_000;
 
+  /** For a retired key's last word to arrive, and be saved. */
+  private static final int FAREWELL_MILLIS = 500;
+
   private final SeedRun run;
   private final World world;
   private final RandomGenerator random;
@@ -91,6 +94,17 @@ final class RosterScript {
     leaving.forEach(world::retire);
     run.inject("retire " + leaving, () -> publish(leaving));
     leaving.forEach(seat -> switchOff(seat, () -> {}));
+    noteUnheard(leaving);
+    world.timeline().after(FAREWELL_MILLIS, () -> noteUnheard(leaving));
+  }
+
+  private void noteUnheard(List<SimulatedMachine> leaving) {
+    for (SimulatedMachine seat : leaving) {
+      if (!seat.isUp()
+          || !world.seats().stream().allMatch(it -> it.isUp() && world.network().joins(it, seat))) {
+        run.referee().retiredUnheard(seat);
+      }
+    }
   }
 
   private void grow() {

@@ -54,6 +54,7 @@ public enum Scenario {
   STOLEN_KEY,
   OUTGROWN_ROSTER,
   SPLIT_QUORUM,
+  QUIET_CUT,
   OUTGROWN_LIARS,
   ANY_ROSTER,
   LONG_SLEEP;
@@ -106,6 +107,7 @@ public enum Scenario {
       case ONE_WAY_BRIDGE -> new CutScript(run)::relayOneWay;
       case THREE_ISLANDS -> new CutScript(run)::relayBetweenIslands;
       case SPLIT_QUORUM -> new CutScript(run)::splitAQuorum;
+      case QUIET_CUT -> new CutScript(run)::cutWhileNothingIsDue;
       case SLOW_LINKS -> new CutScript(run)::slowTheLinks;
       case ACCUSERS_DIE -> new OutageScript(run)::loseTheAccusers;
       case ONE_DISK -> new OutageScript(run)::keepOneDisk;

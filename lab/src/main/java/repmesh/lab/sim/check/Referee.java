@@ -7,8 +7,10 @@ import static repmesh.lab.sim.check.Invariant.LOST_COPIES_ARE_REPAIRED;
 import static repmesh.lab.sim.check.Invariant.THE_MESH_KEEPS_ITS_WEIGHT;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import repmesh.core.credibility.Standing;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Prefix;
@@ -43,6 +45,7 @@ public final class Referee {
   private final HoldCheck holds;
   private final BlockCheck blocks;
   private final FreshnessCheck freshness;
+  private final Set<SimulatedMachine> retiredUnheard = new HashSet<>();
   private int readsUnderWay;
 
   public Referee(World world, Clients clients) {
@@ -109,6 +112,14 @@ public final class Referee {
   /** The operator has archived the log up to that page, wherever it could be. */
   public void archived(SimulatedMachine author, long upTo) {
     custody.archived(author, upTo);
+  }
+
+  /**
+   * Some seat had no link to the key as it was retired, and admits no new one to hear its last
+   * page. So the log may have no known end. Every acknowledged entry is still owed.
+   */
+  public void retiredUnheard(SimulatedMachine author) {
+    retiredUnheard.add(author);
   }
 
   public void demandSettled(long withinMillis) {
@@ -214,7 +225,9 @@ public final class Referee {
             author.number(),
             soFar.size() + 1L,
             // What a captured seat has added since need not be anywhere.
-            author.isHonest() && !custody.mayHaveNoKnownEnd(author)
+            author.isHonest()
+                    && !custody.mayHaveNoKnownEnd(author)
+                    && !retiredUnheard.contains(author)
                 ? 1_000
                 : Math.min(1_000, truth.size() - soFar.size()),
             false,
