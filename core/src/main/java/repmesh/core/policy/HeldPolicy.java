@@ -141,7 +141,8 @@ public final class HeldPolicy {
     List<PolicyChange> removals =
         trusted.all().stream()
             .map(SignedChange::change)
-            .filter(it -> it.kind().equals(PolicyChange.REMOVE) && !it.onCall())
+            .filter(it -> it.prefix() != null && !it.onCall())
+            .filter(it -> !outlastsRenewal(it))
             .filter(it -> trusted.isNewestCopy(it) && !set.isReplaced(it))
             .sorted(Comparator.comparingLong(PolicyChange::placeMillis).reversed())
             .toList();

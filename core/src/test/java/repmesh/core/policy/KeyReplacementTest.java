@@ -324,6 +324,22 @@ class KeyReplacementTest {
     assertThat(renewedOfOldRemovals(5_100)).isEqualTo(5_100);
   }
 
+  @Test
+  void anEntryOfTheLeavingKeyThatExpiresMeanwhileHoldsUpNoRoster() {
+    PolicyKeys next = withoutCarol();
+    mesh.run(1_000);
+    long now = mesh.nowMillis();
+    var brief =
+        new PolicyChange(
+            DENY, NETWORK.toString(), CAROL.key(), false, now, now + 8_000, now - 1, "", "");
+    operators.publish(operators.sign(brief, CAROL, BOB));
+    mesh.run(9_000);
+
+    operators.publish(renewals());
+
+    assertThat(operators.held().lostUnder(next)).isEmpty();
+  }
+
   private int renewedOfOldRemovals(int count) {
     List<SignedChange> removals =
         IntStream.range(0, count)
