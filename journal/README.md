@@ -194,6 +194,7 @@ Those of the third core that are fixed:
 - [deny-cuts-seats](bugs/deny-cuts-seats.md)
 - [deny-ends-allow](bugs/deny-ends-allow.md)
 - [deny-private](bugs/deny-private.md)
+- [detour-too-late](bugs/detour-too-late.md)
 - [download-from-high-port](bugs/download-from-high-port.md)
 - [emptied-while-running: receipts for pages in a deleted file](bugs/emptied-while-running.md)
 - [empty-log-has-no-bookmark](bugs/empty-log-has-no-bookmark.md)
@@ -268,6 +269,7 @@ Those of the third core that are fixed:
 - [piped-verdict-has-no-sources](bugs/piped-verdict-has-no-sources.md)
 - [policy-allow-forgotten](bugs/policy-allow-forgotten.md)
 - [policy-change-returns](bugs/policy-change-returns.md)
+- [polls-take-no-detour](bugs/polls-take-no-detour.md)
 - [power-cut-logs-twice](bugs/power-cut-logs-twice.md)
 - [power-cut-strands-bans](bugs/power-cut-strands-bans.md)
 - [power-cut-then-rotation-skips](bugs/power-cut-then-rotation-skips.md)

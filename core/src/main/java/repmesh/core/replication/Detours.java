@@ -2,6 +2,7 @@ package repmesh.core.replication;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -22,18 +23,40 @@ import repmesh.core.wire.Message;
 import repmesh.core.wire.MessageType;
 
 /**
- * Carries pages and receipts through a third node, between two that hear each other but have no
- * link. Their origin signs them with rising stamps, so the third can only drop them.
+ * Carries pages, polls and their answers through a third node, between two that hear each other but
+ * have no link. Their origin signs them with rising stamps, so the third can only drop them.
  */
-final class Detours {
+public final class Detours {
+  /** Between the pages, or the repeats of a poll, that take a detour. */
+  static final long GAP_MILLIS = Post.TIMEOUT_MILLIS / 3;
+
+  private static final List<MessageType> QUESTIONS =
+      List.of(MessageType.STORE, MessageType.ASK_MARK, MessageType.ASK_END);
+  private static final List<MessageType> ANSWERS =
+      List.of(MessageType.RECEIPT, MessageType.MARK, MessageType.LOG_END);
+
   /**
    * Each receiver charges this node for what it passes on. This is a quarter of the least budget.
+   * Writes have so much, and so have polls, so that reads hold up no write.
    */
   private static final int PASSED_BYTES_PER_MILLI = 16;
 
   private static final long BURST_MILLIS = 60_000;
 
   private record Arrival(int via, long stampMillis) {}
+
+  /** The detours of one poll. The first leaves time for the links to come up. */
+  public final class Repeats {
+    private long dueMillis = clock.uptimeMillis() + GAP_MILLIS / 2;
+    private int sent;
+
+    public void sendIfDue(IntStream seats, Message question) {
+      if (clock.uptimeMillis() >= dueMillis) {
+        dueMillis = clock.uptimeMillis() + GAP_MILLIS;
+        send(seats, question, sent++);
+      }
+    }
+  }
 
   private final Peers peers;
   private final Signatures signatures;
@@ -42,10 +65,16 @@ final class Detours {
   private final Gossip gossip;
   private final RandomGenerator random;
   private final Map<Integer, Arrival> lastArrivals = new TreeMap<>();
-  private final Map<Integer, Long> spentUntilMillis = new TreeMap<>();
+  private final Map<Integer, Long> writesSpentUntilMillis = new TreeMap<>();
+  private final Map<Integer, Long> pollsSpentUntilMillis = new TreeMap<>();
+
   private long stampMillis;
 
-  private int tries;
+  /** An answer to an earlier run may be from before that run's last pages. */
+  private long firstStampMillis = Long.MAX_VALUE;
+
+  /** The seat that brought the last answer. */
+  private int lastVia;
 
   Detours(
       Peers peers,
@@ -64,71 +93,84 @@ final class Detours {
   }
 
   /**
-   * Sends the page to those of the seats that are heard but not linked, through each that is in
-   * turn.
+   * Sends the question to those of the seats that are heard but not linked.
+   *
+   * @param failures how often that was in vain. Each time it goes through the next linked seat
    */
-  void send(IntStream seats, Store page) {
+  void send(IntStream seats, Message question, int failures) {
     IntList unlinked =
         IntArrayList.toList(seats.filter(seat -> !peers.isUp(seat) && isHeard(seat)).sorted());
-    if (unlinked.isEmpty()) {
+    if (unlinked.isEmpty() || !clock.isKnown()) {
       return;
     }
     int[] linked =
         membership.inForce().seats().stream()
             .mapToInt(Reporter::number)
             .filter(seat -> seat != peers.self() && peers.isUp(seat) && isHeard(seat))
+            .sorted()
             .toArray();
     if (linked.length > 0) {
       Collections.shuffle(unlinked, random);
       sendVia(
-          linked[Math.floorMod(tries++, linked.length)],
+          linked[(Math.max(0, Arrays.binarySearch(linked, lastVia)) + failures) % linked.length],
           unlinked.subList(0, Math.min(unlinked.size(), Forward.MAX_TARGETS)),
-          page);
+          question,
+          peers.self(),
+          Timing.NEVER);
     }
   }
 
-  /** Sends a receipt over the link, and without one also back the way that the page came. */
-  void answer(int author, Receipt receipt) {
-    Arrival last = lastArrivals.get(author);
-    if (last != null && !peers.isUp(author) && isRecent(last.stampMillis)) {
-      sendVia(last.via, List.of(author), receipt);
+  /** Sends it over the link, and without one also back the way that the question came. */
+  public void answer(int asker, Message answer) {
+    Arrival last = lastArrivals.get(asker);
+    if (last != null && !peers.isUp(asker) && isRecent(last.stampMillis)) {
+      sendVia(last.via, List.of(asker), answer, asker, last.stampMillis);
     }
-    peers.send(author, receipt);
+    peers.send(asker, answer);
   }
 
-  private void sendVia(int via, List<Integer> to, Message message) {
+  private void sendVia(
+      int via, List<Integer> to, Message message, int addressee, long askedMillis) {
     stampMillis = Math.max(stampMillis + 1, clock.nowMillis());
+    firstStampMillis = Math.min(firstStampMillis, stampMillis);
     byte[] frame = message.toFrame();
     byte[] signature =
-        signatures.sign(Signatures.Use.FORWARD, Forward.subject(peers.self(), stampMillis, frame));
-    peers.send(via, new Forward(peers.self(), stampMillis, frame, signature, to));
+        signatures.sign(
+            Signatures.Use.FORWARD,
+            Forward.subject(peers.self(), stampMillis, frame, addressee, askedMillis));
+    peers.send(via, new Forward(peers.self(), stampMillis, frame, signature, to, askedMillis));
   }
 
   private void onForward(int peer, Forward forward) {
     MessageType type = MessageType.of(forward.frame());
+    boolean isAnswer = type != null && ANSWERS.contains(type);
     ByteReader.require(
-        type == MessageType.STORE || type == MessageType.RECEIPT,
-        "only pages and receipts are forwarded");
+        isAnswer || (type != null && QUESTIONS.contains(type)),
+        "only pages, polls and their answers are forwarded");
     ByteReader.require(
         forward.to().isEmpty() != (forward.origin() == peer), "a detour has one stop");
     Arrival last = lastArrivals.get(forward.origin());
     boolean isNew = last == null || last.stampMillis < forward.stampMillis();
+    int target = forward.to().isEmpty() ? peers.self() : forward.to().getFirst();
     if (!(isNew || forward.origin() == peer)
         || !isRecent(forward.stampMillis())
-        || !isGenuine(peer, forward)) {
+        || (isAnswer && target == peers.self() && forward.askedMillis() < firstStampMillis)
+        || !isGenuine(peer, forward, isAnswer ? target : forward.origin())) {
       return;
     }
     if (forward.origin() == peer) {
-      passOn(forward);
+      boolean isWrite = type == MessageType.STORE || type == MessageType.RECEIPT;
+      passOn(forward, isWrite ? writesSpentUntilMillis : pollsSpentUntilMillis);
     } else {
       lastArrivals.put(forward.origin(), new Arrival(peer, forward.stampMillis()));
+      lastVia = isAnswer ? peer : lastVia;
       if (peers.admit(forward.origin(), forward.frame().length)) {
         peers.receive(forward.origin(), forward.frame());
       }
     }
   }
 
-  private void passOn(Forward forward) {
+  private void passOn(Forward forward, Map<Integer, Long> spentUntilMillis) {
     long bytes = (long) forward.frame().length + Peers.SIGNATURE_BYTES;
     var onward =
         new Forward(
@@ -136,20 +178,21 @@ final class Detours {
             forward.stampMillis(),
             forward.frame(),
             forward.signature(),
-            List.of());
+            List.of(),
+            forward.askedMillis());
     for (int node : new TreeSet<>(forward.to())) {
       if (node != peers.self()
           && node != forward.origin()
           && membership.directory().find(node) != null
           && peers.mayServe(forward.origin())
-          && spendOn(node, bytes)) {
+          && spendOn(node, bytes, spentUntilMillis)) {
         peers.charge(forward.origin(), bytes);
         peers.send(node, onward);
       }
     }
   }
 
-  private boolean spendOn(int node, long bytes) {
+  private boolean spendOn(int node, long bytes, Map<Integer, Long> spentUntilMillis) {
     long untilMillis =
         Math.max(spentUntilMillis.getOrDefault(node, 0L), clock.uptimeMillis())
             + bytes / PASSED_BYTES_PER_MILLI;
@@ -160,7 +203,7 @@ final class Detours {
     return fits;
   }
 
-  private boolean isGenuine(int peer, Forward forward) {
+  private boolean isGenuine(int peer, Forward forward, int addressee) {
     Reporter origin = membership.directory().find(forward.origin());
     peers.chargeSignatures(peer, 1);
     return origin != null
@@ -169,7 +212,12 @@ final class Detours {
         && signatures.verify(
             origin.key(),
             Signatures.Use.FORWARD,
-            Forward.subject(forward.origin(), forward.stampMillis(), forward.frame()),
+            Forward.subject(
+                forward.origin(),
+                forward.stampMillis(),
+                forward.frame(),
+                addressee,
+                forward.askedMillis()),
             forward.signature());
   }
 

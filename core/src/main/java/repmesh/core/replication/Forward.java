@@ -14,15 +14,31 @@ import repmesh.core.wire.MessageType;
  * A frame for nodes to which its origin has no link.
  *
  * @param to whom the receiver is to pass it on to. Empty once it has been
+ * @param askedMillis in an answer, the stamp of the last frame that had come from its addressee
  */
-record Forward(int origin, long stampMillis, byte[] frame, byte[] signature, List<Integer> to)
+record Forward(
+    int origin,
+    long stampMillis,
+    byte[] frame,
+    byte[] signature,
+    List<Integer> to,
+    long askedMillis)
     implements Message {
   static final int MAX_TARGETS = 64;
 
-  static Consumer<ByteWriter> subject(int origin, long stampMillis, byte[] frame) {
+  /**
+   * An answer does not say what was asked. So it is signed for one addressee, or the seat in
+   * between could pass on the answer to a question of its own.
+   *
+   * @param addressee of an answer. A question is for anyone, and names its origin here
+   */
+  static Consumer<ByteWriter> subject(
+      int origin, long stampMillis, byte[] frame, int addressee, long askedMillis) {
     return out -> {
       out.number(origin);
       out.number(stampMillis);
+      out.number(addressee);
+      out.number(askedMillis);
       Hash.of(frame).write(out);
     };
   }
@@ -33,7 +49,8 @@ record Forward(int origin, long stampMillis, byte[] frame, byte[] signature, Lis
         in.number(),
         in.bytes(),
         in.raw(Signer.SIGNATURE_BYTES),
-        in.list(MAX_TARGETS, Reporter::readNumber));
+        in.list(MAX_TARGETS, Reporter::readNumber),
+        in.number());
   }
 
   @Override
@@ -48,5 +65,6 @@ record Forward(int origin, long stampMillis, byte[] frame, byte[] signature, Lis
     out.bytes(frame);
     out.raw(signature);
     out.list(to, (node, target) -> target.number(node));
+    out.number(askedMillis);
   }
 }

@@ -81,6 +81,8 @@ final class Recovery {
   private final TailFile file;
   private final Placement placement;
   private final Rounds rounds;
+  private final Detours detours;
+  private final Detours.Repeats repeats;
   private final Diagnostics diagnostics;
   private final IntSet answered = new IntOpenHashSet();
   private final IntSet agreeing = new IntOpenHashSet();
@@ -111,6 +113,7 @@ final class Recovery {
       TailFile file,
       Placement placement,
       Rounds rounds,
+      Detours detours,
       Diagnostics diagnostics) {
     this.clock = machine.clock();
     this.disk = machine.disk();
@@ -124,6 +127,8 @@ final class Recovery {
     this.file = file;
     this.placement = placement;
     this.rounds = rounds;
+    this.detours = detours;
+    repeats = detours.new Repeats();
     this.diagnostics = diagnostics;
     byte[] noted = disk.load(PUT_BACK);
     putBackMillis = noted == null ? Timing.NEVER : new ByteReader(noted).number();
@@ -307,6 +312,7 @@ final class Recovery {
         asked++;
       }
     }
+    repeats.sendIfDue(seats.intStream().filter(seat -> !agrees(seat)), question());
   }
 
   private boolean allAgree() {
@@ -315,8 +321,12 @@ final class Recovery {
 
   private void ask(int seat) {
     askAgainMillis.put(seat, clock.uptimeMillis() + ASK_AGAIN_MILLIS);
+    peers.send(seat, question());
+  }
+
+  private AskEnd question() {
     long afterPage = lastPage() - (file.tail().lacksLastPage() ? 1 : 0);
-    peers.send(seat, new AskEnd(afterPage, file.tail().last().stampMillis()));
+    return new AskEnd(afterPage, file.tail().last().stampMillis());
   }
 
   private void onLogEnd(int peer, LogEnd end) {
@@ -404,7 +414,7 @@ final class Recovery {
             newest == null ? null : newest.signed(),
             next);
     peers.charge(peer, answer.toFrame().length);
-    peers.send(peer, answer);
+    detours.answer(peer, answer);
   }
 
   /** The highest page of a log of which this node has checked a signature. */

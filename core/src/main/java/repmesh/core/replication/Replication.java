@@ -54,6 +54,7 @@ public final class Replication {
   private final KeptPages kept;
   private final LostReceipts lostReceipts;
   private final Finality finality;
+  private final Detours detours;
   private final ReceiptQueue receipts;
   private final MarkReceipts markReceipts;
   private final WantedPages wanted;
@@ -115,7 +116,7 @@ public final class Replication {
     if (machine.keyFolder().keptPages().load() == null) {
       machine.disk().sync(kept::saveIfMissing);
     }
-    var detours = new Detours(peers, signatures, membership, clock, gossip, machine.random());
+    detours = new Detours(peers, signatures, membership, clock, gossip, machine.random());
     receipts = new ReceiptQueue(machine, detours, membership, finality, kept);
     markReceipts = new MarkReceipts(peers, finality, receipts);
     wanted = new WantedPages(self);
@@ -147,6 +148,7 @@ public final class Replication {
             file,
             placement,
             rounds,
+            detours,
             diagnostics);
     archivedElsewhere = new ArchivedElsewhere(machine.disk());
     Salt salt = Salt.draw(machine.random());
@@ -249,6 +251,10 @@ public final class Replication {
 
   public ArchivedElsewhere archivedElsewhere() {
     return archivedElsewhere;
+  }
+
+  public Detours detours() {
+    return detours;
   }
 
   public WantedPages wanted() {

@@ -66,6 +66,7 @@ final class Rounds {
 
     final long beganMillis;
     int timeouts;
+    int detours;
     long dueMillis;
 
     Round(Store message, long beganMillis) {
@@ -101,6 +102,11 @@ final class Rounds {
 
   /** What it has lately taken to store a page. Unlike the above, slow liars cannot raise it. */
   private double storingMillis;
+
+  /**
+   * Whether the linked seats did not suffice for the last page. The next then waits for no timeout.
+   */
+  private boolean needsDetour;
 
   Rounds(
       Peers peers,
@@ -162,6 +168,9 @@ final class Rounds {
    * whatever its size.
    */
   long paceMillis() {
+    if (needsDetour) {
+      return Detours.GAP_MILLIS;
+    }
     Round oldest = rounds.get(storedThrough + 1);
     double millis =
         Math.max(
@@ -226,11 +235,6 @@ final class Rounds {
         round.timeouts++;
         judge(round);
         diagnostics.count("pages_resent");
-        if (round.timeouts > 1) {
-          detours.send(
-              IntStream.concat(round.copies.silent(), round.marks.silent()).distinct(),
-              new Store(round.message.stored(), null));
-        }
         send(round);
       }
     }
@@ -284,6 +288,8 @@ final class Rounds {
     if (!placement.isStored(round.marks.receipts, round.copies.receipts)) {
       return false;
     }
+    needsDetour =
+        round.detours > 0 && !placement.isStored(linked(round.marks), linked(round.copies));
     rounds.remove(round.page().number());
     completed++;
     storedEntries += round.message.stored().page().header().entryCount();
@@ -297,6 +303,10 @@ final class Rounds {
       storedThrough++;
     }
     return true;
+  }
+
+  private IntSet linked(Asked asked) {
+    return IntOpenHashSet.toSet(asked.receipts.intStream().filter(peers::isUp));
   }
 
   private void send(Round round) {
@@ -324,6 +334,12 @@ final class Rounds {
       round.lagging.removeAll(round.marks.receipts);
       peers.send(ask(round, round.lagging, sent), bare);
       askForMarks(round, markers, sent);
+    }
+    if (needsDetour || round.timeouts > 1) {
+      detours.send(
+          IntStream.concat(round.copies.silent(), round.marks.silent()).distinct(),
+          bare,
+          round.detours++);
     }
   }
 

@@ -18,6 +18,7 @@ import repmesh.core.host.Peers;
 import repmesh.core.host.Timing;
 import repmesh.core.log.Head;
 import repmesh.core.membership.Quorums;
+import repmesh.core.replication.Detours;
 import repmesh.core.replication.finality.Finality;
 import repmesh.core.roster.Roster;
 
@@ -123,6 +124,10 @@ final class MarkPoll {
     int before = waiting.size();
     List.of(witnesses, seats, IntList.of(log), succession.panel()).forEach(this::ask);
     return waiting.size() - before;
+  }
+
+  void askBy(Detours.Repeats detours) {
+    detours.sendIfDue(seats.intStream(), new AskMark(id, log, sought));
   }
 
   /** This node's own mark may have moved since the answers came. */

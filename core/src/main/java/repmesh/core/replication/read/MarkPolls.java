@@ -10,6 +10,7 @@ import repmesh.core.host.Peers;
 import repmesh.core.host.Timing;
 import repmesh.core.log.Head;
 import repmesh.core.membership.Membership;
+import repmesh.core.replication.Detours;
 import repmesh.core.replication.Replication;
 import repmesh.core.replication.finality.Finality;
 import repmesh.core.wire.MessageType;
@@ -36,7 +37,8 @@ final class MarkPolls {
     UPKEEP
   }
 
-  private record Running(Purpose purpose, MarkPoll poll, Runnable changed) {}
+  private record Running(
+      Purpose purpose, MarkPoll poll, Runnable changed, Detours.Repeats detours) {}
 
   private final Peers peers;
   private final Clock clock;
@@ -85,7 +87,7 @@ final class MarkPolls {
     var poll =
         new MarkPoll(random.nextLong(), log, sought, past.of(log), peers, clock, sources, finality);
 
-    var running = new Running(purpose, poll, changed);
+    var running = new Running(purpose, poll, changed, replication.detours().new Repeats());
     polls.put(poll.id(), running);
 
     ask(running);
@@ -106,6 +108,7 @@ final class MarkPolls {
   }
 
   private void ask(Running running) {
+    running.poll.askBy(running.detours);
     int asked = running.poll.askIfDue();
     if (running.purpose == Purpose.UPKEEP) {
       spentUntilMillis =
@@ -123,20 +126,22 @@ final class MarkPolls {
       boolean hasSought =
           ask.sought().number() <= mark.number()
               && ask.sought().equals(finality.onLine(log, ask.sought().number()));
-      peers.send(
-          peer,
-          new MarkReport(
-              ask.id(),
-              mark,
-              finality.finalHead(log),
-              Math.max(
-                  log == peers.self() ? replication.head().number() : 0,
-                  replication.lastReceipt(log)),
-              replication.nextReceipt(log, mark),
-              hasSought,
-              past.owes(log) ? 0 : membership.term(),
-              membership.hasNewDisk(),
-              finality.isInherited(log)));
+      replication
+          .detours()
+          .answer(
+              peer,
+              new MarkReport(
+                  ask.id(),
+                  mark,
+                  finality.finalHead(log),
+                  Math.max(
+                      log == peers.self() ? replication.head().number() : 0,
+                      replication.lastReceipt(log)),
+                  replication.nextReceipt(log, mark),
+                  hasSought,
+                  past.owes(log) ? 0 : membership.term(),
+                  membership.hasNewDisk(),
+                  finality.isInherited(log)));
     }
   }
 
