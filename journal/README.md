@@ -219,6 +219,10 @@ Those of the third core that are fixed:
 - [followed-pipe-keeps-no-outbox](bugs/followed-pipe-keeps-no-outbox.md)
 - [forged-scan](bugs/forged-scan.md)
 - [forgotten-syncs](bugs/forgotten-syncs.md)
+- [slow-refill](bugs/slow-refill.md)
+- [stale-in-a-cut-after-restart](bugs/stale-in-a-cut-after-restart.md)
+- [slow-relay](bugs/slow-relay.md)
+- [flood](bugs/flood.md)
 - [fresh-before-refill](bugs/fresh-before-refill.md)
 - [full-table-stops-late-scoring](bugs/full-table-stops-late-scoring.md)
 - [Going back did not start](bugs/going-back-does-not-start.md)

@@ -1,6 +1,6 @@
 # The slow refill, and a design against it
 
-After a restart of all, [1,000 nodes](full-size.md#the-refill-is-the-limit) need an estimated five to ten minutes to be fresh, where item 38 promises 20 s. **Nothing below is built.**
+After a restart of all, [1,000 nodes](full-size.md#the-refill-is-the-limit) need an estimated five to ten minutes to be fresh, where item 38 promises 20 s. Part 1 of the design has since [been built](#what-was-built).
 
 ## Why nobody is fresh until the evidence is back
 
@@ -73,3 +73,23 @@ The model has two limits.
 
 - Among seven, each node witnesses every log, and pages come from their authors. A scratch build that skips ahead whenever it is behind was stale after the same 17 s. A cure for the relay alone needs a larger mesh to show it.
 - One answer of 128 KiB is up to 7 s of work here, and 50 ms at size. So a single restarted node turned stale again, as the real ones did, but for a reason that they do not have. That case was left out.
+
+## What was built
+
+Part 1, but with whole, signed pages: a node that keeps only packed verdicts would again tally what it cannot serve, and its watermark could stand still.
+
+| choice | why |
+|---|---|
+| A store apart from the vault | Repair and receipts take a page in the vault for proved |
+| A file for each minute of arrival, never synced | One file is written at a time, and liars' old stamps make no more |
+| A keyed tag over the signed head and its author's key, and the signature if that fails | A rival roster can give a row another key. A node's new key still uses the old files |
+| The oldest first | The evidence frees its chunks from their start, and the refill comes the other way |
+| The refill waits only while records are at hand | A slow or hung disk then needs no timer |
+| No more than it leaves free, 16 GiB or 128 files | The horizon can stand still for days |
+
+`BusyNodesTest` now charges an eighth of a signature for a replayed page, which is 0.4 µs a verdict against the 3.5 of a refill. After 60 s of load it passes, and after ten minutes it does not.
+
+Ten nodes with 34 million verdicts each took 13 s of CPU apiece on the core's and the worker's threads, of which filing was 70%. The same filing alone takes 4.5 s, and no setting of the compiler or the heap changed that by over a tenth.
+By those 0.35 µs or so, 1,000 seats take 30 s and 3,000 take 90 s. Neither size has been run again.
+
+A wrong guess: that a start with all its old pages could only be quicker. After a short outage its logs seemed whole to within 10 s, so a slow node no longer skipped ahead, and pulled up to three times as much.

@@ -25,6 +25,7 @@ import repmesh.core.host.Signatures;
 import repmesh.core.host.Timing;
 import repmesh.core.log.Head;
 import repmesh.core.log.Heartbeat;
+import repmesh.core.log.PackedEntries;
 import repmesh.core.log.Page;
 import repmesh.core.log.PageHeader;
 import repmesh.core.log.PageIndex;
@@ -104,6 +105,7 @@ public final class MeshCore {
   private final Inquiries inquiries;
   private final LateOutcomes lateOutcomes;
   private long tickDueMillis;
+  private long confidenceHeard;
   private boolean hasMore;
   private SignedRoster announced;
   private @Nullable HostHealth health;
@@ -151,13 +153,12 @@ public final class MeshCore {
             membership,
             clock,
             pages,
-            machine.disk()::mayHidePages,
+            machine.disk(),
             machine.random(),
             diagnostics,
             rules,
             this::horizonMillis,
             this::legacyEndMillis,
-            log -> finalHead(log).number(),
             new Heard());
 
     finality =
@@ -275,13 +276,22 @@ public final class MeshCore {
 
   /** Logs 1 to {@link #MAX_REQUEST} entries, whole or not at all. Answers once, within 5 s. */
   public void post(List<Entry> entries, @Nullable String idempotencyKey, Consumer<Outcome> done) {
+    post(entries, idempotencyKey, true, done);
+  }
+
+  /** The same, but unless {@code isAdmitted} only a retry is taken. */
+  public void post(
+      List<Entry> entries,
+      @Nullable String idempotencyKey,
+      boolean isAdmitted,
+      Consumer<Outcome> done) {
     if (entries.isEmpty() || entries.size() > MAX_REQUEST) {
       throw new IllegalArgumentException("a request holds 1 to " + MAX_REQUEST + " entries");
     }
     boolean isLogged = idempotencyKey != null && replication.hasLogged(idempotencyKey);
     var atOnce = new ArrayList<Outcome>(1);
-    boolean canBeScored = credibility().hasRoomFor(peers.self(), entries);
-    replication.post(List.copyOf(entries), idempotencyKey, canBeScored, done.andThen(atOnce::add));
+    boolean hasRoom = isAdmitted && credibility().hasRoomFor(peers.self(), entries);
+    replication.post(List.copyOf(entries), idempotencyKey, hasRoom, done.andThen(atOnce::add));
     // What is refused counts for nothing, and a retry that is in the log has been counted.
     if (!isLogged && (atOnce.isEmpty() || atOnce.getFirst() instanceof Outcome.NotDurable)) {
       pool.posted(entries, idempotencyKey);
@@ -323,6 +333,11 @@ public final class MeshCore {
   /** Answers once, within 14 s. Throws {@code RefusedException} if too many are open. */
   public void search(EntryQuery query, Consumer<EntryQuery.Matches> done) {
     inquiries.search(query, done);
+  }
+
+  /** The sum over the entries of all seats' pages that were new when they came. */
+  public long confidenceHeard() {
+    return confidenceHeard;
   }
 
   public long meshMillis() {
@@ -468,6 +483,9 @@ public final class MeshCore {
         .with(Sections.Tag.MEMBERSHIP, membership.section())
         .with(Sections.Tag.GOSSIP, gossip.section())
         .with(Sections.Tag.CERTIFICATION, votes ? certification.section() : new byte[0])
+        .with(
+            Sections.Tag.PARTIAL_WATERMARK,
+            votes ? certification.freshness().section() : new byte[0])
         .with(Sections.Tag.FINALITY, votes ? finality.section() : new byte[0])
         .with(Sections.Tag.OUTCOMES, votes ? lateOutcomes.section() : new byte[0])
         .with(Sections.Tag.POLICY, policy.section())
@@ -583,6 +601,10 @@ public final class MeshCore {
     @Override
     public void page(Page page, List<Entry> entries) {
       diagnostics.count("news_items", entries.size());
+      if (!Reporter.isGuest(page.reporter())
+          && clock.nowMillis() - page.stampMillis() < Timing.PROMISE_MILLIS) {
+        confidenceHeard += PackedEntries.of(entries).totalConfidence();
+      }
       pool.heard(page, entries);
       finality.heard(page);
       replication.heard(page);

@@ -120,11 +120,14 @@ final class Pool implements Certification.Listener {
 
   /** How long ago it last held all that there was to decide, or else started. */
   long lagMillis() {
-    long watermarkMillis = certification.freshness().meshWatermarkMillis();
+    long watermarkMillis = certification.freshness().currentUntilMillis();
     return watermarkMillis == NEVER ? runningMillis() : clock.nowMillis() - watermarkMillis;
   }
 
   @Nullable String unreadyReason() {
+    if (certification.evidence().lacksLiveVerdicts()) {
+      return "the evidence is full, and has dropped live verdicts; retire the seats that flood";
+    }
     if (condition() != Condition.FRESH) {
       return "the node is " + condition.name().toLowerCase(Locale.ROOT);
     }

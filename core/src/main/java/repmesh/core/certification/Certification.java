@@ -120,7 +120,7 @@ public final class Certification {
             history,
             votes,
             () -> certified.progressMillis() != NEVER);
-    freshness = new Freshness(peers, votes, gossip, membership, clock);
+    freshness = new Freshness(peers, votes, gossip, membership, clock, evidence::lacksLiveVerdicts);
     tallies = new Tallies(rules, evidence, first, freshness, certified);
 
     inherited = new InheritedFindings(rules, certified, history, clock, salt, listener::changed);
@@ -309,6 +309,8 @@ public final class Certification {
     inherited.tick(
         freshness.isFresh() || (!inherited.isEmpty() && freshness.haveTooFewLeftToCertify()));
     freshness.advanceWatermark(Math.min(tallies.talliedMillis(), findings.certifiedUntilMillis()));
+    freshness.advancePartialWatermark(
+        Math.min(evidence.owedSinceMillis(), findings.oldestFoundMillis()));
     named.tick(
         Vote.mostBytes(membership.inForce()), freshness.watermarkMillis(), clock.nowMillis());
     counted.tick(clock.nowMillis());

@@ -183,7 +183,7 @@ public final class FoundLifts {
     long fromMillis = lifts.values().stream().mapToLong(it -> it.quorumMillis).min().orElseThrow();
     Weights weights = tallies.weights();
     return weights.roster().seats().stream()
-        .filter(seat -> gossip.completeUntilMillis(seat.number(), fromMillis) < untilMillis)
+        .filter(seat -> !isInReach(seat, fromMillis, untilMillis))
         .mapToLong(seat -> (long) weights.of(seat.number()) * Entry.CERTAIN)
         .sum();
   }
@@ -274,7 +274,7 @@ public final class FoundLifts {
     long outOfReach = 0;
     for (Reporter seat : weights.roster().seats()) {
       long weight = weights.of(seat.number());
-      if (gossip.completeUntilMillis(seat.number(), lift.quorumMillis) < lift.seenMillis) {
+      if (!isInReach(seat, lift.quorumMillis, lift.seenMillis)) {
         outOfReach += weight * Entry.CERTAIN;
       } else {
         accusers += weight * accused.get(seat.number());
@@ -284,6 +284,11 @@ public final class FoundLifts {
       }
     }
     return new Against(accusers, outOfReach);
+  }
+
+  private boolean isInReach(Reporter seat, long fromMillis, long untilMillis) {
+    return gossip.completeUntilMillis(seat.number(), fromMillis) >= untilMillis
+        && tallies.hasKept(seat.number(), fromMillis);
   }
 
   private long attackMillis(Prefix prefix) {

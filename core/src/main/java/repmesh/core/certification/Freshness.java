@@ -2,7 +2,10 @@ package repmesh.core.certification;
 
 import static repmesh.core.host.Timing.NEVER;
 
+import java.util.function.BooleanSupplier;
 import java.util.function.IntToLongFunction;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.Hash;
 import repmesh.core.gossip.Gossip;
 import repmesh.core.host.Peers;
 import repmesh.core.host.Timing;
@@ -22,6 +25,9 @@ public final class Freshness {
   private final Membership membership;
   private final MeshClock clock;
 
+  /** Whether the evidence has dropped live verdicts. The seat still claims and endorses. */
+  private final BooleanSupplier lacksVerdicts;
+
   /** The last moment at which this node was out of touch. */
   private long joinedMillis = Long.MAX_VALUE;
 
@@ -36,9 +42,18 @@ public final class Freshness {
   private long minorityMillis = NEVER;
   private long watermarkMillis = NEVER;
   private long meshWatermarkMillis = NEVER;
+  private long partialWatermarkMillis = NEVER;
+  private long stayedFreshMillis = NEVER;
   private boolean lacksHistory;
 
-  Freshness(Peers peers, SeatVotes votes, Gossip gossip, Membership membership, MeshClock clock) {
+  Freshness(
+      Peers peers,
+      SeatVotes votes,
+      Gossip gossip,
+      Membership membership,
+      MeshClock clock,
+      BooleanSupplier lacksVerdicts) {
+    this.lacksVerdicts = lacksVerdicts;
     this.peers = peers;
     this.votes = votes;
     this.gossip = gossip;
@@ -49,7 +64,21 @@ public final class Freshness {
 
   /** It goes by the time of the call, so the first answer after a pause is right. */
   public boolean isFresh() {
-    return clock.isKnown() && clock.nowMillis() - meshWatermarkMillis < FRESH_MILLIS;
+    return clock.isKnown() && clock.nowMillis() - currentUntilMillis() < FRESH_MILLIS;
+  }
+
+  /** It holds every block that was to be found by this time. */
+  public long currentUntilMillis() {
+    return Math.max(meshWatermarkMillis, stayedFreshMillis);
+  }
+
+  /** While the seat's evidence is not whole: all that it had found by this time is certified. */
+  public byte[] section() {
+    return partialWatermarkMillis > watermarkMillis && isRecent(partialWatermarkMillis)
+        ? ByteWriter.encode(
+            new PartialWatermark(partialWatermarkMillis, gossip.ends().ofPerhapsSilentLogs())
+                ::write)
+        : new byte[0];
   }
 
   /** Since it came in touch with W seats it has swept once, so it has the evidence in its reach. */
@@ -59,7 +88,9 @@ public final class Freshness {
 
   /** Whether it may lack a verdict that is 10 s old. Others' certificates can keep it fresh. */
   public boolean isPartial() {
-    return !isWhole() || clock.nowMillis() - sweptMillis >= FRESH_MILLIS;
+    return !isWhole()
+        || lacksVerdicts.getAsBoolean()
+        || clock.nowMillis() - sweptMillis >= FRESH_MILLIS;
   }
 
   /** The last moment at which it had not heard most seats for 10 s, and had no links to them. */
@@ -165,6 +196,7 @@ public final class Freshness {
     if (heardMillis > aloneMillis) {
       meshWatermarkMillis = Math.max(meshWatermarkMillis, reachedByWide(votes::watermarkMillis));
     }
+    stayFresh();
     lacksHistory = !isFresh() && honestLeadMillis() > Timing.PROMISE_MILLIS;
   }
 
@@ -173,8 +205,15 @@ public final class Freshness {
    * island.
    */
   void advanceWatermark(long certifiedUntilMillis) {
-    if (isWhole() && certifiedUntilMillis > joinedMillis) {
+    if (isWhole() && !lacksVerdicts.getAsBoolean() && certifiedUntilMillis > joinedMillis) {
       watermarkMillis = Math.max(watermarkMillis, Math.min(certifiedUntilMillis, touchMillis));
+    }
+  }
+
+  /** The first watermark can take seconds more than to be whole, so this goes on until then. */
+  void advancePartialWatermark(long foundUntilMillis) {
+    if (!isWhole() || watermarkMillis <= joinedMillis) {
+      partialWatermarkMillis = Math.min(foundUntilMillis, gossip.offersSweptMillis());
     }
   }
 
@@ -183,6 +222,29 @@ public final class Freshness {
     touchMillis = NEVER;
     watermarkMillis = NEVER;
     meshWatermarkMillis = NEVER;
+    partialWatermarkMillis = NEVER;
+    stayedFreshMillis = NEVER;
+  }
+
+  /**
+   * Since this node was fresh, a block can only be owed for a later page, and it tallies those on
+   * whole evidence. So seats that still refill need only show that they have found nothing more,
+   * and have heard of no page that it lacks.
+   */
+  private void stayFresh() {
+    if (!isFresh() || watermarkMillis - meshWatermarkMillis <= Timing.SPREAD_MILLIS) {
+      return;
+    }
+    Hash silentEnds = gossip.ends().ofSilentLogs();
+    long wideMillis =
+        reachedByWide(seat -> {
+          PartialWatermark partial = votes.partialWatermark(seat);
+          return partial != null && partial.silentEnds().contains(silentEnds)
+              ? partial.millis()
+              : votes.watermarkMillis(seat);
+        });
+    long ownMillis = Math.min(watermarkMillis, gossip.ends().gaplessUntilMillis());
+    stayedFreshMillis = Math.max(stayedFreshMillis, Math.min(ownMillis, wideMillis));
   }
 
   private long honestLeadMillis() {

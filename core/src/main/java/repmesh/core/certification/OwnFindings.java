@@ -124,11 +124,16 @@ final class OwnFindings {
 
   /** Since when a block or a lift has waited for its certificate, or {@link Long#MAX_VALUE}. */
   long waitingSinceMillis() {
+    return Math.max(oldestFoundMillis(), freshness.joinedMillis());
+  }
+
+  /** The same, even if the node has not been in touch for so long. */
+  long oldestFoundMillis() {
     FoundAttacks.Found oldest = attacks.oldestDue();
     long foundMillis =
         Math.min(
             oldest == null ? Long.MAX_VALUE : oldest.foundMillis(), lifts.oldestProvenMillis());
-    return Math.max(Math.min(foundMillis, inherited.dueSinceMillis()), freshness.joinedMillis());
+    return Math.min(foundMillis, inherited.dueSinceMillis());
   }
 
   /** Of all that has raised an alert, what was in reach by this time is certified. */

@@ -33,6 +33,9 @@ final class SeatVotes {
 
     long aheadSinceMillis = NEVER;
 
+    /** The last heartbeat that named all the seat's claims, and was met. */
+    @Nullable Heartbeat lastMet;
+
     Seat(Signed newest) {
       this.newest = newest;
     }
@@ -114,6 +117,14 @@ final class SeatVotes {
     return figure(reporter, watermarks);
   }
 
+  /** The partial watermark in the last such heartbeat, if it has one. */
+  @Nullable PartialWatermark partialWatermark(int reporter) {
+    Seat seat = seats.get(reporter);
+    return seat == null || seat.lastMet == null
+        ? null
+        : PartialWatermark.in(seat.lastMet.sections());
+  }
+
   /** Since when this node has lacked something that the seat names, or NEVER. */
   long aheadSinceMillis(int reporter) {
     Seat seat = seats.get(reporter);
@@ -172,6 +183,7 @@ final class SeatVotes {
       met[seat] = stampMillis;
       watermarks[seat] =
           Math.max(watermarks[seat], Math.min(stampMillis, signed.vote.watermarkMillis()));
+      seats.get(seat).lastMet = namedAtMillis == Vote.NOW ? signed.heartbeat : null;
     }
     return stampMillis <= met[seat];
   }

@@ -155,6 +155,10 @@ final class Tallies {
     return stampMillis < evidence.keptFromMillis();
   }
 
+  boolean hasKept(int reporter, long sinceMillis) {
+    return evidence.hasKept(reporter, sinceMillis);
+  }
+
   /** A quorum that has no certificate can be lost once the mesh's watermark passes this time. */
   long deadlineMillis(long quorumMillis) {
     return quorumMillis + rules.lifeMillis() + Timing.PROMISE_MILLIS;

@@ -5,6 +5,7 @@ import static repmesh.core.host.Timing.NEVER;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.host.Timing;
 import repmesh.core.host.Worker;
 import repmesh.core.log.PackedEntries;
 import repmesh.core.log.entry.Entry;
@@ -71,7 +72,6 @@ public final class EvidenceStore {
   }
 
   private final long lifeMillis;
-  private final long mostBytes;
   private final Worker worker;
   private final PrefixTable table;
   private final Retention retention;
@@ -93,6 +93,7 @@ public final class EvidenceStore {
   @SuppressWarnings("UnusedVariable")
   private long touched;
 
+  private long mostBytes = MOST_BYTES;
   private Pass pass = new Pass();
   private Pass nextPass = new Pass();
   private int passedRecord = NONE;
@@ -105,12 +106,7 @@ public final class EvidenceStore {
 
   /** {@code worker} files the pages. All that reads or changes the store first lets it finish. */
   public EvidenceStore(Rules rules, Weights weights, Salt salt, Worker worker) {
-    this(rules, weights, salt, worker, MOST_BYTES);
-  }
-
-  EvidenceStore(Rules rules, Weights weights, Salt salt, Worker worker, long mostBytes) {
     this.worker = worker;
-    this.mostBytes = mostBytes;
     lifeMillis = rules.lifeMillis();
     table = new PrefixTable(salt);
     retention = new Retention(rules.memoryMillis());
@@ -290,6 +286,27 @@ public final class EvidenceStore {
         alerts.waitingSinceMillis(), Math.min(pass.owedSinceMillis, nextPass.owedSinceMillis));
   }
 
+  /** Whether it has had no room for verdicts that could still make a quorum. */
+  public boolean lacksLiveVerdicts() {
+    worker.finish();
+    return retention.hasDroppedSince(deadMillis(), alerts.weights());
+  }
+
+  /** Whether it has had room for all the reporter's verdicts from that time on. */
+  public boolean hasKept(int reporter, long sinceMillis) {
+    worker.finish();
+    return retention.keeps(reporter, sinceMillis);
+  }
+
+  /** By the clock: the horizon stands still for as long as seats say that they lack verdicts. */
+  private long deadMillis() {
+    return nowMillis - lifeMillis - Timing.PROMISE_MILLIS;
+  }
+
+  void limitTo(long bytes) {
+    mostBytes = bytes;
+  }
+
   /** What its records and chunks take. */
   public long takenBytes() {
     worker.finish();
@@ -392,7 +409,7 @@ public final class EvidenceStore {
       return;
     }
     if (takenBytes() > mostBytes) {
-      retention.shed();
+      retention.shed(deadMillis(), alerts.weights());
     }
     if (retention.isPurgeDue()) {
       retention.purgeBegins();

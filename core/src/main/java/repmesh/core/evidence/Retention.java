@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.NavigableMap;
 import java.util.PriorityQueue;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import repmesh.core.log.Allowance;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
@@ -33,6 +34,8 @@ final class Retention {
   }
 
   private static final class Log {
+    final int reporter;
+
     /** By the time at which the minute ends. */
     final NavigableMap<Long, Usage> minutes = new TreeMap<>();
 
@@ -43,6 +46,10 @@ final class Retention {
     Usage newest = new Usage();
 
     long newestEndMillis = NEVER;
+
+    Log(int reporter) {
+      this.reporter = reporter;
+    }
   }
 
   private final Int2ObjectMap<Log> logs = new Int2ObjectOpenHashMap<>();
@@ -82,7 +89,7 @@ final class Retention {
   }
 
   void add(int reporter, long stampMillis, int verdicts, long bytes) {
-    Log log = logs.computeIfAbsent(reporter, _ -> new Log());
+    Log log = logs.computeIfAbsent(reporter, Log::new);
     long endMillis = (stampMillis / MINUTE_MILLIS + 1) * MINUTE_MILLIS;
     Usage minute =
         endMillis == log.newestEndMillis
@@ -118,15 +125,32 @@ final class Retention {
     return true;
   }
 
-  /** Memory is short: those who take most of it lose their oldest minutes, until a purge is due. */
-  void shed() {
+  /**
+   * Memory is short: those who take most of it lose their oldest minutes, until a purge is due.
+   * Minutes that ended by {@code deadMillis}, and reporters without weight, go before all others.
+   */
+  void shed(long deadMillis, Weights weights) {
+    shed(log -> log.minutes.firstKey() <= deadMillis || weights.of(log.reporter) == 0);
+    shed(_ -> true);
+  }
+
+  private void shed(Predicate<Log> mayLose) {
     var largest = new PriorityQueue<Log>(Comparator.comparingLong(log -> -log.total.bytes));
     largest.addAll(logs.values());
-    while (heldBytes > 0 && !isPurgeDue()) {
+    while (!largest.isEmpty() && !isPurgeDue()) {
       Log log = largest.remove();
-      dropOldest(log);
-      largest.add(log);
+      if (!log.minutes.isEmpty() && mayLose.test(log)) {
+        dropOldest(log);
+        largest.add(log);
+      }
     }
+  }
+
+  /** Whether a reporter with weight has lost a verdict that may be so new. */
+  boolean hasDroppedSince(long millis, Weights weights) {
+    return highestFloorMillis > millis
+        && logs.values().stream()
+            .anyMatch(log -> log.floorMillis > millis && weights.of(log.reporter) > 0);
   }
 
   /** Whether enough has been dropped to pay for reading every chain. */

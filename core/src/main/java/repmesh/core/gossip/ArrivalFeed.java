@@ -91,6 +91,11 @@ final class ArrivalFeed {
     return inFlight.stream();
   }
 
+  /** This node has pages that it never offered, so each partner is told where every log stands. */
+  void startOver() {
+    cursor += MAX_ARRIVALS + 1;
+  }
+
   long cursor() {
     return cursor;
   }

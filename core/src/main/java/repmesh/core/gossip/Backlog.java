@@ -32,21 +32,33 @@ final class Backlog {
   private long readUntilMillis = NEVER;
   private long heardMillis = NEVER;
   private long lagMillis;
+  private boolean newsWaits;
+  private long overdueMillis = NEVER;
+  private long beganMillis = NEVER;
 
   /**
    * Once in each tick.
    *
+   * @param newsWaits see {@link RelayLinks}
    * @param heard the stamp up to which a wide majority of the logs has been heard
    * @param relayed grows while the relay brings a wide majority of the logs
    */
-  void review(long backlogMillis, long nowMillis, LongSupplier heard, LongSupplier relayed) {
+  void review(
+      long backlogMillis,
+      boolean newsWaits,
+      long nowMillis,
+      LongSupplier heard,
+      LongSupplier relayed) {
+    beganMillis = beganMillis == NEVER ? nowMillis : beganMillis;
+    this.newsWaits = newsWaits;
     boolean waits = backlogMillis > Timing.TICK_MILLIS;
     heardMillis = waits ? heard.getAsLong() : nowMillis;
     lagMillis = nowMillis - heardMillis;
+    overdueMillis = newsWaits ? heardMillis - MOST_TRAIL_MILLIS : nowMillis - Timing.SPREAD_MILLIS;
     long readMillis = heardMillis + Timing.HEARTBEAT_MILLIS;
     long stepMillis = readMillis < nowMillis ? Timing.TICK_MILLIS : -Timing.TICK_MILLIS;
     graceMillis =
-        waits && relayAdvances(relayed.getAsLong())
+        waits && relayAdvances(relayed.getAsLong()) && (newsWaits || !isRelayLate(nowMillis))
             ? Math.clamp(graceMillis + stepMillis, 0, Timing.PROMISE_MILLIS)
             : 0;
     readUntilMillis = isBehind() ? Math.min(readUntilMillis, heardMillis) : nowMillis;
@@ -73,6 +85,11 @@ final class Backlog {
     return lagMillis;
   }
 
+  /** The same, or 0 unless news waits here. */
+  long ownLagMillis() {
+    return newsWaits ? lagMillis : 0;
+  }
+
   long heardMillis() {
     return heardMillis;
   }
@@ -89,7 +106,11 @@ final class Backlog {
 
   /** Whether the relay should have brought an item of that stamp, for all that waits. */
   boolean isOverdue(long stampMillis) {
-    return stampMillis < heardMillis - MOST_TRAIL_MILLIS;
+    return stampMillis < overdueMillis;
+  }
+
+  private boolean isRelayLate(long nowMillis) {
+    return nowMillis - Math.max(relayProgress, beganMillis) > HeardLogs.SILENT_MILLIS;
   }
 
   private boolean relayAdvances(long progress) {

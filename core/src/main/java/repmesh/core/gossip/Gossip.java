@@ -5,13 +5,12 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Collection;
 import java.util.List;
-import java.util.function.BooleanSupplier;
-import java.util.function.IntToLongFunction;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.host.Diagnostics;
+import repmesh.core.host.Disk;
 import repmesh.core.host.Peers;
 import repmesh.core.host.Shelf;
 import repmesh.core.host.Signatures;
@@ -67,6 +66,7 @@ public final class Gossip {
   private final IntSet loaded = new IntOpenHashSet();
 
   private boolean hasFailedToLoad;
+  private boolean isReplayed;
 
   /**
    * @param horizonMillis pages stamped before this are not wanted. It is too low until the node has
@@ -79,13 +79,12 @@ public final class Gossip {
       Membership membership,
       MeshClock clock,
       PageStore pages,
-      BooleanSupplier mayHidePages,
+      Disk disk,
       RandomGenerator random,
       Diagnostics diagnostics,
       Rules rules,
       LongSupplier horizonMillis,
       LongSupplier legacyEndMillis,
-      IntToLongFunction finalPage,
       Listener listener) {
     this.peers = peers;
     this.membership = membership;
@@ -93,8 +92,10 @@ public final class Gossip {
     this.diagnostics = diagnostics;
     this.horizonMillis = horizonMillis;
     logs = new HeardLogs(membership, clock, rules, legacyEndMillis);
+    var saved = new SavedPages(disk.spool(), membership, signatures);
     holdings =
-        new Holdings(logs, new PageCache(finalPage), new ArrivalFeed(random), pages, mayHidePages);
+        new Holdings(
+            logs, new PageCache(), saved, new ArrivalFeed(random), pages, disk::mayHidePages);
     intake = new ItemIntake(peers, signatures, membership, clock, holdings, diagnostics, listener);
     routes = new Routes(peers, membership::directory, seat -> !logs.isSilent(seat), random);
     relayer = new Relayer(peers, membership, routes, holdings, intake);
@@ -159,6 +160,15 @@ public final class Gossip {
     return refill.sweptMillis();
   }
 
+  /** The same, but for older pages that it knows of and has yet to fetch. */
+  public long offersSweptMillis() {
+    return sweeps.sweptMillis();
+  }
+
+  public LogEnds ends() {
+    return new LogEnds(logs, membership.inForce(), clock.nowMillis());
+  }
+
   /**
    * Whether what this node lacks may well be among the frames that it has yet to read. To ask
    * anyone for it would only add to those.
@@ -203,7 +213,7 @@ public final class Gossip {
       next = shelf.firstMissing(self, held);
     }
     long last = logs.of(self).highest();
-    while (last >= next && holdings.cache().has(self, last)) {
+    while (last >= next && holdings.hasHeard(self, last)) {
       last--;
     }
     return last >= next ? last : lost;
@@ -225,12 +235,14 @@ public final class Gossip {
     if (!clock.isKnown()) {
       return;
     }
-    logs.reviewBacklog(peers.backlogMillis());
+    logs.reviewBacklog(peers.backlogMillis(), relayer.links().review());
     logs.moveHorizon(horizonMillis.getAsLong());
     loadLastPages();
+    replay();
     flow.tick(membership.inForce(), clock.nowMillis());
     holdings.feed().advance(clock.uptimeMillis());
-    holdings.cache().expire(clock.uptimeMillis(), logs.horizonMillis(), this::isUnstored);
+    holdings.cache().expire(clock.uptimeMillis());
+    holdings.saved().expire(logs.horizonMillis());
     if (isBehind()) {
       diagnostics.count("ticks_behind");
     }
@@ -246,7 +258,29 @@ public final class Gossip {
   /** Sends what has gathered, and returns the uptime at which to call again at the latest. */
   public long poll() {
     relayer.hearReceived();
-    return relayer.poll(clock.uptimeMillis());
+    long dueMillis = relayer.poll(clock.uptimeMillis());
+    // Live frames go first, but for one step in each tick.
+    return peers.backlogMillis() <= Timing.TICK_MILLIS && replay()
+        ? clock.uptimeMillis()
+        : dueMillis;
+  }
+
+  /** Hears some of the pages that earlier runs saved, and tells whether more are at hand. */
+  private boolean replay() {
+    if (isReplayed || loaded.isEmpty() || !clock.isKnown()) {
+      return false;
+    }
+    boolean hasMore =
+        holdings
+            .saved()
+            .replayStep(
+                page -> intake.take(peers.self(), Item.of(page, null), ItemIntake.Source.SAVED));
+    isReplayed = holdings.saved().isReplayed();
+    refill.yieldToReplay(hasMore && !isReplayed);
+    if (isReplayed) {
+      holdings.feed().startOver();
+    }
+    return hasMore;
   }
 
   /** A node that has not looked at its disk yet would say that it has nothing. */
@@ -278,9 +312,5 @@ public final class Gossip {
       }
     }
     hasFailedToLoad = holdings.mayHidePages();
-  }
-
-  private boolean isUnstored(int reporter, long number) {
-    return routes.actsFor(reporter) && !holdings.isOnDisk(reporter, number);
   }
 }

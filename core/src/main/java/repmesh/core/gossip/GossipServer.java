@@ -19,6 +19,9 @@ final class GossipServer {
   private static final int PULLED_BYTES = 1 << 20;
   private static final int REF_BYTES = 10;
 
+  /** Of each log. A page that only this node has may lie below a gap. */
+  private static final int EARLIER_RUNS = 16;
+
   /** What looking for a gap on the disk is worth. */
   private static final int SEEK_BYTES = 500;
 
@@ -85,6 +88,9 @@ final class GossipServer {
       if (last.head().number() > 0 && !isAllInFlight) {
         refs.add(ItemRef.lastHead(last, last.head().number() - first + 1, salt));
       }
+      log.runs()
+          .forEachEarlierRun(
+              EARLIER_RUNS, (end, pages) -> refs.add(ItemRef.lastHead(end, pages, salt)));
     }
     return refs;
   }

@@ -20,7 +20,7 @@ import repmesh.core.time.MeshClock;
 
 /** Every reporter's {@link HeardLog}, and how much of each log is wanted. */
 final class HeardLogs {
-  private static final long SILENT_MILLIS = Timing.HEARTBEAT_MILLIS + Timing.SPREAD_MILLIS;
+  static final long SILENT_MILLIS = Timing.HEARTBEAT_MILLIS + Timing.SPREAD_MILLIS;
 
   private final Membership membership;
   private final MeshClock clock;
@@ -40,6 +40,8 @@ final class HeardLogs {
   private int logsRelayed;
 
   private boolean skipsAhead;
+  private long skippedUntilMillis = NEVER;
+  private long startedMillis = Long.MAX_VALUE;
 
   HeardLogs(Membership membership, MeshClock clock, Rules rules, LongSupplier legacyEndMillis) {
     this.legacyEndMillis = legacyEndMillis;
@@ -91,14 +93,19 @@ final class HeardLogs {
     return log.mayBeat(clock.uptimeMillis(), membership.directory().roster().seatCount());
   }
 
-  /** Also of an item that a pull brought first, or its log would be pulled from then on. */
-  void relayed(int reporter, long stampMillis) {
+  /**
+   * Also of an item that a pull brought first, or its log would be pulled from then on. Tells
+   * whether the relay has moved on.
+   */
+  boolean relayed(int reporter, long stampMillis) {
     long beforeMillis = index.millis(reporter, HeardIndex.Stamp.RELAYED);
     if (stampMillis > beforeMillis
         && stampMillis <= index.millis(reporter, HeardIndex.Stamp.NEWEST)) {
       logsRelayed += beforeMillis == NEVER ? 1 : 0;
       index.set(reporter, HeardIndex.Stamp.RELAYED, stampMillis);
+      return true;
     }
+    return false;
   }
 
   /** A fork can only raise it, and does so with the seat's next heartbeat. */
@@ -129,13 +136,16 @@ final class HeardLogs {
   }
 
   /** Once in each tick. */
-  void reviewBacklog(long backlogMillis) {
+  void reviewBacklog(long backlogMillis, boolean newsWaits) {
+    startedMillis = Math.min(startedMillis, clock.nowMillis());
     backlog.review(
         backlogMillis,
+        newsWaits,
         clock.nowMillis(),
         () -> reachedByWide(HeardIndex.Stamp.NEWEST),
         () -> Math.max(logsRelayed, reachedByWide(HeardIndex.Stamp.RELAYED)));
     skipsAhead = isBehind() && awaitsRefill();
+    skippedUntilMillis = skipsAhead && newsWaits ? clock.nowMillis() : skippedUntilMillis;
   }
 
   /** See {@link Backlog#isBehind}. */
@@ -158,6 +168,19 @@ final class HeardLogs {
     return skipsAhead
         && lateMillis > Timing.SPREAD_MILLIS
         && stampMillis - index.millis(reporter, HeardIndex.Stamp.NEWEST) < lateMillis;
+  }
+
+  /** Whether it is a page from a time of skipping, whose heartbeat is outdated. */
+  boolean hasSkipped(ItemRef ref) {
+    return ref.sort() == ItemRef.Sort.PAGE_AND_HEARTBEAT
+        && ref.stampMillis() <= Math.min(skippedUntilMillis, of(ref.reporter()).newestMillis());
+  }
+
+  /**
+   * All its partners then offer much that it lacks, and their answers would put it behind again.
+   */
+  boolean hasJustSkipped() {
+    return clock.nowMillis() - skippedUntilMillis < Timing.SPREAD_MILLIS;
   }
 
   Backlog backlog() {
@@ -244,7 +267,8 @@ final class HeardLogs {
 
   private boolean awaitsRefill() {
     long wholeMillis = reachedByWide(HeardIndex.Stamp.HEARD_UNTIL);
-    return wholeMillis == NEVER || backlog.heardMillis() - wholeMillis > Timing.PROMISE_MILLIS;
+    return wholeMillis < startedMillis
+        || backlog.heardMillis() - wholeMillis > Timing.PROMISE_MILLIS;
   }
 
   private long reachedByWide(HeardIndex.Stamp stamp) {

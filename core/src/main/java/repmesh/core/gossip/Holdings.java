@@ -15,6 +15,7 @@ import repmesh.core.table.Salt;
 record Holdings(
     HeardLogs logs,
     PageCache cache,
+    SavedPages saved,
     ArrivalFeed feed,
     PageStore disk,
     BooleanSupplier isUnreadable) {
@@ -60,16 +61,23 @@ record Holdings(
 
   /** The highest page in the gap that this node has, in memory or on its disk. */
   @Nullable Page highestIn(PageGap gap) {
-    Page cached = cache.floor(gap.reporter(), gap.last());
+    int log = gap.reporter();
+    Page cached = cache.floor(log, gap.last());
     Page best = cached != null && gap.contains(cached) ? cached : null;
-    long number =
-        highestOnDisk(gap.reporter(), best == null ? gap.first() : best.number() + 1, gap.last());
-    StoredPage stored = number == 0 ? null : disk.get(gap.reporter(), number);
+    long first = best == null ? gap.first() : best.number() + 1;
+    long held = highestOnDisk(log, first, gap.last());
+    long heard = saved.floor(log, gap.last());
+    Page page = heard >= first && heard >= held ? saved.get(log, heard) : null;
+    if (page != null) {
+      return page;
+    }
+    StoredPage stored = held == 0 ? null : disk.get(log, held);
     return stored == null ? best : stored.page();
   }
 
-  boolean isOnDisk(int reporter, long number) {
-    return disk.shelf().ceiling(reporter, number) == number;
+  /** Whether it can serve the page without holding it. */
+  boolean hasHeard(int reporter, long number) {
+    return cache.has(reporter, number) || saved.floor(reporter, number) == number;
   }
 
   /** Or 0. The shelf looks only upwards, so this bisects, after one try at the very end. */

@@ -16,7 +16,6 @@ import repmesh.core.log.Heartbeat;
 import repmesh.core.log.Page;
 import repmesh.core.log.Sections;
 import repmesh.core.log.SignedHead;
-import repmesh.core.log.StoredPage;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.membership.Membership;
 import repmesh.core.roster.Reporter;
@@ -37,7 +36,9 @@ final class ItemIntake {
     CHECKED,
     RELAYED,
     /** Asked for, so it is not on its way to anyone else. */
-    FETCHED
+    FETCHED,
+    /** Checked and offered by an earlier run. */
+    SAVED
   }
 
   private enum Fit {
@@ -94,12 +95,16 @@ final class ItemIntake {
       diagnostics.count("pages_not_needed");
       return false;
     }
-    if (source != Source.CHECKED && !isGenuine(peer, signed)) {
+    if (source != Source.CHECKED && source != Source.SAVED && !isGenuine(peer, signed)) {
       return false;
     }
     boolean isRival = provesFork(item, fit);
     log.named(signed.head());
-    boolean isNewPage = page != null && fit == Fit.UNHEARD && !isRival && add(page, log);
+    boolean isNewPage = page != null && fit == Fit.UNHEARD && !isRival && add(page, log, source);
+    if (source == Source.SAVED) {
+      diagnostics.count("pages_replayed");
+      return isNewPage;
+    }
     if (heartbeat != null) {
       log.beat(heartbeat);
       logs.changed(log);
@@ -209,12 +214,14 @@ final class ItemIntake {
   private @Nullable SignedHead ownAt(SignedHead other, boolean mayReadDisk) {
     long number = other.head().number();
     SignedHead own = holdings.signedAt(other.reporter(), number);
-    StoredPage stored =
-        own == null && mayReadDisk ? holdings.disk().get(other.reporter(), number) : null;
-    return stored == null ? own : stored.page().signed();
+    Page stored =
+        own == null && mayReadDisk
+            ? holdings.highestIn(new PageGap(other.reporter(), number, number))
+            : null;
+    return stored == null ? own : stored.signed();
   }
 
-  private boolean add(Page page, HeardLog log) {
+  private boolean add(Page page, HeardLog log, Source source) {
     log.add(page);
     logs.index().add(page);
     if (!counts(page)) {
@@ -225,7 +232,10 @@ final class ItemIntake {
     }
     logs.count(page, allowanceFor(page));
     logs.changed(log);
-    holdings.cache().add(page, clock.uptimeMillis());
+    if (source != Source.SAVED) {
+      holdings.cache().add(page, clock.uptimeMillis());
+      holdings.saved().add(page, clock.nowMillis());
+    }
     listener.page(page, entriesOf(page));
     return true;
   }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.Hash;
 import repmesh.core.log.ForkProof;
@@ -97,6 +98,15 @@ final class PageRuns {
 
   long firstOfLastRun() {
     return Math.max(1, top.firstNumber);
+  }
+
+  /** Visits so many runs below the last, the newest first: each one's last head, and its length. */
+  void forEachEarlierRun(int most, ObjLongConsumer<SignedHead> visitor) {
+    runs.headMap(top.firstNumber, false).reversed().values().stream()
+        .filter(run -> run.lastNumber > 0)
+        .limit(most)
+        .forEach(run ->
+            visitor.accept(run.last.signed, run.lastNumber - Math.max(1, run.firstNumber) + 1));
   }
 
   /** The signed head of a page at either end of a run. */

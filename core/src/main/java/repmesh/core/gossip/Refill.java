@@ -101,6 +101,7 @@ final class Refill {
   private long lagMillis;
   private boolean isOutOfTouch;
   private int roundsSinceReview;
+  private boolean yieldsToReplay;
 
   Refill(
       Peers peers,
@@ -125,6 +126,15 @@ final class Refill {
     return sweptMillis;
   }
 
+  /**
+   * While this node's own disk has pages at hand, to fetch them would cost ten times as much. Only
+   * its own log is asked for then, no sweep ends, and no holder is given up.
+   */
+  void yieldToReplay(boolean yields) {
+    yieldsToReplay = yields;
+    servedMillis = yields ? patience.nowMillis() : servedMillis;
+  }
+
   /** Takes a partner's word for the run of pages that it has heard, if the offer names one. */
   void heardBy(int peer, ItemRef ref) {
     long first = ref.number() - ref.runPages() + 1;
@@ -143,9 +153,9 @@ final class Refill {
    * get, and to pull that would bring it twice, and as fast as the news.
    */
   boolean takesOver(int peer, ItemRef ref) {
-    PageSearch search =
-        isOutOfTouch && ref.sort() == ItemRef.Sort.PAGE ? searches.get(ref.reporter()) : null;
+    PageSearch search = isOutOfTouch ? searches.get(ref.reporter()) : null;
     return search != null
+        && (ref.sort() == ItemRef.Sort.PAGE || logs.hasSkipped(ref))
         && !search.log().runs().has(ref.number())
         && search.takesOver(peer, ref.number());
   }
@@ -172,7 +182,8 @@ final class Refill {
     offersSweptMillis = offersMillis;
     searches.values().removeIf(search -> !logs.lacksAny(search.log(), 1, Long.MAX_VALUE));
     ask();
-    sweptMillis = Math.max(sweptMillis, Math.min(offersMillis, owedSinceMillis()));
+    long reachedMillis = Math.min(offersMillis, owedSinceMillis());
+    sweptMillis = yieldsToReplay ? sweptMillis : Math.max(sweptMillis, reachedMillis);
     lagMillis = meshMillis - sweptMillis;
   }
 
@@ -267,7 +278,8 @@ final class Refill {
         holdings.cache().isBusy() ? 0 : (logs.isBehind() ? 1 : MAX_QUESTIONS) - questions.size();
     for (PageSearch search : room <= 0 ? List.<PageSearch>of() : List.copyOf(searches.values())) {
       int reporter = search.log().reporter();
-      if (search.isToBegin(patience.nowMillis()) && begun++ >= room * BEGUN_PER_QUESTION) {
+      if ((yieldsToReplay && reporter != peers.self())
+          || (search.isToBegin(patience.nowMillis()) && begun++ >= room * BEGUN_PER_QUESTION)) {
         continue;
       }
       int holder =

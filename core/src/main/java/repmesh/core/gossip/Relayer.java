@@ -30,6 +30,7 @@ final class Relayer {
   private final Routes routes;
   private final Holdings holdings;
   private final ItemIntake intake;
+  private final RelayLinks links;
   private final Int2LongMap relayedPage = new Int2LongOpenHashMap();
   private final Int2LongMap relayedMillis = new Int2LongOpenHashMap();
   private final List<Item> bundle = new ArrayList<>();
@@ -43,7 +44,12 @@ final class Relayer {
     this.routes = routes;
     this.holdings = holdings;
     this.intake = intake;
+    links = new RelayLinks(peers);
     peers.on(MessageType.RELAY, GossipMessage.Relay::read, this::onRelay);
+  }
+
+  RelayLinks links() {
+    return links;
   }
 
   /**
@@ -52,22 +58,27 @@ final class Relayer {
    * link's work.
    */
   private void onRelay(int peer, GossipMessage.Relay relay) {
-    // What comes from its author is owed to the cell.
-    Predicate<Item> isWanted =
-        item ->
-            item.reporter() == peer
-                || !holdings.logs().skips(item.reporter(), item.signed().stampMillis());
     received.add(
-        new Received(
-            peer,
-            holdings.logs().skipsAhead()
-                ? relay.items().stream().filter(isWanted).toList()
-                : relay.items()));
+        new Received(peer, holdings.logs().skipsAhead() ? unskipped(peer, relay) : relay.items()));
     if (peers.backlogMillis() == 0
         || received.size() == BUNDLES_TOGETHER
         || relay.items().size() > SMALL_BUNDLE_ITEMS) {
       hearReceived(each -> each.peer == peer);
     }
+  }
+
+  /** What comes from its author is owed to the cell. */
+  private List<Item> unskipped(int peer, GossipMessage.Relay relay) {
+    var wanted = new ArrayList<Item>();
+    for (Item item : relay.items()) {
+      if (item.reporter() != peer
+          && holdings.logs().skips(item.reporter(), item.signed().stampMillis())) {
+        links.broughtNews(peer, item.wireBytes());
+      } else {
+        wanted.add(item);
+      }
+    }
+    return wanted;
   }
 
   /** Comes before the core concludes anything from the frames that it has been given. */
@@ -103,8 +114,9 @@ final class Relayer {
   void hear(int peer, Item item, ItemIntake.Source source) {
     boolean isNew = intake.take(peer, item, source);
     // Or any peer could pose as a slow relay, for which a node that is behind would wait.
-    if (peer == item.reporter() || routes.isSeatOfOwnCell(peer)) {
-      holdings.logs().relayed(item.reporter(), item.signed().stampMillis());
+    if ((peer == item.reporter() || routes.isSeatOfOwnCell(peer))
+        && holdings.logs().relayed(item.reporter(), item.signed().stampMillis())) {
+      links.broughtNews(peer, item.wireBytes());
     }
     if (peer != item.reporter() || (peer == peers.self() && !routes.isOwnWitness())) {
       return;

@@ -116,7 +116,7 @@ final class Sweeps {
     waitedMillis += backlog.ticksPerRound() * Timing.TICK_MILLIS;
     boolean isDue =
         waitedMillis
-            >= (backlog.isBehind() ? periodWhileBehind(backlog.lagMillis()) : PERIOD_MILLIS);
+            >= (backlog.isBehind() ? periodWhileBehind(backlog.ownLagMillis()) : PERIOD_MILLIS);
     waitedMillis = isDue ? 0 : waitedMillis;
     return isDue;
   }
@@ -214,7 +214,7 @@ final class Sweeps {
             : ref.stampMillis();
     long key = salt.mix(salt.mix(ref.reporter(), stampMillis), ref.number());
     Long firstMillis = pulledMillis.putIfAbsent(key, patience.nowMillis());
-    if (firstMillis == null || !holdings.logs().isBehind()) {
+    if (firstMillis == null || !(holdings.logs().isBehind() || holdings.logs().hasJustSkipped())) {
       return firstMillis == null || patience.isLate(firstMillis);
     }
     if (patience.hasTimedOut(firstMillis)) {

@@ -12,6 +12,11 @@ public interface Disk {
   /** Whole pages, kept until an operator archives them. Covered by {@link #sync}. */
   Shelf vault();
 
+  /** The cache of heard pages. A node asks for it once, at its start. */
+  default Spool spool() {
+    return Spool.NONE;
+  }
+
   /** Replaces a named value, atomically. Covered by {@link #sync}. One of 64 MiB fails the disk. */
   void save(String name, byte[] value);
 

@@ -23,6 +23,11 @@ public interface PeerLinks {
     return 0;
   }
 
+  /** Whether some of those frames are this peer's. */
+  default boolean hasUnread(int peer) {
+    return backlogMillis() > 0;
+  }
+
   /** From now on, links are to those in {@code directory} who are not retired, and only those. */
   void admit(Directory directory);
 

@@ -1,5 +1,6 @@
 package repmesh.core.host;
 
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -30,6 +31,7 @@ public final class Peers {
   private final Diagnostics diagnostics;
   private final Map<MessageType, Handler<ByteReader>> handlers = new EnumMap<>(MessageType.class);
   private final Deque<byte[]> toSelf = new ArrayDeque<>();
+  private final Int2LongOpenHashMap receivedBytes = new Int2LongOpenHashMap();
 
   public Peers(int self, PeerLinks links, Clock clock, Diagnostics diagnostics) {
     this.self = self;
@@ -76,6 +78,16 @@ public final class Peers {
     return links.backlogMillis();
   }
 
+  /** See {@link PeerLinks#hasUnread}. */
+  public boolean hasUnread(int peer) {
+    return peer != self && links.hasUnread(peer);
+  }
+
+  /** All that the peer has sent since the start, even if it was dropped. */
+  public long bytesFrom(int peer) {
+    return receivedBytes.get(peer);
+  }
+
   /** Whether the peer may be sent a large answer now. Charge it for the answer. */
   public boolean mayServe(int peer) {
     return peer == self || (limiter.mayBeServed(peer) && !links.isCongested(peer));
@@ -102,6 +114,7 @@ public final class Peers {
 
   /** Charges for a frame before it is decoded. If this says false, the frame is dropped. */
   public boolean admit(int peer, int frameBytes) {
+    receivedBytes.addTo(peer, FRAME_BYTES + frameBytes);
     if (!limiter.mayBeHeard(peer)) {
       diagnostics.count("messages_ignored");
       return false;

@@ -102,6 +102,14 @@ public final class PackedEntries extends AbstractList<Entry> implements RandomAc
     return field(index, 1);
   }
 
+  public long totalConfidence() {
+    long total = 0;
+    for (int i = 0; i < size(); i++) {
+      total += confidence(i);
+    }
+    return total;
+  }
+
   private int field(int index, int place) {
     return (int) (words[index * WORDS + 2] >>> (place * Byte.SIZE)) & 0xff;
   }

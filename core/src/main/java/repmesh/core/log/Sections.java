@@ -23,7 +23,8 @@ public record Sections(byte[] bytes) {
     FINALITY,
     POLICY,
     STATUS,
-    OUTCOMES
+    OUTCOMES,
+    PARTIAL_WATERMARK
   }
 
   /** An empty section is left out. */

@@ -30,8 +30,8 @@ class BusyNodesTest {
   private final TestMesh mesh = TestMesh.ready(7, 1);
 
   @ParameterizedTest
-  @ValueSource(ints = {5, 60})
-  @KnownBug(value = "slow-refill", cases = "60")
+  @ValueSource(ints = {5, 60, 600})
+  @KnownBug(value = "slow-fresh-at-size", cases = "600")
   void aRestartOfAllEndsInTwentySecondsHoweverLongTheLoadHasRun(int pastSeconds) {
     double usual = checksPerSecondOver(pastSeconds);
     mesh.nodes().forEach(TestNode::kill);

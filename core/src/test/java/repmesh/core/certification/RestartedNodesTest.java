@@ -10,17 +10,26 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.decision.state.State;
+import repmesh.core.gossip.RelayFrames;
+import repmesh.core.host.Signatures;
 import repmesh.core.host.Timing;
+import repmesh.core.log.Head;
+import repmesh.core.log.Heartbeat;
 import repmesh.core.log.entry.Kind;
+import repmesh.core.log.entry.Prefix;
 import repmesh.core.status.Condition;
 import repmesh.core.testing.Bursts;
+import repmesh.core.testing.FakeSigner;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
+import repmesh.core.wire.Message;
 import repmesh.core.wire.MessageType;
-import repmesh.testing.KnownBug;
 
 /** What is owed just after a restart. The cases that pass are the controls. */
 class RestartedNodesTest {
+  /** One verdict short of a block. */
+  private static final Prefix NEARLY = Story.prefix(1);
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aNodeGetsBlocksThroughItsOneHonestNeighbour(boolean restarts) {
@@ -116,11 +125,101 @@ class RestartedNodesTest {
   /** Pages that do not come stand for a refill that takes as long as the cut. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @KnownBug(value = "stale-in-a-cut-after-restart", cases = "true")
   void aWideMajorityStaysFreshInACutWhileTwoOfItRefill(boolean refillIsSlow) {
+    Story story = twoOfTenRefilling(refillIsSlow);
+
+    story.mesh.cut(seat -> seat >= 2 && seat < 5);
+
+    story.always(25_000, node -> node.number() < 5 || Story.isFresh(node));
+  }
+
+  @Test
+  void andCertifiesANewBlockMeanwhile() {
+    Story story = twoOfTenRefilling(true);
+    story.mesh.cut(seat -> seat >= 2 && seat < 5);
+    story.mesh.run(15_000);
+
+    story.say(Kind.ATTACK, TARGET, 5, 8);
+
+    story.await(node ->
+        node.number() < 5 || (Story.isFresh(node) && node.core().decisions().isCertified(TARGET)));
+  }
+
+  @Test
+  void butSaysStaleIfTooFewAreWholeToCertifyOne() {
+    Story story = twoOfTenRefilling(true);
+    story.mesh.cut(seat -> seat >= 2 && seat < 6);
+    story.always(15_000, node -> node.number() < 6 || Story.isFresh(node));
+
+    story.say(Kind.ATTACK, TARGET, 6, 9);
+
+    story.await(node -> !Story.isFresh(node));
+  }
+
+  @Test
+  void seatsThatRefillMakeNobodyTurnFresh() {
+    Story story = twoOfTenRefilling(true);
+    story.mesh.cut(seat -> seat < 5);
+    story.mesh.run(Timing.PROMISE_MILLIS);
+
+    story.mesh.cut(seat -> seat >= 2 && seat < 5);
+
+    story.always(25_000, node -> !Story.isFresh(node));
+  }
+
+  /** The two hear both sides, and pass on only heartbeats. */
+  @Test
+  void norStayFreshWithoutPagesThatOnlyTheyReach() {
+    Story story = twoOfTenRefilling(true);
+    story.mesh.cut(seat -> seat >= 2 && seat < 5);
+    story.say(Kind.ATTACK, TARGET, 2, 5);
+    story.mesh.run(15_000);
+
+    Set<MessageType> withPages =
+        Set.of(MessageType.REFILL, MessageType.PROOF, MessageType.STORE, MessageType.FORWARD);
+    story.mesh.filter((_, _, frame) -> !withPages.contains(MessageType.of(frame)));
+    story.mesh.connect((one, other) -> Math.min(one, other) < 2 || (one < 5) == (other < 5));
+    story.mesh.run(Timing.PROMISE_MILLIS + Timing.SPREAD_MILLIS);
+
+    story.always(15_000, Story::blocksIfFresh);
+  }
+
+  /**
+   * Liars carry its heartbeats across the cut, and hide all else. It lacks the earlier verdicts.
+   */
+  @Test
+  void norWithoutADecidingPageThatOneOfThemHasHeard() {
+    Story story = twoOfTenRefilling(true);
+    story.mesh.cut(seat -> seat < 5);
+    story.say(Kind.ATTACK, NEARLY, 2, 3);
+    TestNode refilling = story.mesh.node(0);
+    var signatures =
+        new Signatures(
+            story.mesh.founders().roster().meshId(), FakeSigner.numbered(0), FakeSigner.VERIFIER);
+    assertThat(refilling.core().decisions().decide(NEARLY).support()).isEqualTo(0.1);
+
+    for (long millis = 0; millis < Timing.PROMISE_MILLIS; millis += 500) {
+      Message beat =
+          RelayFrames.of(
+              Heartbeat.sign(
+                  signatures,
+                  0,
+                  refilling.core().meshMillis(),
+                  Head.NONE,
+                  refilling.core().sections()));
+      story.mesh.inject(9, 5, beat);
+      story.mesh.run(500);
+    }
+
+    assertThat(story.mesh.node(6).core().silenceMillis(0)).isLessThan(Timing.SPREAD_MILLIS);
+    assertThat(story.honest()).noneMatch(Story::isFresh);
+  }
+
+  private static Story twoOfTenRefilling(boolean refillIsSlow) {
     var story = new Story(10, 1);
     List<TestNode> restarted = story.mesh.nodes().subList(0, 2);
     restarted.forEach(TestNode::kill);
+    story.say(Kind.ATTACK, NEARLY, 8, 10);
     for (int page = 0; page < 20; page++) {
       Bursts.post(story.mesh, Kind.ATTACK, 1, List.of(TARGET), IntStream.range(2, 10).toArray());
       story.mesh.run(3_000);
@@ -129,10 +228,7 @@ class RestartedNodesTest {
     story.mesh.filter((_, to, frame) -> to >= 2 || !slow.contains(MessageType.of(frame)));
     restarted.forEach(TestNode::start);
     story.await(Story::isFresh);
-
-    story.mesh.cut(seat -> seat >= 2 && seat < 5);
-
-    story.always(25_000, node -> node.number() < 5 || Story.isFresh(node));
+    return story;
   }
 
   @Test

@@ -106,7 +106,9 @@ class SavedHistoryTest {
     story.mesh.run(300_000);
     shared.kill();
     MemoryFolder.Content files = shared.data().backup();
-    shared.data().restore(new MemoryFolder.Content(files.values(), files.pages(), written));
+    shared
+        .data()
+        .restore(new MemoryFolder.Content(files.values(), files.pages(), written, files.spooled()));
     shared.data().report(null);
     shared.loseHistoryBesideKey();
 

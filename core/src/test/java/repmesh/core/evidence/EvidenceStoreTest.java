@@ -247,7 +247,8 @@ class EvidenceStoreTest {
   @Test
   void aFloodOfNewPrefixesThatWouldFillTheMemoryCostsOnlyTheFlooders() {
     long mostBytes = 4 << 20;
-    var store = new EvidenceStore(RULES, weights(20), new Salt(1), Worker.AT_ONCE, mostBytes);
+    var store = new EvidenceStore(RULES, weights(20), new Salt(1));
+    store.limitTo(mostBytes);
     for (int second = 0; second < 600; second++) {
       long now = START_MILLIS + 1_000L * second;
       store.file(3 + second % 17, now, accusations(0, 500));
@@ -267,7 +268,8 @@ class EvidenceStoreTest {
   @ValueSource(ints = {0, 19})
   @KnownBug(value = "flood", cases = "19")
   void aFloodThatStaysBelowTheBusiestSeatsCostsThemNoVerdict(int liars) {
-    var store = new EvidenceStore(RULES, weights(100), new Salt(1), Worker.AT_ONCE, 4 << 20);
+    var store = new EvidenceStore(RULES, weights(100), new Salt(1));
+    store.limitTo(4 << 20);
     int busy = 21;
     IntStream.range(0, busy).forEach(seat -> store.file(seat, START_MILLIS, accusations(0, 1)));
     int next = 1;
@@ -281,6 +283,23 @@ class EvidenceStoreTest {
     }
 
     assertThat(reportersOf(store, 0)).hasSize(busy);
+  }
+
+  /** The horizon stands still while the mesh is stale, which the loss of live verdicts prolongs. */
+  @Test
+  void verdictsPastTheirLifeMakeRoomBeforeThoseOfTheBusiestSeat() {
+    var store = new EvidenceStore(RULES, weights(100), new Salt(1));
+    store.limitTo(1 << 20);
+    IntStream.range(1, 7)
+        .forEach(seat -> store.file(seat, START_MILLIS, accusations(10_000 * seat, 1_000)));
+    long now = START_MILLIS + LIFE_MILLIS + 120_000;
+
+    store.file(0, now, accusations(0, 3_000));
+    settle(store, now, heard);
+
+    assertThat(store.takenBytes()).isLessThan(1 << 20);
+    assertThat(reportersOf(store, 0)).containsExactly(0);
+    assertThat(store.lacksLiveVerdicts()).isFalse();
   }
 
   private static Set<Integer> reportersOf(EvidenceStore store, int number) {

@@ -140,13 +140,12 @@ final class GossipNode implements Gossip.Listener, Clock, PeerLinks {
             membership,
             clock,
             pages,
-            machine.disk()::mayHidePages,
+            machine.disk(),
             machine.random(),
             diagnostics,
             mesh.rules,
             () -> mesh.horizonMillis,
             () -> Timing.NEVER,
-            _ -> Long.MAX_VALUE,
             this);
     peers.on(MessageType.STORE, Page::read, (_, page) -> hold(page));
     run = new Run(peers, membership, clock, gossip, diagnostics);
@@ -286,6 +285,11 @@ final class GossipNode implements Gossip.Listener, Clock, PeerLinks {
       return Timing.PROMISE_MILLIS;
     }
     return unread.isEmpty() ? 0 : mesh.nowMillis() - drainedMillis;
+  }
+
+  @Override
+  public boolean hasUnread(int peer) {
+    return unread.containsKey(peer);
   }
 
   @Override

@@ -1,7 +1,6 @@
 package repmesh.core.gossip;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static repmesh.core.host.Timing.NEVER;
 
 import org.junit.jupiter.api.Test;
 import repmesh.core.host.Timing;
@@ -11,28 +10,18 @@ import repmesh.core.testing.TestMesh;
 
 class PageCacheTest {
   private final Roster roster = new GossipMesh(3, 3, 1).roster.roster();
-  private final PageCache cache = new PageCache(_ -> Long.MAX_VALUE);
+  private final PageCache cache = new PageCache();
 
   @Test
   void aFloodIsRefusedAndPushesOutNothingThatPartnersMayStillPull() {
     flood();
-    cache.expire(Timing.SPREAD_MILLIS, NEVER, (_, _) -> false);
+    cache.expire(Timing.SPREAD_MILLIS);
     assertThat(cache.has(0, 1)).isTrue();
     assertThat(cache.hasRoomFor(0)).isFalse();
     assertThat(cache.hasRoomFor(1)).isTrue();
-    cache.expire(PageCache.KEEP_MILLIS, NEVER, (_, _) -> false);
+    cache.expire(PageCache.KEEP_MILLIS);
     assertThat(cache.floor(0, Long.MAX_VALUE)).isNull();
     assertThat(cache.hasRoomFor(0)).isTrue();
-  }
-
-  @Test
-  void unstoredPagesStayUntilTheHorizonAndTheGreediestLogLosesItsFirst() {
-    flood();
-    cache.expire(PageCache.KEEP_MILLIS, TestMesh.START_MILLIS, (_, _) -> true);
-    assertThat(cache.get(0, 1)).isNull();
-    assertThat(cache.get(1, 1)).isNotNull();
-    cache.expire(PageCache.KEEP_MILLIS, TestMesh.START_MILLIS + 1, (_, _) -> true);
-    assertThat(cache.get(1, 1)).isNull();
   }
 
   /** One small page of log 1, and as many of the largest of log 0 as fit. */

@@ -18,7 +18,6 @@ import repmesh.core.log.Sections;
 import repmesh.core.log.SignedHead;
 import repmesh.core.roster.Cells;
 import repmesh.core.wire.MessageType;
-import repmesh.testing.KnownBug;
 
 class SlowNodeTest {
   private static final int SEATS = 40;
@@ -125,6 +124,23 @@ class SlowNodeTest {
   }
 
   @Test
+  void alsoIfThatLogGoesOn() {
+    var mesh = GossipMesh.running(16, 1);
+    GossipNode late = mesh.node(0);
+    makeLate(mesh, late);
+    mesh.write(3_000, _ -> true, ENTRIES);
+    mesh.node(5).kill();
+
+    var pages = new ArrayList<Page>();
+    for (int step = 0; step < 60; step++) {
+      pages.add(mesh.node(5).signer.next(mesh.nowMillis() + 1, 1));
+      mesh.slip(2, 3, pages.getLast());
+      mesh.write(500, _ -> true, ENTRIES);
+      assertThat(late.hasHeard(pages.subList(0, Math.max(0, step - 18)))).isTrue();
+    }
+  }
+
+  @Test
   void aFloodStopsNoSweep() {
     var mesh = GossipMesh.running(SEATS, 1);
     mesh.running().forEach(node -> node.isFlooded = true);
@@ -182,9 +198,9 @@ class SlowNodeTest {
     mesh.awaitHeard(Timing.PROMISE_MILLIS, _ -> true, pages);
   }
 
-  @Test
-  @KnownBug("slow-relay")
-  void liarsWhoFloodANodeAndRelayToItAtHalfSpeedHoldBackNoPage() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void liarsWhoFloodANodeAndRelayToItAtHalfSpeedHoldBackNoPage(boolean onTheRelaysLinks) {
     var mesh = GossipMesh.running(2 * SEATS, 1);
     GossipNode flooded = mesh.node(0);
     Cells cells = flooded.membership().directory().cells();
@@ -206,6 +222,15 @@ class SlowNodeTest {
           flooded.receive(1_000 + mesh.nowMillis() - fromMillis, from, frame);
           return null;
         };
+    if (onTheRelaysLinks) {
+      flooded.bytesPerMilli = 2_000;
+      byte[] junk = Arrays.copyOf(GossipMessage.Relay.EMPTY.toFrame(), 10_000);
+      for (long millis = 0; millis < 26_000; millis += 10) {
+        for (int liar : liars) {
+          flooded.receive(millis, liar, junk);
+        }
+      }
+    }
     mesh.run(15_000);
 
     List<Page> pages = mesh.write(500, seat -> seat != 0 && !liars.contains(seat), ENTRIES);

@@ -1,6 +1,7 @@
 package repmesh.core.testing;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import repmesh.core.host.Disk;
 import repmesh.core.host.SegmentLog;
 import repmesh.core.host.Shelf;
 import repmesh.core.host.SideRecord;
+import repmesh.core.host.Spool;
 
 /** A folder in memory, behind every storage port. A power cut loses what was not synced. */
 public final class MemoryFolder implements Disk, Shelf, SegmentLog {
@@ -19,15 +21,23 @@ public final class MemoryFolder implements Disk, Shelf, SegmentLog {
   public record Content(
       Map<String, byte[]> values,
       NavigableMap<Place, byte[]> pages,
-      NavigableMap<Place, byte[]> records) {
+      NavigableMap<Place, byte[]> records,
+      List<Spooled> spooled) {
     public static Content empty() {
-      return new Content(new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
+      return new Content(new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), new ArrayList<>());
     }
 
     Content copy() {
-      return new Content(new TreeMap<>(values), new TreeMap<>(pages), new TreeMap<>(records));
+      return new Content(
+          new TreeMap<>(values),
+          new TreeMap<>(pages),
+          new TreeMap<>(records),
+          new ArrayList<>(spooled));
     }
   }
+
+  /** A record of the spool. */
+  public record Spooled(long segment, Place place, byte[] record) {}
 
   /** A page in a log, or a record in a segment. */
   public record Place(long group, long number) implements Comparable<Place> {
@@ -48,6 +58,8 @@ public final class MemoryFolder implements Disk, Shelf, SegmentLog {
   private @Nullable String failure;
   private boolean isUnreadable;
   private boolean isSlow;
+  private @Nullable MemorySpool spool;
+  private Runnable onReplay = () -> {};
 
   public MemoryFolder(Consumer<Runnable> afterSync) {
     this.afterSync = afterSync;
@@ -62,6 +74,9 @@ public final class MemoryFolder implements Disk, Shelf, SegmentLog {
     unsynced.clear();
     durable = backup.copy();
     visible = backup.copy();
+    if (spool != null) {
+      spool.keepOnly(visible.spooled);
+    }
   }
 
   /** Moves a log's first pages off this disk, as an operator does. */
@@ -123,6 +138,23 @@ public final class MemoryFolder implements Disk, Shelf, SegmentLog {
   @Override
   public Shelf vault() {
     return this;
+  }
+
+  @Override
+  public Spool spool() {
+    spool = new MemorySpool(this, visible.spooled, () -> onReplay.run());
+    return spool;
+  }
+
+  /** Changes the records of the spool, while the node is down. */
+  public void editSpool(Consumer<List<Spooled>> edit) {
+    flush();
+    edit.accept(durable.spooled);
+    visible = durable.copy();
+  }
+
+  void onEachReplayedPage(Runnable task) {
+    onReplay = task;
   }
 
   @Override
@@ -211,7 +243,7 @@ public final class MemoryFolder implements Disk, Shelf, SegmentLog {
     }
   }
 
-  private void write(Consumer<Content> change) {
+  void write(Consumer<Content> change) {
     change.accept(visible);
     unsynced.add(change);
     writes++;

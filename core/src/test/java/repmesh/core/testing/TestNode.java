@@ -206,9 +206,13 @@ public final class TestNode implements MeshCore.Listener, Clock, PeerLinks {
     frameMillis = millis;
   }
 
-  /** It does nothing else while it checks a signature. */
+  /**
+   * It does nothing else while it checks a signature. A page of its own spool costs an eighth of
+   * that, as on a real node (journal/slow-refill.md).
+   */
   public void checkEachSecond(double signatures) {
     checkMillis = 1_000 / signatures;
+    data.onEachReplayedPage(() -> work(checkMillis / 8));
   }
 
   public long signaturesChecked() {
@@ -217,15 +221,19 @@ public final class TestNode implements MeshCore.Listener, Clock, PeerLinks {
 
   private boolean verify(Key key, byte[] message, byte[] signature) {
     checks++;
-    if (checkMillis > 0) {
+    work(checkMillis);
+    return FakeSigner.VERIFIER.verify(key, message, signature);
+  }
+
+  private void work(double millis) {
+    if (millis > 0) {
       if (!isChecking()) {
         idleMillis = mesh.nowMillis();
         checkingUntilMillis = (double) idleMillis;
       }
-      checkingUntilMillis += checkMillis;
+      checkingUntilMillis += millis;
       pausedUntilMillis = Math.max(pausedUntilMillis, (long) checkingUntilMillis);
     }
-    return FakeSigner.VERIFIER.verify(key, message, signature);
   }
 
   private boolean isChecking() {

@@ -49,6 +49,8 @@ final class Link {
   /** By then its sender has asked again, or has turned to someone else. */
   private static final int STALE_TICKS = 2 * TICKS_A_SECOND;
 
+  private static final long NO_TURN = Long.MIN_VALUE;
+
   /** With this much waiting for the core, the socket is left unread. */
   private static final int READ_AHEAD_BYTES = 64 << 10;
 
@@ -102,6 +104,10 @@ final class Link {
   private final Owner owner;
   private final Traffic traffic;
   private final Intake intake;
+
+  /** The turn since which the socket may be read again, if its last read left bytes behind. */
+  private long fullReadTurn = NO_TURN;
+
   private final Meter meter = new Meter();
   private boolean writing;
   private boolean answered;
@@ -133,7 +139,9 @@ final class Link {
         .config()
         .setTcpNoDelay(true)
         .setRecvByteBufAllocator(
-            new ReadSizes(() -> !traffic.hasReadEnoughForATurn() || intake.awaitsUrgent()))
+            new ReadSizes(
+                () -> !traffic.hasReadEnoughForATurn() || intake.awaitsUrgent(),
+                isFull -> fullReadTurn = isFull ? traffic.turns : NO_TURN))
         .setMessageSizeEstimator(() -> out -> out instanceof ByteBuf bytes ? bytes.capacity() : 0)
         .setWriteBufferWaterMark(UNSENT);
     channel.pipeline().addLast(meter, new Frames());
@@ -179,8 +187,14 @@ final class Link {
     return intake.hasFrame(priority);
   }
 
+  /** Half a frame is none, unless the socket has more: a peer can send that and stop. */
+  boolean hasUnread() {
+    return intake.hasFrame(Priority.PROMPT) || fullReadTurn + 2 >= traffic.turns;
+  }
+
   byte[] takeFrame(Priority priority) {
     byte[] frame = intake.takeFrame(priority);
+    fullReadTurn = fullReadTurn == NO_TURN ? NO_TURN : traffic.turns;
     readOnIfThereIsRoom();
     return frame;
   }

@@ -167,6 +167,13 @@ public final class Network implements PeerLinks, AutoCloseable {
   }
 
   @Override
+  public boolean hasUnread(int number) {
+    Peer peer = switchboard.peer(number);
+    Link link = peer == null ? null : peer.link;
+    return link != null && link.hasUnread();
+  }
+
+  @Override
   public void admit(Directory directory) {
     switchboard.admit(directory);
     thread.keepBeat(
@@ -228,6 +235,7 @@ public final class Network implements PeerLinks, AutoCloseable {
 
   private long turn(LongSupplier poll) {
     turnsSinceFullRead = traffic.hasReadEnoughForATurn() ? 0 : turnsSinceFullRead + 1;
+    traffic.turns++;
     long framesBefore = traffic.messagesIn;
     traffic.bytesInAtLastTurn = traffic.bytesIn;
     // On a slow machine, reading the sockets must not outrun the reading of what they brought.

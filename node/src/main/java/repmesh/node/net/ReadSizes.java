@@ -2,6 +2,7 @@ package repmesh.node.net;
 
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * Says how much to read from a socket at a time. Every ready socket is read before the core's next
@@ -14,15 +15,25 @@ final class ReadSizes extends DefaultMaxMessagesRecvByteBufAllocator {
 
   private final BooleanSupplier mayReadMuch;
 
-  ReadSizes(BooleanSupplier mayReadMuch) {
+  /** Is told after each read whether that filled its buffer. */
+  private final Consumer<Boolean> onRead;
+
+  ReadSizes(BooleanSupplier mayReadMuch, Consumer<Boolean> onRead) {
     super(2);
     this.mayReadMuch = mayReadMuch;
+    this.onRead = onRead;
   }
 
   @Override
   @SuppressWarnings("deprecation") // Netty has no other type to return.
   public Handle newHandle() {
     return new MaxMessageHandle() {
+      @Override
+      public void lastBytesRead(int bytes) {
+        super.lastBytesRead(bytes);
+        onRead.accept(bytes == attemptedBytesRead());
+      }
+
       @Override
       public int guess() {
         return mayReadMuch.getAsBoolean() && lastBytesRead() >= SMALL_BYTES

@@ -7,6 +7,7 @@ import java.util.TreeMap;
 final class Traffic {
   private static final int TURN_BYTES = 256 << 10;
 
+  long turns;
   long bytesIn;
   long bytesInAtLastTurn;
   long bytesOut;

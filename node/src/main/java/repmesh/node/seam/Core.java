@@ -3,6 +3,7 @@ package repmesh.node.seam;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -47,6 +48,8 @@ public final class Core {
   /** The most entries in one request. */
   public static final int MAX_REQUEST = MeshCore.MAX_REQUEST;
 
+  private final ConfidenceBudget budget = new ConfidenceBudget();
+  private final long startNanos = System.nanoTime();
   private final MeshCore core;
   private final RunningRules rules;
   private final Runnable serving;
@@ -90,7 +93,13 @@ public final class Core {
   /** Logs the entries, whole or not at all. Answers once, within 5 s. */
   public void post(List<Entry> entries, @Nullable String idempotencyKey, Consumer<Outcome> done) {
     if (!intercepts.test(entries, done)) {
-      core.post(entries, idempotencyKey, done);
+      boolean isAdmitted =
+          budget.admits(
+              entries.stream().mapToLong(Entry::confidence).sum(),
+              core.confidenceHeard(),
+              core.rosterInForce().seatCount(),
+              TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+      core.post(entries, idempotencyKey, isAdmitted, done);
     }
   }
 

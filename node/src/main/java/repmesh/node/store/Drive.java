@@ -25,6 +25,10 @@ class Drive {
     file.force(false);
   }
 
+  long freeBytes(Path folder) {
+    return folder.toFile().getUsableSpace();
+  }
+
   void rename(Path from, Path to) throws IOException {
     Files.move(from, to, StandardCopyOption.ATOMIC_MOVE);
   }

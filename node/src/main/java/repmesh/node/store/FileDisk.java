@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Disk;
 import repmesh.core.host.SegmentLog;
 import repmesh.core.host.Shelf;
+import repmesh.core.host.Spool;
 import repmesh.node.logbook.Logbook;
 import repmesh.node.store.WatchedReads.HungException;
 
@@ -52,6 +53,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   private final JournalScrub journalScrub;
 
   private final FileSegmentLog segments;
+  private final FileSpool spool;
   private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean callbackQueued = new AtomicBoolean();
   private int waiterCount;
@@ -110,6 +112,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     journalScrub = new JournalScrub(journal, reads, cache);
     segments = new FileSegmentLog(store);
+    spool = new FileSpool(store, reads, cache);
   }
 
   /** It makes no file and no thread until it is used. */
@@ -120,6 +123,12 @@ public final class FileDisk implements Disk, AutoCloseable {
   @Override
   public Shelf vault() {
     return vault;
+  }
+
+  @Override
+  public Spool spool() {
+    spool.start();
+    return spool;
   }
 
   @Override
@@ -209,6 +218,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   public void close() {
     journal.stop();
     segments.close();
+    spool.close();
     threads.shutdown();
     try {
       while (!threads.awaitTermination(50, MILLISECONDS)) {

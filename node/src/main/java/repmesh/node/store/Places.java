@@ -72,6 +72,18 @@ final class Places {
     return 0;
   }
 
+  /** The highest number that is at most {@code to}, or 0. */
+  long floor(long to) {
+    for (var row : rows.headMap(to >> SHIFT, true).reversed().entrySet()) {
+      long last = (row.getKey() << SHIFT) + Long.SIZE - 1;
+      long present = row.getValue().present & (last > to ? -1L >>> (last - to) : -1L);
+      if (present != 0) {
+        return last - Long.numberOfLeadingZeros(present);
+      }
+    }
+    return 0;
+  }
+
   long firstMissing(long from) {
     long number = from;
     for (Row row; (row = rows.get(number >> SHIFT)) != null; ) {

@@ -352,6 +352,7 @@ class RepairTest {
   private static void lose(TestNode node, int page) {
     MemoryFolder.Content content = node.data().backup();
     content.pages().remove(new MemoryFolder.Place(0, page));
+    content.spooled().removeIf(it -> it.place().equals(new MemoryFolder.Place(0, page)));
     node.data().restore(content);
   }
 

@@ -415,12 +415,30 @@ class StolenKeyTest {
         .forEach(seat -> mesh.inject(0, seat, new AskReceipt(thief.head(), false)));
     mesh.run(100);
     mesh.nodes().forEach(TestNode::cutPower);
+    mesh.nodes().forEach(node -> node.data().editSpool(List::clear));
     mesh.nodes().stream().skip(1).forEach(TestNode::start);
 
     mesh.awaitAll(900_000, node -> node.core().finalHead(0).number() == 8);
 
     assertThat(readAt(mesh, _ -> true, 0, 8, false)).containsOnly(entries(1, 8));
     assertThat(readAll(mesh, 1, 0)).isInstanceOf(Reading.Unavailable.class);
+  }
+
+  @Test
+  void ifTheNodesHaveSavedItThatPageTurnsFinalToo() {
+    TestMesh mesh = withFinalPast(7);
+    write(mesh, 0, 6, 8);
+    var thief = new Thief(mesh, 0, 8);
+    thief.gossip(thief.forge(), _ -> true);
+    IntStream.range(1, 7)
+        .forEach(seat -> mesh.inject(0, seat, new AskReceipt(thief.head(), false)));
+    mesh.run(100);
+    mesh.nodes().forEach(TestNode::kill);
+    mesh.nodes().stream().skip(1).forEach(TestNode::start);
+
+    mesh.awaitAll(900_000, node -> node.core().finalHead(0).number() == 9);
+
+    assertThat(readAt(mesh, _ -> true, 0, 8, false)).containsOnly(entries(1, 8));
   }
 
   @Test

@@ -15,6 +15,7 @@ import repmesh.core.bytes.ByteWriter;
 import repmesh.core.host.Disk;
 import repmesh.core.host.SegmentLog;
 import repmesh.core.host.Shelf;
+import repmesh.core.host.Spool;
 import repmesh.core.log.Page;
 import repmesh.core.log.PageIndex;
 import repmesh.core.log.StoredPage;
@@ -47,6 +48,7 @@ public final class SimulatedDisk implements Disk, SegmentLog {
   private int slowerMillis;
   private boolean full;
   private @Nullable String failure;
+  private final SimulatedSpool spool = new SimulatedSpool(() -> full);
 
   SimulatedDisk(World world, SimulatedMachine machine, RandomGenerator random) {
     this.world = world;
@@ -57,6 +59,11 @@ public final class SimulatedDisk implements Disk, SegmentLog {
   @Override
   public Shelf vault() {
     return cache.vault;
+  }
+
+  @Override
+  public Spool spool() {
+    return spool;
   }
 
   @Override
@@ -127,15 +134,17 @@ public final class SimulatedDisk implements Disk, SegmentLog {
   public void damage(double odds) {
     lostMillis = world.nowMillis();
     medium.vault.lose(() -> random.nextDouble() < odds);
+    spool.lose(() -> random.nextDouble() < odds);
     medium.values.values().removeIf(_ -> random.nextDouble() < odds);
     cache.copyFrom(medium);
     unsynced.forEach(write -> write.apply.accept(cache));
   }
 
-  /** Loses one page of the vault, while the node is down. */
+  /** Loses one page, while the node is down. */
   public void lose(int reporter, long number) {
     medium.vault.set(reporter, number, null);
     cache.vault.set(reporter, number, null);
+    spool.lose(reporter, number);
   }
 
   /** Moves a log's pages up to that one off the disk, as far as it has them without a gap. */
@@ -158,7 +167,9 @@ public final class SimulatedDisk implements Disk, SegmentLog {
   public Runnable backUp() {
     Layer copy = blankLayer();
     copy.copyFrom(medium);
+    Runnable restoreSpool = spool.backUp();
     return () -> {
+      restoreSpool.run();
       lostMillis = world.nowMillis();
       unsynced.clear();
       medium.copyFrom(copy);
@@ -180,7 +191,9 @@ public final class SimulatedDisk implements Disk, SegmentLog {
     unsynced.removeIf(_ -> random.nextDouble() < odds);
     if (powerLost) {
       flush(writes);
+      spool.lose(() -> random.nextDouble() < odds);
     }
+    spool.restart();
     cache.copyFrom(medium);
     unsynced.forEach(write -> write.apply.accept(cache));
   }

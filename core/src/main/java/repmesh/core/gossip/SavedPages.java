@@ -1,0 +1,111 @@
+package repmesh.core.gossip;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.Hash;
+import repmesh.core.bytes.MalformedException;
+import repmesh.core.host.Signatures;
+import repmesh.core.host.Spool;
+import repmesh.core.log.Page;
+import repmesh.core.membership.Membership;
+import repmesh.core.roster.Directory;
+import repmesh.core.roster.Domain;
+
+/**
+ * Every page that this node has tallied, on its disk until the horizon. So it can serve whatever
+ * its findings rest on, and a start fetches only what was missed.
+ *
+ * <p>It is only a cache: what is not here is a gap like any other. In place of the signature, a
+ * start checks a tag that only this node can make, over the page and its author's key.
+ */
+final class SavedPages {
+  private static final long SEGMENT_MILLIS = 60_000;
+
+  /** About 20 ms of filing. */
+  private static final int BYTES_PER_STEP = 512 << 10;
+
+  private final Spool spool;
+  private final Membership membership;
+  private final Signatures signatures;
+  private final Hash secret;
+  private long firstSegment;
+
+  SavedPages(Spool spool, Membership membership, Signatures signatures) {
+    this.spool = spool;
+    this.membership = membership;
+    this.signatures = signatures;
+    byte[] subject = Domain.SAMPLE.message(signatures.mesh(), out -> out.text("spool"));
+    secret = Hash.of(signatures.signer().sign(subject));
+  }
+
+  void add(Page page, long nowMillis) {
+    var out = new ByteWriter(Item.wireBytes(page));
+    page.write(out);
+    out.fixed64(tagOf(page));
+    long segment = Math.max(nowMillis, page.stampMillis()) / SEGMENT_MILLIS;
+    spool.put(segment, page.reporter(), page.number(), out.toBytes());
+  }
+
+  /** The highest number of a saved page that is at most this one, or 0. */
+  long floor(int reporter, long number) {
+    return spool.floor(reporter, number);
+  }
+
+  @Nullable Page get(int reporter, long number) {
+    byte[] record = spool.get(reporter, number);
+    Page page = record == null ? null : checked(record);
+    return page != null && page.reporter() == reporter && page.number() == number ? page : null;
+  }
+
+  boolean isReplayed() {
+    return !spool.hasMoreOfEarlierRuns();
+  }
+
+  /** Gives some pages of earlier runs, and tells whether the disk was quicker than their taker. */
+  boolean replayStep(Consumer<Page> taker) {
+    for (int bytes = 0; bytes < BYTES_PER_STEP; ) {
+      byte[] record = spool.nextOfEarlierRuns();
+      if (record == null) {
+        return false;
+      }
+      bytes += record.length;
+      Page page = checked(record);
+      if (page != null) {
+        taker.accept(page);
+      }
+    }
+    return true;
+  }
+
+  void expire(long horizonMillis) {
+    if (horizonMillis / SEGMENT_MILLIS > firstSegment) {
+      firstSegment = horizonMillis / SEGMENT_MILLIS;
+      spool.dropBefore(firstSegment);
+    }
+  }
+
+  /** What an earlier key of this node saved has other tags. */
+  private @Nullable Page checked(byte[] record) {
+    try {
+      var in = new ByteReader(record);
+      Page page = Page.read(in);
+      Directory directory = membership.directory();
+      return directory.find(page.reporter()) != null
+              && (in.fixed64() == tagOf(page) || page.signed().isGenuine(directory, signatures))
+          ? page
+          : null;
+    } catch (MalformedException _) {
+      return null;
+    }
+  }
+
+  private long tagOf(Page page) {
+    var out = new ByteWriter(256);
+    membership.directory().get(page.reporter()).key().write(out);
+    page.signed().write(out);
+    secret.write(out);
+    return Hash.of(out.toBytes()).a();
+  }
+}

@@ -1,0 +1,112 @@
+package repmesh.lab.sim.world;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.host.Spool;
+
+/** The cache of heard pages on a {@link SimulatedDisk}, which decides what it loses. */
+final class SimulatedSpool implements Spool {
+  private record Spooled(long segment, int reporter, long number, byte[] record) {}
+
+  private final BooleanSupplier isFull;
+  private final List<Spooled> all = new ArrayList<>();
+  private final Deque<Spooled> earlier = new ArrayDeque<>();
+
+  /** What this run has put or replayed, by reporter and number. */
+  private final Map<Integer, NavigableMap<Long, Spooled>> known = new TreeMap<>();
+
+  SimulatedSpool(BooleanSupplier isFull) {
+    this.isFull = isFull;
+  }
+
+  @Override
+  public void put(long segment, int reporter, long number, byte[] record) {
+    if (!isFull.getAsBoolean()) {
+      all.add(new Spooled(segment, reporter, number, record));
+      logOf(reporter).put(number, all.getLast());
+    }
+  }
+
+  @Override
+  public long floor(int reporter, long number) {
+    return Objects.requireNonNullElse(logOf(reporter).floorKey(number), 0L);
+  }
+
+  @Override
+  public byte @Nullable [] get(int reporter, long number) {
+    Spooled spooled = logOf(reporter).get(number);
+    return spooled == null ? null : spooled.record;
+  }
+
+  @Override
+  public byte @Nullable [] nextOfEarlierRuns() {
+    Spooled next = earlier.poll();
+    if (next == null) {
+      return null;
+    }
+    logOf(next.reporter).put(next.number, next);
+    return next.record;
+  }
+
+  @Override
+  public boolean hasMoreOfEarlierRuns() {
+    return !earlier.isEmpty();
+  }
+
+  @Override
+  public void dropBefore(long segment) {
+    all.removeIf(it -> it.segment < segment);
+    earlier.removeIf(it -> it.segment < segment);
+    known.values().forEach(log -> log.values().removeIf(it -> it.segment < segment));
+  }
+
+  /** The process is gone. */
+  void restart() {
+    known.clear();
+    earlier.clear();
+    earlier.addAll(all);
+  }
+
+  void lose(BooleanSupplier isLost) {
+    all.removeIf(it -> isLost.getAsBoolean() && forget(it));
+    if (!earlier.isEmpty()) {
+      earlier.clear();
+      earlier.addAll(all);
+    }
+  }
+
+  void lose(int reporter, long number) {
+    Predicate<Spooled> isIt = it -> it.reporter == reporter && it.number == number;
+    all.removeIf(isIt);
+    earlier.removeIf(isIt);
+    logOf(reporter).remove(number);
+  }
+
+  /** Returns what puts the present records back while the node is down. */
+  Runnable backUp() {
+    List<Spooled> copy = List.copyOf(all);
+    return () -> {
+      all.clear();
+      all.addAll(copy);
+      restart();
+    };
+  }
+
+  private boolean forget(Spooled lost) {
+    logOf(lost.reporter).remove(lost.number);
+    return true;
+  }
+
+  private NavigableMap<Long, Spooled> logOf(int reporter) {
+    return known.computeIfAbsent(reporter, _ -> new TreeMap<>());
+  }
+}
