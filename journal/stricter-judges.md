@@ -8,8 +8,8 @@
 
 | id | what the check let pass | now |
 |---|---|---|
-| inverted-tests | Tests that had passed asserted the worse outcome | `WaitingPagesTest` and the outage of 720 s are back. The lift of a mesh that is 8 s behind is the known bug short-of-cpu. Not done yet: the bridged cut of 8 s |
-| split-quorum | `fresh` without a quorum whose accusers are on both sides of a cut | Relayed heartbeats end a cut only while no page is kept back. Not done yet: the rest |
+| inverted-tests | Tests that had passed asserted the worse outcome | `WaitingPagesTest` and the outage of 720 s are back. The lift of a mesh that is 8 s behind is the known bug short-of-cpu. The bridged cut of 8 s now acknowledges nothing, so there is no 200 to time it from |
+| split-quorum | `fresh` without a quorum whose accusers are on both sides of a cut | Relayed heartbeats end a cut only while no page is kept back. Both judges demand every acknowledged quorum, and the simulator fails a 200 from too few seats |
 | theft-owed | Two thefts struck acknowledged entries from their audit | Nothing is struck. Every theft ends with a local read of each log at each node, and demands three whole copies |
 | bugs-as-passes | Tests of open bugs asserted the bad outcome | They [demand the right one](changed-tests-second-reading.md#as-strict-or-stricter) |
 | reference-slack | 37 s for a fall, over 20 s for a rise, 52 s at a block's end, "stranded" blocks, and two excuses for new seats and bridged cuts | 12 s for a change of weight, and 2 s at a block's end. The excuses are deleted |
@@ -39,6 +39,7 @@
 | [restart-unmarks-waiting-lift](bugs/restart-unmarks-waiting-lift.md) | the rule on marks | A restart began the 4 s anew |
 | [heal-ends-read-early](bugs/heal-ends-read-early.md) | `check.py large-retirement` | A poll mixed two answers of one seat |
 | [inherited-block-stops-mesh](bugs/inherited-block-stops-mesh.md) | the scenario `any-roster` | Its holders were too few to certify it, and too many to do without |
+| absent-node-unmarks-lift | the rule on marks | Only the clears show that a lift waits, and they expire. The simulator lets that one case pass, under this id |
 | ring-certifies-nothing | `check.py ring`: all were `stale` for 79 s | Sweeps bring pages and heartbeats over any number of hops, but not claims. A claim that is fetched on its vouchers' word is counted, and never endorsed |
 | slow-receipts-stop-checks | a ported test | No spot check is made while storing is slow, and a witness whose receipt is needed decides that |
 
@@ -47,5 +48,7 @@
 - I expected the slack to hide many failures. Taking it out failed none of the suite's seeds.
 - The excuse for new seats had a sound part: their roster waits for the seats of the one before. A node that has never been fresh is now judged by the last roster that took effect.
 - The simulator took a signed roster to be the only one in force while all nodes were down, and demanded a block of verdicts that expired before it took effect.
+- Once pages could take detours, the simulator's liars forwarded them across the cuts that they were meant to keep shut. Only the new rule on 200s showed that.
+- With 2 s of slack, a block seemed to end late. The judge had not known that a retry restates its verdicts.
 - A waiting lift was first marked by its quorum's age. Newer clears move that, and seed 930228 lost its mark for half a second.
 - `thin-links` first demanded a 200 in the seconds in which a node's links die. It now gives the 10 s of item 27, in that scenario and `ring` only.

@@ -231,13 +231,11 @@ class History:
         shown = {prefix for line in self.of["view"] for prefix in line["add"]} | {line["prefix"] for line in self.of["event"]}
         self.votes = {prefix: [] for prefix in shown | set(self.stories)}
         for request in self.requests.values():
-            node, reachable = request["node"], request["acked"]
-            for start, end in sorted(self.cut_off[node]):  # what an island acknowledges is due from the end of the cut
-                reachable = end if start <= reachable < end else reachable
+            node = request["node"]
             for prefix, what, hundredths, _ in request["entries"] if request["sent"] < INF else []:
                 if prefix in self.votes and what != "is-attack":
                     stance = "attack" if what == "attack" else "clear"
-                    self.votes[prefix].append(Vote(node, stance, hundredths, request["sent"], request["acked"], reachable, node not in self.liars))
+                    self.votes[prefix].append(Vote(node, stance, hundredths, request["sent"], request["acked"], node not in self.liars))
         known = {}
         self.references = {prefix: known.get(key := tuple(votes)) or known.setdefault(key, Reference(votes, self)) for prefix, votes in self.votes.items()}
         self.references |= {prefix: Reference(self.votes[prefix], self, changes) for prefix, changes in self.changes.items()}

@@ -162,7 +162,7 @@ class DecisionRules(History):
 
         t0, t1, rosters = line["t0"], line["t1"], self.rosters_in(line["t0"] - DUE, line["t1"])
         votes = [vote for vote in self.votes[line["prefix"]] if vote.stance == stance]
-        sure = [vote for vote in votes if vote.node not in self.hostile and vote.reachable < t0 - DUE and t1 < vote.sent + self.life - SKEW]
+        sure = [vote for vote in votes if vote.node not in self.hostile and vote.acked < t0 - DUE and t1 < vote.sent + self.life - SKEW]
         maybe = [vote for vote in votes if vote.sent < t1 and t0 < vote.acked + self.life + SKEW]
         weighty = set.intersection(*(roster["seats"] for roster in rosters)) - self.liars  # a retired key loses its weight while its roster still waits
         least = [tally(sure, lambda i: self.least_weight[i] * (i in weighty), roster["seats"], -ROUNDING) for roster in rosters]

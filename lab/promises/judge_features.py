@@ -41,7 +41,7 @@ class FeatureRules(DecisionRules):
             if line["stale"] or line["partial"] or t1 >= min(reference.may_block_from, reference.may_clear_from) or not self.bounds(line, "attack")[0].is_watch:
                 continue
             maybe = [vote for vote in reference.votes if vote.stance == "attack" and vote.sent < t1 and t0 < vote.acked + self.life + DUE]
-            sure = [vote for vote in maybe if vote.reachable < t0 - DUE and t1 < vote.sent + self.life - SKEW]
+            sure = [vote for vote in maybe if vote.acked < t0 - DUE and t1 < vote.sent + self.life - SKEW]
             suspicions = [one for one in self.suspicions(line) if t0 < one["t1"] + SUSPICION_LASTS + DUE]
             is_suspected = any(one["code"] == 200 and one["t1"] < t0 and t1 < one["t0"] + SUSPICION_LASTS - SKEW
                                and not self.befell(node, STARTS, one["t0"], t1) for one in suspicions)

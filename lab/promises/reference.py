@@ -11,7 +11,7 @@ import math
 INF = float("inf")
 DUE = 10  # seconds, from the README's second promise
 SKEW = 1.5  # allowed between a stamp and this clock
-Vote = collections.namedtuple("Vote", "node stance hundredths sent acked reachable truthful")
+Vote = collections.namedtuple("Vote", "node stance hundredths sent acked truthful")
 
 
 def quorum_time(votes, bar, life):
@@ -108,9 +108,9 @@ class Reference:
 
     def certain_attacks(self):
         """Steps (due from, earliest certain time of a quorum), under every roster that may have been in force meanwhile."""
-        votes, steps = [vote for vote in self.votes if vote.stance == "attack" and vote.truthful and vote.reachable < INF], []
-        for t in sorted({tenth_up(vote.reachable) for vote in votes} | {roster["t1"] + 1.1 for roster in self.run.rosters[1:]}):
-            live = [v for v in votes if v.reachable <= t < v.sent + self.run.life - DUE - SKEW]
+        votes, steps = [vote for vote in self.votes if vote.stance == "attack" and vote.truthful and vote.acked < INF], []
+        for t in sorted({tenth_up(vote.acked) for vote in votes} | {roster["t1"] + 1.1 for roster in self.run.rosters[1:]}):
+            live = [v for v in votes if v.acked <= t < v.sent + self.run.life - DUE - SKEW]
             best = min(quorum_time([(v.sent, v.acked + SKEW, v.node, v.hundredths * self.run.least_weight[v.node]) for v in live if v.node in roster["seats"]],
                                    21 * len(roster["seats"]), self.run.life)
                        for roster in self.run.rosters if roster["t0"] <= t + DUE + 2 and t - 1 <= roster["over"])
@@ -120,12 +120,12 @@ class Reference:
 
     def certain_clears(self):
         """The same, by items 32 and 33: only the clear quorums that need no liar or that nobody can have outdone."""
-        clears = [vote for vote in self.votes if vote.stance == "clear" and vote.truthful and vote.reachable < INF]
+        clears = [vote for vote in self.votes if vote.stance == "clear" and vote.truthful and vote.acked < INF]
         if not clears:
             return []
         run, owed, steps = self.run, [], []
-        for t in sorted({tenth_up(vote.reachable) for vote in clears} | {roster["t1"] + 1.1 for roster in run.rosters[1:]}):
-            live = [(v.sent, v.acked + SKEW, v.node, v.hundredths * run.least_weight[v.node]) for v in clears if v.reachable <= t < v.sent + run.life - DUE - SKEW]
+        for t in sorted({tenth_up(vote.acked) for vote in clears} | {roster["t1"] + 1.1 for roster in run.rosters[1:]}):
+            live = [(v.sent, v.acked + SKEW, v.node, v.hundredths * run.least_weight[v.node]) for v in clears if v.acked <= t < v.sent + run.life - DUE - SKEW]
             for when in {t} | {back for back in run.returns if back > t}:  # a lift that waits stays owed, however long that takes
                 owed.append((when, min(self.lifting(live, when, roster["seats"]) for roster in run.rosters_in(t - 1, when + DUE + 2))))
         for t, best in sorted(owed):
@@ -149,8 +149,8 @@ class Reference:
     def is_cleared(self, t0, t1):
         """Whether a quorum of clears has been the newer one for 10 s. Its lift may still wait for silent seats."""
         run = self.run
-        clears = [v for v in self.votes if v.stance == "clear" and v.truthful and v.reachable < min(t0 - DUE, v.sent + run.life - DUE - SKEW)]
-        cleared = min(quorum_time([(v.sent, v.reachable + DUE + SKEW, v.node, v.hundredths * run.least_weight[v.node]) for v in clears if v.node in roster["seats"]],
+        clears = [v for v in self.votes if v.stance == "clear" and v.truthful and v.acked < min(t0 - DUE, v.sent + run.life - DUE - SKEW)]
+        cleared = min(quorum_time([(v.sent, v.acked + DUE + SKEW, v.node, v.hundredths * run.least_weight[v.node]) for v in clears if v.node in roster["seats"]],
                                   21 * len(roster["seats"]), run.life) for roster in run.rosters_in(0, t1))
         return cleared > max((at for t, at in self.possible("attack") if t <= t1), default=-INF) + SKEW
 

@@ -30,6 +30,19 @@ class LateLiftsTest {
   }
 
   @Test
+  @KnownBug("absent-node-unmarks-lift")
+  void norAtANodeThatWasAwayUntilTheClearsHadExpired() {
+    Story story = clearWithTheAccusersAway();
+    story.mesh.run(780_000);
+    TestNode node = story.mesh.node(7);
+
+    node.start();
+    story.mesh.run(20_000);
+
+    assertThat(Story.isSure(node) && Story.blocks(node)).isFalse();
+  }
+
+  @Test
   void norJustAfterACut() {
     var story = new Story(16, 3);
     story.block(12, 16);

@@ -88,8 +88,8 @@ public final class Adversary {
     return bridge.carries(Bridge.Load.HEARTBEATS, author, peer);
   }
 
-  public boolean passesOnPage(int author, int peer, boolean accuses) {
-    return bridge.carries(accuses ? Bridge.Load.ALL : Bridge.Load.CLEARS, author, peer);
+  public boolean passesOnPage(int author, int peer, boolean clears) {
+    return bridge.carries(clears ? Bridge.Load.CLEARS : Bridge.Load.ALL, author, peer);
   }
 
   Bridge bridge() {

@@ -105,6 +105,7 @@ final class WitnessLies {
       }
       case CLAIMS, CERTIFICATE -> serves(Bridge.Load.CERTIFICATES) ? frame : null;
       case PROOF -> serves(Bridge.Load.ALL) ? frame : null;
+      case FORWARD -> liar.adversary().bridge().carries(Bridge.Load.ALL) ? frame : null;
       case MEMBERSHIP_DIGEST, MEMBERSHIP_UPDATE -> hidesRosters ? null : frame;
       case ECHO -> liar.plays(Move.FAKE_TIME) ? falsified(Echo.read(in)).toFrame() : frame;
       case LOG_END -> liesAboutEnds ? falsified(LogEnd.read(in)).toFrame() : frame;

@@ -174,7 +174,8 @@ final class BlockCheck implements Watcher {
     for (Prefix prefix : cleared) {
       if (blocks.contains(prefix)
           && !machine.core().isInDoubt(prefix)
-          && !machine.core().isPartial()) {
+          && !machine.core().isPartial()
+          && !lifts.mayHaveMissed(machine, prefix)) {
         throw FRESH_MEANS_CURRENT.broken(
             machine + " has neither lifted nor marked " + machine.core().decide(prefix));
       }

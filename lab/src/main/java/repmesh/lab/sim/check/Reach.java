@@ -42,8 +42,10 @@ final class Reach implements Watcher {
 
   private final Set<SimulatedMachine> everFresh = new HashSet<>();
 
-  /** Each node and seat between which liars are the only way, and have dropped a page. */
-  private final Set<List<SimulatedMachine>> withheld = new HashSet<>();
+  /**
+   * For each node and seat between which liars are the only way, the last page that they dropped.
+   */
+  private final Map<List<SimulatedMachine>, Long> withheld = new HashMap<>();
 
   /** For each node, when its connections of 10 s or more began, and when they were last seen. */
   private final Map<SimulatedMachine, NavigableMap<Long, Long>> connections = new HashMap<>();
@@ -115,10 +117,10 @@ final class Reach implements Watcher {
       return;
     }
     SimulatedMachine author = world.machine(page.place().reporter());
-    boolean accuses = page.entries().get().stream().anyMatch(it -> it.kind() == Kind.ATTACK);
+    boolean clears = page.entries().get().stream().anyMatch(it -> it.kind() == Kind.CLEAR);
     for (SimulatedMachine machine : world.honestMembers()) {
-      if (!world.adversary().passesOnPage(author.number(), machine.number(), accuses)) {
-        withheld.add(List.of(machine, author));
+      if (!world.adversary().passesOnPage(author.number(), machine.number(), clears)) {
+        withheld.put(List.of(machine, author), page.place().number());
       }
     }
   }
@@ -151,6 +153,12 @@ final class Reach implements Watcher {
     return world.nowMillis() - widelyInTouchMillis.getOrDefault(machine, world.nowMillis());
   }
 
+  /** For how long it has reached fewer seats of its own roster than an acknowledgement takes. */
+  long tooFewToWriteMillis(SimulatedMachine machine) {
+    SeatsInForce own = rosters.at(machine);
+    return reachesAtMostMillis(machine, own, Promises.acknowledging(own.count()) - 1);
+  }
+
   /** For how long it has reached no more than so many of the seats. */
   private long reachesAtMostMillis(SimulatedMachine machine, SeatsInForce seats, int most) {
     Map<SimulatedMachine, Silence> bySeat = silences.getOrDefault(machine, Map.of());
@@ -174,11 +182,13 @@ final class Reach implements Watcher {
     List<SimulatedMachine> seats = world.everSeated();
     List<SimulatedMachine> present = world.listedSeats().stream().filter(this::isPresent).toList();
     SeatsInForce newest = rosters.newest();
-    withheld.removeIf(pair ->
-        world.network().joins(pair.getFirst(), pair.getLast())
-            || world
-                .adversary()
-                .passesOnPage(pair.getLast().number(), pair.getFirst().number(), true));
+    withheld
+        .keySet()
+        .removeIf(pair ->
+            world.network().joins(pair.getFirst(), pair.getLast())
+                || world
+                    .adversary()
+                    .passesOnPage(pair.getLast().number(), pair.getFirst().number(), false));
     for (SimulatedMachine machine : world.honestMembers()) {
       List<SimulatedMachine> linked =
           present.stream().filter(seat -> canLink(machine, seat)).toList();
@@ -329,12 +339,16 @@ final class Reach implements Watcher {
     return from.isRunning() && to.isRunning() && world.network().joins(from, to);
   }
 
-  /** Relayed heartbeats end a cut only while no page of that seat is kept back. */
+  /**
+   * Relayed heartbeats end a cut only while no page of that seat is kept back. A liar may replay
+   * one later.
+   */
   private boolean hearsThroughALiar(SimulatedMachine machine, SimulatedMachine seat) {
     return machine.isRunning()
         && seat.isRunning()
         && world.adversary().passesOnHeartbeats(seat.number(), machine.number())
-        && !withheld.contains(List.of(machine, seat))
+        && withheld.getOrDefault(List.of(machine, seat), 0L)
+            <= machine.core().lastPage(seat.number())
         && world.listedSeats().stream()
             .anyMatch(liar -> !liar.isHonest() && reaches(machine, liar) && reaches(liar, seat));
   }

@@ -93,7 +93,7 @@ final class Reference implements Clients.Listener {
 
   /** An honest page has reached a disk. Its accusations earn a hold, whoever tells them. */
   void logged(OpenedPage page) {
-    for (Entry entry : page.entries().get()) {
+    for (Entry entry : page.stated().get()) {
       if (entry.kind() == Kind.ATTACK && votes.containsKey(entry.prefix())) {
         lastLoggedMillis.put(entry.prefix(), world.nowMillis());
       }
@@ -171,28 +171,13 @@ final class Reference implements Clients.Listener {
     if (areTooFew(newer)) {
       return false;
     }
-    boolean isParted = newer.stream().anyMatch(vote -> reach.wasBridged(vote.request));
-    return newer.stream()
-        .map(vote -> vote.request.machine())
-        .limit(isParted ? newer.size() : 1)
-        .anyMatch(seat -> haveQuorumInReachOf(seat, newer, acknowledgedMillis, needsSpareSeats));
-  }
-
-  private boolean haveQuorumInReachOf(
-      SimulatedMachine seat,
-      List<Vote> newer,
-      long acknowledgedMillis,
-      LongPredicate needsSpareSeats) {
-    long lifeMillis = rules.lifeMillis() - SKEW_MILLIS;
     for (Vote oldest : newer) {
       long from = oldest.request.postedMillis();
-      long reachedMillis = Math.min(acknowledgedMillis, from + lifeMillis);
       boolean withoutLiars = needsSpareSeats.test(from);
       var confidences = new HashMap<Integer, Double>();
       for (Vote vote : newer) {
         if (vote.request.postedMillis() >= from
-            && reach.sinceMillis(vote.request) <= from + lifeMillis
-            && !reach.wasKeptFrom(seat, vote.request, reachedMillis)) {
+            && reach.sinceMillis(vote.request) <= from + lifeMillis) {
           confidences.merge(vote.reporter, vote.confidence, Math::max);
         }
       }

@@ -3,12 +3,9 @@ package repmesh.lab.sim.check;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.TreeSet;
 import java.util.stream.Stream;
 import repmesh.core.replication.Outcome;
-import repmesh.lab.reference.Promises;
 import repmesh.lab.sim.client.ClientRequest;
 import repmesh.lab.sim.client.Clients;
 import repmesh.lab.sim.world.SimulatedMachine;
@@ -16,15 +13,12 @@ import repmesh.lab.sim.world.World;
 
 /**
  * From when a majority can be held to an acknowledged request. As a rule that is at once, since any
- * majority has a node that stored it. There are four exceptions, each until the cut heals:
+ * majority has an honest node that stored it. There are three exceptions, each until the cut heals:
  *
  * <ul>
- *   <li>Above 16 seats, a minority island with a node in most cells can acknowledge. So can one
- *       that is a majority of the only roster that has reached it.
+ *   <li>An island has most seats of the only roster that is in force there.
  *   <li>The nodes that took it across a cut have lost their disks.
  *   <li>The seats have changed, and those that stored it are a minority that is out of reach.
- *   <li>Liars make its side of a cut a majority, and the other side a wide one. The first must
- *       acknowledge and the second must be fresh, as each would if the other were down.
  * </ul>
  */
 final class VerdictReach implements Clients.Listener {
@@ -44,22 +38,11 @@ final class VerdictReach implements Clients.Listener {
       boolean onAnIsland,
       Map<SimulatedMachine, Long> informed) {}
 
-  /**
-   * A request that only liars let its author store, from a side of a cut.
-   *
-   * @param side the honest seats there, which are no majority
-   */
-  private record Bridged(List<SimulatedMachine> side, long untilMillis) {}
-
   private final World world;
   private final RosterHistory rosters;
   private final Reach reach;
   private final Map<ClientRequest, Stored> spreading = new HashMap<>();
   private final Map<ClientRequest, Long> delayedUntilMillis = new HashMap<>();
-  private final Map<ClientRequest, Bridged> bridged = new HashMap<>();
-
-  /** The looks at which an honest node was fresh or whole. */
-  private final NavigableSet<Long> wholeMillis = new TreeSet<>();
 
   VerdictReach(World world, RosterHistory rosters, Reach reach) {
     this.world = world;
@@ -69,25 +52,6 @@ final class VerdictReach implements Clients.Listener {
 
   long sinceMillis(ClientRequest request) {
     return delayedUntilMillis.getOrDefault(request, request.acknowledgedMillis());
-  }
-
-  boolean wasBridged(ClientRequest request) {
-    return bridged.containsKey(request);
-  }
-
-  /**
-   * Whether liars could still keep it from the seat at that time, while the heartbeats that they
-   * relayed let watermarks move on. A quorum that no honest seat has in reach holds back no
-   * watermark.
-   */
-  boolean wasKeptFrom(SimulatedMachine seat, ClientRequest request, long millis) {
-    Bridged cut = bridged.get(request);
-    Long ranMillis = wholeMillis.ceiling(request.acknowledgedMillis() + BlockCheck.PROMISED_MILLIS);
-    return cut != null
-        && !cut.side.contains(seat)
-        && millis < cut.untilMillis
-        && ranMillis != null
-        && ranMillis < cut.untilMillis;
   }
 
   /**
@@ -113,10 +77,7 @@ final class VerdictReach implements Clients.Listener {
           && request.acknowledgedMillis() == world.nowMillis()) {
         List<SimulatedMachine> seats = world.seats();
         boolean onAnIsland =
-            (isOnAnIsland(author, seats)
-                    && (world.witnessesOf(author).size() < seats.size()
-                        || isWithMostOfItsOwnSeats(author)))
-                || isBridgedToAWideSide(author, seats);
+            isOnAnIsland(author, seats) && !rosters.at(author).equals(rosters.newest());
         List<SimulatedMachine> reached =
             seats.stream()
                 .filter(it -> it.isHonest() && it.isRunning() && world.network().joins(author, it))
@@ -124,8 +85,6 @@ final class VerdictReach implements Clients.Listener {
         spreading.put(request, new Stored(seats, reached, onAnIsland, new HashMap<>()));
         if (onAnIsland) {
           delayedUntilMillis.put(request, NOT_YET);
-        } else if (isBridged(author, seats)) {
-          bridged.put(request, new Bridged(sideOf(author, seats), NOT_YET));
         }
       }
     };
@@ -134,14 +93,6 @@ final class VerdictReach implements Clients.Listener {
   void measure() {
     List<SimulatedMachine> seats = world.seats();
     long now = world.nowMillis();
-    if (world.honestMembers().stream()
-        .anyMatch(it -> it.keepsUp() || (it.isRunning() && it.core().hasWholeEvidence()))) {
-      wholeMillis.add(now);
-    }
-    bridged.replaceAll((request, cut) ->
-        cut.untilMillis == NOT_YET && 2 * sideOf(request.machine(), seats).size() > seats.size()
-            ? new Bridged(cut.side, now)
-            : cut);
     spreading.forEach((request, stored) -> {
       if (isOutOfReach(request, stored, seats)) {
         delayedUntilMillis.put(request, NOT_YET);
@@ -167,8 +118,7 @@ final class VerdictReach implements Clients.Listener {
     // A cut that gives way to another in the same instant has let nothing through.
     if (stored.onAnIsland
         && sinceMillis(request) >= world.nowMillis()
-        && (isOnAnIsland(request.machine(), seats)
-            || isBridgedToAWideSide(request.machine(), seats))) {
+        && isOnAnIsland(request.machine(), seats)) {
       return true;
     }
     Stream<SimulatedMachine> holders =
@@ -188,28 +138,6 @@ final class VerdictReach implements Clients.Listener {
     return seats.stream()
         .filter(it -> !stored.reached.contains(it) && !stored.informed.containsKey(it))
         .anyMatch(it -> !world.network().joins(request.machine(), it));
-  }
-
-  /** For an author on an island of the newest roster, so it has yet to learn of that one. */
-  private boolean isWithMostOfItsOwnSeats(SimulatedMachine author) {
-    List<SimulatedMachine> own =
-        rosters.at(author).seats().stream().mapToObj(world::machine).toList();
-    return !isOnAnIsland(author, own) || own.size() > author.core().directory().cells().count();
-  }
-
-  private boolean isBridged(SimulatedMachine author, List<SimulatedMachine> seats) {
-    return !isOnAnIsland(author, seats) && 2 * sideOf(author, seats).size() <= seats.size();
-  }
-
-  private List<SimulatedMachine> sideOf(SimulatedMachine author, List<SimulatedMachine> seats) {
-    return seats.stream().filter(it -> it.isHonest() && world.network().joins(author, it)).toList();
-  }
-
-  private boolean isBridgedToAWideSide(SimulatedMachine author, List<SimulatedMachine> seats) {
-    int wide = seats.size() + Promises.mostLiars(seats.size());
-    return !isOnAnIsland(author, seats)
-        && seats.stream()
-            .anyMatch(it -> !world.network().joins(author, it) && 2 * joined(it, seats) > wide);
   }
 
   private boolean isOnAnIsland(SimulatedMachine machine, List<SimulatedMachine> seats) {

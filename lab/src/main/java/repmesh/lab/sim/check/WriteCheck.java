@@ -1,6 +1,7 @@
 package repmesh.lab.sim.check;
 
 import static repmesh.lab.sim.check.Invariant.A_STEADY_MAJORITY_ACKNOWLEDGES;
+import static repmesh.lab.sim.check.Invariant.TOO_FEW_SEATS_ACKNOWLEDGE_NOTHING;
 
 import repmesh.core.replication.Outcome;
 import repmesh.lab.sim.client.ClientRequest;
@@ -31,6 +32,11 @@ final class WriteCheck implements Clients.Listener {
     long triedMillis = world.nowMillis();
     boolean isWritable = machine.core().status().writable();
     return outcome -> {
+      if (outcome instanceof Outcome.Acknowledged
+          && !world.isRetired(machine)
+          && reach.tooFewToWriteMillis(machine) > world.nowMillis() - request.postedMillis()) {
+        throw TOO_FEW_SEATS_ACKNOWLEDGE_NOTHING.broken(request + " was answered " + outcome);
+      }
       if (isWritable
           && outcome instanceof Outcome.NotDurable
           && !world.isRetired(machine)
