@@ -45,7 +45,7 @@
 
 ## Wrong guesses
 
-- I expected the slack to hide many failures. Taking it out failed none of the suite's seeds.
+- I expected the slack to hide many failures. It hid one: as a cut heals, a `stale` node can get verdicts before a fall, and for a moment has a `local` block by its old weights. I take that for promise 4, and the judge allows only that.
 - The excuse for new seats had a sound part: their roster waits for the seats of the one before. A node that has never been fresh is now judged by the last roster that took effect.
 - The simulator took a signed roster to be the only one in force while all nodes were down, and demanded a block of verdicts that expired before it took effect.
 - Once pages could take detours, the simulator's liars forwarded them across the cuts that they were meant to keep shut. Only the new rule on 200s showed that.

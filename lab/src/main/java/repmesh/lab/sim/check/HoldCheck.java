@@ -72,8 +72,20 @@ final class HoldCheck implements Watcher {
     }
   }
 
+  /** By promise 4, a node that has been cut off decides locally, by the weights that it has. */
+  void checkLocalReason(SimulatedMachine machine, Prefix prefix) {
+    if (machine.isHonest()
+        && !machine.saysFresh()
+        && !isUpToDate(machine)
+        && !isStarting(machine)
+        && !reference.mayBlock(prefix, 0)) {
+      reference.weighAs(machine, true);
+    }
+    checkReason(machine, prefix);
+  }
+
   /** The node begins to enforce a block that its own sensor does not account for. */
-  void checkReason(SimulatedMachine machine, Prefix prefix) {
+  private void checkReason(SimulatedMachine machine, Prefix prefix) {
     if (misled.containsKey(machine) && isOnTheWordOfLiars(machine, prefix)) {
       misled(machine, prefix);
     }
@@ -199,7 +211,7 @@ final class HoldCheck implements Watcher {
     if (!isWrong.getAsBoolean()) {
       return false;
     }
-    reference.weighAs(machine);
+    reference.weighAs(machine, machine.saysFresh() || machine.core().hasWholeEvidence());
     return isWrong.getAsBoolean();
   }
 

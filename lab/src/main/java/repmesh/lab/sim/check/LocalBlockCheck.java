@@ -41,7 +41,7 @@ final class LocalBlockCheck implements Watcher, Clients.Listener {
     // A request can wait for some seconds before its page is stamped.
     long oldestMillis = world.nowMillis() - world.rules().lifeMillis() - BlockCheck.PROMISED_MILLIS;
     if (lastMillis.getOrDefault(new Accusation(machine, prefix), Long.MIN_VALUE) < oldestMillis) {
-      holds.checkReason(machine, prefix);
+      holds.checkLocalReason(machine, prefix);
     }
   }
 }

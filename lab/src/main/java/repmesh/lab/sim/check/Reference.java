@@ -101,8 +101,7 @@ final class Reference implements Clients.Listener {
   }
 
   /** May be called in the middle of a call to the node. */
-  void weighAs(SimulatedMachine machine) {
-    boolean decides = machine.saysFresh() || machine.core().hasWholeEvidence();
+  void weighAs(SimulatedMachine machine, boolean decides) {
     weights.shown(machine.core().standings(), decides, world.nowMillis());
   }
 
