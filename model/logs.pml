@@ -33,7 +33,7 @@
 #ifndef TO_PROVE
 #define TO_PROVE (F + 2)
 #endif
-#define ACKNOWLEDGING MAX(N / 2 + 1, N - ((N + F) / 2 + 1) + F + 1)
+#define ACKNOWLEDGING ((N + F + (F == 0) + 1) / 2) /* most, and at least N - W + F + 1 */
 #ifndef TO_MARK
 #define TO_MARK ACKNOWLEDGING /* seats, with the author */
 #endif
