@@ -131,7 +131,8 @@ final class RequestIndex {
       StoredPage stored = pages.getWhole(self, indexedThrough + 1);
       if (stored != null) {
         add(stored);
-      } else if (isArchived.test(indexedThrough + 1) || (isRestLost && last.isLegacy())) {
+      } else if (isArchived.test(indexedThrough + 1)
+          || (isRestLost && (last.isLegacy() || isAmongOldPages(pages, self)))) {
         indexedThrough++;
       } else {
         return;
@@ -159,6 +160,12 @@ final class RequestIndex {
           savedThrough = through;
           unsaved.subList(0, count).clear();
         });
+  }
+
+  /** The log may have gone on since the upgrade, if this machine was put back to before it. */
+  private boolean isAmongOldPages(PageStore pages, int self) {
+    StoredPage next = pages.get(self, pages.shelf().ceiling(self, indexedThrough + 1));
+    return next != null && next.page().header().isLegacy();
   }
 
   /** No index has the pages of old keys, so those of the {@link KeyRetention} are read back. */

@@ -137,6 +137,30 @@ class UpgradedLogsTest {
   }
 
   @Test
+  void norOneThatIsPutBackToBeforeTheUpgrade() {
+    var old = new OldMesh(7, 10);
+    var log = new ArrayList<>(old.log(0, 600, _ -> true));
+    log.remove(299);
+    old.store(log);
+    TestNode author = old.mesh.node(0);
+    author.kill();
+    MemoryFolder.Content data = author.data().backup();
+    MemoryFolder.Content besideKey = author.besideKey().backup();
+    old.start(_ -> true);
+    old.write(0, 601);
+    old.awaitFinal(0, 601);
+
+    author.cutPower();
+    author.data().restore(data);
+    author.besideKey().restore(besideKey);
+    author.start();
+
+    old.write(0, 602);
+    old.write(0, 601);
+    old.write(0, 301);
+  }
+
+  @Test
   void aStolenKeyAndALyingHolderRewriteNothing() {
     var old = new OldMesh(11, 7);
     List<LegacyPage> log = old.log(0, 400, _ -> true);
