@@ -73,6 +73,7 @@ The core was written three times, and "the third core" is today's. **Start with 
 - [Blackholes in BIRD, with no orphans](bird.md)
 - [What a device cannot express](what-a-device-cannot-express.md)
 - [Telling bouncers apart](telling-bouncers-apart.md)
+- [Contradictions in the documents](contradictions.md)
 
 ### Operating
 

@@ -53,6 +53,7 @@ final class DeviceReconciler {
   private final Selection selection;
   private final DeviceLedger ledger;
   private final long leaseMillis;
+  private final GuessedLifts guessed = new GuessedLifts();
   private final ArrayDeque<Prefix> renewals = new ArrayDeque<>();
 
   /** Removals that the device may not have made. */
@@ -221,7 +222,7 @@ final class DeviceReconciler {
     if (sure) {
       ledger.vouch(selection.pieces(), System.currentTimeMillis());
     }
-    long dueMillis = Math.min(renewAtMillis, device.tend(nowMillis));
+    long dueMillis = Math.min(Math.min(renewAtMillis, guessed.dueMillis()), device.tend(nowMillis));
     if (selection.addRoutes(device.takeLongerRoutes())) {
       dueMillis = nowMillis;
     }
@@ -260,6 +261,7 @@ final class DeviceReconciler {
         device.sweep(selection.pieces());
       }
     }
+    liftGuesses(guessed.takeDue(nowMillis), nowMillis);
     suspectsStrays = false;
     newlyAllowed.clear();
   }
@@ -270,9 +272,18 @@ final class DeviceReconciler {
     for (Prefix network : networks) {
       List<Prefix> around = Stream.iterate(network, Prefix::isReportable, Prefix::wider).toList();
       if (around.stream().noneMatch(selection::knows)) {
-        around.stream().filter(guess -> !selection.pieces().contains(guess)).forEach(guesses::add);
+        guesses.addAll(around);
       }
     }
+    if (device.canSweep()) {
+      liftGuesses(guesses, nowMillis);
+    } else {
+      guessed.add(guesses);
+    }
+  }
+
+  private void liftGuesses(List<Prefix> some, long nowMillis) throws IOException {
+    List<Prefix> guesses = some.stream().filter(it -> !selection.pieces().contains(it)).toList();
     if (!guesses.isEmpty()) {
       ledger.note(new Selection.Difference(List.of(), guesses), selection.pieces());
       remove(guesses, nowMillis);

@@ -21,6 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ThrowingRunnable;
@@ -347,6 +348,19 @@ final class EnforcerTest {
     enforcer.stop();
 
     assertThat(device.held).isEmpty();
+  }
+
+  @Test
+  void guessesForALongAllowlistComeAFewAtATimeAndTheLikeliestFirst() throws InterruptedException {
+    allowedAtStart = IntStream.range(0, 800).mapToObj(i -> Prefix.v4((i << 16) + 7, 32)).toList();
+    var bouncers =
+        new Bouncers(new Enforcing.ToBouncers(List.of("key"), List.of(), List.of()), HOUR_MILLIS);
+
+    start(bouncers, false, Enforcing.NO_CAP, HOUR_MILLIS).stop();
+
+    var told = bouncers.poll(new Bouncers.Client(0, "::1", "any", true), 1, false, 0).deleted();
+    assertThat(told.size()).isLessThan(2_000);
+    assertThat(told.stream().filter(it -> it.prefix().length() == 24).count()).isEqualTo(800);
   }
 
   @Test

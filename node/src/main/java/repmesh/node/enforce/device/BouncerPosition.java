@@ -122,6 +122,9 @@ final class BouncerPosition {
                 || reminders.stream().anyMatch(span -> span.has(ban.firstChange()));
     Predicate<Ban> isOwed = isNews.or(ban -> ban.change() > owedAfter);
     var told = new ArrayList<>(log.liftsAfter(after));
+    if (startup && client.startsEmpty()) {
+      told.clear();
+    }
     told.addAll(log.bansAfter(after));
     told.removeIf(isOwed.negate());
     Set<Prefix> late = client.isSlow() ? spreadRepeats(told, sent, isNews, log) : Set.of();

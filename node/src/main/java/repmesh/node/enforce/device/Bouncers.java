@@ -68,6 +68,11 @@ public final class Bouncers implements Device {
       return product.equals(FIREWALL) || product.equals("crowdsec-custom-bouncer");
     }
 
+    /** It empties its sets as it starts. */
+    boolean startsEmpty() {
+      return product.equals(FIREWALL);
+    }
+
     /** In nftables mode it skips what is in its set. It deletes before it adds. */
     boolean ignoresRenewals() {
       return product.equals(FIREWALL) && !takesRanges;
