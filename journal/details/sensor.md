@@ -245,7 +245,7 @@ tables full. It found all 50,000 attackers and accused nobody else.
   IDS's alerts can.
 - A scanner hides if it makes a connection for each failed try, or among samples sends one other packet for eight SYNs.
 - The sensor knows only the successes since its start. If that falls in an outage of many of your servers, clients that retry look like scanners.
-- Scans are tracked for about 100,000 prefixes. One that has come back outlasts any number that come once, but a
+- Scans are tracked for 500,000 prefixes. One that has come back outlasts any number that come once, but a
   flood can push out a scanner's first try, and a forger who sends two packets from each address can push out any.
 - After a restart the sensor reads its last 32 MiB again, so a scan that straddles the restart is found.
   Earlier traces get a second look only if their prefix comes back.

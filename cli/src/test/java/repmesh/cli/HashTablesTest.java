@@ -45,7 +45,7 @@ class HashTablesTest {
           "its keys are salted numbers",
           """
           core.replication.PostQueue core.replication.RequestIndex
-          core.replication.UnansweredRequests
+          core.replication.UnansweredRequests sensor.detect.Recent
           """,
           "its keys are this process's own: names in the code, objects, positions and nonces",
           """

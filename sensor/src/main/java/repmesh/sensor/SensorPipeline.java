@@ -3,6 +3,7 @@ package repmesh.sensor;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +33,12 @@ public final class SensorPipeline {
   private final Consumer<String> notes;
   private final Outlet outlet;
   private @Nullable Liveness liveness;
-  private @Nullable NodeFollower policyAwaitedFrom;
+  private @Nullable NodeFollower policySource;
+
+  /** What the detectors spared when entries last went out. */
+  private List<Prefix> spared = List.of();
+
+  private boolean isHolding = true;
   private long verdicts;
   private long secondLooks;
   private long confirmations;
@@ -44,6 +50,7 @@ public final class SensorPipeline {
     detectors = new Detectors(networks);
     this.networks = networks;
     this.notes = notes;
+    detectors.tellOverflows(new Caveats(notes));
     detectors.recall(outlet.keepToldTimes(detectors::toldTimes));
   }
 
@@ -70,8 +77,8 @@ public final class SensorPipeline {
         new NodeFollower(
             node, secondLook, detectors.suspicions(), detectors.vouching(), detectors::spare)) {
       outlet.holdForPolicy();
-      policyAwaitedFrom = follower;
-      releaseIfPolicyIsKnown();
+      policySource = follower;
+      followPolicy();
       Input.Counts counts = read(source, nowMillis -> nowMillis - Detectors.WINDOW_MILLIS);
       finish(secondLook);
       return figures(counts);
@@ -123,16 +130,25 @@ public final class SensorPipeline {
     }
   }
 
-  private void releaseIfPolicyIsKnown() throws IOException {
-    List<Prefix> allowed = policyAwaitedFrom == null ? null : policyAwaitedFrom.allowedByPolicy();
-    if (allowed != null) {
-      outlet.release(new Allowlist(allowed), System.currentTimeMillis());
-      policyAwaitedFrom = null;
+  private void followPolicy() throws IOException {
+    if (policySource == null) {
+      return;
     }
+    List<Prefix> allowed = policySource.allowedByPolicy();
+    if (allowed == null) {
+      outlet.holdForPolicy();
+    } else if (isHolding || !allowed.equals(spared)) {
+      var news = new TreeSet<>(allowed);
+      spared.forEach(news::remove);
+      outlet.release(
+          new Allowlist(allowed), new Allowlist(List.copyOf(news)), System.currentTimeMillis());
+      spared = allowed;
+    }
+    isHolding = allowed == null;
   }
 
   private void tick() throws IOException {
-    releaseIfPolicyIsKnown();
+    followPolicy();
     long nowMillis = System.currentTimeMillis();
     if (outlet.hasRoom()) {
       long before = verdicts;

@@ -85,6 +85,14 @@ class HonestTrafficTest {
     assertThat(verdicts(retries)).containsExactlyInAnyOrder(SCAN, FLOOD);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {VISITOR, "192.0.2.9"})
+  void aServiceAtAHighPortCanHaveAnOutageToo(String user) throws Exception {
+    String retries = lines(24, i -> conn(VISITOR, i % 12, 50_051, SYN));
+    assertThat(verdicts(lines(12, i -> conn(user, i, 50_051, SESSION)) + retries)).isEmpty();
+    assertThat(verdicts(retries)).containsExactly(SCAN);
+  }
+
   @Test
   void aBusyPrefixMayFailNowAndThenButHidesNoScanner() throws Exception {
     String busy = lines(3, i -> conn("198.51.100." + (200 + i), 250, 443, SESSION));

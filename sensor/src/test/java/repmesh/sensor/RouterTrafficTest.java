@@ -6,6 +6,7 @@ import static repmesh.sensor.DryRun.SCAN;
 import static repmesh.sensor.DryRun.lines;
 
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -153,6 +154,83 @@ class RouterTrafficTest {
             verdicts(
                 lines(100, i -> tcp(0, "198.51.100.7", i, 20_000 + 97 * i, "........", 1, 44))))
         .isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8443,...AP.SF,1", "8443,........,1", "3478,...AP.SF,50", "50051,...AP.SF,50"})
+  void aServerWhoseClientsHappenToHaveALoginPortIsNoGuesser(int port, String flags, int servers)
+      throws Exception {
+    var random = new Random(1);
+    String answers =
+        lines(
+            20_000,
+            i ->
+                "%d,0.3,TCP,198.51.100.%d,%d,203.0.113.%d,%d,%s,9,4800"
+                    .formatted(
+                        1_767_261_600 + i / 40,
+                        random.nextInt(servers),
+                        port,
+                        random.nextInt(250),
+                        random.nextInt(3_072, 3_584),
+                        flags));
+    assertThat(verdicts(answers)).isEmpty();
+    String guesses =
+        lines(
+            15,
+            i ->
+                "1767262100,2,TCP,198.51.100.77,50000,203.0.113.%d,3389,%s,14,2101"
+                    .formatted(i, flags));
+    assertThat(verdicts(answers + guesses)).containsExactly("198.51.100.0/24 bruteforce");
+  }
+
+  @Test
+  void aFewSessionsAtOtherPortsHideNoGuesser() throws Exception {
+    assertThat(
+            verdicts(
+                lines(
+                    80,
+                    i ->
+                        tcp(
+                            i,
+                            "198.51.100.7",
+                            i,
+                            i % 2 == 0 ? 2_022 : 2_222,
+                            "...AP.SF",
+                            14,
+                            150))))
+        .containsExactly("198.51.100.0/24 bruteforce");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "40000,50051,...AP.SF",
+    "55000,50051,...AP.SF",
+    "40000,50051,...AP...",
+    "2000,9051,...AP.SF"
+  })
+  void retriesInAnOutageAccuseNobodyWhicheverPortIsHigher(int from, int port, String flags)
+      throws Exception {
+    String record = "%d,0,TCP,198.51.100.7,%d,203.0.113.%d,%d,%s";
+    String sessions =
+        lines(12, i -> record.formatted(1_767_261_600, from + i, i, port, flags + ",91,40001"));
+    String whole = lines(50, i -> tcp(0, "192.0.2." + i, 250, 80, "...AP.SF", 13, 171));
+    String retries =
+        lines(
+            300,
+            i ->
+                whole
+                    + record.formatted(
+                        1_767_261_630, from + 20 + i, i < 24 ? i % 12 : 0, port, "......S.,1,60"));
+    assertThat(verdicts(whole + sessions + retries)).isEmpty();
+    assertThat(verdicts(retries)).containsExactlyInAnyOrder(SCAN, FLOOD);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"30,57001,1,0", "30,57,1000,0", "300,57001,1,1", "60000,29,1,1"})
+  void streamsToManyPortsHaveTheLimitOfOneButASprayDoesNot(
+      int ports, int packets, int rate, int verdicts) throws Exception {
+    String log = lines(ports, i -> datagrams(60, "UDP", 40_000, "" + (5_000 + i), packets, 1_344));
+    assertThat(DryRun.of(Format.NFDUMP, rate, log).verdicts()).hasSize(verdicts);
   }
 
   private static String browsing(String network, int scale, boolean hasFlags) {

@@ -259,6 +259,57 @@ class SensorPipelineTest {
   }
 
   @Test
+  void whatIsFoundWhileTheNodeIsAwayWaitsForItsPolicy() throws Exception {
+    node.answerPolicyWith(200, "198.51.100.1/32");
+    append(probes("198.18.7.77", 0, 25));
+    try (var threads = Executors.newSingleThreadExecutor();
+        var outbox = new DurableOutbox(node.api(), folder.resolve("state"), _ -> {})) {
+      var pipeline = new SensorPipeline(Networks.usual(), outbox, _ -> {});
+      LineSource feed = LineSource.open(log(), oldDir, true, false, null, _ -> {});
+      var _ =
+          threads.submit(
+              () -> pipeline.run(new RecordSource.Log(Format.FLOWS, feed), node.api(), false));
+      try {
+        await().until(() -> node.logged().size() == 1);
+        node.answerPolicyWith(503);
+        long before = policyPolls();
+        await().until(() -> policyPolls() >= before + 2);
+        append(probes("192.0.2.77", 0, 25) + probes("198.51.100.77", 0, 25));
+        await().until(() -> Files.readString(folder.resolve("state")).contains("198.51.100.0/24"));
+        node.answerPolicyWith(200, "198.51.100.1/32", "192.0.2.77/32");
+        await().until(() -> node.logged().size() > 1);
+      } finally {
+        pipeline.stop();
+        threads.close();
+      }
+    }
+    assertThat(node.logged().stream().skip(1)).containsExactly(SCAN);
+  }
+
+  @Test
+  void aVerdictThatTheNodeHasNotTakenYetGivesWayToANewAllow() throws Exception {
+    node.answerPostsWith(429);
+    append(probes("192.0.2.77", 0, 25) + probes("198.51.100.77", 0, 25));
+    try (var threads = Executors.newSingleThreadExecutor()) {
+      Future<Figures> figures = threads.submit(this::run);
+      await().until(() -> !node.posts().isEmpty());
+      node.answerPolicyWith(200, "192.0.2.0/24");
+      await().until(() -> node.posts().getLast().body().equals(SCAN));
+      // The node has logged the first body after all, and only that can be acknowledged.
+      node.refuseOtherBodies();
+      node.answerPostsWith(200);
+      assertThat(figures.get().waiting()).isZero();
+    }
+    assertThat(notes).noneMatch(note -> note.contains("gave up"));
+    assertThat(node.posts().getLast().body()).isEqualTo(node.posts().getFirst().body());
+    assertThat(node.posts().stream().map(StandInNode.Request::key).distinct()).hasSize(1);
+  }
+
+  private long policyPolls() {
+    return node.requests().stream().filter(next -> next.path().startsWith("/v1/policy")).count();
+  }
+
+  @Test
   void aTokenThatMayNotReadThePolicyStopsTheSensor() throws Exception {
     node.answerPolicyWith(401);
     append(probes("198.51.100.77", 0, 25));

@@ -23,6 +23,7 @@ public final class StandInNode implements AutoCloseable {
   private volatile int status = 200;
   private volatile int policyStatus = 200;
   private volatile boolean isStale;
+  private volatile String onlyBody = "";
   private volatile List<String> allowed = List.of();
 
   public StandInNode() throws IOException {
@@ -46,6 +47,11 @@ public final class StandInNode implements AutoCloseable {
   public void answerPolicyWith(int next, String... networks) {
     allowed = List.of(networks);
     policyStatus = next;
+  }
+
+  /** As a node does that has logged the first post. */
+  public void refuseOtherBodies() {
+    onlyBody = posts().getFirst().body();
   }
 
   public void setStale(boolean next) {
@@ -86,6 +92,9 @@ public final class StandInNode implements AutoCloseable {
       String key = String.valueOf(exchange.getRequestHeaders().getFirst("Idempotency-Key"));
       boolean isPolicy = path.startsWith("/v1/policy");
       int answer = method.equals("POST") ? status : isPolicy ? policyStatus : 200;
+      if (path.equals("/v1/verdicts") && !onlyBody.isEmpty() && !body.equals(onlyBody)) {
+        answer = 422;
+      }
       requests.add(
           new Request(
               method, path, key, body, path + exchange.getRequestHeaders().entrySet() + body));

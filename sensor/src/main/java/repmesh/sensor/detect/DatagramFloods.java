@@ -13,12 +13,13 @@ final class DatagramFloods {
   private static final long PACKETS_PER_SECOND = 20_000;
   private static final int LENIENCE_FOR_STREAMS = 10;
   private static final int LEAST_STREAM_PACKET_BYTES = 1_000;
+  private static final int LEAST_STREAM_PACKETS_PER_SECOND = 10;
   private static final int QUIC = 443;
 
   /** Some logs give durations in whole seconds, which would make a shorter burst look faster. */
   private static final long LEAST_TIMED_MILLIS = 3_000;
 
-  private static final class Count implements Recent.Reusable {
+  private static final class Count extends Recent.Reusable {
     long sinceMillis;
     long startMillis;
     long endMillis;
@@ -28,12 +29,12 @@ final class DatagramFloods {
     boolean areTimed;
 
     @Override
-    public void reset() {
+    void reset() {
       samples = 0;
     }
   }
 
-  private final Recent<FloodKey, Count> counts = new Recent<>(60_000, Count::new);
+  private final Recent<FloodKey, Count> counts = new Recent<>(FloodKey.ROOM, Count::new, () -> {});
 
   /** Takes datagrams that are not known to be answered. */
   @Nullable Detection weigh(Prefix suspect, Flow flow) {
@@ -41,7 +42,7 @@ final class DatagramFloods {
       return null;
     }
     var key = new FloodKey(suspect, flow.destination().hashCode());
-    Count count = counts.use(key);
+    Count count = counts.use(key, flow.atMillis());
     if (count.samples == 0
         || Math.abs(flow.atMillis() - count.sinceMillis) > FloodKey.WINDOW_MILLIS) {
       count.sinceMillis = flow.atMillis();
@@ -70,8 +71,14 @@ final class DatagramFloods {
   }
 
   private static boolean isLikeAStream(Flow flow, int lastPort) {
+    // A spray over all ports sends few packets to each. A sample does not show how many.
+    boolean keepsToItsPort =
+        flow.port() == lastPort
+            || flow.isSampled()
+            || flow.packets()
+                >= LEAST_STREAM_PACKETS_PER_SECOND * Math.max(1, flow.durationMillis() / 1000);
     return flow.port() == QUIC
-        || (flow.port() == lastPort
+        || (keepsToItsPort
             && !Ports.isPrivileged(flow.port())
             && flow.bytes() / Math.max(1, flow.packets()) >= LEAST_STREAM_PACKET_BYTES);
   }

@@ -5,6 +5,7 @@ import static repmesh.sensor.detect.SensorSalt.SALT;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.decision.state.Allowlist;
@@ -35,12 +36,17 @@ public final class Detectors {
 
   private final Networks configured;
   private volatile Networks networks;
-  private final Scans scans = new Scans();
+  private Consumer<String> overflows = _ -> {};
+  private final Scans scans = new Scans(overflow("scans may be missed"));
   private final SynFloods synFloods = new SynFloods();
   private final DatagramFloods datagramFloods = new DatagramFloods();
-  private final Guesses completedGuesses = Guesses.completed();
-  private final Guesses claimedGuesses = Guesses.claimed();
-  private final RecentReports told = new RecentReports();
+  private final Guesses completedGuesses =
+      Guesses.completed(overflow("password guessing may be missed"));
+  private final Guesses claimedGuesses =
+      Guesses.claimed(overflow("password guessing may be missed"));
+  private final ServerAnswers serverAnswers = new ServerAnswers();
+  private final RecentReports told =
+      new RecentReports(RecentReports.CAPACITY, overflow("verdicts may be repeated early"));
   private final SecondLook secondLook = new SecondLook();
   private final Suspicions suspicions = new Suspicions();
   private final Vouching vouching;
@@ -87,6 +93,16 @@ public final class Detectors {
 
   public void tellCauses(Cause.Listener listener) {
     causes = listener;
+  }
+
+  /** Takes a line for the operator each time that a full table forgets what still counts. */
+  public void tellOverflows(Consumer<String> listener) {
+    overflows = listener;
+  }
+
+  private Runnable overflow(String effect) {
+    String note = "more prefixes are active than the sensor has room for, so " + effect;
+    return () -> overflows.accept(note);
   }
 
   /** The sightings that follow are of this line of a log. */
@@ -150,7 +166,7 @@ public final class Detectors {
           suspicions.conversed(suspect, flow.atMillis());
         }
         synFloods.sawUser(suspect, flow);
-        scans.sawService(flow);
+        scans.sawService(suspect, flow);
       }
     }
   }
@@ -208,17 +224,18 @@ public final class Detectors {
               suspect, Category.OTHER, HONEYPOT_CONFIDENCE, Strength.ALARM, flow.atMillis()));
       note(new Detection(Entry.confirmation(suspect, true), Strength.ALARM, flow.atMillis()));
     }
-    if (flow.fate().isSession() && Guesses.looksLikeOne(flow)) {
+    if (flow.fate().isSession() && Guesses.looksLikeOne(flow) && !serverAnswers.excuses(flow)) {
       boolean isProven = flow.fate() == Fate.COMPLETED && isOurs(flow.destination());
       note((isProven ? completedGuesses : claimedGuesses).weigh(suspect, flow));
     } else if (flow.fate().gotThrough()) {
+      serverAnswers.saw(flow);
       suspicions.conversed(suspect, flow.atMillis());
     }
     switch (flow.fate()) {
       case REFUSED, ABORTED -> note(synFloods.weigh(suspect, flow));
-      case CLAIMED, COMPLETED, PARTIAL -> synFloods.sawSession(suspect, flow);
+      case CLAIMED, COMPLETED, PARTIAL, REPLY -> synFloods.sawSession(suspect, flow);
       case UNANSWERED, ONE_WAY -> note(datagramFloods.weigh(suspect, flow));
-      case REPLY, ANSWERED -> {}
+      case ANSWERED -> {}
     }
     note(scans.weigh(suspect, flow));
   }

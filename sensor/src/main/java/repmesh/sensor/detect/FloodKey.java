@@ -10,6 +10,9 @@ import repmesh.sensor.detect.Detection.Strength;
 record FloodKey(Prefix suspect, int target) implements Salted {
   static final long WINDOW_MILLIS = 30_000;
 
+  /** Ordinary traffic fills it. A flood's records come too often to be the ones forgotten. */
+  static final int ROOM = 90_000;
+
   /** However many packets a sample stands for, a rate is judged from no fewer. */
   static final int LEAST_SAMPLES = 20;
 

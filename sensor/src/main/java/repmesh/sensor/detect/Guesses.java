@@ -40,19 +40,19 @@ final class Guesses {
   private final int mostGuesses;
   private final Strength whenWeak;
 
-  private Guesses(int mostConfidence, Strength whenWeak) {
+  private Guesses(int mostConfidence, Strength whenWeak, Runnable overflowed) {
     this.mostGuesses = mostConfidence / CONFIDENCE_PER_GUESS;
     this.whenWeak = whenWeak;
-    suspects = new Recent<>(30_000, () -> new Tries(mostGuesses));
+    suspects = new Recent<>(Recent.PREFIXES, () -> new Tries(mostGuesses), overflowed);
   }
 
-  static Guesses completed() {
-    return new Guesses(90, Strength.TRACE);
+  static Guesses completed(Runnable overflowed) {
+    return new Guesses(90, Strength.TRACE, overflowed);
   }
 
   /** Sessions of which only the source's half is known, and could be forged. */
-  static Guesses claimed() {
-    return new Guesses(Detectors.MOST_FORGEABLE_CONFIDENCE, Strength.SPOOFABLE_TRACE);
+  static Guesses claimed(Runnable overflowed) {
+    return new Guesses(Detectors.MOST_FORGEABLE_CONFIDENCE, Strength.SPOOFABLE_TRACE, overflowed);
   }
 
   static boolean looksLikeOne(Flow flow) {
@@ -73,7 +73,7 @@ final class Guesses {
   }
 
   Detection weigh(Prefix suspect, Flow flow) {
-    Tries tries = suspects.use(suspect);
+    Tries tries = suspects.use(suspect, flow.atMillis());
     tries.add(0, flow.atMillis(), mostGuesses);
     int count = tries.countAt(flow.atMillis());
     Strength strength = count >= ALARM_GUESSES ? Strength.ALARM : whenWeak;

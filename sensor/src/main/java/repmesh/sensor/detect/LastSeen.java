@@ -37,6 +37,16 @@ final class LastSeen {
     return isKnown;
   }
 
+  /** Takes that much off the key's count if it has as much, and tells whether it had. */
+  boolean take(long hash, long atMillis, int count) {
+    fileAll();
+    boolean hasEnough = filed(hash, atMillis) >= count;
+    if (hasEnough) {
+      file(hash, atMillis, -count);
+    }
+    return hasEnough;
+  }
+
   private void fileAll() {
     for (int i = 0; i < waitingCount; i++) {
       file(waiting[i], waitingMillis[i], 1);

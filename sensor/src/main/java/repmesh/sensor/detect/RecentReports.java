@@ -19,7 +19,9 @@ final class RecentReports {
   private static final long RENEWAL_MILLIS = 300_000;
 
   private static final int LEAST_RISE = 5;
-  static final int CAPACITY = 100_000;
+
+  /** Each prefix of a burst may be accused of two things. */
+  static final int CAPACITY = 2 * Recent.PREFIXES;
 
   /** In place of a confidence: only an earlier run said it, so any finding is a rise. */
   private static final int UNKNOWN = -LEAST_RISE;
@@ -32,6 +34,15 @@ final class RecentReports {
   private record Said(int confidence, long atMillis, long earlierMillis) {}
 
   private final SequencedMap<Subject, Said> said = new SaltedMap<>(SALT);
+
+  private final int capacity;
+  private final Runnable overflowed;
+
+  /** {@code overflowed} runs whenever something is forgotten before its renewal is due. */
+  RecentReports(int capacity, Runnable overflowed) {
+    this.capacity = capacity;
+    this.overflowed = overflowed;
+  }
 
   boolean isNews(Detection finding) {
     Said before = said.get(finding.subject());
@@ -92,8 +103,10 @@ final class RecentReports {
 
   private void put(Subject subject, Said last) {
     said.putLast(subject, last);
-    if (said.size() > CAPACITY) {
-      said.pollFirstEntry();
+    if (said.size() > capacity
+        && Math.abs(last.atMillis() - said.pollFirstEntry().getValue().atMillis())
+            < RENEWAL_MILLIS) {
+      overflowed.run();
     }
   }
 

@@ -7,7 +7,7 @@ import repmesh.sensor.read.Ports;
  * One prefix's failed tries, against its successes since the first of them. The address that fails
  * most is also judged alone, so that busy neighbours do not hide it.
  */
-final class ScanEvidence implements Recent.Reusable {
+final class ScanEvidence extends Recent.Reusable {
   /** A health check hangs up on open ports as a scanner does, but finds few closed ones. */
   private static final int CLOSED_PER_OPEN_PORT = 4;
 
@@ -32,7 +32,7 @@ final class ScanEvidence implements Recent.Reusable {
   }
 
   @Override
-  public void reset() {
+  void reset() {
     tries.reset();
     halvedMillis = 0;
     failures = 0;

@@ -38,11 +38,16 @@ final class Scans {
   /** Under the 0.8 at which a node blocks a watched prefix by itself. */
   private static final int CONFIDENCE = 70;
 
-  private final Recent<Prefix, ScanEvidence> suspects =
-      new Recent<>(100_000, () -> new ScanEvidence(TRIES));
+  private final Recent<Prefix, ScanEvidence> suspects;
 
   /** Services in use. Trying one is no search, even while it is down. */
   private final LastSeen services = new LastSeen();
+
+  /**
+   * High ports that a prefix has talked to, where it is not known who began. Most are clients', and
+   * would push the services out.
+   */
+  private final LastSeen highPorts = new LastSeen();
 
   /** Addresses that got through. A monitor's failures come in a row when a rack is down. */
   private final LastSeen clients = new LastSeen();
@@ -50,18 +55,23 @@ final class Scans {
   /** Addresses that send datagrams to ports where only clients are. */
   private final LastSeen servers = new LastSeen();
 
+  Scans(Runnable overflowed) {
+    suspects = new Recent<>(Recent.PREFIXES, () -> new ScanEvidence(TRIES), overflowed);
+  }
+
   /** Takes any flow. */
   @Nullable Detection weigh(Prefix suspect, Flow flow) {
     return switch (flow.fate()) {
       case CLAIMED, COMPLETED, PARTIAL, REPLY, ANSWERED -> {
-        gotThrough(suspects.find(suspect), flow, flow.isSampled() ? SYNS_PER_OTHER_SAMPLE : 1);
+        gotThrough(
+            suspect, suspects.find(suspect), flow, flow.isSampled() ? SYNS_PER_OTHER_SAMPLE : 1);
         yield null;
       }
 
       case ABORTED -> tried(suspect, flow, target(flow));
-      case REFUSED -> isInUse(flow) ? null : tried(suspect, flow, target(flow));
+      case REFUSED -> isInUse(suspect, flow) ? null : tried(suspect, flow, target(flow));
       case UNANSWERED ->
-          Ports.expectsSilence(flow.port()) || isInUse(flow)
+          Ports.expectsSilence(flow.port()) || isInUse(suspect, flow)
               ? null
               : flow.port() == PING
                   ? ofUnknownFate(suspect, flow)
@@ -71,25 +81,33 @@ final class Scans {
   }
 
   /** Takes a flow that got through. */
-  void sawService(Flow flow) {
-    if (!Ports.isEphemeral(flow.port())) {
+  void sawService(Prefix suspect, Flow flow) {
+    if (flow.fate() == Fate.COMPLETED || !Ports.isEphemeral(flow.port())) {
       services.add(service(flow), flow.atMillis());
+    } else {
+      highPorts.add(SALT.mix(service(flow), suspect.hash(SALT)), flow.atMillis());
     }
   }
 
-  private void gotThrough(@Nullable ScanEvidence evidence, Flow flow, int weight) {
-    sawService(flow);
+  private void gotThrough(Prefix suspect, @Nullable ScanEvidence evidence, Flow flow, int weight) {
+    sawService(suspect, flow);
     clients.add(flow.source().hash(SALT), flow.atMillis());
     if (evidence != null) {
       evidence.succeeded(flow, weight);
     }
   }
 
-  private boolean isInUse(Flow flow) {
-    boolean isInUse = services.has(service(flow), flow.atMillis());
+  private boolean isInUse(Prefix suspect, Flow flow) {
+    return isInUse(services, service(flow), flow)
+        || (Ports.isEphemeral(flow.port())
+            && isInUse(highPorts, SALT.mix(service(flow), suspect.hash(SALT)), flow));
+  }
+
+  private boolean isInUse(LastSeen table, long key, Flow flow) {
+    boolean isInUse = table.has(key, flow.atMillis());
     // An outage lasts for as long as the service's clients retry.
     if (isInUse && clients.renew(flow.source().hash(SALT), flow.atMillis())) {
-      services.renew(service(flow), flow.atMillis());
+      table.renew(key, flow.atMillis());
     }
     return isInUse;
   }
@@ -135,10 +153,10 @@ final class Scans {
   private @Nullable Detection tried(Prefix suspect, Flow flow, int itsTarget) {
     // At such a port, all hosts together are one target.
     int target = Ports.isOftenClosed(flow.port()) ? flow.port() : itsTarget;
-    ScanEvidence evidence = suspects.use(suspect);
+    ScanEvidence evidence = suspects.use(suspect, flow.atMillis());
 
     if (flow.fate() == Fate.ABORTED) {
-      gotThrough(evidence, flow, 1);
+      gotThrough(suspect, evidence, flow, 1);
       evidence.hungUp();
     } else {
       boolean isSure = !flow.isSampled() && flow.fate() != Fate.ONE_WAY;

@@ -18,7 +18,7 @@ final class SynFloods {
   /** The users of a service all retry while it is down. */
   private static final int LENIENCE_FOR_USERS = 100;
 
-  private static final class Count implements Recent.Reusable {
+  private static final class Count extends Recent.Reusable {
     long sinceMillis;
     long samples;
     double tries;
@@ -34,7 +34,7 @@ final class SynFloods {
     boolean isUser;
 
     @Override
-    public void reset() {
+    void reset() {
       sinceMillis = 0;
       samples = 0;
       tries = 0;
@@ -59,7 +59,7 @@ final class SynFloods {
     }
   }
 
-  private final Recent<FloodKey, Count> counts = new Recent<>(60_000, Count::new);
+  private final Recent<FloodKey, Count> counts = new Recent<>(FloodKey.ROOM, Count::new, () -> {});
   private final LastSeen users = new LastSeen();
 
   void sawUser(Prefix suspect, Flow flow) {
@@ -79,7 +79,7 @@ final class SynFloods {
   /** Takes a flow that was refused or aborted. */
   @Nullable Detection weigh(Prefix suspect, Flow flow) {
     var key = new FloodKey(suspect, Scans.target(flow));
-    Count count = counts.use(key);
+    Count count = counts.use(key, flow.atMillis());
     long ageMillis = Math.abs(flow.atMillis() - count.sinceMillis);
     if (ageMillis > FloodKey.WINDOW_MILLIS) {
       count.moveTo(flow.atMillis());

@@ -1,21 +1,27 @@
 package repmesh.sensor.detect;
 
+import java.util.Arrays;
+
 /** The last few tries of one prefix: when each was, and at what. Records may come out of order. */
-final class Tries implements Recent.Reusable {
+final class Tries extends Recent.Reusable {
   /** Evidence counts for as long as a verdict does. */
   static final long WINDOW_MILLIS = 600_000;
 
-  /** Each has a target in its low half and a second in its high half. */
-  private final long[] slots;
+  /** Most prefixes never need more. */
+  private static final int FIRST_SLOTS = 2;
 
+  /** Each has a target in its low half and a second in its high half. */
+  private long[] slots = new long[FIRST_SLOTS];
+
+  private final int capacity;
   private int size;
 
   Tries(int capacity) {
-    slots = new long[capacity];
+    this.capacity = capacity;
   }
 
   @Override
-  public void reset() {
+  void reset() {
     size = 0;
   }
 
@@ -38,7 +44,10 @@ final class Tries implements Recent.Reusable {
     }
     boolean isRepeat =
         ofTarget >= perTarget && distance(oldestOfTarget, second) <= WINDOW_MILLIS / 1000;
-    int slot = ofTarget >= perTarget ? oldestOfTarget : size < slots.length ? size++ : oldest;
+    int slot = ofTarget >= perTarget ? oldestOfTarget : size < capacity ? size++ : oldest;
+    if (slot == slots.length) {
+      slots = Arrays.copyOf(slots, capacity);
+    }
     slots[slot] = (long) second << 32 | Integer.toUnsignedLong(target);
     return !isRepeat;
   }

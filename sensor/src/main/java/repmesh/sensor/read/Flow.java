@@ -40,7 +40,7 @@ public record Flow(
     COMPLETED,
     /** Some packets of a TCP connection, of which the start or the rest is not in the record. */
     PARTIAL,
-    /** TCP with no flags, from what its ports say is the server. */
+    /** TCP from what its ports say is the server. */
     REPLY,
     /** Datagrams that were answered. */
     ANSWERED,

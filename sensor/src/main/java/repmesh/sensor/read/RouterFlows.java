@@ -98,7 +98,8 @@ public final class RouterFlows {
             case Sampling.EACH_PACKET -> Sampling.scaled(flow, Sampling.UNKNOWN_RATE, 1);
             default -> Sampling.scaled(flow, record.sampling(), record.sampling());
           };
-      Flow news = seen.add(record, exporter, scaled);
+      // A reply accuses nobody, so it takes no room from the flows that could.
+      Flow news = fate == Fate.REPLY ? scaled : seen.add(record, exporter, scaled);
       if (news != null) {
         out.accept(news);
       }
@@ -157,9 +158,11 @@ public final class RouterFlows {
             ? bySize(record, isSampled)
             : (record.flags() & (SYN | ACK | RST | PSH | FIN)) == SYN
                 ? ofSynAlone(record)
-                : byFlags(record.flags(), record.sourcePort() > record.port());
+                : byFlags(record);
     // Among samples, every packet that is no SYN speaks for its sender.
-    return isSampled && (fate == null || fate == Fate.ABORTED) ? Fate.PARTIAL : fate;
+    return isSampled && (fate == null || fate == Fate.ABORTED || fate == Fate.REPLY)
+        ? Fate.PARTIAL
+        : fate;
   }
 
   /**
@@ -208,9 +211,17 @@ public final class RouterFlows {
 
   /**
    * Only a client sends a SYN and no ACK. Otherwise the client is the side with the higher port.
+   * That is a guess, so unless the lower port is a known service's, its session still speaks for
+   * it.
    */
-  private static @Nullable Fate byFlags(int flags, boolean hasHigherPort) {
-    return has(flags, SYN | ACK) && !hasHigherPort ? null : Packets.fate(flags, 0);
+  private static @Nullable Fate byFlags(RouterRecord record) {
+    Fate fate = Packets.fate(record.flags(), 0);
+    if (has(record.flags(), SYN | ACK) && record.sourcePort() <= record.port()) {
+      return fate == Fate.CLAIMED && !Ports.isUsualForServices(record.sourcePort())
+          ? Fate.REPLY
+          : null;
+    }
+    return fate;
   }
 
   private @Nullable Fate bySize(RouterRecord record, boolean isSampled) {

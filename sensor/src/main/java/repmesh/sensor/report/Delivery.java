@@ -6,6 +6,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.decision.state.Allowlist;
 
 /** The tries at posting one batch. */
 final class Delivery {
@@ -28,6 +29,8 @@ final class Delivery {
   final boolean isForgeable;
 
   private boolean isOverAllowance;
+  private boolean isShortened;
+  private boolean isLogged;
   private @Nullable CompletableFuture<Answer> sent;
   private long pauseMillis;
   private long dueMillis;
@@ -57,12 +60,23 @@ final class Delivery {
         && (nowMillis >= dueMillis || dueMillis - nowMillis > pauseMillis);
   }
 
-  void send(NodeApi node) throws IOException {
+  /**
+   * Leaves out what has been allowed since the batch was made, under the same key. A node that has
+   * logged the whole batch refuses that, and is then asked for the whole again, to acknowledge it.
+   */
+  void send(NodeApi node, Allowlist allowed) throws IOException {
+    String whole = batch.text();
+    String body = isLogged ? whole : batch.textOutside(allowed);
+    isShortened = !body.equals(whole);
+    if (isShortened && body.equals("[]")) {
+      sent = CompletableFuture.completedFuture(new Answer(200, "", 0));
+      return;
+    }
     HttpRequest request =
         node.request(batch.path())
             .header("Content-Type", "application/json")
             .header("Idempotency-Key", batch.key())
-            .POST(BodyPublishers.ofString(batch.text()))
+            .POST(BodyPublishers.ofString(body))
             .build();
     sent =
         node.sendAsync(request)
@@ -77,6 +91,10 @@ final class Delivery {
     }
     Answer answer = sent.join();
     sent = null;
+    if (isShortened && answer.status() == 422) {
+      isLogged = true;
+      return null;
+    }
     isOverAllowance = answer.status() == 429;
     long backOffMillis = Math.clamp(2 * pauseMillis, FIRST_PAUSE_MILLIS, LONGEST_PAUSE_MILLIS);
     pauseMillis = Math.max(backOffMillis, answer.retryAfterMillis());

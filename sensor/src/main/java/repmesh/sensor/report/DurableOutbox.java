@@ -57,6 +57,7 @@ public final class DurableOutbox implements Outlet {
   private final List<Entry> unbatchedForgeable = new ArrayList<>();
   private final List<Delivery> deliveries = new ArrayList<>();
   private @Nullable Bookmark bookmark;
+  private Allowlist allowed = new Allowlist(List.of());
   private boolean keepsUp;
   private boolean awaitsPolicy;
   private boolean isUnsaved;
@@ -121,7 +122,11 @@ public final class DurableOutbox implements Outlet {
   }
 
   @Override
-  public void release(Allowlist allowed, long nowMillis) throws IOException {
+  public void release(Allowlist allowed, Allowlist news, long nowMillis) throws IOException {
+    this.allowed = allowed;
+    if (!awaitsPolicy) {
+      return;
+    }
     batchAll(nowMillis);
     awaitsPolicy = false;
     if (deliveries.stream().noneMatch(next -> next.batch.awaitsPolicy())) {
@@ -130,7 +135,7 @@ public final class DurableOutbox implements Outlet {
     for (ListIterator<Delivery> each = deliveries.listIterator(); each.hasNext(); ) {
       OutgoingBatch batch = each.next().batch;
       if (batch.awaitsPolicy()) {
-        each.set(new Delivery(batch.sparing(allowed)));
+        each.set(new Delivery(batch.sparing(news)));
       }
     }
     deliveries.removeIf(next -> next.batch.size() == 0);
@@ -273,7 +278,7 @@ public final class DurableOutbox implements Outlet {
       if (delivery.isForgeable == forgeable
           && delivery.isDue(nowMillis)
           && underWay < (delivery.isRetry() ? MAX_UNDER_WAY / 2 : MAX_UNDER_WAY)) {
-        delivery.send(node);
+        delivery.send(node, allowed);
         underWay++;
       }
     }

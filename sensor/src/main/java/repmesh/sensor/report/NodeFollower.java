@@ -85,9 +85,9 @@ public final class NodeFollower implements AutoCloseable {
     }
   }
 
-  /** What the policy allows, or null while the node has not said. Fails if it never will. */
+  /** What the policy allows, or null while the node does not say. Fails if it never will. */
   public @Nullable List<Prefix> allowedByPolicy() throws IOException {
-    return policy.allowed();
+    return policy.allowedNow();
   }
 
   @Override

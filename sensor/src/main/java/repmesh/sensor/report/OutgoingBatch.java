@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
@@ -81,15 +82,28 @@ record OutgoingBatch(
 
   /** Without what may accuse an allowed host. An entry does not say which of its hosts it means. */
   OutgoingBatch sparing(Allowlist allowed) throws IOException {
+    List<String> kept = entriesBut(prefix -> !allowed.subtractFrom(prefix).equals(List.of(prefix)));
+    return of(key, path, kept, madeMillis, forgeable, false);
+  }
+
+  /** The body without the entries that can only mean an allowed host. */
+  String textOutside(Allowlist allowed) throws IOException {
+    return allowed.isEmpty()
+        ? text()
+        : "["
+            + String.join(",", entriesBut(prefix -> allowed.subtractFrom(prefix).isEmpty()))
+            + "]";
+  }
+
+  private List<String> entriesBut(Predicate<Prefix> isSpared) throws IOException {
     var kept = new ArrayList<String>();
     for (JsonNode entry : JsonMapper.shared().readTree(text())) {
-      Prefix prefix = Prefix.parse(entry.required("prefix").asString());
       if (entry.path("outcome").asString("").equals("benign")
-          || allowed.subtractFrom(prefix).equals(List.of(prefix))) {
+          || !isSpared.test(Prefix.parse(entry.required("prefix").asString()))) {
         kept.add(entry.toString());
       }
     }
-    return of(key, path, kept, madeMillis, forgeable, false);
+    return kept;
   }
 
   String text() throws IOException {

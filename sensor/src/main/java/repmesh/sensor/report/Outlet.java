@@ -25,8 +25,12 @@ public interface Outlet extends Closeable {
   /** New entries wait for {@link #release}, in this run or a later one. */
   default void holdForPolicy() {}
 
-  /** Lets the entries go that were held, but for those against what the policy allows. */
-  default void release(Allowlist allowed, long nowMillis) throws IOException {}
+  /**
+   * Lets the entries go that were held, but for those that touch {@code news}, the networks that
+   * the detectors did not know to spare. No entry that waits goes out if it lies within {@code
+   * allowed}.
+   */
+  default void release(Allowlist allowed, Allowlist news, long nowMillis) throws IOException {}
 
   /** Takes all that the log gave up to {@code after}. */
   void add(List<Entry> entries, @Nullable Bookmark after);

@@ -18,6 +18,9 @@ final class PolicyPartners {
   /** The sensor's start waits for the first answer. */
   private static final Duration FIRST_PATIENCE = Duration.ofSeconds(3);
 
+  /** Four polls. A node that is paused or cut off fails no request for far longer. */
+  private static final Duration CURRENT_FOR = Duration.ofSeconds(2);
+
   private final NodeApi node;
   private final Consumer<List<Prefix>> changed;
   private String tag = "";
@@ -25,6 +28,8 @@ final class PolicyPartners {
   private Duration patience = FIRST_PATIENCE;
   private volatile @Nullable List<Prefix> allowed;
   private volatile Delivery.@Nullable Answer failure;
+  private volatile long answeredNanos;
+  private volatile boolean wasAnswered;
 
   PolicyPartners(NodeApi node, Consumer<List<Prefix>> changed) {
     this.node = node;
@@ -34,20 +39,36 @@ final class PolicyPartners {
   /** Null until the node has answered once: a policy that is unknown is not an empty one. */
   @Nullable List<Prefix> allowed() throws IOException {
     Delivery.Answer last = failure;
-    if (allowed == null && last != null) {
+    if (last != null) {
       last.requireAccess();
     }
     return allowed;
   }
 
+  /** Null also while the node does not answer, since the policy may be changing without it. */
+  @Nullable List<Prefix> allowedNow() throws IOException {
+    boolean isCurrent = wasAnswered && System.nanoTime() - answeredNanos <= CURRENT_FOR.toNanos();
+    List<Prefix> last = allowed();
+    return isCurrent ? last : null;
+  }
+
   /** Without an answer the last list holds. */
   void poll() throws IOException, InterruptedException {
+    boolean isAnswered = false;
+    try {
+      isAnswered = ask();
+    } finally {
+      wasAnswered = isAnswered;
+    }
+  }
+
+  private boolean ask() throws IOException, InterruptedException {
     HttpRequest request = node.request("/v1/policy?unless=" + tag).timeout(patience).build();
     patience = NodeApi.PATIENCE;
     HttpResponse<String> answer = node.send(request);
     if (answer.statusCode() != 200) {
       failure = Delivery.answer(answer);
-      return;
+      return false;
     }
     try {
       JsonNode policy = JsonMapper.shared().readTree(answer.body());
@@ -77,5 +98,8 @@ final class PolicyPartners {
     } catch (JacksonException e) {
       throw new IOException("the node's policy is unreadable", e);
     }
+    failure = null;
+    answeredNanos = System.nanoTime();
+    return true;
   }
 }

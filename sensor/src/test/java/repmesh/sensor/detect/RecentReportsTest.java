@@ -12,9 +12,9 @@ class RecentReportsTest {
 
   @Test
   void whatEarlierRunsSaidAndWhatThisOneSaysShareOneBound() {
-    var last = new RecentReports();
+    var last = new RecentReports(100_000, () -> {});
     for (int run = 0; run < 3; run++) {
-      var next = new RecentReports();
+      var next = new RecentReports(100_000, () -> {});
       next.recall(last.times(NOW));
       for (int i = 0; i < 80_000; i++) {
         Prefix prefix = Prefix.v4((run * 80_000 + i) << 8, 24);
@@ -22,6 +22,6 @@ class RecentReportsTest {
       }
       last = next;
     }
-    assertThat(last.times(NOW).count()).isEqualTo(RecentReports.CAPACITY);
+    assertThat(last.times(NOW).count()).isEqualTo(100_000);
   }
 }

@@ -8,18 +8,18 @@ import org.junit.jupiter.api.Test;
 import repmesh.core.log.entry.Prefix;
 
 class RecentTest {
-  private static final class Uses implements Recent.Reusable {
+  private static final class Uses extends Recent.Reusable {
     int count;
 
     @Override
-    public void reset() {
+    void reset() {
       count = 0;
     }
   }
 
   @Test
-  void oneSetForgetsAsTwoPlainQueuesDo() {
-    var table = new Recent<Prefix, Uses>(2 * Recent.WAYS, Uses::new);
+  void aFullTableForgetsAsTwoPlainQueuesDo() {
+    var table = new Recent<Prefix, Uses>(8, Uses::new, () -> {});
     var newcomers = new LinkedHashMap<Prefix, Integer>();
     var regulars = new LinkedHashMap<Prefix, Integer>();
     var random = new Random(1);
@@ -29,11 +29,11 @@ class RecentTest {
       newcomers.remove(key);
       var queue = before == 0 ? newcomers : regulars;
       queue.putLast(key, before + 1);
-      if (queue.size() > Recent.WAYS) {
-        queue.pollFirstEntry();
+      if (newcomers.size() + regulars.size() > 8) {
+        (newcomers.size() > 4 ? newcomers : regulars).pollFirstEntry();
       }
       assertThat(table.find(key) != null).isEqualTo(before > 0);
-      assertThat(table.use(key).count++).isEqualTo(before);
+      assertThat(table.use(key, 0).count++).isEqualTo(before);
     }
   }
 
