@@ -8,7 +8,7 @@
 
 **Fix.** That prefix's answers and its row say `stale`. The node stays fresh, or silent liars could keep the mesh stale for an hour.
 A lift that has waited for a life copies its clears and the newer accusations. Holding all evidence back instead would have let liars multiply it by six.
-The copy is only in memory, which is open as waiting-lift-forgotten.
+The copy was at first [only in memory](waiting-lift-forgotten.md).
 
 **Test.** `LateLiftsTest`, `LiftsTest`, `WhyItWaitsTest`
 

@@ -59,6 +59,7 @@ public final class Certification {
   private final Freshness freshness;
   private final Tallies tallies;
   private final FoundAttacks attacks;
+  private final RecordedAttacks recorded;
   private final FoundLifts lifts;
   private final InheritedFindings inherited;
   private final InheritedDebts inheritedDebts;
@@ -127,10 +128,19 @@ public final class Certification {
     inherited.load(LegacyQuorums.in(legacy));
     var span = new BlockSpan(rules, membership);
     attacks = new FoundAttacks(span, tallies, certified, inherited, clock, salt, listener::changed);
-    lifts = new FoundLifts(tallies, certified, gossip, clock, salt);
+    recorded = new RecordedAttacks(machine.disk(), attacks, freshness, clock, salt);
+    lifts = new FoundLifts(machine.keyFolder().history(), tallies, certified, gossip, clock, salt);
     findings =
         new OwnFindings(
-            attacks, lifts, inherited, credibility, certified, history, freshness, membership);
+            attacks,
+            recorded,
+            lifts,
+            inherited,
+            credibility,
+            certified,
+            history,
+            freshness,
+            membership);
     counted = new CountedClaims(replica.ballots(), history, this::weights);
     named = new NamedHistory(history);
     endorsements = new Endorsements(history, counted, findings);
@@ -154,6 +164,11 @@ public final class Certification {
     isNew = history.newestTurnMillis() == NEVER;
     clock.atLeast(history.newestTurnMillis());
     weigh();
+    // Otherwise it cannot tell under which weights the record was made.
+    if (membership.term() > 0 && !mayHaveForgotten()) {
+      recorded.load();
+    }
+    lifts.load();
   }
 
   /** A node that has lost the history beside its key may lack any debt or fork, however old. */
@@ -289,6 +304,8 @@ public final class Certification {
 
   public void save() {
     replica.save();
+    recorded.save();
+    lifts.save();
   }
 
   /** Only while the time is known. */
@@ -303,6 +320,7 @@ public final class Certification {
     weigh();
     evidence.expire(certified.countedMillis() - rules.memoryMillis(), horizonMillis());
     attacks.tick(freshness.isWhole());
+    recorded.tick();
     lifts.tick();
     certified.outcomes().review(history.floorMillis(), clock.nowMillis());
     certified.rights().review(history.floorMillis(), clock.nowMillis());
@@ -341,7 +359,9 @@ public final class Certification {
           next.roster().hasTheSeatsOf(weights().roster())
               ? unweighedSinceMillis
               : Math.min(unweighedSinceMillis, inStepUntilMillis);
-      attacks.weightsWillBe(next, freshness.isWhole() && freshness.isFresh(), outdatedMillis);
+      boolean isCurrent = freshness.isWhole() && freshness.isFresh();
+      recorded.weightsWillChange(isCurrent, outdatedMillis);
+      attacks.weightsWillBe(next, isCurrent, outdatedMillis);
       tallies.weigh(next, clock.nowMillis());
     }
     unweighedSinceMillis = Long.MAX_VALUE;

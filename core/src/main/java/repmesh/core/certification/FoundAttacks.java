@@ -221,7 +221,7 @@ public final class FoundAttacks {
         .map(each -> findingOf(each.getKey(), each.getValue().quorumMillis));
   }
 
-  private Finding findingOf(Prefix prefix, long millis) {
+  Finding findingOf(Prefix prefix, long millis) {
     return new Finding.Quorum(Stance.ATTACK, prefix, millis, endMillis(prefix, millis) - millis);
   }
 
@@ -230,10 +230,30 @@ public final class FoundAttacks {
     return tallies.isTooLateBy(Timing.PROMISE_MILLIS, quorumMillis);
   }
 
-  boolean bearsOut(Prefix prefix, long quorumMillis) {
-    if (isTooLateToEndorse(quorumMillis)
+  /** The blocks that clients have been shown without a certificate, and the renewals. */
+  Stream<Map.Entry<Prefix, Found>> shown() {
+    return Stream.concat(
+        due.entrySet().stream()
+            .filter(it ->
+                announced.contains(it.getKey())
+                    || certified.of(it.getKey()).blocks(it.getValue().foundMillis)),
+        renewals.entrySet().stream());
+  }
+
+  boolean hasFound(Prefix prefix, long quorumMillis) {
+    Found found = inEvidence(prefix);
+    return found != null && found.quorumMillis >= quorumMillis;
+  }
+
+  /** Whatever the tally. */
+  boolean isRuledOut(Prefix prefix, long quorumMillis) {
+    return isTooLateToEndorse(quorumMillis)
         || isSpent(prefix, quorumMillis)
-        || quorumMillis < inherited.millisOf(prefix, Stance.CLEAR)) {
+        || quorumMillis < inherited.millisOf(prefix, Stance.CLEAR);
+  }
+
+  boolean bearsOut(Prefix prefix, long quorumMillis) {
+    if (isRuledOut(prefix, quorumMillis)) {
       return false;
     }
     if (due.containsKey(prefix) && quorumMillis <= dueMillis(prefix)) {

@@ -3,13 +3,18 @@ package repmesh.core.certification;
 import static repmesh.core.host.Timing.NEVER;
 
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import java.util.BitSet;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteWriter;
 import repmesh.core.credibility.CertifiedDebts;
 import repmesh.core.evidence.Stance;
 import repmesh.core.evidence.Weights;
 import repmesh.core.gossip.Gossip;
+import repmesh.core.host.Disk;
 import repmesh.core.host.Timing;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Prefix;
@@ -48,7 +53,7 @@ public final class FoundLifts {
     boolean needsNoLiar;
 
     /** Null until it has waited for a life. */
-    @Nullable Copy copy;
+    @Nullable LiftEvidence copy;
 
     Lift(long quorumMillis, long nowMillis, long sinceMillis) {
       this.quorumMillis = quorumMillis;
@@ -58,11 +63,9 @@ public final class FoundLifts {
     }
   }
 
-  /** The confidences for a lift and against it, which outlast the evidence. */
-  private record Copy(Int2IntMap clearers, Int2IntMap accusers, long madeMillis) {}
-
   private record Against(long accusers, long outOfReach) {}
 
+  private final SavedList file;
   private final Tallies tallies;
   private final CertifiedFindings certified;
   private final Gossip gossip;
@@ -72,7 +75,13 @@ public final class FoundLifts {
   private final SaltedMap<Prefix, Lift> lifts;
 
   FoundLifts(
-      Tallies tallies, CertifiedFindings certified, Gossip gossip, MeshClock clock, Salt salt) {
+      Disk disk,
+      Tallies tallies,
+      CertifiedFindings certified,
+      Gossip gossip,
+      MeshClock clock,
+      Salt salt) {
+    file = new SavedList(disk, "waiting-lifts");
     this.tallies = tallies;
     this.certified = certified;
     this.gossip = gossip;
@@ -103,6 +112,10 @@ public final class FoundLifts {
 
   /** The evidence has raised its alert. */
   void alerted(Prefix prefix, long quorumMillis) {
+    Lift waiting = lifts.get(prefix);
+    if (waiting != null && waiting.copy != null && quorumMillis <= waiting.quorumMillis) {
+      return;
+    }
     long certifiedMillis = certified.of(prefix).clearMillis();
     if (quorumMillis <= certifiedMillis
         || tallies.isTooLateToFind(quorumMillis)
@@ -130,6 +143,34 @@ public final class FoundLifts {
       Prefix prefix = lifts.firstKey();
       review(prefix, lifts.getAndMoveToLast(prefix));
     }
+    file.saveIfDue(clock.uptimeMillis(), this::toSave);
+  }
+
+  /** Comes after the saved history. */
+  void load() {
+    file.load(in -> {
+      Prefix prefix = Prefix.read(in);
+      var lift = new Lift(in.number(), in.number(), NEVER);
+      lift.copy = LiftEvidence.read(in, certified.countedMillis());
+      lifts.put(prefix, lift);
+    });
+  }
+
+  void save() {
+    file.save(toSave());
+  }
+
+  private Stream<Consumer<ByteWriter>> toSave() {
+    return lifts.entrySet().stream()
+        .filter(each -> each.getValue().copy != null)
+        .map(each ->
+            out -> {
+              Lift lift = each.getValue();
+              each.getKey().write(out);
+              out.number(lift.quorumMillis);
+              out.number(lift.seenMillis);
+              Objects.requireNonNull(lift.copy).write(out);
+            });
   }
 
   Stream<Finding> toClaim() {
@@ -234,17 +275,19 @@ public final class FoundLifts {
    */
   private long copiedMillis(Prefix prefix, Lift lift) {
     long nowMillis = clock.nowMillis();
-    Copy last = lift.copy;
-    if (!tallies.isTooLate(lift.quorumMillis)
-        || tallies.hasExpired(last == null ? lift.quorumMillis : last.madeMillis)
+    LiftEvidence last = lift.copy;
+    if ((last == null && !tallies.isTooLate(lift.quorumMillis))
+        || tallies.hasExpired(last == null ? lift.quorumMillis : last.madeMillis())
         || !certified.of(prefix).blocks(nowMillis)
         || lift.provenAtMillis < nowMillis - CertifiedDebts.MINUTE_MILLIS) {
       return NEVER;
     }
     Int2IntMap clearers =
-        last == null ? tallies.clearersFrom(prefix, lift.quorumMillis) : last.clearers;
-    lift.copy = new Copy(clearers, accusers(prefix, lift), nowMillis);
+        last == null ? tallies.clearersFrom(prefix, lift.quorumMillis) : last.clearers();
     Weights weights = tallies.weights();
+    var inReach = new BitSet();
+    weights.roster().seats().forEach(it -> inReach.set(it.number(), isInReach(it, lift)));
+    lift.copy = new LiftEvidence(clearers, accusers(prefix, lift), inReach, nowMillis);
     long sum =
         clearers.int2IntEntrySet().stream()
             .mapToLong(it -> (long) weights.of(it.getIntKey()) * it.getIntValue())
@@ -255,8 +298,9 @@ public final class FoundLifts {
   private Int2IntMap accusers(Prefix prefix, Lift lift) {
     Int2IntMap accusers = tallies.accusersSince(prefix, lift.quorumMillis);
     if (lift.copy != null) {
-      lift.copy.accusers.forEach(
-          (int seat, int confidence) -> accusers.mergeInt(seat, confidence, Math::max));
+      lift.copy
+          .accusers()
+          .forEach((int seat, int confidence) -> accusers.mergeInt(seat, confidence, Math::max));
     }
     return accusers;
   }
@@ -274,7 +318,7 @@ public final class FoundLifts {
     long outOfReach = 0;
     for (Reporter seat : weights.roster().seats()) {
       long weight = weights.of(seat.number());
-      if (!isInReach(seat, lift.quorumMillis, lift.seenMillis)) {
+      if (!isInReach(seat, lift)) {
         outOfReach += weight * Entry.CERTAIN;
       } else {
         accusers += weight * accused.get(seat.number());
@@ -284,6 +328,11 @@ public final class FoundLifts {
       }
     }
     return new Against(accusers, outOfReach);
+  }
+
+  private boolean isInReach(Reporter seat, Lift lift) {
+    return (lift.copy != null && lift.copy.inReach().get(seat.number()))
+        || isInReach(seat, lift.quorumMillis, lift.seenMillis);
   }
 
   private boolean isInReach(Reporter seat, long fromMillis, long untilMillis) {

@@ -17,6 +17,7 @@ final class OwnFindings {
   private static final List<Finding> JOIN = List.of(Finding.Progress.NONE);
 
   private final FoundAttacks attacks;
+  private final RecordedAttacks recorded;
   private final FoundLifts lifts;
   private final InheritedFindings inherited;
   private final Credibility credibility;
@@ -27,6 +28,7 @@ final class OwnFindings {
 
   OwnFindings(
       FoundAttacks attacks,
+      RecordedAttacks recorded,
       FoundLifts lifts,
       InheritedFindings inherited,
       Credibility credibility,
@@ -35,6 +37,7 @@ final class OwnFindings {
       Freshness freshness,
       Membership membership) {
     this.attacks = attacks;
+    this.recorded = recorded;
     this.lifts = lifts;
     this.inherited = inherited;
     this.credibility = credibility;
@@ -76,7 +79,9 @@ final class OwnFindings {
                     .flatMap(kind -> kind))
             .flatMap(kind -> kind.filter(isNew).limit(Claim.MAX_FINDINGS / 4));
     boolean awaitsWeights = awaitsWeights(turnMillis);
-    return Stream.concat(Stream.concat(few, attacks.toClaim()), inherited.toClaim(turnMillis))
+    return Stream.concat(
+            Stream.concat(few, attacks.toClaim()),
+            Stream.concat(inherited.toClaim(turnMillis), recorded.toClaim()))
         .filter(finding -> !(awaitsWeights && finding instanceof Finding.Quorum))
         .limit(Claim.MAX_FINDINGS)
         .toList();
@@ -110,7 +115,7 @@ final class OwnFindings {
           millis <= inherited.millisOf(prefix, stance)
               || (!awaitsWeights(turnMillis)
                   && (stance == Stance.ATTACK
-                      ? attacks.bearsOut(prefix, millis)
+                      ? attacks.bearsOut(prefix, millis) || recorded.bearsOut(prefix, millis)
                       : lifts.bearsOut(prefix, millis)));
       case Finding.Debt(int account, int level) -> level <= credibility.estimates().get(account);
       case Finding.Progress(long millis) ->

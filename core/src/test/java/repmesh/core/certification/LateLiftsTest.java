@@ -111,12 +111,16 @@ class LateLiftsTest {
     assertThat(late.changes()).map(TestNode.Change::to).doesNotContain(State.BLOCK, State.LOCAL);
   }
 
-  @Test
-  void accusationsThatExpireWhileALiftWaitsStillCountAgainstIt() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void accusationsThatExpireWhileALiftWaitsStillCountAgainstIt(boolean allRestart) {
     Story story = clearWithTheAccusersAway();
     story.mesh.run(5_000);
     story.say(Kind.ATTACK, TARGET, 3, 5);
     story.mesh.run(780_000);
+    if (allRestart) {
+      story.restartAll(0);
+    }
 
     story.mesh.nodes().subList(7, 10).forEach(TestNode::start);
     story.mesh.run(10_000);
@@ -124,17 +128,33 @@ class LateLiftsTest {
     story.always(20_000, Story::blocks);
   }
 
-  @Test
-  @KnownBug("waiting-lift-forgotten")
-  void aLiftComesThoughTheNodesRestartedAfterItsClearsExpired() {
+  @ParameterizedTest
+  @ValueSource(ints = {605, 620, 660, 780})
+  void aLiftComesThoughTheNodesRestartedAfterItsClearsExpired(int seconds) {
     Story story = clearWithTheAccusersAway();
-    story.mesh.run(780_000);
+    story.mesh.run(seconds * 1_000L);
 
     story.restartAll(0);
     story.mesh.nodes().subList(7, 11).forEach(TestNode::start);
     story.mesh.run(30_000);
 
     assertThat(story.honest()).map(node -> node.stateOf(TARGET)).doesNotContain(State.BLOCK);
+  }
+
+  @Test
+  void aLiftStillWaitsAloudAfterEachNodeHasBeenWipedInTurn() {
+    Story story = clearWithTheAccusersAway();
+    story.mesh.run(780_000);
+    for (TestNode node : story.honest()) {
+      node.kill();
+      node.data().wipe();
+      node.start();
+      story.always(15_000, it -> !Story.isSure(it));
+    }
+
+    story.mesh.nodes().subList(7, 11).forEach(TestNode::start);
+
+    story.await(node -> Story.isFresh(node) && !Story.blocks(node));
   }
 
   private static Story clearWithTheAccusersAway() {

@@ -54,7 +54,6 @@ class LostAccusersTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @KnownBug(value = "last-renewal-lost", cases = "true")
   void anUncertifiedRenewalOutlastsAnOutageOfAll(boolean isRetired) {
     var story = new Story(7, 1);
     story.block(0, 2);
@@ -73,5 +72,44 @@ class LostAccusersTest {
 
     assertThat(story.mesh.node(0).core().decisions().blocks().getFirst().untilMillis())
         .isGreaterThan(renewedMillis + Rules.DEFAULT.spanMillis());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesABareMajoritysRenewalOutlastItsAccuser(boolean losesPower) {
+    var story = new Story(7, 1, new Rules(0.21, 60_000, 60_000));
+    story.block(0, 2);
+    story.mesh.nodes().subList(4, 7).forEach(TestNode::kill);
+    story.mesh.run(60_000);
+    story.say(Kind.ATTACK, TARGET, 2, 4);
+    story.mesh.run(3_000);
+
+    story.mesh.node(3).kill();
+    story.publish(story.mesh.founders().roster().retire("sensor-3"));
+    story.mesh.run(3_000);
+    if (losesPower) {
+      story.restartAll(1_000);
+    }
+    story.mesh.nodes().subList(4, 7).forEach(TestNode::start);
+
+    story.always(100_000, Story::blocksIfFresh);
+    assertThat(story.honest()).allMatch(Story::isFresh);
+  }
+
+  @Test
+  void aRecordThatFewSeatsShareBlocksNothingAndKeepsNobodyStale() {
+    var story = new Story(13, 1);
+    story.mesh.nodes().subList(7, 13).forEach(TestNode::kill);
+    story.mesh.run(15_000);
+    story.say(Kind.ATTACK, TARGET, 0, 3);
+    story.await(Story::blocks);
+    story.mesh.run(1_000);
+    story.mesh.running().forEach(TestNode::kill);
+
+    story.mesh.nodes().subList(4, 13).forEach(TestNode::start);
+    story.publish(story.mesh.founders().roster().retire("sensor-0"));
+
+    story.awaitReady();
+    story.always(20_000, node -> Story.isFresh(node) && !Story.enforces(node));
   }
 }

@@ -1,0 +1,45 @@
+package repmesh.core.certification;
+
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntRBTreeMap;
+import java.util.BitSet;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.roster.Reporter;
+
+/**
+ * The confidences for a lift and against it, which outlast the evidence and a restart.
+ *
+ * @param inReach the logs that have been in reach, so that their accusations are here
+ */
+record LiftEvidence(Int2IntMap clearers, Int2IntMap accusers, BitSet inReach, long madeMillis) {
+  static LiftEvidence read(ByteReader in, long madeMillis) {
+    return new LiftEvidence(
+        readConfidences(in),
+        readConfidences(in),
+        BitSet.valueOf(in.raw(in.upTo(Reporter.FIRST_GUEST))),
+        madeMillis);
+  }
+
+  void write(ByteWriter out) {
+    write(clearers, out);
+    write(accusers, out);
+    out.bytes(inReach.toByteArray());
+  }
+
+  private static Int2IntMap readConfidences(ByteReader in) {
+    var confidences = new Int2IntRBTreeMap();
+    for (int left = in.upTo(Reporter.LIMIT); left > 0; left--) {
+      confidences.put(Reporter.readNumber(in), in.u8());
+    }
+    return confidences;
+  }
+
+  private static void write(Int2IntMap confidences, ByteWriter out) {
+    out.number(confidences.size());
+    confidences.forEach((int reporter, int confidence) -> {
+      out.number(reporter);
+      out.u8(confidence);
+    });
+  }
+}
