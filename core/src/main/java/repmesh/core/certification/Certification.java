@@ -129,7 +129,9 @@ public final class Certification {
     var span = new BlockSpan(rules, membership);
     attacks = new FoundAttacks(span, tallies, certified, inherited, clock, salt, listener::changed);
     recorded = new RecordedAttacks(machine.disk(), attacks, freshness, clock, salt);
-    lifts = new FoundLifts(machine.keyFolder().history(), tallies, certified, gossip, clock, salt);
+    lifts =
+        new FoundLifts(
+            machine.keyFolder().history(), attacks, tallies, certified, gossip, clock, salt);
     findings =
         new OwnFindings(
             attacks,
@@ -260,7 +262,10 @@ public final class Certification {
   }
 
   public void heard(Heartbeat heartbeat) {
-    replica.heard(heartbeat);
+    SeatVotes.Signed vote = replica.heard(heartbeat);
+    if (vote != null) {
+      turns.heard(vote);
+    }
   }
 
   public void membershipChanged() {
@@ -354,16 +359,20 @@ public final class Certification {
     weighedVersion = debts.version();
     clock.weigh(weightsOf(membership.directory().roster()));
     Weights next = weightsOf(membership.inForce());
+    long outdatedMillis =
+        next.roster().hasTheSeatsOf(weights().roster())
+            ? unweighedSinceMillis
+            : Math.min(unweighedSinceMillis, inStepUntilMillis);
+    attacks.weightsWereOutdated(outdatedMillis, this::withTheKeysOf);
     if (!next.tallyAs(weights())) {
-      long outdatedMillis =
-          next.roster().hasTheSeatsOf(weights().roster())
-              ? unweighedSinceMillis
-              : Math.min(unweighedSinceMillis, inStepUntilMillis);
       boolean isCurrent = freshness.isWhole() && freshness.isFresh();
-      recorded.weightsWillChange(isCurrent, outdatedMillis);
-      attacks.weightsWillBe(next, isCurrent, outdatedMillis);
+      if (!isCurrent) {
+        recorded.keepWhatIsShown();
+      }
+      attacks.weightsWillBe(next, isCurrent);
       tallies.weigh(next, clock.nowMillis());
     }
+    recorded.forgetSince(outdatedMillis);
     unweighedSinceMillis = Long.MAX_VALUE;
   }
 
@@ -374,6 +383,16 @@ public final class Certification {
         rules,
         membership::hasForked,
         key -> membership.directory().get(key).retired());
+  }
+
+  /** The present weights, but as if no key had forked or been retired since those. */
+  private Weights withTheKeysOf(Weights former) {
+    return DebtWeights.of(
+        debts,
+        membership.inForce(),
+        rules,
+        key -> former.of(key) == 0 && membership.hasForked(key),
+        key -> former.of(key) == 0 && membership.directory().get(key).retired());
   }
 
   private void recountIfDue() {

@@ -39,6 +39,23 @@ public sealed interface ClaimMessage extends Message {
     }
   }
 
+  /** Asks a seat that endorses a claim for it as its maker sent it. */
+  record AskSignedClaim(ClaimId id) implements ClaimMessage {
+    public static AskSignedClaim read(ByteReader in) {
+      return new AskSignedClaim(ClaimId.read(in));
+    }
+
+    @Override
+    public MessageType type() {
+      return MessageType.ASK_SIGNED_CLAIM;
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+      id.write(out);
+    }
+  }
+
   /** Asks for a claim, and for the certified ones before it whose turns are after that time. */
   record AskClaims(ClaimId newest, long afterMillis) implements ClaimMessage {
     public static AskClaims read(ByteReader in) {

@@ -2,10 +2,13 @@ package repmesh.core.certification;
 
 import static repmesh.core.host.Timing.NEVER;
 
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.evidence.Stance;
@@ -15,7 +18,6 @@ import repmesh.core.host.Timing;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.table.Salt;
 import repmesh.core.table.SaltedMap;
-import repmesh.core.table.SaltedSet;
 import repmesh.core.time.MeshClock;
 
 /**
@@ -61,8 +63,8 @@ public final class FoundAttacks {
   private final SaltedMap<Prefix, Found> renewals;
   private final FormerWeights former;
 
-  /** Those of the due that clients have been shown as blocks. */
-  private final SaltedSet<Prefix> announced;
+  /** Those of the due that clients have been shown as blocks, and under which weights. */
+  private final SaltedMap<Prefix, Weights> announced;
 
   /** Far more often than a renewal may wait, and at once after a pause. */
   private final Every queueReviews = new Every(Timing.PROMISE_MILLIS);
@@ -88,7 +90,7 @@ public final class FoundAttacks {
     this.changed = changed;
     this.due = new SaltedMap<>(salt);
     this.renewals = new SaltedMap<>(salt);
-    this.announced = new SaltedSet<>(salt);
+    this.announced = new SaltedMap<>(salt);
     this.former = new FormerWeights(tallies);
   }
 
@@ -140,7 +142,7 @@ public final class FoundAttacks {
   public void announced(Prefix prefix) {
     Found found = due.get(prefix);
     if (found != null && found.lapsesAtMillis > clock.nowMillis()) {
-      announced.add(prefix);
+      announced.putIfAbsent(prefix, tallies.weights());
     }
   }
 
@@ -164,12 +166,29 @@ public final class FoundAttacks {
   }
 
   /**
+   * What was found since then went by debts or seats that the mesh had left. The node stands only
+   * by what the corrected weights would have shown too.
+   */
+  void weightsWereOutdated(long sinceMillis, UnaryOperator<Weights> correct) {
+    var corrected = new IdentityHashMap<Weights, Weights>();
+    for (Prefix prefix : List.copyOf(announced.keySet())) {
+      Found found = Objects.requireNonNull(due.get(prefix));
+      if (found.foundMillis >= sinceMillis
+          && Math.max(found.quorumMillis, tallies.quorumMillis(prefix, Stance.ATTACK))
+              > tallies.attackMillis(
+                  prefix, corrected.computeIfAbsent(announced.get(prefix), correct))) {
+        announced.remove(prefix);
+        due.put(prefix, found.lapsesAtMillis == Long.MAX_VALUE ? found : found.lapsingBy(NEVER));
+      }
+    }
+  }
+
+  /**
    * Comes just before the weights change. What the next ones do not show becomes due.
    *
    * @param isCurrent false for a node that may have learned of the change long after the others
-   * @param outdatedMillis what was found from then on went by weights that the mesh had left
    */
-  void weightsWillBe(Weights next, boolean isCurrent, long outdatedMillis) {
+  void weightsWillBe(Weights next, boolean isCurrent) {
     if (isCurrent) {
       former.willBe(next, clock.nowMillis());
     }
@@ -183,11 +202,8 @@ public final class FoundAttacks {
       long quorumMillis = Math.max(found.quorumMillis, tallies.quorumMillis(prefix, Stance.ATTACK));
       if (quorumMillis
           > Math.max(tallies.attackMillis(prefix, next), certified.of(prefix).attackMillis())) {
-        if (found.foundMillis >= outdatedMillis) {
-          announced.remove(prefix);
-        }
         long lapsesAtMillis =
-            weighedMillis + (isCurrent || announced.contains(prefix) ? STAND_BY_MILLIS : 0);
+            weighedMillis + (isCurrent || announced.containsKey(prefix) ? STAND_BY_MILLIS : 0);
         renewals.remove(prefix);
         due.put(prefix, found.withQuorum(quorumMillis).lapsingBy(lapsesAtMillis));
       }
@@ -217,7 +233,11 @@ public final class FoundAttacks {
   Stream<Finding> toClaim() {
     long share = Math.clamp(oldRenewals().count(), pace().leastPerClaim(), Claim.MAX_FINDINGS / 2);
     renewals.keySet().stream().limit(share).toList().forEach(this::refresh);
-    return Stream.concat(due.entrySet().stream(), renewals.entrySet().stream().limit(share))
+    var lapsingFirst =
+        Stream.concat(
+            due.entrySet().stream().filter(it -> it.getValue().lapsesAtMillis != Long.MAX_VALUE),
+            due.entrySet().stream().filter(it -> it.getValue().lapsesAtMillis == Long.MAX_VALUE));
+    return Stream.concat(lapsingFirst, renewals.entrySet().stream().limit(share))
         .map(each -> findingOf(each.getKey(), each.getValue().quorumMillis));
   }
 
@@ -235,14 +255,15 @@ public final class FoundAttacks {
     return Stream.concat(
         due.entrySet().stream()
             .filter(it ->
-                announced.contains(it.getKey())
+                announced.containsKey(it.getKey())
                     || certified.of(it.getKey()).blocks(it.getValue().foundMillis)),
         renewals.entrySet().stream());
   }
 
-  boolean hasFound(Prefix prefix, long quorumMillis) {
+  /** The quorum that waits for its certificate, perhaps under former weights. Or NEVER. */
+  long waitingMillis(Prefix prefix) {
     Found found = inEvidence(prefix);
-    return found != null && found.quorumMillis >= quorumMillis;
+    return found == null ? NEVER : found.quorumMillis;
   }
 
   /** Whatever the tally. */
@@ -283,7 +304,7 @@ public final class FoundAttacks {
     long lapsesAtMillis =
         Math.max(
             found.lapsesAtMillis,
-            announced.contains(prefix) ? partialMillis + STAND_BY_MILLIS : NEVER);
+            announced.containsKey(prefix) ? partialMillis + STAND_BY_MILLIS : NEVER);
     long endMillis = Math.min(lapsesAtMillis, latestEndMillis(prefix, found.quorumMillis));
     return clock.nowMillis() >= endMillis || tallies.isTooLateToFind(found.quorumMillis);
   }

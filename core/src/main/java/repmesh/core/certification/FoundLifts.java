@@ -66,6 +66,7 @@ public final class FoundLifts {
   private record Against(long accusers, long outOfReach) {}
 
   private final SavedList file;
+  private final FoundAttacks attacks;
   private final Tallies tallies;
   private final CertifiedFindings certified;
   private final Gossip gossip;
@@ -76,12 +77,14 @@ public final class FoundLifts {
 
   FoundLifts(
       Disk disk,
+      FoundAttacks attacks,
       Tallies tallies,
       CertifiedFindings certified,
       Gossip gossip,
       MeshClock clock,
       Salt salt) {
     file = new SavedList(disk, "waiting-lifts");
+    this.attacks = attacks;
     this.tallies = tallies;
     this.certified = certified;
     this.gossip = gossip;
@@ -175,13 +178,15 @@ public final class FoundLifts {
 
   Stream<Finding> toClaim() {
     return lifts.entrySet().stream()
-        .filter(each -> each.getValue().provenMillis != NEVER)
+        .filter(each -> each.getValue().provenMillis > attacks.waitingMillis(each.getKey()))
         .map(each -> new Finding.Quorum(Stance.CLEAR, each.getKey(), each.getValue().provenMillis));
   }
 
   boolean bearsOut(Prefix prefix, long quorumMillis) {
     Lift lift = lifts.get(prefix);
-    return lift != null && quorumMillis <= lift.provenMillis && attackMillis(prefix) < quorumMillis;
+    return lift != null
+        && quorumMillis <= lift.provenMillis
+        && Math.max(attackMillis(prefix), attacks.waitingMillis(prefix)) < quorumMillis;
   }
 
   /** Since when some lift has been ready for a claim, or {@link Long#MAX_VALUE}. */

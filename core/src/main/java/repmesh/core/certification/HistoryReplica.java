@@ -142,16 +142,19 @@ final class HistoryReplica {
     ballots.open(claim);
   }
 
-  void heard(Heartbeat heartbeat) {
+  /** Returns its vote, if it has one. */
+  SeatVotes.@Nullable Signed heard(Heartbeat heartbeat) {
     Vote vote = Reporter.isGuest(heartbeat.reporter()) ? null : reader.of(heartbeat);
-    if (vote != null) {
-      var signed = new SeatVotes.Signed(heartbeat, vote);
-      votes.heard(signed);
-      fetcher.heard(signed);
-      if (ballots.count(signed)) {
-        saveIfDue();
-      }
+    if (vote == null) {
+      return null;
     }
+    var signed = new SeatVotes.Signed(heartbeat, vote);
+    votes.heard(signed);
+    fetcher.heard(signed);
+    if (ballots.count(signed)) {
+      saveIfDue();
+    }
+    return signed;
   }
 
   /**

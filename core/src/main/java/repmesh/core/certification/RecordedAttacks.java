@@ -42,22 +42,26 @@ final class RecordedAttacks {
         in -> recorded.put(Prefix.read(in), new Found(in.number(), in.number(), NEVER, NEVER)));
   }
 
-  /** As {@link FoundAttacks#weightsWillBe}, and before it. */
-  void weightsWillChange(boolean isCurrent, long outdatedMillis) {
-    if (!isCurrent) {
-      shown().forEach(each -> recorded.put(each.getKey(), each.getValue()));
-      partialUptimeMillis = clock.uptimeMillis();
-    }
+  /** Comes just before the weights change at a node that is not fresh. */
+  void keepWhatIsShown() {
+    shown().forEach(each -> recorded.put(each.getKey(), each.getValue()));
+    partialUptimeMillis = clock.uptimeMillis();
+  }
+
+  /** What was found since then went by debts or seats that the mesh had left. */
+  void forgetSince(long outdatedMillis) {
     recorded
         .values()
         .removeIf(it -> Math.max(it.foundMillis(), it.quorumMillis()) >= outdatedMillis);
   }
 
-  boolean bearsOut(Prefix prefix, long quorumMillis) {
+  private long quorumMillis(Prefix prefix) {
     Found found = recorded.get(prefix);
-    return found != null
-        && quorumMillis <= found.quorumMillis()
-        && !attacks.isRuledOut(prefix, quorumMillis);
+    return found == null ? NEVER : found.quorumMillis();
+  }
+
+  boolean bearsOut(Prefix prefix, long quorumMillis) {
+    return quorumMillis <= quorumMillis(prefix) && !attacks.isRuledOut(prefix, quorumMillis);
   }
 
   Stream<Finding> toClaim() {
@@ -65,7 +69,7 @@ final class RecordedAttacks {
         .entrySet()
         .removeIf(it -> attacks.isRuledOut(it.getKey(), it.getValue().quorumMillis()));
     return recorded.entrySet().stream()
-        .filter(it -> !attacks.hasFound(it.getKey(), it.getValue().quorumMillis()))
+        .filter(it -> attacks.waitingMillis(it.getKey()) < it.getValue().quorumMillis())
         .map(it -> attacks.findingOf(it.getKey(), it.getValue().quorumMillis()));
   }
 

@@ -41,6 +41,7 @@ public final class Turns {
   private final Freshness freshness;
   private final OwnFindings findings;
   private final Consumer<Claim> taken;
+  private final ClaimPulls pulls;
   private final Set<Slot> filled = new HashSet<>();
   private long lastTurnMillis = NEVER;
 
@@ -67,7 +68,14 @@ public final class Turns {
     this.freshness = freshness;
     this.findings = findings;
     this.taken = taken;
+    pulls = new ClaimPulls(peers, history);
     peers.on(MessageType.CLAIM, ClaimMessage.SignedClaim::read, this::onClaim);
+  }
+
+  void heard(SeatVotes.Signed vote) {
+    if (!vote.vote().endorsed().isEmpty() && clock.isKnown() && !gossip.isBehind()) {
+      pulls.heard(vote, clock.nowMillis());
+    }
   }
 
   void tick() {
@@ -77,6 +85,7 @@ public final class Turns {
     }
     lastTurnMillis = turnMillis;
     filled.removeIf(slot -> !isOpen(slot.turnMillis));
+    pulls.forgetBefore(turnMillis - Timing.PROMISE_MILLIS);
     Claim claim = claimOf(peers.self(), turnMillis);
     if (claim != null) {
       take(peers.self(), ClaimMessage.SignedClaim.sign(claim, signatures));
@@ -162,6 +171,7 @@ public final class Turns {
     Claim claim = signed.claim();
     filled.add(new Slot(claim.turnMillis(), claim.maker()));
     peers.send(gossip.nextHops(claim.maker(), peer), signed);
+    pulls.took(signed);
     taken.accept(claim);
   }
 }

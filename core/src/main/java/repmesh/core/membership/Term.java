@@ -25,14 +25,18 @@ record Term(int seatsMade, long version) {
 
   /** That roster, with all seats waiting that are dated after those of this term. */
   Roster applyTo(Roster signed) {
-    return signed.at(
-        signed.rows().stream()
-            .filter(row -> row.seat() == row.number())
-            .mapToLong(Reporter::countsFromMillis)
-            .sorted()
-            .limit(seatsMade)
-            .max()
-            .orElse(0));
+    return signed.at(dateMillisIn(signed));
+  }
+
+  /** The date of its newest seat. */
+  long dateMillisIn(Roster signed) {
+    return signed.rows().stream()
+        .filter(row -> row.seat() == row.number())
+        .mapToLong(Reporter::countsFromMillis)
+        .sorted()
+        .limit(seatsMade)
+        .max()
+        .orElse(0);
   }
 
   static Term read(ByteReader in) {

@@ -1,11 +1,13 @@
 package repmesh.core.membership;
 
 import java.util.List;
+import java.util.function.Predicate;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.Hash;
 import repmesh.core.host.Signatures;
 import repmesh.core.host.Timing;
+import repmesh.core.roster.Lineage;
 import repmesh.core.roster.RefusedException;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
@@ -48,6 +50,16 @@ public record TermProof(SignedRoster signed, int seatsMade, List<Readiness> read
   long stampMillis() {
     long[] stamps = ready.stream().mapToLong(Readiness::stampMillis).sorted().toArray();
     return stamps[stamps.length - 1 - roster().liarsAtMost()];
+  }
+
+  /** Tells of an earlier term whether no other can have come between it and this one. */
+  Predicate<Term> directlyFollows() {
+    Roster roster = signed.roster();
+    long baseVersion = Lineage.baseVersionOf(roster);
+    var dateBefore =
+        new Term(roster.seatsMadeBy(term().dateMillisIn(roster) - 1), roster.version());
+    return it ->
+        it.equals(dateBefore) || (it.seatsMade() == seatsMade && it.version() >= baseVersion);
   }
 
   static TermProof read(ByteReader in) {

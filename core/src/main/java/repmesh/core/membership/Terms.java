@@ -37,6 +37,7 @@ final class Terms {
   private final SideRecord file;
   private final Predicate<Roster> isReadyFor;
   private final Int2ObjectMap<Heard> heard = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<Heard> heardInTheTermBefore = new Int2ObjectOpenHashMap<>();
 
   /** The seats whose newest readiness has been checked. */
   private final BitSet checked = new BitSet();
@@ -49,6 +50,7 @@ final class Terms {
   private Roster inForce;
   private @Nullable Roster replaced;
   private long changedMillis;
+  private Predicate<Term> directlyFollows = _ -> false;
 
   /** No majority goes by a term before this one. */
   private long abandonedThrough;
@@ -81,6 +83,7 @@ final class Terms {
     proof = saved != null && leadsToNewest(saved) ? saved : null;
     inForce = proof == null ? newest.roster() : proof.roster();
     if (proof != null) {
+      directlyFollows = proof.directlyFollows();
       var in = new ByteReader(Objects.requireNonNull(file.load()));
       changedMillis =
           Math.max(TermProof.read(in).stampMillis(), in.remaining() > 0 ? in.number() : 0);
@@ -133,7 +136,7 @@ final class Terms {
   /** Liars may own an earlier roster, so a vote under one counts only until the next has spread. */
   boolean counts(Heartbeat heartbeat) {
     Term stated = MembershipSection.of(heartbeat).inForce();
-    return wasSpreadingAt(heartbeat.stampMillis())
+    return (wasSpreadingAt(heartbeat.stampMillis()) && directlyFollows.test(stated))
         || (stated.isAfter(Term.NONE) && !proven().isAfter(stated));
   }
 
@@ -157,6 +160,9 @@ final class Terms {
         && (before == null || heartbeat.stampMillis() > before.stampMillis)) {
       heard.put(seat, new Heard(heartbeat.stampMillis(), MembershipSection.of(heartbeat)));
       checked.clear(seat);
+      if (before != null && !before.section.inForce().equals(termOf(seat))) {
+        heardInTheTermBefore.put(seat, before);
+      }
     }
   }
 
@@ -211,7 +217,9 @@ final class Terms {
     if (!ended.seats().equals(PastTerm.of(next.roster(), next.term()).seats())) {
       past.add(ended);
     }
-    replaced = proof == null ? null : inForce;
+    directlyFollows = next.directlyFollows();
+    replaced =
+        proof != null && (directlyFollows.test(proven()) || wasInStepUntil(next)) ? inForce : null;
     proof = next;
     inForce = next.roster();
     own = null;
@@ -344,6 +352,20 @@ final class Terms {
         || (hasAsked
             && nowMillis - Quorums.reachedBy(needed, oldest, this::lastWithoutProof)
                 <= Timing.PROMISE_MILLIS);
+  }
+
+  /** Whether W of that term's seats went by this node's until just before. */
+  private boolean wasInStepUntil(TermProof next) {
+    Roster roster = next.roster();
+    return Quorums.reachedBy(Quorums.wide(roster), roster, this::lastInThisTerm)
+        >= next.stampMillis() - TermProof.WINDOW_MILLIS;
+  }
+
+  private long lastInThisTerm(int seat) {
+    Heard last = termOf(seat).equals(proven()) ? heard.get(seat) : heardInTheTermBefore.get(seat);
+    return last != null && last.section.inForce().equals(proven())
+        ? last.stampMillis
+        : Timing.NEVER;
   }
 
   private Term termOf(int seat) {

@@ -67,6 +67,11 @@ public final class Lineage {
     next.checkSucceeds(current);
   }
 
+  /** The version of the roster that it was made from, or 0 if it does not say. */
+  public static long baseVersionOf(Roster roster) {
+    return basesOf(roster).stream().mapToLong(Lineage::versionIn).max().orElse(0);
+  }
+
   /** Whether it has every handover of the enrolment keys that the other has. */
   public static boolean keepsSignersOf(Roster roster, Roster other) {
     return EnrolmentKeys.of(roster).follows(EnrolmentKeys.of(other));

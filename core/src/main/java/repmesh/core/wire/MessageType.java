@@ -51,6 +51,7 @@ public enum MessageType {
   CLAIMS(82, Urgency.URGENT),
   ASK_CERTIFICATES(83, Urgency.URGENT),
   CERTIFICATE(84, Urgency.URGENT),
+  ASK_SIGNED_CLAIM(85, Urgency.URGENT),
 
   // Late outcomes: 100 to 109.
   ASK_FINDS(100, Urgency.PROMPT),

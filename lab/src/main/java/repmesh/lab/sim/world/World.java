@@ -19,6 +19,7 @@ import repmesh.core.roster.Charter;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Invitation;
 import repmesh.core.roster.Key;
+import repmesh.core.roster.Lineage;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.Roster.Applicant;
@@ -233,6 +234,11 @@ public final class World {
     int number = roster.roster().rows().size();
     sign(roster.roster().rotate(nameOf(seat), signer.key()));
     return build(number, seat.site(), signer, null);
+  }
+
+  /** Signs the newest roster again as one that was made from that, as an operator's would be. */
+  public void nameBase(Roster base) {
+    sign(Lineage.begin(roster.roster(), base));
   }
 
   public void retire(SimulatedMachine seat) {
