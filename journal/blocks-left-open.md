@@ -1,18 +1,56 @@
 # Bugs of blocks that are left open
 
-Each has a test that shows it. No cure was built for any: this is why, by reasoning.
+Each has a test that shows it. The arguments are by reasoning, unless they name a run.
 
 | bug | the cure that suggests itself | what speaks against it |
 |---|---|---|
-| lifted-blocks-return | Begin no block while 10 s of frames wait | The node cannot tell whether a lift is among them. One that stays behind would block nothing, and its answers say `stale` already |
 | stale-in-a-cut-after-restart | Count the seats that still refill toward W | Their watermarks would pass pages that they lack, which was [fresh-before-refill](bugs/fresh-before-refill.md) |
-| stale-nodes-differ | End an uncertified block when its accuser loses its weight | A liar could then end a shown block by forking. The others cannot adopt it on one node's word |
-| retired-block-stays | Void what needs a key's votes from after its retirement | Findings are never withdrawn, name no accusers, and the key can date its votes back |
-| last-renewal-lost | Count a retired key's pages from before its retirement | Unless they are final, they look like pages that its thief has dated back |
+
+## lifted-blocks-return
+
+In `LateLiftsTest` a node reads the accusations 33 s late, and the clears 62 s after that. Until then it has read the same frames as if nobody had cleared. So a rule that spares this prefix also withholds a true block, for as long as the node is behind.
+
+Two were tried:
+
+| begin no block while the node is behind, and | in that test |
+|---|---|
+| W heartbeats are 10 s old | still fails |
+| its evidence is partial | blocks nothing for 62 s, and then still shows the block for 145 ms, as it catches up |
+
+A starved node that blocks nothing is worse than one that lifts late and says `stale`. Both were taken out.
+
+## stale-nodes-differ
+
+One node has shown a block without a certificate, and its deciding vote has since lost its weight. It meets a bare majority that never saw that vote. They agree only if it ends the block, or they begin it.
+
+- If it ends the block, a liar has lifted one by forking.
+- They get the same messages if that node is a liar, whose accomplice has just signed the vote with an old date. So if they begin it, liars have blocked a prefix with a vote that weighs nothing.
+- It could have kept the state `local`. But then no bare majority would ever show `block`, though all its accusers were honest.
+
+Each breaks one of the four promises, and to differ while `stale` only item 35 of the list.
+
+## retired-block-stays
+
+The roster is known only on the small side, so it is not in force. The large side certifies a block by the roster that is.
+Compare a run in which the operator publishes the same roster there a minute later, just after that block. It must then stay, as any block does when seats leave. The large side has got the same messages in both.
+Only the small side knows which it was, and that may be one liar. A date in the roster would not do, since a roster can be signed long before it is published.
+
+Once the roster is in force anywhere, such votes [count for nothing](bugs/old-roster-votes-replayed.md), and the block ends at the heal: `OneMisledNodeTest`.
+
+## stale-publishes
+
+A page that has reached any seat spreads without its author. One that has reached none could be held back, but its author cannot tell the two apart, and so cannot sign another in its place.
+Every later verdict would wait behind it, for as long as the node is `stale`. That was [N5](bugs/n5-a-recovered-confirmation.md) in an earlier core: four of seven nodes took no verdicts. It was not built again.
+The confirmation appears either way, and its client was told that the outcome is unknown.
+
+## upgrade-losses
+
+Old blocks have no certificate, so a disk's word is all there is. A block on f disks looks exactly like one that f liars made up.
+Between f + 1 and W − f − 1 disks, it looks like the liars' together with one honest node that missed the block's lift, or was misled. `UpgradedFindingsTest.twoDisksGetNoBlockLiftOrDebtIn` demands that those get nothing in.
+Wiped seats could tell these apart from intact ones that lack the block, and wait. But they would wait for an operator, who has nothing to bring the block back with. No cure was built.
 
 ## Two seeds at 32a8cf83
 
 **920490** is stale-nodes-differ. Five of nine seats showed a block without a certificate. A needed accuser forked, and just then one of the five changed sides. It stood by the block, and its four new neighbours never found it. None of the five was fresh.
 
-**920060** is traced only in part. Three of the seats had forked, and one seat got a new key. Ten seconds later, seats that the liars favoured showed two blocks that the others lacked, and turned `stale`. One of those had 20.6% of honest support, so only a liar's claim could have begun it.
-That points to a certificate that only the favoured could count. It has no directed test.
+**920060** is [stale-for-26-s](bugs/stale-for-26-s.md).

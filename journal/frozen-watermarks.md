@@ -30,3 +30,7 @@ So I removed the causes: the seats must have the same evidence, and the same vie
 - Pages that wait to be final fill their room. Each log has a share that no other can take, but a liar can overfill its own.
 
 The cost of keeping those pages was not measured at size. It is at most 32 MiB.
+
+## Since
+
+Every node now keeps each page that it has heard on its disk, and serves it, so neither way is left. `UnevenEvidenceTest` shows a deciding vote to six seats of 16 in a cut of 90 s, with power cuts. All are fresh with the block after the heal.

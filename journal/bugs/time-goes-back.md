@@ -12,3 +12,4 @@
 
 **Cost.** One small synced write beside the key in 2 s.
 A node that gets one turn in 7 s does not save. In the simulator the callback made it tick before it had read its links, and its blocks then came up to a minute later, or stayed `local`. Any other callback would do the same, and that is not cured.
+`LateWordsTest` has since made a node tick first at each such turn, and it showed every block by its next turn. The run above was not repeated.

@@ -9,6 +9,7 @@ import repmesh.core.certification.Certification;
 import repmesh.core.certification.Freshness;
 import repmesh.core.decision.Decisions;
 import repmesh.core.decision.FirstTries;
+import repmesh.core.decision.FormerLife;
 import repmesh.core.decision.RecalledVerdicts;
 import repmesh.core.decision.state.State;
 import repmesh.core.gossip.Gossip;
@@ -92,7 +93,9 @@ final class Pool implements Certification.Listener {
         new Certification(machine, rules, peers, signatures, membership, clock, gossip, this);
     decisions = new Decisions(self, rules, certification, clock, salt, this::announce);
     var pages = new PageStore(machine.disk().vault());
-    recalled = new RecalledVerdicts(self, rules.lifeMillis(), pages, clock, gossip, decisions);
+    var formerLife = new FormerLife(machine.disk(), rules.lifeMillis());
+    recalled =
+        new RecalledVerdicts(self, rules.lifeMillis(), formerLife, pages, clock, gossip, decisions);
   }
 
   Certification certification() {

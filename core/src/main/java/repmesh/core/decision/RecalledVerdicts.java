@@ -23,6 +23,7 @@ public final class RecalledVerdicts {
 
   private final int self;
   private final long lifeMillis;
+  private final FormerLife formerLife;
   private final PageStore pages;
   private final MeshClock clock;
   private final Gossip gossip;
@@ -41,12 +42,14 @@ public final class RecalledVerdicts {
   public RecalledVerdicts(
       int self,
       long lifeMillis,
+      FormerLife formerLife,
       PageStore pages,
       MeshClock clock,
       Gossip gossip,
       Decisions decisions) {
     this.self = self;
     this.lifeMillis = lifeMillis;
+    this.formerLife = formerLife;
     this.pages = pages;
     this.clock = clock;
     this.gossip = gossip;
@@ -58,7 +61,7 @@ public final class RecalledVerdicts {
 
   public void heard(Page page) {
     if (page.reporter() == self
-        && page.stampMillis() < clock.nowMillis() - (clock.uptimeMillis() - startedUptimeMillis)
+        && page.stampMillis() < startedMillis()
         && (page.number() < firstRead || page.number() > lastOnDisk)) {
       refilled.add(page);
     }
@@ -66,6 +69,7 @@ public final class RecalledVerdicts {
 
   /** What was read so far was dated, or left out, by a guess of the time. */
   public void startOver() {
+    formerLife.save(startedMillis());
     decisions.dateRecalledAgain();
     firstRead = lastOnDisk + 1;
     hasMoreOnDisk = true;
@@ -93,8 +97,7 @@ public final class RecalledVerdicts {
   public boolean lacksPages() {
     long sinceMillis =
         Math.max(clock.nowMillis() - lifeMillis, hasGap ? NEVER : lastOnDiskMillis + 1);
-    return gossip.completeUntilMillis(self, sinceMillis)
-        < clock.nowMillis() - (clock.uptimeMillis() - startedUptimeMillis);
+    return gossip.completeUntilMillis(self, sinceMillis) < startedMillis();
   }
 
   private @Nullable Page readNext() {
@@ -111,6 +114,11 @@ public final class RecalledVerdicts {
   }
 
   private boolean isLive(long stampMillis) {
-    return clock.nowMillis() - stampMillis < lifeMillis;
+    return clock.nowMillis() - stampMillis < lifeMillis
+        && stampMillis > formerLife.expiredMillis(startedMillis());
+  }
+
+  private long startedMillis() {
+    return clock.nowMillis() - (clock.uptimeMillis() - startedUptimeMillis);
   }
 }

@@ -2,6 +2,7 @@ package repmesh.core.certification;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.Hash;
@@ -50,8 +51,15 @@ record Liar(TestMesh mesh, int seat) {
   }
 
   Heartbeat heartbeat(Vote vote) {
+    byte[] term =
+        mesh.node(seat)
+            .core()
+            .sections()
+            .get(Sections.Tag.MEMBERSHIP, in -> in.raw(in.remaining()));
     Sections sections =
-        Sections.NONE.with(Sections.Tag.CERTIFICATION, ByteWriter.encode(vote::write));
+        Sections.NONE
+            .with(Sections.Tag.MEMBERSHIP, Objects.requireNonNull(term))
+            .with(Sections.Tag.CERTIFICATION, ByteWriter.encode(vote::write));
     return Heartbeat.sign(signatures(), seat, mesh.nowMillis(), Head.NONE, sections);
   }
 

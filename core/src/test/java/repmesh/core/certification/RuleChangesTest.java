@@ -143,6 +143,17 @@ class RuleChangesTest {
     }
   }
 
+  @Test
+  void aLongerLifeBringsNoEndedLocalBlockBack() {
+    var story = new Story(7, 1, SHORT);
+    story.say(Kind.ATTACK, TARGET, 0, 1);
+    story.mesh.run(30_000);
+
+    change(story, Rules.DEFAULT, 1);
+
+    assertThat(story.mesh.node(0).stateOf(TARGET)).isEqualTo(State.NONE);
+  }
+
   private static Story blockAndChange(Rules before, Rules after, int restarts) {
     var story = new Story(5, 1, before);
     story.block(0, 2);

@@ -18,6 +18,7 @@ import repmesh.core.roster.Rules;
 import repmesh.core.status.Condition;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
+import repmesh.core.wire.MessageType;
 
 /** A mesh, and the words in which these tests tell what its clients do and see. */
 final class Story {
@@ -51,7 +52,9 @@ final class Story {
     return IntStream.range(0, count).mapToObj(i -> verdict(kind, prefix(i))).toArray(Entry[]::new);
   }
 
+  /** As in the worst case, a claim then reaches only those to whom it is sent. */
   Liar capture(int seat) {
+    mesh.loseAll(MessageType.ASK_SIGNED_CLAIM);
     captured.add(seat);
     return new Liar(mesh, seat);
   }

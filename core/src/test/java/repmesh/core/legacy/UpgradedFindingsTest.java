@@ -15,6 +15,7 @@ import repmesh.core.log.entry.Prefix;
 import repmesh.core.roster.Rules;
 import repmesh.core.testing.Attacks;
 import repmesh.core.testing.TestNode;
+import repmesh.testing.KnownBug;
 
 class UpgradedFindingsTest {
   private static final Prefix TARGET = verdict(1).prefix();
@@ -65,6 +66,18 @@ class UpgradedFindingsTest {
         .allMatch(node -> node.stateOf(TARGET) == State.BLOCK && !Attacks.isFresh(node));
     old.start(node -> node >= 3);
     Attacks.awaitReadyWith(old.mesh, TARGET);
+  }
+
+  @Test
+  @KnownBug("upgrade-losses")
+  void aBlockOfAllOutlastsAnUpgradeInWhichFiveOfSevenLoseTheirData() {
+    IntStream.range(0, 7)
+        .forEach(node -> old.saveQuorums(node, List.of(new LegacyQuorums(TARGET, OLD_MILLIS, 0))));
+    IntStream.range(2, 7).forEach(node -> old.mesh.node(node).data().wipe());
+    old.start(_ -> true);
+    old.mesh.run(MINUTE_MILLIS);
+    assertThat(old.mesh.running())
+        .allMatch(node -> !Attacks.isFresh(node) || node.stateOf(TARGET) == State.BLOCK);
   }
 
   @Test

@@ -3,6 +3,7 @@ package repmesh.core.testing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,7 @@ public final class TestMesh {
   private final SplittableRandom random;
   private final SignedRoster founders;
   private Rules rules;
+  private final Set<MessageType> lost = EnumSet.noneOf(MessageType.class);
   private Filter filter = (_, _, _) -> true;
   private BiPredicate<Integer, Integer> reaches = (_, _) -> true;
   private long delayMillis = 5;
@@ -151,6 +153,11 @@ public final class TestMesh {
     connect((one, other) -> island.test(one) == island.test(other));
   }
 
+  /** Whatever the filter says, from now on. */
+  public void loseAll(MessageType type) {
+    lost.add(type);
+  }
+
   public void heal() {
     connect((_, _) -> true);
   }
@@ -201,7 +208,7 @@ public final class TestMesh {
   }
 
   void send(int from, int to, byte[] frame) {
-    if (filter.passes(from, to, frame)) {
+    if (filter.passes(from, to, frame) && !lost.contains(MessageType.of(frame))) {
       deliver(from, to, frame);
     }
   }

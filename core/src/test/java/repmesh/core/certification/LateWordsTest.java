@@ -1,0 +1,78 @@
+package repmesh.core.certification;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static repmesh.core.certification.Story.TARGET;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.core.decision.state.State;
+import repmesh.core.host.Timing;
+import repmesh.core.log.entry.Kind;
+import repmesh.core.roster.Rules;
+import repmesh.core.testing.TestNode;
+import repmesh.testing.KnownBug;
+
+/** What a node says or reads reaches the tallies late. */
+class LateWordsTest {
+  @Test
+  @KnownBug("stale-publishes")
+  void aConfirmationThatWasSignedAsACutBeganStaysAtItsNodeWhileThatIsStale() {
+    var story = new Story(7, 1);
+    story.block(0, 2);
+    story.mesh.cut(seat -> seat == 6);
+    story.say(Kind.CONFIRM_ATTACK, TARGET, 6, 7);
+    story.mesh.run(40_000);
+
+    story.mesh.cut(seat -> seat >= 5);
+    story.mesh.run(10_000);
+
+    Ring.require(!Story.isFresh(story.mesh.node(6)), "it is still stale");
+    assertThat(story.mesh.node(5).core().lastPage(6).number()).isZero();
+  }
+
+  /** A verdict has no time of its own, so whether a first try was signed must not matter. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void clearsThatExpiredUnacknowledgedLiftALaterBlockOnlyOnceTheyArePostedAgain(
+      boolean wereSigned) {
+    var story = new Story(7, 1, new Rules(0.21, 20_000, 600_000));
+    List<TestNode> island = story.mesh.nodes().subList(5, 7);
+    Runnable clear = () -> island.forEach(it -> it.post("key", Story.verdict(Kind.CLEAR, TARGET)));
+    story.mesh.cut(seat -> seat >= 5);
+    if (wereSigned) {
+      clear.run();
+    }
+    story.mesh.run(30_000);
+    story.say(Kind.ATTACK, TARGET, 0, 2);
+    story.mesh.run(Timing.PROMISE_MILLIS);
+    story.mesh.heal();
+    story.always(20_000, Story::blocksIfFresh);
+
+    clear.run();
+
+    story.await(node -> !Story.blocks(node));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNodeThatRunsEverySevenSecondsBlocksAtItsSecondTurn(boolean ticksBeforeItReads) {
+    var story = new Story(7, 1);
+    TestNode starved = story.mesh.node(6);
+    for (int turn = 0; turn < 12; turn++) {
+      starved.pause(7_000);
+      story.say(Kind.ATTACK, Story.prefix(turn), 0, 2);
+      story.mesh.run(6_799);
+      if (ticksBeforeItReads) {
+        starved.core().poll();
+      }
+      story.mesh.run(2);
+      if (turn > 0) {
+        assertThat(starved.stateOf(Story.prefix(turn - 1)))
+            .as("turn %d", turn)
+            .isEqualTo(State.BLOCK);
+      }
+    }
+  }
+}
