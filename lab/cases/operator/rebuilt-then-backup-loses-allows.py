@@ -21,6 +21,7 @@ def main(m):
     m.give_key(n, m.rotate([n], a)[n]); m.start([n])
     for network in "203.0.113.0/24", "203.0.114.0/24", partner:  # step 5 of "A lost disk", and one more
         say(n.cli("allow", "add", network))
+    n.cli("allow", "add", attacker); n.cli("allow", "remove", attacker)  # The first removal went with last-seal.
     states = lambda: [n.get(f"/v1/prefixes/{it}").get("state") for it in (partner, attacker)]
     need(wait(20, lambda: states() == ["allowed", "block"]), "the allowlist is not in force")
 

@@ -9,6 +9,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.entry.Prefix;
 import repmesh.node.config.ConfigException;
@@ -36,8 +37,11 @@ final class KeptAllowlist {
 
     /** Whether the other is older, or of a series that was lost with the key's folder. */
     boolean outdates(Copy other) {
-      return number > 0
-          && (other.number < number || other.number / PER_SERIES != number / PER_SERIES);
+      return number > 0 && (other.number < number || !hasSeriesOf(other));
+    }
+
+    boolean hasSeriesOf(Copy other) {
+      return other.number / PER_SERIES == number / PER_SERIES;
     }
 
     /** The file itself is the original, so a damaged copy is only made anew. */
@@ -76,6 +80,9 @@ final class KeptAllowlist {
   /** The list as it was before any copy, for a data folder that is put back from then. */
   private final Path first;
 
+  /** All that this series has removed. What else another series has, this one has never known. */
+  private final Path everRemoved;
+
   private final Path dataDir;
   private final Path inData;
   private final PastAllowlists past;
@@ -89,6 +96,7 @@ final class KeptAllowlist {
     this.besideKey = besideKey;
     first = besideKey.resolveSibling(besideKey.getFileName() + "-first");
     past = new PastAllowlists(besideKey.resolveSibling(besideKey.getFileName() + "-past"));
+    everRemoved = besideKey.resolveSibling(besideKey.getFileName() + "-removed");
     this.dataDir = dataDir;
     inData = dataDir.resolve("allowlist.copy");
     kept = Copy.read(besideKey);
@@ -123,12 +131,13 @@ final class KeptAllowlist {
     if (isCopied()) {
       return;
     }
-    Copy ofData = Copy.read(inData);
-    long last =
-        kept.number == 0
-            ? PER_SERIES * ThreadLocalRandom.current().nextLong(1, PER_SERIES)
-            : kept.outdates(ofData) ? kept.number : ofData.number;
-    var next = new Copy(last + 1, lastGood);
+    var next = new Copy(lastNumber(Copy.read(inData)) + 1, lastGood);
+    List<Allowed> gone = without(kept.entries, lastGood);
+    if (!gone.isEmpty()) {
+      Stream<Allowed> earlier = without(Copy.read(everRemoved).entries, gone).stream();
+      new Copy(1, Stream.concat(gone.stream(), earlier).limit(AllowlistFile.MOST_LINES).toList())
+          .write(everRemoved);
+    }
     if (kept.number == 0) {
       new Copy(1, Objects.requireNonNullElse(firstRead, lastGood)).write(first);
     }
@@ -142,6 +151,16 @@ final class KeptAllowlist {
     isDataCurrent = true;
   }
 
+  /** A new key's folder goes on with the data folder's series, well beyond any backup of that. */
+  private long lastNumber(Copy ofData) {
+    if (kept.number > 0) {
+      return kept.outdates(ofData) ? kept.number : ofData.number;
+    }
+    return ofData.number > 0
+        ? ofData.number + PER_SERIES / 1_000
+        : PER_SERIES * ThreadLocalRandom.current().nextLong(1, PER_SERIES);
+  }
+
   private void restore() {
     if (!isInData()) {
       return;
@@ -153,6 +172,8 @@ final class KeptAllowlist {
     if (isPlain && kept.number > 0 && past.isPutBack(file.path(), file.read(), inData)) {
       redo(file.read(), List.of());
       isDataCurrent = false;
+    } else if (isPlain && kept.outdates(ofData) && ofData.number > 0 && !kept.hasSeriesOf(ofData)) {
+      redo(Copy.read(everRemoved).entries, List.of());
     } else if (isPlain && kept.outdates(ofData)) {
       redo((ofData.number == 0 ? Copy.read(first) : ofData).entries, ofData.entries);
     }

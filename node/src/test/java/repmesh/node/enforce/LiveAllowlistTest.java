@@ -170,10 +170,26 @@ final class LiveAllowlistTest {
     wipe();
     LiveAllowlist allowlist = open();
     allowlist.add(PARTNER, "").join();
+    allowlist.add(Prefix.v4(0, 32), "").join();
+    allowlist.remove(Prefix.v4(0, 32)).join();
     allowlist.close();
 
     wipe();
     copyAll(elsewhere, folder);
+    open();
+
+    assertThat(applied.get()).hasSize(6).contains(OWN, PARTNER).doesNotContain(Prefix.v4(0, 32));
+  }
+
+  @Test
+  void aKeysFolderThatWasAwayForOneRunUndoesNothing(@TempDir Path otherKeys) {
+    LiveAllowlist allowlist = open();
+    allowlist.add(Prefix.v4(0, 32), "").join();
+    allowlist.close();
+    var meanwhile = new KeptAllowlist(file(), otherKeys.resolve("allowlist"), folder);
+    meanwhile.change(List.of(Prefix.v4(0, 32)), List.of(new Allowed(PARTNER, "", false)));
+    meanwhile.copy();
+
     open();
 
     assertThat(applied.get()).containsExactlyInAnyOrder(OWN, PARTNER);

@@ -46,6 +46,9 @@ final class BouncerPosition {
 
   private static final long MARK_MILLIS = 1_000;
 
+  /** More replicas do not poll at even gaps by chance, so further starts were restarts. */
+  private static final int MOST_IN_STEP = 8;
+
   /** Every answer has had the changes up to this one since that much polling. */
   private record Sent(long change, long pollingMillis) {}
 
@@ -70,6 +73,7 @@ final class BouncerPosition {
 
   private final Bouncers.Client client;
   private final BouncerStarts starts;
+  private final PollRhythm rhythm = new PollRhythm();
   private long shortestGapMillis = Long.MAX_VALUE;
   private long countedMinutes;
   private long heardChange;
@@ -99,12 +103,13 @@ final class BouncerPosition {
       marks.clear();
     }
     long heard = heardChange;
-    long roundAgo = noteAnswer(log.lastChange(), seen.starts());
+    boolean takeTurns = rhythm.staysEven(startup, nowMillis) || seen.starts() <= 1;
+    long roundAgo = noteAnswer(log.lastChange(), Math.min(seen.starts(), MOST_IN_STEP));
     // Packets pass at each deletion, so there is only one for each bouncer that may be polling.
     long renewed =
         sent != UNKNOWN
             ? sent
-            : connection == Bouncers.FORWARDED || seen.starts() > 0
+            : takeTurns && (connection == Bouncers.FORWARDED || seen.starts() > 0)
                 ? Math.max(heard, roundAgo)
                 : heard;
     long gapMillis = Math.max(0, nowMillis - polledMillis);

@@ -195,6 +195,41 @@ final class DeviceDriftTest {
     assertThat(deletions).containsOnly(1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"100", "500", "900"})
+  void aSlowReplicaBesideAQuickOneGetsItsDeletionToo(long lagMillis) {
+    int deletions = 0;
+    for (long millis = 0; millis < 600_000; millis += 1_000) {
+      if (millis == 10_000 || millis == 305_000) {
+        bouncers.change(List.of(HOST), List.of(), millis);
+      }
+      bouncers.poll(ADDRESSES, Bouncers.FORWARDED, millis == 0, millis);
+      if (millis % 20_000 == 0) {
+        deletions +=
+            bouncers
+                .poll(ADDRESSES, Bouncers.FORWARDED, millis == 0, millis + lagMillis)
+                .deleted()
+                .size();
+      }
+    }
+
+    assertThat(deletions).isPositive();
+  }
+
+  @Test
+  void aBouncerThatHasOftenRestartedIsNoCrowd() {
+    int deletions = 0;
+    for (int poll = 0; poll < 600; poll++) {
+      if (poll == 50 || poll == 300) {
+        bouncers.change(List.of(HOST), List.of(), 1_000L * poll);
+      }
+      deletions +=
+          bouncers.poll(ADDRESSES, Bouncers.FORWARDED, poll < 40, 1_000L * poll).deleted().size();
+    }
+
+    assertThat(deletions).isBetween(1, 8);
+  }
+
   private static List<Prefix> networks(int count) {
     return IntStream.range(0, count).mapToObj(i -> Prefix.v4((11 << 24) + (i << 8), 24)).toList();
   }
