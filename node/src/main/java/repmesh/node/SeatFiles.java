@@ -79,7 +79,7 @@ final class SeatFiles {
     String stem = label.toString().substring(0, label.toString().length() - LABEL.length());
     for (Path file : files) {
       String path = file.toString();
-      if (Stream.of("allowlist", "enforced-", "indicators")
+      if (Stream.of("allowlist", "bouncers", "enforced-", "indicators")
           .anyMatch(it -> path.startsWith(stem + it))) {
         Files.move(file, SideFile.beside(keyFile, path.substring(stem.length())), ATOMIC_MOVE);
       }
