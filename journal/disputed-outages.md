@@ -21,7 +21,7 @@ None but the last was built.
 | End the blocks, and mark their answers | A list cannot mark a row that it lacks |
 | **Take the time, and doubt what the clocks deny** | Blocks get the length that they would have had if all had started together |
 
-So the choice of a time no longer has to be right. The wait after 20 minutes stays all the same: a time that is a year ahead would still end every entry of the policy, and bring every scheduled seat in.
+So the choice of a time no longer has to be right. The wait after 20 minutes stays all the same: a time that is a year ahead would stay in every answer for good, have on-call allows forgotten, and bring every scheduled seat in.
 
 ## What it took besides
 

@@ -10,4 +10,4 @@
 
 **Test.** `WrongClocksTest.norIfTheyAreOnlyMinutesFast`, `DisputedOutagesTest`
 
-**Cost.** The mesh's time stays ahead, so earlier verdicts and entries of the policy still expire that much sooner. Ended blocks stay in memory three minutes longer.
+**Cost.** The mesh's time stays ahead, so earlier verdicts still expire that much sooner. Ended blocks stay in memory three minutes longer.

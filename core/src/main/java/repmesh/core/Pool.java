@@ -245,6 +245,9 @@ final class Pool implements Certification.Listener {
     if (clock.doubt().gainedMillis() != doubtedMillis) {
       doubtedMillis = clock.doubt().gainedMillis();
       changed.addAll(certification.certifiedPrefixes());
+      if (hasKnownTheTime) {
+        recalled.startOver();
+      }
     }
     while (!changed.isEmpty()) {
       decisions.review(changed.removeFirst(), isTallied);

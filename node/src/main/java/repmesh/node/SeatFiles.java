@@ -52,8 +52,9 @@ final class SeatFiles {
   }
 
   /**
-   * Gives a new key the history of the seat's last one, which says whether it is complete. Not for
-   * a node whose data folder has been emptied: that machine may be from a snapshot.
+   * Gives a new key the time of the seat's last one, and its history, which says whether it is
+   * complete. Not for a node whose data folder has been emptied: that machine may be from a
+   * snapshot.
    */
   static void takeOverHistory(Path keyFile, Key id, Roster roster) throws IOException {
     Path own = SideFile.historyFolder(keyFile, id);
@@ -62,6 +63,10 @@ final class SeatFiles {
       Key last = lastKeys.put(row.seat(), row.key());
       if (last != null && row.key().equals(id) && Files.notExists(own)) {
         Path former = SideFile.historyFolder(keyFile, last);
+        Path time = former.resolveSibling(last + ".time");
+        if (Files.exists(time)) {
+          Files.move(time, own.resolveSibling(id + ".time"), ATOMIC_MOVE);
+        }
         if (Files.exists(former)) {
           Files.move(former, own, ATOMIC_MOVE);
         }

@@ -32,11 +32,13 @@ class SeatFilesTest {
   @Test
   void aNewKeyTakesOverTheHistoryOfItsSeatsLastOnce() throws IOException {
     Files.createDirectories(historyOf(0).resolve("last"));
+    Files.writeString(historyOf(0).resolveSibling(keys.get(0) + ".time"), "time");
     takeOver(3, roster);
     Files.createDirectories(historyOf(0).resolve("backup"));
     takeOver(3, roster);
 
     assertThat(historyOf(3).toFile().list()).containsExactly("last");
+    assertThat(historyOf(3).resolveSibling(keys.get(3) + ".time")).hasContent("time");
   }
 
   @Test

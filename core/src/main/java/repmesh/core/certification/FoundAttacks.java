@@ -254,10 +254,12 @@ public final class FoundAttacks {
   Stream<Map.Entry<Prefix, Found>> shown() {
     return Stream.concat(
         due.entrySet().stream()
-            .filter(it ->
-                announced.containsKey(it.getKey())
-                    || certified.of(it.getKey()).blocks(it.getValue().foundMillis)),
+            .filter(it -> announced.containsKey(it.getKey()) || renews(it.getKey(), it.getValue())),
         renewals.entrySet().stream());
+  }
+
+  boolean renews(Prefix prefix, Found found) {
+    return certified.of(prefix).blocks(found.foundMillis);
   }
 
   /** The quorum that waits for its certificate, perhaps under former weights. Or NEVER. */
@@ -266,15 +268,15 @@ public final class FoundAttacks {
     return found == null ? NEVER : found.quorumMillis;
   }
 
-  /** Whatever the tally. */
-  boolean isRuledOut(Prefix prefix, long quorumMillis) {
-    return isTooLateToEndorse(quorumMillis)
+  /** Whatever the tally. It has a life from {@code sinceMillis} to get its certificate. */
+  boolean isRuledOut(Prefix prefix, long quorumMillis, long sinceMillis) {
+    return isTooLateToEndorse(sinceMillis)
         || isSpent(prefix, quorumMillis)
         || quorumMillis < inherited.millisOf(prefix, Stance.CLEAR);
   }
 
   boolean bearsOut(Prefix prefix, long quorumMillis) {
-    if (isRuledOut(prefix, quorumMillis)) {
+    if (isRuledOut(prefix, quorumMillis, quorumMillis)) {
       return false;
     }
     if (due.containsKey(prefix) && quorumMillis <= dueMillis(prefix)) {

@@ -104,6 +104,8 @@ final class HistoryReplica {
     }
     inherit(unproved);
     inherited.forEach(ballots::holdUnproved);
+    // Or the quorums that are inherited would outdo all new ones.
+    clock.atLeast(history.newestTurnMillis());
     ballots.emptyHistory();
     ballots.countAgain();
     return true;

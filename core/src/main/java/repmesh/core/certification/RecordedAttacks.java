@@ -55,19 +55,21 @@ final class RecordedAttacks {
         .removeIf(it -> Math.max(it.foundMillis(), it.quorumMillis()) >= outdatedMillis);
   }
 
-  private long quorumMillis(Prefix prefix) {
-    Found found = recorded.get(prefix);
-    return found == null ? NEVER : found.quorumMillis();
-  }
-
+  /** A renewal's life runs from when it was found, since its verdicts may have had a longer one. */
   boolean bearsOut(Prefix prefix, long quorumMillis) {
-    return quorumMillis <= quorumMillis(prefix) && !attacks.isRuledOut(prefix, quorumMillis);
+    Found found = recorded.get(prefix);
+    return found != null
+        && quorumMillis <= found.quorumMillis()
+        && !attacks.isRuledOut(
+            prefix,
+            quorumMillis,
+            attacks.renews(prefix, found)
+                ? Math.max(quorumMillis, found.foundMillis())
+                : quorumMillis);
   }
 
   Stream<Finding> toClaim() {
-    recorded
-        .entrySet()
-        .removeIf(it -> attacks.isRuledOut(it.getKey(), it.getValue().quorumMillis()));
+    recorded.entrySet().removeIf(it -> !bearsOut(it.getKey(), it.getValue().quorumMillis()));
     return recorded.entrySet().stream()
         .filter(it -> attacks.waitingMillis(it.getKey()) < it.getValue().quorumMillis())
         .map(it -> attacks.findingOf(it.getKey(), it.getValue().quorumMillis()));

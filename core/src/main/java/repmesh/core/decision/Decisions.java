@@ -76,6 +76,7 @@ public final class Decisions {
   private List<Prefix> allowedByPolicy = List.of();
   private Map<Prefix, Block> denied = Map.of();
   private Allowlist allowlist = new Allowlist(List.of());
+  private Allowlist doubtedPolicy = allowlist;
 
   public Decisions(
       int self,
@@ -159,14 +160,27 @@ public final class Decisions {
     return false;
   }
 
-  /** Whether the prefix's block may be over. Its answer is then stale, even at a fresh node. */
+  /**
+   * Whether the prefix's block or policy may be over. Its answer is then stale, even at a fresh
+   * node.
+   */
   public boolean isInDoubt(Prefix prefix) {
     PooledBlocks.Shown shown = pooled.get(prefix);
-    return shown != null
-        && (certification.lifts().awaitsSeats(prefix)
-            || clock
+    Accusation own = shown == null ? accusationOf(prefix) : null;
+    return (shown != null
+            && (certification.lifts().awaitsSeats(prefix)
+                || clock
+                    .doubt()
+                    .mayHaveEnded(shown.quorumMillis(), shown.endMillis(), clock.nowMillis())))
+        || (own != null
+            && own.stampMillis() != NEVER
+            && clock
                 .doubt()
-                .mayHaveEnded(shown.quorumMillis(), shown.endMillis(), clock.nowMillis()));
+                .mayHaveEnded(
+                    own.stampMillis(),
+                    clock.doubt().latestMillis(own.stampMillis()) + rules.lifeMillis(),
+                    clock.nowMillis()))
+        || doubtedPolicy.covers(prefix);
   }
 
   /** The block of exactly this prefix that rests on a quorum, whatever the allowlist says. */
@@ -270,6 +284,7 @@ public final class Decisions {
   /** Replaces what the policy allows and denies. */
   public void follow(PolicyView policy) {
     allowedByPolicy = policy.allowed();
+    doubtedPolicy = new Allowlist(policy.perhapsEnded());
     override(policy.denied());
   }
 
@@ -285,7 +300,7 @@ public final class Decisions {
 
   /** Takes one that is read back from its log. */
   void recalled(Entry entry, long stampMillis) {
-    change(entry.prefix(), () -> accuse(entry, clock.nowMillis() - stampMillis, stampMillis));
+    change(entry.prefix(), () -> accuse(entry, ageMillis(stampMillis), stampMillis));
   }
 
   /** Those that were read back so far got their age from a guess of the time. */
@@ -296,7 +311,7 @@ public final class Decisions {
             old.prefix(),
             () -> {
               table.removeIfBefore(old.prefix(), Long.MAX_VALUE);
-              add(table, old.prefix(), clock.nowMillis() - old.stampMillis(), old.stampMillis());
+              add(table, old.prefix(), ageMillis(old.stampMillis()), old.stampMillis());
             });
       }
     }
@@ -313,8 +328,9 @@ public final class Decisions {
 
   private void add(SensorAccusations table, Prefix prefix, long ageMillis, long stampMillis) {
     boolean isCleared =
-        ageMillis > 0
-            && clock.nowMillis() - ageMillis < certification.certified(prefix).clearMillis();
+        (ageMillis > 0 || stampMillis != NEVER)
+            && (stampMillis != NEVER ? stampMillis : clock.nowMillis() - ageMillis)
+                < certification.certified(prefix).clearMillis();
     if (ageMillis < rules.lifeMillis() && !isCleared) {
       table.add(new Accusation(prefix, clock.uptimeMillis() - ageMillis, stampMillis));
     }
@@ -331,7 +347,7 @@ public final class Decisions {
               (reporter, stance, confidence, stampMillis) -> {
                 if (reporter == self && stance == Stance.ATTACK) {
                   var entry = new Entry(Kind.ATTACK, prefix, Category.OTHER, confidence);
-                  accuse(entry, clock.nowMillis() - stampMillis, stampMillis);
+                  accuse(entry, ageMillis(stampMillis), stampMillis);
                 }
               });
     }
@@ -383,7 +399,7 @@ public final class Decisions {
             reviewEarly(prefix, nowMillis);
           }
           // After a pause this can come before the tick that ends the expired ones.
-          long clearedAgoMillis = nowMillis - certification.certified(prefix).clearMillis();
+          long clearedAgoMillis = ageMillis(certification.certified(prefix).clearMillis());
           endAccusations(prefix, uptimeAgo(Math.min(clearedAgoMillis, rules.lifeMillis())));
         });
   }
@@ -485,6 +501,10 @@ public final class Decisions {
       Prefix prefix = next;
       change(prefix, () -> accusations.removeIfBefore(prefix, Long.MAX_VALUE));
     }
+  }
+
+  private long ageMillis(long stampMillis) {
+    return Math.max(0, clock.nowMillis() - clock.doubt().latestMillis(stampMillis));
   }
 
   private long uptimeAgo(long ageMillis) {

@@ -113,7 +113,8 @@ public final class RecalledVerdicts {
     return stored.page();
   }
 
-  private boolean isLive(long stampMillis) {
+  private boolean isLive(long signedMillis) {
+    long stampMillis = clock.doubt().latestMillis(signedMillis);
     return clock.nowMillis() - stampMillis < lifeMillis
         && stampMillis > formerLife.expiredMillis(startedMillis());
   }

@@ -25,6 +25,7 @@ import repmesh.core.roster.RefusedException;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.SignedRoster;
+import repmesh.core.time.Doubt;
 import repmesh.core.time.MeshClock;
 
 /**
@@ -73,6 +74,7 @@ public final class Policy {
   private @Nullable SignedRoster reviewedRoster;
   private long reviewAtMillis;
   private boolean wasTimeKnown;
+  private Doubt reviewedDoubt = Doubt.NONE;
   private boolean hasMet;
   private long metMillis = NEVER;
   private long vouchedMillis = NEVER;
@@ -224,6 +226,8 @@ public final class Policy {
     if (replica.hasNews()
         || clock.nowMillis() >= reviewAtMillis
         || clock.isKnown() != wasTimeKnown
+        || clock.doubt().sinceMillis() != reviewedDoubt.sinceMillis()
+        || clock.doubt().gainedMillis() != reviewedDoubt.gainedMillis()
         || !membership.newest().equals(reviewedRoster)) {
       review();
     }
@@ -331,7 +335,13 @@ public final class Policy {
         heldOver.isEmpty()
             ? set
             : PolicySet.of(Stream.concat(set.all().stream(), heldOver.stream()).toList());
-    view = PolicyView.of(shown, keys, nowMillis);
+    reviewedDoubt = clock.doubt();
+    view = PolicyView.of(shown, keys, nowMillis, reviewedDoubt);
+    for (PolicyView.InForce entry : view.entries()) {
+      long soonestMillis = entry.change().untilMillis() - reviewedDoubt.lostMillis();
+      reviewAtMillis =
+          Math.min(reviewAtMillis, soonestMillis > nowMillis ? soonestMillis : entry.untilMillis());
+    }
     view.warnings().stream().filter(it -> !told.contains(it)).forEach(diagnostics::warn);
   }
 

@@ -11,6 +11,7 @@ import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.Hash;
 import repmesh.core.decision.state.Block;
 import repmesh.core.log.entry.Prefix;
+import repmesh.core.time.Doubt;
 
 /**
  * What is in force. Immutable.
@@ -28,20 +29,22 @@ public record PolicyView(
    * An allow, a deny or an outcome, with the names of its author and of all who signed.
    *
    * @param firstSigners who signed it before any renewal
+   * @param untilMillis the change's end, by the reading of the time that keeps it longer
    */
   public record InForce(
       Prefix prefix,
       PolicyChange change,
       String author,
       List<String> signers,
-      List<String> firstSigners) {
+      List<String> firstSigners,
+      long untilMillis,
+      boolean mayHaveEnded) {
     public boolean allows() {
       return change.kind().equals(PolicyChange.ALLOW);
     }
 
     /** For an operator. */
     public String sentence() {
-      long untilMillis = change.untilMillis();
       return "The key %s %s %s %s%s."
           .formatted(
               author,
@@ -55,14 +58,24 @@ public record PolicyView(
   }
 
   static PolicyView of(PolicySet set, PolicyKeys keys, long nowMillis) {
+    return of(set, keys, nowMillis, Doubt.NONE);
+  }
+
+  static PolicyView of(PolicySet set, PolicyKeys keys, long nowMillis, Doubt doubt) {
     var entries = new ArrayList<InForce>();
     var outcomes = new ArrayList<InForce>();
     var misused = new TreeSet<String>();
     for (SignedChange signed : set.all()) {
       PolicyChange change = signed.change();
+      long untilMillis =
+          change.untilMillis() == PolicyChange.FOR_GOOD
+                  || change.kind().equals(PolicyChange.OUTCOME)
+              ? change.untilMillis()
+              : doubt.latestEndMillis(change.placeMillis(), change.untilMillis());
       if (set.isVoid(change)) {
         misused.add(keys.nameOf(change.author()));
-      } else if (set.isInForce(change, nowMillis) && set.isNewestCopy(change)) {
+      } else if (set.isInForce(change, nowMillis - (untilMillis - change.untilMillis()))
+          && set.isNewestCopy(change)) {
         (change.kind().equals(PolicyChange.OUTCOME) ? outcomes : entries)
             .add(
                 new InForce(
@@ -70,7 +83,9 @@ public record PolicyView(
                     change,
                     keys.nameOf(change.author()),
                     signed.signers().stream().map(keys::nameOf).toList(),
-                    keys.firstSignersOf(signed)));
+                    keys.firstSignersOf(signed),
+                    untilMillis,
+                    doubt.mayHaveEnded(change.placeMillis(), untilMillis, nowMillis)));
       }
     }
     entries.sort(
@@ -79,13 +94,25 @@ public record PolicyView(
     outcomes.sort(
         Comparator.<InForce>comparingLong(entry -> entry.change.placeMillis())
             .thenComparing(InForce::prefix));
-    byte[] all = ByteWriter.encode(out -> entries.forEach(entry -> entry.change.write(out)));
+    byte[] all =
+        ByteWriter.encode(out ->
+            entries.forEach(entry -> {
+              entry.change.write(out);
+              if (entry.mayHaveEnded || entry.untilMillis != entry.change.untilMillis()) {
+                out.number(entry.untilMillis);
+                out.flag(entry.mayHaveEnded);
+              }
+            }));
     return new PolicyView(
         List.copyOf(entries), List.copyOf(outcomes), List.copyOf(misused), Hash.of(all));
   }
 
   public List<Prefix> allowed() {
     return entries.stream().filter(InForce::allows).map(InForce::prefix).toList();
+  }
+
+  public List<Prefix> perhapsEnded() {
+    return entries.stream().filter(InForce::mayHaveEnded).map(InForce::prefix).toList();
   }
 
   /** One for each denied prefix, for as long as any entry denies it, whatever is allowed. */
@@ -95,7 +122,7 @@ public record PolicyView(
       if (!entry.allows()) {
         denied.merge(
             entry.prefix,
-            new Block(entry.prefix, entry.change.placeMillis(), entry.change.untilMillis()),
+            new Block(entry.prefix, entry.change.placeMillis(), entry.untilMillis),
             (one, other) -> one.untilMillis() >= other.untilMillis() ? one : other);
       }
     }

@@ -19,6 +19,11 @@ public record Doubt(long sinceMillis, long gainedMillis, long lostMillis) {
     return quorumMillis <= sinceMillis ? endMillis + gainedMillis : endMillis;
   }
 
+  /** When something of that time would have happened, by that reading. */
+  public long latestMillis(long millis) {
+    return millis == Timing.NEVER ? millis : latestEndMillis(millis, millis);
+  }
+
   /** Whether it has ended by the other reading. */
   public boolean mayHaveEnded(long quorumMillis, long latestEndMillis, long nowMillis) {
     return quorumMillis <= sinceMillis && nowMillis + lostMillis >= latestEndMillis - gainedMillis;

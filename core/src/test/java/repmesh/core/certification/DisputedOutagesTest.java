@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.core.decision.state.State;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.roster.Rules;
 import repmesh.core.testing.TestNode;
@@ -78,6 +79,28 @@ class DisputedOutagesTest {
     startFourFastClocksAndThenTheRest();
 
     story.always(MINUTE, node -> Story.isFresh(node) && Story.blocks(node));
+  }
+
+  @Test
+  void soDoesALocalBlockUnlessItWasCleared() {
+    TestNode own = story.mesh.node(6);
+    long endMillis = story.mesh.nowMillis() + MINUTE;
+    story.say(Kind.ATTACK, Story.prefix(2), 6, 7);
+    story.say(Kind.ATTACK, Story.prefix(1), 6, 7);
+    story.say(Kind.CLEAR, Story.prefix(1), 0, 4);
+    story.mesh.run(3_000);
+    blockAndStopFor(0);
+
+    startFourFastClocksAndThenTheRest();
+
+    story.always(
+        endMillis - story.mesh.nowMillis() - 1_000,
+        _ ->
+            own.stateOf(Story.prefix(2)) == State.LOCAL
+                && own.core().decisions().isInDoubt(Story.prefix(2)));
+    assertThat(own.stateOf(Story.prefix(1))).isEqualTo(State.NONE);
+    story.mesh.run(MINUTE);
+    assertThat(own.stateOf(Story.prefix(2))).isEqualTo(State.NONE);
   }
 
   @Test

@@ -98,12 +98,29 @@ class NewKeysForAllTest {
     story.always(5_000, NewKeysForAllTest::hasADebtor);
   }
 
+  @Test
+  void theTimeDoesNotGoBackWithTheClocks() {
+    story.mesh.run(70_000);
+    story.block(0, 2);
+    story.mesh.run(2_000);
+
+    rotateAll(-900_000);
+    story.awaitReady();
+
+    story.say(Kind.CLEAR, Story.TARGET, SEATS, 2 * SEATS);
+    story.await(node -> !Story.blocks(node));
+  }
+
   private static boolean hasADebtor(TestNode node) {
     return node.core().credibility().standings().stream()
         .anyMatch(it -> it.reporter().number() == 2 * SEATS - 1 && it.share() < 0.01);
   }
 
   private void rotateAll() {
+    rotateAll(0);
+  }
+
+  private void rotateAll(long clockErrorMillis) {
     Roster next = story.mesh.founders().roster();
     for (int seat = 0; seat < SEATS; seat++) {
       next = next.rotate("sensor-" + seat, FakeSigner.numbered(SEATS + seat).key());
@@ -112,6 +129,7 @@ class NewKeysForAllTest {
     for (int seat = 0; seat < SEATS; seat++) {
       TestNode node = story.mesh.add(SEATS + seat, TestMesh.sign(next), null);
       node.data().restore(story.mesh.node(seat).data().backup());
+      node.stepClock(clockErrorMillis);
       node.start();
     }
   }

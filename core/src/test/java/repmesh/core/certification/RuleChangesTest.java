@@ -154,6 +154,33 @@ class RuleChangesTest {
     assertThat(story.mesh.node(0).stateOf(TARGET)).isEqualTo(State.NONE);
   }
 
+  @Test
+  void aShorterLifeLosesNoRenewalThatWaits() {
+    var story = new Story(3, 1);
+    List<Prefix> prefixes = Bursts.prefixes(0, 4_000);
+    Bursts.post(story.mesh, Kind.ATTACK, 50, prefixes, 0, 1);
+    story.mesh.run(20_000);
+    long endMillis = story.mesh.nowMillis() + Rules.DEFAULT.spanMillis();
+    Bursts.post(story.mesh, Kind.ATTACK, 50, prefixes, 0);
+    story.mesh.run(200_000);
+    Bursts.post(story.mesh, Kind.ATTACK, 50, prefixes, 1);
+
+    change(story, new Rules(0.21, 60_000, 3_600_000), 0);
+    for (TestNode node : story.honest()) {
+      node.core().checkpoint();
+      node.kill();
+      node.start();
+      story.awaitReady();
+    }
+
+    story.always(45_000, Story::isFresh);
+    assertThat(
+            story.mesh.node(0).core().decisions().blocks().stream()
+                .filter(block -> block.untilMillis() > endMillis - 2_000)
+                .count())
+        .isEqualTo(prefixes.size());
+  }
+
   private static Story blockAndChange(Rules before, Rules after, int restarts) {
     var story = new Story(5, 1, before);
     story.block(0, 2);

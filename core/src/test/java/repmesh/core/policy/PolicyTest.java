@@ -62,6 +62,23 @@ class PolicyTest {
   }
 
   @Test
+  void anEntryKeepsItsLengthThroughAnOutageThatTheClocksDispute() {
+    Prefix blocked = Attacks.block(mesh, 1);
+    operators.publish(operators.alone(ON_CALL, ALLOW, blocked, 120_000));
+    mesh.nodes().forEach(TestNode::kill);
+    mesh.nodes().forEach(node -> node.stepClock(node.number() < 2 ? 900_000 : -3_600_000));
+
+    mesh.nodes().forEach(TestNode::start);
+
+    mesh.run(115_000);
+    assertEverywhere(blocked, State.ALLOWED);
+    assertThat(mesh.nodes()).allMatch(node -> node.core().decisions().isInDoubt(blocked));
+    mesh.run(20_000);
+    assertEverywhere(blocked, State.BLOCK);
+    assertThat(mesh.nodes()).noneMatch(node -> node.core().decisions().isInDoubt(blocked));
+  }
+
+  @Test
   void changesThatAreMadeAtOnceAllStand() {
     operators.publish(operators.joint(DENY, NETWORK));
     SignedChange allow = operators.sign(operators.draft(1, ALLOW, NETWORK, CAROL), CAROL, BOB);

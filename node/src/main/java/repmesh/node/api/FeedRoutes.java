@@ -144,7 +144,7 @@ final class FeedRoutes {
     if (isAllowed || decision.state() == State.DENIED) {
       reason.policy.stream()
           .filter(entry -> entry.allows() == isAllowed)
-          .mapToLong(entry -> entry.change().untilMillis())
+          .mapToLong(entry -> entry.untilMillis())
           .max()
           .stream()
           .filter(millis -> millis != PolicyChange.FOR_GOOD)
