@@ -489,7 +489,8 @@ public final class MeshCore {
         .with(Sections.Tag.FINALITY, votes ? finality.section() : new byte[0])
         .with(Sections.Tag.OUTCOMES, votes ? lateOutcomes.section() : new byte[0])
         .with(Sections.Tag.POLICY, policy.section())
-        .with(Sections.Tag.STATUS, statusSection());
+        .with(Sections.Tag.STATUS, statusSection())
+        .with(Sections.Tag.UNSURE_END, new byte[replication.knowsItsEnd() ? 0 : 1]);
   }
 
   /** From now on this node's heartbeats state that, and its condition. */
@@ -584,7 +585,7 @@ public final class MeshCore {
   }
 
   private boolean isReadyFor(Roster next) {
-    return certification.freshness().isReadyFor(next) && finality.isReady();
+    return certification.freshness().isReadyFor(next) && finality.mayCount();
   }
 
   private void membershipChanged() {

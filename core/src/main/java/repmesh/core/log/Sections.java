@@ -24,7 +24,9 @@ public record Sections(byte[] bytes) {
     POLICY,
     STATUS,
     OUTCOMES,
-    PARTIAL_WATERMARK
+    PARTIAL_WATERMARK,
+    /** Present while the signer is not sure that the head is the end of its log. */
+    UNSURE_END
   }
 
   /** An empty section is left out. */

@@ -17,6 +17,7 @@ import repmesh.core.wire.MessageType;
  * @param remembers false if it has lost the folder beside its key, and so its receipts
  * @param newest the author's last heartbeat there
  * @param next the first of the pages that the author lacks, in order
+ * @param keysTakenOver it has taken all logs over from the rosters of so many retired keys
  */
 public record LogEnd(
     long lastPage,
@@ -24,7 +25,8 @@ public record LogEnd(
     boolean remembers,
     long rosterVersion,
     @Nullable SignedHead newest,
-    List<StoredPage> next)
+    List<StoredPage> next,
+    int keysTakenOver)
     implements Message {
   static final int MAX_PAGES = 64;
 
@@ -35,7 +37,8 @@ public record LogEnd(
         in.flag(),
         in.number(),
         in.optional(SignedHead::read),
-        in.list(MAX_PAGES, StoredPage::read));
+        in.list(MAX_PAGES, StoredPage::read),
+        in.remaining() == 0 ? 0 : in.integer());
   }
 
   @Override
@@ -51,5 +54,8 @@ public record LogEnd(
     out.number(rosterVersion);
     out.optional(newest, SignedHead::write);
     out.list(next, StoredPage::write);
+    if (keysTakenOver > 0) {
+      out.number(keysTakenOver);
+    }
   }
 }

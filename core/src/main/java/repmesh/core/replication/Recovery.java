@@ -31,6 +31,7 @@ import repmesh.core.membership.Quorums;
 import repmesh.core.replication.finality.Finality;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.RefusedException;
+import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 import repmesh.core.wire.MessageType;
 
@@ -87,7 +88,10 @@ final class Recovery {
   private final IntSet answered = new IntOpenHashSet();
   private final IntSet agreeing = new IntOpenHashSet();
   private final IntSet forgetful = new IntOpenHashSet();
+  private final Int2LongMap keysTakenOver = new Int2LongOpenHashMap();
   private final Int2LongMap askAgainMillis = new Int2LongOpenHashMap();
+  private final SpareTail spare;
+  private final LostReceipts lostReceipts;
   private Phase phase;
   private boolean isVouchedFor;
   private int nextToAsk;
@@ -110,6 +114,7 @@ final class Recovery {
       Gossip gossip,
       Finality finality,
       KeptPages kept,
+      LostReceipts lostReceipts,
       TailFile file,
       Placement placement,
       Rounds rounds,
@@ -124,6 +129,8 @@ final class Recovery {
     this.gossip = gossip;
     this.finality = finality;
     this.kept = kept;
+    this.lostReceipts = lostReceipts;
+    this.spare = new SpareTail(disk);
     this.file = file;
     this.placement = placement;
     this.rounds = rounds;
@@ -186,6 +193,11 @@ final class Recovery {
         "this node has lost last-seal, and no majority that could store a page bears out the end of its log; start more seats");
     diagnostics.warn(
         "an operator has attested that this node's disk is neither new nor an old copy");
+    Tail copy = spareTail();
+    if (copy != null && !isForAnswers) {
+      StoredPage last = pages.getWhole(peers.self(), copy.head().number());
+      file.resumeFrom(copy.withUnstored(Stream.ofNullable(last).toList()));
+    }
     isVouchedFor = isForAnswers;
     phase = Phase.ASKING;
     return true;
@@ -210,12 +222,22 @@ final class Recovery {
   }
 
   private boolean hasLostPages() {
-    return provenPage > Math.max(lastPage(), pages.shelf().highest(peers.self()));
+    Tail copy = spareTail();
+    long onDisk =
+        Math.max(copy == null ? 0 : copy.head().number(), pages.shelf().highest(peers.self()));
+    return provenPage > Math.max(lastPage(), onDisk);
+  }
+
+  private @Nullable Tail spareTail() {
+    return file.found() == TailFile.Found.NOTHING
+        ? spare.load(membership.directory().get(peers.self()))
+        : null;
   }
 
   void tick() {
     notice(provenEnd(peers.self()));
     if (phase == Phase.SETTLED && !file.isSaving()) {
+      spare.tick(file.tail(), rounds.storedThrough(), clock.uptimeMillis());
       if (provenPage > lastPage()) {
         phase = Phase.ASKING;
       } else if (!file.tail().roster().equals(placement.rosterAge())) {
@@ -268,7 +290,7 @@ final class Recovery {
       return null;
     }
     Directory directory = membership.directory();
-    RosterAge since = file.tail().roster();
+    RosterAge since = file.tail().roster().withRetired(keysTakenOver());
     IntList seats = placement.order();
     IntPredicate remembers = seat -> agreeing.contains(seat) && !forgetful.contains(seat);
     IntPredicate remembersAll = remembers.and(seat -> !since.precedesKeyOf(directory.get(seat)));
@@ -288,6 +310,26 @@ final class Recovery {
         placement.order(),
         count -> finality.seatsToEnd(peers.self(), count),
         newKeysCount ? remembers : remembersAll);
+  }
+
+  /** An honest seat that agrees has marked all that so many retired keys helped to acknowledge. */
+  private int keysTakenOver() {
+    Roster roster = membership.inForce();
+    return (int)
+        Quorums.reachedBy(
+            roster.liarsAtMost() + 1,
+            roster,
+            seat ->
+                agreeing.contains(seat) && !forgetful.contains(seat) ? keysTakenOver.get(seat) : 0);
+  }
+
+  private int ownKeysTakenOver() {
+    List<Reporter> rows = membership.inForce().rows();
+    boolean owesAny =
+        membership.pastTerms().stream()
+            .flatMapToInt(term -> term.seats().stream())
+            .anyMatch(seat -> seat >= rows.size() || rows.get(seat).retired());
+    return owesAny || membership.term() == 0 ? 0 : placement.rosterAge().retiredKeys();
   }
 
   private boolean agrees(int seat) {
@@ -355,6 +397,7 @@ final class Recovery {
         && !isOffOwnLine(end.mark())
         && end.rosterVersion() <= membership.newest().roster().version()) {
       agreeing.add(peer);
+      keysTakenOver.put(peer, end.keysTakenOver());
     } else if (lastPage() > before) {
       ask(peer);
     }
@@ -378,6 +421,7 @@ final class Recovery {
   }
 
   private void notePutBack() {
+    lostReceipts.loseAll(membership.directory());
     putBackMillis = clock.wallMillis();
     disk.save(PUT_BACK, ByteWriter.encode(out -> out.number(putBackMillis)));
     disk.syncSoon(() -> {});
@@ -412,7 +456,8 @@ final class Recovery {
             file.found() == TailFile.Found.OWN && question.itsStampMillis() >= putBackMillis,
             membership.newest().roster().version(),
             newest == null ? null : newest.signed(),
-            next);
+            next,
+            finality.hasLearnt(peer) ? ownKeysTakenOver() : 0);
     peers.charge(peer, answer.toFrame().length);
     detours.answer(peer, answer);
   }

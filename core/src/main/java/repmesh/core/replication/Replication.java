@@ -145,6 +145,7 @@ public final class Replication {
             gossip,
             finality,
             kept,
+            lostReceipts,
             file,
             placement,
             rounds,

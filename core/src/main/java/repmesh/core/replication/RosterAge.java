@@ -31,6 +31,10 @@ record RosterAge(long newestSeatMillis, int retiredKeys, int rows) {
     return new RosterAge(Math.min(newestMillis, now.newestSeatMillis), now.retiredKeys, now.rows);
   }
 
+  RosterAge withRetired(int keys) {
+    return new RosterAge(newestSeatMillis, Math.max(retiredKeys, keys), rows);
+  }
+
   RosterAge notBefore(RosterAge other) {
     return new RosterAge(Math.max(newestSeatMillis, other.newestSeatMillis), retiredKeys, rows);
   }

@@ -137,6 +137,11 @@ final class TailFile {
     mark(new Head(page, Hash.NONE), () -> {});
   }
 
+  /** Takes an earlier copy in place of a tail that is lost. */
+  void resumeFrom(Tail spare) {
+    tail = spare;
+  }
+
   void append(StoredPage next, long storedThrough) {
     tail = tail.with(next, storedThrough);
     requests.add(next);

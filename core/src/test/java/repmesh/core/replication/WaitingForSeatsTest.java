@@ -8,7 +8,6 @@ import repmesh.core.roster.Roster;
 import repmesh.core.roster.SignedRoster;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
-import repmesh.testing.KnownBug;
 
 /** A node that has to ask where its log ends, while some seats are down. */
 class WaitingForSeatsTest {
@@ -36,7 +35,6 @@ class WaitingForSeatsTest {
   }
 
   @Test
-  @KnownBug("old-retirements-bar-new-seat")
   void keysThatWereRetiredBeforeASeatExistedDoNotKeepItFromWriting() {
     TestMesh mesh = TestMesh.ready(10, 2);
     Roster smaller = mesh.founders().roster().retire("sensor-8").retire("sensor-9");

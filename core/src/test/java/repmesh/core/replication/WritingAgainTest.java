@@ -17,7 +17,6 @@ import repmesh.core.roster.SignedRoster;
 import repmesh.core.testing.MemoryFolder;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
-import repmesh.testing.KnownBug;
 
 /** Faults that must not stop a key's writes for good. */
 class WritingAgainTest {
@@ -93,7 +92,6 @@ class WritingAgainTest {
   }
 
   @Test
-  @KnownBug("archived-start")
   void aLostTailIsRecoveredFromADiskWhoseFirstPagesAreArchived() {
     writeAndArchive();
     author.besideKey().wipe();
@@ -102,6 +100,19 @@ class WritingAgainTest {
     mesh.run(60_000);
 
     write(mesh, 0, 101);
+  }
+
+  @Test
+  void soIsOneWhoseEveryPageIsArchived() {
+    writeAndArchive();
+    mesh.nodes().forEach(node -> node.data().archive(0, 100));
+    author.besideKey().wipe();
+    author.start();
+    var _ = author.core().attestDisk();
+    mesh.run(60_000);
+
+    write(mesh, 0, 101);
+    mesh.awaitAll(15_000, node -> node.core().finalHead(0).number() == 101);
   }
 
   private void writeAndArchive() {

@@ -147,7 +147,8 @@ final class WitnessLies {
         true,
         end.rosterVersion(),
         null,
-        end.next().stream().map(it -> new StoredPage(it.page(), List.of())).toList());
+        end.next().stream().map(it -> new StoredPage(it.page(), List.of())).toList(),
+        Integer.MAX_VALUE);
   }
 
   private MarkReport falsified(MarkReport report) {

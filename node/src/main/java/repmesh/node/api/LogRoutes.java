@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -288,7 +288,7 @@ final class LogRoutes {
 
   private static boolean hasEntries(Reading reading) {
     return switch (reading) {
-      case Reading.Unavailable(String reason) -> throw unavailable(reason);
+      case Reading.Unavailable it -> throw unavailable(it.reason());
       case Reading.Entries found -> !found.entries().isEmpty();
     };
   }
@@ -303,14 +303,15 @@ final class LogRoutes {
 
   private Answer list(Reading reading) {
     return switch (reading) {
-      case Reading.Unavailable(String reason) -> unavailable(reason).toAnswer();
+      case Reading.Unavailable it ->
+          unavailable(it.reason()).toAnswer(out -> writeWhatIsKnown(it, out));
       case Reading.Entries(long firstSeq, List<Entry> entries, long provisionalFrom) -> {
         if (entries.size() > MAX_LIMIT) {
           throw Problem.badField(
               "limit",
               "an answer holds at most 100,000 entries, and the log has more. Read it in parts");
         }
-        var seq = new AtomicLong(firstSeq);
+        var index = new AtomicInteger();
         yield Listing.answer(
             answers,
             out -> {
@@ -320,16 +321,45 @@ final class LogRoutes {
             },
             "entries",
             entries,
-            (entry, out) -> {
-              int index = (int) (seq.get() - firstSeq);
-              out.writeNumberProperty("seq", seq.getAndIncrement());
-              if (entries instanceof StampedEntries stamped) {
-                out.writeStringProperty("time", Json.time(stamped.stampMillis(index)));
-              }
-              EntryJson.writeFields(entry, out);
-            });
+            (_, out) -> writeEntry(firstSeq, entries, index.getAndIncrement(), out));
       }
     };
+  }
+
+  private static void writeWhatIsKnown(Reading.Unavailable failed, JsonGenerator out) {
+    Reading.Entries proved = failed.proved();
+    if (!proved.entries().isEmpty()) {
+      out.writeNumberProperty("proved_through", proved.firstSeq() + proved.entries().size() - 1);
+      writeFirstEntries("proved", proved, out);
+    }
+    if (!failed.disputed().isEmpty()) {
+      out.writeArrayPropertyStart("disputed");
+      for (Reading.Branch branch : failed.disputed()) {
+        out.writeStartObject();
+        out.writeNumberProperty("marks", branch.marks());
+        writeFirstEntries("entries", branch.entries(), out);
+        out.writeEndObject();
+      }
+      out.writeEndArray();
+    }
+  }
+
+  private static void writeFirstEntries(String name, Reading.Entries some, JsonGenerator out) {
+    out.writeArrayPropertyStart(name);
+    for (int i = 0; i < Math.min(DEFAULT_LIMIT, some.entries().size()); i++) {
+      out.writeStartObject();
+      writeEntry(some.firstSeq(), some.entries(), i, out);
+      out.writeEndObject();
+    }
+    out.writeEndArray();
+  }
+
+  private static void writeEntry(long firstSeq, List<Entry> entries, int index, JsonGenerator out) {
+    out.writeNumberProperty("seq", firstSeq + index);
+    if (entries instanceof StampedEntries stamped) {
+      out.writeStringProperty("time", Json.time(stamped.stampMillis(index)));
+    }
+    EntryJson.writeFields(entries.get(index), out);
   }
 
   private static @Nullable String idempotencyKey(Request request) {

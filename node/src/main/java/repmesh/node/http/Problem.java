@@ -3,7 +3,9 @@ package repmesh.node.http;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
 
 /** A refusal, told to the client as an RFC 9457 problem document. */
 public final class Problem extends RuntimeException {
@@ -58,6 +60,11 @@ public final class Problem extends RuntimeException {
   }
 
   public Answer toAnswer() {
+    return toAnswer(_ -> {});
+  }
+
+  /** With further members, as RFC 9457 allows. */
+  public Answer toAnswer(Consumer<JsonGenerator> members) {
     byte[] body =
         Json.object(out -> {
           out.writeStringProperty("type", "about:blank");
@@ -70,6 +77,7 @@ public final class Problem extends RuntimeException {
           if (field != null) {
             out.writeStringProperty("field", field);
           }
+          members.accept(out);
         });
     return new Answer.Whole(status, "application/problem+json", headers, body);
   }

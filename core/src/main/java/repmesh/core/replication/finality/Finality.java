@@ -19,6 +19,7 @@ import repmesh.core.membership.Membership;
 import repmesh.core.membership.Quorums;
 import repmesh.core.roster.Cells;
 import repmesh.core.roster.Directory;
+import repmesh.core.roster.Reporter;
 import repmesh.core.time.MeshClock;
 
 /** This node's marks, and the final heads. */
@@ -126,6 +127,12 @@ public final class Finality {
         : Quorums.meetingAnyAcknowledging(seats);
   }
 
+  /** Whether the key has forked or is retired. */
+  public boolean mayBeStolen(int reporter) {
+    Reporter author = membership.directory().find(reporter);
+    return hasForked(reporter) || (author != null && author.retired());
+  }
+
   public boolean hasForked(int reporter) {
     return membership.hasForked(reporter);
   }
@@ -188,7 +195,14 @@ public final class Finality {
     return taken;
   }
 
-  /** Whether a roster may count on this seat: a new key first takes its marks from the mesh. */
+  /**
+   * A new key takes its marks from the mesh before it counts. Once it does, waiting gains nothing.
+   */
+  public boolean mayCount() {
+    return isReady() || (membership.term() > 0 && marks.isSeated());
+  }
+
+  /** Whether this seat has learnt its marks. */
   public boolean isReady() {
     return marks.hasLearntThePast();
   }

@@ -40,7 +40,7 @@ final class Marks {
   private record Waiter(long version, Runnable done) {}
 
   private final int self;
-  private final boolean hasItsTail;
+  private final boolean hasLostMarks;
   private final SideRecord file;
   private final Disk disk;
   private final Clock clock;
@@ -50,7 +50,7 @@ final class Marks {
   private final Deque<Waiter> waiters = new ArrayDeque<>();
 
   /**
-   * The logs whose past a new key has yet to learn, or one that has lost its folder. A thief could
+   * The logs whose past a new key has yet to learn, or one that has lost this file. A thief could
    * show it any.
    */
   private final Set<Integer> unlearnt = new TreeSet<>();
@@ -72,13 +72,16 @@ final class Marks {
   Marks(
       KeyFolder folder, Disk disk, Clock clock, PageStore pages, Membership membership, int self) {
     this.self = self;
-    this.hasItsTail = folder.tail().load() != null;
+
     this.file = folder.marks();
     this.disk = disk;
     this.clock = clock;
     this.pages = pages;
     this.membership = membership;
     byte[] saved = file.load();
+    byte[] receipts = folder.keptPages().load();
+    hasLostMarks =
+        folder.tail().load() == null || (saved == null && receipts != null && receipts.length > 0);
     Reporter own = membership.directory().get(self);
     boolean isOfThisVersion = saved != null && saved.length > 0 && InheritedLogs.areListedIn(saved);
     if (!isOfThisVersion) {
@@ -88,6 +91,7 @@ final class Marks {
       }
       savedMillis = clock.uptimeMillis();
       markVersion = ++version;
+      finalVersion = version;
     }
     if (saved != null && saved.length > 0) {
       var in = new ByteReader(saved);
@@ -98,7 +102,7 @@ final class Marks {
       while (in.remaining() > 0) {
         line(Reporter.readNumber(in)).read(in, clock.uptimeMillis());
       }
-    } else if ((!own.isFounder() || own.seat() != self || folder.tail().load() == null)
+    } else if ((!own.isFounder() || own.seat() != self || hasLostMarks)
         && !isBeingUpgraded(folder.tail().load(), self)) {
       membership.directory().reporters().forEach(log -> unlearnt.add(log.number()));
       if (folder.tail().load() != null) {
@@ -190,10 +194,14 @@ final class Marks {
    * marks. It is like any seat that has missed a checkpoint, and more endorsers may never come.
    */
   void learnIfLate(int log, Head head) {
-    List<Reporter> rows = membership.inForce().rows();
-    if (hasItsTail && self < rows.size() && rows.get(self).isSeated()) {
+    if (!hasLostMarks && isSeated()) {
       learn(log, head);
     }
+  }
+
+  boolean isSeated() {
+    List<Reporter> rows = membership.inForce().rows();
+    return self < rows.size() && rows.get(self).isSeated();
   }
 
   void makeFinal(int log, Head head) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.MalformedException;
 import repmesh.core.host.Machine;
@@ -33,6 +34,7 @@ final class LogReads {
   private final Replication replication;
   private final PageSearches searches;
   private final MarkPolls polls;
+  private final Predicate<Page> isGenuine;
   private final List<Read> reads = new ArrayList<>();
 
   LogReads(
@@ -42,7 +44,9 @@ final class LogReads {
       Finality finality,
       Replication replication,
       PageSearches searches,
-      MarkPolls polls) {
+      MarkPolls polls,
+      Predicate<Page> isGenuine) {
+    this.isGenuine = isGenuine;
     this.self = self;
     this.machine = machine;
     this.pages = pages;
@@ -103,10 +107,14 @@ final class LogReads {
     }
   }
 
-  /** CHOOSING an anchor -> SEARCHING under it -> CHOOSING. Either -> DONE. */
+  /**
+   * CHOOSING an anchor -> SEARCHING under it -> CHOOSING. Either -> DONE, or first to
+   * FETCHING_BRANCHES if it fails in the log of a forked or retired key.
+   */
   private enum Stage {
     CHOOSING,
     SEARCHING,
+    FETCHING_BRANCHES,
     DONE
   }
 
@@ -121,6 +129,7 @@ final class LogReads {
     private Stage stage = Stage.CHOOSING;
     private @Nullable MarkPoll poll;
     private @Nullable Anchor end;
+    private @Nullable DisputedBranches branches;
 
     /** Set if only the end is sought. */
     private @Nullable Consumer<Anchor> endFound;
@@ -156,7 +165,8 @@ final class LogReads {
     void proceed() {
       if (stage != Stage.DONE
           && endFound == null
-          && machine.clock().uptimeMillis() >= deadlineMillis) {
+          && (machine.clock().uptimeMillis() >= deadlineMillis
+              || (branches != null && branches.isDone()))) {
         fail();
       }
       if (stage != Stage.CHOOSING) {
@@ -324,10 +334,23 @@ final class LogReads {
     }
 
     private void fail() {
+      if (stage == Stage.CHOOSING
+          && poll != null
+          && end == null
+          && !local
+          && finality.mayBeStolen(log)
+          && machine.clock().uptimeMillis() < deadlineMillis) {
+        stage = Stage.FETCHING_BRANCHES;
+        branches = new DisputedBranches(nextSeq(), limit - entries.size());
+        branches.fetch(poll, passed, searches, isGenuine);
+        return;
+      }
       finish(
           new Reading.Unavailable(
               "the nodes within reach do not bear out entry %d, nor that the log ends before it"
-                  .formatted(nextSeq())));
+                  .formatted(nextSeq()),
+              new Reading.Entries(fromSeq, provisionalFrom == 0 ? entries : List.of()),
+              branches == null ? List.of() : branches.found()));
     }
 
     private void finish(Reading reading) {

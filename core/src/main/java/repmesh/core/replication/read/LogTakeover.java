@@ -10,6 +10,7 @@ import repmesh.core.gossip.Gossip;
 import repmesh.core.log.Head;
 import repmesh.core.log.Heartbeat;
 import repmesh.core.log.PageStore;
+import repmesh.core.log.Sections;
 import repmesh.core.log.StoredPage;
 import repmesh.core.membership.Membership;
 import repmesh.core.replication.LostReceipts;
@@ -114,11 +115,15 @@ final class LogTakeover {
         || ((lost.of(log) || !finality.hasLearnt(log)) && !membership.hasForked(log));
   }
 
-  /** What an author signs once it goes by the present term, the present seats acknowledge. */
+  /**
+   * What an author signs once it goes by the present term, the present seats acknowledge. One that
+   * may have been put back vouches for nothing.
+   */
   private boolean hasAllOfItsAuthor(int log) {
     Heartbeat newest = gossip.newest(log);
     return newest != null
         && membership.isOfThisTerm(newest)
+        && newest.sections().get(Sections.Tag.UNSURE_END, _ -> true) == null
         && newest.head().equals(finality.mark(log));
   }
 

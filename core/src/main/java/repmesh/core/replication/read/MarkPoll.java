@@ -154,6 +154,16 @@ final class MarkPoll {
     weigh(peer, report);
   }
 
+  /** The marks that the nodes state, the most common first, and how many state each. */
+  List<Map.Entry<Head, Integer>> statedMarks() {
+    List<Head> marks = reports.values().stream().map(MarkReport::mark).toList();
+    var counts = new TreeMap<Head, Integer>(PageSearches.BY_BYTES);
+    marks.forEach(mark -> counts.merge(mark, 1, Integer::sum));
+    return counts.entrySet().stream()
+        .sorted(Map.Entry.<Head, Integer>comparingByValue().reversed())
+        .toList();
+  }
+
   /** Whether any node claims a mark beyond this node's. */
   boolean showsMore() {
     long own = finality.mark(log).number();

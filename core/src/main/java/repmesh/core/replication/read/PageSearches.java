@@ -47,7 +47,7 @@ final class PageSearches {
   /** A pass that got part of the way down is followed by another, from there. */
   private static final int MAX_PASSES = 4;
 
-  private static final Comparator<Head> BY_BYTES =
+  static final Comparator<Head> BY_BYTES =
       Comparator.comparing(it -> ByteWriter.encode(it::write), Arrays::compare);
 
   /** Who is asked after the first, which is usually this node itself. */

@@ -17,6 +17,18 @@ public sealed interface Reading {
     }
   }
 
-  /** The entries may exist, but the nodes within reach do not bear them out. */
-  record Unavailable(String reason) implements Reading {}
+  /**
+   * The entries may exist, but the nodes within reach do not bear them out.
+   *
+   * @param proved those that they do bear out, from the first that was asked for
+   * @param disputed what follows those at some seats, if the key has forked or is retired
+   */
+  record Unavailable(String reason, Entries proved, List<Branch> disputed) implements Reading {
+    public Unavailable(String reason) {
+      this(reason, new Entries(1, List.of()), List.of());
+    }
+  }
+
+  /** Entries that the key has signed, and how many nodes say that they have marked them. */
+  record Branch(Entries entries, int marks) {}
 }

@@ -123,7 +123,16 @@ public final class StoredLogs {
             replication,
             past,
             new ForkSearch(signatures, membership, searches));
-    reads = new LogReads(self, machine, pages, finality, replication, searches, polls);
+    reads =
+        new LogReads(
+            self,
+            machine,
+            pages,
+            finality,
+            replication,
+            searches,
+            polls,
+            page -> page.signed().isGenuine(membership.directory(), signatures));
     catchUp =
         new MarkCatchUp(machine.clock(), signatures, membership, finality, searches, polls, pages);
     missedEnds = new MissedEnds(clock, gossip, finality, polls);
@@ -307,7 +316,7 @@ public final class StoredLogs {
       missedEnds.forget();
     } else {
       wholeLogs.forEach(missedEnds::seek);
-      audit.tick(uptimeMillis, finality.finalHead(self).number());
+      audit.tick(uptimeMillis);
     }
     if (wholeLogs.isEmpty()) {
       membershipChanged();

@@ -24,7 +24,7 @@ import repmesh.core.replication.Replication;
 final class WitnessAudit {
   private static final long CHECK_MILLIS = 5_000;
 
-  /** A page is owed once it has been final for so many checks, since repair takes time. */
+  /** A page is owed once it has been stored for so many checks, since repair takes time. */
   private static final int SETTLING_CHECKS = 6;
 
   /** In a row. A witness that was wiped has until its next turn. */
@@ -39,9 +39,12 @@ final class WitnessAudit {
   private final RandomGenerator random;
   private final Diagnostics diagnostics;
   private final Every checks = new Every(CHECK_MILLIS);
-  private final Deque<Long> finalPages = new ArrayDeque<>();
+  private final Deque<Long> storedPages = new ArrayDeque<>();
   private final Int2IntOpenHashMap failures = new Int2IntOpenHashMap();
   private int turn;
+
+  /** Whether the check before was passed. */
+  private boolean wasShown;
 
   WitnessAudit(
       int self,
@@ -62,13 +65,13 @@ final class WitnessAudit {
     this.diagnostics = diagnostics;
   }
 
-  /** Only while the node is fresh. {@code finalPage} is that of its own log. */
-  void tick(long uptimeMillis, long finalPage) {
+  /** Only while the node is fresh. */
+  void tick(long uptimeMillis) {
     if (!checks.isDue(uptimeMillis)) {
       return;
     }
-    finalPages.add(finalPage);
-    long settled = finalPages.size() > SETTLING_CHECKS ? finalPages.remove() : 0;
+    storedPages.add(replication.storedThrough());
+    long settled = storedPages.size() > SETTLING_CHECKS ? storedPages.remove() : 0;
     IntList witnesses = sources.witnesses(self);
     turn = (turn + 1) % witnesses.size();
     int witness = witnesses.getInt(turn);
@@ -93,11 +96,12 @@ final class WitnessAudit {
     return null;
   }
 
+  /** Slow storing excuses a witness only if others fail too, since it may be the cause itself. */
   private void judge(int witness, boolean hasShown) {
     if (hasShown) {
       failures.remove(witness);
       replication.doubt(witness, false);
-    } else if (canAnswer(witness)) {
+    } else if (canAnswer(witness) && (wasShown || !replication.isSlow())) {
       diagnostics.count("spot_checks_failed");
       if (failures.addTo(witness, 1) + 1 == FAILURES) {
         replication.doubt(witness, true);
@@ -106,10 +110,11 @@ final class WitnessAudit {
                 + " does not show pages of this node's log that it should keep; check its disk");
       }
     }
+    wasShown = hasShown;
   }
 
   /** A stand-in for each witness that is merely slow would add to an overload. */
   private boolean canAnswer(int witness) {
-    return !sources.isBehind() && !replication.isSlow() && sources.isInReach(witness);
+    return !sources.isBehind() && sources.isInReach(witness);
   }
 }

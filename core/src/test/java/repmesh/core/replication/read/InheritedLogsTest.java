@@ -35,8 +35,7 @@ class InheritedLogsTest {
   void upgradeJustAfterABareMajorityHasMarkedAPage() {
     write(mesh, 0, 1, 1);
     mesh.run(2 * FINAL_MILLIS);
-    List<Runnable> putBack =
-        mesh.nodes().subList(0, 3).stream().map(InheritedLogsTest::snapshot).toList();
+    List<Runnable> putBack = mesh.nodes().subList(0, 3).stream().map(Reads::snapshot).toList();
     mesh.cut(seat -> seat < 6);
     mesh.node(0).post("key-2", verdict(2));
     mesh.run(3_000);
@@ -82,15 +81,6 @@ class InheritedLogsTest {
     write(mesh, 0, 3, 3);
 
     assertThat(readAt(mesh, _ -> true, 0, 100, false)).containsOnly(entries(1, 3));
-  }
-
-  private static Runnable snapshot(TestNode node) {
-    MemoryFolder.Content data = node.data().backup();
-    MemoryFolder.Content besideKey = node.besideKey().backup();
-    return () -> {
-      node.data().restore(data);
-      node.besideKey().restore(besideKey);
-    };
   }
 
   /** It has neither the tag nor the list of inherited logs. */

@@ -51,4 +51,49 @@ class LostReceiptsTest {
 
     assertThat(readAt(mesh, _ -> true, 0, 100, false)).containsOnly(entries(1, 2));
   }
+
+  @Test
+  void norDoesOneThatHasFoundItselfToBeAnOldCopy() {
+    TestMesh mesh = TestMesh.ready(5, 3);
+    TestNode holder = mesh.node(2);
+    write(mesh, 0, 1, 2);
+    mesh.run(FINAL_MILLIS);
+    Runnable putBack = Reads.snapshot(holder);
+    write(mesh, 2, 1, 1);
+    mesh.run(1_000);
+    mesh.nodes().subList(3, 5).forEach(TestNode::kill);
+    write(mesh, 0, 3, 3);
+    mesh.running().forEach(TestNode::cutPower);
+    putBack.run();
+    mesh.nodes().subList(2, 5).forEach(TestNode::start);
+    mesh.run(2 * FINAL_MILLIS);
+
+    assertThat(readAt(mesh, _ -> true, 0, 100, false))
+        .hasOnlyElementsOfType(Reading.Unavailable.class);
+    mesh.node(1).start();
+    mesh.run(2 * FINAL_MILLIS);
+    assertThat(readAt(mesh, _ -> true, 0, 100, false)).containsOnly(entries(1, 3));
+  }
+
+  @Test
+  void seatsThatAllLoseTheirMarksLearnThemAgainFromTheirDisks() {
+    TestMesh mesh = TestMesh.ready(7, 5);
+    write(mesh, 0, 1, 2);
+    mesh.run(FINAL_MILLIS);
+    write(mesh, 1, 1, 1);
+    mesh.nodes().forEach(TestNode::cutPower);
+    mesh.nodes().forEach(LostReceiptsTest::startWithoutMarks);
+    mesh.awaitAll(30_000, node -> node.core().unreadyReason() == null);
+    write(mesh, 0, 3, 3);
+
+    mesh.awaitAll(2 * FINAL_MILLIS, node -> node.core().finalHead(0).number() == 3);
+    assertThat(readAt(mesh, _ -> true, 0, 100, false)).containsOnly(entries(1, 3));
+  }
+
+  private static void startWithoutMarks(TestNode node) {
+    MemoryFolder.Content files = node.besideKey().backup();
+    assertThat(files.values().remove("marks")).isNotNull();
+    node.besideKey().restore(files);
+    node.start();
+  }
 }

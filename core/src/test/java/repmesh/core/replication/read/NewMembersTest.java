@@ -23,6 +23,7 @@ import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.SignedRoster;
 import repmesh.core.roster.Signer;
+import repmesh.core.testing.Attacks;
 import repmesh.core.testing.FakeSigner;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
@@ -180,6 +181,34 @@ class NewMembersTest {
     mesh.awaitAll(120_000, node -> node.core().finalHead(0).number() == 6);
 
     assertThat(readAt(mesh, _ -> true, 0, 100, false)).containsOnly(entries(1, 6));
+  }
+
+  @Test
+  void seatsThatCountAndHaveNotLearntTheirMarksHoldUpNoRetirement() {
+    TestMesh mesh = TestMesh.ready(5, 6);
+    write(mesh, 4, 1, 3);
+    mesh.run(FINAL_MILLIS);
+    Roster grown =
+        mesh.founders()
+            .roster()
+            .add(TestMesh.applicant(5), mesh.nowMillis())
+            .add(TestMesh.applicant(6), mesh.nowMillis());
+    SignedRoster next = enrol(mesh, grown);
+    mesh.awaitAll(30_000, node -> node.core().rosterInForce().seatCount() == 7);
+    List<TestNode> away = List.of(mesh.node(3), mesh.node(4));
+    away.forEach(TestNode::kill);
+    mesh.run(FINAL_MILLIS);
+    List.of(5, 6).forEach(seat -> mesh.add(seat, next, null).start());
+    mesh.run(FINAL_MILLIS);
+
+    enrol(mesh, grown.retire("sensor-0"));
+    mesh.node(0).kill();
+    mesh.awaitAll(20_000, node -> node.core().rosterInForce().seatCount() == 6);
+    mesh.awaitAll(20_000, Attacks::isFresh);
+
+    away.forEach(TestNode::start);
+    mesh.awaitAll(60_000, Reads::isRepaired);
+    assertThat(readAt(mesh, _ -> true, 4, 100, false)).containsOnly(entries(1, 3));
   }
 
   private static SignedRoster enrol(TestMesh mesh, Roster roster) {

@@ -124,6 +124,16 @@ final class Reads {
         .toList();
   }
 
+  /** Copies both folders, and returns what puts them back while the node is down. */
+  static Runnable snapshot(TestNode node) {
+    MemoryFolder.Content data = node.data().backup();
+    MemoryFolder.Content besideKey = node.besideKey().backup();
+    return () -> {
+      node.data().restore(data);
+      node.besideKey().restore(besideKey);
+    };
+  }
+
   static void wipe(TestNode node) {
     node.kill();
     node.data().wipe();

@@ -267,6 +267,42 @@ class StolenKeyTest {
     assertThat(readLocal(mesh, 6, 0)).isInstanceOf(Reading.Unavailable.class);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {7, 16})
+  void everyNodeGivesTheProvedEntriesOfASplitLogAndBothBranchesAsDisputed(int seats) {
+    TestMesh mesh = withFinalPast(seats);
+    splitAfterPageFive(mesh, seats);
+    mesh.heal();
+    mesh.run(2 * FINAL_MILLIS);
+
+    for (Reading reading : readAt(mesh, node -> node > helpers(seats), 0, 100, false)) {
+      var failed = (Reading.Unavailable) reading;
+      assertThat(failed.proved()).isEqualTo(entries(1, 5));
+      assertThat(failed.disputed())
+          .<Reading>map(Reading.Branch::entries)
+          .containsOnly(entries(6, 6), new Reading.Entries(6, List.of(verdict(1_006))));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {11, 16})
+  void ifNoLiarDeniesItsMarkThePageTurnsFinalThoughAllOthersTookTheForgery(int seats) {
+    TestMesh mesh = withFinalPast(seats);
+    IntPredicate missed = node -> node >= Quorums.acknowledging(seats);
+    mesh.cut(missed);
+    write(mesh, 0, 6, 6);
+    var thief = new Thief(mesh, 0, 5);
+    mesh.cut(missed.or(node -> node == 0));
+    thief.send(thief.forge(), missed);
+    mesh.run(500);
+    mesh.node(0).kill();
+    assertThat(synced(mesh.node(seats - 1), 0)).contains(verdict(1_006));
+    mesh.heal();
+
+    mesh.awaitAll(60_000, node -> node.core().finalHead(0).number() == 6);
+    assertThat(readAt(mesh, _ -> true, 0, 100, false)).containsOnly(entries(1, 6));
+  }
+
   private static Thief splitAfterPageFive(TestMesh mesh, int seats) {
     IntPredicate captured = node -> node <= helpers(seats);
     IntPredicate missed = node -> node >= Quorums.acknowledging(seats);
@@ -359,19 +395,28 @@ class StolenKeyTest {
     assertThat(readAt(mesh, _ -> true, 0, 6, false)).doesNotContain(thief.reading());
   }
 
-  @Test
-  void seatsThatHaveLostTheirMarksMakeNoRivalOfAFinalPageFinal() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void seatsThatHaveLostTheirMarksMakeNoRivalOfAFinalPageFinal(boolean keepOtherFiles) {
     TestMesh mesh = withFinalPast(7);
     mesh.cut(node -> node > 4);
     write(mesh, 0, 6, 6);
     mesh.await(FINAL_MILLIS, () -> mesh.node(1).core().finalHead(0).number() == 6);
+    if (keepOtherFiles) {
+      // The list of receipts drops its copy of a final mark when it is next saved.
+      mesh.run(2_000);
+      write(mesh, 1, 1, 1);
+    }
     var thief = new Thief(mesh, 0, 5);
     mesh.filter((_, _, _) -> true);
     mesh.cut(node -> node == 1 || node == 2);
     for (TestNode node : List.of(mesh.node(0), mesh.node(3), mesh.node(4))) {
       node.cutPower();
       node.data().wipe();
-      node.besideKey().wipe();
+      MemoryFolder.Content files = node.besideKey().backup();
+      files.values().remove("marks");
+      node.besideKey()
+          .restore(keepOtherFiles && node.number() > 0 ? files : MemoryFolder.Content.empty());
       node.start();
     }
     mesh.run(FINAL_MILLIS);

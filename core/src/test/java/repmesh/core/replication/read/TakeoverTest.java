@@ -272,6 +272,32 @@ class TakeoverTest {
     assertThat(readAt(mesh, _ -> true, 0, 100, false)).containsOnly(entries(1, 7));
   }
 
+  @Test
+  void anAuthorThatIsPutBackHandsNoOldHeadOverAndRepeatsNoNumber() {
+    TestMesh mesh = TestMesh.ready(8, 11);
+    TestNode author = mesh.node(3);
+    write(mesh, 3, 1, 2);
+    mesh.run(FINAL_MILLIS);
+    Runnable putBack = Reads.snapshot(author);
+    List<TestNode> away = mesh.nodes().subList(5, 8);
+    away.forEach(TestNode::kill);
+    write(mesh, 3, 3, 5);
+    mesh.running().forEach(TestNode::cutPower);
+    putBack.run();
+    SignedRoster next = retiring(mesh.founders().roster(), 3);
+    mesh.nodes().forEach(node -> node.enrolled(next));
+    away.forEach(TestNode::start);
+    author.start();
+    mesh.run(4 * FINAL_MILLIS);
+
+    assertThat(author.core().rosterInForce().seatCount()).isEqualTo(5);
+    assertThat(readAt(mesh, _ -> true, 3, 100, false)).doesNotContain(entries(1, 2));
+    assertThat(author.core().writeObstacle()).contains("sensor-4");
+    mesh.node(4).start();
+    mesh.await(60_000, () -> author.core().writeObstacle() == null);
+    write(mesh, 3, 6, 6);
+  }
+
   private static void assertNoShortRead(TestMesh mesh, int acknowledged) {
     assertThat(readAt(mesh, _ -> true, 0, 100, false))
         .allMatch(it -> it instanceof Reading.Unavailable || it.equals(entries(1, acknowledged)));

@@ -12,7 +12,6 @@ import repmesh.core.roster.Cells;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
-import repmesh.testing.KnownBug;
 
 class WitnessAuditTest {
   /** Each of 16 witnesses has its turn within this time. */
@@ -32,7 +31,6 @@ class WitnessAuditTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 2})
-  @KnownBug(value = "slow-receipts-stop-checks", cases = "2")
   void soIsOneWhoseReceiptsAreLate(int dead) {
     TestMesh mesh = TestMesh.ready(6, 1);
     mesh.nodes().subList(6 - dead, 6).forEach(TestNode::kill);
