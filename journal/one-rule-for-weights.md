@@ -54,3 +54,4 @@ With that liar moved to minute 59, the old code gives 79.76%, 96.81% and 4 seats
 **order-still-matters.** Where no quorum confirms, an opinion is a running count of 16 bits, and the highest charge falls by an error a minute. With 100 seats and 3% errors, a seat whose mistakes were confirmed 12 s before its attacks fell to 0.18.
 Letting an opinion hold as much goodwill as grudge was built. That seat still had 0.18, and a sleeper with 270 lies kept 1.0 where it now has 0.03. It was dropped.
 Counting such right verdicts in the cap would let one friend excuse any liar. An exact cure needs each confirmer's counts for each seat and slot, which at 3,000 seats is 650 million.
+That guess was wrong: only debtors need the counts, and [they can be made on demand](bugs/order-still-matters.md).

@@ -12,4 +12,4 @@
 
 **Cost.** A few milliseconds of each tick at a node that is short of time, while confirmations wait.
 
-**Left.** Old verdicts that tipped a prefix are kept only in memory, so a restart of most leaves them unscored (restart-forgets-old-votes). The search for the outcome finds them, but excuses them, since over f seats were wrong. Refilling five minutes more would cure it, at half as much evidence again. That was not built.
+**Left.** Old verdicts that tipped a prefix are kept only in memory, so a restart of most leaves them unscored (restart-forgets-old-votes). The search for the outcome finds them, but excuses them, since over f seats were wrong. Refilling five minutes more would cure it, at half as much evidence again. That was not built. They are [saved](restart-forgets-old-votes.md) instead.

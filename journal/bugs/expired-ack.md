@@ -14,3 +14,5 @@ A mark in the 200 was the other choice. It would leave every client to post agai
 **Cost.** One small record for each acknowledged page. Such a verdict counts from its retry, so also against clears in between. Confirmations are not restated, since they would judge other verdicts. The notes are in the data folder: after a wipe the requests of the tail pass for unanswered, and all older ones for acknowledged.
 
 Restated clears can thus lift a block that is newer than their first try. So do clears whose first try was never signed, and none do unless they are posted again: `LateWordsTest`.
+
+**Refuted.** One outcome does not score a restated verdict twice. It is a repeat like any other: `ScoredOnceTest.aRestatedVerdictIsARepeat`.

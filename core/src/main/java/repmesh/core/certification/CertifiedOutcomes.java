@@ -8,6 +8,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.credibility.CertifiedDebts;
@@ -30,6 +31,12 @@ final class CertifiedOutcomes {
 
   private static final int MOST_THAT_JUDGE = 4_096;
 
+  /**
+   * Older ones beside those, if they make up a debt. They include the debtor's right verdicts, and
+   * no error of another seat, whose right verdicts are lapsing.
+   */
+  private static final int MOST_OF_DEBTORS = 4_096;
+
   /** With those that are left to lapse. */
   private static final int MOST_HELD = 32_768;
 
@@ -47,6 +54,7 @@ final class CertifiedOutcomes {
   private final Set<Finding.Confirmed> toLapse = new TreeSet<>(BY_PREFIX);
   private final ConfirmedQuorums seen;
   private final LateScores scores;
+  private final IntPredicate isDebtor;
 
   private final long restateMillis;
 
@@ -59,6 +67,7 @@ final class CertifiedOutcomes {
   CertifiedOutcomes(Rules rules, Credibility credibility) {
     seen = credibility.quorums();
     scores = credibility.lateScores();
+    isDebtor = credibility::owesLate;
     restateMillis = restateMillis(rules);
   }
 
@@ -137,6 +146,7 @@ final class CertifiedOutcomes {
     rememberedMillis = NEVER;
     int recent = 0;
     int judging = 0;
+    int ofDebtors = 0;
     for (Finding.Confirmed held : newestFirst) {
       long ageMillis = nowMillis - held.millis();
       boolean matters;
@@ -145,7 +155,11 @@ final class CertifiedOutcomes {
         matters = true;
       } else {
         matters =
-            ageMillis < LateOutcome.LIFE_MILLIS && mayJudge(held) && judging++ < MOST_THAT_JUDGE;
+            ageMillis < LateOutcome.LIFE_MILLIS
+                && mayJudge(held)
+                && (judging++ < MOST_THAT_JUDGE
+                    || (scores.concernsOnly(outcomeOf(held), isDebtor)
+                        && ofDebtors++ < MOST_OF_DEBTORS));
       }
       if (!matters) {
         toLapse.add(held);

@@ -12,6 +12,8 @@ import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
 import repmesh.core.credibility.ConfirmationQueue.Confirmation;
 import repmesh.core.credibility.ConfirmationTable.Filing;
 import repmesh.core.evidence.EvidenceStore;
@@ -126,6 +128,35 @@ public final class Credibility {
   /** The prefix has just been blocked or lifted, so its verdicts must answer for that. */
   public void tipped(Prefix prefix) {
     oldVerdicts.tipped(prefix);
+  }
+
+  /**
+   * The old verdicts that have tipped a prefix and are not scored yet, or null while that is not
+   * known. A scored one is left out, since a restart forgets that it was.
+   */
+  public byte @Nullable [] unscoredOldVerdicts() {
+    Estimator live = estimator;
+    if (live == null || !live.isLive()) {
+      return null;
+    }
+    evidence.worker().finish();
+    return ByteWriter.encode(
+        out -> oldVerdicts.write(out, (prefix, old) -> !isScored(live, prefix, old)));
+  }
+
+  /** Takes the {@link #unscoredOldVerdicts} of the last run, before the first step. */
+  public void restoreOldVerdicts(byte[] saved) {
+    oldVerdicts.restore(new ByteReader(saved));
+  }
+
+  private static boolean isScored(Estimator live, Prefix prefix, OldVerdicts.Verdict old) {
+    int slot = Slots.of(old.stampMillis() + OldVerdicts.SHIFT_MILLIS);
+    return live.scoredOn(prefix).has(live.seats().seatOf(old.reporter()), old.stance(), slot);
+  }
+
+  /** Whether late outcomes have given the seat a certified debt. */
+  public boolean owesLate(int seat) {
+    return certified.levels().get(Account.LATE.of(seat)) > 0;
   }
 
   /**

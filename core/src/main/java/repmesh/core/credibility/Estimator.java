@@ -5,6 +5,8 @@ import static repmesh.core.host.Timing.NEVER;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.credibility.ConfirmationQueue.Confirmation;
 import repmesh.core.evidence.EvidenceStore;
@@ -16,7 +18,8 @@ import repmesh.core.table.Salt;
  * All that a node has scored since its evidence last became whole.
  *
  * <pre>
- * QUEUEING --every confirmation of the refill is queued--> REPLAYING --and scored--> LIVE
+ * QUEUEING --every confirmation of the refill is queued--> REPLAYING --and scored--> COUNTING
+ * COUNTING --the debtors' sparse rights are counted--> LIVE
  * </pre>
  *
  * It estimates nothing before it is live. To restate the certified debts meanwhile would let
@@ -26,6 +29,7 @@ final class Estimator {
   private enum Phase {
     QUEUEING,
     REPLAYING,
+    COUNTING,
     LIVE
   }
 
@@ -51,6 +55,7 @@ final class Estimator {
   private final PacedRights pacedRights;
   private final Outcomes outcomes;
   private final Opinions opinions;
+  private final SparseRights sparseRights;
   private final long beganMillis;
 
   /**
@@ -104,6 +109,7 @@ final class Estimator {
     opinions =
         new Opinions(
             table, evidence, allegations, outcomes, ofVerdicts.settledUntilMillis(), seats, salt);
+    sparseRights = new SparseRights(table, evidence, outcomes, alleged);
     charges = new int[seats.rows()];
     nextToQueue = table.first();
     for (int ran : certified.minutesFrom(Minutes.firstOpen(horizonMillis))) {
@@ -120,6 +126,7 @@ final class Estimator {
 
   /** Takes a confirmation that is in the table now. */
   void confirmed(Confirmation confirmation, boolean isRepeat, long nowMillis) {
+    sparseRights.confirmed();
     if (nextToQueue == null || confirmation.prefix().compareTo(nextToQueue) < 0) {
       outcomes.confirmed(confirmation.prefix(), seats, nowMillis);
       if (isRepeat) {
@@ -149,6 +156,13 @@ final class Estimator {
     long waitingSinceMillis =
         Math.min(outcomes.waitingSinceMillis(), opinions.waitingSinceMillis());
     if (phase == Phase.REPLAYING && waitingSinceMillis > beganMillis) {
+      // The certified debts are net of these rights, which must not come off them again.
+      Int2IntMap levels = certified.levels();
+      countRightsOf(seat -> levels.get(Account.OPINIONS.of(seat)) > 0);
+      phase = Phase.COUNTING;
+    }
+    hasMore |= sparseRights.step(seats, phase == Phase.COUNTING, nowMillis);
+    if (phase == Phase.COUNTING && !sparseRights.isCounting()) {
       goLive(nowMillis);
     }
     // Halfway through a batch a debt can be higher than before or after, so busy steps total less.
@@ -167,6 +181,10 @@ final class Estimator {
 
   Int2IntMap estimates() {
     return estimates;
+  }
+
+  ScoredClaims scoredOn(Prefix prefix) {
+    return outcomes.scoredOn(prefix);
   }
 
   long queued() {
@@ -338,6 +356,14 @@ final class Estimator {
           estimates,
           nowMillis);
     }
+    // Charged or not: a slot that closes without its rights leaves its errors in the cap.
+    countRightsOf(seat -> alleged.debt(seat) > Debt.FREE);
+  }
+
+  private void countRightsOf(IntPredicate isDebtor) {
+    var debtors = new BitSet();
+    seats.listed().stream().mapToInt(Reporter::seat).filter(isDebtor).forEach(debtors::set);
+    sparseRights.countFor(debtors);
   }
 
   private void estimate(int account, int debt) {

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import repmesh.core.evidence.Stance;
 import repmesh.core.log.entry.Prefix;
@@ -227,6 +228,24 @@ public final class LateScores {
   public Judged judgedBy(LateOutcome given) {
     var wrong = new BitSet();
     var right = new BitSet();
+    boolean counts = collect(given, wrong, right);
+    return new Judged(
+        wrong.cardinality(),
+        right.cardinality(),
+        counts,
+        wrong.stream().limit(SEATS_NAMED).boxed().toList());
+  }
+
+  /** Whether it has judged one of those seats, and has found no other wrong. */
+  public boolean concernsOnly(LateOutcome given, IntPredicate seats) {
+    var wrong = new BitSet();
+    var right = new BitSet();
+    var _ = collect(given, wrong, right);
+    return wrong.isEmpty() ? right.stream().anyMatch(seats) : wrong.stream().allMatch(seats);
+  }
+
+  /** Tells whether any of the parts is in the debts. */
+  private boolean collect(LateOutcome given, BitSet wrong, BitSet right) {
     boolean counts = false;
     for (var held : partsOn(given.prefix()).toList()) {
       LateOutcome part = held.getKey();
@@ -242,11 +261,7 @@ public final class LateScores {
             .forEach(it -> (it.isWrong() ? wrong : right).set(it.seat()));
       }
     }
-    return new Judged(
-        wrong.cardinality(),
-        right.cardinality(),
-        counts,
-        wrong.stream().limit(SEATS_NAMED).boxed().toList());
+    return counts;
   }
 
   /** Whether a verdict under that part makes the mistake that the quorum's part has found. */

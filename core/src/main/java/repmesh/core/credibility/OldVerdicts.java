@@ -2,8 +2,12 @@ package repmesh.core.credibility;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
 import repmesh.core.evidence.EvidenceStore;
 import repmesh.core.evidence.Stance;
 import repmesh.core.log.entry.Prefix;
@@ -23,10 +27,23 @@ final class OldVerdicts {
   /** Only quorums add any, so liars alone cannot push theirs out. */
   private static final int MOST_KEPT = 1 << 19;
 
+  /** About a megabyte. */
+  private static final int MOST_SAVED = 1 << 17;
+
   private static final int WORK_PER_MILLI = 600;
   private static final int WORK_PER_PREFIX = 30;
 
-  record Verdict(int reporter, Stance stance, long stampMillis) {}
+  record Verdict(int reporter, Stance stance, long stampMillis) {
+    static Verdict read(ByteReader in) {
+      return new Verdict((int) in.number(), in.flag() ? Stance.ATTACK : Stance.CLEAR, in.number());
+    }
+
+    void write(ByteWriter out) {
+      out.number(reporter);
+      out.flag(stance == Stance.ATTACK);
+      out.number(stampMillis);
+    }
+  }
 
   private record Kept(List<Verdict> verdicts, long atMillis) {}
 
@@ -83,6 +100,37 @@ final class OldVerdicts {
       count -= byPrefix.removeFirst().verdicts.size();
     }
     return work >= WorkBudget.PER_STEP;
+  }
+
+  /** Those of the newest tips that {@code isOpen} picks. */
+  void write(ByteWriter out, BiPredicate<Prefix, Verdict> isOpen) {
+    int newer = count;
+    for (Map.Entry<Prefix, Kept> each : byPrefix.entrySet()) {
+      Kept kept = each.getValue();
+      newer -= kept.verdicts.size();
+      List<Verdict> open =
+          newer < MOST_SAVED
+              ? kept.verdicts.stream().filter(it -> isOpen.test(each.getKey(), it)).toList()
+              : List.of();
+      if (!open.isEmpty()) {
+        out.flag(true);
+        each.getKey().write(out);
+        out.number(kept.atMillis);
+        out.list(open, Verdict::write);
+      }
+    }
+    out.flag(false);
+  }
+
+  /** Before the first step. */
+  void restore(ByteReader in) {
+    while (in.flag()) {
+      Prefix prefix = Prefix.read(in);
+      long atMillis = in.number();
+      var verdicts = new ArrayList<>(in.list(MOST_KEPT, Verdict::read));
+      count += verdicts.size();
+      byPrefix.put(prefix, new Kept(verdicts, atMillis));
+    }
   }
 
   /** Returns how many verdicts it looked at. */

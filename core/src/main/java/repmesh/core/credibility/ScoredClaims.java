@@ -58,6 +58,13 @@ final class ScoredClaims {
     return last >= 0 && !Score.isWrong(scores[last]) && repeats(asked, scores[last]);
   }
 
+  /** Whether a verdict of that slot is, or repeats, a claim that has been scored. */
+  boolean has(int seat, Stance stance, int slot) {
+    int found = Arrays.binarySearch(scores, Score.right(seat, stance, slot + 1));
+    int last = (found >= 0 ? found : ~found) - 1;
+    return last >= 0 && repeats(Score.right(seat, stance, slot), scores[last]);
+  }
+
   boolean isAnyWrongSince(int slot) {
     return Arrays.stream(scores).anyMatch(it -> Score.isWrong(it) && Score.slot(it) >= slot);
   }

@@ -71,6 +71,7 @@ public final class LateOutcomes {
   private final FindList list;
   private final DiskSearch search;
   private final LineProofs proofs;
+  private final SavedVotes savedVotes;
   private final Every whileBehind = new Every(1_000);
   private final Int2ObjectMap<ListReader> readers = new Int2ObjectOpenHashMap<>();
 
@@ -110,6 +111,7 @@ public final class LateOutcomes {
     list = new FindList(peers, new PageStore(machine.disk().vault()));
     search = new DiskSearch(machine.disk(), index, membership, clock, list, salt);
     proofs = new LineProofs(logs, scores, membership, machine);
+    savedVotes = new SavedVotes(machine.disk(), certification.credibility());
     peers.on(MessageType.FINDS, Finds::read, this::onFinds);
   }
 
@@ -134,6 +136,7 @@ public final class LateOutcomes {
 
   public void tick(boolean isFresh, boolean isBehind) {
     long nowMillis = clock.nowMillis();
+    savedVotes.tick(clock.uptimeMillis());
     freshSinceMillis = isFresh ? Math.min(freshSinceMillis, nowMillis) : Long.MAX_VALUE;
     if (!isFresh) {
       scores.foundUntil(NEVER, false);

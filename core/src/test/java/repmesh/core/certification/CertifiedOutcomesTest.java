@@ -7,10 +7,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import repmesh.core.credibility.Credibility;
+import repmesh.core.credibility.JudgedVerdict;
+import repmesh.core.credibility.LateOutcome;
+import repmesh.core.credibility.LateScores;
 import repmesh.core.evidence.Stance;
+import repmesh.core.log.entry.Category;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.roster.Rules;
 import repmesh.core.testing.TestMesh;
+import repmesh.core.testing.TestNode;
 
 class CertifiedOutcomesTest {
   private static final long START = TestMesh.START_MILLIS;
@@ -39,6 +46,53 @@ class CertifiedOutcomesTest {
 
     assertThat(outcomes.isNew(quorum(0, START), nowMillis)).isFalse();
     assertThat(outcomes.holds(quorum(0, START))).isEqualTo(matters);
+  }
+
+  @Test
+  void quorumsThatJudgeOtherSeatsPushOutNoDebt() {
+    TestMesh mesh = withALateDebtOfSeatZero();
+    Credibility credibility = mesh.node(3).core().credibility();
+    var table = new CertifiedOutcomes(Rules.DEFAULT, credibility);
+    long nowMillis = START + 3_600_000;
+    IntStream.range(0, 13_000).forEach(it -> table.certified(quorum(it, START + it), nowMillis));
+    LateScores scores = credibility.lateScores();
+    for (LateOutcome part : scores.follow(table.outcomes().toList(), nowMillis)) {
+      // The oldest find the debtor wrong and right, and another seat wrong and right.
+      long number = part.datedMillis() - START;
+      if (number >= 0) {
+        var verdict = new JudgedVerdict(number < 2 ? 0 : 4, number == 0 || number == 2, 0);
+        scores.add(part, verdict, mesh.founders().roster());
+      }
+    }
+
+    table.review(START, nowMillis);
+
+    assertThat(IntStream.range(0, 4).mapToObj(it -> table.holds(quorum(it, START + it))))
+        .containsExactly(true, true, false, false);
+  }
+
+  private static TestMesh withALateDebtOfSeatZero() {
+    TestMesh mesh = TestMesh.ready(6, 1);
+    post(mesh, 0, Kind.ATTACK);
+    mesh.nodes().forEach(TestNode::kill);
+    mesh.run(12 * 60_000);
+    mesh.nodes().forEach(TestNode::start);
+    mesh.awaitAll(60_000, node -> node.core().unreadyReason() == null);
+    IntStream.of(1, 2).forEach(seat -> post(mesh, seat, Kind.CONFIRM_BENIGN));
+    mesh.awaitAll(
+        60_000, node -> node.core().credibility().standings().getFirst().credibility() < 1);
+    return mesh;
+  }
+
+  private static void post(TestMesh mesh, int seat, Kind kind) {
+    Entry[] entries =
+        IntStream.range(0, 20)
+            .mapToObj(it ->
+                new Entry(
+                    kind, Prefix.v4((11 << 24) + (it << 8), 24), Category.OTHER, Entry.CERTAIN))
+            .toArray(Entry[]::new);
+    var answers = mesh.node(seat).post(null, entries);
+    mesh.await(5_000, () -> !answers.isEmpty());
   }
 
   private static Credibility settled() {

@@ -5,6 +5,7 @@ import static repmesh.core.host.Timing.NEVER;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
@@ -38,6 +39,7 @@ final class Observer {
   long nowMillis = START_MILLIS;
 
   private final Set<Integer> forkers = new TreeSet<>();
+  private byte[] savedVotes = {0};
   private Directory directory;
   private Weights weights;
   private EvidenceStore evidence;
@@ -99,11 +101,13 @@ final class Observer {
     weights = dueWeights();
   }
 
-  /** Every node loses all but the logs and what is certified, and is down for so long. */
+  /** Every node loses all but what it saves, and is down for so long. */
   void restartAfterMinutes(int minutes) {
     nowMillis += minutes * Minutes.MILLIS;
+    savedVotes = Objects.requireNonNullElse(credibility.unscoredOldVerdicts(), savedVotes);
     evidence = new EvidenceStore(Rules.DEFAULT, weights, new Salt(0));
     credibility = newCredibility();
+    credibility.restoreOldVerdicts(savedVotes);
     expire();
     logs.reversed().forEach(this::file);
   }

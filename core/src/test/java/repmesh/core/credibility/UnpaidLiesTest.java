@@ -9,7 +9,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.roster.Rules;
-import repmesh.testing.KnownBug;
 
 /** Of 20 seats, 4 are a quorum. The last 3 lie. */
 class UnpaidLiesTest {
@@ -34,7 +33,6 @@ class UnpaidLiesTest {
   }
 
   @Test
-  @KnownBug("restart-forgets-old-votes")
   void alsoAfterARestartOfAll() {
     node.tellAll(0, 2, ATTACK, 0, 100);
     node.hear(new Observer.Told(19, node.nowMillis - 595_000, ATTACK, 0, 100));
@@ -75,6 +73,22 @@ class UnpaidLiesTest {
     node.tip(10);
     node.passSeconds(780 - tipSeconds);
     assertThat(node.conduct(0).wrongLately()).isZero();
+
+    node.tellAll(16, 20, CONFIRM_BENIGN, 0, 10);
+    node.passSeconds(5);
+
+    assertThat(node.conduct(0).wrongLately()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norAfterARestartThatForgetsTheFirstQuorum(boolean wasRight) {
+    node.tell(0, ATTACK, 0, 10);
+    node.tellAll(4, 12, wasRight ? CONFIRM_ATTACK : CONFIRM_BENIGN, 0, 10);
+    node.passMinutes(8);
+    node.tip(10);
+    node.passMinutes(5);
+    node.restartAfterMinutes(0);
 
     node.tellAll(16, 20, CONFIRM_BENIGN, 0, 10);
     node.passSeconds(5);

@@ -16,7 +16,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.log.entry.Kind;
-import repmesh.testing.KnownBug;
 
 /**
  * Weights follow from verdicts and outcomes, whatever their order and wherever the minute turns.
@@ -142,9 +141,6 @@ class WeightRuleTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"WRWR", "WW RR", "RR WW"})
-  @KnownBug(
-      value = "order-still-matters",
-      cases = {"WW RR", "RR WW"})
   void threeErrorsInAHundredCostNothingWhenOnlySingleSeatsConfirm(String order) {
     var node = new Observer(100);
     node.tell(0, Kind.ATTACK, 0, 6_000);
