@@ -30,4 +30,4 @@ A model that wrote none of these changes read their diffs. It planted no fault t
 
 The sensor's tests, the replacements of the two BIRD cases, `BouncersTest`, `BouncerRoutesTest`, `BouncerIT`, `SelectionTest`, `EnforcerTest`, `BlackholesTest`, `ListedPrefixesTest`, `DailyCommandsIT`, `ShownBlocksTest`, `LiftsTest`, `FrozenMeshTest` and its liars, `LaterVersionTest`, `PaddedCertificatesTest`, `CrowdedVotesTest`, `MemberRecordsTest`, `growth-two-founders-down.py` and `model/certificates/checks.py`.
 
-After this reading, both cases of `KeyReplacementTest` were made to ask a node again, which now refuses, and `CustodyTest` got a slow disk. `UpgradeTest` is unchanged.
+After this reading, both cases of `KeyReplacementTest` were made to ask a node again, which now refuses, and `CustodyTest` got a slow disk. `UpgradeTest.archivesAreRead` reads to a clean end again, and the error has a case of its own.

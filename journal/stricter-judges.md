@@ -16,10 +16,10 @@
 | lifts-may-wait | A lift could wait unmarked, be forgotten, or differ between stale nodes | The simulator and `check.py` demand a lift or a mark in 10 s. A lift stays owed, and connected nodes must agree. `SlowMeshTest` has its six clears again |
 | island-block | One fresh moment counted as a life for which the mesh ran | The time is added up |
 | policy-prefixes | A prefix that the policy ever named left the rules for lists, events and agreement | The policy is laid over the reference, and the list has 2 s. Two new plants show it |
-| planted | Some invariants had no plant | Not done yet |
-| scaled-gone | No judged run used the sampled acknowledgement | Not done yet |
-| hidden-page | No test on real processes hid an acknowledged page | Not done yet |
-| s2-rerun | A failure was run again, and not traced | `RestartedNodesTest` isolates it, as stale-in-a-cut-after-restart |
+| planted | Some invariants had no plant, and no `Check:` line had run | [Below](#the-planted-bugs) |
+| scaled-gone | No judged run used the sampled acknowledgement | That is deleted, so all sizes count the same way |
+| hidden-page | No test on real processes hid an acknowledged page | `HiddenAcknowledgedPageIT` does, at 19 seats. `check.py lost-disk-barely-stored` has 34 seats and liars, and has not been run |
+| s2-rerun | A failure was run again, and not traced | It was [stale-in-a-cut-after-restart](bugs/stale-in-a-cut-after-restart.md) |
 | lone-node | Up to 60 s of 503s | The test does not wait. A node works its condition out when it is asked |
 | suspicions-unseen | A dry run could post suspicions | The test allows no post |
 | seat-zero-fetches | All the author's requests for proofs | Only its spot checks are subtracted |
@@ -40,8 +40,34 @@
 | [heal-ends-read-early](bugs/heal-ends-read-early.md) | `check.py large-retirement` | A poll mixed two answers of one seat |
 | [inherited-block-stops-mesh](bugs/inherited-block-stops-mesh.md) | the scenario `any-roster` | Its holders were too few to certify it, and too many to do without |
 | absent-node-unmarks-lift | the rule on marks | Only the clears show that a lift waits, and they expire. The simulator lets that one case pass, under this id |
-| ring-certifies-nothing | `check.py ring`: all were `stale` for 79 s | Sweeps bring pages and heartbeats over any number of hops, but not claims. A claim that is fetched on its vouchers' word is counted, and never endorsed |
+| [ring-certifies-nothing](bugs/ring-certifies-nothing.md) | `check.py ring`: all were `stale` for 79 s | Sweeps bring pages and heartbeats over any number of hops, but not claims. A claim that is fetched on its vouchers' word is counted, and never endorsed |
 | slow-receipts-stop-checks | a ported test | No spot check is made while storing is slow, and a witness whose receipt is needed decides that |
+
+Seed 930437 at 7 seats, near `6ab9f3aa`, was stale-nodes-differ. The judge has no excuse for it.
+About one seed in 20 of `any-roster` leaves a retired log without a known end, since [no new link is admitted](bugs/late-farewell-bars-log.md) from its key. That scenario then demands only the acknowledged entries.
+
+## The planted bugs
+
+A third of the patches no longer fitted, and `patch` had put some in the wrong place. `scripts/planted` now takes only an exact fit, and goes on after one that fails.
+Two quiet scenarios let a plant trip its own invariant first: `quiet-cut` for a node that stays fresh, and `liars-decide` for nodes that differ. Five plants are new.
+
+**Two are not caught:** `believe-the-author`, and `take-any-page-for-a-gap` in the 22 of its 31 seeds that were run. A larger mesh and a wiped reader did not catch the first, and a wiped node that reaches only the thief caught neither. Whether another rule now makes them harmless is not traced.
+`let-entry-numbers-run-backwards` is not restored.
+
+## Tests that had failed by chance
+
+| test | cause |
+|---|---|
+| `CheckIT` on two cores | A node that was a little behind [ended no sweep](test-suite-side-by-side.md#on-two-cores), which `e85e9f44` fixed |
+| `RigIT` | The rig's own thread ran over 2 s late on a full machine. The first failure's 21.7 s are not traced |
+| `check.py` on shared cores | S1 was fixed by `7f1d38ee`, and S2 is above. The others had too little CPU, which is open as short-of-cpu |
+| `SeedSweepTest` | No chance: a seed replays, and one that fails shows a fault of the core or of a judge |
+| `HiddenPageIT` | 34 nodes on two cores |
+| `LoneNodeTest` | The node's fault: it said `syncing` until its next tick |
+| `DailyCommandsIT`, `FreeAPartnerIT` | They asked before a certificate, and before the policy's 2 s |
+| `HostileFrames`, `CaptureIT` | A draw that cannot be encoded, and another program's exit status |
+
+These causes come from the commits and the journal. None was reproduced again.
 
 ## Wrong guesses
 

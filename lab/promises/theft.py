@@ -256,6 +256,20 @@ async def put_back_barely_stored(m):
     await sleep(FINAL)
 
 
+@theft(**{**FORTY, **LYING_HOLDERS, "nodes": 34}, liars=-1)
+async def lost_disk_barely_stored(m):
+    """The fewest seats store a page, and are cut off. Its author starts among the liars and the rest, on an old disk and then on none."""
+    author = m.nodes[0]
+    m.back_up(author)
+    async with m.barely_stored(author) as rest:
+        for disk in "old", "wipe":
+            await lasting(m.down([author], disk), 0)
+            for _ in range(4):
+                await gather(author.api.post([verdict(m.record.unique(), hundredths=1)], keyed=False), sleep(5))
+            await m.read(author, rest + [author])
+    await sleep(FINAL)
+
+
 @theft(**LYING_HOLDERS, liars=1, captives=1, power_cuts=1)
 async def holders_put_back(m):
     """40% of the seats are put back whole, marks too, and reach only the liars and a thief, who gives them other pages in place of final ones."""

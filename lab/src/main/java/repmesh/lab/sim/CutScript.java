@@ -77,6 +77,17 @@ final class CutScript {
     cast.start(down);
   }
 
+  /** Liars complete a block, and then its lift. Neither is due, so the nodes need only agree. */
+  void letLiarsDecide() {
+    run.stories().stop();
+    Prefix prefix = cast.attack(honest, 0.19);
+    cast.liars().forEach(liar -> liar.order("post attack " + prefix));
+    cast.pass(15_000, 15_000);
+    cast.tell(honest.reversed(), Kind.CLEAR, prefix, 0.19);
+    cast.liars().forEach(liar -> liar.order("post clear " + prefix));
+    cast.pass(18_000, 18_000);
+  }
+
   /** Clears of 21% and of 45%, while as many seats are dead as a wide majority can spare. */
   void liftPastTheDead() {
     Prefix barely = cast.attack(honest, 0.3);

@@ -55,6 +55,7 @@ public enum Scenario {
   OUTGROWN_ROSTER,
   SPLIT_QUORUM,
   QUIET_CUT,
+  LIARS_DECIDE,
   OUTGROWN_LIARS,
   ANY_ROSTER,
   LONG_SLEEP;
@@ -108,6 +109,7 @@ public enum Scenario {
       case THREE_ISLANDS -> new CutScript(run)::relayBetweenIslands;
       case SPLIT_QUORUM -> new CutScript(run)::splitAQuorum;
       case QUIET_CUT -> new CutScript(run)::cutWhileNothingIsDue;
+      case LIARS_DECIDE -> new CutScript(run)::letLiarsDecide;
       case SLOW_LINKS -> new CutScript(run)::slowTheLinks;
       case ACCUSERS_DIE -> new OutageScript(run)::loseTheAccusers;
       case ONE_DISK -> new OutageScript(run)::keepOneDisk;
