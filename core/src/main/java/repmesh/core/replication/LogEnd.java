@@ -18,6 +18,7 @@ import repmesh.core.wire.MessageType;
  * @param newest the author's last heartbeat there
  * @param next the first of the pages that the author lacks, in order
  * @param keysTakenOver it has taken all logs over from the rosters of so many retired keys
+ * @param hasEarlierDisk whether its data folder is from before its present key
  */
 public record LogEnd(
     long lastPage,
@@ -26,7 +27,8 @@ public record LogEnd(
     long rosterVersion,
     @Nullable SignedHead newest,
     List<StoredPage> next,
-    int keysTakenOver)
+    int keysTakenOver,
+    boolean hasEarlierDisk)
     implements Message {
   static final int MAX_PAGES = 64;
 
@@ -38,7 +40,8 @@ public record LogEnd(
         in.number(),
         in.optional(SignedHead::read),
         in.list(MAX_PAGES, StoredPage::read),
-        in.remaining() == 0 ? 0 : in.integer());
+        in.remaining() == 0 ? 0 : in.integer(),
+        in.remaining() > 0 && in.flag());
   }
 
   @Override
@@ -54,8 +57,9 @@ public record LogEnd(
     out.number(rosterVersion);
     out.optional(newest, SignedHead::write);
     out.list(next, StoredPage::write);
-    if (keysTakenOver > 0) {
+    if (keysTakenOver > 0 || hasEarlierDisk) {
       out.number(keysTakenOver);
+      out.flag(hasEarlierDisk);
     }
   }
 }

@@ -87,6 +87,7 @@ final class Recovery {
   private final Diagnostics diagnostics;
   private final IntSet answered = new IntOpenHashSet();
   private final IntSet agreeing = new IntOpenHashSet();
+  private final IntSet onEarlierDisks = new IntOpenHashSet();
   private final IntSet forgetful = new IntOpenHashSet();
   private final Int2LongMap keysTakenOver = new Int2LongOpenHashMap();
   private final Int2LongMap askAgainMillis = new Int2LongOpenHashMap();
@@ -294,11 +295,12 @@ final class Recovery {
     IntList seats = placement.order();
     IntPredicate remembers = seat -> agreeing.contains(seat) && !forgetful.contains(seat);
     IntPredicate remembersAll = remembers.and(seat -> !since.precedesKeyOf(directory.get(seat)));
+    IntPredicate hasKeyOrDisk = remembersAll.or(remembers.and(onEarlierDisks::contains));
     boolean restMayLie =
         seats.intStream().filter(seat -> !agrees(seat)).count() <= Roster.liarsAmong(seats.size());
     // Else one silent liar and one replaced key would stop this node's writes for good.
     boolean newKeysCount =
-        restMayLie && 2 * seats.intStream().filter(remembersAll).count() >= seats.size();
+        restMayLie && 2 * seats.intStream().filter(hasKeyOrDisk).count() >= seats.size();
     return RecoveryQuorum.shortfall(
         membership.inForce(),
         peers.self(),
@@ -387,6 +389,11 @@ final class Recovery {
         follow(stored);
       }
     }
+    if (end.hasEarlierDisk()) {
+      onEarlierDisks.add(peer);
+    } else {
+      onEarlierDisks.remove(peer);
+    }
     if (!end.remembers()) {
       forgetful.add(peer);
     }
@@ -457,7 +464,8 @@ final class Recovery {
             membership.newest().roster().version(),
             newest == null ? null : newest.signed(),
             next,
-            finality.hasLearnt(peer) ? ownKeysTakenOver() : 0);
+            finality.hasLearnt(peer) ? ownKeysTakenOver() : 0,
+            !membership.hasNewDisk());
     peers.charge(peer, answer.toFrame().length);
     detours.answer(peer, answer);
   }

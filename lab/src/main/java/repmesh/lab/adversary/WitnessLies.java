@@ -148,7 +148,8 @@ final class WitnessLies {
         end.rosterVersion(),
         null,
         end.next().stream().map(it -> new StoredPage(it.page(), List.of())).toList(),
-        Integer.MAX_VALUE);
+        Integer.MAX_VALUE,
+        true);
   }
 
   private MarkReport falsified(MarkReport report) {

@@ -298,6 +298,19 @@ class TakeoverTest {
     write(mesh, 3, 6, 6);
   }
 
+  @ParameterizedTest
+  @CsvSource({"7, 6", "11, 9"})
+  void newKeysOnTheirSeatsDisksWriteThoughAllOldKeysAreDown(int seats, int rotated) {
+    TestMesh mesh = TestMesh.ready(seats, 12);
+    write(mesh, 0, 1, 3);
+    mesh.run(FINAL_MILLIS);
+    mesh.nodes().subList(rotated, seats).forEach(TestNode::kill);
+    rotate(mesh, rotated, true);
+
+    mesh.awaitAll(60_000, node -> node.core().writeObstacle() == null);
+    mesh.running().forEach(node -> write(mesh, node.number(), 1, 1));
+  }
+
   private static void assertNoShortRead(TestMesh mesh, int acknowledged) {
     assertThat(readAt(mesh, _ -> true, 0, 100, false))
         .allMatch(it -> it instanceof Reading.Unavailable || it.equals(entries(1, acknowledged)));
