@@ -52,6 +52,6 @@ A page that a bare majority acknowledged just before the stop can be missed by t
 | Poll each log once by the old count | Not built. At 3,000 seats that is 9 million questions a node |
 | Treat the upgrade as a change of roster | Not built. A takeover believes the author, who may be a thief |
 | Keep the old counts until a head is final by them | Failed its test. A checkpoint may list the page before, and a final head allows for f liars only with the author among them |
-| The same, but no seat endorses below its own mark, and the endorsers must meet any majority without the author | Kept. It costs no message, and one flag in a report of marks |
+| The same, but no seat endorses below its own mark, and the endorsers must meet any majority without the author | Kept, for [half the checkpoints](bugs/upgrade-hides-pages-before-split.md). It costs no message, and one flag in a report of marks |
 
 A new key, and a founder that never ran before, inherit nothing. Like any seat that has lost its marks, they count among the f until that checkpoint.

@@ -106,8 +106,8 @@ final class CheckpointTally {
       boolean isFinal =
           others >= quorum.toBeFinal() && isWitnessed(i, voters, roster, directory.cells());
       if (votes > roster.liarsAtMost() && directory.find(log) != null) {
-        boolean covers = isFinal && others >= quorum.toCover();
-        finalRows.set(i, covers);
+        finalRows.set(i, isFinal && others >= quorum.toCover());
+        boolean covers = finalRows.get(i) && InheritedLogs.floorsHoldIn(hash);
         Support unlessFinal =
             votes >= quorum.toLearn()
                 ? Support.CURRENT

@@ -264,7 +264,11 @@ public final class Checkpoints {
       if (membership.directory().find(rows.get(i).log()) != null) {
         marks.pledge(rows.get(i).log(), Head.NONE);
       }
-      except.set(i, !isOnLine(rows.get(i)) || lacksPages(rows.get(i)));
+      except.set(
+          i,
+          !isOnLine(rows.get(i))
+              || lacksPages(rows.get(i))
+              || !marks.inherited().mayEndorse(it.tally.hash(), rows.get(i)));
     }
     var endorsement = new HeadEndorsement(it.turn, it.tally.hash(), except);
     marks.sync(() -> said.add(new Said(endorsement, clock.uptimeMillis() + SAID_MILLIS)));
@@ -291,7 +295,7 @@ public final class Checkpoints {
     Line line = marks.line(row.log());
     long number = row.head().number();
     return (number == 0 || marks.hasLearnt(row.log()))
-        && number >= Math.max(line.finalHead().number(), marks.inherited().floor(row.log()))
+        && number >= line.finalHead().number()
         && row.head().equals(line.at(number));
   }
 

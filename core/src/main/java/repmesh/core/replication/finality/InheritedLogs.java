@@ -5,14 +5,16 @@ import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.Hash;
 import repmesh.core.roster.Reporter;
 
 /**
  * The logs whose last pages an earlier version may have acknowledged on the marks of a bare
  * majority. Their ends and final heads take the counts that meet any majority.
  *
- * <p>A seat endorses no head of such a log below what it had marked at its start. So a final head
- * with an honest endorser from each such majority covers those pages, and ends all this.
+ * <p>In half the checkpoints, a seat endorses no head of such a log below what it had marked at its
+ * start. So a final head there, with an honest endorser from each such majority, covers those
+ * pages, and ends all this. In the others, the pages before a split can turn final.
  */
 final class InheritedLogs {
   /** Begins the file of marks. Earlier ones began with a count of logs, which is never so high. */
@@ -23,6 +25,10 @@ final class InheritedLogs {
 
   static boolean areListedIn(byte[] file) {
     return new ByteReader(file).number() == TAG;
+  }
+
+  static boolean floorsHoldIn(Hash checkpoint) {
+    return (checkpoint.a() & 1) == 0;
   }
 
   void add(int log) {
@@ -38,8 +44,8 @@ final class InheritedLogs {
     floors.replaceAll((log, _) -> lastMarked.applyAsLong(log));
   }
 
-  long floor(int log) {
-    return floors.getOrDefault(log, 0L);
+  boolean mayEndorse(Hash checkpoint, Checkpoint.Row row) {
+    return !floorsHoldIn(checkpoint) || row.head().number() >= floors.getOrDefault(row.log(), 0L);
   }
 
   void remove(int log) {
