@@ -224,6 +224,9 @@ Those of the third core that are fixed:
 - [stale-in-a-cut-after-restart](bugs/stale-in-a-cut-after-restart.md)
 - [slow-relay](bugs/slow-relay.md)
 - [flood](bugs/flood.md)
+- [over-rate](bugs/over-rate.md)
+- [heal-stops-writes](bugs/heal-stops-writes.md)
+- [ready-then-503](bugs/ready-then-503.md)
 - [fresh-before-refill](bugs/fresh-before-refill.md)
 - [full-table-stops-late-scoring](bugs/full-table-stops-late-scoring.md)
 - [Going back did not start](bugs/going-back-does-not-start.md)

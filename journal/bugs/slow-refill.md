@@ -6,7 +6,10 @@
 
 **Cause.** A node tallied pages that it did not keep. So each start fetched them all, checked each signature, and offered each page again.
 
-**Fix.** Every tallied page goes to a cache on the disk, which a start replays and refills are served from. The rules for whole and fresh are as they were. It replaces both rules that kept older pages in memory. [The design](../slow-refill.md#what-was-built).
+**Fix, in part.** Every tallied page goes to a cache on the disk, which a start replays and refills are served from. The rules for whole and fresh are as they were. It replaces both rules that kept older pages in memory. [The design](../slow-refill.md#what-was-built).
+
+**Still open.** The case took 29, 32 and 47 s on eight cores that other work shared, and must take 20. Nothing is fetched any longer: the time is that of filing, and of tallying up to 2 million prefixes that come near a watch. Once those verdicts were past their life, the same restart took 15 s.
+To tally only after the replay would save some of that, but would put off new blocks for as long.
 
 **Test.** `BusyNodesTest`, `SavedPagesTest`, `FileSpoolTest`, and the case `slow-refill`
 

@@ -31,7 +31,7 @@ class BusyNodesTest {
 
   @ParameterizedTest
   @ValueSource(ints = {5, 60, 600})
-  @KnownBug(value = "slow-fresh-at-size", cases = "600")
+  @KnownBug(value = "slow-refill", cases = "600")
   void aRestartOfAllEndsInTwentySecondsHoweverLongTheLoadHasRun(int pastSeconds) {
     double usual = checksPerSecondOver(pastSeconds);
     mesh.nodes().forEach(TestNode::kill);

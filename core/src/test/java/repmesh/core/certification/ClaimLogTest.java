@@ -22,8 +22,15 @@ class ClaimLogTest {
   /** What the nodes of a mesh of 1,000 held as a cut healed. */
   @Test
   void moreCertificatesThanOneValueTakesAreAllSaved() {
-    assertThat(saveAndLoad(37)).startsWith(37L).hasSize(37).endsWith(1L);
+    assertThat(saveAndLoad(37, 601)).startsWith(37L).hasSize(37).endsWith(1L);
     assertThat(folder.load("certificates-0")).hasSizeLessThan(33 << 20);
+  }
+
+  /** A certificate now has W heartbeats, which among 3,000 seats all but fill a frame. */
+  @Test
+  void noValueOutgrowsTheDiskInTheLargestMesh() {
+    assertThat(saveAndLoad(12, 1_800)).hasSize(12);
+    assertThat(folder.backup().values().values()).allMatch(value -> value.length < 33 << 20);
   }
 
   @Test
@@ -60,11 +67,11 @@ class ClaimLogTest {
 
   @Test
   void theUsualNumberIsSavedWhole() {
-    assertThat(saveAndLoad(12)).hasSize(12);
+    assertThat(saveAndLoad(12, 401)).hasSize(12);
   }
 
-  /** Each has 401 full heartbeats. Returns the turns of those that a start finds. */
-  private List<Long> saveAndLoad(int tips) {
+  /** Each has so many full heartbeats. Returns the turns of those that a start finds. */
+  private List<Long> saveAndLoad(int tips, int signers) {
     Heartbeat heartbeat = heartbeat(new byte[4_600]);
     new ClaimLog(folder, folder)
         .saveTips(
@@ -72,7 +79,8 @@ class ClaimLogTest {
                 .mapToObj(age -> Claim.of(0, tips - age, 0, List.of(), List.of()))
                 .map(claim ->
                     new ClaimLog.SavedTip(
-                        ref(claim, 1), new Certificate(claim, Collections.nCopies(401, heartbeat))))
+                        ref(claim, 1),
+                        new Certificate(claim, Collections.nCopies(signers, heartbeat))))
                 .toList(),
             tips);
     return new ClaimLog(folder, folder)
