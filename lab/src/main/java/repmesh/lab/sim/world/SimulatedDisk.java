@@ -44,6 +44,7 @@ public final class SimulatedDisk implements Disk, SegmentLog {
   private final Deque<Write> unsynced = new ArrayDeque<>();
   private final Deque<Waiter> waiters = new ArrayDeque<>();
   private long writes;
+  private long appended;
   private long lostMillis = -1;
   private int slowerMillis;
   private boolean full;
@@ -88,7 +89,7 @@ public final class SimulatedDisk implements Disk, SegmentLog {
 
   @Override
   public void append(long segment, byte[] record) {
-    save(recordName(segment, writes), record);
+    save(recordName(segment, appended++), record);
     sync(() -> {});
   }
 
@@ -179,6 +180,7 @@ public final class SimulatedDisk implements Disk, SegmentLog {
 
   /** The same data folder under a new key. Both nodes are down. */
   public void takeFrom(SimulatedDisk other) {
+    appended = other.appended;
     medium.copyFrom(other.cache);
     cache.copyFrom(medium);
   }
