@@ -9,6 +9,7 @@ import repmesh.core.roster.Roster;
 import repmesh.core.testing.MemoryFolder;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
+import repmesh.testing.KnownBug;
 
 /** Of 5 seats, 3 are a wide majority. Seat 2 is all that two of those have in common. */
 class SavedHistoryTest {
@@ -24,6 +25,29 @@ class SavedHistoryTest {
   @Test
   void norDoesOneOnAnOldBackup() {
     replaceTheSharedSeat(shared.data().backup());
+  }
+
+  @Test
+  @KnownBug("new-key-forgets-last-lift")
+  void aNewKeyThatStartsInACutHasTheLiftThatTheOldOneSigned() {
+    shared.kill();
+    story.block(0, 2);
+    story.mesh.run(15_000);
+    shared.start();
+    story.awaitReady();
+    away.forEach(TestNode::kill);
+    story.say(Kind.CLEAR, Story.TARGET, 0, 3);
+    story.await(node -> !Story.blocks(node));
+    story.mesh.run(2_000);
+    shared.kill();
+    story.mesh.cut(seat -> seat == 5);
+
+    Roster next = story.mesh.founders().roster().rotate("sensor-2", TestMesh.applicant(5).key());
+    TestNode successor = story.mesh.add(5, TestMesh.sign(next), null);
+    successor.takeOverMachineOf(shared);
+    successor.start();
+
+    story.always(15_000, node -> !Story.blocks(node));
   }
 
   private void replaceTheSharedSeat(MemoryFolder.Content data) {

@@ -79,6 +79,7 @@ final class RosterScript {
           seat,
           () -> {
             successor.disk().takeFrom(seat.disk());
+            successor.keyFolder().takeHistoryFrom(seat.keyFolder());
             successor.start();
           });
     }

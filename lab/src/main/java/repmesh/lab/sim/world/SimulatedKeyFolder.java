@@ -46,6 +46,11 @@ public final class SimulatedKeyFolder {
     loseHistory();
   }
 
+  /** As a node does for a new key on the old one's machine. */
+  public void takeHistoryFrom(SimulatedKeyFolder former) {
+    history.takeFrom(former.history);
+  }
+
   public void loseHistory() {
     emptyHistory.run();
   }
