@@ -176,6 +176,7 @@ Those of the third core that are fixed:
 - [allowed-hosts-hang-core](bugs/allowed-hosts-hang-core.md)
 - [allowlist-lost](bugs/allowlist-lost.md)
 - [allowlist-vanishes-with-its-disk](bugs/allowlist-vanishes-with-its-disk.md)
+- [archive-makes-read-error-last](bugs/archive-makes-read-error-last.md)
 - [archive-read-empty-after-rotate: `archive read` printed nothing for a seat with a new key](bugs/archive-read-empty-after-rotate.md)
 - [archive-read-hides-loss: `archive read` exited 0 with half an archive](bugs/archive-read-hides-loss.md)
 - [archive-sync-fails](bugs/archive-sync-fails.md)
@@ -339,6 +340,7 @@ Those of the third core that are fixed:
 - [two-routers-hide-flood](bugs/two-routers-hide-flood.md)
 - [two-timeouts-double-a-stream](bugs/two-timeouts-double-a-stream.md)
 - [udp-answers-are-a-scan](bugs/udp-answers-are-a-scan.md)
+- [unmounted-archive-not-refused](bugs/unmounted-archive-not-refused.md)
 - [unreachable-counts-as-answer](bugs/unreachable-counts-as-answer.md)
 - [An upgrade waited for the founders](bugs/upgrade-needs-founders.md)
 - [An upgrade shortened blocks](bugs/upgrade-shortens-blocks.md)

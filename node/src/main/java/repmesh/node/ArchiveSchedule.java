@@ -11,6 +11,7 @@ import repmesh.node.config.RetentionSettings;
 import repmesh.node.logbook.Logbook;
 import repmesh.node.store.Archive;
 import repmesh.node.store.FileDisk;
+import repmesh.node.store.KnownArchives;
 
 /**
  * Archives what the node's {@link RetentionSettings} does not keep: at the start, and from then on.
@@ -24,10 +25,14 @@ final class ArchiveSchedule {
           Thread.ofPlatform().name("archive").daemon().factory());
 
   /** {@code sparing} raises an age, so that what must stay does. */
-  ArchiveSchedule(RetentionSettings retention, FileDisk disk, UnaryOperator<Duration> sparing) {
+  ArchiveSchedule(
+      RetentionSettings retention,
+      FileDisk disk,
+      KnownArchives known,
+      UnaryOperator<Duration> sparing) {
     var _ =
         thread.scheduleWithFixedDelay(
-            () -> archive(retention, disk, sparing), 0, PERIOD_MINUTES, TimeUnit.MINUTES);
+            () -> archive(retention, disk, known, sparing), 0, PERIOD_MINUTES, TimeUnit.MINUTES);
   }
 
   /** A move that is under way may be cut short at any point. */
@@ -36,7 +41,10 @@ final class ArchiveSchedule {
   }
 
   private static void archive(
-      RetentionSettings retention, FileDisk disk, UnaryOperator<Duration> sparing) {
+      RetentionSettings retention,
+      FileDisk disk,
+      KnownArchives known,
+      UnaryOperator<Duration> sparing) {
     // Made here, it might be hidden under a disk that is mounted later.
     if (!Files.isDirectory(retention.archiveDir())) {
       LOG.warn(
@@ -45,8 +53,13 @@ final class ArchiveSchedule {
     }
     try {
       Archive.Moved moved =
-          disk.archive(
-              retention.archiveDir(), sparing.apply(retention.age()), retention.maxVaultBytes());
+          known.ifStillThere(
+              retention.archiveDir(),
+              () ->
+                  disk.archive(
+                      retention.archiveDir(),
+                      sparing.apply(retention.age()),
+                      retention.maxVaultBytes()));
       if (moved.pages() > 0) {
         LOG.info("moved {} old pages to {}", moved.pages(), retention.archiveDir());
       }

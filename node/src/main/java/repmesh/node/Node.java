@@ -40,6 +40,7 @@ import repmesh.node.net.Network;
 import repmesh.node.net.Unhurried;
 import repmesh.node.seam.Core;
 import repmesh.node.store.FileDisk;
+import repmesh.node.store.KnownArchives;
 
 /** A running node. Several may share a process. */
 public final class Node implements AutoCloseable {
@@ -133,7 +134,9 @@ public final class Node implements AutoCloseable {
               core,
               events,
               () -> gauges(config),
-              (folder, age) -> disk.archive(folder, sparing.apply(age)),
+              (folder, age) ->
+                  knownArchives(config)
+                      .ifStillThere(folder, () -> disk.archive(folder, sparing.apply(age))),
               enforcement,
               sensors,
               history,
@@ -148,7 +151,8 @@ public final class Node implements AutoCloseable {
           NetUtil.toSocketAddressString(apiAddress()));
       runOnCore(core::start);
       if (config.retention() != null) {
-        stops.push(new ArchiveSchedule(config.retention(), disk, sparing)::close);
+        stops.push(
+            new ArchiveSchedule(config.retention(), disk, knownArchives(config), sparing)::close);
       }
     } catch (IOException | RuntimeException e) {
       close();
@@ -192,6 +196,10 @@ public final class Node implements AutoCloseable {
   public synchronized void close() {
     undo(stops);
     ended.complete(null);
+  }
+
+  private static KnownArchives knownArchives(Config config) {
+    return new KnownArchives(SideFile.beside(config.keyFile(), "archived-to"));
   }
 
   private static void undo(Deque<Runnable> steps) {

@@ -84,7 +84,7 @@ final class SeatFiles {
     String stem = label.toString().substring(0, label.toString().length() - LABEL.length());
     for (Path file : files) {
       String path = file.toString();
-      if (Stream.of("allowlist", "bouncers", "enforced-", "indicators")
+      if (Stream.of("allowlist", "archived-to", "bouncers", "enforced-", "indicators")
           .anyMatch(it -> path.startsWith(stem + it))) {
         Files.move(file, SideFile.beside(keyFile, path.substring(stem.length())), ATOMIC_MOVE);
       }

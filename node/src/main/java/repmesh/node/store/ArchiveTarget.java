@@ -24,18 +24,6 @@ final class ArchiveTarget {
     }
   }
 
-  /**
-   * For a folder that has been archived to. Pages under a mount point would be hidden by its disk.
-   */
-  static void requireArchive(Path target) throws IOException {
-    if (StoreFolder.allIn(target, new Drive()).isEmpty()) {
-      throw new IOException(
-          "what was archived to "
-              + target
-              + " is no longer there. Mount its disk, or name a new folder");
-    }
-  }
-
   private static boolean isTemporary(Path path) throws IOException {
     return Stream.of("/tmp", "/var/tmp").anyMatch(realPathOf(path)::startsWith);
   }

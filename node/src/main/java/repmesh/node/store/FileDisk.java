@@ -1,6 +1,5 @@
 package repmesh.node.store;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
@@ -9,7 +8,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Queue;
-import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -190,18 +188,9 @@ public final class FileDisk implements Disk, AutoCloseable {
       throws IOException {
     Path target = folder.toAbsolutePath().normalize();
     ArchiveTarget.check(target, dataDir);
-    String note = "archived-to-" + UUID.nameUUIDFromBytes(target.toString().getBytes(UTF_8));
-    if (load(note) != null) {
-      ArchiveTarget.requireArchive(target);
-    }
     try {
-      Archive.Moved moved =
-          upkeep.archive(
-              target, Instant.now().minus(age), maxBytes, sizes.volumePages(), firstKept);
-      if (moved.pages() > 0) {
-        save(note, new byte[] {1});
-      }
-      return moved;
+      return upkeep.archive(
+          target, Instant.now().minus(age), maxBytes, sizes.volumePages(), firstKept);
     } catch (IOException e) {
       throw new IOException(
           "cannot write to %s (%s). Nothing is lost: mend that, and archive again"

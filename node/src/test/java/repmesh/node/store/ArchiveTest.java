@@ -9,10 +9,10 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import repmesh.core.log.PageStore;
@@ -126,17 +126,49 @@ class ArchiveTest {
   @Test
   void anArchiveThatIsNoLongerMountedTakesNothing(@TempDir Path elsewhere) throws IOException {
     Path mountPoint = archive.resolve("cold");
+    var known = new KnownArchives(elsewhere.resolve("archived-to"));
     try (var small = withOldPages(30)) {
-      small.disk.archive(mountPoint, DAY, Long.MAX_VALUE, (_, _) -> 2);
-      small.restart();
-      Files.move(mountPoint, elsewhere.resolve("cold"));
-      Files.createDirectory(mountPoint);
+      KnownArchives.ArchiveRun all = () -> small.archiveByAge(mountPoint, DAY);
+      known.ifStillThere(
+          mountPoint, () -> small.archiveByAge(mountPoint, Duration.ofDays(100_000)));
+      Files.move(mountPoint, elsewhere.resolve("bare"));
+      known.ifStillThere(
+          mountPoint, () -> small.disk.archive(mountPoint, DAY, Long.MAX_VALUE, (_, _) -> 2));
+      Files.move(mountPoint, elsewhere.resolve("disk"));
+      Files.move(elsewhere.resolve("bare"), mountPoint);
 
-      assertThatThrownBy(() -> small.archiveByAge(mountPoint, DAY)).hasMessageContaining("Mount");
+      assertThatThrownBy(() -> known.ifStillThere(mountPoint, all)).hasMessageContaining("Mount");
       assertThat(small.disk.vault().get(1, 9)).isEqualTo(page(9));
 
-      Files.move(elsewhere.resolve("cold"), mountPoint, StandardCopyOption.REPLACE_EXISTING);
-      assertThat(small.archiveByAge(mountPoint, DAY).pages()).isEqualTo(16);
+      Files.move(mountPoint, elsewhere.resolve("bare"));
+      Files.move(elsewhere.resolve("disk"), mountPoint);
+      assertThat(known.ifStillThere(mountPoint, all).pages()).isEqualTo(16);
+    }
+  }
+
+  @Test
+  void aRunThatMeetsAReadErrorLeavesTheDiskInUse() throws IOException {
+    try (var small = withOldPages(10)) {
+      small.archiveByAge(archive, DAY);
+    }
+    var fails = new AtomicBoolean();
+    var unreadable =
+        new Drive() {
+          @Override
+          int read(FileChannel file, ByteBuffer bytes, long offset) throws IOException {
+            if (fails.get()) {
+              throw new IOException("Input/output error");
+            }
+            return super.read(file, bytes, offset);
+          }
+        };
+    try (var small = new SmallDisk(folder, unreadable)) {
+      fails.set(true);
+      small.archiveByAge(archive, DAY);
+      fails.set(false);
+      small.disk.doChores(0);
+
+      assertThat(small.disk.failure()).isNull();
     }
   }
 
