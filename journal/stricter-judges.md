@@ -39,6 +39,7 @@
 | [restart-unmarks-waiting-lift](bugs/restart-unmarks-waiting-lift.md) | the rule on marks | A restart began the 4 s anew |
 | [heal-ends-read-early](bugs/heal-ends-read-early.md) | `check.py large-retirement` | A poll mixed two answers of one seat |
 | [inherited-block-stops-mesh](bugs/inherited-block-stops-mesh.md) | the scenario `any-roster` | Its holders were too few to certify it, and too many to do without |
+| bare-majority-keeps-lifted-block | seed 930703 at 7 seats, at `63a239a8` | Only a fresh node ends a block early, even on a certified clear. The judge once excused this, and no longer does |
 | absent-node-unmarks-lift | the rule on marks | Only the clears show that a lift waits, and they expire. The simulator lets that one case pass, under this id |
 | [ring-certifies-nothing](bugs/ring-certifies-nothing.md) | `check.py ring`: all were `stale` for 79 s | Sweeps bring pages and heartbeats over any number of hops, but not claims. A claim that is fetched on its vouchers' word is counted, and never endorsed |
 | slow-receipts-stop-checks | a ported test | No spot check is made while storing is slow, and a witness whose receipt is needed decides that |
@@ -48,8 +49,10 @@ About one seed in 20 of `any-roster` leaves a retired log without a known end, s
 
 ## The planted bugs
 
-A third of the patches no longer fitted, and `patch` had put some in the wrong place. `scripts/planted` now takes only an exact fit, and goes on after one that fails.
+About a third of the patches no longer fitted, and `patch` had put some in the wrong place. `scripts/planted` now takes only an exact fit, and goes on after one that fails.
 Two quiet scenarios let a plant trip its own invariant first: `quiet-cut` for a node that stays fresh, and `liars-decide` for nodes that differ. Five plants are new.
+Of 41, the simulator catches 39, and `repmesh check` all seven that name it. They ran on several commits of one morning.
+Two were changed after they had escaped. `acknowledge-before-fsync` now puts the sync off for 2 s, without which real nodes did not show it. `follow-the-clocks` now shows as a block that ends early, not as one that is late.
 
 **Two are not caught:** `believe-the-author`, and `take-any-page-for-a-gap` in the 22 of its 31 seeds that were run. A larger mesh and a wiped reader did not catch the first, and a wiped node that reaches only the thief caught neither. Whether another rule now makes them harmless is not traced.
 `let-entry-numbers-run-backwards` is not restored.

@@ -87,6 +87,9 @@ class Reference:
         """Lays an entry of the policy over the pool. Here a change has 10 s, as a fresh node does. `policy_holds` has the 2 s of a connected one."""
         for spans in self.spans.values():
             spans[:] = [(a, b) for start, end in spans for a, b in ((start, min(end, change["t0"])), (max(start, after["spreads"] + DUE), end)) if a < b]
+        if state == "block":  # a stale node may keep a deny that has been removed
+            self.spans["lifted"] += [span for span in self.spans["never"] if span[0] > change["t0"]]
+            self.spans["never"] = [span for span in self.spans["never"] if span[0] <= change["t0"]]
         if change["spreads"] + DUE < after["t0"]:
             self.spans[state] = sorted(self.spans[state] + [(change["spreads"] + DUE, after["t0"])])
         self.may_clear_from = min(self.may_clear_from, (change if state == "lifted" else after)["t0"])

@@ -79,6 +79,24 @@ class LateLiftsTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  @KnownBug(value = "bare-majority-keeps-lifted-block", cases = "5")
+  void aNodeThatMissedALiftTakesItFromAMajority(int dead) {
+    var story = new Story(11, 3);
+    story.block(0, 3);
+    story.mesh.cut(seat -> seat == 10);
+    story.mesh.run(12_000);
+    story.say(Kind.CLEAR, TARGET, 0, 6);
+    story.mesh.run(Timing.PROMISE_MILLIS);
+    story.mesh.nodes().subList(0, dead).forEach(TestNode::kill);
+    story.mesh.run(12_000);
+
+    story.mesh.heal();
+
+    story.await(node -> !Story.blocks(node));
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {20, 720})
   void aLiftComesWhenTheSilentSeatsAreBackHoweverLongItWaited(int seconds) {
     Story story = clearWithTheAccusersAway();
