@@ -55,3 +55,5 @@ A page that a bare majority acknowledged just before the stop can be missed by t
 | The same, but no seat endorses below its own mark, and the endorsers must meet any majority without the author | Kept, for [half the checkpoints](bugs/upgrade-hides-pages-before-split.md). It costs no message, and one flag in a report of marks |
 
 A new key, and a founder that never ran before, inherit nothing. Like any seat that has lost its marks, they count among the f until that checkpoint.
+
+The case retired-site-loses-entries had 6 of 11 seats acknowledge, which they no longer can. It now has 7 of 12, of which again all but one are retired.
