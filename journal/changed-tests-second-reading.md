@@ -31,3 +31,47 @@ A model that wrote none of these changes read their diffs. It planted no fault t
 The sensor's tests, the replacements of the two BIRD cases, `BouncersTest`, `BouncerRoutesTest`, `BouncerIT`, `SelectionTest`, `EnforcerTest`, `BlackholesTest`, `ListedPrefixesTest`, `DailyCommandsIT`, `ShownBlocksTest`, `LiftsTest`, `FrozenMeshTest` and its liars, `LaterVersionTest`, `PaddedCertificatesTest`, `CrowdedVotesTest`, `MemberRecordsTest`, `growth-two-founders-down.py` and `model/certificates/checks.py`.
 
 After this reading, both cases of `KeyReplacementTest` were made to ask a node again, which now refuses, and `CustodyTest` got a slow disk. `UpgradeTest.archivesAreRead` reads to a clean end again, and the error has a case of its own.
+
+## A later reading: `9324ebbe` to `63a239a8`
+
+Another model that wrote none of the changes read every test, judge and scenario that lost a line, and ran some old assertions on the new code. One cost was taken as accepted: a 200 needs the marks of about 60% of the seats.
+
+### Put back
+
+`ScriptedMesh.giveToMost` let any post of four scenario classes go without a 200, even in a whole mesh. It demands one again wherever the author reaches enough seats. All 71 cases pass.
+
+### Less strict, and the old form fails
+
+| Test | What it no longer shows |
+|---|---|
+| `DeviceDriftTest.soDoThoseThatStartedBeforeTheNodeDid` | The known bug unseen-replicas was deleted, but replicas whose starts the node has never seen still miss bans. The replacement lets it see them, and the rest became a limit |
+| `TakeoverTest.rotate` | New keys get the old history too. With the data folder alone, seven new keys with one seat down do not settle in 60 s. That is the cost of [new-key-on-old-backup-votes](bugs/new-key-on-old-backup-votes.md) |
+| `WrongClocksTest.norDoMostClocksIfTheirOwnDisksRefuteThem` | An ended block may stay, marked, until more clocks are right |
+| `BlockCheck`, `HoldCheck` | In every scenario a block may outlast its end, without bound, if the node itself says that it is in doubt. With both excuses taken out, `long-sleep` alone of `SeedSweepTest`'s 53 cases fails, so they are wider than those need |
+
+### Less strict, by reading alone
+
+| Test | What it no longer shows |
+|---|---|
+| `StolenKeyTest.noLocalReadGivesAForgeryAtAnAcknowledgedNumber` | It lost its mark of a known bug and moved from 7 seats to 11 and 16. At 7 the forgery is still given, as provisional |
+| `AcknowledgedAcrossACutTest` | The cut of 8 s has 17 seats and none down. Its other two cases demand nothing if fewer than four posts get a 200, which the accepted cost now ensures |
+| `Story.capture` | It loses every `ASK_SIGNED_CLAIM`, also between honest seats. The old cases are kept, but none of them shows that pull beside liars |
+| `KeepersTest` | Progress is shown at 101 seats, no longer at 3,000. What it demands of safety is stricter |
+| `PageCacheTest` | That the greediest log loses its pages first has no counterpart in `SavedPagesTest` or `FileSpoolTest` |
+| `NfdumpReaderTest` | A lone packet of 64 bytes without flags no longer counts as refused |
+| `EnforcerTest` | After an outage of over a lease, a list is emptied only once the node has caught up |
+| `MeshClockTest` | After a start on fast clocks any agreed time passes. `WrongClocksTest` demands the block |
+| `LiveAllowlistTest`, `rebuilt-then-backup-loses-allows.py` | A backup may bring back an allow whose removal no disk knows of |
+| The simulator's judges | A retired key may refuse as not durable, a cut-off node goes by its own weights, and `any-roster` allows a log without a known end. On the whole they are [stricter](stricter-judges.md) |
+| The rig | Its seats write pages and keep-alives no more often than real nodes now do, so its figures do not compare with older ones |
+| Planted bugs | `follow-the-clocks` has 52 seeds for 10, and `acknowledge-before-fsync` puts its sync off by up to 2 s, so both are easier to catch |
+
+### As strict, apart from the accepted cost
+
+All the others. `FreshButWrongTest` waits 5 s for a 503 where it waited 4 s for a 200: 4 s fails, and its cut still ends at 8 s. `RecentTest` follows the table's new rule exactly. `lab/promises` is stricter.
+
+Against `32a8cf83`: `BouncersTest` and `BouncerRoutesTest` keep their assertions, `SelectionTest` and `StartTest` are stricter, and `PrivateListTest` moved into `ListedPrefixesTest`. `DeviceDriftTest`'s two BIRD cases moved to `EnforcerTest` and `SelectionTest`, and its six replicas now have a connection each. The other four classes are above.
+
+### Not read
+
+Most new tests, most additions to files that lost no line, `extremes.py`, and the earlier list's files that are not named here. Changes to tests that are newer than `9324ebbe` were read only for `DeviceDriftTest` and the allowlist. No planted bug, model check or script on real processes was run.

@@ -21,6 +21,7 @@ import repmesh.core.replication.Outcome;
 import repmesh.core.replication.read.Reading;
 import repmesh.core.roster.Rules;
 import repmesh.core.status.Condition;
+import repmesh.lab.reference.Promises;
 import repmesh.lab.sim.world.EventLog;
 import repmesh.lab.sim.world.Physics;
 import repmesh.lab.sim.world.SimulatedMachine;
@@ -192,7 +193,12 @@ public record ScriptedMesh(World world) {
     pass(millis);
     for (int i = 0; i < reporters.size(); i++) {
       if (outcomes.get(i).stream().noneMatch(Outcome.Acknowledged.class::isInstance)) {
-        Page page = pagesAt(reporters.get(i), reporters.get(i)).getLast();
+        SimulatedMachine author = reporters.get(i);
+        assertThat(world.seats())
+            .as("the seats in reach of a post that was not acknowledged")
+            .filteredOn(it -> it.isUp() && world.network().joins(author, it))
+            .hasSizeLessThan(Promises.acknowledging(world.seats().size()));
+        Page page = pagesAt(author, author).getLast();
         assertThat(page.stampMillis()).as("set-up").isGreaterThan(postedMillis - 1_000);
         assertThat(page.entries()).contains(new Entry(kind, prefix, Category.OTHER, 100));
         assertThat(world.seats())
