@@ -64,7 +64,7 @@ Another model that wrote none of the changes read every test, judge and scenario
 | `LiveAllowlistTest`, `rebuilt-then-backup-loses-allows.py` | A backup may bring back an allow whose removal no disk knows of |
 | The simulator's judges | A retired key may refuse as not durable, a cut-off node goes by its own weights, and `any-roster` allows a log without a known end. On the whole they are [stricter](stricter-judges.md) |
 | The rig | Its seats write pages and keep-alives no more often than real nodes now do, so its figures do not compare with older ones |
-| Planted bugs | `follow-the-clocks` has 52 seeds for 10, and `acknowledge-before-fsync` puts its sync off by up to 2 s, so both are easier to catch |
+| Planted bugs | `follow-the-clocks` has 20 seeds of `long-sleep` for 10 random ones, and `acknowledge-before-fsync` puts its sync off by up to 2 s, so both are easier to catch |
 
 ### As strict, apart from the accepted cost
 
@@ -75,3 +75,8 @@ Against `32a8cf83`: `BouncersTest` and `BouncerRoutesTest` keep their assertions
 ### Not read
 
 Most new tests, most additions to files that lost no line, `extremes.py`, and the earlier list's files that are not named here. Changes to tests that are newer than `9324ebbe` were read only for `DeviceDriftTest` and the allowlist. No planted bug, model check or script on real processes was run.
+
+### Changes that came during this reading
+
+Three are less strict. `InheritedLogsTest.onceItIsFinalSevenSeatsWriteAndReadToTheEnd` waits 180 s, not 45. `any-roster` gives new keys the old history, since seed 33 at 7 nodes waited without it. `lab/promises` lets a stale node keep a deny that has been removed.
+`ClaimLogTest` and `ArchiveTest` are as strict, and `retired-site-loses-entries.py` moved to 12 seats by the accepted cost. Nothing after `750fb1bf` was read.
