@@ -18,3 +18,15 @@ The median block is certified about 130 ms later, which fits [the larger certifi
 
 There is no figure for 100 real nodes. All six runs of `bench burst --nodes 100 --seconds 30` were cut off by a limit of 150 s that was too short for them.
 At 130 s, 63 to 90 nodes were not fresh at `32a8cf83`, and 90 in each run at `355eec12`.
+
+## With public holders and the spool
+
+The same command and machine, later. Every run kept every promise. Only the end of each run's output was kept, which lacks the times; [public-holders](public-holders.md#what-it-costs) has those, from shared cores.
+
+| figure | `32a8cf83` | `8b8d314a` |
+|---|---|---|
+| cores, in the last 5 s | 1.37; 1.32; 1.29 | 1.61; 1.61; 1.53 |
+| MiB | 812; 793; 793 | 957; 935; 949 |
+| MB/s in | 5.7; 6.0; 5.9 | 7.9; 8.3; 8.0 |
+| messages a second, in | 1,002; 1,121; 1,123 | 2,761; 2,748; 2,756 |
+| GiB of disk a day | too little to show in 15 s | 190; 210; 198 |

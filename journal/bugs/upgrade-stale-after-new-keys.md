@@ -6,7 +6,7 @@
 
 **Cause.** That version never saved an empty policy, so those keys passed for new.
 
-**Fix.** A key that has saved a time is not new.
+**Fix.** A key that has saved a tail is not new. A first cure went by the saved time, and broke when new keys began to take that over.
 
 **Test.** Its case, which needs the earlier release.
 

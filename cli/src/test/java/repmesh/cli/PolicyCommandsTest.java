@@ -91,6 +91,14 @@ final class PolicyCommandsTest {
   }
 
   @Test
+  void anEntryThatMayHaveEndedStopsARenewal() throws IOException {
+    inForce = "{\"prefix\":\"%s\",\"stale\":true}".formatted(NETWORK);
+
+    policy("renew").failsWith(1, "dispute");
+    publish(withFloor(now)).failsWith(1, "dispute");
+  }
+
+  @Test
   void aRenewalThatComesAfterItsRosterIsRefusedUnlessItsEntriesAreMeantToReturn() {
     hold(PolicyChange.DENY, "");
     Path draft = folder.resolve("draft.json");

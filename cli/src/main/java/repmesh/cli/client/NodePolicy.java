@@ -46,6 +46,13 @@ public record NodePolicy(Roster roster, PolicyFile file, long nowMillis) {
       if (policy.required("stale").asBoolean()) {
         break;
       }
+      for (JsonNode entry : policy.path("entries")) {
+        if (entry.has("stale")) {
+          throw new ConfigException(
+              "the clocks dispute whether the entry of %s has ended; nothing has changed. Repeat or remove it first"
+                  .formatted(entry.required("prefix").asString()));
+        }
+      }
       if (!Instant.parse(policy.path("complete_until").asString(asked.toString()))
           .isBefore(asked)) {
         return policy.required("tag").asString();

@@ -104,13 +104,11 @@ final class PolicyReplica {
             .filter(number -> number < self.number())
             .max()
             .orElse(-1);
-    boolean isNewKey = earlierKey >= 0 && machine.keyFolder().certifiedTime().load() == null;
+    byte[] tail = machine.keyFolder().tail().load();
+    boolean isNewKey = earlierKey >= 0 && (tail == null || tail.length == 0);
     boolean hadMore = isNewKey ? ofCopy.leftBy != earlierKey : copy != null;
     // An empty policy is never saved. The tail is made with the key, so it tells new from lost.
-    doubts =
-        saved != null
-            ? savedDoubts
-            : new Doubts(hadMore || machine.keyFolder().tail().load() == null, ofCopy.voided);
+    doubts = saved != null ? savedDoubts : new Doubts(hadMore || tail == null, ofCopy.voided);
     // The next start would take a copy without a file of this key for a loss.
     syncedVersion = saved == null && copy != null ? -1 : 0;
     held = new AskPolicy(set.digests());

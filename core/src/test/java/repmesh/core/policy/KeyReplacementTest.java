@@ -14,6 +14,7 @@ import static repmesh.core.policy.PolicyChange.REMOVE;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -368,6 +369,8 @@ class KeyReplacementTest {
       seven.node(seat).kill();
       TestNode heir = seven.add(7 + seat, next, null);
       heir.data().restore(seven.node(seat).data().backup());
+      heir.besideKey()
+          .save("time", Objects.requireNonNull(seven.node(seat).besideKey().load("time")));
       heir.start();
     }
     long startedMillis = seven.nowMillis();

@@ -58,7 +58,10 @@ final class PolicyRoutes {
     out.writeStringProperty("author", entry.author());
     out.writeStringProperty("note", change.note());
     out.writeStringProperty("since", time(change.placeMillis()));
-    out.writeStringProperty("until", time(change.untilMillis()));
+    out.writeStringProperty("until", time(entry.untilMillis()));
+    if (entry.mayHaveEnded()) {
+      out.writeBooleanProperty("stale", true);
+    }
     out.writeArrayPropertyStart("signers");
     entry.signers().forEach(out::writeString);
     out.writeEndArray();

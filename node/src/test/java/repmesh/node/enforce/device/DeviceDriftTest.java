@@ -13,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import repmesh.core.log.entry.Prefix;
 import repmesh.node.config.Enforcing;
+import repmesh.testing.KnownBug;
 
 /** Ways in which a bouncer could come to differ from what the node has decided. */
 final class DeviceDriftTest {
@@ -228,6 +229,18 @@ final class DeviceDriftTest {
     }
 
     assertThat(deletions).isBetween(1, 8);
+  }
+
+  @Test
+  @KnownBug("unseen-replicas")
+  void replicasBehindAProxyThatWereNeverSeenToStartEachGetABurst() {
+    for (int poll = 0; poll < 18; poll++) {
+      if (poll == 12) {
+        bouncers.change(networks(5_000), List.of(), 10_000L * poll);
+      }
+      assertThat(bouncers.poll(RANGES, CONNECTION, false, 10_000L * poll).added().size())
+          .isEqualTo(poll < 12 ? 0 : 5_000);
+    }
   }
 
   private static List<Prefix> networks(int count) {
