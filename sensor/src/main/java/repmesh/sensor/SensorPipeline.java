@@ -73,6 +73,8 @@ public final class SensorPipeline {
   public Figures run(RecordSource source, NodeApi node, boolean takesSecondLook)
       throws IOException, InterruptedException {
     SecondLook secondLook = takesSecondLook ? detectors.secondLook() : null;
+    spared = outlet.spared();
+    detectors.spare(spared);
     try (var follower =
         new NodeFollower(
             node, secondLook, detectors.suspicions(), detectors.vouching(), detectors::spare)) {
@@ -140,8 +142,7 @@ public final class SensorPipeline {
     } else if (isHolding || !allowed.equals(spared)) {
       var news = new TreeSet<>(allowed);
       spared.forEach(news::remove);
-      outlet.release(
-          new Allowlist(allowed), new Allowlist(List.copyOf(news)), System.currentTimeMillis());
+      outlet.release(allowed, new Allowlist(List.copyOf(news)), System.currentTimeMillis());
       spared = allowed;
     }
     isHolding = allowed == null;

@@ -233,6 +233,25 @@ class RouterTrafficTest {
     assertThat(DryRun.of(Format.NFDUMP, rate, log).verdicts()).hasSize(verdicts);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "16384,100,true",
+    "16384,1000,true",
+    "16384,10000,true",
+    "30,1000,false",
+    "500,1000,false",
+    "100,10000,false"
+  })
+  void singleSamplesAreASprayOnlyIfTheyHitManyPorts(int ports, int rate, boolean isFlood)
+      throws Exception {
+    var random = new Random(1);
+    String log =
+        lines(
+            3_000_000 / rate,
+            _ -> datagrams(0, "UDP", 40_000, "" + (49_152 + random.nextInt(ports)), 1, 1_400));
+    assertThat(DryRun.of(Format.NFDUMP, rate, log).verdicts().contains(FLOOD)).isEqualTo(isFlood);
+  }
+
   private static String browsing(String network, int scale, boolean hasFlags) {
     return lines(
         240,

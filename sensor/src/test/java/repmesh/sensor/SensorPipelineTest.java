@@ -305,6 +305,33 @@ class SensorPipelineTest {
     assertThat(node.posts().stream().map(StandInNode.Request::key).distinct()).hasSize(1);
   }
 
+  @Test
+  void aRestartDropsNoHeldVerdictOnAPartnersNeighbour() throws Exception {
+    node.answerPolicyWith(200, "198.51.100.1/32");
+    append(probes("198.18.7.77", 0, 25));
+    try (var threads = Executors.newSingleThreadExecutor();
+        var outbox = new DurableOutbox(node.api(), folder.resolve("state"), _ -> {})) {
+      var pipeline = new SensorPipeline(Networks.usual(), outbox, _ -> {});
+      LineSource feed = LineSource.open(log(), oldDir, true, false, null, _ -> {});
+      var source = new RecordSource.Log(Format.FLOWS, feed);
+      var _ = threads.submit(() -> pipeline.run(source, node.api(), false));
+      try {
+        await().until(() -> node.logged().size() == 1);
+        node.answerPolicyWith(503);
+        long before = policyPolls();
+        await().until(() -> policyPolls() >= before + 2);
+        append(probes("192.0.2.77", 0, 25) + probes("198.51.100.77", 0, 25));
+        await().until(() -> Files.readString(folder.resolve("state")).contains("198.51.100.0/24"));
+      } finally {
+        pipeline.stop();
+        threads.close();
+      }
+    }
+    node.answerPolicyWith(200, "198.51.100.1/32", "192.0.2.77/32");
+    run();
+    assertThat(node.logged().stream().skip(1)).containsExactly(SCAN);
+  }
+
   private long policyPolls() {
     return node.requests().stream().filter(next -> next.path().startsWith("/v1/policy")).count();
   }

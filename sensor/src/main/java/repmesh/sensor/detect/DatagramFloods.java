@@ -27,6 +27,10 @@ final class DatagramFloods {
     long packets;
     int lastPort;
     boolean areTimed;
+    final SampledPorts sampledPorts = new SampledPorts();
+
+    /** Left out of {@code packets}, since their samples may be of streams. */
+    long excusedPackets;
 
     @Override
     void reset() {
@@ -50,6 +54,8 @@ final class DatagramFloods {
       count.endMillis = flow.atMillis();
       count.samples = 0;
       count.packets = 0;
+      count.excusedPackets = 0;
+      count.sampledPorts.clear();
       count.areTimed = true;
       count.lastPort = flow.port();
     }
@@ -59,19 +65,24 @@ final class DatagramFloods {
     count.endMillis = Math.max(count.endMillis, flow.atMillis());
     count.samples += flow.samples();
     count.packets += packets;
+    if (flow.isSampled() && flow.port() != QUIC && packets < flow.packets()) {
+      count.sampledPorts.add(flow);
+      count.excusedPackets += flow.packets() - packets;
+    }
+    long total = count.packets + (count.sampledPorts.isSpray() ? count.excusedPackets : 0);
     count.lastPort = flow.port();
     count.areTimed &= flow.durationMillis() >= LEAST_TIMED_MILLIS && !flow.isSampled();
     // Records with no times of their own come in batches, so they may be of the whole window.
     long spanMillis =
         Math.max(count.areTimed ? 0 : FloodKey.WINDOW_MILLIS, count.endMillis - count.startMillis);
     return isFlood(flow.samples(), packets, flow.durationMillis())
-            || isFlood(count.samples, count.packets, spanMillis)
+            || isFlood(count.samples, total, spanMillis)
         ? key.alarm(flow.atMillis())
         : null;
   }
 
   private static boolean isLikeAStream(Flow flow, int lastPort) {
-    // A spray over all ports sends few packets to each. A sample does not show how many.
+    // A spray over all ports sends few packets to each. Samples show that only together.
     boolean keepsToItsPort =
         flow.port() == lastPort
             || flow.isSampled()

@@ -8,8 +8,9 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.table.Salted;
 
 /**
- * A table that forgets nothing until it is full, and then the keys used longest ago. Keys used once
- * go first, so a flood from random addresses does not erase a source that has come back.
+ * A table that forgets nothing until it is full, and then the keys used longest ago. Expired keys
+ * go first, and then those used once, so a flood from random addresses does not erase a source that
+ * has come back.
  *
  * <p>A key is known by its salted hash alone, and a forgotten key's value serves the next. So a
  * full table makes no garbage.
@@ -68,14 +69,19 @@ final class Recent<K extends Salted, V extends Recent.Reusable> {
 
   private V evict(long atMillis) {
     boolean takesRegular =
-        newcomers.size() < capacity / PLACES_PER_NEWCOMER
-            || (!regulars.isEmpty() && !isLive(regulars.get(regulars.firstLongKey()), atMillis));
+        hasExpired(regulars, atMillis)
+            || (newcomers.size() < capacity / PLACES_PER_NEWCOMER
+                && !hasExpired(newcomers, atMillis));
     V value = (takesRegular ? regulars : newcomers).removeFirst();
     if (isLive(value, atMillis)) {
       overflowed.run();
     }
     value.reset();
     return value;
+  }
+
+  private boolean hasExpired(Long2ObjectLinkedOpenHashMap<V> queue, long atMillis) {
+    return !queue.isEmpty() && !isLive(queue.get(queue.firstLongKey()), atMillis);
   }
 
   private static boolean isLive(Reusable value, long atMillis) {

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.decision.state.Allowlist;
 import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.Prefix;
 import repmesh.sensor.detect.Detectors;
 import repmesh.sensor.follow.Bookmark;
 import repmesh.sensor.report.Delivery.Answer;
@@ -58,6 +59,7 @@ public final class DurableOutbox implements Outlet {
   private final List<Delivery> deliveries = new ArrayList<>();
   private @Nullable Bookmark bookmark;
   private Allowlist allowed = new Allowlist(List.of());
+  private List<Prefix> spared = List.of();
   private boolean keepsUp;
   private boolean awaitsPolicy;
   private boolean isUnsaved;
@@ -77,6 +79,7 @@ public final class DurableOutbox implements Outlet {
     if (stateFile != null) {
       State saved = stateFile.read();
       bookmark = saved.bookmark();
+      spared = saved.sparedNetworks();
       saved.batches().forEach(batch -> deliveries.add(new Delivery(batch)));
     }
   }
@@ -117,13 +120,19 @@ public final class DurableOutbox implements Outlet {
   }
 
   @Override
+  public List<Prefix> spared() {
+    return spared;
+  }
+
+  @Override
   public void holdForPolicy() {
     awaitsPolicy = true;
   }
 
   @Override
-  public void release(Allowlist allowed, Allowlist news, long nowMillis) throws IOException {
-    this.allowed = allowed;
+  public void release(List<Prefix> allowed, Allowlist news, long nowMillis) throws IOException {
+    this.allowed = new Allowlist(allowed);
+    spared = allowed;
     if (!awaitsPolicy) {
       return;
     }
@@ -221,7 +230,10 @@ public final class DurableOutbox implements Outlet {
       dropOldestForgeable();
     }
     if (stateFile != null) {
-      stateFile.write(new State(bookmark, deliveries.stream().map(next -> next.batch).toList()));
+      List<OutgoingBatch> batches = deliveries.stream().map(next -> next.batch).toList();
+      List<Prefix> known =
+          batches.stream().anyMatch(OutgoingBatch::awaitsPolicy) ? spared : List.of();
+      stateFile.write(new State(bookmark, batches, known.stream().map(Prefix::toString).toList()));
     }
     isUnsaved = false;
     savedMillis = nowMillis;

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.decision.state.Allowlist;
 import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.Prefix;
 import repmesh.sensor.follow.Bookmark;
 
 /** Where entries go. For one thread. */
@@ -22,6 +23,11 @@ public interface Outlet extends Closeable {
     return Stream.empty();
   }
 
+  /** The allows that were known when an earlier run made the entries that it left held. */
+  default List<Prefix> spared() {
+    return List.of();
+  }
+
   /** New entries wait for {@link #release}, in this run or a later one. */
   default void holdForPolicy() {}
 
@@ -30,7 +36,7 @@ public interface Outlet extends Closeable {
    * the detectors did not know to spare. No entry that waits goes out if it lies within {@code
    * allowed}.
    */
-  default void release(Allowlist allowed, Allowlist news, long nowMillis) throws IOException {}
+  default void release(List<Prefix> allowed, Allowlist news, long nowMillis) throws IOException {}
 
   /** Takes all that the log gave up to {@code after}. */
   void add(List<Entry> entries, @Nullable Bookmark after);

@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.log.entry.Prefix;
 import repmesh.sensor.follow.Bookmark;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
@@ -27,8 +28,18 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** What a sensor keeps between runs, replaced whole. Only one sensor can have it open. */
 final class StateFile implements Closeable {
-  /** Whatever was found before the bookmark is acknowledged, or among the batches. */
-  record State(@Nullable Bookmark bookmark, List<OutgoingBatch> batches) {}
+  /**
+   * Whatever was found before the bookmark is acknowledged, or among the batches.
+   *
+   * @param spared the allows that the detectors knew when they made the batches that are held. An
+   *     older version did not save this.
+   */
+  record State(
+      @Nullable Bookmark bookmark, List<OutgoingBatch> batches, @Nullable List<String> spared) {
+    List<Prefix> sparedNetworks() {
+      return spared == null ? List.of() : spared.stream().map(Prefix::parseAnyLength).toList();
+    }
+  }
 
   private final Path file;
   private final FileChannel lock;
@@ -49,7 +60,7 @@ final class StateFile implements Closeable {
 
   State read() throws IOException {
     if (Files.notExists(file)) {
-      return new State(null, List.of());
+      return new State(null, List.of(), null);
     }
     try {
       State state = JsonMapper.shared().readValue(Files.readAllBytes(file), State.class);

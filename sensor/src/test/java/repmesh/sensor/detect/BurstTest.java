@@ -27,6 +27,14 @@ class BurstTest {
   }
 
   @Test
+  void straysOfHoursAgoMakeRoomBeforeAnyScannerDoes() {
+    play(20, 110_000, 1, (bot, turn) -> probe(bot, turn, NOW - 10_000_000));
+    play(45, BOTS, 2, (bot, turn) -> probe(bot, turn, NOW));
+    play(70, 100, 1, (bot, turn) -> probe(bot, turn, NOW));
+    assertThat(play(45, BOTS, 18, (bot, turn) -> probe(bot, 2 + turn, NOW))).isEqualTo(BOTS);
+  }
+
+  @Test
   void everyGuesserIsFound() {
     assertThat(
             play(
