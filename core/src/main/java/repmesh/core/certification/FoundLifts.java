@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteWriter;
@@ -52,8 +53,11 @@ public final class FoundLifts {
 
     boolean needsNoLiar;
 
-    /** Null until it has waited for a life. */
+    /** Null until it has waited for a life, or through a restart. */
     @Nullable LiftEvidence copy;
+
+    /** Only for the disk while there is no copy, since the next start may have a shorter life. */
+    @Nullable LiftEvidence snapshot;
 
     Lift(long quorumMillis, long nowMillis, long sinceMillis) {
       this.quorumMillis = quorumMillis;
@@ -163,16 +167,22 @@ public final class FoundLifts {
     file.save(toSave());
   }
 
+  /** Copies come first, since no start could find those lifts again. */
   private Stream<Consumer<ByteWriter>> toSave() {
+    return Stream.concat(
+        toSave(lift -> lift.copy), toSave(lift -> lift.copy == null ? lift.snapshot : null));
+  }
+
+  private Stream<Consumer<ByteWriter>> toSave(Function<Lift, @Nullable LiftEvidence> evidence) {
     return lifts.entrySet().stream()
-        .filter(each -> each.getValue().copy != null)
+        .filter(each -> evidence.apply(each.getValue()) != null)
         .map(each ->
             out -> {
               Lift lift = each.getValue();
               each.getKey().write(out);
               out.number(lift.quorumMillis);
               out.number(lift.seenMillis);
-              Objects.requireNonNull(lift.copy).write(out);
+              Objects.requireNonNull(evidence.apply(lift)).write(out);
             });
   }
 
@@ -271,6 +281,10 @@ public final class FoundLifts {
       lift.seenMillis = nowMillis;
       lift.copy = null;
     }
+    lift.snapshot =
+        lift.copy == null && awaitsSeats(prefix) && certified.of(prefix).blocks(nowMillis)
+            ? evidenceOf(prefix, lift)
+            : null;
   }
 
   /**
@@ -287,17 +301,21 @@ public final class FoundLifts {
         || lift.provenAtMillis < nowMillis - CertifiedDebts.MINUTE_MILLIS) {
       return NEVER;
     }
-    Int2IntMap clearers =
-        last == null ? tallies.clearersFrom(prefix, lift.quorumMillis) : last.clearers();
     Weights weights = tallies.weights();
-    var inReach = new BitSet();
-    weights.roster().seats().forEach(it -> inReach.set(it.number(), isInReach(it, lift)));
-    lift.copy = new LiftEvidence(clearers, accusers(prefix, lift), inReach, nowMillis);
+    lift.copy = evidenceOf(prefix, lift);
     long sum =
-        clearers.int2IntEntrySet().stream()
+        lift.copy.clearers().int2IntEntrySet().stream()
             .mapToLong(it -> (long) weights.of(it.getIntKey()) * it.getIntValue())
             .sum();
     return sum >= weights.findBar() ? lift.quorumMillis : NEVER;
+  }
+
+  private LiftEvidence evidenceOf(Prefix prefix, Lift lift) {
+    Int2IntMap clearers =
+        lift.copy == null ? tallies.clearersFrom(prefix, lift.quorumMillis) : lift.copy.clearers();
+    var inReach = new BitSet();
+    tallies.weights().roster().seats().forEach(it -> inReach.set(it.number(), isInReach(it, lift)));
+    return new LiftEvidence(clearers, accusers(prefix, lift), inReach, clock.nowMillis());
   }
 
   private Int2IntMap accusers(Prefix prefix, Lift lift) {

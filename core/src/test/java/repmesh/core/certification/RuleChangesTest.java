@@ -181,6 +181,30 @@ class RuleChangesTest {
         .isEqualTo(prefixes.size());
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"nothing", "clears far apart", "newer accusers"})
+  void aShorterLifeLosesNoLiftThatWaits(String twist) {
+    var story = new Story(11, 3);
+    story.block(8, 11);
+    story.mesh.nodes().subList(7, 11).forEach(TestNode::kill);
+    Bursts.post(story.mesh, Kind.CLEAR, Entry.CERTAIN, List.of(TARGET), 0, 1);
+    story.mesh.run(twist.equals("clears far apart") ? 100_000 : 1_000);
+    Bursts.post(story.mesh, Kind.CLEAR, Entry.CERTAIN, List.of(TARGET), 2);
+    story.mesh.run(5_000);
+    boolean isAccused = twist.equals("newer accusers");
+    if (isAccused) {
+      story.say(Kind.ATTACK, TARGET, 3, 5);
+    }
+    story.mesh.run(300_000);
+
+    change(story, new Rules(0.21, 60_000, 3_600_000), 7);
+    assertThat(story.honest()).allMatch(Story::blocks).noneMatch(Story::isSure);
+    story.mesh.nodes().subList(7, 10).forEach(TestNode::start);
+    story.mesh.run(30_000);
+
+    assertThat(story.honest()).allMatch(Story::isFresh).map(Story::blocks).containsOnly(isAccused);
+  }
+
   private static Story blockAndChange(Rules before, Rules after, int restarts) {
     var story = new Story(5, 1, before);
     story.block(0, 2);
