@@ -181,15 +181,41 @@ final class MarkPoll {
 
   /**
    * The highest page that has the marks to be acknowledged, once no more are to be expected. A
-   * thief and the liars can give a rival as many.
+   * thief and the liars can give a rival as many. Once the key has forked they can also deny their
+   * marks, so then it is the highest that may have been acknowledged.
    */
   long provisional() {
+    boolean isYoung = ageMillis() < Timing.SPREAD_MILLIS / 2;
+    if (finality.hasForked(log)) {
+      return isYoung ? 0 : Math.min(finality.mark(log).number(), undenied());
+    }
     boolean mayGetMore =
-        ageMillis() < Timing.SPREAD_MILLIS / 2
+        isYoung
             && seats.intStream().filter(sources::isInReach).count() >= Quorums.wide(seats.size());
-    return mayGetMore || finality.hasForked(log)
-        ? 0
-        : markedBy(Quorums.acknowledging(seats.size()), marked.get(log));
+    return mayGetMore ? 0 : markedBy(Quorums.acknowledging(seats.size()), marked.get(log));
+  }
+
+  /** So many lack the later pages of this node's line that none of those was acknowledged. */
+  private long undenied() {
+    // The forked author fills one of the liars' places, even in a mesh too small to allow for any.
+    int needed =
+        Math.max(
+            finality.seatsToEnd(log, seats.size()),
+            seats.size() - Quorums.acknowledging(seats.size()) + 2);
+    return nthLowest(seats.intStream().mapToLong(seat -> seat == log ? 0 : mayHold(seat)), needed);
+  }
+
+  /** The highest page of this node's line that the seat's answer does not rule out. */
+  private long mayHold(int seat) {
+    MarkReport report = reports.get(seat);
+    if (report == null) {
+      return Long.MAX_VALUE;
+    }
+    long number = report.mark().number();
+    Head own = finality.onLine(log, number);
+    return own == null || own.equals(report.mark())
+        ? Math.max(number, report.lastReceipt())
+        : number - 1;
   }
 
   private long markedBy(int needed, long byAuthor) {

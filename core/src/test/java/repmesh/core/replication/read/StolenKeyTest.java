@@ -33,6 +33,7 @@ import repmesh.core.testing.MemoryFolder;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
+import repmesh.testing.KnownBug;
 
 /** Seat 0 is captured. It and its helpers are as many as there may be liars. */
 class StolenKeyTest {
@@ -255,7 +256,7 @@ class StolenKeyTest {
 
   /** The thief and three misled seats look like four that have just acknowledged the page. */
   @Test
-  void whereItHasAsManyMarksAsAnAcknowledgedPageItIsProvisionalUntilTheForkIsProved() {
+  void whereItHasAsManyMarksAsAnAcknowledgedPageItIsProvisional() {
     TestMesh mesh = withFinalPast(7);
     splitAfterPageFive(mesh, 7);
     assertThat(readLocal(mesh, 6, 0))
@@ -264,7 +265,51 @@ class StolenKeyTest {
 
     mesh.heal();
     mesh.run(FINAL_MILLIS);
+    assertThat(readLocal(mesh, 6, 0))
+        .isInstanceOfSatisfying(
+            Reading.Entries.class, it -> assertThat(it.provisionalFrom()).isEqualTo(6));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {7, 11, 16})
+  void theHoldersOfAnAcknowledgedPageStillGiveItOnceTheForkIsProved(int seats) {
+    TestMesh mesh = withAProvedSplit(seats);
+    IntPredicate holders = node -> node > helpers(seats) && node < Quorums.acknowledging(seats);
+    var marked = new Reading.Entries(1, verdicts(1, 6), 6);
+    assertThat(readAt(mesh, holders, 0, 6, true)).containsOnly(marked);
+
+    mesh.node(0).kill();
+    assertThat(readAt(mesh, holders, 0, 100, true)).containsOnly(marked);
+  }
+
+  @Test
+  void aBranchThatTooManySeatsDenyIsNotEvenProvisional() {
+    TestMesh mesh = withFinalPast(7);
+    mesh.filter((from, _, _) -> from == 0);
+    for (List<Integer> pair : List.of(List.of(1, 2), List.of(3, 4), List.of(5, 6))) {
+      var thief = new Thief(mesh, 0, 5);
+      thief.send(thief.forge(), pair::contains);
+      mesh.run(1);
+    }
+    mesh.run(500);
+    mesh.node(0).kill();
+    mesh.filter((_, _, _) -> true);
+    mesh.run(2 * FINAL_MILLIS);
+
+    assertThat(synced(mesh.node(6), 0)).hasSize(6);
     assertThat(readLocal(mesh, 6, 0)).isInstanceOf(Reading.Unavailable.class);
+  }
+
+  @Test
+  @KnownBug("local-forgery")
+  void aMisledSeatGivesNoForgeryEvenWithAMark() {
+    assertThat(readLocal(withAProvedSplit(7), 6, 0)).isInstanceOf(Reading.Unavailable.class);
+  }
+
+  @Test
+  @KnownBug("split-unreadable")
+  void aPlainReadGivesTheAcknowledgedEntriesOfASplitLog() {
+    assertThat(read(withAProvedSplit(7), 1, 0, 1, 6, false)).isEqualTo(entries(1, 6));
   }
 
   @ParameterizedTest
@@ -301,6 +346,14 @@ class StolenKeyTest {
 
     mesh.awaitAll(60_000, node -> node.core().finalHead(0).number() == 6);
     assertThat(readAt(mesh, _ -> true, 0, 100, false)).containsOnly(entries(1, 6));
+  }
+
+  private static TestMesh withAProvedSplit(int seats) {
+    TestMesh mesh = withFinalPast(seats);
+    splitAfterPageFive(mesh, seats);
+    mesh.heal();
+    mesh.run(2 * FINAL_MILLIS);
+    return mesh;
   }
 
   private static Thief splitAfterPageFive(TestMesh mesh, int seats) {
