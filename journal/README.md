@@ -319,6 +319,7 @@ Those of the third core that are fixed:
 - [shared-mistake-sinks-first](bugs/shared-mistake-sinks-first.md)
 - [short-udp-flood](bugs/short-udp-flood.md)
 - [slow-final-before-a-fork: the pages before a fork took minutes to turn final](bugs/slow-final-before-a-fork.md)
+- [split-hidden-at-holders](bugs/split-hidden-at-holders.md)
 - [stale-answers-unmarked](bugs/stale-answers-unmarked.md)
 - [A stale draft stranded a node](bugs/stale-draft-strands-node.md)
 - [A stale draft undid a roster](bugs/stale-draft-undoes-roster.md)

@@ -6,7 +6,7 @@
 
 **Cause.** A local read believed the marks of a majority, even of the log's witnesses alone.
 
-**Fix.** It takes W marks, like any read. Where W − 1 seats acknowledge, as 4 of 7 do, a forgery can have as many, and nothing tells the two apart. A 503 there would hide the three copies that a 200 promises, so the answer gives the entries with `provisional_from`. Once the fork is proved it is a 503.
+**Fix.** It takes W marks, like any read. Where W − 1 seats acknowledge, as 4 of 7 do, a forgery can have as many, and nothing tells the two apart. A 503 there would hide the three copies that a 200 promises, so the answer gives the entries with `provisional_from`. A 503 once the fork was proved [hid the true entries too](split-hidden-at-holders.md), so the marked forgery remains.
 
 **Test.** `StolenKeyTest.noLocalReadGivesAForgeryAtAnAcknowledgedNumber`, and the next.
 
