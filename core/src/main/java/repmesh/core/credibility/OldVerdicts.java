@@ -11,6 +11,7 @@ import repmesh.core.bytes.ByteWriter;
 import repmesh.core.evidence.EvidenceStore;
 import repmesh.core.evidence.Stance;
 import repmesh.core.log.entry.Prefix;
+import repmesh.core.roster.Reporter;
 import repmesh.core.table.Salt;
 import repmesh.core.table.SaltedMap;
 import repmesh.core.table.SaltedSet;
@@ -35,7 +36,8 @@ final class OldVerdicts {
 
   record Verdict(int reporter, Stance stance, long stampMillis) {
     static Verdict read(ByteReader in) {
-      return new Verdict((int) in.number(), in.flag() ? Stance.ATTACK : Stance.CLEAR, in.number());
+      return new Verdict(
+          Reporter.readNumber(in), in.flag() ? Stance.ATTACK : Stance.CLEAR, in.number());
     }
 
     void write(ByteWriter out) {
