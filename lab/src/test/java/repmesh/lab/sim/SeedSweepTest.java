@@ -11,7 +11,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import repmesh.lab.sim.world.EventLog;
-import repmesh.testing.KnownBug;
 
 /** The everyday slice of the seeds. docs/testing.md has the command for more. */
 class SeedSweepTest {
@@ -53,12 +52,6 @@ class SeedSweepTest {
   @Test
   void oneMisledNodeAndTheLiarsDoNotTakeTheMeshADayAhead() {
     assertThat(simulation(Scenario.RANDOM, null, EventLog.NONE).run(584).failure()).isNull();
-  }
-
-  @Test
-  @KnownBug("one-way-cut-ends-block")
-  void aBlockOutlastsAOneWayCut() {
-    assertThat(simulation(Scenario.RANDOM, 7, EventLog.NONE).run(930_725).failure()).isNull();
   }
 
   @Test

@@ -41,6 +41,8 @@ final class Reference implements Clients.Listener {
 
   private record Side(Prefix prefix, boolean attack, List<Vote> cast) {}
 
+  private record Accusation(int reporter, Prefix prefix) {}
+
   private final World world;
   private final Rules rules;
   private final Map<Prefix, List<Vote>> votes = new HashMap<>();
@@ -48,6 +50,7 @@ final class Reference implements Clients.Listener {
   private final Object2DoubleOpenHashMap<Prefix> clearedSums = new Object2DoubleOpenHashMap<>();
   private final Set<Prefix> watched = new LinkedHashSet<>();
   private final Map<Prefix, Long> lastLoggedMillis = new HashMap<>();
+  private final Set<Accusation> signed = new HashSet<>();
   private final Set<Integer> blunderers = new HashSet<>();
   private final VerdictReach reach;
   private final RosterHistory rosters;
@@ -96,6 +99,7 @@ final class Reference implements Clients.Listener {
     for (Entry entry : page.stated().get()) {
       if (entry.kind() == Kind.ATTACK && votes.containsKey(entry.prefix())) {
         lastLoggedMillis.put(entry.prefix(), world.nowMillis());
+        signed.add(new Accusation(page.place().reporter(), entry.prefix()));
       }
     }
   }
@@ -271,7 +275,7 @@ final class Reference implements Clients.Listener {
       if (vote.attack && !vote.request.wasRefused()) {
         if (reach.stayedOutOfReach(vote.request)) {
           hasUnreached = true;
-        } else if (counts(vote)) {
+        } else if (counts(vote) && signed.contains(new Accusation(vote.reporter, prefix))) {
           rest.merge(vote.reporter, vote.confidence, Math::max);
         }
       }
