@@ -1,4 +1,4 @@
-# A failed renewal undid removals (partly fixed)
+# A failed renewal undid removals
 
 **Found by** a model that wrote none of the code, testing the operator's tools.
 
@@ -11,3 +11,5 @@
 **Test.** `KeyReplacementTest.norOneWhoseDraftWasDaysOld`, and its case.
 
 **Cost.** `--forget` frees nothing while the policy is under half full.
+
+[A later fix](unrenewed-removals.md) closed the rest, and deleted this rule.

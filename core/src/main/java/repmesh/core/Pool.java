@@ -220,13 +220,15 @@ final class Pool implements Certification.Listener {
    */
   private boolean isCurrent() {
     Freshness freshness = certification.freshness();
+    if (!freshness.isFresh()) {
+      return false;
+    }
+    if (condition == Condition.FRESH) {
+      return policy.keptUpMillis() >= clock.nowMillis() - Freshness.FRESH_MILLIS;
+    }
     long sinceMillis =
-        condition == Condition.FRESH
-            ? clock.nowMillis() - Freshness.FRESH_MILLIS
-            : Math.max(freshness.meshWatermarkMillis(), clock.nowMillis() - runningMillis());
-    return freshness.isFresh()
-        && policy.metMillis() >= sinceMillis
-        && (condition == Condition.FRESH || !policy.holdsOver());
+        Math.max(freshness.meshWatermarkMillis(), clock.nowMillis() - runningMillis());
+    return policy.metMillis() >= sinceMillis && !policy.holdsOver();
   }
 
   private boolean tally() {

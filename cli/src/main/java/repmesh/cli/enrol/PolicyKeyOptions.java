@@ -50,7 +50,7 @@ final class PolicyKeyOptions {
   @Option(
       names = "--forget",
       description =
-          "Void every change so far, which frees the room that removals take. Taking away a key that"
+          "Void every change so far, which frees the room of removals that are not renewed. Taking away a key that"
               + " can be one of several does that too, and so does raising --needed.")
   private boolean forget;
 

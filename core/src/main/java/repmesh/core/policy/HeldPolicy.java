@@ -3,11 +3,9 @@ package repmesh.core.policy;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import repmesh.core.bytes.Hash;
 import repmesh.core.roster.Key;
 
 /**
@@ -15,9 +13,6 @@ import repmesh.core.roster.Key;
  * keys.
  */
 public final class HeldPolicy {
-  /** So a floor still frees most of the room. */
-  private static final int MOST_RECENT_REMOVALS = PolicySet.MOST_JOINT / 10;
-
   private final PolicySet set;
   private final PolicyKeys keys;
   private final long nowMillis;
@@ -57,19 +52,18 @@ public final class HeldPolicy {
   /**
    * A renewal of each trusted entry that several keys have signed, with outcomes last. What has
    * ended an entry is renewed too if a renewal of that entry is dated after it, since a floor could
-   * then void the one and spare the other. A node that is away may hold such a renewal, so other
-   * removals are renewed too.
+   * then void the one and spare the other. A node that is away may hold such a renewal, so every
+   * removal is renewed until it has outlasted one floor.
    */
   public List<PolicyChange> renewals(
       Predicate<SignedChange> isTrusted, Key author, long rosterVersion) {
     PolicySet trusted = PolicySet.of(set.all().stream().filter(isTrusted).toList());
-    Set<Hash> recent = removalsToRenew(trusted);
     return trusted.all().stream()
         .filter(it -> !it.change().onCall() && trusted.isNewestCopy(it.change()))
         .filter(it ->
             outlastsRenewal(it.change())
                 || endsALaterRenewal(it.change())
-                || recent.contains(it.change().id()))
+                || mayEndAHiddenRenewal(it.change()))
         .map(it -> renewal(it, author, rosterVersion))
         .sorted(Comparator.comparing(it -> it.kind().equals(PolicyChange.OUTCOME)))
         .toList();
@@ -136,26 +130,13 @@ public final class HeldPolicy {
         .toList();
   }
 
-  /** The newest, as far as half the room goes, and the last day's in any case. */
-  private Set<Hash> removalsToRenew(PolicySet trusted) {
-    List<PolicyChange> removals =
-        trusted.all().stream()
-            .map(SignedChange::change)
-            .filter(it -> it.prefix() != null && !it.onCall())
-            .filter(it -> !outlastsRenewal(it))
-            .filter(it -> trusted.isNewestCopy(it) && !set.isReplaced(it))
-            .sorted(Comparator.comparingLong(PolicyChange::placeMillis).reversed())
-            .toList();
-    long ofLastDay =
-        removals.stream()
-            .limit(MOST_RECENT_REMOVALS)
-            .filter(it -> nowMillis - it.placeMillis() < PolicyChange.DAY_MILLIS)
-            .count();
-    var ids = new TreeSet<>(PolicySet.BY_BITS);
-    removals.stream()
-        .limit(Math.max(ofLastDay, PolicySet.MOST_JOINT / 2 - view().entries().size()))
-        .forEach(it -> ids.add(it.id()));
-    return ids;
+  /**
+   * A renewal of what it has ended would be dated before the next floor, once it has passed one.
+   */
+  private boolean mayEndAHiddenRenewal(PolicyChange change) {
+    return change.prefix() != null
+        && !set.isReplaced(change)
+        && change.placeMillis() >= keys.floorMillis();
   }
 
   private boolean restsOnAGoneKey(SignedChange signed, PolicyKeys next) {

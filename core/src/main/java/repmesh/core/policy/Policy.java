@@ -77,6 +77,7 @@ public final class Policy {
   private Doubt reviewedDoubt = Doubt.NONE;
   private boolean hasMet;
   private long metMillis = NEVER;
+  private long keptUpMillis = NEVER;
   private long vouchedMillis = NEVER;
   private long doubtedUptimeMillis;
 
@@ -120,6 +121,11 @@ public final class Policy {
   /** The {@link #view} has every change that was durable by this time. */
   public long metMillis() {
     return metMillis;
+  }
+
+  /** The same, but the node may know of later ones that it lacks. That will do to stay fresh. */
+  public long keptUpMillis() {
+    return Math.max(metMillis, keptUpMillis);
   }
 
   /**
@@ -236,10 +242,14 @@ public final class Policy {
       replica.handOver();
     }
     if (clock.isKnown()) {
-      replica.tick(membership.directory(), clock.uptimeMillis());
+      replica.tick(membership.directory(), clock.uptimeMillis(), clock.nowMillis());
     }
     noteRetirements();
     metMillis = replica.seats().metMillis(inForce, !keys.keys().isEmpty());
+    keptUpMillis =
+        clock.nowMillis() - metMillis > Timing.SPREAD_MILLIS
+            ? replica.seats().keptUpMillis(inForce)
+            : NEVER;
     hasMet |= isAfter(metMillis, startedUptimeMillis);
     if (!isRetired
         && !replica.doubts().equals(PolicyReplica.Doubts.NONE)
@@ -320,7 +330,7 @@ public final class Policy {
             .mapToLong(it -> it.change().untilMillis())
             .filter(untilMillis -> untilMillis > nowMillis)
             .reduce(reviewAtMillis, Math::min);
-    replica.publish();
+    replica.publish(nowMillis);
     vouchedMillis =
         set.all().stream()
             .map(SignedChange::change)
@@ -404,7 +414,10 @@ public final class Policy {
       }
     }
     RefusedException.unless(
-        held != null || change.onCall() || set.copiesBeside(change) < PolicySet.MOST_COPIES,
+        held != null
+            || change.onCall()
+            || set.copiesBeside(change)
+                < PolicySet.MOST_COPIES * (change.isForAnEmergency() ? 2 : 1),
         "the policy is full of changes; see `repmesh roster policy --forget`");
     RefusedException.unless(!set.isVoid(change), "its key's changes of that day are void");
   }

@@ -59,6 +59,7 @@ final class PolicyReplica {
   private final Signatures signatures;
   private final RandomGenerator random;
   private final Predicate<SignedChange> isAdmissible;
+  private final RecentGains gains;
   private final SeatPolicies seats;
   private final DigestFlood<PolicyDigest> flood;
   private AskPolicy held;
@@ -88,7 +89,8 @@ final class PolicyReplica {
     this.signatures = signatures;
     this.random = machine.random();
     this.isAdmissible = isAdmissible;
-    seats = new SeatPolicies(new AskPolicy(set.digests()).digest());
+    gains = new RecentGains(set);
+    seats = new SeatPolicies(new AskPolicy(set.digests()).digest(), gains);
     byte[] saved = file.load();
     savedDoubts = load(saved, _ -> false);
     byte[] copy = disk.load(COPY);
@@ -160,6 +162,7 @@ final class PolicyReplica {
   void add(SignedChange signed) {
     if (set.lacks(signed.change())) {
       set.add(signed);
+      gains.add(signed.change());
       hasNews = true;
     }
   }
@@ -170,7 +173,8 @@ final class PolicyReplica {
   }
 
   /** Names the set as it is now, which the next tick saves. */
-  void publish() {
+  void publish(long nowMillis) {
+    gains.date(nowMillis);
     hasNews = false;
     held = new AskPolicy(set.digests());
     if (!held.digest().equals(seats.digest())) {
@@ -179,7 +183,8 @@ final class PolicyReplica {
     }
   }
 
-  void tick(Directory directory, long uptimeMillis) {
+  void tick(Directory directory, long uptimeMillis, long nowMillis) {
+    gains.expire(nowMillis);
     long version = seats.version();
     if (!isSyncing && (syncedVersion < version || !doubts.equals(savedDoubts))) {
       savedDoubts = doubts;

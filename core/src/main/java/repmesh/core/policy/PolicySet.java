@@ -97,6 +97,11 @@ final class PolicySet {
     return change.replacesUpToMillis() > 0 ? PolicyChange.FOR_GOOD : change.untilMillis();
   }
 
+  /** It stands for all that a key has signed alone on that day, once that is void. */
+  static Hash idOfDay(PolicyChange change) {
+    return new KeyDay(change).id();
+  }
+
   boolean holds(PolicyChange change) {
     return find(change) != null;
   }
@@ -254,7 +259,7 @@ final class PolicySet {
       var ids = new TreeSet<>(BY_BITS);
       shards
           .get(shard)
-          .forEach((id, it) -> ids.add(isVoid(it.change()) ? new KeyDay(it.change()).id() : id));
+          .forEach((id, it) -> ids.add(isVoid(it.change()) ? idOfDay(it.change()) : id));
       digest = Hash.of(ByteWriter.encode(out -> out.list(ids, Hash::write)));
       digests[shard] = digest;
       histories.get(shard).had(digest);

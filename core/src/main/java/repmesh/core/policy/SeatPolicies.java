@@ -20,8 +20,7 @@ import repmesh.core.roster.Roster;
 
 /**
  * Which policy each seat's heartbeat names. This node's own only grows, so it holds all of any that
- * it has had. A digest that it has never had counts as silence, whether or not such a policy
- * exists.
+ * it has had. A digest that it has never had counts only as far as {@link RecentGains} bear it out.
  *
  * <p>A seat that has lost its policy may have acknowledged more than it names, and says so.
  */
@@ -30,7 +29,7 @@ final class SeatPolicies {
   private static final int REMEMBERED = 256;
 
   /** A heartbeat's section. It is left out while the policy has always been empty. */
-  private record Section(Hash digest, boolean isSynced, boolean isLost) {}
+  private record Section(Hash digest, boolean isSynced, boolean isLost, RecentGains.Listed gains) {}
 
   private static final class Seat {
     @Nullable Section named;
@@ -38,9 +37,13 @@ final class SeatPolicies {
     long stampMillis = NEVER;
     long metMillis = NEVER;
     long metIntactMillis = NEVER;
+
+    /** This node holds all that the seat did then, while it was intact. */
+    long heldMillis = NEVER;
   }
 
   private final Hash empty;
+  private final RecentGains gains;
   private final Int2ObjectMap<Seat> seats = new Int2ObjectOpenHashMap<>();
 
   /** The last digests that this node has had, and the number of each. */
@@ -49,7 +52,8 @@ final class SeatPolicies {
   private Hash digest;
   private long version;
 
-  SeatPolicies(Hash empty) {
+  SeatPolicies(Hash empty, RecentGains gains) {
+    this.gains = gains;
     this.empty = empty;
     digest = empty;
     versions.put(empty, version);
@@ -72,6 +76,8 @@ final class SeatPolicies {
   /** For when the set has lost a change that others may rightly hold, under other signatures. */
   void forgetEarlier() {
     versions.keySet().removeIf(had -> !had.equals(digest) && !had.equals(empty));
+    seats.values().forEach(seat -> seat.heldMillis = NEVER);
+    gains.forgetHeld();
   }
 
   boolean hasHad(Hash digest) {
@@ -83,9 +89,13 @@ final class SeatPolicies {
     if (version() > 0 || isLost) {
       digest().write(out);
       out.flag(isSynced);
-    }
-    if (isLost) {
-      out.flag(true);
+      RecentGains.Listed listed = gains.listed();
+      if (isLost || !listed.gains().isEmpty()) {
+        out.flag(isLost);
+      }
+      if (!listed.gains().isEmpty()) {
+        listed.write(out);
+      }
     }
     return out.toBytes();
   }
@@ -93,6 +103,7 @@ final class SeatPolicies {
   void forgetIntact() {
     for (Seat seat : seats.values()) {
       seat.metIntactMillis = NEVER;
+      seat.heldMillis = NEVER;
       seat.mayBeIntact = false;
     }
   }
@@ -110,8 +121,15 @@ final class SeatPolicies {
                 .sections()
                 .get(
                     Sections.Tag.POLICY,
-                    in -> new Section(Hash.read(in), in.flag(), in.remaining() > 0 && in.flag())),
-            new Section(empty, true, false));
+                    in ->
+                        new Section(
+                            Hash.read(in),
+                            in.flag(),
+                            in.remaining() > 0 && in.flag(),
+                            in.remaining() > 0
+                                ? RecentGains.Listed.read(in)
+                                : RecentGains.Listed.NONE)),
+            new Section(empty, true, false, RecentGains.Listed.NONE));
     if (heartbeat.stampMillis() >= seat.stampMillis) {
       meet(seat);
       seat.stampMillis = heartbeat.stampMillis();
@@ -140,6 +158,11 @@ final class SeatPolicies {
     return Math.min(ofWide, Math.max(ofIntact, ofAll));
   }
 
+  /** This node holds all that W intact seats held at that time, though their digests may differ. */
+  long keptUpMillis(Roster roster) {
+    return Quorums.reachedBy(Quorums.wide(roster), roster, number -> seat(number).heldMillis);
+  }
+
   /** How many seats say that they have synced that version or a later one. */
   int copiesOf(long version, Roster roster) {
     return (int)
@@ -150,10 +173,17 @@ final class SeatPolicies {
   }
 
   private long meet(Seat seat) {
-    if (seat.metMillis < seat.stampMillis && seat.named != null && hasHad(seat.named.digest)) {
-      seat.metMillis = seat.stampMillis;
-      if (seat.mayBeIntact && !seat.named.isLost) {
-        seat.metIntactMillis = seat.stampMillis;
+    Section named = seat.named;
+    if (seat.metMillis < seat.stampMillis && named != null) {
+      boolean isIntact = seat.mayBeIntact && !named.isLost;
+      if (hasHad(named.digest)) {
+        seat.metMillis = seat.stampMillis;
+        if (isIntact) {
+          seat.metIntactMillis = seat.stampMillis;
+          seat.heldMillis = seat.stampMillis;
+        }
+      } else if (isIntact) {
+        seat.heldMillis = gains.heldUntilMillis(seat.heldMillis, named.gains, seat.stampMillis);
       }
     }
     return seat.metMillis;

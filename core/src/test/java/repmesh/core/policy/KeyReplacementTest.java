@@ -32,7 +32,6 @@ import repmesh.core.testing.FakeSigner;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
-import repmesh.testing.KnownBug;
 
 /** Carol's key is replaced, in a mesh of five seats, of which three are a wide majority. */
 class KeyReplacementTest {
@@ -320,9 +319,27 @@ class KeyReplacementTest {
   }
 
   @Test
-  @KnownBug("unrenewed-removals")
   void norOneInAPolicyThatIsOverHalfFull() {
     assertThat(renewedOfOldRemovals(5_100)).isEqualTo(5_100);
+  }
+
+  @Test
+  void aRemovalFreesItsRoomAtTheSecondFloorAndTheHiddenRenewalIsVoidByThen() {
+    operators.publish(operators.joint(DENY, NETWORK));
+    SignedChange draft = operators.joint(REMOVE, NETWORK);
+    PolicyKeys first = withoutCarol();
+    SignedChange[] hidden = renewals();
+    operators.publish(draft);
+    operators.publish(renewals());
+    publishIfNothingIsLost(first);
+
+    PolicyKeys second = withoutCarol();
+    assertThat(renewals()).isEmpty();
+    publishIfNothingIsLost(second);
+    mesh.inject(4, 0, new PolicyMessage.PolicyChanges(List.of(hidden)));
+    mesh.run(3_000);
+
+    assertThat(mesh.nodes()).allMatch(node -> node.core().policy().changes().isEmpty());
   }
 
   @Test
@@ -402,6 +419,34 @@ class KeyReplacementTest {
         .hasMessageContaining("full");
 
     operators.publish(operators.joint(ALLOW, Prefix.parseAnyLength("0.0.0.0/0")));
+
+    assertThat(mesh.node(0).stateOf(Prefix.v4(1, 32))).isEqualTo(State.ALLOWED);
+  }
+
+  @Test
+  void soDoesOneThatIsFullOfChangesToFewerNetworks() {
+    mesh.cut(node -> node == 0);
+    long now = mesh.nowMillis();
+    IntStream.range(0, PolicySet.MOST_COPIES)
+        .mapToObj(i ->
+            new PolicyChange(
+                DENY,
+                Prefix.v4(i / 10, 32).toString(),
+                ALICE.key(),
+                false,
+                now,
+                PolicyChange.FOR_GOOD,
+                0,
+                "list " + i % 10,
+                PolicyChange.OF_ITS_LIST))
+        .map(change -> operators.sign(change, ALICE, BOB))
+        .gather(Gatherers.windowFixed(Policy.MAX_REQUEST))
+        .forEach(part -> operators.submit(0, part.toArray(SignedChange[]::new)));
+    assertThatThrownBy(() -> operators.submit(0, operators.joint(ALLOW, NETWORK)))
+        .hasMessageContaining("full of changes");
+
+    operators.submit(0, operators.joint(ALLOW, Prefix.parseAnyLength("0.0.0.0/0")));
+    mesh.run(200);
 
     assertThat(mesh.node(0).stateOf(Prefix.v4(1, 32))).isEqualTo(State.ALLOWED);
   }

@@ -29,7 +29,7 @@ import repmesh.core.testing.Attacks;
 import repmesh.core.testing.FakeSigner;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
-import repmesh.testing.KnownBug;
+import repmesh.core.wire.MessageType;
 
 /** What keys may change, and what then holds. */
 class PolicyTest {
@@ -246,7 +246,6 @@ class PolicyTest {
   }
 
   @Test
-  @KnownBug("policy-burst-stale")
   void aThiefsBurstOverSlowLinksMakesNobodyStale() {
     mesh.delay(400);
     Attacks.staysFresh(mesh, 20_000);
@@ -256,6 +255,50 @@ class PolicyTest {
       mesh.run(200);
       assertThat(mesh.nodes()).as("after %d changes", i).allMatch(Attacks::isFresh);
     }
+  }
+
+  @Test
+  void norDoesOneThatGoesOnAfterItHasVoidedADay() {
+    mesh.delay(400);
+    Attacks.staysFresh(mesh, 20_000);
+    for (int i = 0; i < 140; i++) {
+      long dated = mesh.nowMillis() - (i < 72 ? DAY_MILLIS : 0);
+      var change =
+          new PolicyChange(
+              ALLOW,
+              Prefix.v4(i << 16, 16).toString(),
+              ON_CALL.key(),
+              true,
+              dated,
+              dated + DAY_MILLIS,
+              0,
+              "",
+              "");
+      mesh.inject(
+          6, i % 6, new PolicyMessage.PolicyChanges(List.of(operators.sign(change, ON_CALL))));
+      mesh.run(i < 72 ? 100 : 200);
+      assertThat(mesh.nodes()).as("after %d changes", i).allMatch(Attacks::isFresh);
+    }
+  }
+
+  @Test
+  void aNodeThatGetsAllOfABurstButNotAnEarlierAllowTurnsStale() {
+    Attacks.staysFresh(mesh, 20_000);
+    mesh.filter(
+        (from, to, frame) -> to != 5 || MessageType.of(frame) != MessageType.POLICY_CHANGES);
+    operators.publish(operators.joint(ALLOW, NETWORK));
+
+    for (int i = 1; i <= 60; i++) {
+      SignedChange stolen =
+          operators.alone(
+              i % 2 == 0 ? ON_CALL : Operators.BOB, ALLOW, Prefix.v4(i << 16, 16), DAY_MILLIS);
+      operators.submit(5, stolen);
+      mesh.run(500);
+      if (i >= 20) {
+        assertThat(Attacks.isFresh(mesh.node(5))).as("after %d changes", i).isFalse();
+      }
+    }
+    assertThat(mesh.node(5).stateOf(NETWORK)).isEqualTo(State.NONE);
   }
 
   /** From a client, and from a peer. */
