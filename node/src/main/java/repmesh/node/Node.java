@@ -39,6 +39,7 @@ import repmesh.node.net.CoreThread;
 import repmesh.node.net.Network;
 import repmesh.node.net.Unhurried;
 import repmesh.node.seam.Core;
+import repmesh.node.store.ArchiveOwner;
 import repmesh.node.store.FileDisk;
 import repmesh.node.store.KnownArchives;
 
@@ -128,6 +129,7 @@ public final class Node implements AutoCloseable {
       stops.push(sensors::close);
       UnaryOperator<Duration> sparing =
           age -> onCore(() -> HeldVerdicts.orOlder(age, core, effective.rules()));
+      KnownArchives archives = knownArchives(config, onCore(core::status).self());
       var backing =
           new HttpApi.Backing(
               thread,
@@ -135,8 +137,7 @@ public final class Node implements AutoCloseable {
               events,
               () -> gauges(config),
               (folder, age) ->
-                  knownArchives(config)
-                      .ifStillThere(folder, () -> disk.archive(folder, sparing.apply(age))),
+                  archives.ifStillThere(folder, () -> disk.archive(folder, sparing.apply(age))),
               enforcement,
               sensors,
               history,
@@ -151,8 +152,7 @@ public final class Node implements AutoCloseable {
           NetUtil.toSocketAddressString(apiAddress()));
       runOnCore(core::start);
       if (config.retention() != null) {
-        stops.push(
-            new ArchiveSchedule(config.retention(), disk, knownArchives(config), sparing)::close);
+        stops.push(new ArchiveSchedule(config.retention(), disk, archives, sparing)::close);
       }
     } catch (IOException | RuntimeException e) {
       close();
@@ -198,8 +198,10 @@ public final class Node implements AutoCloseable {
     ended.complete(null);
   }
 
-  private static KnownArchives knownArchives(Config config) {
-    return new KnownArchives(SideFile.beside(config.keyFile(), "archived-to"));
+  private static KnownArchives knownArchives(Config config, Reporter self) {
+    return new KnownArchives(
+        SideFile.beside(config.keyFile(), "archived-to"),
+        new ArchiveOwner(self.seat(), self.name(), config.dataDir()));
   }
 
   private static void undo(Deque<Runnable> steps) {

@@ -24,6 +24,13 @@ final class ArchiveTarget {
     }
   }
 
+  static IOException unwritable(Path target, IOException cause) {
+    return new IOException(
+        "cannot write to %s (%s). Nothing is lost: mend that, and archive again"
+            .formatted(target, cause.getMessage()),
+        cause);
+  }
+
   private static boolean isTemporary(Path path) throws IOException {
     return Stream.of("/tmp", "/var/tmp").anyMatch(realPathOf(path)::startsWith);
   }

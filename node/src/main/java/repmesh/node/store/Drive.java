@@ -29,6 +29,11 @@ class Drive {
     return folder.toFile().getUsableSpace();
   }
 
+  /** The same for all paths on one file system. */
+  long deviceOf(Path path) throws IOException {
+    return (long) Files.getAttribute(path, "unix:dev");
+  }
+
   void rename(Path from, Path to) throws IOException {
     Files.move(from, to, StandardCopyOption.ATOMIC_MOVE);
   }

@@ -192,10 +192,7 @@ public final class FileDisk implements Disk, AutoCloseable {
       return upkeep.archive(
           target, Instant.now().minus(age), maxBytes, sizes.volumePages(), firstKept);
     } catch (IOException e) {
-      throw new IOException(
-          "cannot write to %s (%s). Nothing is lost: mend that, and archive again"
-              .formatted(target, e.getMessage()),
-          e);
+      throw ArchiveTarget.unwritable(target, e);
     }
   }
 

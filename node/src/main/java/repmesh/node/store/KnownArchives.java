@@ -13,13 +13,17 @@ import java.util.UUID;
  *
  * @param stem begins the name of an empty file for each folder, where a new data disk spares it
  */
-public record KnownArchives(Path stem) {
+public record KnownArchives(Path stem, ArchiveOwner owner) {
   /** One run of {@link FileDisk#archive}. */
   public interface ArchiveRun {
     Archive.Moved run() throws IOException;
   }
 
   public Archive.Moved ifStillThere(Path folder, ArchiveRun archive) throws IOException {
+    return ifStillThere(folder, new Drive(), archive);
+  }
+
+  Archive.Moved ifStillThere(Path folder, Drive drive, ArchiveRun archive) throws IOException {
     Path target = folder.toAbsolutePath().normalize();
     Path note = Path.of(stem + "-" + UUID.nameUUIDFromBytes(target.toString().getBytes(UTF_8)));
     if (!Files.notExists(note) && !hasVolumes(target)) {
@@ -27,6 +31,7 @@ public record KnownArchives(Path stem) {
           "what was archived to %s is no longer there. Mount its disk, or name a new folder"
               .formatted(target));
     }
+    owner.claim(target, drive);
     Archive.Moved moved;
     try {
       moved = archive.run();

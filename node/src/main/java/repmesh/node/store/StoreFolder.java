@@ -55,6 +55,10 @@ record StoreFolder(Path root, long mark, Drive drive) {
     return stores.isEmpty() ? null : stores.getFirst();
   }
 
+  static boolean isStore(String name) {
+    return NAME.matcher(name).matches();
+  }
+
   private static Path rootOf(Path parent, long mark) {
     return parent.resolve("store-v" + StoreFormat.VERSION + "-" + HexFormat.of().toHexDigits(mark));
   }
@@ -90,11 +94,15 @@ record StoreFolder(Path root, long mark, Drive drive) {
     return new RecordFile(file, mark, drive, options);
   }
 
-  /** Durably, even if it is there: a killed process may have made it and not synced it. */
   Path makeFolder(Path folder) throws IOException {
+    return makeFolder(folder, drive);
+  }
+
+  /** Durably, even if it is there: a killed process may have made it and not synced it. */
+  static Path makeFolder(Path folder, Drive drive) throws IOException {
     Path parent = folder.toAbsolutePath().resolve("..").normalize();
     if (!Files.isDirectory(parent)) {
-      makeFolder(parent);
+      makeFolder(parent, drive);
     }
     Files.createDirectories(folder);
     drive.syncFolder(parent);

@@ -126,7 +126,8 @@ class ArchiveTest {
   @Test
   void anArchiveThatIsNoLongerMountedTakesNothing(@TempDir Path elsewhere) throws IOException {
     Path mountPoint = archive.resolve("cold");
-    var known = new KnownArchives(elsewhere.resolve("archived-to"));
+    var known =
+        new KnownArchives(elsewhere.resolve("archived-to"), new ArchiveOwner(0, "ams-1", folder));
     try (var small = withOldPages(30)) {
       KnownArchives.ArchiveRun all = () -> small.archiveByAge(mountPoint, DAY);
       known.ifStillThere(
@@ -143,6 +144,26 @@ class ArchiveTest {
       Files.move(mountPoint, elsewhere.resolve("bare"));
       Files.move(elsewhere.resolve("disk"), mountPoint);
       assertThat(known.ifStillThere(mountPoint, all).pages()).isEqualTo(16);
+    }
+  }
+
+  @Test
+  void anotherSeatsDiskTakesNothing(@TempDir Path elsewhere) throws IOException {
+    var mounts =
+        new Drive() {
+          @Override
+          long deviceOf(Path path) throws IOException {
+            return path.toRealPath().startsWith(archive.toRealPath()) ? 1 : 0;
+          }
+        };
+    new KnownArchives(elsewhere.resolve("other"), new ArchiveOwner(1, "fra-1", elsewhere))
+        .ifStillThere(archive, mounts, () -> Archive.Moved.NOTHING);
+    var known = new KnownArchives(elsewhere.resolve("own"), new ArchiveOwner(0, "ams-1", folder));
+    try (var small = withOldPages(30)) {
+      assertThatThrownBy(
+              () -> known.ifStillThere(archive, mounts, () -> small.archiveByAge(archive, DAY)))
+          .hasMessageContaining("another seat");
+      assertThat(small.disk.vault().get(1, 1)).isEqualTo(page(1));
     }
   }
 
