@@ -332,6 +332,22 @@ class SensorPipelineTest {
     assertThat(node.logged().stream().skip(1)).containsExactly(SCAN);
   }
 
+  @Test
+  void norDoesAStartWhileTheNodeIsDown() throws Exception {
+    node.answerPolicyWith(200, "198.51.100.1/32");
+    append(probes("198.18.7.77", 0, 25));
+    run();
+    node.answerPolicyWith(503);
+    append(probes("198.51.100.77", 0, 25));
+    try (var threads = Executors.newSingleThreadExecutor()) {
+      var second = threads.submit(() -> run());
+      await().until(() -> Files.readString(folder.resolve("state")).contains("198.51.100.0/24"));
+      node.answerPolicyWith(200, "198.51.100.1/32");
+      second.get();
+    }
+    assertThat(node.logged().stream().skip(1)).containsExactly(SCAN);
+  }
+
   private long policyPolls() {
     return node.requests().stream().filter(next -> next.path().startsWith("/v1/policy")).count();
   }

@@ -132,6 +132,7 @@ public final class DurableOutbox implements Outlet {
   @Override
   public void release(List<Prefix> allowed, Allowlist news, long nowMillis) throws IOException {
     this.allowed = new Allowlist(allowed);
+    isUnsaved |= !allowed.equals(spared);
     spared = allowed;
     if (!awaitsPolicy) {
       return;
@@ -231,9 +232,7 @@ public final class DurableOutbox implements Outlet {
     }
     if (stateFile != null) {
       List<OutgoingBatch> batches = deliveries.stream().map(next -> next.batch).toList();
-      List<Prefix> known =
-          batches.stream().anyMatch(OutgoingBatch::awaitsPolicy) ? spared : List.of();
-      stateFile.write(new State(bookmark, batches, known.stream().map(Prefix::toString).toList()));
+      stateFile.write(new State(bookmark, batches, spared.stream().map(Prefix::toString).toList()));
     }
     isUnsaved = false;
     savedMillis = nowMillis;

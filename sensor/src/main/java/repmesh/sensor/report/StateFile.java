@@ -31,8 +31,7 @@ final class StateFile implements Closeable {
   /**
    * Whatever was found before the bookmark is acknowledged, or among the batches.
    *
-   * @param spared the allows that the detectors knew when they made the batches that are held. An
-   *     older version did not save this.
+   * @param spared the allows that the detectors last knew. An older version did not save this.
    */
   record State(
       @Nullable Bookmark bookmark, List<OutgoingBatch> batches, @Nullable List<String> spared) {
