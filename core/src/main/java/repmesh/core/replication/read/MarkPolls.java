@@ -12,6 +12,7 @@ import repmesh.core.log.Head;
 import repmesh.core.membership.Membership;
 import repmesh.core.replication.Detours;
 import repmesh.core.replication.Replication;
+import repmesh.core.replication.finality.DatedPage;
 import repmesh.core.replication.finality.Finality;
 import repmesh.core.wire.MessageType;
 
@@ -100,7 +101,7 @@ final class MarkPolls {
 
   void tick() {
     for (Running running : polls.values()) {
-      running.poll.reweigh();
+      running.poll.review();
       if (running.purpose == Purpose.READ || hasBudget()) {
         ask(running);
       }
@@ -126,6 +127,12 @@ final class MarkPolls {
       boolean hasSought =
           ask.sought().number() <= mark.number()
               && ask.sought().equals(finality.onLine(log, ask.sought().number()));
+      long sought = ask.sought().number();
+      // Most questions seek no page, and the first of a log is then long final.
+      boolean hasNext =
+          hasSought
+              && sought < mark.number()
+              && (sought > 0 || finality.finalHead(log).number() == 0);
       replication
           .detours()
           .answer(
@@ -141,7 +148,8 @@ final class MarkPolls {
                   hasSought,
                   past.owes(log) ? 0 : membership.term(),
                   membership.hasNewDisk(),
-                  finality.isInherited(log)));
+                  finality.isInherited(log),
+                  new MarkReport.Split(sought, hasNext ? finality.dated(log, sought + 1) : null)));
     }
   }
 
@@ -150,9 +158,14 @@ final class MarkPolls {
     if (running != null) {
       peers.chargeSignatures(peer, 1);
       running.poll.answered(peer, report);
-      Head own = finality.inMemory(running.poll.log(), report.mark().number());
-      if (own != null && !own.equals(report.mark()) && comparisons.isDue(clock.uptimeMillis())) {
-        forks.compare(running.poll.log(), own, report.mark());
+      DatedPage next = report.split().next();
+      Head theirs =
+          next == null || !finality.hasRivalOf(running.poll.log(), next.page())
+              ? report.mark()
+              : next.page();
+      Head own = finality.inMemory(running.poll.log(), theirs.number());
+      if (own != null && !own.equals(theirs) && comparisons.isDue(clock.uptimeMillis())) {
+        forks.compare(running.poll.log(), own, theirs);
       }
       // Weighing a poll sorts all seats, so in a large mesh it is not done for every answer.
       if (running.poll.answers() % Math.ceilDiv(membership.inForce().seatCount(), WEIGHINGS) == 0) {

@@ -1,8 +1,10 @@
 package repmesh.core.replication.read;
 
+import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.log.Head;
+import repmesh.core.replication.finality.DatedPage;
 import repmesh.core.wire.Message;
 import repmesh.core.wire.MessageType;
 
@@ -24,14 +26,44 @@ public record MarkReport(
     boolean hasSought,
     long term,
     boolean hasNewDisk,
-    boolean isInherited)
+    boolean isInherited,
+    Split split)
     implements Message {
+  /**
+   * What tells the branches of a split log apart.
+   *
+   * @param sought the number of the page that was asked about
+   * @param next the page after that one on the node's line
+   */
+  public record Split(long sought, @Nullable DatedPage next) {
+    static final Split NONE = new Split(0, null);
+
+    static Split read(ByteReader in) {
+      return new Split(in.number(), in.optional(DatedPage::read));
+    }
+
+    void write(ByteWriter out) {
+      out.number(sought);
+      out.optional(next, DatedPage::write);
+    }
+  }
+
   /** Stands for the term in a report that states none. */
   private static final long ANY_TERM = Long.MAX_VALUE;
 
   public MarkReport(
       long id, Head mark, Head finalHead, long lastReceipt, long nextReceipt, boolean hasSought) {
-    this(id, mark, finalHead, lastReceipt, nextReceipt, hasSought, ANY_TERM, false, false);
+    this(
+        id,
+        mark,
+        finalHead,
+        lastReceipt,
+        nextReceipt,
+        hasSought,
+        ANY_TERM,
+        false,
+        false,
+        Split.NONE);
   }
 
   public static MarkReport read(ByteReader in) {
@@ -52,7 +84,8 @@ public record MarkReport(
             hasSought,
             in.number(),
             in.flag(),
-            in.flag());
+            in.flag(),
+            in.remaining() == 0 ? Split.NONE : Split.read(in));
   }
 
   @Override
@@ -68,10 +101,14 @@ public record MarkReport(
     out.number(lastReceipt);
     out.number(nextReceipt);
     out.flag(hasSought);
-    if (term != ANY_TERM) {
+    boolean isSplit = !split.equals(Split.NONE);
+    if (term != ANY_TERM || isSplit) {
       out.number(term);
       out.flag(hasNewDisk);
       out.flag(isInherited);
+    }
+    if (isSplit) {
+      split.write(out);
     }
   }
 }

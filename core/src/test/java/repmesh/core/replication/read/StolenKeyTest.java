@@ -307,6 +307,23 @@ class StolenKeyTest {
   }
 
   @Test
+  @KnownBug("no-known-end")
+  void aLogEndsBeforeBranchesThatNobodyAcknowledged() {
+    TestMesh mesh = withFinalPast(7);
+    var one = new Thief(mesh, 0, 5);
+    var other = new Thief(mesh, 0, 5);
+    mesh.filter((_, _, _) -> false);
+    one.send(one.forge(), node -> node <= 3);
+    other.send(other.forge(), node -> node > 3);
+    mesh.run(500);
+    mesh.node(0).kill();
+    mesh.filter((_, _, _) -> true);
+    mesh.run(2 * FINAL_MILLIS);
+
+    assertThat(readAll(mesh, 1, 0)).isInstanceOf(Reading.Entries.class);
+  }
+
+  @Test
   @KnownBug("split-unreadable")
   void aPlainReadGivesTheAcknowledgedEntriesOfASplitLog() {
     assertThat(read(withAProvedSplit(7), 1, 0, 1, 6, false)).isEqualTo(entries(1, 6));
@@ -356,6 +373,7 @@ class StolenKeyTest {
     return mesh;
   }
 
+  /** The forgery follows at once, so the times tell nothing. See {@link OlderBranchTest}. */
   private static Thief splitAfterPageFive(TestMesh mesh, int seats) {
     IntPredicate captured = node -> node <= helpers(seats);
     IntPredicate missed = node -> node >= Quorums.acknowledging(seats);
