@@ -51,6 +51,7 @@ public final class Membership {
   private final Terms terms;
   private final boolean hasNewDisk;
   private final MembershipExchange exchange;
+  private final GuestPlaces places;
   private final BitSet forkers = new BitSet();
   private final List<Spreading> spreading = new ArrayList<>();
 
@@ -103,6 +104,7 @@ public final class Membership {
     saved.list(saved.roster(), terms.counting());
     saved.records().filter(saved::accuses).forEach(record -> forkers.set(record.number()));
     exchange = new MembershipExchange(peers, saved, terms, machine.random());
+    places = new GuestPlaces(peers, saved, terms, machine, this::settle);
     saved.passedOver().forEach(it -> diagnostics.warn(dropped(it, saved.roster().roster())));
     told = view();
     listedForkers = findListedForkers();
@@ -297,6 +299,7 @@ public final class Membership {
     }
     noteTerm();
     exchange.tick(clock.uptimeMillis());
+    places.tick(clock.uptimeMillis());
     confirmInvitations();
     if (saved.save(disk)) {
       disk.syncSoon(() -> {});
@@ -461,6 +464,7 @@ public final class Membership {
       return;
     }
     saved.add(records);
+    places.invited();
     saved.saveBesideKey(besideKey, signatures.signer().key());
     for (MemberRecord record : records) {
       if (saved.accuses(record)) {
@@ -473,6 +477,17 @@ public final class Membership {
       }
     }
     tell();
+  }
+
+  private void settle(List<Invitation> invitations) {
+    Directory before = directory();
+    saved.settle(invitations);
+    saved.saveBesideKey(besideKey, signatures.signer().key());
+    if (!directory().equals(before)) {
+      forkers.clear();
+      saved.records().filter(saved::accuses).forEach(record -> forkers.set(record.number()));
+      tell();
+    }
   }
 
   private void noteTerm() {

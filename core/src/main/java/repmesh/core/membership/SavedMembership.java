@@ -1,9 +1,12 @@
 package repmesh.core.membership;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
@@ -35,6 +38,7 @@ public final class SavedMembership {
 
   private final List<MemberRecord> records = new ArrayList<>();
   private final SortedMap<Integer, MemberRecord> byId = new TreeMap<>();
+  private final Set<Integer> unsettled = new TreeSet<>();
   private final List<Roster> passedOver = new ArrayList<>();
   private final boolean isUpgraded;
   private final boolean wasBlank;
@@ -58,6 +62,7 @@ public final class SavedMembership {
     if (forks != null) {
       List<MemberRecord> proofs = new ByteReader(forks).list(Integer.MAX_VALUE, MemberRecord::read);
       saved.add(proofs.stream().filter(saved::lacks).toList());
+      saved.settle(invitationsIn(proofs));
     }
     saved.saveBesideKey(machine.keyFolder().history(), machine.signer().key());
     return saved;
@@ -171,10 +176,40 @@ public final class SavedMembership {
   void add(List<MemberRecord> more) {
     records.addAll(more);
     more.forEach(record -> byId.put(record.id(), record));
-    List<Invitation> guests =
-        more.stream().flatMap(record -> Stream.ofNullable(record.invitation())).toList();
+    List<Invitation> guests = invitationsIn(more);
     if (!guests.isEmpty()) {
+      guests.stream()
+          .map(Invitation::number)
+          .filter(place -> directory.invitation(place) == null)
+          .forEach(unsettled::add);
       directory = directory.with(guests);
+    }
+  }
+
+  /** Those whose guest is only the first that this node has heard of. */
+  Set<Integer> unsettledPlaces() {
+    return Collections.unmodifiableSet(unsettled);
+  }
+
+  /** Invitations that have been checked take their places for good. */
+  void settle(List<Invitation> invitations) {
+    for (Invitation invitation : invitations) {
+      int place = invitation.number();
+      if (unsettled.remove(place) && !directory.get(place).key().equals(invitation.key())) {
+        var record = new MemberRecord(invitation, null);
+        // The first record of a place gives it away, and a fork's can.
+        int first = records.stream().map(MemberRecord::number).toList().indexOf(place);
+        records.removeIf(it -> it.id() == record.id());
+        records.add(first, record);
+        byId.put(record.id(), record);
+        savedRecords = Math.min(savedRecords, first);
+        directory =
+            new Directory(directory.roster())
+                .with(
+                    directory.invitations().stream()
+                        .map(it -> it.number() == place ? invitation : it)
+                        .toList());
+      }
     }
   }
 
@@ -206,10 +241,17 @@ public final class SavedMembership {
 
   /**
    * A seat's vote rests on the seats' forks, and it must give no guest's place twice. So those
-   * proofs and its own invitations are kept beside the key too.
+   * proofs and its own invitations are kept beside the key too, with those that are settled.
    */
   void saveBesideKey(Disk besideKey, Key self) {
-    List<MemberRecord> proofs = records().filter(record -> isSeatsForkOrBy(self, record)).toList();
+    unsettled.removeIf(place -> directory.get(directory.get(place).sponsor()).key().equals(self));
+    List<MemberRecord> proofs =
+        Stream.concat(
+                records().filter(record -> record.invitation() == null),
+                directory.invitations().stream()
+                    .filter(it -> !unsettled.contains(it.number()))
+                    .map(it -> new MemberRecord(it, null)))
+            .toList();
     if (proofs.size() != savedBesideKey) {
       savedBesideKey = proofs.size();
       besideKey.save(FORKS, ByteWriter.encode(out -> out.list(proofs, MemberRecord::write)));
@@ -217,10 +259,8 @@ public final class SavedMembership {
     }
   }
 
-  private boolean isSeatsForkOrBy(Key sponsor, MemberRecord record) {
-    Invitation invitation = record.invitation();
-    return invitation == null
-        || roster.roster().rows().get(invitation.sponsor()).key().equals(sponsor);
+  private static List<Invitation> invitationsIn(List<MemberRecord> records) {
+    return records.stream().flatMap(record -> Stream.ofNullable(record.invitation())).toList();
   }
 
   private boolean isOfAKnownRow(MemberRecord record) {

@@ -119,6 +119,10 @@ public final class Directory {
     return Collections.unmodifiableCollection(invitations.values());
   }
 
+  public @Nullable Invitation invitation(int place) {
+    return invitations.get(place);
+  }
+
   /** Rows, retired ones too, and guests. */
   public Collection<Reporter> reporters() {
     return Collections.unmodifiableCollection(byNumber.values());

@@ -14,6 +14,8 @@ public enum MessageType {
   MEMBERSHIP_DIGEST(10, Urgency.PROMPT),
   MEMBERSHIP_UPDATE(11, Urgency.PROMPT),
   ASK_MEMBERSHIP(12, Urgency.PROMPT),
+  ASK_PLACES(13, Urgency.PROMPT),
+  PLACES(14, Urgency.PROMPT),
 
   // Gossip: 20 to 39.
   RELAY(20, Urgency.PROMPT),

@@ -80,18 +80,26 @@ class MemberRecordsTest {
         founders.invite(FakeSigner.numbered(0), FakeSigner.numbered(100).key(), "one");
     Invitation twin =
         founders.invite(FakeSigner.numbered(0), FakeSigner.numbered(101).key(), "other");
+    mesh.filter((_, _, frame) -> MessageType.of(frame) != MessageType.PLACES);
     mesh.inject(0, 1, update(new MemberRecord(honest, null)));
     mesh.inject(0, 2, update(new MemberRecord(twin, fork(mesh, GUEST, 101))));
     mesh.run(2_000);
     var sent = EnumSet.noneOf(MessageType.class);
     mesh.filter((_, _, frame) -> {
       sent.add(Objects.requireNonNull(MessageType.of(frame)));
-      return true;
+      return MessageType.of(frame) != MessageType.PLACES;
     });
     mesh.run(5_000);
     assertThat(forkers(mesh.node(1))).isEmpty();
     assertThat(forkers(mesh.node(2))).containsExactly(GUEST);
     assertThat(sent).doesNotContain(MessageType.ASK_MEMBERSHIP);
+
+    mesh.filter((_, _, _) -> true);
+    mesh.run(10_000);
+    for (TestNode node : mesh.running()) {
+      assertThat(node.core().directory().get(GUEST).key()).isEqualTo(twin.key());
+      assertThat(forkers(node)).containsExactly(GUEST);
+    }
     assertThat(mesh.running())
         .noneMatch(node -> node.core().status().counts().containsKey("forgeries"));
   }
