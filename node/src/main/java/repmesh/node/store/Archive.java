@@ -114,6 +114,7 @@ public final class Archive {
         || copy.numbers.longStream().anyMatch(it -> to.ceiling(volume.reporter(), it) != it)) {
       throw new IOException(to.pathOf(volume) + " does not give back what was written");
     }
+    to.syncName(volume);
     return moved;
   }
 

@@ -75,7 +75,7 @@ final class LogFolder {
     return volume;
   }
 
-  /** The name is a hint that saves reading the file, so it need not be durable. */
+  /** In the vault the name is a hint that saves reading the file, so it need not be durable. */
   void setFull(long volume, boolean isFull, Drive drive, WatchedReads reads) {
     if (isRenaming() || full.contains(volume) == isFull) {
       return;

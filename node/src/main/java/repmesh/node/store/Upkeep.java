@@ -145,20 +145,39 @@ final class Upkeep {
     return found;
   }
 
-  /** One with a gap stays, since all the pages of an archived volume count as held. */
+  /**
+   * One with a gap stays, since all the pages of an archived volume count as held. The copy takes
+   * no turn, as the archive's disk may hang. So one that has grown meanwhile stays too.
+   */
   private Moved move(Volume volume, Volumes archive, int volumePages) throws IOException {
+    long bytes = lengthInTurn(volume);
+    var copied = Moved.NOTHING;
+    if (!isIndex(volume)) {
+      if (!volumes.isWhole(volume)) {
+        return Moved.NOTHING;
+      }
+      copied = Archive.copy(volume, volumes, archive);
+      if (copied.pages() < volumePages && !volumes.isArchived(volume)) {
+        return Moved.NOTHING;
+      }
+    }
     turn.lock();
     try {
-      if (isIndex(volume)) {
-        volumes.retire(volume);
-      } else if (volumes.isWhole(volume)) {
-        Moved copied = Archive.copy(volume, volumes, archive);
-        if (copied.pages() == volumePages || volumes.isArchived(volume)) {
-          volumes.retire(volume);
-          return copied;
-        }
+      if (lengthInTurn(volume) != bytes) {
+        return Moved.NOTHING;
       }
-      return Moved.NOTHING;
+      volumes.retire(volume);
+      return copied;
+    } finally {
+      turn.unlock();
+    }
+  }
+
+  /** Within another's turn, a file can have pages that no read shows yet. */
+  private long lengthInTurn(Volume volume) {
+    turn.lock();
+    try {
+      return volumes.pathOf(volume).toFile().length();
     } finally {
       turn.unlock();
     }

@@ -255,6 +255,14 @@ final class Volumes {
     added(volume, pages, offset);
   }
 
+  /** In an archive the name is no mere hint: only it shows that a short volume is damaged. */
+  void syncName(Volume volume) throws IOException {
+    if (isWhole(volume) && !logOf(volume.reporter).full.contains(volume.number)) {
+      throw new IOException(pathOf(volume) + " cannot be renamed");
+    }
+    store.drive().syncFolder(logOf(volume.reporter).path);
+  }
+
   /** Reads a volume through, so that what has rotted counts as missing. Returns its size. */
   long scrub(Volume volume) {
     Path path = pathOf(volume);

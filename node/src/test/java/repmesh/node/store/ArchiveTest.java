@@ -12,6 +12,12 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -164,6 +170,76 @@ class ArchiveTest {
               () -> known.ifStillThere(archive, mounts, () -> small.archiveByAge(archive, DAY)))
           .hasMessageContaining("another seat");
       assertThat(small.disk.vault().get(1, 1)).isEqualTo(page(1));
+    }
+  }
+
+  @Test
+  void choresGoOnWhileTheArchiveHangsAndAVolumeThatTheyChangeStays() throws Exception {
+    withOldPages(10).close();
+    var hangs = new CompletableFuture<Boolean>();
+    var answers = new CompletableFuture<Boolean>();
+    var hanging =
+        new Drive() {
+          @Override
+          void sync(Path path, FileChannel file) {
+            if (path.startsWith(archive)) {
+              hangs.complete(true);
+              answers.join();
+            }
+          }
+        };
+    try (var small = new SmallDisk(folder, hanging);
+        var threads = Executors.newCachedThreadPool()) {
+      small.disk.vault().put(1, 3, page(33));
+      small.restart();
+      Future<Archive.Moved> run = threads.submit(() -> small.archiveByAge(archive, DAY));
+      try {
+        hangs.get(30, TimeUnit.SECONDS);
+        Callable<Boolean> chores =
+            () -> {
+              small.disk.doChores(Integer.MAX_VALUE / 64);
+              return true;
+            };
+        threads.submit(chores).get(30, TimeUnit.SECONDS);
+      } finally {
+        answers.complete(true);
+      }
+
+      assertThat(run.get().pages()).isZero();
+      assertThat(small.disk.vault().get(1, 3)).isEqualTo(page(33));
+    }
+  }
+
+  /** Only that name tells a reader of the archive that a short volume is damaged. */
+  @Test
+  void aVolumeStaysUntilItsCopyIsDurablyNamedFull() throws IOException {
+    withOldPages(10).close();
+    var renames = new AtomicBoolean();
+    var durableNames = new TreeSet<String>();
+    var watched =
+        new Drive() {
+          @Override
+          void rename(Path from, Path to) throws IOException {
+            if (!renames.get()) {
+              throw new IOException("Input/output error");
+            }
+            super.rename(from, to);
+          }
+
+          @Override
+          void syncFolder(Path synced) throws IOException {
+            if (synced.startsWith(archive)) {
+              durableNames.addAll(StoreFolder.names(synced));
+            }
+          }
+        };
+    try (var small = new SmallDisk(folder, watched)) {
+      assertThatThrownBy(() -> small.archiveByAge(archive, DAY))
+          .hasMessageContaining("Nothing is lost");
+      renames.set(true);
+
+      assertThat(small.archiveByAge(archive, DAY).pages()).isEqualTo(8);
+      assertThat(durableNames).contains("1.full");
     }
   }
 
