@@ -19,11 +19,6 @@ Two were tried:
 
 A starved node that blocks nothing is worse than one that lifts late and says `stale`. Both were taken out.
 
-## new-key-forgets-last-lift
-
-Seed 53 of the scenario `any-roster`, with 7 nodes, found it. A new key has no proof of a roster, so it counts saved certificates by the newest one. It keeps the older ones that do without the old key, and drops the rest.
-Taking over the old key's proof should cure it. That file also says which logs have been taken over, so it was not tried.
-
 ## stale-nodes-differ
 
 One node has shown a block without a certificate, and its deciding vote has since lost its weight. It meets a bare majority that never saw that vote. They agree only if it ends the block, or they begin it.

@@ -39,8 +39,8 @@
 | [restart-unmarks-waiting-lift](bugs/restart-unmarks-waiting-lift.md) | the rule on marks | A restart began the 4 s anew |
 | [heal-ends-read-early](bugs/heal-ends-read-early.md) | `check.py large-retirement` | A poll mixed two answers of one seat |
 | [inherited-block-stops-mesh](bugs/inherited-block-stops-mesh.md) | the scenario `any-roster` | Its holders were too few to certify it, and too many to do without |
-| bare-majority-keeps-lifted-block | seed 930703 at 7 seats, at `63a239a8` | Only a fresh node ends a block early, even on a certified clear. The judge once excused this, and no longer does |
-| absent-node-unmarks-lift | the rule on marks | Only the clears show that a lift waits, and they expire. The simulator lets that one case pass, under this id |
+| [bare-majority-keeps-lifted-block](bugs/bare-majority-keeps-lifted-block.md) | seed 930703 at 7 seats, at `63a239a8` | Only a fresh node ends a block early, even on a certified clear. The judge once excused this, and no longer does |
+| [absent-node-unmarks-lift](bugs/absent-node-unmarks-lift.md) | the rule on marks | Only the clears show that a lift waits, and they expire. The simulator let that one case pass, until it was fixed |
 | [ring-certifies-nothing](bugs/ring-certifies-nothing.md) | `check.py ring`: all were `stale` for 79 s | Sweeps bring pages and heartbeats over any number of hops, but not claims. A claim that is fetched on its vouchers' word is counted, and never endorsed |
 | slow-receipts-stop-checks | a ported test | No spot check is made while storing is slow, and a witness whose receipt is needed decides that |
 

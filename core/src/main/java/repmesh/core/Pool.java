@@ -28,6 +28,7 @@ import repmesh.core.roster.Rules;
 import repmesh.core.status.Condition;
 import repmesh.core.table.Salt;
 import repmesh.core.table.SaltedSet;
+import repmesh.core.time.Doubt;
 import repmesh.core.time.MeshClock;
 
 /**
@@ -61,7 +62,7 @@ final class Pool implements Certification.Listener {
 
   private Condition condition = Condition.SYNCING;
   private long firstFreshUptimeMillis = Long.MAX_VALUE;
-  private long doubtedMillis;
+  private Doubt doubt = Doubt.NONE;
   private boolean hasCaughtUp;
   private boolean hasKnownTheTime;
   private boolean hasOwnVerdicts;
@@ -244,8 +245,8 @@ final class Pool implements Certification.Listener {
     } else if (!hasKnownTheTime) {
       guessed.addAll(changed);
     }
-    if (clock.doubt().gainedMillis() != doubtedMillis) {
-      doubtedMillis = clock.doubt().gainedMillis();
+    if (!clock.doubt().prolongsAs(doubt)) {
+      doubt = clock.doubt();
       changed.addAll(certification.certifiedPrefixes());
       if (hasKnownTheTime) {
         recalled.startOver();

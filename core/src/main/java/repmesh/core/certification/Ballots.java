@@ -123,13 +123,7 @@ final class Ballots {
 
   /** Takes a certificate that proves something new. Only then are its signatures checked. */
   boolean take(ClaimMessage.Certificate certificate, Predicate<Heartbeat> isGenuine) {
-    var ballot = new Ballot(certificate.claim(), clock.uptimeMillis(), membership::hasForked);
-    for (Heartbeat heartbeat : certificate.heartbeats()) {
-      Vote vote = heartbeat.sections().get(Sections.Tag.CERTIFICATION, Vote::read);
-      if (vote != null && membership.countsVoteOf(heartbeat)) {
-        ballot.add(heartbeat, vote, Integer.MAX_VALUE);
-      }
-    }
+    Ballot ballot = ballotOf(certificate);
     var proved = new ClaimRef(certificate.claim().id(), certified(ballot));
     if (proved.mask().isEmpty()
         || proves(proved)
@@ -139,6 +133,28 @@ final class Ballots {
     open(certificate.claim()).addAll(ballot);
     unsettled.add(proved.id());
     return true;
+  }
+
+  /** Holds the tip on the disk's word, and keeps its votes for a roster that is yet to be known. */
+  boolean holdUntilCounted(ClaimLog.SavedTip tip, Predicate<Heartbeat> isGenuine) {
+    if (tip.ref().mask().isEmpty()
+        || !tip.certificate().heartbeats().stream().allMatch(isGenuine)) {
+      return false;
+    }
+    Ballot ballot = open(tip.certificate().claim());
+    ballot.addAll(ballotOf(tip.certificate()));
+    return hold(ballot, (BitSet) tip.ref().mask().clone(), new TreeMap<>());
+  }
+
+  private Ballot ballotOf(ClaimMessage.Certificate certificate) {
+    var ballot = new Ballot(certificate.claim(), clock.uptimeMillis(), membership::hasForked);
+    for (Heartbeat heartbeat : certificate.heartbeats()) {
+      Vote vote = heartbeat.sections().get(Sections.Tag.CERTIFICATION, Vote::read);
+      if (vote != null && membership.countsVoteOf(heartbeat)) {
+        ballot.add(heartbeat, vote, Integer.MAX_VALUE);
+      }
+    }
+    return ballot;
   }
 
   void stage(Claim claim, boolean isOnDisk) {

@@ -109,6 +109,8 @@ final class CertifiedFindings {
       case Finding.Quorum quorum -> isNew(quorum);
       case Finding.Debt(int account, int level) ->
           level > Objects.requireNonNullElse(restated, debts).statedAt(turnMillis, account);
+      case Finding.WaitingLift(Prefix prefix, long millis) ->
+          millis > Math.max(of(prefix).waitingMillis(), of(prefix).clearMillis());
       case Finding.Progress(long millis) -> millis > progressMillis;
       case Finding.Confirmed confirmed -> outcomes.isNew(confirmed, turnMillis);
       case Finding.Rights counts -> rights.isNew(counts, turnMillis);
@@ -152,6 +154,8 @@ final class CertifiedFindings {
       }
       case Finding.Confirmed confirmed -> outcomes.certified(confirmed, turnMillis);
       case Finding.Rights counts -> rights.certified(counts, turnMillis);
+      case Finding.WaitingLift(Prefix prefix, long millis) ->
+          quorums.putAndMoveToLast(prefix, of(prefix).withWaitingLift(millis));
       case Finding.Unknown() -> {}
     }
   }
@@ -188,7 +192,8 @@ final class CertifiedFindings {
       QuorumTimes times = oldestFirst.next();
       // While its verdicts are in the evidence, they could be found again. And until the floor
       // has passed it, a doubt of the time may prolong its block.
-      long newestMillis = Math.max(times.attackMillis(), times.clearMillis());
+      long newestMillis =
+          Math.max(times.attackMillis(), Math.max(times.clearMillis(), times.waitingMillis()));
       if (Math.max(times.endMillis(), newestMillis + rules.spanMillis()) > progressMillis
           || newestMillis >= Math.min(keptFromMillis(), history.floorMillis())) {
         return;

@@ -35,6 +35,9 @@ public sealed interface Finding {
     }
   }
 
+  /** Clears of this time are a quorum that waits for silent seats. It only marks the block. */
+  record WaitingLift(Prefix prefix, long millis) implements Finding {}
+
   record Debt(int account, int level) implements Finding {}
 
   /** W seats have counted all that was in their reach by this time, so older evidence may go. */
@@ -84,6 +87,7 @@ public sealed interface Finding {
               new Period(in.integer(), in.flag()),
               in.upTo(Reporter.FIRST_GUEST),
               in.list(Reporter.FIRST_GUEST, ByteReader::integer));
+      case 6 -> new WaitingLift(Prefix.read(in), in.number());
       default -> new Unknown();
     };
   }
@@ -121,6 +125,11 @@ public sealed interface Finding {
         out.flag(period.isDay());
         out.number(firstSeat);
         out.list(counts, (count, each) -> each.number(count));
+      }
+      case WaitingLift(Prefix prefix, long millis) -> {
+        to.u8(6);
+        prefix.write(out);
+        out.number(millis);
       }
       case Unknown() -> to.u8(255);
     }

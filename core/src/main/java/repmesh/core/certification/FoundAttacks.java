@@ -146,6 +146,15 @@ public final class FoundAttacks {
     }
   }
 
+  /** Whether the present weights show no block, so that the node only stands by one for now. */
+  public boolean isLapsing(Prefix prefix) {
+    Found found = due.get(prefix);
+    return found != null
+        && found.lapsesAtMillis != Long.MAX_VALUE
+        && tallies.quorumMillis(prefix, Stance.ATTACK)
+            <= Math.max(NEVER, certified.of(prefix).clearMillis() - 1);
+  }
+
   /** The evidence has raised its alert. */
   void alerted(Prefix prefix, long quorumMillis) {
     if (tallies.isTooLateToFind(quorumMillis)) {

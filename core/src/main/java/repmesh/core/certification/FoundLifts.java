@@ -31,6 +31,9 @@ public final class FoundLifts {
   /** A log that takes longer to come in reach is waited for in vain. */
   private static final long USUAL_MILLIS = 2 * Timing.SPREAD_MILLIS;
 
+  /** Even if nobody bears them out, so few do not make a claim padded. */
+  private static final int WAITS_PER_CLAIM = 512;
+
   /** Why a quorum of clears lifts nothing yet: these shares of the seats could have outdone it. */
   public record Wait(long quorumMillis, double newerAccusers, double outOfReach) {}
 
@@ -64,6 +67,12 @@ public final class FoundLifts {
       this.seenMillis = nowMillis;
       this.foundMillis = nowMillis;
       this.sinceMillis = sinceMillis;
+    }
+
+    void test(long millis, long nowMillis) {
+      quorumMillis = millis;
+      seenMillis = nowMillis;
+      copy = null;
     }
   }
 
@@ -111,8 +120,11 @@ public final class FoundLifts {
   /** Whether clears may long have been a quorum, and only logs out of reach could outdo them. */
   public boolean awaitsSeats(Prefix prefix) {
     Lift lift = lifts.get(prefix);
-    return lift != null
-        && (clock.nowMillis() - lift.sinceMillis >= USUAL_MILLIS
+    return certified.of(prefix).hasWaitingLift() || (lift != null && awaitsSeats(lift));
+  }
+
+  private boolean awaitsSeats(Lift lift) {
+    return (clock.nowMillis() - lift.sinceMillis >= USUAL_MILLIS
             || tallies.wasOutOfTouchSince(lift.sinceMillis))
         && lift.newerAccusers < tallies.weights().findBar();
   }
@@ -124,14 +136,17 @@ public final class FoundLifts {
       return;
     }
     long certifiedMillis = certified.of(prefix).clearMillis();
-    if (quorumMillis <= certifiedMillis
-        || tallies.isTooLateToFind(quorumMillis)
-        || tallies.isOfALaterRoster(prefix, Stance.CLEAR, quorumMillis, 0)) {
+    if (quorumMillis <= certifiedMillis || !mayCount(prefix, quorumMillis)) {
       drop(prefix, Math.max(quorumMillis, certifiedMillis));
     } else {
       lifts.putAndMoveToFirst(
           prefix, new Lift(quorumMillis, clock.nowMillis(), tallies.talliedMillis()));
     }
+  }
+
+  private boolean mayCount(Prefix prefix, long quorumMillis) {
+    return !tallies.isTooLateToFind(quorumMillis)
+        && !tallies.isOfALaterRoster(prefix, Stance.CLEAR, quorumMillis, 0);
   }
 
   /** A clear quorum of the prefix has been certified. A newer one starts again from its alert. */
@@ -199,6 +214,27 @@ public final class FoundLifts {
         && Math.max(attackMillis(prefix), attacks.waitingMillis(prefix)) < quorumMillis;
   }
 
+  /**
+   * Seats can differ for good on which logs are in reach, but not on the clears. So a lift that has
+   * no certificate in the usual time gets one for its wait, which also tells nodes that lack the
+   * clears.
+   */
+  Stream<Finding> waitsToClaim() {
+    return lifts.entrySet().stream()
+        .filter(each -> isOverdue(each.getValue()) && !isLiftedOrMarked(each.getKey()))
+        .limit(WAITS_PER_CLAIM)
+        .map(each -> new Finding.WaitingLift(each.getKey(), each.getValue().quorumMillis));
+  }
+
+  boolean bearsOutWait(Prefix prefix, long quorumMillis) {
+    Lift lift = lifts.get(prefix);
+    return lift != null && quorumMillis <= lift.quorumMillis && isOverdue(lift);
+  }
+
+  private boolean isOverdue(Lift lift) {
+    return clock.nowMillis() - lift.foundMillis >= USUAL_MILLIS;
+  }
+
   /** Since when some lift has been ready for a claim, or {@link Long#MAX_VALUE}. */
   long oldestProvenMillis() {
     return lifts.values().stream()
@@ -221,8 +257,8 @@ public final class FoundLifts {
     for (Map.Entry<Prefix, Lift> each : lifts.entrySet()) {
       Lift lift = each.getValue();
       if (lift.sinceMillis < settledMillis
-          && (lift.foundMillis > usualMillis || isOwed(lift, room))
-          && !isLifted(each.getKey())) {
+          && (!isOverdue(lift) || isOwed(lift, room))
+          && !isLiftedOrMarked(each.getKey())) {
         settledMillis = lift.sinceMillis;
       }
     }
@@ -245,9 +281,9 @@ public final class FoundLifts {
   }
 
   /** Newer clears then change no answer, until a newer attack holds the watermark back itself. */
-  private boolean isLifted(Prefix prefix) {
+  private boolean isLiftedOrMarked(Prefix prefix) {
     QuorumTimes times = certified.of(prefix);
-    return times.clearMillis() > times.attackMillis();
+    return times.clearMillis() > times.attackMillis() || times.hasWaitingLift();
   }
 
   private void review(Prefix prefix, Lift lift) {
@@ -255,6 +291,14 @@ public final class FoundLifts {
     long newestMillis =
         Math.max(tallies.quorumMillis(prefix, Stance.CLEAR), copiedMillis(prefix, lift));
     long toBeatMillis = Math.max(attackMillis(prefix), certified.of(prefix).clearMillis());
+    // Other weights have made the quorum older. It has waited all the same.
+    if (newestMillis < lift.quorumMillis
+        && newestMillis > toBeatMillis
+        && mayCount(prefix, newestMillis)) {
+      lift.test(newestMillis, nowMillis);
+      lift.provenMillis = NEVER;
+      lift.provenAtMillis = Long.MAX_VALUE;
+    }
     if (newestMillis < lift.quorumMillis
         || toBeatMillis >= (lift.provenMillis == NEVER ? lift.quorumMillis : lift.provenMillis)) {
       drop(prefix, toBeatMillis);
@@ -277,12 +321,10 @@ public final class FoundLifts {
     }
     if (newestMillis > lift.quorumMillis
         && (!mayBeOutdone || nowMillis - lift.seenMillis > USUAL_MILLIS)) {
-      lift.quorumMillis = newestMillis;
-      lift.seenMillis = nowMillis;
-      lift.copy = null;
+      lift.test(newestMillis, nowMillis);
     }
     lift.snapshot =
-        lift.copy == null && awaitsSeats(prefix) && certified.of(prefix).blocks(nowMillis)
+        lift.copy == null && certified.of(prefix).blocks(nowMillis)
             ? evidenceOf(prefix, lift)
             : null;
   }

@@ -36,10 +36,15 @@ public final class Freshness {
 
   private final long startedUptimeMillis;
   private long touchMillis = NEVER;
+  private long touchedMostMillis = NEVER;
   private long sweptMillis = NEVER;
   private long heardMillis = NEVER;
   private long heardMostMillis = NEVER;
   private long minorityMillis = NEVER;
+
+  /** The last moment at which it lacked claims or pages that most seats had lately named. */
+  private long lackedMostMillis = Long.MAX_VALUE;
+
   private long watermarkMillis = NEVER;
   private long meshWatermarkMillis = NEVER;
   private long partialWatermarkMillis = NEVER;
@@ -84,6 +89,14 @@ public final class Freshness {
   /** Since it came in touch with W seats it has swept once, so it has the evidence in its reach. */
   public boolean isWhole() {
     return sweptMillis > joinedMillis && isRecent(touchMillis);
+  }
+
+  /** The same as {@link #isWhole}, of a bare majority. */
+  public boolean hasWhatMostHave() {
+    // Heartbeats from before it joined may be the last words of seats that have left.
+    return Math.min(sweptMillis, touchedMostMillis) > lackedMostMillis
+        && isRecent(touchedMostMillis)
+        && !lacksHistory;
   }
 
   /** Whether it may lack a verdict that is 10 s old. Others' certificates can keep it fresh. */
@@ -180,16 +193,19 @@ public final class Freshness {
     if (!isRecent(touchMillis)) {
       joinedMillis = clock.nowMillis();
     }
+    if (!isRecent(Math.max(touchMillis, touchedMostMillis))) {
+      lackedMostMillis = clock.nowMillis();
+    }
     if (!isRecent(heardMillis)
         && clock.uptimeMillis() - startedUptimeMillis > Timing.PROMISE_MILLIS) {
       aloneMillis = clock.nowMillis();
     }
-    touchMillis =
-        reachedByWide(seat -> Math.min(votes.metMillis(seat), gossip.heardUntilMillis(seat)));
+    touchMillis = reachedByWide(this::heldMillis);
     heardMillis = reachedByWide(votes::stampMillis);
     if (clock.nowMillis() - heardMillis > Timing.SPREAD_MILLIS) {
       Roster roster = membership.inForce();
       heardMostMillis = Quorums.reachedBy(Quorums.majority(roster), roster, votes::stampMillis);
+      touchedMostMillis = Quorums.reachedBy(Quorums.majority(roster), roster, this::heldMillis);
     }
     sweptMillis = Math.max(sweptMillis, Math.min(gossip.sweptMillis(), claimsSweptMillis));
     // Or a lone neighbour could end a cut with the last words of seats that have just left.
@@ -220,6 +236,7 @@ public final class Freshness {
   /** The history has been emptied. */
   void startOver() {
     touchMillis = NEVER;
+    touchedMostMillis = NEVER;
     watermarkMillis = NEVER;
     meshWatermarkMillis = NEVER;
     partialWatermarkMillis = NEVER;
@@ -245,6 +262,11 @@ public final class Freshness {
         });
     long ownMillis = Math.min(watermarkMillis, gossip.ends().gaplessUntilMillis());
     stayedFreshMillis = Math.max(stayedFreshMillis, Math.min(ownMillis, wideMillis));
+  }
+
+  /** This node holds the claims and pages that the seat named then. */
+  private long heldMillis(int seat) {
+    return Math.min(votes.metMillis(seat), gossip.heardUntilMillis(seat));
   }
 
   private long honestLeadMillis() {

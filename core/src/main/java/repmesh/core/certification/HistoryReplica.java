@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Machine;
 import repmesh.core.host.Peers;
@@ -35,8 +36,11 @@ final class HistoryReplica {
 
   private final VoteReader reader = new VoteReader();
 
-  /** The seats whose certificates the history was last known to rest on. */
-  private Roster countedBy;
+  /**
+   * The seats whose certificates the history was last known to rest on. Null while it rests on the
+   * disk's word.
+   */
+  private @Nullable Roster countedBy;
 
   /** The tips of emptied histories. They stay on disk until a history with progress is there. */
   private final List<ClaimRef> inherited = new ArrayList<>();
@@ -80,12 +84,20 @@ final class HistoryReplica {
     log.replay(claim -> ballots.stage(claim, true));
     inherited.addAll(log.loadInherited());
     List<ClaimLog.SavedTip> tips = log.loadTips();
+    Predicate<Heartbeat> isGenuine =
+        heartbeat -> heartbeat.signed().isGenuine(membership.directory(), signatures);
     for (ClaimLog.SavedTip tip : tips) {
       ballots.stage(tip.certificate().claim(), history.find(tip.ref().id()) != null);
-      ballots.take(
-          tip.certificate(),
-          heartbeat -> heartbeat.signed().isGenuine(membership.directory(), signatures));
+      ballots.take(tip.certificate(), isGenuine);
       ballots.settle();
+    }
+    // They may need the key that this one replaces. Until a roster is proved, no vote of it counts.
+    if (hasProgress.getAsBoolean() && membership.term() == 0) {
+      for (ClaimLog.SavedTip tip : tips) {
+        if (!history.holds(tip.ref()) && ballots.holdUntilCounted(tip, isGenuine)) {
+          countedBy = null;
+        }
+      }
     }
     saved = log.copiesAgree() ? toSave() : null;
     save();
@@ -164,12 +176,12 @@ final class HistoryReplica {
    * Tells whether the history had to be emptied for that.
    */
   boolean recountIfNeeded() {
-    if (membership.outgoing() != null) {
+    if (membership.outgoing() != null || (countedBy == null && membership.term() == 0)) {
       return false;
     }
     Roster before = countedBy;
     countedBy = membership.inForce();
-    if (before.hasTheSeatsOf(countedBy)) {
+    if (before != null && before.hasTheSeatsOf(countedBy)) {
       return false;
     }
     boolean isNeeded = !ballots.certifyEveryTip();
@@ -217,7 +229,7 @@ final class HistoryReplica {
 
   void save() {
     Saved next = toSave();
-    if (next.tips.isEmpty() || next.equals(saved)) {
+    if (next.tips.isEmpty() || next.equals(saved) || countedBy == null) {
       return;
     }
     // A certificate grows with the mesh, and so do the odds that another node has just saved it.

@@ -81,7 +81,9 @@ final class OwnFindings {
     boolean awaitsWeights = awaitsWeights(turnMillis);
     return Stream.concat(
             Stream.concat(few, attacks.toClaim()),
-            Stream.concat(inherited.toClaim(turnMillis), recorded.toClaim()))
+            Stream.concat(
+                Stream.concat(inherited.toClaim(turnMillis), recorded.toClaim()),
+                lifts.waitsToClaim()))
         .filter(finding -> !(awaitsWeights && finding instanceof Finding.Quorum))
         .limit(Claim.MAX_FINDINGS)
         .toList();
@@ -102,7 +104,8 @@ final class OwnFindings {
         || (finding instanceof Finding.Confirmed confirmed
             && !certified.outcomes().holds(confirmed)
             && !certified.isNew(finding, turnMillis))
-        || (finding instanceof Finding.Quorum quorum && !attacks.hasRightSpan(quorum))
+        || (finding instanceof Finding.Quorum quorum
+            && (quorum.millis() == Timing.NEVER || !attacks.hasRightSpan(quorum)))
         || (!inherited.isEmpty()
             && finding instanceof Finding.Quorum(Stance stance, Prefix prefix, long millis, _)
             && millis > inherited.millisOf(prefix, stance)
@@ -123,6 +126,7 @@ final class OwnFindings {
               && isProgressDue(turnMillis);
       case Finding.Confirmed confirmed -> certified.outcomes().bearsOut(confirmed, turnMillis);
       case Finding.Rights counts -> certified.rights().bearsOut(counts);
+      case Finding.WaitingLift(Prefix prefix, long millis) -> lifts.bearsOutWait(prefix, millis);
       case Finding.Unknown() -> false;
     };
   }

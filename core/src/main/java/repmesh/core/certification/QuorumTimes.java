@@ -6,10 +6,12 @@ import static repmesh.core.host.Timing.NEVER;
  * What is certified of a prefix. The order in which its quorums come makes no difference.
  *
  * @param longest the attack that ends last. It is the newest, unless the rules were shortened
+ * @param waitingMillis the newest quorum of clears that is known to have waited
  * @param sinceMillis the turn of the claim that last made it a block
  */
-public record QuorumTimes(Attack newest, Attack longest, long clearMillis, long sinceMillis) {
-  static final QuorumTimes NONE = new QuorumTimes(Attack.NONE, Attack.NONE, NEVER, NEVER);
+public record QuorumTimes(
+    Attack newest, Attack longest, long clearMillis, long waitingMillis, long sinceMillis) {
+  static final QuorumTimes NONE = new QuorumTimes(Attack.NONE, Attack.NONE, NEVER, NEVER, NEVER);
 
   /** An attack quorum's time, and when its block ends by the rules of that time. */
   public record Attack(long millis, long endMillis) {
@@ -38,8 +40,17 @@ public record QuorumTimes(Attack newest, Attack longest, long clearMillis, long 
     return blocksWith(attackMillis(), endMillis(), nowMillis);
   }
 
+  /** Whether clears wait that are newer than all that is certified. */
+  boolean hasWaitingLift() {
+    return waitingMillis > Math.max(attackMillis(), clearMillis);
+  }
+
   QuorumTimes withClear(long millis) {
-    return new QuorumTimes(newest, longest, millis, sinceMillis);
+    return new QuorumTimes(newest, longest, millis, waitingMillis, sinceMillis);
+  }
+
+  QuorumTimes withWaitingLift(long millis) {
+    return new QuorumTimes(newest, longest, clearMillis, millis, sinceMillis);
   }
 
   QuorumTimes with(Attack attack, long turnMillis) {
@@ -47,6 +58,7 @@ public record QuorumTimes(Attack newest, Attack longest, long clearMillis, long 
         attack.millis >= newest.millis ? attack : newest,
         attack.endMillis >= longest.endMillis ? attack : longest,
         clearMillis,
+        waitingMillis,
         blocks(turnMillis) ? sinceMillis : turnMillis);
   }
 }

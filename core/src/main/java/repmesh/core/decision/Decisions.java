@@ -161,8 +161,8 @@ public final class Decisions {
   }
 
   /**
-   * Whether the prefix's block or policy may be over. Its answer is then stale, even at a fresh
-   * node.
+   * Whether the prefix's block or policy may be over, or its watch may not be. Its answer is then
+   * stale, even at a fresh node.
    */
   public boolean isInDoubt(Prefix prefix) {
     PooledBlocks.Shown shown = pooled.get(prefix);
@@ -180,7 +180,17 @@ public final class Decisions {
                     own.stampMillis(),
                     clock.doubt().latestMillis(own.stampMillis()) + rules.lifeMillis(),
                     clock.nowMillis()))
+        || (shown == null && own == null && mayLackSupport() && !isOverridden(prefix))
         || doubtedPolicy.covers(prefix);
+  }
+
+  /** Whether verdicts may have expired only by an outage that clocks deny. */
+  public boolean mayLackSupport() {
+    return clock.doubt().mayHaveCutShort(rules.lifeMillis(), clock.nowMillis());
+  }
+
+  private boolean isOverridden(Prefix prefix) {
+    return allowlist.covers(prefix) || denied.containsKey(prefix);
   }
 
   /** The block of exactly this prefix that rests on a quorum, whatever the allowlist says. */

@@ -19,7 +19,10 @@ import repmesh.core.table.SaltedSet;
 import repmesh.core.time.Doubt;
 import repmesh.core.time.MeshClock;
 
-/** The blocks that rest on a quorum, certified or found here. Only a fresh node ends one early. */
+/**
+ * The blocks that rest on a quorum, certified or found here. Only a node that has caught up ends
+ * one early.
+ */
 final class PooledBlocks {
   /** As long as promise 2 leaves, after the verdicts have spread and before a client has asked. */
   private static final long PATIENCE_MILLIS = Timing.PROMISE_MILLIS - Timing.SPREAD_MILLIS - 1_000;
@@ -94,9 +97,14 @@ final class PooledBlocks {
     return new Block(shown.prefix, shown.sinceMillis, shown.endMillis);
   }
 
-  /** Those to review because time has passed, or because the node is fresh. */
+  /** Those to review because time has passed, or because the node has caught up. */
   List<Prefix> dueForReview(long nowMillis) {
-    var due = new ArrayList<>(certification.freshness().isFresh() ? doubted : Set.<Prefix>of());
+    var due = new ArrayList<Prefix>();
+    if (certification.freshness().isFresh()) {
+      due.addAll(doubted);
+    } else if (certification.freshness().hasWhatMostHave()) {
+      doubted.stream().filter(prefix -> isCleared(blocks.get(prefix))).forEach(due::add);
+    }
     // One that awaits a certificate may have newer verdicts, and must not drop off the list first.
     blocks.endingBy(nowMillis + 2 * Timing.TICK_MILLIS).stream()
         .filter(shown ->
@@ -161,7 +169,10 @@ final class PooledBlocks {
         before != null
             ? before
             : new Shown(prefix, ownMillis, ownEndMillis, own.foundMillis(), Basis.FOUND);
-    Basis basis = shown.isLocal() && isOverdue(shown, nowMillis) ? Basis.OVERDUE : shown.basis;
+    Basis basis =
+        shown.isLocal() && isOverdue(shown, nowMillis) && !certification.attacks().isLapsing(prefix)
+            ? Basis.OVERDUE
+            : shown.basis;
     if (basis == Basis.OVERDUE && !certification.mayHaveForgotten()) {
       certification.attacks().announced(prefix);
     }
@@ -171,10 +182,16 @@ final class PooledBlocks {
   /** Without a clear, the node must have looked for the quorum in whole evidence. */
   private boolean mayEnd(Shown shown, long nowMillis, boolean isTallied) {
     Freshness freshness = certification.freshness();
-    boolean isCleared = shown.quorumMillis < certification.certified(shown.prefix).clearMillis();
+    boolean isCleared = isCleared(shown);
     return shown.isLocal()
         || nowMillis >= shown.endMillis
+        || (isCleared && isTallied && freshness.hasWhatMostHave())
         || (freshness.isFresh() && (isCleared || (freshness.isWhole() && isTallied)));
+  }
+
+  private boolean isCleared(@Nullable Shown shown) {
+    return shown != null
+        && shown.quorumMillis < certification.certified(shown.prefix).clearMillis();
   }
 
   private boolean lacksWeights() {

@@ -232,8 +232,7 @@ public final class Policy {
     if (replica.hasNews()
         || clock.nowMillis() >= reviewAtMillis
         || clock.isKnown() != wasTimeKnown
-        || clock.doubt().sinceMillis() != reviewedDoubt.sinceMillis()
-        || clock.doubt().gainedMillis() != reviewedDoubt.gainedMillis()
+        || !clock.doubt().prolongsAs(reviewedDoubt)
         || !membership.newest().equals(reviewedRoster)) {
       review();
     }

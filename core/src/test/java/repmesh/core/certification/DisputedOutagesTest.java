@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.core.certification.Story.TARGET;
 
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -101,6 +102,62 @@ class DisputedOutagesTest {
     assertThat(own.stateOf(Story.prefix(1))).isEqualTo(State.NONE);
     story.mesh.run(MINUTE);
     assertThat(own.stateOf(Story.prefix(2))).isEqualTo(State.NONE);
+  }
+
+  @Test
+  void aWatchThatTheSkippedTimeHasEndedIsInDoubtForALife() {
+    story.say(Kind.ATTACK, Story.prefix(1), 6, 7);
+    startOnFourFastClocks();
+    Predicate<TestNode> doubts = node -> node.core().decisions().isInDoubt(Story.prefix(1));
+
+    story.always(20_000, doubts.and(node -> node.core().decisions().mayLackSupport()));
+    story.mesh.run(20_000);
+
+    assertThat(story.honest())
+        .noneMatch(doubts)
+        .noneMatch(node -> node.core().decisions().mayLackSupport());
+  }
+
+  @Test
+  void aSecondOutageRevivesNoBlockThatEndedBetweenTheTwo() {
+    startOnFourFastClocks();
+    story.say(Kind.ATTACK, Story.prefix(1), 0, 2);
+    story.mesh.run(FIVE_MINUTES.spanMillis() + 5_000);
+    story.mesh.nodes().forEach(TestNode::kill);
+    story.mesh.run(2 * MINUTE);
+
+    nodes(0, 4).forEach(TestNode::start);
+    story.mesh.run(15_000);
+    nodes(4, 7).forEach(TestNode::start);
+
+    story.always(MINUTE, node -> node.stateOf(Story.prefix(1)) == State.NONE);
+  }
+
+  @Test
+  void norDoesASecondLeapShortenOneThatLasts() {
+    startOnFourFastClocks();
+    long endMillis = story.mesh.nowMillis() + FIVE_MINUTES.spanMillis();
+
+    startOnFourFastClocks();
+
+    story.always(
+        endMillis - story.mesh.nowMillis() - 1_000, it -> Story.isFresh(it) && Story.blocks(it));
+  }
+
+  @Test
+  void seatsThatLoseBothFoldersAndStartBeforeTheLastCertificateAreNotFreshWithoutIt() {
+    story.mesh.run(2 * MINUTE);
+    blockAndStopFor(0);
+    for (TestNode node : nodes(0, 6)) {
+      node.data().wipe();
+      node.besideKey().wipe();
+      node.stepClock(-MINUTE);
+    }
+
+    story.mesh.nodes().forEach(TestNode::start);
+
+    story.always(2 * MINUTE, Story::blocksIfFresh);
+    assertThat(story.honest()).allMatch(Story::isFresh);
   }
 
   @Test

@@ -109,4 +109,21 @@ class LateForksTest {
         Liar.all(claim).mask(),
         0);
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aQuorumThatAForkHasTakenAwayDoesNotTurnIntoABlockAsItLapses(boolean anOlderOneStays) {
+    var story = new Story(7, 1);
+    Liar liar = story.capture(6);
+    story.mesh.loseAll(MessageType.CLAIM);
+    story.say(Kind.ATTACK, TARGET, 0, anOlderOneStays ? 1 : 0);
+    story.say(Kind.ATTACK, TARGET, 1, 2);
+    liar.show(_ -> true, story.mesh.nowMillis(), Story.verdict(Kind.ATTACK, TARGET));
+    story.mesh.run(6_000);
+
+    liar.show(_ -> true, story.mesh.nowMillis(), Story.verdict(Kind.ATTACK, Story.prefix(1)));
+    story.mesh.run(1_500);
+
+    story.always(10_000, node -> Story.blocks(node) == anOlderOneStays);
+  }
 }

@@ -6,6 +6,7 @@ import static repmesh.core.certification.Story.TARGET;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.decision.state.State;
 import repmesh.core.host.Timing;
@@ -13,6 +14,7 @@ import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.testing.Bursts;
 import repmesh.core.testing.TestNode;
+import repmesh.core.wire.MessageType;
 import repmesh.testing.KnownBug;
 
 /** Lifts that wait for silent seats, or that a node hears of late. */
@@ -30,7 +32,6 @@ class LateLiftsTest {
   }
 
   @Test
-  @KnownBug("absent-node-unmarks-lift")
   void norAtANodeThatWasAwayUntilTheClearsHadExpired() {
     Story story = clearWithTheAccusersAway();
     story.mesh.run(780_000);
@@ -39,7 +40,33 @@ class LateLiftsTest {
     node.start();
     story.mesh.run(20_000);
 
+    assertThat(Story.isFresh(node)).isTrue();
     assertThat(Story.isSure(node) && Story.blocks(node)).isFalse();
+  }
+
+  @Test
+  void aNewerAttackEndsThatMark() {
+    Story story = clearWithTheAccusersAway();
+    story.mesh.run(20_000);
+
+    story.say(Kind.ATTACK, TARGET, 3, 6);
+
+    story.await(node -> Story.isSure(node) && Story.blocks(node));
+  }
+
+  @Test
+  void liarsCannotMarkABlockThatNoQuorumHasCleared() {
+    var story = new Story(11, 3);
+    story.block(0, 3);
+    story.say(Kind.CLEAR, TARGET, 3, 5);
+    List<Liar> liars = List.of(story.capture(9), story.capture(10));
+    var lie = new Finding.WaitingLift(TARGET, story.mesh.nowMillis() - 200);
+
+    Claim claim = liars.getFirst().claimInTurn(Timing.NEVER, List.of(), lie);
+    List<ClaimRef> refs = List.of(Liar.all(claim));
+    liars.forEach(liar -> liar.vote(_ -> true, new Vote(Timing.NEVER, refs, refs, refs)));
+
+    story.always(15_000, Story::isSure);
   }
 
   @Test
@@ -62,6 +89,23 @@ class LateLiftsTest {
   }
 
   @Test
+  void norWhenAForkMovesTheClearsTimeBeforeTheirWaitIsCertified() {
+    var story = new Story(11, 3);
+    story.block(7, 10);
+    story.mesh.nodes().subList(7, 10).forEach(TestNode::kill);
+    Liar liar = story.capture(10);
+    story.mesh.loseAll(MessageType.CLAIM);
+    story.say(Kind.CLEAR, TARGET, 0, 1);
+    liar.show(_ -> true, story.mesh.nowMillis(), Story.verdict(Kind.CLEAR, TARGET));
+    story.say(Kind.CLEAR, TARGET, 1, 3);
+    story.mesh.run(Timing.PROMISE_MILLIS);
+
+    liar.show(_ -> true, story.mesh.nowMillis(), Story.verdict(Kind.CLEAR, Story.prefix(1)));
+
+    story.always(5_000, node -> Story.isFresh(node) && !Story.isSure(node));
+  }
+
+  @Test
   void norJustAfterARestart() {
     Story story = clearWithTheAccusersAway();
     story.mesh.node(7).start();
@@ -80,20 +124,59 @@ class LateLiftsTest {
 
   @ParameterizedTest
   @ValueSource(ints = {4, 5})
-  @KnownBug(value = "bare-majority-keeps-lifted-block", cases = "5")
   void aNodeThatMissedALiftTakesItFromAMajority(int dead) {
-    var story = new Story(11, 3);
-    story.block(0, 3);
-    story.mesh.cut(seat -> seat == 10);
-    story.mesh.run(12_000);
-    story.say(Kind.CLEAR, TARGET, 0, 6);
-    story.mesh.run(Timing.PROMISE_MILLIS);
+    Story story = liftWithoutTheLastSeat();
     story.mesh.nodes().subList(0, dead).forEach(TestNode::kill);
     story.mesh.run(12_000);
 
     story.mesh.heal();
 
     story.await(node -> !Story.blocks(node));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 5", "true, 5", "false, 300", "true, 300"})
+  void butNotForAMomentIfTheyHaveBlockedAgain(boolean isCertified, int delayMillis) {
+    Story story = liftWithoutTheLastSeat();
+    story.mesh.nodes().subList(0, isCertified ? 0 : 5).forEach(TestNode::kill);
+    story.say(Kind.ATTACK, TARGET, 6, 9);
+    story.mesh.run(3_000);
+    story.mesh.nodes().subList(0, 5).forEach(TestNode::kill);
+    story.mesh.delay(delayMillis);
+    story.mesh.run(30_000);
+
+    story.mesh.heal();
+    story.mesh.run(20_000);
+
+    assertThat(story.honest()).allMatch(Story::blocks);
+    assertThat(story.unblocked()).doesNotContain(10);
+  }
+
+  @Test
+  void norIfItHasItselfSeenTheBlockRenewedSince() {
+    var story = new Story(11, 3);
+    story.block(0, 3);
+    story.mesh.cut(seat -> seat >= 8);
+    story.mesh.run(12_000);
+    story.say(Kind.CLEAR, TARGET, 0, 6);
+    story.mesh.run(Timing.PROMISE_MILLIS);
+    story.say(Kind.ATTACK, TARGET, 8, 11);
+    List.of(0, 1, 2, 8, 9).forEach(seat -> story.mesh.node(seat).kill());
+
+    story.mesh.heal();
+    story.mesh.run(30_000);
+
+    assertThat(story.unblocked()).contains(3).doesNotContain(10);
+  }
+
+  @Test
+  void norFromAMinorityWhichMayHaveMissedTheNextBlock() {
+    Story story = liftWithoutTheLastSeat();
+
+    story.mesh.cut(seat -> seat >= 6);
+    story.mesh.run(30_000);
+
+    assertThat(story.unblocked()).doesNotContain(10);
   }
 
   @ParameterizedTest
@@ -173,6 +256,16 @@ class LateLiftsTest {
     story.mesh.nodes().subList(7, 11).forEach(TestNode::start);
 
     story.await(node -> Story.isFresh(node) && !Story.blocks(node));
+  }
+
+  private static Story liftWithoutTheLastSeat() {
+    var story = new Story(11, 3);
+    story.block(0, 3);
+    story.mesh.cut(seat -> seat == 10);
+    story.mesh.run(12_000);
+    story.say(Kind.CLEAR, TARGET, 0, 6);
+    story.mesh.run(Timing.PROMISE_MILLIS);
+    return story;
   }
 
   private static Story clearWithTheAccusersAway() {

@@ -15,6 +15,7 @@ import repmesh.core.decision.state.State;
 import repmesh.core.evidence.Stance;
 import repmesh.core.gossip.GossipMessage;
 import repmesh.core.gossip.Item;
+import repmesh.core.host.Timing;
 import repmesh.core.log.Heartbeat;
 import repmesh.core.log.Sections;
 import repmesh.core.log.entry.Category;
@@ -117,6 +118,16 @@ class LiarsTest {
 
     liars.get(2).claimInTurn(NEVER, List.of(), truth);
     story.await(node -> node.stateOf(edge) == State.BLOCK);
+  }
+
+  @Test
+  void nobodyVouchesForAQuorumOfNoTime() {
+    var story = new Story(7, 1);
+    var lie = new Finding.Quorum(Stance.ATTACK, TARGET, Timing.NEVER);
+
+    Claim claim = story.capture(6).claimInTurn(Timing.NEVER, List.of(), lie);
+
+    story.always(3_000, node -> Ring.voteOf(node).maskFor(claim.id()) == null);
   }
 
   @Test

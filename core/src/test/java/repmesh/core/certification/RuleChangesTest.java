@@ -205,6 +205,55 @@ class RuleChangesTest {
     assertThat(story.honest()).allMatch(Story::isFresh).map(Story::blocks).containsOnly(isAccused);
   }
 
+  @Test
+  void norOneThatWasFoundJustBeforeAllStopped() {
+    var story = new Story(11, 3);
+    story.block(8, 11);
+    story.mesh.nodes().subList(7, 11).forEach(TestNode::kill);
+    change(story, new Rules(0.21, 60_000, 3_600_000), 0);
+    Bursts.post(story.mesh, Kind.CLEAR, Entry.CERTAIN, List.of(TARGET), 0, 1);
+    story.mesh.run(100_000);
+    story.say(Kind.CLEAR, TARGET, 2, 3);
+    story.mesh.run(1_000);
+
+    story.honest().forEach(TestNode::kill);
+    story.mesh.nodes().forEach(TestNode::start);
+
+    story.await(node -> Story.isFresh(node) && !Story.blocks(node));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHigherThresholdLosesNoRenewalThatWaits(boolean allAtOnce) {
+    var story = new Story(5, 1);
+    List<Prefix> prefixes = Bursts.prefixes(0, 4_000);
+    Bursts.post(story.mesh, Kind.ATTACK, 60, prefixes, 0, 1);
+    story.mesh.run(20_000);
+    story.publish(story.mesh.founders().roster().set(Map.of("threshold", List.of("0.3"))));
+    story.mesh.startWith(new Rules(0.3, 600_000, 3_600_000));
+    story.mesh.run(20_000);
+    long endMillis = story.mesh.nowMillis() + Rules.DEFAULT.spanMillis();
+    Bursts.post(story.mesh, Kind.ATTACK, 60, prefixes, 0, 1);
+
+    for (TestNode node : story.honest()) {
+      node.core().checkpoint();
+      node.kill();
+      node.start();
+      if (!allAtOnce) {
+        story.awaitReady();
+      }
+    }
+    story.mesh.run(45_000);
+
+    assertThat(story.honest())
+        .allMatch(Story::isFresh)
+        .map(node ->
+            node.core().decisions().blocks().stream()
+                .filter(block -> block.untilMillis() > endMillis - 2_000)
+                .count())
+        .containsOnly(4_000L);
+  }
+
   private static Story blockAndChange(Rules before, Rules after, int restarts) {
     var story = new Story(5, 1, before);
     story.block(0, 2);

@@ -9,7 +9,6 @@ import repmesh.core.roster.Roster;
 import repmesh.core.testing.MemoryFolder;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
-import repmesh.testing.KnownBug;
 
 /** Of 5 seats, 3 are a wide majority. Seat 2 is all that two of those have in common. */
 class SavedHistoryTest {
@@ -28,8 +27,32 @@ class SavedHistoryTest {
   }
 
   @Test
-  @KnownBug("new-key-forgets-last-lift")
   void aNewKeyThatStartsInACutHasTheLiftThatTheOldOneSigned() {
+    TestNode successor = liftAndStartANewKeyInACut();
+
+    story.always(15_000, node -> !Story.blocks(node) && !Story.isFresh(successor));
+  }
+
+  @Test
+  void andKeepsItThroughRestartsAndTheHeal() {
+    TestNode successor = liftAndStartANewKeyInACut();
+    for (int i = 0; i < 4; i++) {
+      story.always(12_000, node -> !Story.enforces(node));
+      successor.kill();
+      successor.start();
+    }
+    story.always(12_000, node -> !Story.enforces(node));
+
+    story.publish(successor.core().roster().roster());
+    story.mesh.heal();
+    story.always(15_000, node -> !Story.enforces(node));
+    away.forEach(TestNode::start);
+
+    story.always(20_000, node -> !Story.enforces(node));
+    story.await(Story::isFresh);
+  }
+
+  private TestNode liftAndStartANewKeyInACut() {
     shared.kill();
     story.block(0, 2);
     story.mesh.run(15_000);
@@ -46,8 +69,7 @@ class SavedHistoryTest {
     TestNode successor = story.mesh.add(5, TestMesh.sign(next), null);
     successor.takeOverMachineOf(shared);
     successor.start();
-
-    story.always(15_000, node -> !Story.blocks(node));
+    return successor;
   }
 
   private void replaceTheSharedSeat(MemoryFolder.Content data) {

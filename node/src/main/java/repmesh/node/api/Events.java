@@ -61,7 +61,7 @@ public final class Events {
   }
 
   public synchronized void changed(Prefix prefix, State from, State to) {
-    boolean stale = isStale() || (to == State.BLOCK && isInDoubt.test(prefix));
+    boolean stale = isStale() || isInDoubt.test(prefix);
     var change = new Change(prefix, from, to, stale, clock.getAsLong());
     ring.add(change);
     prefixesByState[from.ordinal()]--;
@@ -74,7 +74,7 @@ public final class Events {
     }
   }
 
-  /** A block that may be over is told as stale. The test runs on the core's thread. */
+  /** A state that may be over is told as stale. The test runs on the core's thread. */
   public synchronized void takeDoubtsFrom(Predicate<Prefix> test) {
     isInDoubt = test;
   }

@@ -319,7 +319,7 @@ public final class Core {
 
   /** Whether its tallies may be too low. */
   public boolean isPartial() {
-    return core.isPartial();
+    return core.isPartial() || core.decisions().mayLackSupport();
   }
 
   /** How long ago the reporter last signed what this node has, or {@link Long#MAX_VALUE}. */

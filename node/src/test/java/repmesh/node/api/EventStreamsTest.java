@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import repmesh.core.decision.state.State;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.status.Condition;
 import repmesh.node.api.EventStreams.Start;
@@ -48,6 +49,19 @@ final class EventStreamsTest {
       assertThat(left.summary()).isEqualTo("0.0.1.0/24 none");
       assertThat(left.data().get("stale").asBoolean()).isTrue();
       assertThat(events.positionOf(left.id())).hasValue(4);
+    }
+  }
+
+  @Test
+  void anyStateThatIsInDoubtIsToldAsStale() throws IOException {
+    var events = new Events(() -> 1_000);
+    events.takeDoubtsFrom(prefix(1)::equals);
+    try (var feed = new Feed(events)) {
+      RawClient client = feed.subscribe(new Start(0, null));
+      events.changed(prefix(1), BLOCK, State.DENIED);
+      events.changed(prefix(2), BLOCK, State.DENIED);
+      assertThat(client.event().data().get("stale").asBoolean()).isTrue();
+      assertThat(client.event().data().get("stale").asBoolean()).isFalse();
     }
   }
 

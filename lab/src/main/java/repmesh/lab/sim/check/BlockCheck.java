@@ -174,8 +174,7 @@ final class BlockCheck implements Watcher {
     for (Prefix prefix : cleared) {
       if (blocks.contains(prefix)
           && !machine.core().isInDoubt(prefix)
-          && !machine.core().isPartial()
-          && !lifts.mayHaveMissed(machine, prefix)) {
+          && !machine.core().isPartial()) {
         throw FRESH_MEANS_CURRENT.broken(
             machine + " has neither lifted nor marked " + machine.core().decide(prefix));
       }

@@ -1,9 +1,7 @@
 package repmesh.lab.sim.check;
 
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.Map;
 import java.util.Set;
 import repmesh.core.log.entry.Prefix;
 import repmesh.lab.sim.world.SimulatedMachine;
@@ -18,7 +16,7 @@ final class DueLifts {
   private final Reference reference;
   private final Reach reach;
   private final Set<Prefix> owed = new HashSet<>();
-  private final Map<Prefix, Long> waitingSince = new LinkedHashMap<>();
+  private final Set<Prefix> waiting = new LinkedHashSet<>();
 
   DueLifts(World world, Reference reference, Reach reach) {
     this.world = world;
@@ -30,7 +28,7 @@ final class DueLifts {
     long acknowledgedMillis = world.nowMillis() - BlockCheck.PROMISED_MILLIS;
     if (!reference.mustLift(prefix, acknowledgedMillis)) {
       owed.remove(prefix);
-      waitingSince.remove(prefix);
+      waiting.remove(prefix);
       return false;
     }
     if (!owed.contains(prefix)
@@ -39,27 +37,16 @@ final class DueLifts {
       owed.add(prefix);
     }
     if (owed.contains(prefix)) {
-      waitingSince.remove(prefix);
+      waiting.remove(prefix);
       return true;
     }
-    waitingSince.putIfAbsent(prefix, world.nowMillis());
+    waiting.add(prefix);
     return false;
   }
 
   /** The prefixes that {@link #has} last found cleared by a newer quorum, and yet not owed. */
   Set<Prefix> waiting() {
-    return new LinkedHashSet<>(waitingSince.keySet());
-  }
-
-  /**
-   * The open bug absent-node-unmarks-lift: it cannot find clears that expired while it was away.
-   */
-  boolean mayHaveMissed(SimulatedMachine machine, Prefix prefix) {
-    long now = world.nowMillis();
-    return now + RosterHistory.SKEW_MILLIS
-            > reference.firstVoteMillis(prefix) + world.rules().lifeMillis()
-        && now - reach.connectedMillis(machine)
-            > waitingSince.getOrDefault(prefix, now) - BlockCheck.PROMISED_MILLIS;
+    return new LinkedHashSet<>(waiting);
   }
 
   /** Whether a connected node is held to them, even if it says stale. */
