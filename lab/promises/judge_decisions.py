@@ -16,6 +16,16 @@ class Tally(collections.namedtuple("Tally", "share sites")):
 
 
 class DecisionRules(History):
+    def has_no_reason(self, node, prefix, t0, t1):
+        """Whether not even a stale node may block it. One may keep a removed deny until it has been current once, or get it back from an old disk."""
+        def was_current(view):
+            return view["state"] == "fresh" or view["state"] == "stale" and self.connected(node, view["t0"] - DUE, view["t1"])
+
+        reference = self.references[prefix]
+        return reference.holds("never", t0, t1) or any(
+            start <= view["t0"] and view["t1"] <= t0 and was_current(view) and not self.befell(node, ("wipe", "old"), view["t0"], t1)
+            for start, end in reference.removed if t1 < end for view in self.views[node])
+
     def judge_views(self, node):
         """Returns, for each prefix, the stretches in which the node was fresh throughout and showed it, or did not."""
         tested, views = self.found.tested, self.views[node]
@@ -53,7 +63,8 @@ class DecisionRules(History):
                     tested["no_false_lift"] += state == "block" and any(
                         start < v.sent < starts[last - 1] and (v.stance == "clear" or self.life < 600) or v.stance == "clear" and v.sent < start for v in reference.votes)
                     for on, a, b in pieces:
-                        wrong = [k for k in range(max(a, first), min(b, last)) if answers[k]["bound"] or state == "never"] if on != (state == "block") else []
+                        wrong = [k for k in (range(max(a, first), min(b, last)) if on != (state == "block") else [])
+                                 if answers[k]["bound"] or state == "never" or on and self.has_no_reason(node, prefix, starts[k], ends[k])]
                         if wrong:
                             self.wrong_view(node, prefix, state, start, [answers[k] for k in wrong], answers[a - 1] if a else None, answers[answers[wrong[0]]["since"]])
             for on, a, _ in pieces[1:]:
@@ -99,7 +110,7 @@ class DecisionRules(History):
                     delays.append(max(0, t - reference.crossed))
                 seen.add(prefix)
                 for state, rule in ("never", "no_false_block"), ("lifted", "lift_arrives"), ("expired", "block_expires"):
-                    if (bound or state == "never") and reference.holds(state, t0, t):
+                    if reference.holds(state, t0, t) and (bound or self.has_no_reason(node, prefix, t0, t)):
                         self.fail(rule, t, f"{self.where(node, t)} announces a block of {self.name(prefix)}, marked {mark}")
                 continue
             if reference.holds("block", t0, t) and t >= reference.may_clear_from or reference.holds("block", t0, t) and t >= reference.may_expire_from:
@@ -202,5 +213,5 @@ class DecisionRules(History):
             is_own = any(vote.node == line["node"] and vote.stance == "attack" and vote.sent < line["t1"] for vote in reference.votes)
             if line["state"] == "early" and not self.early_tier(line) or line["state"] == "limit" and not (is_own or self.suspicions(line)):
                 self.fail("no_false_block", line["t0"], f"{self.where(line['node'], line['t0'])} says {line['state']} of {self.name(line['prefix'])}, which it never accused")
-            if (line["state"] == "block" or line["state"] == "local" and not is_own) and reference.holds("never", line["t0"], line["t1"]):
+            if (line["state"] == "block" or line["state"] == "local" and not is_own) and self.has_no_reason(line["node"], line["prefix"], line["t0"], line["t1"]):
                 self.fail("no_false_block", line["t0"], f"{self.where(line['node'], line['t0'])} says {line['state']} of {self.name(line['prefix'])}")

@@ -70,7 +70,8 @@ class FeatureRules(DecisionRules):
             return " or ".join(one or "the pooled state" for one in allowed)
         if state not in (*STATES.values(), "block") and is_fresh and reference.holds("block", t0, t1):
             return "block"
-        if state == "block" and any(reference.holds(due, t0, t1) for due in ("never", "lifted", "expired")[:3 if is_fresh else 1]):
+        was_only_denied = any(start <= t0 and t1 < end for start, end in reference.removed)
+        if state == "block" and (was_only_denied or any(reference.holds(due, t0, t1) for due in ("never", "lifted", "expired")[:3 if is_fresh else 1])):
             return "no block"
 
     def judge_policy(self):

@@ -54,6 +54,7 @@ class Reference:
 
     def __init__(self, votes, run, policy=()):
         self.votes, self.run = votes, run
+        self.removed = []  # the stretches that would be "never", but for a deny that has been removed
         possible = {stance: self.possible(stance) for stance in ("attack", "clear")}
         certain = {"attack": self.certain_attacks(), "clear": self.certain_clears()}
         lasts = run.life + run.hold
@@ -85,10 +86,12 @@ class Reference:
 
     def override(self, state, change, after):
         """Lays an entry of the policy over the pool. Here a change has 10 s, as a fresh node does. `policy_holds` has the 2 s of a connected one."""
-        for spans in self.spans.values():
+        for spans in (*self.spans.values(), self.removed):
             spans[:] = [(a, b) for start, end in spans for a, b in ((start, min(end, change["t0"])), (max(start, after["spreads"] + DUE), end)) if a < b]
-        if state == "block":  # a stale node may keep a deny that has been removed
-            self.spans["lifted"] += [span for span in self.spans["never"] if span[0] > change["t0"]]
+        if state == "block":
+            removed = [span for span in self.spans["never"] if span[0] > change["t0"]]
+            self.removed += removed
+            self.spans["lifted"] += removed
             self.spans["never"] = [span for span in self.spans["never"] if span[0] <= change["t0"]]
         if change["spreads"] + DUE < after["t0"]:
             self.spans[state] = sorted(self.spans[state] + [(change["spreads"] + DUE, after["t0"])])

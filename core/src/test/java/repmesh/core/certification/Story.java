@@ -52,9 +52,7 @@ final class Story {
     return IntStream.range(0, count).mapToObj(i -> verdict(kind, prefix(i))).toArray(Entry[]::new);
   }
 
-  /** As in the worst case, a claim then reaches only those to whom it is sent. */
   Liar capture(int seat) {
-    mesh.loseAll(MessageType.ASK_SIGNED_CLAIM);
     captured.add(seat);
     return new Liar(mesh, seat);
   }

@@ -1,5 +1,7 @@
 package repmesh.core.replication.read;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import repmesh.core.replication.finality.Checkpoint;
 import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.core.replication.read.Reads.FINAL_MILLIS;
 import static repmesh.core.replication.read.Reads.entries;
@@ -58,7 +60,8 @@ class InheritedLogsTest {
   void onceItIsFinalSevenSeatsWriteAndReadToTheEnd() {
     upgradeJustAfterABareMajorityHasMarkedAPage();
     mesh.heal();
-    mesh.run(12 * FINAL_MILLIS);
+    mesh.run(FINAL_MILLIS);
+    passACheckpointWithAnEvenHash();
     mesh.nodes().subList(2, 6).forEach(TestNode::kill);
     write(mesh, 0, 3, 3);
 
@@ -105,6 +108,21 @@ class InheritedLogsTest {
     mesh.cut(seat -> seat >= 3 && seat < 6);
     mesh.nodes().forEach(TestNode::start);
     mesh.run(2 * FINAL_MILLIS);
+  }
+
+  /** Only those end the old counts, and chance decides when one comes. The first must do. */
+  private void passACheckpointWithAnEvenHash() {
+    var hasCome = new AtomicBoolean();
+    mesh.filter((_, _, frame) -> {
+      if (MessageType.of(frame) == MessageType.CHECKPOINT) {
+        var in = new ByteReader(frame);
+        in.skip(1);
+        hasCome.compareAndSet(false, new Checkpoint(in.number(), in.bytes(), new byte[0]).hash().a() % 2 == 0);
+      }
+      return true;
+    });
+    mesh.await(12 * FINAL_MILLIS, hasCome::get);
+    mesh.run(3_000);
   }
 
   /** It has neither the tag nor the list of inherited logs. */

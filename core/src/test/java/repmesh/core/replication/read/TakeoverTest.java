@@ -1,5 +1,6 @@
 package repmesh.core.replication.read;
 
+import java.util.function.BiConsumer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static repmesh.core.replication.read.Reads.FINAL_MILLIS;
@@ -42,6 +43,28 @@ class TakeoverTest {
     late.forEach(TestNode::kill);
 
     mesh.awaitAll(60_000, node -> node.core().rosterWaitsFor() == null && Attacks.isFresh(node));
+    assertNoShortRead(mesh, 5);
+    late.forEach(TestNode::start);
+
+    mesh.awaitAll(60_000, node -> node.core().unreadyReason() == null && isRepaired(node));
+    assertThat(readAt(mesh, _ -> true, 0, 100, false)).containsOnly(entries(1, 5));
+    write(mesh, seats, 1, 1);
+  }
+
+  /** Such keys count toward fresh only once they have caught up, so they may wait for the last. */
+  @ParameterizedTest
+  @CsvSource({"4, 4, 0, true", "7, 7, 1, false", "7, 4, 0, true", "7, 6, 0, true", "7, 3, 1, true", "24, 24, 0, true"})
+  void soTheyDoIfTheNewKeysGetOnlyTheDataFolders(int seats, int rotated, int down, boolean areFresh) {
+    TestMesh mesh = TestMesh.ready(seats, 1);
+    write(mesh, 0, 1, 3);
+    mesh.run(2 * FINAL_MILLIS);
+    write(mesh, 0, 4, 5);
+    List<TestNode> all = rotate(mesh, rotated, (node, old) -> node.data().restore(old.data().backup()));
+    List<TestNode> late = all.subList(seats - down, seats);
+    late.forEach(TestNode::kill);
+
+    mesh.run(areFresh ? 0 : 60_000);
+    mesh.awaitAll(60_000, node -> node.core().rosterWaitsFor() == null && Attacks.isFresh(node) == areFresh);
     assertNoShortRead(mesh, 5);
     late.forEach(TestNode::start);
 
@@ -339,6 +362,10 @@ class TakeoverTest {
 
   /** Starts the first seats with new keys, and returns the present node of every seat. */
   private static List<TestNode> rotate(TestMesh mesh, int firstSeats, boolean keepDisks) {
+    return rotate(mesh, firstSeats, keepDisks ? TestNode::takeOverMachineOf : (_, _) -> {});
+  }
+
+  private static List<TestNode> rotate(TestMesh mesh, int firstSeats, BiConsumer<TestNode, TestNode> inherit) {
     Roster roster = mesh.founders().roster();
     int seats = roster.seatCount();
     for (int seat = 0; seat < firstSeats; seat++) {
@@ -350,9 +377,7 @@ class TakeoverTest {
     for (int seat = 0; seat < firstSeats; seat++) {
       mesh.node(seat).kill();
       TestNode node = mesh.add(seats + seat, next, null);
-      if (keepDisks) {
-        node.takeOverMachineOf(mesh.node(seat));
-      }
+      inherit.accept(node, mesh.node(seat));
       node.start();
     }
     return IntStream.range(0, seats)

@@ -202,10 +202,10 @@ final class BlockCheck implements Watcher {
         if (blocks) {
           holds.holds(machine, prefix);
         }
+        if (blocks && reference.hasRunOut(machine, prefix)) {
+          throw BLOCKS_END.broken(machine + " still blocks " + prefix);
+        }
       }
-    }
-    if (blocker != null && reference.hasRunOut(prefix) && !blocker.core().isInDoubt(prefix)) {
-      throw BLOCKS_END.broken(blocker + " still blocks " + prefix);
     }
     if (blocker != null && other != null) {
       throw CONNECTED_NODES_AGREE.broken(

@@ -123,7 +123,7 @@ final class HoldCheck implements Watcher {
    */
   void caughtUp(SimulatedMachine machine, Set<Prefix> blocks) {
     for (Prefix prefix : blocks) {
-      if (!reference.mayBlock(prefix, 0) && !machine.core().isInDoubt(prefix)) {
+      if (!reference.mayStillBlock(machine, prefix)) {
         throw ONLY_A_QUORUM_BLOCKS.broken(machine + " turns fresh with a block of " + prefix);
       }
     }

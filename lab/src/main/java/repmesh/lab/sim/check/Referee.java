@@ -39,6 +39,7 @@ public final class Referee {
   private final RosterCheck rosterCheck;
   private final VerdictReach verdictReach;
   private final WeightHistory weights = new WeightHistory();
+  private final UnseenSleep sleep;
   private final Reference reference;
   private final CustodyCheck custody;
   private final RepairClaimCheck repairClaims;
@@ -58,7 +59,8 @@ public final class Referee {
     rosterCheck = new RosterCheck(world, rosters, reach);
     verdictReach = new VerdictReach(world, rosters, reach);
     var lies = new Lies();
-    reference = new Reference(world, rosters, verdictReach, weights, lies);
+    sleep = new UnseenSleep(world);
+    reference = new Reference(world, rosters, verdictReach, weights, lies, sleep);
     repairClaims = new RepairClaimCheck(world, custody, reach);
     var lifts = new DueLifts(world, reference, reach);
     holds = new HoldCheck(world, reference, lifts, rosters, reach);
@@ -84,6 +86,7 @@ public final class Referee {
     rosterCheck.measure();
     reach.measure();
     verdictReach.measure();
+    sleep.measure();
   }
 
   /**

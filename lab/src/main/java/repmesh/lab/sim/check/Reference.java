@@ -56,9 +56,11 @@ final class Reference implements Clients.Listener {
   private final RosterHistory rosters;
   private final WeightHistory weights;
   private final Lies lies;
+  private final UnseenSleep sleep;
 
   Reference(
-      World world, RosterHistory rosters, VerdictReach reach, WeightHistory weights, Lies lies) {
+      World world, RosterHistory rosters, VerdictReach reach, WeightHistory weights, Lies lies, UnseenSleep sleep) {
+    this.sleep = sleep;
     this.weights = weights;
     this.lies = lies;
     this.reach = reach;
@@ -239,8 +241,22 @@ final class Reference implements Clients.Listener {
 
   /** Whether a block can still rest on a quorum of some roster that was in force since then. */
   boolean mayBlock(Prefix prefix, long sinceMillis) {
-    return latestQuorumMillis(prefix, true, sinceMillis)
-        > world.nowMillis() - rules.lifeMillis() - rules.holdMillis() - SKEW_MILLIS;
+    return latestQuorumMillis(prefix, true, sinceMillis) > expiredMillis();
+  }
+
+  /** The same under any roster, for a block that the node shows already. */
+  boolean mayStillBlock(SimulatedMachine machine, Prefix prefix) {
+    return latestQuorumMillis(prefix, true, 0) > expiredMillis(machine, prefix);
+  }
+
+  /** A quorum from before this time holds no block any more. */
+  private long expiredMillis() {
+    return world.nowMillis() - rules.lifeMillis() - rules.holdMillis() - SKEW_MILLIS;
+  }
+
+  private long expiredMillis(SimulatedMachine machine, Prefix prefix) {
+    long sleptMillis = sleep.millisSince(firstVoteMillis(prefix));
+    return expiredMillis() - (sleptMillis > 0 && machine.core().isInDoubt(prefix) ? sleptMillis : 0);
   }
 
   /** Liars can backdate their part of a quorum by a whole life, so then only the hold is sure. */
@@ -297,9 +313,13 @@ final class Reference implements Clients.Listener {
   }
 
   /** Whether the last honest accusation is so old that no block can still rest on it. */
+  boolean hasRunOut(SimulatedMachine machine, Prefix prefix) {
+    return lastLoggedMillis.getOrDefault(prefix, world.nowMillis()) < expiredMillis(machine, prefix);
+  }
+
+  /** The same, at a node that does not mark the block. */
   boolean hasRunOut(Prefix prefix) {
-    long logged = lastLoggedMillis.getOrDefault(prefix, world.nowMillis());
-    return world.nowMillis() > logged + rules.lifeMillis() + rules.holdMillis() + SKEW_MILLIS;
+    return lastLoggedMillis.getOrDefault(prefix, world.nowMillis()) < expiredMillis();
   }
 
   long firstVoteMillis(Prefix prefix) {

@@ -219,6 +219,10 @@ public final class SimulatedMachine {
     suspendedMillis = OptionalLong.of(world.nowMillis());
   }
 
+  public boolean isSuspended() {
+    return suspendedMillis.isPresent();
+  }
+
   /** What waited meanwhile comes before the next poll, as it may on a real machine. */
   public void resume() {
     bootedMillis += world.nowMillis() - suspendedMillis.orElse(world.nowMillis());

@@ -1,5 +1,7 @@
 package repmesh.lab.scenario.freshness;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.lab.scenario.ScriptedMesh.PROMISED_MILLIS;
 import static repmesh.lab.scenario.ScriptedMesh.blocking;
@@ -19,23 +21,25 @@ import repmesh.lab.sim.world.SimulatedMachine;
 class AcknowledgedAcrossACutTest {
   private static final Prefix PREFIX = Prefix.parse("192.0.2.0/24");
 
-  private final ScriptedMesh mesh = ScriptedMesh.started(16);
-  private final List<SimulatedMachine> east = mesh.seats(3, 9);
-
-  @Test
-  void theLargerSideIsNotFreshWithoutABlockThatTheSmallerAcknowledged() {
-    bridge(mesh, 9);
-    mesh.pass(2 * PROMISED_MILLIS);
-
-    assertThat(freshWithoutTheBlockOf(east)).isEmpty();
+  /** Of 16 seats only the larger side can acknowledge, from seat 9 on. Of 17 both can. */
+  @ParameterizedTest
+  @CsvSource({"16, 9, 3, 0", "16, 9, 7, 2"})
+  void aSideThatAWideMajorityNeedNotMeetAcknowledgesNothing(
+      int seats, int meet, int firstAccuser, int acknowledged) {
+    assertThat(acknowledgedInACut(ScriptedMesh.started(seats), meet, firstAccuser))
+        .isEqualTo(acknowledged);
   }
 
-  @Test
-  void norWithoutOneWhoseAccusersAreOnBothSides() {
-    bridge(mesh, 9);
-    mesh.pass(2 * PROMISED_MILLIS);
+  @ParameterizedTest
+  @CsvSource({"16, 9, 9", "17, 10, 3", "17, 10, 8"})
+  void nobodyIsFreshWithoutABlockThatOneSideOrBothAcknowledged(
+      int seats, int meet, int firstAccuser) {
+    var mesh = ScriptedMesh.started(seats);
+    assertThat(acknowledgedInACut(mesh, meet, firstAccuser)).isEqualTo(4);
 
-    assertThat(freshWithoutTheBlockOf(mesh.seats(7, 11))).isEmpty();
+    mesh.pass(PROMISED_MILLIS);
+
+    assertThat(freshWithout(mesh.seats(3, seats), PREFIX)).isEmpty();
   }
 
   /** Of 17 seats, both sides can acknowledge. The cut ends before anyone has turned stale. */
@@ -58,13 +62,14 @@ class AcknowledgedAcrossACutTest {
     assertThat(blocking(larger.seats(3, 17), PREFIX)).noneMatch(ScriptedMesh::isFresh);
   }
 
-  /** Nothing is owed if fewer than a quorum are acknowledged. */
-  private List<SimulatedMachine> freshWithoutTheBlockOf(List<SimulatedMachine> accusers) {
-    List<Outcome> outcomes = post(accusers, Kind.ATTACK, PREFIX, 100);
-    mesh.pass(PROMISED_MILLIS);
-    long acknowledged = outcomes.stream().filter(Outcome.Acknowledged.class::isInstance).count();
-    mesh.pass(PROMISED_MILLIS);
-    return acknowledged < 4 ? List.of() : freshWithout(mesh.seats(3, 16), PREFIX);
+  /** Four seats accuse, which is a quorum. */
+  private static long acknowledgedInACut(ScriptedMesh mesh, int meet, int firstAccuser) {
+    bridge(mesh, meet);
+    mesh.pass(2 * PROMISED_MILLIS);
+    List<Outcome> outcomes =
+        post(mesh.seats(firstAccuser, firstAccuser + 4), Kind.ATTACK, PREFIX, 100);
+    mesh.await(() -> outcomes.size() == 4, PROMISED_MILLIS);
+    return outcomes.stream().filter(Outcome.Acknowledged.class::isInstance).count();
   }
 
   /** Seats 0 to 2 are the liars, and the sides meet at that seat. */
