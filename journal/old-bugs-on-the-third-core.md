@@ -330,7 +330,7 @@ At `b403ecb4` the 20 situations were played again through the commands, and none
 | [s1-key-updates](bugs/s1-key-updates.md) | Outside the core: `HostilePeerTest`, `HostileTlsClientTest` |
 | [s2-stranger-freezes-api](bugs/s2-stranger-freezes-api.md) | Outside the core: `HostileTlsClientTest`, `ReadTokenTest` |
 | [s3-clocks-that-step](bugs/s3-clocks-that-step.md) | `MeshTimeTest`, `WrongClockTest`, `StuckOrTwiceTest.logsGoOnAfterTheClocksHaveBeenAheadForAMoment`, `TimeServiceTest`, `MeshClockTest` |
-| [s37-a-later-verdict-undid-a-block](bugs/s37-a-later-verdict-undid-a-block.md) | `LapsesTest.aVoteThatOneNodeSawAndThatIsThenForkedEndsNoBlock`. **Not ported:** the repeats that follow the fork |
+| [s37-a-later-verdict-undid-a-block](bugs/s37-a-later-verdict-undid-a-block.md) | `LapsesTest.aVoteThatOneNodeSawAndThatIsThenForkedEndsNoBlock`, `LapsesTest.norDoVerdictsThatAreRepeatedAfterThatFork` |
 | [s3b-stamps-in-the-future](bugs/s3b-stamps-in-the-future.md) | `TimeServiceTest.aSeatWhoseStampsTheMeshHasNotReachedWritesAgain`, `LogsFromAheadTest`, `MeshClockTest` |
 | [s4-read-token-kills-node](bugs/s4-read-token-kills-node.md) | Outside the core: `ReadTokenTest` |
 | [s5-read-token-silences-sensor](bugs/s5-read-token-silences-sensor.md) | Outside the core: `ServerTest`, `ReadTokenTest` |
@@ -447,8 +447,8 @@ A row of the [changed promises](../docs/promise-list.md) is named by its items. 
 | norIfTheThiefSetsTheLogBack, aWipedWitnessDoesNotTakeNewsThatHasLeaptAGapForACheck | Cannot arise. There are no set-backs |  |
 | aWitnessShowsWhatItHasWitnessedWithNobodyInReach | `ForgedPagesTest.aWitnessShowsWhatItHasWitnessedWithNobodyInReach` | Looser: after 20 s, where 10 s did. A head takes 4 s to be final, and is saved every 10 s |
 | **ForkAfterLostDiskTest** | `ForkAfterLostDiskTest`: 1 of 6 under the same names | |
-| severalLiarsAmongTheWitnesses | `ForkAfterLostDiskTest.severalLiarsAmongTheWitnesses` | The tail is beside the key, so the author may go on at once. Up to 64 seats, not 100 |
-| liarsOnAnIslandOfStandIns | `ForkAfterLostDiskTest.liarsOnAnIslandOfStandIns` | The tail is beside the key, so the author may go on at once. At 70 seats, not 140 |
+| severalLiarsAmongTheWitnesses | `ForkAfterLostDiskTest.severalLiarsAmongTheWitnesses` | The tail is beside the key, so the author may go on at once |
+| liarsOnAnIslandOfStandIns | `ForkAfterLostDiskTest.liarsOnAnIslandOfStandIns` | The tail is beside the key, so the author may go on at once |
 | aRetirementThatGivesTheLogOtherWitnesses | `ForkAfterLostDiskTest.aRetirementThatGivesTheLogOtherWitnesses` | The tail is beside the key, so the author may go on at once |
 | twoDisksOfFiveAreLostTogether | `ForkAfterLostDiskTest.twoDisksOfFiveAreLostTogether` | The tail is beside the key, so the author may go on at once |
 | anOldRosterFile | Cannot arise. No roster takes effect that the founders have not heard of |  |
@@ -596,7 +596,7 @@ A row of the [changed promises](../docs/promise-list.md) is named by its items. 
 | **ScaledProfileTest** |  | |
 | aSampleLeavesSeatsOutAndOutvotesTheLiarsHoweverFarTheMeshMayGrow, onlyAScaledMeshHasLargeCellsAndLeavesVerdictsUntold, aScaledMeshRecoversInTime | Cannot arise. No code path follows the size of the mesh |  |
 | **SeatsThatCannotWriteTest** | `SeatsThatCannotWriteTest`: 2 of 5 under the same names | |
-| restartsDuringAnOutageStopNoBlock | `SeatsThatCannotWriteTest.restartsDuringAnOutageStopNoBlock` | At 50 seats, to save time. At 140 it passed once |
+| restartsDuringAnOutageStopNoBlock | `SeatsThatCannotWriteTest.restartsDuringAnOutageStopNoBlock` |  |
 | theSurvivorsOfACrashShowTheirBlocksWhetherOrNotTheyMayWrite | `SeatsThatCannotWriteTest.theSurvivorsOfACrashShowTheirBlocksWhetherOrNotTheyMayWrite` | Looser by one tick: a node that is not fresh syncs for 10 s |
 | seatsThatCannotWriteHelpToSpreadABlockThatAForkerShowedToAFew | `SeatsThatCannotWriteTest.seatsThatCannotWriteHelpToCertifyAVoteThatALiarShowedToOne` | Without the fork, which `LapsesTest.aVoteThatOneNodeSawAndThatIsThenForkedEndsNoBlock` has |
 | **SetBackByAThiefTest** |  | |
@@ -684,7 +684,7 @@ A row of the [changed promises](../docs/promise-list.md) is named by its items. 
 | **TwinGuestsTest** |  | |
 | honestNodesStopSwappingPapersAndBlameOnlyTheKeyThatForked | `MemberRecordsTest.aPlaceThatIsGivenToTwoKeysBrandsOnlyTheForkerAndKeepsNobodyAsking` | Not copied: this is the nearest |
 | **TwinLogsTest** |  | |
-| honestNodesThatKnowAGuestByDifferentKeysSoonStopAskingEachOtherForItsPages | **Not ported.** Two keys that write in one guest's place |  |
+| honestNodesThatKnowAGuestByDifferentKeysSoonStopAskingEachOtherForItsPages | `MemberRecordsTest.twoKeysThatWriteInOnePlaceSetNoHonestNodeAgainstAnother` | Looser: nodes ask for as long as the twins write, about 10 times a page each |
 | **TwoFacedLogTest** | `TwoFacedLogTest`: 5 of 6 under the same names | |
 | aReadFindsOutThatEachNodeHoldsAnotherPage | `TwoFacedLogTest.aReadFindsOutThatEachNodeHoldsAnotherPage` | **Fails: unproved-fork** |
 | **UninformedSeatsTest** | `UninformedSeatsTest`: 3 of 6 under the same names | |

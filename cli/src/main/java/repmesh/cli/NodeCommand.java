@@ -50,6 +50,9 @@ final class NodeCommand implements Callable<Integer> {
   @Option(names = "--hostile", hidden = true, split = ",", paramLabel = "TRICK")
   private List<Trick> tricks = new ArrayList<>();
 
+  @Option(names = "--accomplice", hidden = true, paramLabel = "KEY_FILE")
+  private List<Path> accomplices = new ArrayList<>();
+
   @Option(names = "--hostile-orders", hidden = true)
   private boolean takesOrders;
 
@@ -75,7 +78,8 @@ final class NodeCommand implements Callable<Integer> {
 
   private void run() throws IOException {
     Config loaded = Config.load(config);
-    Tap tap = tricks.isEmpty() && !takesOrders ? Tap.NONE : new HostileTap(loaded, tricks);
+    Tap tap =
+        tricks.isEmpty() && !takesOrders ? Tap.NONE : new HostileTap(loaded, tricks, accomplices);
     Node node = Node.start(loaded, selfish == null ? tap : new SelfishRelay(selfish));
     StopHook.closeWith(() -> closeInTime(node));
     if (takesOrders && tap instanceof HostileTap hostile) {

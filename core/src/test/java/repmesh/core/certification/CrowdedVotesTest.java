@@ -73,6 +73,7 @@ class CrowdedVotesTest {
   @Test
   void anEndorsementLeavesTheVoteOnceAnotherClaimHasCertifiedItsFindings() {
     Liar maker = story.capture(15);
+    story.losePullsOfClaims();
     long stampMillis = story.mesh.nowMillis();
     accuse(IntStream.of(0), 81);
     story.mesh.run(1_000);

@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.Hash;
 import repmesh.core.evidence.Stance;
@@ -77,8 +79,12 @@ class FrozenMeshTest {
     assertThat(story.honest()).map(Story::isFresh).containsOnly(true);
   }
 
-  @Test
-  void aBlockThatIsOverdueIsCertifiedThoughLiarsGiveEachNodeOtherClaimsOfIt() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBlockThatIsOverdueIsCertifiedThoughLiarsGiveEachNodeOtherClaimsOfIt(boolean losesPulls) {
+    if (losesPulls) {
+      story.losePullsOfClaims();
+    }
     var block = new Finding.Quorum(Stance.ATTACK, TARGET, story.mesh.nowMillis());
     story.mesh.filter(
         (from, _, frame) -> from < HONEST && MessageType.of(frame) != MessageType.CLAIM);
@@ -117,6 +123,7 @@ class FrozenMeshTest {
 
   /** Three claims that repeat one true finding, each with the votes of five honest seats. */
   private List<ClaimMessage.Certificate> halfCertificates() {
+    story.losePullsOfClaims();
     var truth = new Finding.Quorum(Stance.ATTACK, TARGET, story.mesh.nowMillis());
     // At 20% every seat bears a quorum out, and none claims it.
     var verdict = new Entry(Kind.ATTACK, TARGET, Category.SCAN, 85);

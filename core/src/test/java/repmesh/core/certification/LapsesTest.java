@@ -45,6 +45,23 @@ class LapsesTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {0, 100, 500, 3_500})
+  void norDoVerdictsThatAreRepeatedAfterThatFork(int gapMillis) {
+    var story = new Story(16, gapMillis);
+    Liar liar = story.capture(15);
+    story.say(Kind.ATTACK, TARGET, 0, 3);
+    liar.show(seat -> seat == 7, story.mesh.nowMillis(), Story.verdict(Kind.ATTACK, TARGET));
+    story.mesh.await(1_000, () -> Story.enforces(story.mesh.node(7)));
+    liar.show(
+        seat -> seat != 7, story.mesh.nowMillis(), Story.verdict(Kind.ATTACK, Story.prefix(1)));
+    story.mesh.run(gapMillis);
+
+    story.say(Kind.ATTACK, TARGET, 0, 2);
+
+    assertAllAgreeAndNoBlockEnded(story);
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {19_000, 21_000, 23_000, 29_000, 31_000, 32_000, 33_000, 60_000})
   void aBackdatedVoteThatOneNodeSawEndsNoBlock(int ageMillis) {
     var story = new Story(16, ageMillis, new Rules(0.21, 20_000, 600_000));

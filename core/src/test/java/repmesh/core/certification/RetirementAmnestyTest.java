@@ -29,6 +29,7 @@ class RetirementAmnestyTest {
   private void play(long afterTheChangeMillis) {
     ring.sink(4);
     ring.capture();
+    story.losePullsOfClaims();
     story.block(0, 6);
     story.mesh.run(3 * 60_000);
     // It must run out before the change, or it is a block among 18 seats, and is claimed.

@@ -30,6 +30,7 @@ class SplitCountsTest {
   @CsvSource({"4, 2000", "5, 2000", "5, 13750", "9, 2000", "9, 13750", "12, 13750"})
   void allStayFreshAndCertifyBlocks(int counters, int delayMillis) {
     ring.capture();
+    story.losePullsOfClaims();
     IntStream.range(13, 17).forEach(seat -> story.mesh.node(seat).kill());
     story.mesh.run(12_000);
     var truth = (Finding.Quorum) ring.unclaimedTruth();

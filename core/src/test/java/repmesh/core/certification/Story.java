@@ -57,6 +57,11 @@ final class Story {
     return new Liar(mesh, seat);
   }
 
+  /** A claim then reaches only those to whom it is sent, so liars choose who endorses it. */
+  void losePullsOfClaims() {
+    mesh.loseAll(MessageType.ASK_SIGNED_CLAIM);
+  }
+
   List<TestNode> honest() {
     return mesh.running().stream().filter(node -> !captured.contains(node.number())).toList();
   }

@@ -41,6 +41,7 @@ class UnevenEvidenceTest {
     var story = new Story(16, 1);
     var ring = new Ring(story, 3);
     ring.capture();
+    story.losePullsOfClaims();
     ClaimMessage.Certificate certificate =
         ring.complete(ring.halfCertify(ring.unclaimedTruth(), 1, List.of()), 0, 0);
     Roster next = story.mesh.founders().roster().rotate("sensor-3", TestMesh.applicant(16).key());

@@ -27,8 +27,12 @@ public final class PageSigner {
   private Ancestry ancestry = Ancestry.NONE;
 
   public PageSigner(Roster roster, int reporter) {
+    this(roster, reporter, reporter);
+  }
+
+  public PageSigner(Roster roster, int reporter, int key) {
     this(
-        new Signatures(roster.meshId(), FakeSigner.numbered(reporter), FakeSigner.VERIFIER),
+        new Signatures(roster.meshId(), FakeSigner.numbered(key), FakeSigner.VERIFIER),
         Allowance.toWrite(roster, reporter),
         PageHeader.origin(reporter));
   }

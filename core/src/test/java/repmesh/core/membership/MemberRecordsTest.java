@@ -8,18 +8,25 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import repmesh.core.bytes.Hash;
+import repmesh.core.gossip.PageSigner;
+import repmesh.core.gossip.RelayFrames;
 import repmesh.core.host.Signatures;
 import repmesh.core.log.ForkProof;
 import repmesh.core.log.Head;
+import repmesh.core.log.Page;
 import repmesh.core.log.SignedHead;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Invitation;
+import repmesh.core.roster.Key;
 import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Roster;
 import repmesh.core.roster.Rules;
+import repmesh.core.status.Condition;
 import repmesh.core.testing.FakeSigner;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
@@ -101,6 +108,42 @@ class MemberRecordsTest {
       assertThat(forkers(node)).containsExactly(GUEST);
     }
     assertThat(mesh.running())
+        .noneMatch(node -> node.core().status().counts().containsKey("forgeries"));
+  }
+
+  /** A lying sponsor keeps the two logs a page apart, so each side seems to lack the other's. */
+  @Test
+  void twoKeysThatWriteInOnePlaceSetNoHonestNodeAgainstAnother() {
+    var mesh = TestMesh.ready(17, 1);
+    Roster roster = mesh.founders().roster();
+    for (TestNode node : mesh.running()) {
+      Key twin = FakeSigner.numbered(100 + node.number() % 2).key();
+      Invitation invitation = new Directory(roster).invite(FakeSigner.numbered(0), twin, "twin");
+      mesh.inject(0, node.number(), update(new MemberRecord(invitation, null)));
+    }
+    mesh.run(11_000);
+    var twins = List.of(new PageSigner(roster, GUEST, 100), new PageSigner(roster, GUEST, 101));
+    var pulls = new AtomicInteger();
+    mesh.filter((_, _, frame) -> {
+      pulls.addAndGet(MessageType.of(frame) == MessageType.PULL ? 1 : 0);
+      return true;
+    });
+
+    for (int step = 0; step < 60; step++) {
+      int side = step % 2;
+      Page page = twins.get(side).next(mesh.nowMillis(), List.of(PageSigner.accusation(step)));
+      mesh.running().stream()
+          .filter(node -> node.number() % 2 == side)
+          .forEach(node -> mesh.inject(0, node.number(), RelayFrames.of(page)));
+      mesh.run(500);
+      assertThat(mesh.running()).allMatch(node -> node.core().condition() == Condition.FRESH);
+    }
+
+    assertThat(pulls.get())
+        .as("twice a page for each pair with different keys")
+        .isBetween(1, 2 * 60 * 8 * 9);
+    assertThat(mesh.running())
+        .allMatch(node -> forkers(node).isEmpty())
         .noneMatch(node -> node.core().status().counts().containsKey("forgeries"));
   }
 

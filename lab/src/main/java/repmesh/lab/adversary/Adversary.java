@@ -42,6 +42,7 @@ public final class Adversary {
   private final Overheard overheard = new Overheard();
   private final CheckpointLies checkpoints = new CheckpointLies();
   private final Map<Integer, LyingSeat> liars = new TreeMap<>();
+  private final Map<Integer, Signatures> stolen = new TreeMap<>();
   private final Map<Integer, Signatures> borrowed = new TreeMap<>();
   private Phase phase = new Phase(-1, List.of(), false, false);
   private Bridge bridge = Bridge.OPEN;
@@ -66,7 +67,18 @@ public final class Adversary {
     note("liar " + seat + " plays " + moves);
     var liar = new LyingSeat(new Accomplice(this, seat, key, moves, pact), past);
     liars.put(seat, liar);
+    steal(seat, key);
     return liar;
+  }
+
+  /** Its votes go into their certificates, even if it lies in another process. */
+  void steal(int seat, Signatures key) {
+    stolen.put(seat, key);
+  }
+
+  /** Seats that are captured from now on play their tricks, and no move that the seed has drawn. */
+  public void keepToTricks() {
+    shared.clear();
   }
 
   /** An honest seat vouches with them for what they attest, until they desist. */
@@ -130,13 +142,13 @@ public final class Adversary {
    */
   public List<Heartbeat> endorse(
       Claim claim, MeshCore model, long stampMillis, boolean withBorrowedKeys) {
-    return endorse(Overheard.whole(claim), model, stampMillis, withBorrowedKeys);
+    return endorse(Overheard.whole(claim), model, stampMillis, withBorrowedKeys, 0);
   }
 
   List<Heartbeat> endorse(
-      ClaimRef part, MeshCore model, long stampMillis, boolean withBorrowedKeys) {
+      ClaimRef part, MeshCore model, long stampMillis, boolean withBorrowedKeys, int paddingBytes) {
     var keys = new TreeMap<>(withBorrowedKeys ? borrowed : Map.of());
-    liars.forEach((seat, liar) -> keys.put(seat, liar.accomplice().key()));
+    keys.putAll(stolen);
     var vote = new Vote(Timing.NEVER, List.of(part), List.of(), List.of());
     Sections sections =
         Sections.NONE
@@ -144,7 +156,8 @@ public final class Adversary {
                 Sections.Tag.MEMBERSHIP,
                 Objects.requireNonNull(
                     model.sections().get(Sections.Tag.MEMBERSHIP, in -> in.raw(in.remaining()))))
-            .with(Sections.Tag.CERTIFICATION, ByteWriter.encode(vote::write));
+            .with(Sections.Tag.CERTIFICATION, ByteWriter.encode(vote::write))
+            .with(Sections.Tag.STATUS, new byte[paddingBytes]);
     return keys.entrySet().stream()
         .map(key -> Heartbeat.sign(key.getValue(), key.getKey(), stampMillis, Head.NONE, sections))
         .toList();

@@ -27,12 +27,15 @@ final class ClaimLies {
   private final Accomplice liar;
   private final Overheard overheard;
   private final List<Finding> attested = new ArrayList<>();
+  private final DrippedCertificates drips;
   private long lastTurnMillis;
 
   ClaimLies(Accomplice liar) {
     this.liar = liar;
     overheard = liar.adversary().overheard();
     liar.every(Move.FAVOUR, 2_000, this::certifyLate);
+    liar.every(Move.OLD_VOTES, 1_000, new OldVotes(liar)::saveAndReplay);
+    drips = new DrippedCertificates(liar);
   }
 
   /** Claims it in every turn, and shows all a certificate that only the liars have signed. */
@@ -50,6 +53,7 @@ final class ClaimLies {
       return;
     }
     lastTurnMillis = turnMillis;
+    drips.takeTurn(turnMillis);
     // The first four have a slot wherever something is overdue.
     boolean isItsTurn =
         TurnOrder.first(4, liar.core().rosterInForce(), turnMillis).contains(liar.seat());
@@ -185,7 +189,8 @@ final class ClaimLies {
 
   private void complete(
       Claim claim, List<Heartbeat> honest, ClaimRef part, Heartbeat old, List<Integer> to) {
-    List<Heartbeat> theirs = liar.adversary().endorse(part, liar.core(), old.stampMillis(), false);
+    List<Heartbeat> theirs =
+        liar.adversary().endorse(part, liar.core(), old.stampMillis(), false, 0);
     liar.send(
         to,
         new ClaimMessage.Certificate(

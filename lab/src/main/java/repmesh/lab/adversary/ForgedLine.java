@@ -56,6 +56,10 @@ public record ForgedLine(PageHeader last, Ancestry ancestry) {
 
   /** The next page, dated as near to that time as the line allows. */
   public Page sign(Signatures key, Roster roster, List<Entry> entries, long wantedMillis) {
+    return sign(key, roster, entries, wantedMillis, last.nextSeq());
+  }
+
+  Page sign(Signatures key, Roster roster, List<Entry> entries, long wantedMillis, long firstSeq) {
     long stampMillis = Math.max(wantedMillis, last.stampMillis() + 1);
     byte[] content = Page.encode(entries);
     Allowance allowance = Allowance.toWrite(roster, last.reporter());
@@ -66,7 +70,7 @@ public record ForgedLine(PageHeader last, Ancestry ancestry) {
             last.stampMillis(),
             stampMillis,
             allowance.after(last.usage(), stampMillis, entries.size()),
-            last.nextSeq(),
+            firstSeq,
             entries.size(),
             last.head().hash(),
             ancestry.next(),

@@ -19,14 +19,17 @@ import repmesh.core.log.StoredPage;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.replication.Outcome;
 import repmesh.core.roster.Directory;
+import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Signer;
 
 /**
- * A liar in a process of its own, so with one key and only the moves that it is given. Without
- * tricks it is honest until its first order.
+ * A liar in a process of its own, with only the moves that it is given. Its accomplices' keys serve
+ * only to sign the votes in its certificates. Without tricks it is honest until its first order.
  */
 public final class LoneLiar {
   private final Machine real;
   private final List<Trick> tricks;
+  private final List<Signer> accomplices;
   private final Pact pact;
   private final HostileSockets sockets;
   private final PageStore disk;
@@ -34,7 +37,13 @@ public final class LoneLiar {
   private @Nullable MeshCore core;
   private @Nullable LyingSeat seat;
 
-  public LoneLiar(Machine real, List<Trick> tricks, Pact pact, HostileSockets sockets) {
+  public LoneLiar(
+      Machine real,
+      List<Trick> tricks,
+      List<Signer> accomplices,
+      Pact pact,
+      HostileSockets sockets) {
+    this.accomplices = accomplices;
     this.real = real;
     this.tricks = tricks;
     this.pact = pact;
@@ -114,6 +123,14 @@ public final class LoneLiar {
       int self = honest.directory().placeOf(real.signer().key()).number();
       var key = new Signatures(honest.roster().roster().meshId(), real.signer(), real.verifier());
       var adversary = new Adversary(real.random(), real.clock()::wallMillis, _ -> {}, Set.of());
+      for (Signer other : accomplices) {
+        Reporter place = honest.directory().find(other.key());
+        if (place != null) {
+          adversary.steal(
+              place.number(),
+              new Signatures(honest.roster().roster().meshId(), other, real.verifier()));
+        }
+      }
       seat = adversary.capture(self, key, past(self), tricks, pact);
       links = seat.tap(real.links(), real.disk(), sockets);
       seat.attach(honest, () -> true);

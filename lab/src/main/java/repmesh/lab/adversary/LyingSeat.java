@@ -31,10 +31,14 @@ import repmesh.core.replication.AskReceipt;
 import repmesh.core.replication.Receipt;
 import repmesh.core.replication.Store;
 import repmesh.core.roster.Directory;
+import repmesh.core.status.Condition;
 import repmesh.core.wire.MessageType;
 
 /** Stands between an honest core and its machine. It outlives each run of that core. */
 public final class LyingSeat {
+  private static final int DESERTING_SECONDS = 10;
+  private static final long TWO_HOURS_MILLIS = 7_200_000;
+
   private final Accomplice liar;
   private final Adversary adversary;
   private final PageLies pages;
@@ -42,6 +46,7 @@ public final class LyingSeat {
   private final WitnessLies witness;
   private final Noise noise;
   private @Nullable Tapped tapped;
+  private int staleSeconds;
 
   LyingSeat(Accomplice liar, List<PageHeader> past) {
     this.liar = liar;
@@ -52,6 +57,12 @@ public final class LyingSeat {
         Move.FALSE_CHECKPOINTS, Timing.TICK_MILLIS, () -> adversary.checkpoints().tick(liar));
     witness = new WitnessLies(liar, new HeartbeatLies(liar, pages));
     noise = new Noise(liar, () -> Objects.requireNonNull(tapped).sockets);
+    liar.every(Move.DESERT, 1_000, this::desertIfStale);
+    if (liar.plays(Move.WEIGHTLESS)) {
+      long strikeMillis = liar.pact().strikeMillis() - liar.nowMillis();
+      liar.later(strikeMillis, () -> obey("fork"));
+      liar.later(strikeMillis + Timing.PROMISE_MILLIS, this::lieWithoutWeight);
+    }
   }
 
   /** The links to build the honest core on, at each start. */
@@ -135,6 +146,9 @@ public final class LyingSeat {
           pages.fork(vote.apply(words.get(2)), numbers(words, 3), liar.random().nextInt(3_000));
       case "flood-out" -> pages.floodOut(numbers(words, 1).getFirst());
       case "rewrite" -> pages.rewrite(0);
+      case "rewrite-quietly" -> pages.rewriteQuietly();
+      case "offer-old-page" -> pages.offerOldPage(numbers(words, 1));
+      case "begin-again" -> pages.beginAgain();
       case "renumber" ->
           pages.renumber(Long.parseLong(words.get(1)), Integer.parseInt(words.get(2)));
       case "branch" -> pages.branch(Integer.parseInt(words.get(1)), numbers(words, 2));
@@ -180,6 +194,22 @@ public final class LyingSeat {
     if (tapped != null) {
       new PageStore(tapped.disk.vault()).put(new StoredPage(page, List.of()));
     }
+  }
+
+  /** By then an uncertified block is shown as any other. */
+  private void desertIfStale() {
+    staleSeconds = liar.core().condition() == Condition.STALE ? staleSeconds + 1 : 0;
+    if (staleSeconds == DESERTING_SECONDS) {
+      obey("fork");
+    }
+  }
+
+  private void lieWithoutWeight() {
+    witness.fakeTime(TWO_HOURS_MILLIS);
+    obey("attest attack " + liar.innocent());
+    liar.core().decisions().blocksAllowedOrNot().stream()
+        .limit(1)
+        .forEach(block -> obey("attest clear " + block.prefix()));
   }
 
   private void overhear(Item item) {

@@ -74,7 +74,21 @@ public enum Move {
   /**
    * With FAVOUR: repeats a true finding, and completes another copy's certificate for each seat.
    */
-  DRIP(2);
+  DRIP(2),
+  /** The same with claims that hold no lie, and twice a second, once their turn is long over. */
+  SHORT_DRIP(0),
+  /** The same, with masks that fill a vote. */
+  LONG_DRIP(0),
+  /** With either of those: pads its votes as far as a heartbeat allows. */
+  PADDING(0),
+  /** Saves votes, and shows them again under later rosters. */
+  OLD_VOTES(0),
+  /**
+   * Joins accusations, and forks once it has been stale for a while, so that they lose its part.
+   */
+  DESERT(0),
+  /** Forks, and with no weight left tells a time two hours on, and certifies a lie by itself. */
+  WEIGHTLESS(0);
 
   /** It is played in one run of so many. With 0, only where a trick calls for it. */
   private final int odds;
@@ -118,6 +132,12 @@ public enum Move {
       case FLOOD_REQUESTS -> List.of(FLOOD_REQUESTS);
       case FLOOD_CONNECTIONS -> List.of(FLOOD_CONNECTIONS);
       case READ_SLOWLY -> List.of(READ_SLOWLY);
+      case SHORT_DRIP -> List.of(SHORT_DRIP);
+      case VOTE_DRIP -> List.of(LONG_DRIP);
+      case PAD_CERTIFICATES -> List.of(SHORT_DRIP, PADDING);
+      case REPLAY_OLD_VOTES -> List.of(OLD_VOTES);
+      case DESERT -> List.of(DESERT);
+      case WEIGHTLESS -> List.of(WEIGHTLESS);
       case TWIN_GUESTS -> List.of();
     };
   }

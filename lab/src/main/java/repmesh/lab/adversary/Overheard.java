@@ -2,10 +2,12 @@ package repmesh.lab.adversary;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.certification.Claim;
@@ -30,7 +32,7 @@ final class Overheard {
   private static final int NOTABLE_CONFIDENCE = 30;
 
   private final Map<ClaimId, Claim> claims = new LinkedHashMap<>();
-  private final Map<Integer, Heartbeat> newest = new HashMap<>();
+  private final Map<Integer, Heartbeat> newest = new TreeMap<>();
   private final Map<Integer, Long> lastPage = new HashMap<>();
   private final List<Heartbeat> endorsing = new ArrayList<>();
   private final List<Finding.Quorum> news = new ArrayList<>();
@@ -129,11 +131,20 @@ final class Overheard {
     return news;
   }
 
+  @Nullable Claim claim(ClaimId id) {
+    return claims.get(id);
+  }
+
+  /** Of each honest seat, in their order. */
+  Collection<Heartbeat> newest() {
+    return newest.values();
+  }
+
   Vote voteOf(int seat) {
     return voteIn(newest.get(seat));
   }
 
-  private static <T> void keep(List<T> list, T next, int most) {
+  static <T> void keep(List<T> list, T next, int most) {
     list.add(next);
     if (list.size() > most) {
       list.removeFirst();

@@ -111,6 +111,9 @@ final class PageLies {
                       verdict(Kind.CLEAR, said.prefix(), Entry.CERTAIN),
                       Entry.confirmation(said.prefix(), false))));
     }
+    if (liar.plays(Move.DESERT) && said.kind() == Kind.ATTACK) {
+      batch.add(verdict(Kind.ATTACK, said.prefix(), Entry.CERTAIN));
+    }
     boolean isLate = liar.plays(Move.TOP_UP) && random.nextBoolean();
     // Few are joined, since each page limits how far the next can be dated back.
     if ((isLate || liar.plays(Move.HIDDEN_PAGES) || liar.plays(Move.FORKS))
@@ -177,6 +180,16 @@ final class PageLies {
     }
   }
 
+  /** More pages than the log has, right after its end, whose entries are numbered from 1. */
+  void beginAgain() {
+    Page first = line.sign(liar.key(), liar.core().roster().roster(), junk(2), liar.nowMillis(), 1);
+    line = line.after(first.header());
+    publish(first);
+    for (int pages = past.size(); pages > 0; pages--) {
+      liar.later(100L * pages, () -> publish(junk(2), liar.nowMillis()));
+    }
+  }
+
   /**
    * Takes a place on the holders' disks with a page that is dated too far ahead to be gossiped, and
    * then leads all marks to another page of that number.
@@ -230,6 +243,27 @@ final class PageLies {
       publish(page);
     }
     line = other;
+  }
+
+  /** Signs its whole past again and one page more, and only serves those. */
+  void rewriteQuietly() {
+    List<PageHeader> real = List.copyOf(past);
+    past.clear();
+    line = ForgedLine.of(liar.seat(), past);
+    var forged = new ArrayList<Page>();
+    real.forEach(header -> forged.add(write(junk(header.entryCount()), header.stampMillis())));
+    forged.add(write(junk(1), liar.nowMillis()));
+    liar.adversary().liars().forEach(each -> forged.forEach(each::plant));
+  }
+
+  /** Asks those seats to store another first page, as if that were a retry. */
+  void offerOldPage(List<Integer> seats) {
+    for (PageHeader first : past.subList(0, Math.min(1, past.size()))) {
+      Page page =
+          ForgedLine.of(liar.seat(), List.of())
+              .sign(liar, junk(first.entryCount()), first.stampMillis());
+      liar.send(seats, new Store(new StoredPage(page, List.of()), null));
+    }
   }
 
   private Page write(List<Entry> entries, long stampMillis) {

@@ -67,7 +67,21 @@ public enum Trick {
   FLOOD_PAGES,
   FLOOD_PREFIXES,
   FLOOD_REQUESTS,
-  FLOOD_CONNECTIONS;
+  FLOOD_CONNECTIONS,
+  /** Gives each seat a certificate for another finding of one old claim, twice a second. */
+  SHORT_DRIP,
+  /** The same, with masks that fill a vote. */
+  VOTE_DRIP,
+  /** The same, with heartbeats of the largest size. */
+  PAD_CERTIFICATES,
+  /** Shows the votes of an earlier roster again. */
+  REPLAY_OLD_VOTES,
+  /** Joins accusations, and forks while too few seats are in touch to certify them. */
+  DESERT,
+  /**
+   * Forks, and then tells a later time and certifies a lie. Over a fifth of the seats may play it.
+   */
+  WEIGHTLESS;
 
   /** As it is typed. */
   @Override

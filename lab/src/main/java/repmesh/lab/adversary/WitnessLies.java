@@ -28,7 +28,7 @@ final class WitnessLies {
   private final Accomplice liar;
   private final HeartbeatLies heartbeats;
   private final int delayMillis;
-  private final long timeErrorMillis;
+  private long timeErrorMillis;
   private boolean hidesRosters;
 
   WitnessLies(Accomplice liar, HeartbeatLies heartbeats) {
@@ -38,6 +38,11 @@ final class WitnessLies {
     timeErrorMillis =
         TIME_ERRORS_MILLIS.get(
             Math.floorMod(liar.pact().strikeMillis(), TIME_ERRORS_MILLIS.size()));
+  }
+
+  void fakeTime(long errorMillis) {
+    liar.learn(Move.FAKE_TIME);
+    timeErrorMillis = errorMillis;
   }
 
   void hideRosters(boolean hides) {

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -138,12 +139,14 @@ public final class Cluster implements AutoCloseable {
   /** Restarts nodes as hostile peers, which they stay at every later start. */
   public void corrupt(Collection<String> names, List<Trick> tricks) {
     Processes.stop(processes.of(members(names)));
-    makeHostile(
-        names, "--hostile=" + String.join(",", tricks.stream().map(Trick::toString).toList()));
+    var options = new StringJoiner("\n");
+    options.add("--hostile=" + String.join(",", tricks.stream().map(Trick::toString).toList()));
+    names.forEach(name -> options.add("--accomplice=" + folder.key(name).toAbsolutePath()));
+    makeHostile(names, options.toString());
     start(names);
   }
 
-  /** From their next start on, by an option of {@code repmesh node}. */
+  /** From their next start on, by options of {@code repmesh node}, one to a line. */
   public void makeHostile(Collection<String> names, String option) {
     for (String name : names) {
       try {

@@ -63,7 +63,7 @@ public record Folder(Path dir) {
     return node(name).resolve("invitation.json");
   }
 
-  /** If this file is there, the node is started as a hostile peer, by the option in it. */
+  /** If this file is there, the node is started as a hostile peer, by the options in it. */
   Path tricks(String name) {
     return node(name).resolve("hostile");
   }

@@ -48,7 +48,7 @@ final class Processes {
     long logOffset = log.length();
     try {
       if (Files.exists(folder.tricks(member.name()))) {
-        arguments.add(Files.readString(folder.tricks(member.name())).strip());
+        arguments.addAll(Files.readAllLines(folder.tricks(member.name())));
       }
       // A copy of the folder may have lost modes, and a node refuses a key that others can read.
       Files.setPosixFilePermissions(

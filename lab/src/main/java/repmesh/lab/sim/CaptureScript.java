@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import repmesh.core.log.entry.Prefix;
+import repmesh.core.roster.Roster;
+import repmesh.lab.adversary.Trick;
 import repmesh.lab.reference.Promises;
 import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.lab.sim.world.SimulatedNetwork.Way;
@@ -32,11 +34,7 @@ final class CaptureScript {
     if (world.seats().size() < 6) {
       return;
     }
-    SimulatedMachine seat = founders.getFirst();
-    for (int page = 0; page < 5; page++) {
-      var _ = run.stories().attack(List.of(seat));
-      pass(2_000);
-    }
+    SimulatedMachine seat = withAPast();
     run.inject(
         "steal the past of " + seat,
         () -> {
@@ -51,6 +49,69 @@ final class CaptureScript {
   }
 
   /**
+   * The same, but nobody gets a page that would prove the fork. The thief names its branch in
+   * heartbeats, or serves nothing. And it gives one old page to a seat that has lost its disk and
+   * reaches no other.
+   */
+  void rewriteALogQuietly() {
+    if (world.seats().size() < 6) {
+      return;
+    }
+    SimulatedMachine seat = withAPast();
+    SimulatedMachine wiped = liars.victim();
+    boolean namesABranch = run.random().nextBoolean();
+    run.stories().stop();
+    pass(run.random().nextInt(3_000, 20_000));
+    Runnable join = world.network().separate(List.of(wiped), founders.subList(1, founders.size()));
+    run.inject(
+        "steal the past of " + seat + ", and wipe " + wiped,
+        () -> {
+          Disruptions.wipe(wiped);
+          seat.kill();
+          liars.captureFor(List.of(), List.of(seat), 0);
+          seat.start();
+          seat.order(namesABranch ? "rewrite-quietly" : "second-heads");
+          wiped.start();
+        });
+    pass(3_000);
+    seat.order("offer-old-page " + wiped.number());
+    pass(5_000);
+    run.inject("join " + wiped, join);
+    pass(20_000);
+    run.epilogues().add(() -> run.referee().demandLogEverywhere(seat));
+  }
+
+  /** The thief's next pages follow the last true one, but their entry numbers begin again. */
+  void renumberALog() {
+    if (world.seats().size() < 6) {
+      return;
+    }
+    SimulatedMachine seat = withAPast();
+    run.stories().stop();
+    pass(5_000);
+    run.inject(
+        "steal the key of " + seat,
+        () -> {
+          seat.kill();
+          liars.captureFor(List.of(), List.of(seat), 0);
+          seat.start();
+        });
+    pass(3_000);
+    seat.order("begin-again");
+    pass(20_000);
+    run.epilogues().add(() -> run.referee().demandLogEverywhere(seat));
+  }
+
+  private SimulatedMachine withAPast() {
+    SimulatedMachine seat = founders.getFirst();
+    for (int page = 0; page < 5; page++) {
+      var _ = run.stories().attack(List.of(seat));
+      pass(2_000);
+    }
+    return seat;
+  }
+
+  /**
    * The mesh grows while one node is cut off, until its liars can be a certificate of the roster
    * that this node knows. What they certify to it must be gone once it is fresh.
    */
@@ -62,6 +123,35 @@ final class CaptureScript {
   void certifyAnythingByAnOldRoster() {
     run.referee().atTheMercyOfLiars(liars.victim());
     outgrow(0);
+  }
+
+  /**
+   * Over f seats fork, up to as many as make a certificate. With no weight they then tell a later
+   * time and certify lies, until they are retired.
+   */
+  void lieWithoutWeight() {
+    int seats = world.seats().size();
+    int few = Promises.mostLiars(seats);
+    int most = Math.min((seats - few) / 2 + 1, (seats - 1) / 2);
+    if (seats - most < Roster.MIN_SEATS) {
+      return;
+    }
+    var _ = run.stories().attack(world.seats());
+    run.stories().stop();
+    pass(15_000);
+    List<SimulatedMachine> forkers =
+        founders.subList(0, run.random().nextBoolean() ? most : few + 1);
+    run.inject(
+        "capture " + forkers,
+        () -> {
+          forkers.forEach(SimulatedMachine::kill);
+          liars.captureFor(List.of(Trick.WEIGHTLESS), forkers, 3_000);
+          forkers.forEach(SimulatedMachine::start);
+        });
+    pass(45_000);
+    run.inject(
+        "retire " + forkers, () -> new Operator(world, run.random().split()).retire(forkers));
+    pass(Operator.LOOK_AGAIN_MILLIS);
   }
 
   private void outgrow(int strikeAfterMillis) {

@@ -1,9 +1,12 @@
 package repmesh.lab.sim;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import repmesh.lab.adversary.Pact;
 import repmesh.lab.adversary.Trick;
 import repmesh.lab.reference.Promises;
@@ -18,6 +21,9 @@ final class Liars {
   private static final int FULL_FLOOD_SEATS = 128;
 
   private static final int FLOOD_MILLIS = 6_000;
+
+  private static final List<Trick> EXTRA =
+      List.copyOf(EnumSet.range(Trick.SHORT_DRIP, Trick.WEIGHTLESS));
 
   private final World world;
   private final RandomGenerator random;
@@ -56,7 +62,13 @@ final class Liars {
   /** The seats must be down. */
   void corrupt(List<SimulatedMachine> seats, int strikeAfterMillis) {
     Pact pact = pact(strikeAfterMillis);
-    seats.forEach(liar -> liar.corrupt(alike ? shared : drawTricks(), pact));
+    seats.forEach(liar -> liar.corrupt(withAnExtra(alike ? shared : drawTricks(), pact), pact));
+  }
+
+  /** Half the pacts have one. Their time picks it, so a seed keeps all its other draws. */
+  private static List<Trick> withAnExtra(List<Trick> tricks, Pact pact) {
+    int index = Math.floorMod(HashCommon.mix(pact.strikeMillis()), 2 * EXTRA.size());
+    return Stream.concat(tricks.stream(), EXTRA.stream().skip(index).limit(1)).toList();
   }
 
   private Pact pact(int strikeAfterMillis) {
@@ -81,6 +93,12 @@ final class Liars {
     seat.corrupt(List.of(Trick.REWRITE_PAST), pact(strikeAfterMillis));
   }
 
+  /** They play those tricks and obey orders, and do nothing else. */
+  void captureFor(List<Trick> tricks, List<SimulatedMachine> seats, int strikeAfterMillis) {
+    world.adversary().keepToTricks();
+    seats.forEach(seat -> seat.corrupt(tricks, pact(strikeAfterMillis)));
+  }
+
   SimulatedMachine victim() {
     return victim;
   }
@@ -95,7 +113,7 @@ final class Liars {
   }
 
   private List<Trick> drawTricks() {
-    var all = new ArrayList<>(List.of(Trick.values()));
+    var all = new ArrayList<>(EnumSet.complementOf(EnumSet.copyOf(EXTRA)));
     Collections.shuffle(all, random);
     var tricks = new ArrayList<>(all.subList(0, random.nextInt(1, 6)));
     for (Trick trick : favoured) {

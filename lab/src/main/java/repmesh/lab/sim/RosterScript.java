@@ -11,10 +11,10 @@ import repmesh.lab.sim.world.World;
 
 /**
  * An operator changes any number of seats as the manual says, and a cut or an outage of any size
- * begins just before or after. Nobody lies.
+ * begins just before or after. The liars, if there are any, keep their seats.
  */
 final class RosterScript {
-  private static final int MOST_SEATS = 16;
+  static final int MOST_SEATS = 16;
   private static final int CHANGE_MILLIS = 12_000;
   private static final int PATIENCE_MILLIS = 60_000;
 
@@ -44,7 +44,7 @@ final class RosterScript {
       disruptions.after(troubleMillis, "trouble begins", this::trouble);
       world.timeline().runFor(CHANGE_MILLIS);
       switch (random.nextInt(3)) {
-        case 0 -> rotate(some(before.size()));
+        case 0 -> rotate(some(honestSeats(), before.size()));
         case 1 -> retire();
         default -> grow();
       }
@@ -57,7 +57,7 @@ final class RosterScript {
   }
 
   private void trouble() {
-    List<SimulatedMachine> harmed = some(world.listedSeats().size());
+    List<SimulatedMachine> harmed = some(world.listedSeats(), world.listedSeats().size());
     int millis = random.nextInt(random.nextBoolean() ? 8_000 : 45_000);
     if (random.nextBoolean()) {
       disruptions.cut(harmed, Way.BOTH, millis);
@@ -87,11 +87,13 @@ final class RosterScript {
 
   private void retire() {
     int seats = world.seats().size();
-    if (seats == Roster.MIN_SEATS) {
+    long liars = world.seats().stream().filter(it -> world.isCaptured(world.seatOf(it))).count();
+    int fewest = Math.max(Roster.MIN_SEATS, 5 * (int) liars + 1);
+    if (seats <= fewest) {
       grow();
       return;
     }
-    List<SimulatedMachine> leaving = some(Math.min((seats - 1) / 2, seats - Roster.MIN_SEATS));
+    List<SimulatedMachine> leaving = some(honestSeats(), Math.min((seats - 1) / 2, seats - fewest));
     leaving.forEach(world::retire);
     run.inject("retire " + leaving, () -> publish(leaving));
     leaving.forEach(seat -> switchOff(seat, () -> {}));
@@ -148,8 +150,13 @@ final class RosterScript {
         });
   }
 
-  private List<SimulatedMachine> some(int most) {
-    var seats = new ArrayList<>(world.listedSeats());
+  private List<SimulatedMachine> honestSeats() {
+    return world.listedSeats().stream().filter(SimulatedMachine::isHonest).toList();
+  }
+
+  private List<SimulatedMachine> some(List<SimulatedMachine> among, int limit) {
+    var seats = new ArrayList<>(among);
+    int most = Math.min(limit, seats.size());
     Collections.shuffle(seats, random);
     return List.copyOf(seats.subList(0, random.nextInt(4) == 0 ? most : 1 + random.nextInt(most)));
   }

@@ -58,12 +58,24 @@ public enum Scenario {
   LIARS_DECIDE,
   OUTGROWN_LIARS,
   ANY_ROSTER,
-  LONG_SLEEP;
+  LONG_SLEEP,
+  WEIGHTLESS_LIARS,
+  QUIET_THIEF,
+  RENUMBERED_LOG,
+  DRIPPED_CERTIFICATES,
+  DESERTED_BLOCK,
+  TWO_ROSTERS_LATER;
 
   /** 0 for a short life, 1 for a short hold too, 4 for a hold of minutes, or else the default. */
   int drawRules(RandomGenerator random) {
     return switch (this) {
-      case LATE_WIPE, HIDDEN_RENEWAL, OLD_CLEARS, OUTGROWN_ROSTER, OUTGROWN_LIARS -> 2;
+      case LATE_WIPE,
+          HIDDEN_RENEWAL,
+          OLD_CLEARS,
+          OUTGROWN_ROSTER,
+          OUTGROWN_LIARS,
+          TWO_ROSTERS_LATER ->
+          2;
       case QUEUED_RENEWAL -> 4;
       case LATE_HEAL, THREE_ISLANDS, ACCUSERS_DIE -> 0;
       case NO_AMNESTY -> 1;
@@ -128,6 +140,14 @@ public enum Scenario {
       case STOLEN_KEY -> new CaptureScript(run)::rewriteALog;
       case OUTGROWN_ROSTER -> new CaptureScript(run)::certifyByAnOldRoster;
       case OUTGROWN_LIARS -> new CaptureScript(run)::certifyAnythingByAnOldRoster;
+      case WEIGHTLESS_LIARS -> new CaptureScript(run)::lieWithoutWeight;
+      case QUIET_THIEF -> new CaptureScript(run)::rewriteALogQuietly;
+      case RENUMBERED_LOG -> new CaptureScript(run)::renumberALog;
+      case DRIPPED_CERTIFICATES ->
+          new TrickScript(run, Trick.SHORT_DRIP, Trick.VOTE_DRIP, Trick.PAD_CERTIFICATES)
+              ::restartAllAfterAWhile;
+      case DESERTED_BLOCK -> new TrickScript(run, Trick.DESERT)::blockInABareMajority;
+      case TWO_ROSTERS_LATER -> new TrickScript(run, Trick.REPLAY_OLD_VOTES)::growTwice;
       case ANY_ROSTER -> new RosterScript(run)::changeInTrouble;
       case LONG_SLEEP -> new OutageScript(run)::misleadTheLastClocks;
     };

@@ -67,6 +67,16 @@ final class SimulatedFaults {
   void injectAll() {
     injectAll(drawGapMillis());
     run.epilogues().add(rosterChanges::stealAPast);
+    run.epilogues().add(this::changeManySeats);
+  }
+
+  /** It comes last, since a change of that size leaves no room for a lost disk. */
+  private void changeManySeats() {
+    if (random.nextInt(4) == 0 && world.seats().size() <= RosterScript.MOST_SEATS) {
+      run.stories().resume();
+      new RosterScript(run).changeInTrouble();
+      run.converge();
+    }
   }
 
   /** For a mesh in which each simulated second takes several real ones. */

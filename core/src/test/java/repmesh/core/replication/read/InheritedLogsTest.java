@@ -1,7 +1,5 @@
 package repmesh.core.replication.read;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import repmesh.core.replication.finality.Checkpoint;
 import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.core.replication.read.Reads.FINAL_MILLIS;
 import static repmesh.core.replication.read.Reads.entries;
@@ -14,9 +12,11 @@ import static repmesh.core.replication.read.Reads.write;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.log.StoredPage;
+import repmesh.core.replication.finality.Checkpoint;
 import repmesh.core.roster.Reporter;
 import repmesh.core.testing.MemoryFolder;
 import repmesh.core.testing.TestMesh;
@@ -117,7 +117,8 @@ class InheritedLogsTest {
       if (MessageType.of(frame) == MessageType.CHECKPOINT) {
         var in = new ByteReader(frame);
         in.skip(1);
-        hasCome.compareAndSet(false, new Checkpoint(in.number(), in.bytes(), new byte[0]).hash().a() % 2 == 0);
+        hasCome.compareAndSet(
+            false, new Checkpoint(in.number(), in.bytes(), new byte[0]).hash().a() % 2 == 0);
       }
       return true;
     });

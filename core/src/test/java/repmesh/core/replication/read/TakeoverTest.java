@@ -1,6 +1,5 @@
 package repmesh.core.replication.read;
 
-import java.util.function.BiConsumer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static repmesh.core.replication.read.Reads.FINAL_MILLIS;
@@ -12,6 +11,7 @@ import static repmesh.core.replication.read.Reads.verdicts;
 import static repmesh.core.replication.read.Reads.write;
 
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -53,18 +53,31 @@ class TakeoverTest {
 
   /** Such keys count toward fresh only once they have caught up, so they may wait for the last. */
   @ParameterizedTest
-  @CsvSource({"4, 4, 0, true", "7, 7, 1, false", "7, 4, 0, true", "7, 6, 0, true", "7, 3, 1, true", "24, 24, 0, true"})
-  void soTheyDoIfTheNewKeysGetOnlyTheDataFolders(int seats, int rotated, int down, boolean areFresh) {
+  @CsvSource({
+    "4, 4, 0, true",
+    "7, 7, 1, false",
+    "7, 4, 0, true",
+    "7, 6, 0, true",
+    "7, 3, 1, true",
+    "24, 24, 0, true"
+  })
+  void soTheyDoIfTheNewKeysGetOnlyTheDataFolders(
+      int seats, int rotated, int down, boolean areFresh) {
     TestMesh mesh = TestMesh.ready(seats, 1);
     write(mesh, 0, 1, 3);
     mesh.run(2 * FINAL_MILLIS);
     write(mesh, 0, 4, 5);
-    List<TestNode> all = rotate(mesh, rotated, (node, old) -> node.data().restore(old.data().backup()));
+    List<TestNode> all =
+        rotate(mesh, rotated, (node, old) -> node.data().restore(old.data().backup()));
     List<TestNode> late = all.subList(seats - down, seats);
     late.forEach(TestNode::kill);
 
-    mesh.run(areFresh ? 0 : 60_000);
-    mesh.awaitAll(60_000, node -> node.core().rosterWaitsFor() == null && Attacks.isFresh(node) == areFresh);
+    if (areFresh) {
+      mesh.awaitAll(60_000, node -> node.core().rosterWaitsFor() == null && Attacks.isFresh(node));
+    } else {
+      mesh.run(60_000);
+      assertThat(mesh.running()).noneMatch(Attacks::isFresh);
+    }
     assertNoShortRead(mesh, 5);
     late.forEach(TestNode::start);
 
@@ -365,7 +378,8 @@ class TakeoverTest {
     return rotate(mesh, firstSeats, keepDisks ? TestNode::takeOverMachineOf : (_, _) -> {});
   }
 
-  private static List<TestNode> rotate(TestMesh mesh, int firstSeats, BiConsumer<TestNode, TestNode> inherit) {
+  private static List<TestNode> rotate(
+      TestMesh mesh, int firstSeats, BiConsumer<TestNode, TestNode> inherit) {
     Roster roster = mesh.founders().roster();
     int seats = roster.seatCount();
     for (int seat = 0; seat < firstSeats; seat++) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.BufferedReader;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
@@ -18,11 +19,13 @@ import repmesh.core.host.Machine;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.replication.Outcome;
 import repmesh.core.roster.Directory;
+import repmesh.core.roster.Signer;
 import repmesh.lab.adversary.LoneLiar;
 import repmesh.lab.adversary.Pact;
 import repmesh.lab.adversary.Trick;
 import repmesh.node.Tap;
 import repmesh.node.config.Config;
+import repmesh.node.config.KeyFile;
 
 /**
  * Turns a real node hostile. Liars that are started together act together without a word: their
@@ -34,13 +37,15 @@ public final class HostileTap implements Tap {
   private static final int FLOOD_PER_SECOND = 2_000;
 
   private final List<Trick> tricks;
+  private final List<Signer> accomplices;
   private final RealSockets sockets;
   private @Nullable Parts parts;
   private @Nullable LoneLiar liar;
 
   private record Parts(Consumer<String> obey, Runnable tick, Executor coreThread) {}
 
-  public HostileTap(Config config, List<Trick> tricks) {
+  public HostileTap(Config config, List<Trick> tricks, List<Path> accompliceKeys) {
+    accomplices = accompliceKeys.stream().<Signer>map(KeyFile::read).toList();
     this.tricks = List.copyOf(tricks);
     sockets = new RealSockets(config.peerListen().getAddress());
   }
@@ -56,7 +61,7 @@ public final class HostileTap implements Tap {
 
   @Override
   public Machine machine(Machine real, Executor coreThread) {
-    liar = new LoneLiar(real, tricks, pact(real.clock()), sockets);
+    liar = new LoneLiar(real, tricks, accomplices, pact(real.clock()), sockets);
     parts = new Parts(liar::obey, liar::tick, coreThread);
     return liar.machine();
   }

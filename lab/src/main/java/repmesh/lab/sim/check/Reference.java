@@ -59,7 +59,12 @@ final class Reference implements Clients.Listener {
   private final UnseenSleep sleep;
 
   Reference(
-      World world, RosterHistory rosters, VerdictReach reach, WeightHistory weights, Lies lies, UnseenSleep sleep) {
+      World world,
+      RosterHistory rosters,
+      VerdictReach reach,
+      WeightHistory weights,
+      Lies lies,
+      UnseenSleep sleep) {
     this.sleep = sleep;
     this.weights = weights;
     this.lies = lies;
@@ -256,7 +261,8 @@ final class Reference implements Clients.Listener {
 
   private long expiredMillis(SimulatedMachine machine, Prefix prefix) {
     long sleptMillis = sleep.millisSince(firstVoteMillis(prefix));
-    return expiredMillis() - (sleptMillis > 0 && machine.core().isInDoubt(prefix) ? sleptMillis : 0);
+    return expiredMillis()
+        - (sleptMillis > 0 && machine.core().isInDoubt(prefix) ? sleptMillis : 0);
   }
 
   /** Liars can backdate their part of a quorum by a whole life, so then only the hold is sure. */
@@ -314,7 +320,8 @@ final class Reference implements Clients.Listener {
 
   /** Whether the last honest accusation is so old that no block can still rest on it. */
   boolean hasRunOut(SimulatedMachine machine, Prefix prefix) {
-    return lastLoggedMillis.getOrDefault(prefix, world.nowMillis()) < expiredMillis(machine, prefix);
+    return lastLoggedMillis.getOrDefault(prefix, world.nowMillis())
+        < expiredMillis(machine, prefix);
   }
 
   /** The same, at a node that does not mark the block. */

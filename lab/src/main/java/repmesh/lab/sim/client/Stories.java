@@ -39,6 +39,10 @@ public final class Stories {
     stopped = true;
   }
 
+  public void resume() {
+    stopped = false;
+  }
+
   /** Begins no story for so long, which makes a long wait cheap. */
   public void rest(long millis) {
     restsUntilMillis = world.nowMillis() + millis;

@@ -1,7 +1,5 @@
 package repmesh.lab.scenario.freshness;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.lab.scenario.ScriptedMesh.PROMISED_MILLIS;
 import static repmesh.lab.scenario.ScriptedMesh.blocking;
@@ -10,12 +8,13 @@ import static repmesh.lab.scenario.ScriptedMesh.post;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.replication.Outcome;
 import repmesh.lab.scenario.Colluders;
 import repmesh.lab.scenario.ScriptedMesh;
-import repmesh.lab.sim.world.SimulatedMachine;
 
 /** A fresh node owes every quorum that was acknowledged 10 s before, on either side of a cut. */
 class AcknowledgedAcrossACutTest {

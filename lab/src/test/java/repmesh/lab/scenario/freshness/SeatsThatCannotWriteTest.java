@@ -30,7 +30,9 @@ class SeatsThatCannotWriteTest {
     "20, 9, 1, STALE",
     "20, 6, 8, FRESH",
     "50, 23, 8, STALE",
-    "50, 20, 8, FRESH"
+    "50, 20, 8, FRESH",
+    "140, 66, 8, STALE",
+    "140, 56, 8, FRESH"
   })
   void restartsDuringAnOutageStopNoBlock(int seats, int down, int restarted, Condition said) {
     var mesh = ScriptedMesh.started(seats);

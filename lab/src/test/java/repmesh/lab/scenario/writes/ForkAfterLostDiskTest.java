@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.replication.Outcome;
 import repmesh.core.roster.Cells;
 import repmesh.core.roster.Roster;
@@ -26,7 +27,7 @@ import repmesh.lab.sim.world.SimulatedMachine;
  */
 class ForkAfterLostDiskTest {
   @ParameterizedTest
-  @CsvSource({"34, 2, false", "64, 3, true"})
+  @CsvSource({"34, 2, false", "64, 3, true", "100, 3, true"})
   void severalLiarsAmongTheWitnesses(int seats, int liars, boolean isWiped) {
     var mesh = ScriptedMesh.started(seats);
     List<SimulatedMachine> island = smallestIsland(mesh);
@@ -36,9 +37,10 @@ class ForkAfterLostDiskTest {
     takesNoOtherEntryOne(mesh, heal);
   }
 
-  @Test
-  void liarsOnAnIslandOfStandIns() {
-    var mesh = ScriptedMesh.started(70);
+  @ParameterizedTest
+  @ValueSource(ints = {70, 140})
+  void liarsOnAnIslandOfStandIns(int seats) {
+    var mesh = ScriptedMesh.started(seats);
     List<SimulatedMachine> witnesses = mesh.witnessesOf(mesh.seat(0));
     Cells cells = mesh.world().cells();
     List<SimulatedMachine> island =
@@ -47,10 +49,11 @@ class ForkAfterLostDiskTest {
                 mesh.members().stream()
                     .filter(it -> it.number() != 0 && !witnesses.contains(it))
                     .sorted(Comparator.comparingInt(it -> placeInCell(mesh, cells, it)))
-                    .limit(Promises.acknowledging(70) - 1))
+                    .limit(Promises.acknowledging(seats) - 1))
             .toList();
 
-    Runnable heal = acknowledgeOn(mesh, island, island.subList(1, 1 + Roster.liarsAmong(70)), true);
+    Runnable heal =
+        acknowledgeOn(mesh, island, island.subList(1, 1 + Roster.liarsAmong(seats)), true);
 
     takesNoOtherEntryOne(mesh, heal);
   }
