@@ -1,5 +1,7 @@
 package repmesh.lab.adversary;
 
+import repmesh.core.certification.Turns;
+import repmesh.core.credibility.Account;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -42,13 +44,22 @@ final class DrippedCertificates {
     }
   }
 
-  /** Every seat bears out a progress of 10 s ago, and only one claim a minute states any. */
+  /** Seats endorse only news, so the truth comes from an honest claim that is still in flight. */
   void takeTurn(long turnMillis) {
     if (!isPlayed()
         || turnMillis < nextClaimMillis
         || !TurnOrder.first(1, liar.core().rosterInForce(), turnMillis).contains(liar.seat())) {
       return;
     }
+    overheard.claims().stream()
+        .filter(it -> !liar.adversary().owns(it.maker()))
+        .filter(it -> turnMillis - it.turnMillis() <= 2 * Turns.TURN_MILLIS)
+        .flatMap(it -> it.findings().stream())
+        .findFirst()
+        .ifPresent(truth -> claim(truth, turnMillis));
+  }
+
+  private void claim(Finding truth, long turnMillis) {
     nextClaimMillis = turnMillis + CLAIM_GAP_MILLIS;
     List<ClaimRef> parents =
         overheard.voteOf(liar.anyOf(liar.peers())).named().stream()
@@ -57,7 +68,7 @@ final class DrippedCertificates {
     List<Finding> findings =
         Collections.nCopies(
             liar.plays(Move.LONG_DRIP) ? Claim.MAX_FINDINGS : SHORT_FINDINGS,
-            new Finding.Progress(turnMillis - Timing.PROMISE_MILLIS));
+            truth);
     Claim claim = Claim.of(liar.seat(), turnMillis, overheard.floorMillis(), parents, findings);
     liar.sendUnrelayed(liar.phase().favoured(), ClaimMessage.SignedClaim.sign(claim, liar.key()));
     Overheard.keep(halves, new HalfCertified(claim, new TreeMap<>()), CLAIMS);
