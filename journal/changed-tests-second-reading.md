@@ -80,3 +80,22 @@ Most new tests, most additions to files that lost no line, `extremes.py`, and th
 
 Three are less strict. `InheritedLogsTest.onceItIsFinalSevenSeatsWriteAndReadToTheEnd` waits 180 s, not 45. `any-roster` gives new keys the old history, since seed 33 at 7 nodes waited without it. `lab/promises` lets a stale node keep a deny that has been removed.
 `ClaimLogTest` and `ArchiveTest` are as strict, and `retired-site-loses-entries.py` moved to 12 seats by the accepted cost. Nothing after `750fb1bf` was read.
+
+## `StolenKeyTest` in `fca39257`
+
+A third model, which wrote none of it, read that change. It is less strict in one place: once the fork was proved, the misled seat had to answer 503, and now it gives the forgery as provisional.
+The old demand is kept as the known bug local-forgery, and the true holders now owe their entries, so the trade is stated. Accepted, but for one thing: the passing case demanded the forgery, so no fix could have passed both. It now takes a 503 too.
+
+## Made strict again
+
+| Test | Now |
+|---|---|
+| `BlockCheck`, `HoldCheck` | A node's doubt excuses only the time for which the simulator had every honest seat suspended or down, one at least suspended, after the prefix's first verdict. Every node is checked, where one was. The plant `doubt-without-cause` shows it |
+| `AcknowledgedAcrossACutTest` | Each case demands its number of 200s. Three have all four: on the larger side of 16 seats, and on one side and both of 17 |
+| `Story.capture` | It loses nothing. The tests in which liars choose the endorsers lose the pulls themselves, and two run both ways |
+| `InheritedLogsTest` | It waits 15 s, and then for the first checkpoint with an even hash, which must end the old counts in 3 s |
+| `lab/promises` | A stale node may keep a removed deny only until it has been current once, and never as a pooled block. A new plant shows it |
+| `TakeoverTest` | All six cases also run with the data folder alone. Five meet the old demands. In the sixth nobody may be fresh until the last seat is back, and the rest is the same |
+| Planted bugs | `acknowledge-before-fsync` is the old patch again, which the simulator catches. The eased one is `put-the-fsync-off`. `follow-the-clocks` is caught by its ten random seeds again |
+
+`any-roster` still gives new keys the old history, as the manual does.

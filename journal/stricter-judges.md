@@ -28,7 +28,7 @@
 | bench-dating | What a resent state lacked was dated from the stream's opening | Only if the node marks that state stale |
 | outgrown-liars | The liars at a misled node made one claim | The scenario `outgrown-liars` plays all their tricks, and all must be gone once it has the roster |
 | padding-budget | f liars may cost a node 77 Mbit/s in heartbeats | Unchanged. All seats' heartbeats share 12 MB/s, which is a bound for all liars together |
-| smaller-ports | Smaller meshes, and five tests not ported | One is ported, and found slow-receipts-stop-checks. `UpgradeTest` has the key without `last-seal`. A read that all holders drop does go to every seat, since volunteers are private. The twin guests, the repeats after a fork and the old sizes are not done |
+| smaller-ports | Smaller meshes, and five tests not ported | One is ported, and found slow-receipts-stop-checks. `UpgradeTest` has the key without `last-seal`. A read that all holders drop does go to every seat, since volunteers are private. The repeats after a fork are ported, and the old sizes are back. So are the twin guests, whose pages nodes now pull in vain for as long as they write. That costs bytes and breaks no promise |
 
 `check.py` also fails a 429 below 750 entries a second, and a short read however new the missing entry is.
 
@@ -54,8 +54,20 @@ Two quiet scenarios let a plant trip its own invariant first: `quiet-cut` for a 
 Of 41, the simulator catches 39, and `repmesh check` all seven that name it. They ran on several commits of one morning.
 Two were changed after they had escaped. `acknowledge-before-fsync` now puts the sync off for 2 s, without which real nodes did not show it. `follow-the-clocks` now shows as a block that ends early, not as one that is late.
 
-**Two are not caught:** `believe-the-author`, and `take-any-page-for-a-gap` in the 22 of its 31 seeds that were run. A larger mesh and a wiped reader did not catch the first, and a wiped node that reaches only the thief caught neither. Whether another rule now makes them harmless is not traced.
-`let-entry-numbers-run-backwards` is not restored.
+Two escaped at first: `believe-the-author` and `take-any-page-for-a-gap`. A larger mesh and a wiped reader did not help. The simulator's thief was too clumsy: it handed its branch to everyone, which proved the fork and silenced the key before either bug mattered.
+In `quiet-thief` it only names its branch in heartbeats, or withholds the true pages from a wiped seat. That catches both. `let-entry-numbers-run-backwards` is back, with the scenario `renumbered-log`.
+
+## The liars' new moves
+
+| trick | plays | scenario | shown to bite by |
+|---|---|---|---|
+| `short-drip`, `vote-drip`, `pad-certificates` | the bugs of those names | `dripped-certificates` | About half their claims get honest votes. No plant: with W − f endorsements as a certificate again, 10 seeds still passed, probably since the other seats now pull the claim |
+| `desert` | never-fresh, with a fork for the retirement | `deserted-block` | a trace |
+| `weightless` | both bugs of weightless seats | `weightless-liars` | the plants `count-forked-signers` and `take-the-time-from-forkers` |
+| `replay-old-votes` | old-roster-votes-replayed | `two-rosters-later` | a trace. It replays what was certified, so only `TwoRostersLaterTest` has a false block to replay |
+
+Half the ordinary seeds' liars get one of these. The time of their strike picks it, so that the seeds in the suite keep their faults and their other tricks.
+The drips first repeated a progress, and then a debt of nothing. All seeds passed, since no seat endorses either: a move must be seen to get votes.
 
 ## Tests that had failed by chance
 
@@ -70,7 +82,13 @@ Two were changed after they had escaped. `acknowledge-before-fsync` now puts the
 | `DailyCommandsIT`, `FreeAPartnerIT` | They asked before a certificate, and before the policy's 2 s |
 | `HostileFrames`, `CaptureIT` | A draw that cannot be encoded, and another program's exit status |
 
-These causes come from the commits and the journal. None was reproduced again.
+These causes come from the commits and the journal. None was reproduced again. Three later ones were looked for:
+
+| test | cause |
+|---|---|
+| `check.py thin-links` never ended | The checker read until an answer was empty. Over one link each answer took longer than the next post, so it chased the log for ever |
+| `SlowNodeTest.aWholeSiteThatStartsSlowlyCatchesUp` | The slow node stops being behind one to three times while frames still wait, and each time pulls up to 190 kB. Over 8 seeds its site's nodes pulled 155 to 391 kB, and the limit is 350. Why it stops is not traced |
+| `ConsoleChangesTest` timed out once | Not found. It passed 8 runs of 8 on three crowded cores |
 
 ## Wrong guesses
 

@@ -1,7 +1,5 @@
 package repmesh.lab.adversary;
 
-import repmesh.core.certification.Turns;
-import repmesh.core.credibility.Account;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -12,6 +10,7 @@ import repmesh.core.certification.Claim;
 import repmesh.core.certification.ClaimMessage;
 import repmesh.core.certification.ClaimRef;
 import repmesh.core.certification.Finding;
+import repmesh.core.certification.Turns;
 import repmesh.core.certification.Vote;
 import repmesh.core.host.Timing;
 import repmesh.core.log.Heartbeat;
@@ -67,8 +66,7 @@ final class DrippedCertificates {
             .toList();
     List<Finding> findings =
         Collections.nCopies(
-            liar.plays(Move.LONG_DRIP) ? Claim.MAX_FINDINGS : SHORT_FINDINGS,
-            truth);
+            liar.plays(Move.LONG_DRIP) ? Claim.MAX_FINDINGS : SHORT_FINDINGS, truth);
     Claim claim = Claim.of(liar.seat(), turnMillis, overheard.floorMillis(), parents, findings);
     liar.sendUnrelayed(liar.phase().favoured(), ClaimMessage.SignedClaim.sign(claim, liar.key()));
     Overheard.keep(halves, new HalfCertified(claim, new TreeMap<>()), CLAIMS);

@@ -266,8 +266,9 @@ class StolenKeyTest {
     mesh.heal();
     mesh.run(FINAL_MILLIS);
     assertThat(readLocal(mesh, 6, 0))
-        .isInstanceOfSatisfying(
-            Reading.Entries.class, it -> assertThat(it.provisionalFrom()).isEqualTo(6));
+        .matches(it ->
+            it instanceof Reading.Unavailable
+                || (it instanceof Reading.Entries given && given.provisionalFrom() == 6));
   }
 
   @ParameterizedTest
