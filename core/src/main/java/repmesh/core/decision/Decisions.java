@@ -21,6 +21,7 @@ import repmesh.core.decision.state.Decision;
 import repmesh.core.decision.state.State;
 import repmesh.core.evidence.Stance;
 import repmesh.core.evidence.Support;
+import repmesh.core.log.PackedEntries;
 import repmesh.core.log.entry.Category;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
@@ -63,7 +64,7 @@ public final class Decisions {
   private final SensorAccusations likely;
   private final SensorAccusations possible;
   private final SensorAccusations suspected;
-  private final SaltedSet<Prefix> watched;
+  private final PackedPrefixSet watched;
   private @Nullable EarlyBlocks early;
   private Listener beneathLocal = (_, _, _) -> {};
 
@@ -96,7 +97,7 @@ public final class Decisions {
     likely = new SensorAccusations(LIKELY, MOST_TO_BLOCK, salt);
     possible = new SensorAccusations(POSSIBLE, MOST_TO_LIMIT, salt);
     suspected = new SensorAccusations(0, MOST_TO_LIMIT, salt);
-    watched = new SaltedSet<>(salt);
+    watched = new PackedPrefixSet(salt);
     onlyAllowed = new SaltedSet<>(salt);
     unannounced = new UnannouncedAllows(salt);
     repeats = new RepeatOffenders(rules.holdMillis(), 0, salt);
@@ -256,7 +257,7 @@ public final class Decisions {
       tables.add(certain.snapshot());
       // Watches are many times more than the rest, which all lie among them.
       if (wanted.contains(State.WATCH) || wanted.contains(State.ALLOWED)) {
-        tables.add(watched.clone());
+        tables.add(watched.copy());
       } else {
         tables.addAll(List.of(likely.snapshot(), possible.snapshot(), suspected.snapshot()));
         tables.add(early == null ? Set.of() : early.snapshot());
@@ -301,6 +302,16 @@ public final class Decisions {
   /** Whether the entry can make a local decision. */
   public boolean isLocalEvidence(Entry entry) {
     return possible.takes(entry);
+  }
+
+  /** A page of this node's own. Most entries may be too weak to be worth unpacking. */
+  void recallPage(PackedEntries entries, long stampMillis) {
+    for (int i = 0; i < entries.size(); i++) {
+      Entry entry = entries.confidence(i) >= POSSIBLE ? entries.get(i) : null;
+      if (entry != null && isLocalEvidence(entry)) {
+        recalled(entry, stampMillis);
+      }
+    }
   }
 
   /** Takes a verdict of this node's own sensor, logged or not. */

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.gossip.Gossip;
+import repmesh.core.log.PackedEntries;
 import repmesh.core.log.Page;
 import repmesh.core.log.PageStore;
 import repmesh.core.log.StoredPage;
@@ -81,9 +82,7 @@ public final class RecalledVerdicts {
     for (long left = ENTRIES_PER_STEP; left > 0 && hasMore(); left -= ENTRIES_PER_PAGE) {
       Page page = hasMoreOnDisk ? readNext() : refilled.remove();
       if (page != null && isLive(page.stampMillis())) {
-        page.stated().stream()
-            .filter(decisions::isLocalEvidence)
-            .forEach(entry -> decisions.recalled(entry, page.stampMillis()));
+        decisions.recallPage(PackedEntries.of(page.stated()), page.stampMillis());
         left -= page.header().statedCount();
       }
     }
