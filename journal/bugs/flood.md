@@ -14,3 +14,14 @@ That ends by the clock, and verdicts past their life go first. Otherwise it woul
 **Test.** `FloodTest`; `EvidenceStoreTest` for what is open
 
 **Cost.** Liars who fill the evidence make the mesh `stale`, and so hold up lifts, until a life after they stop or are retired.
+
+## Room for it
+
+**Fix, for machines that are large enough.** A one-off prefix takes 35 bytes, not 144, and the bound follows the machine's memory. On 32 GiB, all that 599 liars can write fits. [The options](../room-for-floods.md).
+Live verdicts also stay if the dead and weightless ones free a twelfth of the room. That took a quarter.
+
+**Still open.** A smaller machine drops verdicts as before, though only after about four times as many.
+
+**Test.** `EvidenceStoreTest`, `FloodTest`, `BlockPoolTest`. `FloodTest`'s older cases now have a quarter of the room, or their flood would no longer fill it.
+
+**Cost.** Under a flood, a node takes up to three quarters of its machine's memory.

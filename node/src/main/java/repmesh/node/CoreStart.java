@@ -48,7 +48,8 @@ final class CoreStart {
             own.key(),
             parts.verifier(),
             new SecureRandom(),
-            new ThreadWorker());
+            new ThreadWorker(),
+            Runtime.getRuntime().maxMemory());
     var rules = new RunningRules(parts.config().rules(), parts.roster());
     var core =
         new MeshCore(

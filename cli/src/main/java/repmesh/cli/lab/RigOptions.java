@@ -27,9 +27,9 @@ final class RigOptions {
           "steady, burst, all-cross, hot-prefix, or crash-at-peak, in which a simulated site dies.")
   private BenchScenario scenario = BenchScenario.BURST;
 
-  // This and --keep-warm show the worst that liars can make a node hold: 1,416 MiB with --flood
-  // 1000 and both on. Off, since they are not the benchmark's traffic. Use them after changing how
-  // evidence is kept. journal/second-core.md, journal/packed-evidence.md.
+  // This and --keep-warm show the worst that liars can make a node hold. Off, since they are not
+  // the
+  // benchmark's traffic. Use them after changing how evidence is kept. journal/room-for-floods.md.
   @Option(names = "--flood", paramLabel = "R", description = "One-off prefixes a second per liar.")
   private int flood;
 

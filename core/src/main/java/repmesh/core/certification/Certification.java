@@ -101,6 +101,7 @@ public final class Certification {
     Salt salt = Salt.draw(machine.random());
     Weights first = weightsOf(membership.inForce());
     evidence = new EvidenceStore(rules, first, salt, machine.worker());
+    evidence.fitIn(machine.heapBytes());
     LegacyValues legacy = machine.disk()::load;
     inheritedDebts =
         new InheritedDebts(

@@ -47,14 +47,14 @@ final class Alerts {
 
   private static final long DEFERRED_BURST_MILLIS = 250;
   private static final int WORK_PER_REVIEW = 20;
-  private static final int RECORD_BITS = 26;
+  private static final int RECORD_BITS = 30;
 
   private final PrefixTable table;
   private final BlockPool records;
   private final VerdictChains chains;
   private final Tally tally;
-  private final ReviewQueue prompt = new ReviewQueue();
-  private final ReviewQueue deferred = new ReviewQueue();
+  private final ReviewQueue prompt;
+  private final ReviewQueue deferred;
 
   /** The low bits of a time, and a record. They are compared by their difference, so may wrap. */
   private final LongHeapPriorityQueue timers =
@@ -64,6 +64,7 @@ final class Alerts {
   private long nowMillis = NEVER;
   private long deferredBudget;
   private long reviews;
+  private int watches;
 
   Alerts(PrefixTable table, VerdictChains chains, Tally tally, Weights weights) {
     this.table = table;
@@ -71,6 +72,8 @@ final class Alerts {
     this.chains = chains;
     this.tally = tally;
     this.weights = weights;
+    prompt = new ReviewQueue(chains);
+    deferred = new ReviewQueue(chains);
   }
 
   Weights weights() {
@@ -85,6 +88,10 @@ final class Alerts {
   /** Only grows. It includes the tallies that others ask for. */
   long work() {
     return tally.verdictsRead() + reviews * WORK_PER_REVIEW;
+  }
+
+  int watches() {
+    return watches;
   }
 
   /** When the longest wait for a tally began, or {@link Long#MAX_VALUE}. */
@@ -168,7 +175,9 @@ final class Alerts {
   private void fire(long timer) {
     reviews++;
     int record = (int) timer & ((1 << RECORD_BITS) - 1);
-    if (has(record, TIMED) && records.getInt(record, TIMER) == (int) (timer >>> RECORD_BITS)) {
+    if (records.exists(record)
+        && has(record, TIMED)
+        && records.getInt(record, TIMER) == (int) (timer >>> RECORD_BITS)) {
       set(record, TIMED, false);
       request(record);
     }
@@ -226,6 +235,7 @@ final class Alerts {
     }
     records.putInt(record, SLACK, units(slack));
     if (wasWatched != has(record, WATCHED)) {
+      watches += wasWatched ? -1 : 1;
       listener.watched(table.prefix(record), !wasWatched);
     }
     if (quorumMillis != NEVER) {

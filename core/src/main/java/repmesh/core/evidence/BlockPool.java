@@ -7,7 +7,7 @@ import java.util.Arrays;
 
 /**
  * Blocks of one size, numbered from 1, in slabs that the collector need neither trace nor copy. The
- * first slab starts small. Freed blocks are used again, and slabs are never given back.
+ * first slab starts small. The lowest slabs are used first, so the rest drain after a flood.
  */
 final class BlockPool {
   static final int NONE = 0;
@@ -31,12 +31,23 @@ final class BlockPool {
   /** Leaves room for the longer header of a JVM with other flags than a node's. */
   private static final int SPARE_BLOCKS = 1;
 
+  private static final class Use {
+    /** No block from this index on has been taken yet. */
+    int limit = 1;
+
+    int firstFree = NONE;
+    int taken;
+  }
+
   private final int blockBits;
   private final int indexBits;
   private final int indexMask;
   private byte[][] slabs = {new byte[0]};
-  private int limit = 1;
-  private int firstFree = NONE;
+  private Use[] uses = {new Use()};
+
+  /** The slabs below this one are full. */
+  private int lowestWithRoom;
+
   private int taken;
 
   BlockPool(int blockBytes) {
@@ -47,12 +58,21 @@ final class BlockPool {
 
   /** A block of zeros. */
   int take() {
-    taken++;
-    if (firstFree == NONE) {
-      return extend();
+    while (uses[lowestWithRoom].taken == indexMask - SPARE_BLOCKS) {
+      if (++lowestWithRoom == slabs.length) {
+        slabs = Arrays.copyOf(slabs, slabs.length + 1);
+        uses = Arrays.copyOf(uses, slabs.length);
+        release(lowestWithRoom);
+      }
     }
-    int block = firstFree;
-    firstFree = getInt(block, 0);
+    Use use = uses[lowestWithRoom];
+    taken++;
+    use.taken++;
+    if (use.firstFree == NONE) {
+      return extend(lowestWithRoom);
+    }
+    int block = use.firstFree;
+    use.firstFree = getInt(block, 0);
     putInt(block, 0, 0);
     return block;
   }
@@ -61,14 +81,39 @@ final class BlockPool {
   void free(int block) {
     taken--;
     Arrays.fill(slab(block), offset(block), offset(block) + (1 << blockBits), (byte) 0);
-    putInt(block, 0, firstFree);
-    firstFree = block;
+    Use use = uses[block >>> indexBits];
+    putInt(block, 0, use.firstFree);
+    use.firstFree = block;
+    use.taken--;
+    lowestWithRoom = Math.min(lowestWithRoom, block >>> indexBits);
   }
 
-  /** The next block that has ever been taken, or NONE. */
+  /** Gives back the slabs that are empty, so that they can serve blocks of another size. */
+  void shrink() {
+    for (int slab = 0; slab < slabs.length; slab++) {
+      if (uses[slab].taken == 0) {
+        release(slab);
+      }
+    }
+  }
+
+  /** Whether the block can be read, though it may be free. */
+  boolean exists(int block) {
+    return (block & indexMask) < uses[block >>> indexBits].limit;
+  }
+
+  /** The next block that exists, or NONE. */
   int after(int block) {
-    int next = usableFrom(block + 1);
-    return next < limit ? next : NONE;
+    for (int next = block + 1; next >>> indexBits < slabs.length; next = (next | indexMask) + 2) {
+      if (exists(next)) {
+        return next;
+      }
+    }
+    return NONE;
+  }
+
+  int taken() {
+    return taken;
   }
 
   long takenBytes() {
@@ -81,6 +126,22 @@ final class BlockPool {
 
   int offset(int block) {
     return ((block & indexMask) << blockBits) - ARRAY_HEADER_BYTES;
+  }
+
+  /**
+   * Java has no prefetch, so this loads a byte of each block that is not NONE. The misses overlap
+   * only if the loop does little else. The caller must keep the result, or it is compiled away.
+   */
+  int touch(int[] blocks, int count) {
+    byte[][] all = slabs;
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      int block = blocks[i];
+      if (block != NONE) {
+        sum += all[block >>> indexBits][offset(block)];
+      }
+    }
+    return sum;
   }
 
   int getByte(int block, int at) {
@@ -147,20 +208,18 @@ final class BlockPool {
     CHAR.set(slab, offset + Integer.BYTES, (char) (value >>> Integer.SIZE));
   }
 
-  private int usableFrom(int block) {
-    return (block & indexMask) > indexMask - SPARE_BLOCKS ? (block | indexMask) + 2 : block;
+  private void release(int slab) {
+    slabs[slab] = new byte[0];
+    uses[slab] = new Use();
   }
 
-  private int extend() {
-    int block = usableFrom(limit);
-    limit = block + 1;
-    int slabBytes = offset(indexMask - SPARE_BLOCKS + 1);
-    if (block >>> indexBits == slabs.length) {
-      slabs = Arrays.copyOf(slabs, slabs.length + 1);
-      slabs[slabs.length - 1] = new byte[slabBytes];
-    } else if (slab(block).length < offset(block + 1)) {
-      slabs[0] = Arrays.copyOf(slabs[0], Math.min(slabBytes, 2 * offset(block + 1)));
+  private int extend(int slab) {
+    int index = uses[slab].limit++;
+    if (slabs[slab].length < offset(index + 1)) {
+      int wholeBytes = offset(indexMask - SPARE_BLOCKS + 1);
+      int bytes = slab == 0 ? Math.min(wholeBytes, 2 * offset(index + 1)) : wholeBytes;
+      slabs[slab] = Arrays.copyOf(slabs[slab], bytes);
     }
-    return block;
+    return slab << indexBits | index;
   }
 }

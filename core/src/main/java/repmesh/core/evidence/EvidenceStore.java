@@ -9,7 +9,6 @@ import repmesh.core.host.Timing;
 import repmesh.core.host.Worker;
 import repmesh.core.log.PackedEntries;
 import repmesh.core.log.entry.Entry;
-import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.roster.Rules;
 import repmesh.core.table.Salt;
@@ -38,9 +37,6 @@ public final class EvidenceStore {
     void verdict(int reporter, Stance stance, int confidence, long stampMillis);
   }
 
-  /** Of records and chunks. With their index, that leaves a node's heap of 6 GiB room to work. */
-  private static final long MOST_BYTES = 4L << 30;
-
   /** In verdicts read: about 2 ms. */
   private static final int WORK_PER_STEP = 100_000;
 
@@ -50,24 +46,27 @@ public final class EvidenceStore {
   /** A trim only frees memory, and visits every record. A busy mesh's horizon moves often. */
   private static final int TRIMS_PER_LIFE = 20;
 
-  /** So many verdicts wait for memory together. */
-  private static final int BATCH = 64;
-
-  /** What the first verdicts of a prefix share, and what each verdict takes. */
-  private static final int PREFIX_BYTES = 128;
-
-  private static final int VERDICT_BYTES = 6;
-
   /** What a pass over all records has to do. */
   private static final class Pass {
     long rise;
     long fall;
     boolean trims;
     boolean purges;
+
+    /** Fewer verdicts than before can be news, so some loose ones may need records. */
+    boolean gathers;
+
+    /** The loose verdicts come first, so that their new records are visited too. */
+    int nextShard;
+
     long owedSinceMillis = Long.MAX_VALUE;
 
     boolean isUrgent() {
-      return rise > 0 || fall > 0 || purges;
+      return rise > 0 || fall > 0 || purges || gathers;
+    }
+
+    boolean hasWork() {
+      return isUrgent() || trims;
     }
   }
 
@@ -76,24 +75,15 @@ public final class EvidenceStore {
   private final PrefixTable table;
   private final Retention retention;
   private final VerdictChains chains;
+  private final LooseVerdicts loose;
   private final Tally tally;
   private final Alerts alerts;
-
-  /** The places of a batch's verdicts in their page. */
-  private final int[] batch = new int[BATCH];
-
-  private final int[] tags = new int[BATCH];
-  private final long[] hashes = new long[BATCH];
-  private final int[] records = new int[BATCH];
+  private final VerdictFiler filer;
 
   /** Null while a visitor has it, which may ask for other verdicts meanwhile. */
   private VerdictChains.@Nullable Reader spareReader;
 
-  /** Java has no prefetch. Loads whose sum is kept serve as one. */
-  @SuppressWarnings("UnusedVariable")
-  private long touched;
-
-  private long mostBytes = MOST_BYTES;
+  private long mostBytes = Long.MAX_VALUE;
   private Pass pass = new Pass();
   private Pass nextPass = new Pass();
   private int passedRecord = NONE;
@@ -112,8 +102,15 @@ public final class EvidenceStore {
     retention = new Retention(rules.memoryMillis());
     retention.allow(weights.roster());
     chains = new VerdictChains(table.records(), retention, lifeMillis);
+    loose = new LooseVerdicts(table, retention);
     tally = new Tally(chains, lifeMillis);
     alerts = new Alerts(table, chains, tally, weights);
+    filer = new VerdictFiler(table, chains, loose, retention, alerts);
+  }
+
+  /** Leaves a quarter of the heap to the rest of the node. Until then it has no bound. */
+  public void fitIn(long heapBytes) {
+    limitTo(heapBytes / 4 * 3);
   }
 
   /** What is submitted to it runs after the filing of the pages so far. */
@@ -124,29 +121,7 @@ public final class EvidenceStore {
   /** Files the verdicts of one page, whatever its reporter weighs. */
   public void file(int reporter, long stampMillis, List<Entry> entries) {
     PackedEntries packed = PackedEntries.of(entries);
-    worker.submit(() -> filePage(reporter, stampMillis, packed));
-  }
-
-  private void filePage(int reporter, long stampMillis, PackedEntries entries) {
-    if (stampMillis == NEVER
-        || stampMillis < keptFromMillis()
-        || !retention.keeps(reporter, stampMillis)) {
-      return;
-    }
-    int verdicts = 0;
-    long bytes = 0;
-    for (int i = 0; i < entries.size(); i++) {
-      if (entries.kind(i) != Kind.CONFIRM_ATTACK && entries.confidence(i) > 0) {
-        batch[verdicts++ % BATCH] = i;
-        if (verdicts % BATCH == 0) {
-          bytes += fileBatch(reporter, stampMillis, entries, BATCH);
-        }
-      }
-    }
-    if (verdicts > 0) {
-      bytes += fileBatch(reporter, stampMillis, entries, verdicts % BATCH);
-      retention.add(reporter, stampMillis, verdicts, bytes);
-    }
+    worker.submit(() -> filer.file(reporter, stampMillis, packed));
   }
 
   /** Alerts and {@link #support} go by these from now on. The tallying is left to {@link #step}. */
@@ -155,6 +130,7 @@ public final class EvidenceStore {
     Weights before = alerts.weights();
     alerts.weigh(next);
     retention.allow(next.roster());
+    nextPass.gathers |= VerdictFiler.mostLoose(next) < VerdictFiler.mostLoose(before);
     oweReview(next.mostGainedSince(before), before.mostGainedSince(next));
   }
 
@@ -164,7 +140,7 @@ public final class EvidenceStore {
    */
   public void alertAfter(Prefix prefix, Stance stance, long quorumMillis) {
     worker.finish();
-    int record = table.find(prefix, stance);
+    int record = filer.recordOf(prefix, stance);
     if (record != NONE) {
       alerts.alertAfter(record, quorumMillis);
     }
@@ -176,14 +152,14 @@ public final class EvidenceStore {
    */
   public long quorumMillis(Prefix prefix, Stance stance, Weights weights, long bar) {
     worker.finish();
-    int record = table.find(prefix, stance);
+    int record = filer.recordOf(prefix, stance);
     return record == NONE ? NEVER : tally.quorum(record, NEVER, weights, bar).millis();
   }
 
   /** Whether that time, for attacks, is {@code fromMillis} or later. */
   public boolean hasAttackSince(Prefix prefix, long fromMillis, Weights weights, long bar) {
     worker.finish();
-    int record = table.find(prefix, Stance.ATTACK);
+    int record = filer.recordOf(prefix, Stance.ATTACK);
     return record != NONE && tally.hasQuorum(record, fromMillis, weights, bar);
   }
 
@@ -191,7 +167,7 @@ public final class EvidenceStore {
   public long attackMillisBetween(
       Prefix prefix, long fromMillis, long untilMillis, Weights weights, long bar) {
     worker.finish();
-    int record = table.find(prefix, Stance.ATTACK);
+    int record = filer.recordOf(prefix, Stance.ATTACK);
     return record == NONE
         ? NEVER
         : tally.quorumBetween(record, fromMillis, untilMillis, weights, bar).millis();
@@ -201,9 +177,9 @@ public final class EvidenceStore {
     worker.finish();
     Weights weights = alerts.weights();
     Tally.Live attack =
-        tally.live(table.find(prefix, Stance.ATTACK), nowMillis, weights, Long.MAX_VALUE);
+        tally.live(filer.recordOf(prefix, Stance.ATTACK), nowMillis, weights, Long.MAX_VALUE);
     Tally.Live clear =
-        tally.live(table.find(prefix, Stance.CLEAR), nowMillis, weights, Long.MAX_VALUE);
+        tally.live(filer.recordOf(prefix, Stance.CLEAR), nowMillis, weights, Long.MAX_VALUE);
     return new Support(weights.share(attack.sum()), weights.share(clear.sum()), attack.sites());
   }
 
@@ -221,7 +197,8 @@ public final class EvidenceStore {
     VerdictChains.Reader reader = spareReader != null ? spareReader : chains.new Reader();
     spareReader = null;
     for (Stance stance : Stance.values()) {
-      VerdictBuffer verdicts = reader.open(table.find(prefix, stance));
+      int record = table.find(prefix, stance);
+      VerdictBuffer verdicts = reader.open(record);
       reader.readRest(NEVER);
       for (int i = 0; i < verdicts.size(); i++) {
         if (verdicts.stampMillis(i) >= sinceMillis) {
@@ -229,8 +206,29 @@ public final class EvidenceStore {
               verdicts.reporter(i), stance, verdicts.confidence(i), verdicts.stampMillis(i));
         }
       }
+      if (record == NONE && !loose.isEmpty()) {
+        forEachLooseSince(sinceMillis, prefix, stance, visitor);
+      }
     }
     spareReader = reader;
+  }
+
+  private void forEachLooseSince(long sinceMillis, Prefix prefix, Stance stance, Visitor visitor) {
+    int tag = PrefixTable.tagOf(prefix.shape(), stance);
+    loose.forEach(
+        prefix.high(),
+        prefix.low(),
+        tag,
+        table.hash(prefix.high(), prefix.low(), tag),
+        (vote, stampMillis) -> {
+          if (stampMillis >= sinceMillis) {
+            visitor.verdict(
+                VerdictBuffer.reporterOf(vote),
+                stance,
+                VerdictBuffer.confidenceOf(vote),
+                stampMillis);
+          }
+        });
   }
 
   /** Older verdicts are no longer scored. */
@@ -305,76 +303,18 @@ public final class EvidenceStore {
 
   void limitTo(long bytes) {
     mostBytes = bytes;
+    filer.limitTo(bytes);
   }
 
-  /** What its records and chunks take. */
+  /** What its verdicts and watches take. */
   public long takenBytes() {
     worker.finish();
-    return table.records().takenBytes() + chains.takenBytes();
+    return filer.takenBytes();
   }
 
   /** In verdicts read so far. */
   long work() {
     return alerts.work();
-  }
-
-  /** Short loops of independent loads overlap their misses. Returns the bytes to charge. */
-  private long fileBatch(int reporter, long stampMillis, PackedEntries entries, int size) {
-    // A young object takes references without the collector's barrier.
-    var prefetch = new Prefetch(size);
-    long sum = 0;
-    for (int i = 0; i < size; i++) {
-      int entry = batch[i];
-      Stance stance = entries.kind(entry) == Kind.ATTACK ? Stance.ATTACK : Stance.CLEAR;
-      tags[i] = PrefixTable.tagOf(entries.shape(entry), stance);
-      hashes[i] = table.hash(entries.high(entry), entries.low(entry), tags[i]);
-    }
-    for (int i = 0; i < size; i++) {
-      sum += table.touch(hashes[i]);
-    }
-    for (int i = 0; i < size; i++) {
-      records[i] = table.likely(hashes[i]);
-      if (records[i] != NONE) {
-        prefetch.add(table.records(), records[i], 0);
-      }
-    }
-    sum += prefetch.load();
-    for (int i = 0; i < size; i++) {
-      if (records[i] != NONE) {
-        chains.prefetchEnd(records[i], prefetch);
-      }
-    }
-    touched += sum + prefetch.load();
-    long bytes = 0;
-    for (int i = 0; i < size; i++) {
-      long high = entries.high(batch[i]);
-      long low = entries.low(batch[i]);
-      int record =
-          records[i] != NONE && table.isOf(records[i], high, low, tags[i])
-              ? records[i]
-              : findOrAdd(high, low, tags[i], hashes[i]);
-      bytes += fileOne(record, reporter, stampMillis, entries.confidence(batch[i]));
-    }
-    return bytes;
-  }
-
-  private int findOrAdd(long high, long low, int tag, long hash) {
-    int record = table.find(high, low, tag, hash);
-    return record != NONE ? record : table.add(high, low, tag, hash);
-  }
-
-  private int fileOne(int record, int reporter, long stampMillis, int confidence) {
-    int before = chains.count(record);
-    if (before == 0 || chains.newestMillis(record) < keptFromMillis()) {
-      alerts.open(record);
-    }
-    chains.add(
-        record,
-        stampMillis,
-        VerdictBuffer.vote(reporter, confidence),
-        alerts.weights().roster().seatCount());
-    alerts.filed(record, (long) alerts.weights().of(reporter) * confidence);
-    return VERDICT_BYTES + PREFIX_BYTES / (before + 1);
   }
 
   private void oweReview(long rise, long fall) {
@@ -387,16 +327,22 @@ public final class EvidenceStore {
 
   private void continuePass(Listener listener) {
     purgeIfDue();
-    if (passedRecord == NONE && (nextPass.isUrgent() || nextPass.trims)) {
+    if (!pass.hasWork() && nextPass.hasWork()) {
       pass = nextPass;
       nextPass = new Pass();
     }
     long untilWork = alerts.work() + WORK_PER_STEP;
-    while ((pass.isUrgent() || pass.trims) && alerts.work() < untilWork) {
+    while (pass.hasWork() && alerts.work() < untilWork) {
+      if (pass.nextShard < LooseVerdicts.SHARDS && !loose.isEmpty()) {
+        untilWork -= visitShard(pass.nextShard++);
+        continue;
+      }
       passedRecord = table.records().after(passedRecord);
       untilWork -= WORK_PER_RECORD;
       if (passedRecord == NONE) {
         pass = new Pass();
+        table.records().shrink();
+        chains.shrink();
       } else if (table.isInUse(passedRecord)) {
         untilWork -= pass.purges ? (long) WORK_PER_VERDICT_PURGED * chains.count(passedRecord) : 0;
         visit(passedRecord, listener);
@@ -408,14 +354,22 @@ public final class EvidenceStore {
     if (pass.purges || nextPass.purges) {
       return;
     }
-    if (takenBytes() > mostBytes) {
+    boolean isFull = takenBytes() > mostBytes;
+    if (isFull) {
       retention.shed(deadMillis(), alerts.weights());
     }
-    if (retention.isPurgeDue()) {
+    if (isFull || retention.isPurgeDue()) {
       retention.purgeBegins();
       nextPass.purges = true;
       nextPass.fall = Weights.ANY_TALLY;
     }
+  }
+
+  /** Returns the work done. */
+  private long visitShard(int shard) {
+    int most = VerdictFiler.mostLoose(alerts.weights());
+    long searched = pass.gathers ? loose.forEachKeyOver(shard, most, filer::addRecord) : 0;
+    return searched * WORK_PER_RECORD + (pass.trims || pass.purges ? loose.trim(shard) : 0);
   }
 
   private void visit(int record, Listener listener) {

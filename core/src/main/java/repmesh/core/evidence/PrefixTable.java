@@ -50,16 +50,17 @@ final class PrefixTable {
     return salt.mix(salt.mix(high, low) + tag);
   }
 
-  /** Reads what {@link #likely} will, so that the misses of a batch overlap. */
-  long touch(long hash) {
-    long[] slots = shards[shardOf(hash)];
-    return slots[home(hash, slots)];
-  }
-
-  /** The first record whose slot fits the hash, or NONE. */
-  int likely(long hash) {
-    long[] slots = shards[shardOf(hash)];
-    return (int) slots[probe(slots, home(hash, slots), hash)];
+  /** For each hash, the first record whose slot fits it, or NONE. */
+  void findLikely(long[] hashes, int count, int[] likely) {
+    // This loop does little else than load, so that its misses overlap.
+    for (int i = 0; i < count; i++) {
+      long[] slots = shards[shardOf(hashes[i])];
+      likely[i] = (int) slots[home(hashes[i], slots)];
+    }
+    for (int i = 0; i < count; i++) {
+      long[] slots = shards[shardOf(hashes[i])];
+      likely[i] = (int) slots[probe(slots, home(hashes[i], slots), hashes[i])];
+    }
   }
 
   int find(Prefix prefix, Stance stance) {

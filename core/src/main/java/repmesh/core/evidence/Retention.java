@@ -126,12 +126,15 @@ final class Retention {
   }
 
   /**
-   * Memory is short: those who take most of it lose their oldest minutes, until a purge is due.
-   * Minutes that ended by {@code deadMillis}, and reporters without weight, go before all others.
+   * Memory is short: those who take most of it lose their oldest minutes. Minutes that ended by
+   * {@code deadMillis}, and reporters without weight, go first, and others only if that frees next
+   * to nothing.
    */
   void shed(long deadMillis, Weights weights) {
     shed(log -> log.minutes.firstKey() <= deadMillis || weights.of(log.reporter) == 0);
-    shed(_ -> true);
+    if (droppedBytes < heldBytes / 12) {
+      shed(_ -> true);
+    }
   }
 
   private void shed(Predicate<Log> mayLose) {

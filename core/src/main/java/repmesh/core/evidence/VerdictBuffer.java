@@ -27,6 +27,14 @@ final class VerdictBuffer {
     return reporter << CONFIDENCE_BITS | confidence;
   }
 
+  static int reporterOf(int vote) {
+    return vote >>> CONFIDENCE_BITS;
+  }
+
+  static int confidenceOf(int vote) {
+    return vote & ((1 << CONFIDENCE_BITS) - 1);
+  }
+
   int size() {
     return size;
   }

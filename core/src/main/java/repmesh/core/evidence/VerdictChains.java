@@ -3,6 +3,7 @@ package repmesh.core.evidence;
 import static repmesh.core.evidence.BlockPool.NONE;
 import static repmesh.core.host.Timing.NEVER;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 
 /**
@@ -37,6 +38,7 @@ final class VerdictChains {
   private static final int CEILING_UNIT_BITS = 10;
   private static final int NO_CEILING = -1;
   private static final int CACHE_LINE_BYTES = 64;
+  private static final int CHUNKS_AHEAD = 3;
   private static final int LEAST_TO_COMPACT = 64;
 
   /** A chunk's number is its block's, and then its size class. */
@@ -52,6 +54,11 @@ final class VerdictChains {
   private final Retention retention;
   private final long lifeMillis;
   private final Reader compacting = new Reader();
+  private int[] endChunks = {};
+  private int[] endOffsets = {};
+
+  @SuppressWarnings("UnusedVariable") // See BlockPool.touch.
+  private int touched;
 
   VerdictChains(BlockPool records, Retention retention, long lifeMillis) {
     this.records = records;
@@ -64,9 +71,6 @@ final class VerdictChains {
     private final VerdictBuffer buffer = new VerdictBuffer();
     private int chunk;
     private long verdictsRead;
-
-    @SuppressWarnings("UnusedVariable") // See Prefetch.
-    private int touched;
 
     /** Gives the buffer, empty, that will be filled. The record may be NONE. */
     VerdictBuffer open(int record) {
@@ -140,16 +144,57 @@ final class VerdictChains {
     return bytes;
   }
 
-  /** Where {@link #add} will write. */
-  void prefetchEnd(int record, Prefetch prefetch) {
-    int chunk = records.getInt(record, LAST_CHUNK);
-    int end = VERDICTS + records.getByte(record, LAST_FILL) * VERDICT_BYTES;
-    if (chunk != NONE) {
-      prefetch.add(
-          pool(chunk),
-          block(chunk),
-          Math.min(end + VERDICT_BYTES, CHUNK_BYTES[sizeClass(chunk)]) - 1);
+  void shrink() {
+    for (BlockPool pool : pools) {
+      pool.shrink();
     }
+  }
+
+  /** As {@link BlockPool#touch}, of the records and of where {@link #add} will write. */
+  void touchEnds(int[] some, int count) {
+    int ends = touchRecords(some, count);
+    touchChunks(ends);
+  }
+
+  /** The same, of the last few chunks too, where a tally begins. */
+  void touchNewest(int[] some, int count) {
+    int ends = touchRecords(some, count);
+    Arrays.fill(endOffsets, 0, ends, PREVIOUS);
+    for (int depth = 0; depth < CHUNKS_AHEAD; depth++) {
+      touchChunks(ends);
+      int left = 0;
+      for (int i = 0; i < ends; i++) {
+        endChunks[left] = get(endChunks[i], PREVIOUS);
+        left += endChunks[left] == NONE ? 0 : 1;
+      }
+      ends = left;
+    }
+  }
+
+  /** Lists the ends of those that have any, and returns how many do. */
+  private int touchRecords(int[] some, int count) {
+    touched += records.touch(some, count);
+    endChunks = IntArrays.grow(endChunks, count);
+    endOffsets = IntArrays.grow(endOffsets, count);
+    int ends = 0;
+    for (int i = 0; i < count; i++) {
+      int chunk = some[i] == NONE ? NONE : records.getInt(some[i], LAST_CHUNK);
+      if (chunk != NONE) {
+        int fill = records.getByte(some[i], LAST_FILL);
+        endChunks[ends] = chunk;
+        endOffsets[ends++] =
+            fill == capacity(chunk) ? NEXT : VERDICTS + (fill + 1) * VERDICT_BYTES - 1;
+      }
+    }
+    return ends;
+  }
+
+  private void touchChunks(int ends) {
+    int sum = 0;
+    for (int i = 0; i < ends; i++) {
+      sum += pool(endChunks[i]).getByte(block(endChunks[i]), endOffsets[i]);
+    }
+    touched += sum;
   }
 
   /** Only a reporter's third verdict can make one a repeat, so a shorter chain would lose few. */

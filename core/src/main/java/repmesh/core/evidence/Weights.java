@@ -28,6 +28,7 @@ public final class Weights {
   private final int[] byKey;
   private final int[] siteByKey;
   private final int siteCount;
+  private final int seatCount;
   private final long thresholdBasisPoints;
 
   /** {@code byKey} is by reporter number, and must be 0 for any key that does not count. */
@@ -39,6 +40,7 @@ public final class Weights {
     roster.rows().forEach(row -> sites.putIfAbsent(row.site(), sites.size()));
     siteByKey = roster.rows().stream().mapToInt(row -> sites.getOrDefault(row.site(), 0)).toArray();
     siteCount = sites.size();
+    seatCount = roster.seatCount();
   }
 
   public Roster roster() {
@@ -89,6 +91,12 @@ public final class Weights {
     return roster.seatCount() == other.roster.seatCount() && Arrays.equals(byKey, other.byKey);
   }
 
+  /** So many verdicts make neither a quorum nor a watch, whatever their reporters weigh. */
+  int mostWithoutNews() {
+    long underWatch = Math.max(WATCH_SITES - 1, (watchBar() - 1) / FULL_VOTE);
+    return (int) Math.min((findBar() - 1) / FULL_VOTE, underWatch);
+  }
+
   /** For loops over many verdicts. Not to be changed. */
   int[] byKey() {
     return byKey;
@@ -96,6 +104,10 @@ public final class Weights {
 
   int siteOf(int reporter) {
     return siteByKey[reporter];
+  }
+
+  int seatCount() {
+    return seatCount;
   }
 
   int siteCount() {

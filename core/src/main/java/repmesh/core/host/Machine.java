@@ -4,7 +4,11 @@ import java.util.random.RandomGenerator;
 import repmesh.core.roster.Signer;
 import repmesh.core.roster.Verifier;
 
-/** All that the core is given. {@code random} must be unguessable on a real machine. */
+/**
+ * All that the core is given. {@code random} must be unguessable on a real machine.
+ *
+ * @param heapBytes the most that the heap can grow to
+ */
 public record Machine(
     Clock clock,
     PeerLinks links,
@@ -14,7 +18,11 @@ public record Machine(
     Signer signer,
     Verifier verifier,
     RandomGenerator random,
-    Worker worker) {
+    Worker worker,
+    long heapBytes) {
+  /** For a machine that is not real. */
+  public static final long USUAL_HEAP_BYTES = 6L << 30;
+
   /** A machine with one thread. */
   public Machine(
       Clock clock,
@@ -25,6 +33,16 @@ public record Machine(
       Signer signer,
       Verifier verifier,
       RandomGenerator random) {
-    this(clock, links, disk, claims, keyFolder, signer, verifier, random, Worker.AT_ONCE);
+    this(
+        clock,
+        links,
+        disk,
+        claims,
+        keyFolder,
+        signer,
+        verifier,
+        random,
+        Worker.AT_ONCE,
+        USUAL_HEAP_BYTES);
   }
 }

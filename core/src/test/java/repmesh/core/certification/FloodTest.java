@@ -14,12 +14,37 @@ import repmesh.core.testing.Bursts;
  * A full evidence drops the verdicts of the busiest seats. It may cost time, but no right answer.
  */
 class FloodTest {
-  private static final int BYTES = 1 << 20;
+  /** The flood takes a third more. */
+  private static final int BYTES = 1 << 18;
 
   private final Story story = new Story(10, 1);
 
   FloodTest() {
     story.honest().forEach(node -> SmallEvidence.limit(node.core(), BYTES));
+  }
+
+  @Test
+  void aFloodThatFitsCostsNeitherABlockNorFreshness() {
+    story.honest().forEach(node -> SmallEvidence.limit(node.core(), 2 * BYTES));
+    story.say(Kind.ATTACK, TARGET, 0, 1);
+    floodFrom(0, 2);
+    story.say(Kind.ATTACK, TARGET, 1, 3);
+    story.mesh.run(Timing.PROMISE_MILLIS);
+
+    story.always(
+        20_000, node -> Story.blocks(node) && Story.isFresh(node) && !node.core().isPartial());
+  }
+
+  @Test
+  void aPrefixThatIsNewDuringAFloodIsBlockedAndLifted() {
+    story.honest().forEach(node -> SmallEvidence.limit(node.core(), 2 * BYTES));
+    floodFrom(0, 2);
+
+    story.block(0, 3);
+    story.say(Kind.CLEAR, TARGET, 7, 10);
+    story.mesh.run(Timing.PROMISE_MILLIS);
+
+    story.always(5_000, node -> !Story.blocks(node) && Story.isFresh(node));
   }
 
   @Test

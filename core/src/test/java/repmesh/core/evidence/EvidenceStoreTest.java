@@ -19,6 +19,7 @@ import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.host.Worker;
 import repmesh.core.log.Allowance;
@@ -59,9 +60,18 @@ class EvidenceStoreTest {
 
   @Property(tries = 80, seed = "1", shrinking = ShrinkingMode.OFF)
   void doesWhatPlainListsDo(@ForAll long seed) {
+    compareWithPlainLists(seed, false);
+  }
+
+  @Property(tries = 200, seed = "2", shrinking = ShrinkingMode.OFF)
+  void doesSoWithLooseVerdictsToo(@ForAll long seed) {
+    compareWithPlainLists(seed, true);
+  }
+
+  private static void compareWithPlainLists(long seed, boolean isCrowded) {
     var random = new SplittableRandom(seed);
     int seats = List.of(3, 7, 20, 60, 400).get(random.nextInt(5));
-    int prefixes = 1 + random.nextInt(12);
+    int prefixes = 1 + random.nextInt(isCrowded ? 60 : 12);
     int speakers = 1 + random.nextInt(seats);
     int mostConfidence = random.nextBoolean() ? 100 : 30;
     // Coarse times make ties, and verdicts that are exactly a life apart.
@@ -71,6 +81,9 @@ class EvidenceStoreTest {
     int[] byKey = full(seats);
     var weights = new Weights(roster(seats), rules.threshold(), byKey);
     var packed = new EvidenceStore(rules, weights, new Salt(seed), new LatestWorker());
+    if (isCrowded) {
+      SmallEvidence.crowd(packed);
+    }
     var plain = new PlainEvidenceStore(rules, weights, new Salt(seed));
     var ofPacked = new Heard();
     var ofPlain = new Heard();
@@ -134,7 +147,19 @@ class EvidenceStoreTest {
       ofPacked.quorums.clear();
       ofPlain.quorums.clear();
 
+      if (isCrowded) {
+        // Each question moves a prefix's verdicts to a record, so each gets its own.
+        Prefix one = prefix(random.nextInt(prefixes));
+        assertThat(packed.hasAttackSince(one, 1, weights, 1))
+            .isEqualTo(plain.quorumMillis(one, Stance.ATTACK, weights, 1) != NEVER);
+        Prefix other = prefix(random.nextInt(prefixes));
+        assertThat(packed.attackMillisBetween(other, NEVER, Long.MAX_VALUE, weights, 1))
+            .isEqualTo(plain.quorumMillis(other, Stance.ATTACK, weights, 1));
+      }
       Prefix prefix = prefix(random.nextInt(prefixes));
+      long liveFrom = Math.max(packed.horizonMillis(), now - LIFE_MILLIS);
+      assertThat(highestInLife(visitor -> packed.forEachVerdict(prefix, visitor), liveFrom))
+          .isEqualTo(highestInLife(visitor -> plain.forEachVerdict(prefix, visitor), liveFrom));
       assertThat(packed.support(prefix, now)).isEqualTo(plain.support(prefix, now));
       long bar = 1 + random.nextLong(2 * weights.findBar());
       for (Stance stance : Stance.values()) {
@@ -266,10 +291,20 @@ class EvidenceStoreTest {
   /** Liars who take a little less than the busiest honest seats make those lose verdicts first. */
   @ParameterizedTest
   @ValueSource(ints = {0, 19})
-  @KnownBug(value = "flood", cases = "19")
   void aFloodThatStaysBelowTheBusiestSeatsCostsThemNoVerdict(int liars) {
+    assertBusySeatsLoseNothing(liars, 4 << 20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 19})
+  @KnownBug(value = "flood", cases = "19")
+  void norDoesItWithRoomForThoseAlone(int liars) {
+    assertBusySeatsLoseNothing(liars, 3 << 19);
+  }
+
+  private void assertBusySeatsLoseNothing(int liars, long mostBytes) {
     var store = new EvidenceStore(RULES, weights(100), new Salt(1));
-    store.limitTo(4 << 20);
+    store.limitTo(mostBytes);
     int busy = 21;
     IntStream.range(0, busy).forEach(seat -> store.file(seat, START_MILLIS, accusations(0, 1)));
     int next = 1;
@@ -285,16 +320,82 @@ class EvidenceStoreTest {
     assertThat(reportersOf(store, 0)).hasSize(busy);
   }
 
+  /** The sizing rests on this. Each prefix gets so many verdicts, each from another liar. */
+  @ParameterizedTest
+  @CsvSource({
+    "3000, 1, 36",
+    "3000, 4, 36",
+    "3000, 5, 36",
+    "3000, 9, 36",
+    "3000, 30, 36",
+    "100, 1, 36",
+    "100, 2, 36",
+    "100, 3, 70"
+  })
+  void noShapeOfFloodTakesOverSoManyBytesAVerdict(int seats, int accusers, int mostBytes) {
+    var store = new EvidenceStore(RULES, weights(seats), new Salt(1));
+    SmallEvidence.crowd(store);
+    int prefixes = 180_000 / accusers;
+    for (int first = 0; first < prefixes; first += 100) {
+      for (int seat = 0; seat < accusers; seat++) {
+        store.file(seat, START_MILLIS, accusations(first, 100));
+      }
+    }
+    store.expire(START_MILLIS);
+    settle(store, START_MILLIS, heard);
+
+    assertThat(store.takenBytes()).isLessThanOrEqualTo(180_000L * mostBytes);
+    assertThat(IntStream.range(0, prefixes))
+        .allMatch(number -> reportersOf(store, number).size() == accusers);
+
+    store.expire(START_MILLIS + LIFE_MILLIS);
+    settle(store, START_MILLIS + 2 * LIFE_MILLIS, heard);
+    store.expire(START_MILLIS + 2 * LIFE_MILLIS);
+    settle(store, START_MILLIS + 3 * LIFE_MILLIS, heard);
+    assertThat(store.takenBytes()).isZero();
+  }
+
+  @Test
+  void looseVerdictsThatASmallerRosterMakesAQuorumRaiseItsAlertBeforeNoneIsOwed() {
+    var store = new EvidenceStore(RULES, weights(10), new Salt(1));
+    SmallEvidence.crowd(store);
+    store.file(0, START_MILLIS, accusations(0, 20_000));
+    store.file(1, START_MILLIS, accusations(0, 10_000));
+    settle(store, START_MILLIS, heard);
+    assertThat(heard.quorums).isEmpty();
+
+    store.weigh(weights(9));
+    for (long now = START_MILLIS; store.owedSinceMillis() <= START_MILLIS; ) {
+      store.step(++now, heard);
+    }
+
+    assertThat(heard.quorums).hasSize(10_000);
+  }
+
+  @Test
+  void aFewDeadVerdictsMakeRoomWithoutAnyLiveOne() {
+    var store = new EvidenceStore(RULES, weights(100), new Salt(1));
+    store.file(1, START_MILLIS, accusations(10_000, 1_000));
+    long now = START_MILLIS + LIFE_MILLIS + 120_000;
+    store.file(0, now, accusations(0, 8_000));
+
+    store.limitTo(store.takenBytes() - 1);
+    settle(store, now, heard);
+
+    assertThat(reportersOf(store, 10_000)).isEmpty();
+    assertThat(store.lacksLiveVerdicts()).isFalse();
+  }
+
   /** The horizon stands still while the mesh is stale, which the loss of live verdicts prolongs. */
   @Test
   void verdictsPastTheirLifeMakeRoomBeforeThoseOfTheBusiestSeat() {
     var store = new EvidenceStore(RULES, weights(100), new Salt(1));
-    store.limitTo(1 << 20);
     IntStream.range(1, 7)
         .forEach(seat -> store.file(seat, START_MILLIS, accusations(10_000 * seat, 1_000)));
     long now = START_MILLIS + LIFE_MILLIS + 120_000;
 
     store.file(0, now, accusations(0, 3_000));
+    store.limitTo(1 << 20);
     settle(store, now, heard);
 
     assertThat(store.takenBytes()).isLessThan(1 << 20);

@@ -7,6 +7,11 @@ import repmesh.core.MeshCore;
 public final class SmallEvidence {
   private SmallEvidence() {}
 
+  /** As if a flood had taken the room for records. */
+  static void crowd(EvidenceStore store) {
+    FieldSupport.EXTRACTION.fieldValue("filer", VerdictFiler.class, store).limitTo(0);
+  }
+
   public static void limit(MeshCore core, long bytes) {
     FieldSupport.EXTRACTION
         .fieldValue("certification.evidence", EvidenceStore.class, core)

@@ -56,7 +56,8 @@ public final class SelfishRelay implements Tap {
         real.signer(),
         real.verifier(),
         real.random(),
-        real.worker());
+        real.worker(),
+        real.heapBytes());
   }
 
   @Override

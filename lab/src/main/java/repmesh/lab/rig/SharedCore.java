@@ -107,7 +107,8 @@ final class SharedCore implements AutoCloseable {
             cast.key(self),
             ofNodeOnly,
             new SplittableRandom(),
-            new ThreadWorker());
+            new ThreadWorker(),
+            Runtime.getRuntime().maxMemory() / 2);
     core = new MeshCore(machine, Rules.DEFAULT, roster, null, new Unheeded());
     sections = core.sections();
   }

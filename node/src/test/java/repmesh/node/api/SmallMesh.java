@@ -329,7 +329,8 @@ final class SmallMesh implements AutoCloseable {
           real.signer(),
           real.verifier(),
           real.random(),
-          real.worker());
+          real.worker(),
+          real.heapBytes());
     }
   }
 
