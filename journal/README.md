@@ -103,6 +103,7 @@ The core was written three times, and "the third core" is today's. **Start with 
 - [Cold code on crowded cores](crowded-cores.md)
 - [Running the third core on many machines](full-size.md)
 - [Why a start of all is slow, and a design to mend it](slow-refill.md)
+- [Room for a flood](room-for-floods.md)
 - [Pauses, and the choice of collector](pauses.md)
 - [Starting a hundred JVMs on one machine](node-start.md)
 
@@ -226,6 +227,13 @@ Those of the third core that are fixed:
 - [stale-in-a-cut-after-restart](bugs/stale-in-a-cut-after-restart.md)
 - [slow-relay](bugs/slow-relay.md)
 - [flood](bugs/flood.md)
+- [future-stamp-holds-sweep](bugs/future-stamp-holds-sweep.md)
+- [offers-expire-unasked](bugs/offers-expire-unasked.md)
+- [never-repaired](bugs/never-repaired.md)
+- [swept-too-soon](bugs/swept-too-soon.md)
+- [page-on-no-disk](bugs/page-on-no-disk.md)
+- [retries-spend-the-budget](bugs/retries-spend-the-budget.md)
+- [narrow-detour](bugs/narrow-detour.md)
 - [over-rate](bugs/over-rate.md)
 - [heal-stops-writes](bugs/heal-stops-writes.md)
 - [ready-then-503](bugs/ready-then-503.md)

@@ -279,8 +279,11 @@ public final class MeshCore {
     post(entries, idempotencyKey, true, done);
   }
 
-  /** The same, but unless {@code isAdmitted} only a retry is taken. */
-  public void post(
+  /**
+   * The same, but unless {@code isAdmitted} only a retry is taken. Tells whether the entries now
+   * wait for a page.
+   */
+  public boolean post(
       List<Entry> entries,
       @Nullable String idempotencyKey,
       boolean isAdmitted,
@@ -296,6 +299,7 @@ public final class MeshCore {
     if (!isLogged && (atOnce.isEmpty() || atOnce.getFirst() instanceof Outcome.NotDurable)) {
       pool.posted(entries, idempotencyKey);
     }
+    return !isLogged && atOnce.isEmpty();
   }
 
   /** Reads up to {@code limit} entries of a known reporter's log. Answers once. */

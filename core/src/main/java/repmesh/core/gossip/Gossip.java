@@ -174,7 +174,12 @@ public final class Gossip {
    * anyone for it would only add to those.
    */
   public boolean isBehind() {
-    return logs.isBehind() || logs.backlog().lagMillis() > Timing.SPREAD_MILLIS;
+    return logs.isBehind() || isFarBehind();
+  }
+
+  /** Whether frames wait, and it has read no wide majority's heartbeats of the last 2 s. */
+  public boolean isFarBehind() {
+    return logs.backlog().lagMillis() > Timing.SPREAD_MILLIS;
   }
 
   /** Whether the recent pages of a wide majority have come, and not only their heartbeats. */

@@ -107,6 +107,8 @@ final class Partner {
     if (open == null && wanted.awaitsRelay()) {
       return null;
     } else if (open == null) {
+      // The refill seeks only pages that it knows of, so the partner must say where the logs end.
+      cursor = wanted.takeGivenUp() ? ArrivalFeed.NO_CURSOR : cursor;
       open =
           new Question(
               random.nextLong(), clock.nowMillis(), clock.uptimeMillis(), patience.nowMillis());
@@ -122,7 +124,7 @@ final class Partner {
       GossipMessage.Offer offer,
       Holdings holdings,
       int most,
-      long uptimeMillis,
+      MeshClock clock,
       long nowMillis,
       Refill refill) {
     Question question = open;
@@ -131,13 +133,13 @@ final class Partner {
     }
     open = null;
     wanted.offeredOn(question.askedMillis);
-    roundTripMillis = uptimeMillis - question.uptimeMillis;
+    roundTripMillis = clock.uptimeMillis() - question.uptimeMillis;
     var salt = new Salt(offer.nonce());
     for (ItemRef ref : offer.refs()) {
       if (!holdings.lacks(ref, salt) || refill.takesOver(peer, ref)) {
         refill.heardBy(peer, ref);
       } else if (wanted.size() < most) {
-        wanted.add(ref, salt, offeredMillis, nowMillis);
+        wanted.add(ref, salt, offeredMillis, nowMillis, clock.nowMillis());
       } else {
         return;
       }

@@ -27,13 +27,24 @@ final class PullQueue {
     final Salt salt;
     final long afterMillis;
     final long offeredMillis;
+
+    /** The partner may make up any stamp, but the item was there by the time of its offer. */
+    final long stampMillis;
+
     long pulledMillis = NOT_PULLED;
 
-    Want(ItemRef ref, Salt salt, long afterMillis, long offeredMillis) {
+    /** Its time runs from here: from its offer, or the last wait for the relay before its turn. */
+    long sinceMillis;
+
+    boolean hasHadItsTurn;
+
+    Want(ItemRef ref, Salt salt, long afterMillis, long offeredMillis, long meshMillis) {
       this.ref = ref;
       this.salt = salt;
       this.afterMillis = afterMillis;
       this.offeredMillis = offeredMillis;
+      stampMillis = Math.min(ref.stampMillis(), meshMillis);
+      sinceMillis = offeredMillis;
     }
   }
 
@@ -43,13 +54,14 @@ final class PullQueue {
   private long failedMillis = NOT_PULLED;
   private int window = LEAST_WINDOW;
   private boolean awaitsRelay;
+  private boolean hasGivenUpPages;
   private long awaitedRelayMillis = NOT_PULLED;
 
   /**
    * @param afterMillis a mesh time at which the partner did not offer it yet
    */
-  void add(ItemRef ref, Salt salt, long afterMillis, long nowMillis) {
-    wants.add(new Want(ref, salt, afterMillis, nowMillis));
+  void add(ItemRef ref, Salt salt, long afterMillis, long nowMillis, long meshMillis) {
+    wants.add(new Want(ref, salt, afterMillis, nowMillis, meshMillis));
   }
 
   int size() {
@@ -63,6 +75,13 @@ final class PullQueue {
   /** Whether the partner has lately answered every pull. */
   boolean isReliable(Patience patience) {
     return failedMillis + Timing.PROMISE_MILLIS < patience.nowMillis();
+  }
+
+  /** Whether it has given up any since the last call. */
+  boolean takeGivenUp() {
+    boolean had = hasGivenUpPages;
+    hasGivenUpPages = false;
+    return had;
   }
 
   /** Whether the next item to pull is likely to be among the frames that wait. */
@@ -87,21 +106,28 @@ final class PullQueue {
     awaitsRelay = false;
     for (Iterator<Want> rest = wants.iterator(); rest.hasNext() && !awaitsRelay; ) {
       Want want = rest.next();
-      if (Math.max(want.offeredMillis, awaitedRelayMillis) < expiredMillis
-          || !holdings.lacks(want.ref, want.salt)) {
+      if (!want.hasHadItsTurn) {
+        want.sinceMillis = Math.max(want.sinceMillis, awaitedRelayMillis);
+      }
+      boolean lacks = holdings.lacks(want.ref, want.salt);
+      if (want.sinceMillis < expiredMillis || !lacks) {
+        hasGivenUpPages |= lacks && want.ref.sort() != ItemRef.Sort.HEARTBEAT;
         rest.remove();
         done.accept(want.ref);
       } else if (pulled.size() == room) {
         break;
       } else if (holdings.logs().isUnread(want.ref.reporter(), want.ref.stampMillis())
-          && !holdings.logs().backlog().isOverdue(want.ref.stampMillis())) {
+          && !holdings.logs().backlog().isOverdue(want.stampMillis)) {
         awaitsRelay = true;
         awaitedRelayMillis = nowMillis;
-      } else if ((isReliable || patience.isLate(want.offeredMillis))
-          && patience.hasTimedOut(want.pulledMillis)
-          && mayPull.test(want.ref)) {
-        want.pulledMillis = nowMillis;
-        pulled.add(want);
+      } else {
+        want.hasHadItsTurn = true;
+        if ((isReliable || patience.isLate(want.offeredMillis))
+            && patience.hasTimedOut(want.pulledMillis)
+            && mayPull.test(want.ref)) {
+          want.pulledMillis = nowMillis;
+          pulled.add(want);
+        }
       }
     }
     open = room == 0 ? open : pulled;

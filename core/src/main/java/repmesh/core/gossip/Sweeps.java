@@ -165,7 +165,7 @@ final class Sweeps {
                   MAX_WANTED / partners.all().size(),
                   GossipMessage.MAX_ITEMS / 4,
                   MAX_WANTED_OF_ONE);
-      partner.take(offer, holdings, most, clock.uptimeMillis(), patience.nowMillis(), refill);
+      partner.take(offer, holdings, most, clock, patience.nowMillis(), refill);
       pull(partner);
     }
   }

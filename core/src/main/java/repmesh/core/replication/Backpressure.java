@@ -59,10 +59,15 @@ final class Backpressure {
     return isUsual(entries, uptimeMillis) || (hasRoom && rate.admits(entries, uptimeMillis));
   }
 
-  /** A token bucket of one page. A request leaves as much as it takes, so smaller ones get in. */
+  /**
+   * A token bucket of one page. A request leaves as much as it takes, so smaller ones get in. One
+   * of over half a page cannot, and takes the bucket only once that is full.
+   */
   private boolean isUsual(int entries, long uptimeMillis) {
     long untilMillis = Math.max(paidUntilMillis, uptimeMillis) + millisFor(entries);
-    boolean fits = untilMillis <= uptimeMillis + millisFor(PageHeader.MAX_ENTRIES - entries);
+    boolean fits =
+        untilMillis <= uptimeMillis + millisFor(PageHeader.MAX_ENTRIES - entries)
+            || paidUntilMillis <= uptimeMillis;
     if (fits) {
       paidUntilMillis = untilMillis;
     }

@@ -42,8 +42,9 @@ public final class Detours {
   private static final int PASSED_BYTES_PER_MILLI = 16;
 
   private static final long BURST_MILLIS = 60_000;
+  private static final int TARGETS_PER_ANSWER = 8;
 
-  private record Arrival(int via, long stampMillis) {}
+  private record Arrival(int via, long stampMillis, boolean isAnswer) {}
 
   /** The detours of one poll. The first leaves time for the links to come up. */
   public final class Repeats {
@@ -111,13 +112,23 @@ public final class Detours {
             .toArray();
     if (linked.length > 0) {
       Collections.shuffle(unlinked, random);
-      sendVia(
-          linked[(Math.max(0, Arrays.binarySearch(linked, lastVia)) + failures) % linked.length],
-          unlinked.subList(0, Math.min(unlinked.size(), Forward.MAX_TARGETS)),
-          question,
-          peers.self(),
-          Timing.NEVER);
+      int via =
+          linked[(Math.max(0, Arrays.binarySearch(linked, lastVia)) + failures) % linked.length];
+      int count = Math.min(unlinked.size(), mostTargets());
+      for (int from = 0; from < count; from += Forward.MAX_TARGETS) {
+        List<Integer> some = unlinked.subList(from, Math.min(count, from + Forward.MAX_TARGETS));
+        sendVia(via, some, question, peers.self(), Timing.NEVER);
+      }
     }
+  }
+
+  /** Seats may also be silent for overload, to which a detour adds. So only answers widen one. */
+  private int mostTargets() {
+    long answered =
+        lastArrivals.values().stream()
+            .filter(it -> it.isAnswer && isRecent(it.stampMillis))
+            .count();
+    return Forward.MAX_TARGETS + TARGETS_PER_ANSWER * (int) answered;
   }
 
   /** Sends it over the link, and without one also back the way that the question came. */
@@ -162,7 +173,7 @@ public final class Detours {
       boolean isWrite = type == MessageType.STORE || type == MessageType.RECEIPT;
       passOn(forward, isWrite ? writesSpentUntilMillis : pollsSpentUntilMillis);
     } else {
-      lastArrivals.put(forward.origin(), new Arrival(peer, forward.stampMillis()));
+      lastArrivals.put(forward.origin(), new Arrival(peer, forward.stampMillis(), isAnswer));
       lastVia = isAnswer ? peer : lastVia;
       if (peers.admit(forward.origin(), forward.frame().length)) {
         peers.receive(forward.origin(), forward.frame());

@@ -3,6 +3,7 @@ package repmesh.core.gossip;
 import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.core.host.Timing.NEVER;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -45,6 +46,17 @@ class SavedPagesTest {
   }
 
   @Test
+  void soIsWhatAHungFileHas() {
+    List<Page> pages = writeAndForget();
+    node.disk.hangReplay();
+
+    restart(_ -> {});
+
+    assertThat(node.hasHeard(pages)).isTrue();
+    assertThat(node.count("pages_replayed")).isZero();
+  }
+
+  @Test
   void aForgeryOnTheDiskIsNotHeard() {
     mesh.node(7).kill();
     Page unsent = mesh.node(7).signer.next(mesh.nowMillis(), 1);
@@ -79,6 +91,28 @@ class SavedPagesTest {
     all.forEach(GossipNode::start);
 
     mesh.awaitHeard(10_000, _ -> true, List.of(deciding));
+  }
+
+  @Test
+  void aLiarsPageThatNoHolderHasReachesALaterStartThoughItsWitnessesLieAndItFloods() {
+    GossipNode liar = mesh.node(7);
+    IntList witnesses = liar.gossip().witnesses();
+    List<GossipNode> honest = mesh.running(seat -> seat != 7 && !witnesses.contains(seat));
+    liar.kill();
+    mesh.withhold(witnesses::contains);
+    Page first = liar.signer.next(mesh.nowMillis(), 1);
+    mesh.slip(witnesses.getLast(), honest.getFirst().number, first);
+    for (int second = 0; second < 20; second++) {
+      mesh.run(1_000);
+      Page large = liar.signer.next(mesh.nowMillis(), 5_000, new byte[10_000]);
+      mesh.slip(witnesses.getLast(), honest.getFirst().number, large);
+    }
+    mesh.run(FORGOTTEN_MILLIS);
+
+    honest.getLast().restartWiped();
+
+    mesh.await(10_000, () -> honest.getLast().gossip().sweptMillis() != NEVER);
+    assertThat(honest.getLast().hasHeard(List.of(first))).isTrue();
   }
 
   @Test

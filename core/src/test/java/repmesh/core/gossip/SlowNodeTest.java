@@ -239,7 +239,7 @@ class SlowNodeTest {
   }
 
   /** Frames always wait, and the news is read a second after it came. */
-  private static void makeLate(GossipMesh mesh, GossipNode late) {
+  static void makeLate(GossipMesh mesh, GossipNode late) {
     late.isFlooded = true;
     mesh.tamperer =
         (from, to, frame) -> {

@@ -33,6 +33,15 @@ class BackpressureTest {
   }
 
   @Test
+  void norIsOneThatPostsAsMuchInTheLargestRequests() {
+    var backpressure = new Backpressure(() -> true);
+    for (long millis = 0; millis < 600_000; millis += 6_700) {
+      assertThat(backpressure.admits(5_000, 0, 0, 0, millis)).isTrue();
+      assertThat(backpressure.admits(5_000, 0, 0, 0, millis + 3_000)).isFalse();
+    }
+  }
+
+  @Test
   void aFloodLeavesRoomForASmallRequest() {
     var backpressure = new Backpressure(() -> true);
     for (long millis = 0; millis < 60_000; millis += 10) {

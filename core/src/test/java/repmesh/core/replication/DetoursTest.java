@@ -84,6 +84,16 @@ class DetoursTest {
     Writes.write(mesh, 0, 2);
   }
 
+  /** Two such links make the longest delay for which anything is promised. */
+  @Test
+  void itLearnsTheTimeAndTurnsFreshAfterARebootOnSlowLinks() {
+    mesh.delay(300);
+
+    reboot(0);
+
+    mesh.await(20_000, () -> mesh.node(0).core().unreadyReason() == null);
+  }
+
   @Test
   void answersToAnEarlierRunSayNothingOfWhereItsLogEnds() {
     List<Forward> answers = new ArrayList<>();

@@ -58,6 +58,7 @@ public final class MemoryFolder implements Disk, Shelf, SegmentLog {
   private @Nullable String failure;
   private boolean isUnreadable;
   private boolean isSlow;
+  private boolean isReplayHung;
   private @Nullable MemorySpool spool;
   private Runnable onReplay = () -> {};
 
@@ -151,6 +152,15 @@ public final class MemoryFolder implements Disk, Shelf, SegmentLog {
     flush();
     edit.accept(durable.spooled);
     visible = durable.copy();
+  }
+
+  /** From now on the read of earlier runs' records never returns. */
+  public void hangReplay() {
+    isReplayHung = true;
+  }
+
+  boolean isReplayHung() {
+    return isReplayHung;
   }
 
   void onEachReplayedPage(Runnable task) {

@@ -54,7 +54,7 @@ final class MemorySpool implements Spool {
     if (folder.mayHidePages()) {
       earlier.clear();
     }
-    MemoryFolder.Spooled next = earlier.poll();
+    MemoryFolder.Spooled next = folder.isReplayHung() ? null : earlier.poll();
     if (next == null) {
       return null;
     }

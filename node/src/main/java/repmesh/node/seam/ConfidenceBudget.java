@@ -26,11 +26,16 @@ final class ConfidenceBudget {
     meshUsed = Math.clamp(meshUsed + heard - countedHeard - seats * gained, 0, 2 * burst * seats);
     countedHeard = heard;
     countedMillis = uptimeMillis;
-    // A request leaves as much as it takes, so smaller ones get in.
-    if (2 * confidence <= ownLeft) {
-      ownLeft -= confidence;
-      return true;
-    }
-    return meshUsed + seats * confidence <= seats * burst;
+    return fitsOwnShare(confidence) || meshUsed + seats * confidence <= seats * burst;
+  }
+
+  /** For what it has just admitted, unless that was a retry, or was refused after all. */
+  void charge(long confidence) {
+    ownLeft -= fitsOwnShare(confidence) ? confidence : 0;
+  }
+
+  /** A request leaves as much as it takes, so smaller ones get in. */
+  private boolean fitsOwnShare(long confidence) {
+    return 2 * confidence <= ownLeft;
   }
 }

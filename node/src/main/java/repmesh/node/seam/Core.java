@@ -93,13 +93,16 @@ public final class Core {
   /** Logs the entries, whole or not at all. Answers once, within 5 s. */
   public void post(List<Entry> entries, @Nullable String idempotencyKey, Consumer<Outcome> done) {
     if (!intercepts.test(entries, done)) {
+      long confidence = entries.stream().mapToLong(Entry::confidence).sum();
       boolean isAdmitted =
           budget.admits(
-              entries.stream().mapToLong(Entry::confidence).sum(),
+              confidence,
               core.confidenceHeard(),
               core.rosterInForce().seatCount(),
               TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
-      core.post(entries, idempotencyKey, isAdmitted, done);
+      if (core.post(entries, idempotencyKey, isAdmitted, done)) {
+        budget.charge(confidence);
+      }
     }
   }
 

@@ -46,6 +46,7 @@ final class FileSpool implements Spool, AutoCloseable {
   private final WatchedReads reads;
   private final KernelPageCache cache;
   private final SpoolIndex index = new SpoolIndex();
+  private final SpoolShares shares = new SpoolShares();
   private final ScheduledExecutorService threads =
       Executors.newScheduledThreadPool(2, Thread.ofPlatform().name("spool-", 0).daemon().factory());
 
@@ -57,6 +58,7 @@ final class FileSpool implements Spool, AutoCloseable {
   private long waitingBytes;
   private volatile long firstKept;
   private boolean hasWarned;
+  private long mostBytes;
 
   FileSpool(StoreFolder store, WatchedReads reads, KernelPageCache cache) {
     this.store = store;
@@ -177,7 +179,7 @@ final class FileSpool implements Spool, AutoCloseable {
     }
     NavigableSet<Long> segments = present();
     long bytes = segments.stream().mapToLong(this::sizeOf).sum();
-    long mostBytes = Math.min(MOST_BYTES, (bytes + store.drive().freeBytes(folder)) / 2);
+    mostBytes = Math.min(MOST_BYTES, (bytes + store.drive().freeBytes(folder)) / 2);
     while (!segments.isEmpty()
         && (segments.first() < firstKept || segments.size() > MOST_SEGMENTS || bytes > mostBytes)) {
       long oldest = segments.removeFirst();
@@ -189,6 +191,8 @@ final class FileSpool implements Spool, AutoCloseable {
   }
 
   private void write(long segment, List<StoredRecord> items) throws IOException {
+    items.removeIf(
+        item -> !shares.admits(segment, item.label().reporter(), item.size(), mostBytes));
     try (RecordFile file = store.open(pathOf(segment), CREATE, WRITE)) {
       long offset = file.end();
       file.write(items, offset);

@@ -32,10 +32,29 @@ class ConfidenceBudgetTest {
   @Test
   void noFloodTakesANodesOwnShare() {
     var budget = new ConfidenceBudget();
-    assertThat(budget.admits(100 * MeshCore.MAX_REQUEST, 1L << 30, SEATS, 0)).isTrue();
+    assertThat(take(budget, 100 * MeshCore.MAX_REQUEST, 1L << 30, SEATS, 0)).isTrue();
     for (long millis = 100; millis < 60_000; millis += 100) {
-      assertThat(budget.admits(100 * 200, millis << 30, SEATS, millis)).isTrue();
+      assertThat(take(budget, 100 * 200, millis << 30, SEATS, millis)).isTrue();
     }
+  }
+
+  @Test
+  void theLargestRequestGetsInBesideSteadyOnesAndRetriesWhileOthersFlood() {
+    var budget = new ConfidenceBudget();
+    assertThat(take(budget, 100 * 2_000, 1L << 30, SEATS, 0)).isTrue();
+    long millis = 100;
+    for (; !take(budget, 100 * MeshCore.MAX_REQUEST, millis << 30, SEATS, millis); millis += 100) {
+      assertThat(millis).isLessThan(5_000);
+      assertThat(take(budget, 100 * 100, millis << 30, SEATS, millis)).isTrue();
+      assertThat(budget.admits(100 * 1_000, millis << 30, SEATS, millis)).as("a retry").isTrue();
+    }
+  }
+
+  private static boolean take(
+      ConfidenceBudget budget, long confidence, long heard, int seats, long millis) {
+    boolean fits = budget.admits(confidence, heard, seats, millis);
+    budget.charge(fits ? confidence : 0);
+    return fits;
   }
 
   private static long admittedPerSecond(int posters, int perSecond, long confidence) {
@@ -44,9 +63,9 @@ class ConfidenceBudgetTest {
     for (long millis = 0; millis < 1_000 * SECONDS; millis += 100) {
       long heard = admitted * confidence;
       for (ConfidenceBudget budget : budgets) {
-        boolean fits = budget.admits(perSecond / 10 * confidence, heard, SEATS, millis);
+        boolean fits = take(budget, perSecond / 10 * confidence, heard, SEATS, millis);
         admitted += fits ? perSecond / 10 : 0;
-        assertThat(budget.admits(confidence, heard, SEATS, millis)).as("a single one").isTrue();
+        assertThat(take(budget, confidence, heard, SEATS, millis)).as("a single one").isTrue();
       }
     }
     return admitted / SECONDS;

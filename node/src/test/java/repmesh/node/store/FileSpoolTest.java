@@ -3,10 +3,14 @@ package repmesh.node.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -95,6 +99,59 @@ class FileSpoolTest {
       assertThat(fileOf(1)).doesNotExist();
       assertThat(spool.floor(1, 1)).isZero();
       assertThat(spool.get(1, 3)).isNotNull();
+    }
+  }
+
+  @Test
+  void aFloodThatOutgrowsTheDiskCostsTheGreediestLogItsPagesAndNoOther() throws IOException {
+    var small =
+        new Drive() {
+          @Override
+          long freeBytes(Path path) {
+            return 500_000;
+          }
+        };
+    try (var spool = open(small)) {
+      for (int minute = 1; minute <= 12; minute++) {
+        for (int page = 0; page < 20; page++) {
+          spool.put(minute, 0, 100L * minute + page, new byte[5_000]);
+          spool.flush();
+        }
+        spool.put(minute, 1, minute, new byte[100]);
+        spool.flush();
+      }
+
+      assertThat(IntStream.rangeClosed(1, 12)).allMatch(minute -> spool.get(1, minute) != null);
+      assertThat(spool.get(0, 1_200)).isNotNull();
+      assertThat(spool.get(0, 1_219)).isNull();
+    }
+  }
+
+  @Test
+  void aFileThatHangsHoldsUpNeitherTheCoreNorNewRecords() throws IOException {
+    try (var spool = open(new Drive())) {
+      spool.put(1, 1, 1, new byte[] {1});
+      spool.flush();
+    }
+    var mended = new Semaphore(0);
+    var hung =
+        new Drive() {
+          @Override
+          int read(FileChannel file, ByteBuffer bytes, long offset) throws IOException {
+            mended.acquireUninterruptibly();
+            return super.read(file, bytes, offset);
+          }
+        };
+    try (var spool = open(hung)) {
+      spool.start();
+      Awaitility.await().until(mended::hasQueuedThreads);
+
+      assertThat(spool.nextOfEarlierRuns()).isNull();
+      assertThat(spool.get(1, 1)).isNull();
+      spool.put(2, 1, 2, new byte[] {2});
+      Awaitility.await().until(() -> spool.floor(1, 2) == 2);
+    } finally {
+      mended.release(1_000);
     }
   }
 

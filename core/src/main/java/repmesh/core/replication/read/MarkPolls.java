@@ -56,6 +56,9 @@ final class MarkPolls {
 
   private long spentUntilMillis;
 
+  /** The same at a tenth of the rate, and with no burst. */
+  private long spentIfBehindUntilMillis;
+
   MarkPolls(
       Machine machine,
       Peers peers,
@@ -78,9 +81,11 @@ final class MarkPolls {
     peers.on(MessageType.MARK, MarkReport::read, this::onReport);
   }
 
-  /** Whether upkeep may ask anything now. */
+  /** Whether upkeep may ask anything now. A flood can keep a node behind for good. */
   boolean hasBudget() {
-    return spentUntilMillis <= clock.uptimeMillis() && !sources.isBehind();
+    return sources.isBehind()
+        ? spentIfBehindUntilMillis <= clock.uptimeMillis() && !sources.isFarBehind()
+        : spentUntilMillis <= clock.uptimeMillis();
   }
 
   /** The poll goes on until it is closed. {@code changed} is told as answers come. */
@@ -112,9 +117,11 @@ final class MarkPolls {
     running.poll.askBy(running.detours);
     int asked = running.poll.askIfDue();
     if (running.purpose == Purpose.UPKEEP) {
-      spentUntilMillis =
-          Math.max(spentUntilMillis, clock.uptimeMillis() - 1_000)
-              + asked * 1_000L / Math.max(QUESTIONS_PER_SECOND, membership.inForce().seatCount());
+      long nowMillis = clock.uptimeMillis();
+      long costMillis =
+          asked * 1_000L / Math.max(QUESTIONS_PER_SECOND, membership.inForce().seatCount());
+      spentUntilMillis = Math.max(spentUntilMillis, nowMillis - 1_000) + costMillis;
+      spentIfBehindUntilMillis = Math.max(spentIfBehindUntilMillis, nowMillis + 10 * costMillis);
     }
   }
 

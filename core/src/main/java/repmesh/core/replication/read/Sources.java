@@ -48,6 +48,11 @@ final class Sources {
     return gossip.isBehind();
   }
 
+  /** Whether answers would be read too late for a poll. */
+  boolean isFarBehind() {
+    return gossip.isFarBehind();
+  }
+
   /** Whether this tick counts toward a timeout. A flood can keep a node behind for good. */
   boolean hasReadAnswers() {
     return !gossip.isBehind() || gossip.mayAsk();
