@@ -26,6 +26,8 @@ Freed blocks served only their own size, so floods of several shapes in turn cou
 The store alone, with a node's flags and the heap of a 32 GiB machine, on crowded cores. 599 liars each named 906 new prefixes a second, and the other 2,401 seats 150 of 2 million. One run.
 After 14 minutes it held 15.9 GB of its 18.7, in a heap of 21.3, and had dropped nothing. Filing and tallying all of that took 0.6 to 0.9 s a second. The other columns of [the sizing](../docs/sizing.md#floods) are by arithmetic.
 
+The liars then named each prefix five times, for 14 minutes more. The heap reached 22.9 GB of its 25, again with no loss, and the slowest second took 5 s.
+
 Five quiet nodes with the larger limit of the heap took 217 to 220 MiB after 75 s, and five beside them with the old one 213 to 216.
 
 ## Wrong guesses
