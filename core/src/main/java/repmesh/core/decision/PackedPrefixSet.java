@@ -36,7 +36,7 @@ final class PackedPrefixSet extends AbstractSet<Prefix> {
 
     /** The slot of that key, or else the empty one where it belongs. */
     int find(long high, long low, char tag, long hash) {
-      int at = (int) ((hash >>> Integer.SIZE) * tags.length >>> Integer.SIZE);
+      int at = (int) (((hash >>> Integer.SIZE) * tags.length) >>> Integer.SIZE);
       while (tags[at] != 0 && (tags[at] != tag || high(at) != high || low(at) != low)) {
         at = next(at);
       }

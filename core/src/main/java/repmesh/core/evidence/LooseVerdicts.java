@@ -74,7 +74,7 @@ final class LooseVerdicts {
     }
 
     int home(long hash) {
-      return (int) ((hash >>> Integer.SIZE) * (length / WORDS) >>> Integer.SIZE) * WORDS;
+      return (int) (((hash >>> Integer.SIZE) * (length / WORDS)) >>> Integer.SIZE) * WORDS;
     }
 
     int next(int at) {
