@@ -7,6 +7,7 @@
 **Cause.** A seat held its watermark back for a lift that it took all seats to be able to prove. But which logs are in reach is not the same everywhere, and need never become so. The provers were too few to certify the lift, and too many to do without.
 
 **Fix.** The clears themselves are the same everywhere. A lift that has no certificate after 4 s gets one for its wait, which marks the block at every node. That frees the watermarks.
+At first a wait could be certified just after a heal, for a lift that only awaited its review. `OwedWorkTest` showed that once the order of reviews changed.
 Two other cures were not built. Counting the accusers again leaves the liar's way open. A time limit would bring [many-lifts-late](many-lifts-late.md) back.
 
 **Test.** `SplitLiftsTest`

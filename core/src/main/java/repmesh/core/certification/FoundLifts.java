@@ -37,45 +37,6 @@ public final class FoundLifts {
   /** Why a quorum of clears lifts nothing yet: these shares of the seats could have outdone it. */
   public record Wait(long quorumMillis, double newerAccusers, double outOfReach) {}
 
-  private static final class Lift {
-    final long foundMillis;
-    final long sinceMillis;
-
-    /** The newest quorum under test, and when this node first saw it. */
-    long quorumMillis;
-
-    long seenMillis;
-
-    /** The newest quorum that may lift, and when there first was one. */
-    long provenMillis = NEVER;
-
-    long provenAtMillis = Long.MAX_VALUE;
-
-    /** As of the last review. */
-    long newerAccusers;
-
-    boolean needsNoLiar;
-
-    /** Null until it has waited for a life, or through a restart. */
-    @Nullable LiftEvidence copy;
-
-    /** Only for the disk while there is no copy, since the next start may have a shorter life. */
-    @Nullable LiftEvidence snapshot;
-
-    Lift(long quorumMillis, long nowMillis, long sinceMillis) {
-      this.quorumMillis = quorumMillis;
-      this.seenMillis = nowMillis;
-      this.foundMillis = nowMillis;
-      this.sinceMillis = sinceMillis;
-    }
-
-    void test(long millis, long nowMillis) {
-      quorumMillis = millis;
-      seenMillis = nowMillis;
-      copy = null;
-    }
-  }
-
   private record Against(long accusers, long outOfReach) {}
 
   private final SavedList file;
@@ -87,6 +48,9 @@ public final class FoundLifts {
 
   /** In the order in which they are reviewed. */
   private final SaltedMap<Prefix, Lift> lifts;
+
+  /** Those that have lately gained clears, and when. They do not queue behind all that wait. */
+  private final SaltedMap<Prefix, Long> recent;
 
   FoundLifts(
       Disk disk,
@@ -103,6 +67,7 @@ public final class FoundLifts {
     this.gossip = gossip;
     this.clock = clock;
     this.lifts = new SaltedMap<>(salt);
+    this.recent = new SaltedMap<>(salt);
   }
 
   /** What a quorum of clears on the prefix waits for, or null if none does. */
@@ -131,8 +96,8 @@ public final class FoundLifts {
 
   /** The evidence has raised its alert. */
   void alerted(Prefix prefix, long quorumMillis) {
-    Lift waiting = lifts.get(prefix);
-    if (waiting != null && waiting.copy != null && quorumMillis <= waiting.quorumMillis) {
+    if (lifts.containsKey(prefix)) {
+      recent.putAndMoveToFirst(prefix, clock.nowMillis());
       return;
     }
     long certifiedMillis = certified.of(prefix).clearMillis();
@@ -141,6 +106,7 @@ public final class FoundLifts {
     } else {
       lifts.putAndMoveToFirst(
           prefix, new Lift(quorumMillis, clock.nowMillis(), tallies.talliedMillis()));
+      recent.putAndMoveToFirst(prefix, clock.nowMillis());
     }
   }
 
@@ -161,11 +127,24 @@ public final class FoundLifts {
   }
 
   void tick() {
-    for (int left = Math.min(lifts.size(), tallies.reviewsPerTick()); left > 0; left--) {
+    int ofRecent = Math.min(recent.size(), tallies.reviewsPerTick() / 2);
+    for (int left = ofRecent; left > 0; left--) {
+      reviewRecent(recent.firstKey());
+    }
+    int reviews = Math.min(lifts.size(), tallies.reviewsPerTick());
+    for (int left = reviews - ofRecent; left > 0; left--) {
       Prefix prefix = lifts.firstKey();
       review(prefix, lifts.getAndMoveToLast(prefix));
     }
     file.saveIfDue(clock.uptimeMillis(), this::toSave);
+  }
+
+  private void reviewRecent(Prefix prefix) {
+    if (clock.nowMillis() - recent.getAndMoveToLast(prefix) >= USUAL_MILLIS) {
+      recent.remove(prefix);
+      tallies.alertAfter(prefix, Stance.CLEAR, tallies.quorumMillis(prefix, Stance.CLEAR));
+    }
+    review(prefix, lifts.getAndMoveToLast(prefix));
   }
 
   /** Comes after the saved history. */
@@ -221,18 +200,20 @@ public final class FoundLifts {
    */
   Stream<Finding> waitsToClaim() {
     return lifts.entrySet().stream()
-        .filter(each -> isOverdue(each.getValue()) && !isLiftedOrMarked(each.getKey()))
+        .filter(each -> hasHadItsChance(each.getValue()) && !isLiftedOrMarked(each.getKey()))
         .limit(WAITS_PER_CLAIM)
         .map(each -> new Finding.WaitingLift(each.getKey(), each.getValue().quorumMillis));
   }
 
   boolean bearsOutWait(Prefix prefix, long quorumMillis) {
     Lift lift = lifts.get(prefix);
-    return lift != null && quorumMillis <= lift.quorumMillis && isOverdue(lift);
+    return lift != null && quorumMillis <= lift.quorumMillis && hasHadItsChance(lift);
   }
 
-  private boolean isOverdue(Lift lift) {
-    return clock.nowMillis() - lift.foundMillis >= USUAL_MILLIS;
+  /** Or a lift that only awaits its review would free the watermarks. */
+  private boolean hasHadItsChance(Lift lift) {
+    long sinceMillis = lift.reviewedMillis - USUAL_MILLIS;
+    return lift.foundMillis <= sinceMillis && !tallies.wasOutOfTouchSince(sinceMillis);
   }
 
   /** Since when some lift has been ready for a claim, or {@link Long#MAX_VALUE}. */
@@ -257,7 +238,7 @@ public final class FoundLifts {
     for (Map.Entry<Prefix, Lift> each : lifts.entrySet()) {
       Lift lift = each.getValue();
       if (lift.sinceMillis < settledMillis
-          && (!isOverdue(lift) || isOwed(lift, room))
+          && (lift.foundMillis > usualMillis || isOwed(lift, room))
           && !isLiftedOrMarked(each.getKey())) {
         settledMillis = lift.sinceMillis;
       }
@@ -288,6 +269,7 @@ public final class FoundLifts {
 
   private void review(Prefix prefix, Lift lift) {
     long nowMillis = clock.nowMillis();
+    lift.reviewedMillis = nowMillis;
     long newestMillis =
         Math.max(tallies.quorumMillis(prefix, Stance.CLEAR), copiedMillis(prefix, lift));
     long toBeatMillis = Math.max(attackMillis(prefix), certified.of(prefix).clearMillis());
@@ -412,6 +394,7 @@ public final class FoundLifts {
 
   private void drop(Prefix prefix, long alertAfterMillis) {
     lifts.remove(prefix);
+    recent.remove(prefix);
     tallies.alertAfter(prefix, Stance.CLEAR, alertAfterMillis);
   }
 }

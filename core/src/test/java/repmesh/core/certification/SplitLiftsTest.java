@@ -80,6 +80,22 @@ class SplitLiftsTest {
     assertThat(prefixes).allMatch(story.mesh.node(4).core().decisions()::isInDoubt);
   }
 
+  @Test
+  void liftsThatWaitDelayNoOther() {
+    var story = new Story(7, 1);
+    story.block(0, 2);
+    story.mesh.node(5).kill();
+    story.mesh.node(6).kill();
+    Bursts.post(story.mesh, Kind.CLEAR, Entry.CERTAIN, Bursts.prefixes(0, 50_000), 2, 3);
+    story.mesh.run(2_000);
+    story.say(Kind.CLEAR, TARGET, 0, 2);
+    story.mesh.run(19_000);
+
+    story.say(Kind.CLEAR, TARGET, 2, 5);
+
+    assertThat(story.await(node -> !Story.blocks(node))).isLessThan(2_000);
+  }
+
   /** A true heartbeat, and at once a false one, which alone can spread. */
   private static void beat(Story story, int liar, int to) {
     Signatures key = story.mesh.node(liar).signatures();
