@@ -10,18 +10,30 @@ import static repmesh.core.replication.Writes.post;
 import static repmesh.core.replication.Writes.verdict;
 import static repmesh.core.replication.Writes.write;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import repmesh.core.replication.finality.Finality;
+import repmesh.core.roster.Directory;
+import repmesh.core.roster.Holders;
 import repmesh.core.roster.Rules;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.wire.MessageType;
 
 /** Meshes in which liars can be more than a log's witnesses. */
 class KeepersTest {
+  private static final Holders AMONG_3000 = new Directory(LoneAuthor.ROSTER.roster()).holders();
+
   /** Whoever has seen which seats hold a page can capture those. */
   @Test
   void noPageIsStoredOnFewerSeatsThanCanBeCaptured() {
@@ -85,6 +97,38 @@ class KeepersTest {
       mesh.run(1_000);
     }
     assertThat(holders(mesh, 0, 7)).isEqualTo(usual).hasSize(25);
+  }
+
+  /**
+   * Only W seats answer, and they are the last of the log's order, or drawn at random. The first f
+   * of them may also be liars, which mark and never store.
+   */
+  @ParameterizedTest
+  @CsvSource({"true, 0", "false, 0", "true, 599", "false, 599"})
+  void threeFifthsOfThreeThousandSeatsStoreAPageInAFewRounds(boolean areLast, int liars) {
+    for (int author = 0; author < 20; author++) {
+      var order = new IntArrayList(AMONG_3000.order(author));
+      var others = new ArrayList<>(order.subList(1, order.size()));
+      if (!areLast) {
+        Collections.shuffle(others, new SplittableRandom(author));
+      }
+      IntSet marking = new IntOpenHashSet(others.subList(1_200, others.size()));
+      IntSet storing =
+          IntOpenHashSet.toSet(order.intStream().filter(marking::contains).skip(liars));
+      var node = new LoneAuthor(author, marking::contains, storing::contains);
+
+      assertThat(node.storesWithin(3_000)).isTrue();
+      assertThat(node.timeouts()).isLessThan(4);
+    }
+  }
+
+  @Test
+  void allLiarsAndOneHonestSeatOfThreeThousandNeverStoreAPage() {
+    IntSet storing = new IntOpenHashSet(AMONG_3000.order(0).subList(1, 601));
+    var node = new LoneAuthor(0, _ -> true, storing::contains);
+
+    assertThat(node.storesWithin(60_000)).isFalse();
+    assertThat(node.timeouts()).isGreaterThanOrEqualTo(30);
   }
 
   private static TestMesh writable(int seats) {
