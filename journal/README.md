@@ -31,6 +31,7 @@ The core was written three times, and "the third core" is today's. **Start with 
 - [How many pages a mesh signs](pages-a-second.md)
 - [A page key that is quick to check](page-keys.md)
 - [A late node reads before it asks](late-node.md)
+- [A slow node among 3,000](slow-node-at-size.md)
 - [A node that starts under load](starting-under-load.md)
 - [Links: dialling, silence and hostile peers](links.md)
 - [Every byte is paid for](cost-of-a-byte.md)

@@ -82,3 +82,5 @@ An author asks one witness for one page every 5 s. That finds a witness that giv
 - The page is not sent again. An honest witness repairs itself, and a liar would drop it.
 
 A liar that fetches the page from another holder within 2 s passes. Nothing is checked while storing is slow.
+
+With [f + 3 copies](public-holders.md) no promise rests on these checks. The stand-in for a witness that fails them is therefore gone. The warning stays, since nothing else tells an operator of a seat that keeps nothing.

@@ -44,7 +44,7 @@ Later runs at 3,000 seats:
 | `--warmup 30 --seconds 120 --traffic crash-at-peak`, once; the rig ran late | `8f4dfc5b`, with 1,800 marks | 4,994 | 2,945 |
 
 **A node that has fallen behind now takes longer to catch up.** Held to 0.3 core for 15 s, it was whole and writable again after 23 s at `9324ebbe`, in one run. Now that took 59, 65 and 69 s, and once, on a busy host, over two minutes.
-The rig ran late in those four. Blocks that were due from 5 s before the stretch's end took under 9 s, and one run missed a block that was due just before it began. Repair was no storm, at 22 questions a second or fewer. Too little slack on the core's thread is the likely cause, but it was not traced.
+The rig ran late in those four. Blocks that were due from 5 s before the stretch's end took under 9 s, and one run missed a block that was due just before it began. Repair was no storm, at 22 questions a second or fewer. Too little slack on the core's thread was the likely cause. [The trace](slow-node-at-size.md) found that and two more.
 
 A node keeps 11 times as many logs at 3,000 seats, 155 GiB a day, and a search for late outcomes reads as much more. A poll of marks asks every seat, where it asked 296.
 An author or a guest needs about 2,000 links before its first acknowledgement. No real mesh of over 100 nodes has run this rule.

@@ -11,3 +11,5 @@
 **Test.** `InheritedLogsTest.thePagesBeforeASplitStillTurnFinal`.
 
 **Cost.** The old counts last two checkpoints on average, not one.
+
+**A later review** by another model tried to delete either half. With floors in every checkpoint that test fails, and with none `checkpointsOfThePageBeforeDoNotMakeTheSmallerCountSuffice` does. Both stay.

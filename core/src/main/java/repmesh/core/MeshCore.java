@@ -521,6 +521,7 @@ public final class MeshCore {
   private void tick() {
     clock.tick();
     membership.tick(clock.nowMillis(), clock.isKnown(), certification.mayHaveForgotten());
+    gossip.certified(certification.newestTurnMillis());
     gossip.tick();
     if (policy.tick()) {
       listener.allowedByPolicy(policy.view().allowed());

@@ -257,6 +257,11 @@ public final class Certification {
     return oldest == null ? 0 : clock.nowMillis() - oldest.foundMillis();
   }
 
+  /** Of the certified claims. */
+  public long newestTurnMillis() {
+    return history.newestTurnMillis();
+  }
+
   public void heard(Page page, List<Entry> entries) {
     evidence.file(page.reporter(), page.stampMillis(), entries);
     credibility.heard(page.reporter(), page.stampMillis(), entries, clock.nowMillis());

@@ -224,6 +224,11 @@ public final class Gossip {
     return last >= next ? last : lost;
   }
 
+  /** The turn of the newest claim whose certificate this node holds. */
+  public void certified(long turnMillis) {
+    logs.certified(turnMillis);
+  }
+
   public void linkUp(int peer) {
     routes.linkUp(peer);
     partners.linkUp(peer);

@@ -39,6 +39,7 @@ final class HeardLogs {
   /** Shows the relay's progress until it has brought a wide majority once. */
   private int logsRelayed;
 
+  private long certifiedMillis = NEVER;
   private boolean skipsAhead;
   private long skippedUntilMillis = NEVER;
   private long startedMillis = Long.MAX_VALUE;
@@ -135,6 +136,10 @@ final class HeardLogs {
     return followsHeartbeats(reporter) && !membership.hasForked(reporter);
   }
 
+  void certified(long turnMillis) {
+    certifiedMillis = turnMillis;
+  }
+
   /** Once in each tick. */
   void reviewBacklog(long backlogMillis, boolean newsWaits) {
     startedMillis = Math.min(startedMillis, clock.nowMillis());
@@ -144,7 +149,7 @@ final class HeardLogs {
         clock.nowMillis(),
         () -> reachedByWide(HeardIndex.Stamp.NEWEST),
         () -> Math.max(logsRelayed, reachedByWide(HeardIndex.Stamp.RELAYED)));
-    skipsAhead = isBehind() && awaitsRefill();
+    skipsAhead = isBehind() && (isOvertaken() || awaitsRefill());
     skippedUntilMillis = skipsAhead && newsWaits ? clock.nowMillis() : skippedUntilMillis;
   }
 
@@ -154,9 +159,9 @@ final class HeardLogs {
   }
 
   /**
-   * Whether this node is behind, and out of touch for lack of older pages. Its tallies then count
-   * for nothing, and to be fresh it needs only the newest heartbeats. So it leaves all else to the
-   * refill.
+   * Whether this node is behind, and overtaken or out of touch for lack of older pages. Its tallies
+   * then count for nothing, and to be fresh it needs only the newest heartbeats. So it leaves all
+   * else to the refill.
    */
   boolean skipsAhead() {
     return skipsAhead;
@@ -263,6 +268,12 @@ final class HeardLogs {
   /** A wide majority has heartbeats here that are as new as this. */
   long heardWideMillis() {
     return reachedByWide(HeardIndex.Stamp.NEWEST);
+  }
+
+  /** The others certify without this node. If all are late, none must leave its reading to them. */
+  private boolean isOvertaken() {
+    return backlog.ownLagMillis() > Timing.PROMISE_MILLIS / 2
+        && certifiedMillis - backlog.heardMillis() > Timing.SPREAD_MILLIS;
   }
 
   private boolean awaitsRefill() {

@@ -92,7 +92,10 @@ final class Refill {
   private long offersSweptMillis = NEVER;
   private long sweptMillis = NEVER;
 
-  /** The last moment at which this node had not swept, or not heard a wide majority, for 10 s. */
+  /**
+   * The last moment at which this node skipped ahead, or had not swept or heard a wide majority for
+   * 10 s.
+   */
   private long awayMillis = NEVER;
 
   /** When a holder last gave a full answer, in time or not. */
@@ -170,6 +173,7 @@ final class Refill {
         close(holder, _ -> inARow < MAX_TIMEOUTS ? Answer.SLOW : Answer.SILENT);
       }
     }
+    awayMillis = logs.skipsAhead() ? meshMillis : awayMillis;
     if (++roundsSinceReview * SEARCHES_PER_ROUND < searches.size()) {
       ask();
       return;

@@ -30,9 +30,6 @@ final class Placement {
   /** Seats that have let a page wait, and have given no receipt since. */
   private final IntSet passedOver = new IntOpenHashSet();
 
-  /** Witnesses that have failed their spot checks. */
-  private final IntSet doubted = new IntOpenHashSet();
-
   private Layout layout;
 
   /** {@code lines} has each cell's seats that count, in the order in which they stand in. */
@@ -60,10 +57,7 @@ final class Placement {
       if (passedOver.containsAll(line)) {
         passedOver.removeAll(line.subList(1, line.size()));
       }
-      line.intStream()
-          .filter(seat -> !passedOver.contains(seat) && !doubted.contains(seat))
-          .findFirst()
-          .ifPresent(seats::add);
+      line.intStream().filter(seat -> !passedOver.contains(seat)).findFirst().ifPresent(seats::add);
     }
     return seats;
   }
@@ -83,14 +77,6 @@ final class Placement {
 
   Markers markers() {
     return layout().markers;
-  }
-
-  void doubt(int seat, boolean isDoubted) {
-    if (isDoubted) {
-      doubted.add(seat);
-    } else {
-      doubted.remove(seat);
-    }
   }
 
   void passOver(int seat) {

@@ -351,12 +351,21 @@ final class Recovery {
     for (int i = 0, asked = 0; i < seats.size() && asked < most; i++) {
       nextToAsk %= seats.size();
       int seat = seats.getInt(nextToAsk++);
-      if (!agrees(seat) && clock.uptimeMillis() >= askAgainMillis.get(seat)) {
+      if (!agrees(seat) && isDue(seat)) {
         ask(seat);
         asked++;
       }
     }
     repeats.sendIfDue(seats.intStream().filter(seat -> !agrees(seat)), question());
+  }
+
+  /**
+   * After a reboot of all, repeats would take the time that each node needs to read its answers.
+   */
+  private boolean isDue(int seat) {
+    boolean mayHaveAnswered = askAgainMillis.containsKey(seat) && peers.hasUnread(seat);
+    return clock.uptimeMillis()
+        >= askAgainMillis.get(seat) + (mayHaveAnswered ? Timing.PROMISE_MILLIS : 0);
   }
 
   private boolean allAgree() {

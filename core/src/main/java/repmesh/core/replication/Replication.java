@@ -236,11 +236,6 @@ public final class Replication {
     return remembers(log) && log != self ? holder.nextReceipt(log, mark) : 0;
   }
 
-  /** While a witness is in doubt, the next seat of its cell gets each new page too. */
-  public void doubt(int witness, boolean isDoubted) {
-    placement.doubt(witness, isDoubted);
-  }
-
   /** Whether storing takes so long that pages are signed further apart. */
   public boolean isSlow() {
     return rounds.paceMillis() > 0;
@@ -356,6 +351,7 @@ public final class Replication {
 
   /** Makes a page if one is due, and returns the uptime at which to call again at the latest. */
   public long poll() {
+    holder.takeReceived();
     // A retired key has told the others of its last acknowledgement.
     if (recovery.isSettled() && !isRetired()) {
       acknowledgements.poll();

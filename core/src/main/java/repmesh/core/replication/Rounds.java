@@ -223,21 +223,40 @@ final class Rounds {
   }
 
   void tick() {
-    // Later receipts may have come, and wait to be read.
-    long readMillis = clock.uptimeMillis() - (gossip.isBehind() ? MAX_LATENCY_MILLIS : 0);
-    if (watched != null && readMillis >= watched.dueMillis) {
+    if (watched != null && isOverdue(watched)) {
       judge(watched);
       watched = null;
     }
     for (Round round : List.copyOf(rounds.values())) {
       // A new roster can make the receipts so far enough.
-      if (readMillis >= round.dueMillis && !endIfStored(round)) {
+      if (isOverdue(round) && !endIfStored(round)) {
         round.timeouts++;
         judge(round);
         diagnostics.count("pages_resent");
         send(round);
       }
     }
+  }
+
+  /**
+   * At a node that is behind, the receipts may have come and wait to be read. To ask every seat
+   * again would take the time that it needs to read them.
+   */
+  private boolean isOverdue(Round round) {
+    long lateMillis = clock.uptimeMillis() - round.dueMillis;
+    if (!gossip.isBehind()) {
+      return lateMillis >= 0;
+    }
+    return lateMillis >= Timing.PROMISE_MILLIS
+        || (lateMillis >= MAX_LATENCY_MILLIS
+            && !placement.isStored(perhapsAnswered(round.marks), perhapsAnswered(round.copies)));
+  }
+
+  private IntSet perhapsAnswered(Asked asked) {
+    return IntOpenHashSet.toSet(
+        IntStream.concat(
+            asked.receipts.intStream(),
+            asked.silent().filter(seat -> seat == peers.self() || peers.hasUnread(seat))));
   }
 
   private void judge(Round round) {

@@ -24,4 +24,23 @@ class SlowReplicationTest {
 
     assertThat(outcomes).allMatch(it -> Writes.answer(mesh, it) instanceof Outcome.Acknowledged);
   }
+
+  @Test
+  void anAuthorThatIsBehindAsksNobodyAgainWhileEnoughReceiptsWaitToBeRead() {
+    var author = new LoneAuthor(0, _ -> true, _ -> true);
+    author.readEachSecond(320);
+
+    assertThat(author.storesWithin(8_000)).isTrue();
+    assertThat(author.timeouts()).isZero();
+  }
+
+  @Test
+  void itStillTurnsToOtherSeatsIfAThirdAreSilent() {
+    var author = new LoneAuthor(0, seat -> seat % 3 != 1, seat -> seat % 3 != 1);
+    author.readEachSecond(320);
+
+    assertThat(author.storesWithin(3_000)).isFalse();
+    assertThat(author.timeouts()).isPositive();
+    assertThat(author.storesWithin(30_000)).isTrue();
+  }
 }

@@ -203,8 +203,9 @@ public final class TestMesh {
     return await(limitMillis, () -> running().stream().allMatch(condition));
   }
 
-  void schedule(long atMillis, LongSupplier notBefore, Runnable task) {
-    events.add(new Event(atMillis, scheduled++, notBefore, task));
+  void schedule(long atMillis, boolean overtakes, LongSupplier notBefore, Runnable task) {
+    events.add(
+        new Event(atMillis, (overtakes ? Long.MIN_VALUE : 0) + scheduled++, notBefore, task));
   }
 
   void send(int from, int to, byte[] frame) {
@@ -240,8 +241,10 @@ public final class TestMesh {
       tell(to, core -> core.linkUp(from));
     }
     TestNode node = node(to);
+    MessageType type = MessageType.of(frame);
     node.later(
         delayMillis + node.queueFrame(),
+        type != MessageType.RELAY && type != MessageType.REFILL,
         () -> {
           if (node.core().admit(from, frame.length)) {
             node.core().receive(from, frame);

@@ -55,6 +55,7 @@ public final class TestNode implements MeshCore.Listener, Clock, PeerLinks {
   private long frozenMillis;
   private long reportedFrozenMillis;
   private boolean isFlooded;
+  private boolean readsInTurns;
 
   TestNode(
       TestMesh mesh,
@@ -215,6 +216,13 @@ public final class TestNode implements MeshCore.Listener, Clock, PeerLinks {
     data.onEachReplayedPage(() -> work(checkMillis / 8));
   }
 
+  /**
+   * A real node reads its links in turns, so its ticks and all else overtake relays and refills.
+   */
+  public void readInTurns() {
+    readsInTurns = true;
+  }
+
   public long signaturesChecked() {
     return checks;
   }
@@ -307,8 +315,13 @@ public final class TestNode implements MeshCore.Listener, Clock, PeerLinks {
 
   /** Runs on the node's thread, unless this run of the node has ended by then. */
   void later(long delayMillis, Runnable task) {
+    later(delayMillis, false, task);
+  }
+
+  void later(long delayMillis, boolean mayOvertake, Runnable task) {
     inThisRun(
         delayMillis,
+        mayOvertake,
         () -> {
           task.run();
           pollAt(mesh.nowMillis());
@@ -316,10 +329,11 @@ public final class TestNode implements MeshCore.Listener, Clock, PeerLinks {
   }
 
   @SuppressWarnings("ReferenceEquality")
-  private void inThisRun(long delayMillis, Runnable task) {
+  private void inThisRun(long delayMillis, boolean mayOvertake, Runnable task) {
     MeshCore run = core;
     mesh.schedule(
         mesh.nowMillis() + delayMillis,
+        mayOvertake && readsInTurns,
         () -> pausedUntilMillis,
         () -> {
           // A core that is still being built has no run yet.
@@ -341,6 +355,7 @@ public final class TestNode implements MeshCore.Listener, Clock, PeerLinks {
     pollDueMillis = millis;
     inThisRun(
         millis - mesh.nowMillis(),
+        true,
         () -> {
           if (pollDueMillis == millis) {
             pollDueMillis = Long.MAX_VALUE;

@@ -123,7 +123,7 @@ final class Link {
   private final AtomicInteger unfinishedSteps = new AtomicInteger();
 
   private int silentTicks;
-  private int quietTicks;
+  private long writtenMillis;
   private int unusedTicks;
   private int holdingTicks;
 
@@ -217,12 +217,12 @@ final class Link {
     unusedTicks = 0;
   }
 
-  void write(Outbox outbox) {
+  void write(Outbox outbox, long uptimeMillis) {
     if (writing || outbox.isEmpty()) {
       return;
     }
     writing = true;
-    quietTicks = 0;
+    writtenMillis = uptimeMillis;
     channel
         .writeAndFlush(outbox.take(channel.alloc(), WRITE_BYTES))
         .addListener(written -> {
@@ -238,7 +238,6 @@ final class Link {
   void tick() {
     ageTicks++;
     waitedTicks += unfinishedSteps.get() > 0 ? 0 : 1;
-    quietTicks++;
     unusedTicks++;
     // A peer whose frames wait for their turn is not silent, though its socket is left unread.
     silentTicks = intake.hasFrame() || isInDebt ? 0 : silentTicks + 1;
@@ -255,8 +254,10 @@ final class Link {
         : waitedTicks > handshakeTicks;
   }
 
-  boolean needsKeepAlive() {
-    return stage == Stage.UP && quietTicks >= keepAliveTicks();
+  /** This goes by time, since the peer's ticks do not slow down when this node's do. */
+  boolean needsKeepAlive(long uptimeMillis) {
+    return stage == Stage.UP
+        && uptimeMillis - writtenMillis + TICK_MILLIS / 2 >= Timing.keepAliveMillis(owner.seats());
   }
 
   private long keepAliveTicks() {

@@ -345,7 +345,7 @@ public final class Network implements PeerLinks, AutoCloseable {
       Peer peer = writers.remove();
       peer.awaitsFlush = false;
       if (peer.link != null) {
-        peer.link.write(peer.outbox);
+        peer.link.write(peer.outbox, thread.uptimeMillis());
       }
     }
     while (traffic.heldOutBytes > MAX_HELD_BYTES && dismissSlowestReader()) {
@@ -379,11 +379,15 @@ public final class Network implements PeerLinks, AutoCloseable {
   }
 
   private void sendKeepAlives() {
+    long uptimeMillis = thread.uptimeMillis();
     for (Link link : List.copyOf(switchboard.links())) {
       Peer peer = link.peer;
-      if (peer != null && link == peer.link && link.needsKeepAlive() && peer.outbox.isEmpty()) {
+      if (peer != null
+          && link == peer.link
+          && link.needsKeepAlive(uptimeMillis)
+          && peer.outbox.isEmpty()) {
         peer.outbox.add(Link.KEEP_ALIVE);
-        link.write(peer.outbox);
+        link.write(peer.outbox, thread.uptimeMillis());
       }
     }
   }

@@ -71,6 +71,17 @@ class LinkTest implements Link.Owner {
   }
 
   @Test
+  void aKeepAliveIsDueAfterASecondEvenIfThatHadOneTick() {
+    var link = new Link(Transport.newSocket(), 1, true, this, new Traffic());
+    link.stage = Link.Stage.UP;
+
+    link.tick();
+
+    assertThat(link.needsKeepAlive(750)).isFalse();
+    assertThat(link.needsKeepAlive(1_000)).isTrue();
+  }
+
+  @Test
   void aKeepAliveThatWaitsItsTurnDoesNotKeepALinkFromBeingRead() {
     byte[] large = RawPeer.frame(new Blob(MessageType.CLAIMS, new byte[100_000]).toFrame());
     millisUntilExpired(

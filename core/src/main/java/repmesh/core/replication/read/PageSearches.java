@@ -162,6 +162,10 @@ final class PageSearches {
     }
   }
 
+  boolean hasSpareTime() {
+    return !sources.isBehind();
+  }
+
   /** Asks one holder alone for a page. */
   void findAt(int holder, Page page, Consumer<Found> done) {
     Span span = Span.pages(page.number(), page.number());

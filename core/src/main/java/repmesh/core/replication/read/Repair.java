@@ -165,6 +165,8 @@ final class Repair {
 
   /** The logs of which pages are still waited for. */
   List<Integer> lacking() {
+    takeDoubts();
+    duties.values().forEach(Duty::checkHealth);
     return logsWhere(it -> it.health == Health.LACKING);
   }
 
@@ -179,8 +181,6 @@ final class Repair {
   }
 
   private List<Integer> logsWhere(Predicate<Duty> test) {
-    takeDoubts();
-    duties.values().forEach(Duty::checkHealth);
     return duties.values().stream().filter(test).map(it -> it.log).distinct().toList();
   }
 
@@ -198,6 +198,8 @@ final class Repair {
         duties.values().stream()
             .filter(Duty::isDue)
             .sorted(Comparator.comparingLong(it -> it.log == self ? Long.MIN_VALUE : it.passMillis))
+            // Even a pass that finds all reads the log's new pages back.
+            .limit(searches.hasSpareTime() ? duties.size() : MAX_RUNNING)
             .toList();
     for (Duty duty : due) {
       if (running < MAX_RUNNING && disk.failure() == null) {

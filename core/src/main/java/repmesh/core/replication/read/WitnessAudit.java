@@ -100,11 +100,9 @@ final class WitnessAudit {
   private void judge(int witness, boolean hasShown) {
     if (hasShown) {
       failures.remove(witness);
-      replication.doubt(witness, false);
     } else if (canAnswer(witness) && (wasShown || !replication.isSlow())) {
       diagnostics.count("spot_checks_failed");
       if (failures.addTo(witness, 1) + 1 == FAILURES) {
-        replication.doubt(witness, true);
         diagnostics.warn(
             membership.directory().get(witness).name()
                 + " does not show pages of this node's log that it should keep; check its disk");

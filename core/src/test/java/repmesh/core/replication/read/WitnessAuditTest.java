@@ -3,19 +3,15 @@ package repmesh.core.replication.read;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.log.KeyRetention;
-import repmesh.core.roster.Cells;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
 
 class WitnessAuditTest {
-  /** Each of 16 witnesses has its turn within this time. */
-  private static final long ROUND_MILLIS = 80_000;
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -43,30 +39,6 @@ class WitnessAuditTest {
     }
 
     assertThat(complaints(mesh)).singleElement().asString().startsWith("sensor-3 ");
-  }
-
-  @Test
-  void theNextSeatOfItsCellGetsEachPageUntilItShowsOne() {
-    TestMesh mesh = TestMesh.ready(24, 2);
-    Reads.write(mesh, 0, 1, 1);
-    Cells cells = mesh.node(0).core().directory().cells();
-    int cell =
-        IntStream.range(0, cells.count())
-            .filter(it -> cells.members(it).size() > 1 && !cells.members(it).contains(0))
-            .findFirst()
-            .orElseThrow();
-    int witness = cells.witness(cell, 0);
-    TestNode next = mesh.node(cells.firstInLine(cell, 0, seat -> seat != witness));
-    withhold(mesh, witness, true);
-    mesh.await(3 * ROUND_MILLIS, () -> !complaints(mesh).isEmpty());
-
-    Reads.write(mesh, 0, 2, 2);
-    mesh.filter((_, _, _) -> true);
-    mesh.run(cells.count() * 5_000L + 5_000);
-    Reads.write(mesh, 0, 3, 3);
-    mesh.run(1_000);
-
-    assertThat(Reads.synced(next, 0)).containsExactly(Reads.verdict(2));
   }
 
   @Test
