@@ -5,24 +5,17 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
-import repmesh.core.bytes.ByteWriter;
-import repmesh.core.gossip.Gossip;
 import repmesh.core.host.Clock;
 import repmesh.core.host.Diagnostics;
-import repmesh.core.host.Disk;
 import repmesh.core.host.Machine;
 import repmesh.core.host.Peers;
 import repmesh.core.host.Signatures;
-import repmesh.core.host.Timing;
 import repmesh.core.log.Head;
-import repmesh.core.log.Heartbeat;
 import repmesh.core.log.PageStore;
 import repmesh.core.log.SignedHead;
 import repmesh.core.log.StoredPage;
@@ -31,12 +24,11 @@ import repmesh.core.membership.Quorums;
 import repmesh.core.replication.finality.Finality;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.RefusedException;
-import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 import repmesh.core.wire.MessageType;
 
 /**
- * Decides whether the tail is the end of this node's log, and answers others who ask that.
+ * Decides whether the tail is the end of this node's log.
  *
  * <pre>
  * a start             -> SETTLED  the boot marker agrees with the tail
@@ -59,10 +51,6 @@ final class Recovery {
 
   private static final int MOST_TICKS_TO_ASK_ALL = 40;
 
-  private static final int ANSWER_BYTES = 128 << 10;
-
-  private static final String PUT_BACK = "put-back";
-
   private enum Phase {
     BARRED,
     ASKING,
@@ -71,18 +59,15 @@ final class Recovery {
   }
 
   private final Clock clock;
-  private final Disk disk;
   private final Peers peers;
   private final Signatures signatures;
   private final Membership membership;
   private final PageStore pages;
-  private final Gossip gossip;
   private final Finality finality;
-  private final KeptPages kept;
+  private final EndAnswers answers;
   private final TailFile file;
   private final Placement placement;
   private final Rounds rounds;
-  private final Detours detours;
   private final Detours.Repeats repeats;
   private final Diagnostics diagnostics;
   private final IntSet answered = new IntOpenHashSet();
@@ -92,7 +77,6 @@ final class Recovery {
   private final Int2LongMap keysTakenOver = new Int2LongOpenHashMap();
   private final Int2LongMap askAgainMillis = new Int2LongOpenHashMap();
   private final SpareTail spare;
-  private final LostReceipts lostReceipts;
   private Phase phase;
   private boolean isVouchedFor;
   private int nextToAsk;
@@ -101,55 +85,41 @@ final class Recovery {
   /** The highest page that this key is known to have signed. No count of answers outweighs it. */
   private long provenPage;
 
-  /**
-   * When this node last found its tail to be an old copy. It has lost receipts from before then.
-   */
-  private long putBackMillis;
-
   Recovery(
       Machine machine,
       Peers peers,
       Signatures signatures,
       Membership membership,
       PageStore pages,
-      Gossip gossip,
       Finality finality,
-      KeptPages kept,
-      LostReceipts lostReceipts,
+      EndAnswers answers,
       TailFile file,
       Placement placement,
       Rounds rounds,
       Detours detours,
       Diagnostics diagnostics) {
     this.clock = machine.clock();
-    this.disk = machine.disk();
     this.peers = peers;
     this.signatures = signatures;
     this.membership = membership;
     this.pages = pages;
-    this.gossip = gossip;
     this.finality = finality;
-    this.kept = kept;
-    this.lostReceipts = lostReceipts;
-    this.spare = new SpareTail(disk);
+    this.answers = answers;
+    this.spare = new SpareTail(machine.disk());
     this.file = file;
     this.placement = placement;
     this.rounds = rounds;
-    this.detours = detours;
     repeats = detours.new Repeats();
     this.diagnostics = diagnostics;
-    byte[] noted = disk.load(PUT_BACK);
-    putBackMillis = noted == null ? Timing.NEVER : new ByteReader(noted).number();
     provenPage = file.markedPage();
     if (provenPage > lastPage()) {
-      notePutBack();
+      answers.notePutBack();
     }
     if (file.found() != TailFile.Found.OWN) {
       phase = Phase.BARRED;
     } else {
       phase = file.agreesWithMarker() ? Phase.SETTLED : Phase.ASKING;
     }
-    peers.on(MessageType.ASK_END, AskEnd::read, this::onAskEnd);
     peers.on(MessageType.LOG_END, LogEnd::read, this::onLogEnd);
   }
 
@@ -236,7 +206,7 @@ final class Recovery {
   }
 
   void tick() {
-    notice(provenEnd(peers.self()));
+    notice(answers.provenEnd(peers.self()));
     if (phase == Phase.SETTLED && !file.isSaving()) {
       spare.tick(file.tail(), rounds.storedThrough(), clock.uptimeMillis());
       if (provenPage > lastPage()) {
@@ -250,7 +220,7 @@ final class Recovery {
       return;
     }
     file.findLastPages();
-    after(peers.self(), lastPage(), Integer.MAX_VALUE).forEach(this::follow);
+    answers.after(peers.self(), lastPage(), Integer.MAX_VALUE).forEach(this::follow);
     askSome();
     if (waitsFor() != null) {
       settleAtMillis = Long.MAX_VALUE;
@@ -323,15 +293,6 @@ final class Recovery {
             roster,
             seat ->
                 agreeing.contains(seat) && !forgetful.contains(seat) ? keysTakenOver.get(seat) : 0);
-  }
-
-  private int ownKeysTakenOver() {
-    List<Reporter> rows = membership.inForce().rows();
-    boolean owesAny =
-        membership.pastTerms().stream()
-            .flatMapToInt(term -> term.seats().stream())
-            .anyMatch(seat -> seat >= rows.size() || rows.get(seat).retired());
-    return owesAny || membership.term() == 0 ? 0 : placement.rosterAge().retiredKeys();
   }
 
   private boolean agrees(int seat) {
@@ -430,17 +391,10 @@ final class Recovery {
   private void notice(long page) {
     if (page > Math.max(provenPage, lastPage())) {
       file.markBehind(page);
-      notePutBack();
+      answers.notePutBack();
       isVouchedFor = false;
     }
     provenPage = Math.max(provenPage, page);
-  }
-
-  private void notePutBack() {
-    lostReceipts.loseAll(membership.directory());
-    putBackMillis = clock.wallMillis();
-    disk.save(PUT_BACK, ByteWriter.encode(out -> out.number(putBackMillis)));
-    disk.syncSoon(() -> {});
   }
 
   /** Without its requests a page could not be stored again, and a retry would be logged twice. */
@@ -453,53 +407,6 @@ final class Recovery {
       file.append(stored, 0);
       diagnostics.count("own_pages_followed");
     }
-  }
-
-  private void onAskEnd(int peer, AskEnd question) {
-    if (membership.mayHaveRival()) {
-      return;
-    }
-    Heartbeat newest = gossip.newest(peer);
-    List<StoredPage> next =
-        peers.mayServe(peer) ? after(peer, question.afterPage(), ANSWER_BYTES) : List.of();
-    if (next.isEmpty() && peers.mayServe(peer)) {
-      next = file.legacy().draft(peer, question.afterPage() + 1);
-    }
-    var answer =
-        new LogEnd(
-            Math.max(provenEnd(peer), kept.lastPage(peer)),
-            finality.mark(peer),
-            file.found() == TailFile.Found.OWN && question.itsStampMillis() >= putBackMillis,
-            membership.newest().roster().version(),
-            newest == null ? null : newest.signed(),
-            next,
-            finality.hasLearnt(peer) ? ownKeysTakenOver() : 0,
-            !membership.hasNewDisk());
-    peers.charge(peer, answer.toFrame().length);
-    detours.answer(peer, answer);
-  }
-
-  /** The highest page of a log of which this node has checked a signature. */
-  private long provenEnd(int log) {
-    Heartbeat newest = gossip.newest(log);
-    return Math.max(
-        Math.max(pages.shelf().highest(log), finality.mark(log).number()),
-        Math.max(gossip.last(log).number(), newest == null ? 0 : newest.head().number()));
-  }
-
-  /** The next pages of a log on this disk, up to the first gap. */
-  private List<StoredPage> after(int log, long page, int bytes) {
-    var next = new ArrayList<StoredPage>();
-    for (long left = bytes; left > 0 && next.size() < LogEnd.MAX_PAGES; ) {
-      StoredPage stored = pages.getWhole(log, page + next.size() + 1);
-      if (stored == null) {
-        break;
-      }
-      next.add(stored);
-      left =
-          pages.shelf().isSlow() && log != peers.self() ? 0 : left - stored.page().content().length;
-    }
-    return next;
   }
 
   private long lastPage() {
