@@ -1,12 +1,15 @@
 package repmesh.core.explain;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import repmesh.core.certification.Certification;
 import repmesh.core.decision.Decisions;
+import repmesh.core.decision.state.Block;
 import repmesh.core.host.Clock;
 import repmesh.core.host.Machine;
 import repmesh.core.host.Peers;
@@ -33,7 +36,10 @@ public final class Inquiries {
 
   private static final class Open {
     final Question question;
-    final Inquiry inquiry;
+    final Deque<FormerRules.BlockOrigin> untried;
+    final Function<FormerRules.BlockOrigin, Inquiry> begin;
+    final Inquiry first;
+    Inquiry inquiry;
     final List<Consumer<Explanation>> askers = new ArrayList<>();
 
     /** When those who wait are answered or, if none does, when the inquiry is dropped. */
@@ -41,16 +47,37 @@ public final class Inquiries {
 
     boolean stale;
 
-    Open(Question question, Inquiry inquiry) {
+    Open(
+        Question question,
+        List<FormerRules.BlockOrigin> origins,
+        Function<FormerRules.BlockOrigin, Inquiry> begin) {
       this.question = question;
-      this.inquiry = inquiry;
+      this.begin = begin;
+      untried = new ArrayDeque<>(origins);
+      first = begin.apply(untried.remove());
+      inquiry = first;
+    }
+
+    /** Tells whether all is over. If no origin shows a quorum, the likeliest is the answer. */
+    boolean tick() {
+      if (!inquiry.tick()) {
+        return false;
+      }
+      if (!inquiry.lacksQuorum()) {
+        return true;
+      }
+      boolean isOver = untried.isEmpty();
+      inquiry = isOver ? first : begin.apply(untried.remove());
+      return isOver;
     }
   }
 
   private final int self;
   private final Clock clock;
   private final LogScanner scanner;
-  private final Function<Question, Inquiry> begin;
+  private final MeshClock meshClock;
+  private final FormerRules formerRules;
+  private final Function<Question, Open> begin;
   private final List<Open> open = new ArrayList<>();
   private final SearchRounds.Context context;
   private final IntSupplier liars;
@@ -78,18 +105,35 @@ public final class Inquiries {
             logs,
             page -> page.signed().isGenuine(membership.directory(), signatures));
     liars = () -> membership.inForce().liarsAtMost();
+    this.meshClock = meshClock;
+    formerRules = new FormerRules(machine.keyFolder().history(), rules);
     begin =
-        question ->
-            new Inquiry(
-                question,
-                question.past() == null
-                    ? Subject.of(question, decisions, certification)
-                    : question.past().subject(question),
-                rules,
-                certification,
-                membership,
-                meshClock.nowMillis(),
-                context);
+        question -> {
+          PastState past = question.past();
+          Subject subject =
+              past == null
+                  ? Subject.of(question, decisions, certification)
+                  : past.subject(question);
+          Rules present = past == null ? rules : past.rules();
+          Block block = subject.block();
+          long nowMillis = meshClock.nowMillis();
+          return new Open(
+              question,
+              block == null
+                  ? List.of(new FormerRules.BlockOrigin(present, Timing.NEVER))
+                  : formerRules.originsOf(
+                      block, present, certification.certified(subject.prefix()).longest()),
+              origin ->
+                  new Inquiry(
+                      question,
+                      subject,
+                      present,
+                      origin,
+                      certification,
+                      membership,
+                      nowMillis,
+                      context));
+        };
     peers.on(MessageType.SCANNED, Scanned::read, this::onScanned);
   }
 
@@ -98,7 +142,7 @@ public final class Inquiries {
     Open asked = open.stream().filter(it -> it.question.equals(question)).findAny().orElse(null);
     if (asked == null) {
       requireRoom();
-      asked = new Open(question, begin.apply(question));
+      asked = begin.apply(question);
       open.add(asked);
     }
     asked.stale |= stale;
@@ -115,7 +159,10 @@ public final class Inquiries {
   }
 
   public void tick() {
-    scanner.tick();
+    if (meshClock.isKnown()) {
+      formerRules.noteRunning(meshClock.nowMillis());
+    }
+    scanner.tick(clock.uptimeMillis());
     searches.removeIf(EntrySearch::tick);
     List.copyOf(open).forEach(this::answerOrDrop);
   }
@@ -132,7 +179,7 @@ public final class Inquiries {
   }
 
   private void answerOrDrop(Open asked) {
-    boolean isDone = asked.inquiry.tick();
+    boolean isDone = asked.tick();
     boolean isDue = clock.uptimeMillis() >= asked.dueMillis;
     List<Consumer<Explanation>> askers = List.copyOf(asked.askers);
     if (askers.isEmpty() ? isDue : isDone) {

@@ -6,7 +6,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.certification.Certification;
-import repmesh.core.certification.QuorumTimes;
 import repmesh.core.decision.state.Block;
 import repmesh.core.evidence.Stance;
 import repmesh.core.evidence.Weights;
@@ -29,6 +28,10 @@ final class Inquiry {
   private final Question question;
   private final Subject subject;
   private final Rules rules;
+
+  /** Those by which {@link #accusations} are judged. */
+  private final Rules blockRules;
+
   private final Directory directory;
   private final Weights weights;
   private final long atMillis;
@@ -47,6 +50,7 @@ final class Inquiry {
       Question question,
       Subject subject,
       Rules rules,
+      FormerRules.BlockOrigin origin,
       Certification certification,
       Membership membership,
       long atMillis,
@@ -54,11 +58,12 @@ final class Inquiry {
     this.question = question;
     this.subject = subject;
     PastState past = question.past();
-    this.rules = past == null ? rules : past.rules();
+    this.rules = rules;
+    this.blockRules = origin.rules();
     this.directory = membership.directory();
     this.weights = certification.weights();
     this.atMillis = past == null ? atMillis : past.atMillis();
-    Criteria accusing = accusing(certification.certified(subject.prefix()).longest());
+    Criteria accusing = accusing(origin.quorumMillis());
     accusations = new BestExhibits(accusing);
     clears = new BestExhibits(live(false));
     liveAccusations = new BestExhibits(live(true));
@@ -133,9 +138,13 @@ final class Inquiry {
     if (rounds.running() == 0) {
       planClears();
       // Nothing shows which holder hid a page, so without a quorum all are doubted.
-      rounds.begin(unsatisfied(subject.block() != null && !showsQuorum()));
+      rounds.begin(unsatisfied(lacksQuorum()));
     }
     return rounds.running() == 0;
+  }
+
+  boolean lacksQuorum() {
+    return subject.block() != null && !showsQuorum();
   }
 
   /** Only right after a tick. */
@@ -152,7 +161,7 @@ final class Inquiry {
         directory.get(self),
         stale,
         atMillis,
-        rules,
+        rulesOf(shownAccusations()),
         weights.roster(),
         Stream.of(shownAccusations(), clears)
             .flatMap(some -> aliveTogether(some).stream())
@@ -177,24 +186,21 @@ final class Inquiry {
   }
 
   /** The live accusations, unless the block has outlived its quorum. */
-  private Criteria accusing(QuorumTimes.Attack certified) {
+  private Criteria accusing(long quorumMillis) {
     Block block = subject.block();
     if (block == null || rules.isQuorum(subject.decision().support())) {
       return live(true);
     }
-    long lifeMillis = rules.lifeMillis();
-    // The block may have been made under other rules.
-    long quorumMillis =
-        certified.endMillis() == block.untilMillis()
-            ? certified.millis()
-            : block.untilMillis() - rules.holdMillis() - lifeMillis;
+    long lifeMillis = blockRules.lifeMillis();
     long earlierMillis =
         Math.min(lifeMillis, lifeMillis * SEATS_FOR_A_WHOLE_LIFE / weights.roster().seatCount());
     if (question.past() != null) {
-      Criteria recorded = question.past().accusing(block, quorumMillis, earlierMillis);
+      Criteria recorded = question.past().accusing(block, blockRules, quorumMillis, earlierMillis);
       // A new block may rest on verdicts that are stamped a little ahead.
       boolean isNew = block.sinceMillis() > atMillis - Timing.SPREAD_MILLIS;
-      return recorded.quorumMillis() > atMillis - lifeMillis && !isNew ? live(true) : recorded;
+      return recorded.quorumMillis() > atMillis - rules.lifeMillis() && !isNew
+          ? live(true)
+          : recorded;
     }
     return new Criteria(
         subject.prefix(),
@@ -242,21 +248,26 @@ final class Inquiry {
   }
 
   private boolean isQuorum(BestExhibits some) {
-    return isQuorum(aliveTogether(some));
+    return isQuorum(aliveTogether(some), rulesOf(some));
   }
 
-  private boolean isQuorum(List<Exhibit> alive) {
-    return rules.isQuorum(Exhibit.support(alive, true, weights.roster().seatCount()));
+  private Rules rulesOf(BestExhibits some) {
+    return some.equals(accusations) ? blockRules : rules;
+  }
+
+  private boolean isQuorum(List<Exhibit> alive, Rules theirs) {
+    return theirs.isQuorum(Exhibit.support(alive, true, weights.roster().seatCount()));
   }
 
   /** A weightier quorum may be too old to hold the block, so the latest goes first. */
   private List<Exhibit> aliveTogether(BestExhibits exhibits) {
+    Rules theirs = rulesOf(exhibits);
     List<Exhibit> all = exhibits.all();
     long lastMillis = all.stream().mapToLong(it -> it.said().stampMillis()).max().orElse(0);
     List<Exhibit> latest =
         all.stream()
-            .filter(it -> lastMillis - it.said().stampMillis() < rules.lifeMillis())
+            .filter(it -> lastMillis - it.said().stampMillis() < theirs.lifeMillis())
             .toList();
-    return Exhibit.aliveTogether(isQuorum(latest) ? latest : all, rules.lifeMillis());
+    return Exhibit.aliveTogether(isQuorum(latest, theirs) ? latest : all, theirs.lifeMillis());
   }
 }

@@ -1,11 +1,14 @@
 package repmesh.core.explain;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import repmesh.core.host.Disk;
+import repmesh.core.host.Every;
 import repmesh.core.host.Peers;
 import repmesh.core.log.Page;
 import repmesh.core.log.PageHeader;
@@ -16,18 +19,20 @@ import repmesh.core.wire.MessageType;
 
 /**
  * Scans the logs on this disk for whoever asks, at the asker's expense. It reads about one slice in
- * a tick, however many ask, and takes them in turn.
+ * a tick, however many ask, and first for whoever has lately had least.
  */
 final class LogScanner {
   static final int SLICE_BYTES = 512 << 10;
 
-  private record Waiting(int peer, AskScan ask) {}
+  private record Waiting(int peer, AskScan ask, PrefixScan scan) {}
 
   private final Peers peers;
   private final Disk disk;
   private final PageIndex index;
   private final IntToLongFunction lastPage;
-  private final Deque<Waiting> queue = new ArrayDeque<>();
+  private final List<Waiting> queue = new ArrayList<>();
+  private final Int2LongOpenHashMap servedBytes = new Int2LongOpenHashMap();
+  private final Every halvings = new Every(SearchRounds.ROUND_MILLIS);
   private final Int2IntOpenHashMap queuedBy = new Int2IntOpenHashMap();
 
   /** Reading that is done, and not yet paid off by ticks. */
@@ -42,7 +47,10 @@ final class LogScanner {
     peers.on(MessageType.ASK_SCAN, AskScan::read, this::onAsk);
   }
 
-  void tick() {
+  void tick(long uptimeMillis) {
+    if (halvings.isDue(uptimeMillis)) {
+      servedBytes.replaceAll((_, bytes) -> bytes / 2);
+    }
     owedBytes = Math.max(0, owedBytes - SLICE_BYTES);
     serve();
   }
@@ -50,38 +58,57 @@ final class LogScanner {
   private void onAsk(int peer, AskScan ask) {
     if (queuedBy.get(peer) < Inquiries.MAX_OPEN) {
       queuedBy.addTo(peer, 1);
-      queue.add(new Waiting(peer, ask));
+      queue.add(new Waiting(peer, ask, begin(ask)));
       serve();
     }
   }
 
   private void serve() {
     while (owedBytes < SLICE_BYTES && !queue.isEmpty()) {
-      Waiting next = queue.remove();
+      Waiting next =
+          Collections.min(queue, Comparator.comparingLong(it -> servedBytes.get(it.peer)));
+      boolean mayServe = peers.mayServe(next.peer);
+      // Each step may open a volume, which reads it through.
+      while (mayServe && next.scan.seek()) {
+        if (disk.vault().isSlow()) {
+          return;
+        }
+      }
+      queue.remove(next);
       queuedBy.addTo(next.peer, -1);
-      if (peers.mayServe(next.peer)) {
-        long beforeBytes = owedBytes;
-        peers.send(next.peer, scan(next.ask));
+      if (mayServe) {
+        peers.send(next.peer, slice(next.ask, next.scan));
+        owedBytes += next.scan.readBytes();
         if (next.peer != peers.self()) {
-          peers.charge(next.peer, owedBytes - beforeBytes);
+          peers.charge(next.peer, next.scan.readBytes());
+          servedBytes.addTo(next.peer, next.scan.readBytes());
         }
       }
     }
   }
 
-  private Scanned scan(AskScan ask) {
+  private PrefixScan begin(AskScan ask) {
+    Criteria criteria = ask.criteria();
+    return index.scan(
+        ask.log(),
+        ask.wanted() == AskScan.Wanted.GREATEST_STATEMENT
+            ? List.of(criteria.prefix())
+            : queryOf(ask).prefixes(),
+        criteria.sinceMillis(),
+        criteria.untilMillis(),
+        ask.fromPage());
+  }
+
+  private static EntryQuery queryOf(AskScan ask) {
     Criteria criteria = ask.criteria();
     Prefix prefix = ask.wanted() == AskScan.Wanted.NEXT ? null : criteria.prefix();
-    var query =
-        new EntryQuery(ask.log(), prefix, criteria.sinceMillis(), criteria.untilMillis(), 0, 1);
+    return new EntryQuery(ask.log(), prefix, criteria.sinceMillis(), criteria.untilMillis(), 0, 1);
+  }
+
+  private Scanned slice(AskScan ask, PrefixScan scan) {
+    Criteria criteria = ask.criteria();
+    EntryQuery query = queryOf(ask);
     boolean isSearch = ask.wanted() != AskScan.Wanted.GREATEST_STATEMENT;
-    PrefixScan scan =
-        index.scan(
-            ask.log(),
-            isSearch ? query.prefixes() : List.of(criteria.prefix()),
-            criteria.sinceMillis(),
-            criteria.untilMillis(),
-            ask.fromPage());
     Page bestPage = null;
     Statement best = null;
     boolean hasOtherStance = false;
@@ -107,7 +134,7 @@ final class LogScanner {
         best = said;
       }
     }
-    owedBytes += scan.readBytes();
+
     // A search has had the mesh's word on the end, and later pages were not acknowledged.
     long end = Math.max(ask.lastPage(), isSearch ? 0 : lastPage.applyAsLong(ask.log()));
     boolean lacksTheEnd =

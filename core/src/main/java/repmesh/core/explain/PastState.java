@@ -85,11 +85,11 @@ public record PastState(
   }
 
   /** The accusations behind a block that held then. Its recorded quorum may be a later one. */
-  Criteria accusing(Block block, long recordedMillis, long earlierMillis) {
-    long lifeMillis = rules.lifeMillis();
+  Criteria accusing(Block block, Rules blockRules, long recordedMillis, long earlierMillis) {
+    long lifeMillis = blockRules.lifeMillis();
     long quorumMillis = recordedMillis;
     if (quorumMillis > atMillis) {
-      boolean heldByItsFirst = atMillis < block.sinceMillis() + rules.holdMillis();
+      boolean heldByItsFirst = atMillis < block.sinceMillis() + blockRules.holdMillis();
       quorumMillis = (heldByItsFirst ? block.sinceMillis() : atMillis) - lifeMillis + 1;
     }
     return new Criteria(

@@ -24,6 +24,9 @@ public final class PrefixScan {
 
   private long nextPage;
 
+  /** Its time begins at this page or before. */
+  private long startsBy;
+
   /** The first page of the segment that {@link #candidates} is of. */
   private long segmentPage;
 
@@ -46,7 +49,29 @@ public final class PrefixScan {
     this.prefixes = prefixes;
     this.sinceMillis = sinceMillis;
     this.untilMillis = untilMillis;
-    nextPage = fromPage > 0 ? fromPage : firstSince();
+    nextPage = Math.max(1, fromPage);
+    startsBy = fromPage > 0 ? fromPage : PageHeader.LIMIT;
+  }
+
+  /**
+   * Halves the pages among which its time may begin, and tells whether there was more than one.
+   * Stamps rise along a log.
+   */
+  public boolean seek() {
+    if (startsBy == PageHeader.LIMIT) {
+      startsBy = pages.shelf().highest(log) + 1;
+    }
+    if (nextPage >= startsBy) {
+      return false;
+    }
+    long middle = (nextPage + startsBy) / 2;
+    Page page = readFrom(middle);
+    if (page != null && page.stampMillis() < sinceMillis) {
+      nextPage = page.number() + 1;
+    } else {
+      startsBy = middle;
+    }
+    return true;
   }
 
   public boolean isDone() {
@@ -70,6 +95,9 @@ public final class PrefixScan {
 
   /** Reads a page, or a segment's index. A page that it returns need not name any of them. */
   public @Nullable Page step() {
+    if (seek()) {
+      return null;
+    }
     long held = ceiling(nextPage);
     if (held == 0) {
       isDone = true;
@@ -104,22 +132,6 @@ public final class PrefixScan {
 
   static int costOf(@Nullable StoredPage stored) {
     return RECORD_BYTES + (stored == null ? 0 : stored.page().content().length);
-  }
-
-  /** The number after the last page here that is stamped earlier. Stamps rise along a log. */
-  private long firstSince() {
-    long low = 1;
-    long high = pages.shelf().highest(log) + 1;
-    while (low < high) {
-      long middle = (low + high) / 2;
-      Page page = readFrom(middle);
-      if (page != null && page.stampMillis() < sinceMillis) {
-        low = page.number() + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
   }
 
   /** The first undamaged page here with that number or a higher one. */

@@ -32,12 +32,11 @@ import repmesh.core.testing.Attacks;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
-import repmesh.testing.KnownBug;
 
 class InquiriesTest {
-  private static final Prefix TARGET = Prefix.parse("198.51.100.0/24");
+  static final Prefix TARGET = Prefix.parse("198.51.100.0/24");
   private static final Prefix ADDRESS = Prefix.parse("198.51.100.7/32");
-  private static final Rules RULES = new Rules(0.21, 20_000, 3_600_000);
+  static final Rules RULES = new Rules(0.21, 20_000, 3_600_000);
 
   @Test
   void aRenewedBlockIsExplainedByTheQuorumThatRenewedIt() {
@@ -361,34 +360,6 @@ class InquiriesTest {
     assertThat(search(mesh, 4).isComplete()).isFalse();
   }
 
-  @Test
-  void aBlockFromBeforeANewHoldIsStillExplained() {
-    TestMesh mesh = blocked(7, 1, 2);
-    mesh.run(30_000);
-    mesh.startWith(new Rules(0.21, 20_000, 60_000));
-    mesh.node(6).kill();
-    mesh.node(6).start();
-    mesh.run(15_000);
-
-    assertThat(provenAccusers(why(mesh, 6))).containsExactlyInAnyOrder(0, 1);
-  }
-
-  @Test
-  @KnownBug("old-rules-unexplained")
-  void soIsOneWhoseAccusersWereFurtherApartThanTheNewLife() {
-    TestMesh mesh = ready(7, 1);
-    say(mesh, Kind.ATTACK, 90, 0, 1);
-    mesh.run(14_000);
-    say(mesh, Kind.ATTACK, 90, 1, 2);
-    mesh.run(30_000);
-    mesh.startWith(new Rules(0.21, 10_000, RULES.holdMillis()));
-    mesh.node(6).kill();
-    mesh.node(6).start();
-    mesh.run(15_000);
-
-    assertThat(provenAccusers(why(mesh, 6))).containsExactlyInAnyOrder(0, 1);
-  }
-
   private static EntryQuery.Matches search(TestMesh mesh, int node) {
     var answers = new ArrayList<EntryQuery.Matches>();
     mesh.node(node)
@@ -398,32 +369,32 @@ class InquiriesTest {
     return answers.getFirst();
   }
 
-  private static TestMesh ready(int seats, long seed) {
+  static TestMesh ready(int seats, long seed) {
     var mesh = new TestMesh(seats, seed, RULES);
     mesh.awaitAll(20_000, node -> node.core().unreadyReason() == null);
     return mesh;
   }
 
-  private static TestMesh blocked(int seats, long seed, int accusers) {
+  static TestMesh blocked(int seats, long seed, int accusers) {
     TestMesh mesh = ready(seats, seed);
     say(mesh, Kind.ATTACK, 90, 0, accusers);
     mesh.awaitAll(10_000, node -> node.core().decisions().isCertified(TARGET));
     return mesh;
   }
 
-  private static void say(TestMesh mesh, Kind kind, int confidence, int from, int to) {
+  static void say(TestMesh mesh, Kind kind, int confidence, int from, int to) {
     for (int seat = from; seat < to; seat++) {
       mesh.node(seat).post(null, new Entry(kind, TARGET, Category.SCAN, confidence));
       mesh.run(200);
     }
   }
 
-  private static Explanation why(TestMesh mesh, int node) {
+  static Explanation why(TestMesh mesh, int node) {
     return ask(mesh, node, new Question(ADDRESS, false, true));
   }
 
   /** Asks again until it is done, as a client does. */
-  private static Explanation ask(TestMesh mesh, int node, Question question) {
+  static Explanation ask(TestMesh mesh, int node, Question question) {
     long limitMillis = mesh.nowMillis() + 3 * SearchRounds.ROUND_MILLIS;
     var answers = new ArrayList<Explanation>();
     do {
@@ -435,7 +406,7 @@ class InquiriesTest {
     return answers.getFirst();
   }
 
-  private static List<Integer> provenAccusers(Explanation why) {
+  static List<Integer> provenAccusers(Explanation why) {
     return why.exhibits().stream()
         .filter(it -> it.said().attack() && it.signed())
         .filter(it -> Statement.in(pageOf(it), TARGET).contains(it.said()))

@@ -116,11 +116,15 @@ final class Vault implements Shelf {
   }
 
   /** The disk then says that it may hide pages. */
-  private static long unlessHung(LongSupplier search, long ifNone) {
+  private long unlessHung(LongSupplier search, long ifNone) {
+    long fromNanos = System.nanoTime();
     try {
       return search.getAsLong();
     } catch (HungException _) {
       return ifNone;
+    } finally {
+      // It may have opened a volume.
+      budget.waited(fromNanos, System.nanoTime());
     }
   }
 

@@ -86,6 +86,17 @@ class HungDiskTest {
   }
 
   @Test
+  void theTimeThatOpeningAVolumeTakesMakesTheDiskSlow() throws IOException {
+    leaveAPageAndAValue(true);
+    try (FileDisk disk = openWithReadsThatHang()) {
+      disk.vault().ceiling(1, 1);
+
+      assertThat(disk.vault().isSlow()).isTrue();
+      answer.complete(null);
+    }
+  }
+
+  @Test
   void afterAValueCouldNotBeReadNothingIsSavedOverItAndAStopIsNotHeldUp() throws IOException {
     leaveAPageAndAValue(false);
     try (FileDisk disk = openWithReadsThatHang()) {
