@@ -330,6 +330,14 @@ Those of the third core that are fixed:
 - [short-udp-flood](bugs/short-udp-flood.md)
 - [slow-final-before-a-fork: the pages before a fork took minutes to turn final](bugs/slow-final-before-a-fork.md)
 - [split-hidden-at-holders](bugs/split-hidden-at-holders.md)
+- [forged-old-mark](bugs/forged-old-mark.md)
+- [lost-marks-forgotten](bugs/lost-marks-forgotten.md)
+- [witnesses-say-archived](bugs/witnesses-say-archived.md)
+- [retirement-ignores-keepers](bugs/retirement-ignores-keepers.md)
+- [why-incomplete](bugs/why-incomplete.md)
+- [cold-search-stalls-core](bugs/cold-search-stalls-core.md)
+- [blind-roster-sign](bugs/blind-roster-sign.md)
+- [unproved-before-a-gap](bugs/unproved-before-a-gap.md)
 - [stale-answers-unmarked](bugs/stale-answers-unmarked.md)
 - [A stale draft stranded a node](bugs/stale-draft-strands-node.md)
 - [A stale draft undid a roster](bugs/stale-draft-undoes-roster.md)

@@ -17,3 +17,18 @@
 A holder that has noticed its own restore [is not counted](old-backup-ends-reads.md).
 
 **Test.** `StartTest.snapshotsOfTheAuthorAndOfTheOnlyHolderInReachRepeatANumber` shows the limit.
+
+## The two sketches again
+
+`StartTest.anAuthorThatIsPutBackWithItsOnlyHolderInReachRepeatsNoNumber` is the open bug's test, and the next is its twin, in which nothing was written after the snapshot. The nodes in reach cannot tell them apart, so a rule must give both one answer.
+
+| that answer | breaks |
+|---|---|
+| Entry 2, in a new epoch of the same log | The first: a read of entry 2 can give only one of the two |
+| A higher number | The twin: a gap. Nor does any node know how high |
+| Entry 1 of a new log | Both: a retry is logged again in the new log. Every reboot with a seat down would end a log |
+| A 503 | The twin: no rebooted node writes while one seat is dead |
+
+A generation id is a sign from outside, and so escapes this. But it changes only if a hypervisor restores the machine, and these tests copy folders back. It was not built.
+
+**rollback-brands-forker** is the same bug with every machine restored: `UpgradedLogsTest.aPageFromBeforeTheWholeMeshWentBackBrandsNobody`. The older version signs the second page, so no rule of this one can stop it. To ignore such a proof would let any liar have two logs.

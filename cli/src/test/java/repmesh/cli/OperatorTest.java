@@ -161,6 +161,16 @@ class OperatorTest {
   }
 
   @Test
+  void aSignerWithNoEarlierRosterIsShownAllThatItSigns() throws IOException {
+    sign("roster");
+    run("roster move ./roster --name a --address 192.0.2.9:7300").succeeds();
+    Files.delete(folder.resolve("roster.before"));
+
+    assertThat(run("roster sign ./roster --with ./e1.key").succeeds().out())
+        .contains("This is all of it", "at 192.0.2.9:7300", "seat b,", "enrolment key");
+  }
+
+  @Test
   void signingShowsWhatChangesAgainstASignedRosterOnly() throws IOException {
     sign("roster");
     run("roster move ./roster --name a --address 192.0.2.9:7300").succeeds();

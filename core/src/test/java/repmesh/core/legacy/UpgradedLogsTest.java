@@ -7,15 +7,19 @@ import static repmesh.core.legacy.OldMesh.verdict;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import repmesh.core.gossip.GossipMessage;
 import repmesh.core.gossip.Item;
+import repmesh.core.log.ForkProof;
 import repmesh.core.log.Page;
+import repmesh.core.log.PageStore;
 import repmesh.core.replication.read.Reading;
 import repmesh.core.testing.MemoryFolder;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
+import repmesh.testing.KnownBug;
 
 class UpgradedLogsTest {
   @Test
@@ -158,6 +162,27 @@ class UpgradedLogsTest {
     old.write(0, 602);
     old.write(0, 601);
     old.write(0, 301);
+  }
+
+  @Test
+  @KnownBug("snapshot-fork")
+  void aPageFromBeforeTheWholeMeshWentBackBrandsNobody() {
+    var undone = new OldMesh(7, 11);
+    undone.store(undone.log(0, 4, _ -> true));
+    undone.start(_ -> true);
+    undone.write(0, 5);
+    Page kept = Objects.requireNonNull(new PageStore(undone.mesh.node(0).data()).get(0, 5)).page();
+
+    var old = new OldMesh(7, 11);
+    var log = new ArrayList<>(old.log(0, 4, _ -> true));
+    log.add(old.after(0, log.getLast(), OldMesh.STOP_MILLIS + 1_000, List.of(OldMesh.verdict(99))));
+    old.store(log);
+    old.start(_ -> true);
+    old.write(0, 6);
+    var proof = new ForkProof(Page.of(log.getLast()).signed(), kept.signed(), null);
+    TestNode node = old.mesh.node(1);
+
+    assertThat(proof.holds(node.core().directory(), node.signatures())).isFalse();
   }
 
   @Test

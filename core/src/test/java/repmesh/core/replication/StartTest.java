@@ -37,6 +37,7 @@ import repmesh.core.testing.FakeSigner;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
+import repmesh.testing.KnownBug;
 
 class StartTest {
   @Test
@@ -237,6 +238,30 @@ class StartTest {
     assertThat(refusal(mesh, 0)).contains("waits for sensor-1, sensor-2");
     mesh.heal();
     write(mesh, 0, 3);
+  }
+
+  @Test
+  @KnownBug("snapshot-fork")
+  void anAuthorThatIsPutBackWithItsOnlyHolderInReachRepeatsNoNumber() {
+    TestMesh mesh = putBackBehindACut(Writes.Snapshot::putBack);
+    mesh.run(20_000);
+
+    assertThat(post(mesh, 0, null, verdict(99))).isNotEqualTo(numbers(2, 2));
+  }
+
+  /** No node in reach can tell this from the case above, and here any other number leaves a gap. */
+  @Test
+  void butOneThatHadWrittenNothingSinceMustUseThatNumber() {
+    TestMesh mesh = written(5);
+    List<Writes.Snapshot> snapshots =
+        List.of(Writes.Snapshot.of(mesh.node(0)), Writes.Snapshot.of(mesh.node(1)));
+    mesh.cut(seat -> seat < 3);
+    snapshots.forEach(Writes.Snapshot::putBack);
+    mesh.cut(seat -> seat == 2);
+    mesh.nodes().subList(0, 2).forEach(TestNode::start);
+    mesh.run(20_000);
+
+    assertThat(post(mesh, 0, null, verdict(99))).isEqualTo(numbers(2, 2));
   }
 
   /** A limit that no rule ends. The first entry 2 stays on the disk that has it. */

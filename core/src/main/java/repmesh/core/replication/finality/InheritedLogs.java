@@ -20,11 +20,18 @@ final class InheritedLogs {
   /** Begins the file of marks. Earlier ones began with a count of logs, which is never so high. */
   private static final long TAG = Reporter.LIMIT + 1L;
 
+  /** The same, from a seat that had lost that file. */
+  private static final long TAG_AFTER_LOSS = TAG + 1;
+
   /** For each log, the lowest page that this seat may endorse. */
   private final Map<Integer, Long> floors = new TreeMap<>();
 
   static boolean areListedIn(byte[] file) {
-    return new ByteReader(file).number() == TAG;
+    return new ByteReader(file).number() >= TAG;
+  }
+
+  static boolean followsALoss(byte[] file) {
+    return new ByteReader(file).number() == TAG_AFTER_LOSS;
   }
 
   static boolean floorsHoldIn(Hash checkpoint) {
@@ -57,8 +64,8 @@ final class InheritedLogs {
     in.list(Reporter.LIMIT, Reporter::readNumber).forEach(this::add);
   }
 
-  void write(ByteWriter out) {
-    out.number(TAG);
+  void write(ByteWriter out, boolean followsALoss) {
+    out.number(followsALoss ? TAG_AFTER_LOSS : TAG);
     out.list(floors.keySet(), (log, to) -> to.number(log));
   }
 }

@@ -92,7 +92,9 @@ final class Marks {
     byte[] saved = file.load();
     byte[] receipts = folder.keptPages().load();
     hasLostMarks =
-        folder.tail().load() == null || (saved == null && receipts != null && receipts.length > 0);
+        folder.tail().load() == null
+            || (saved == null && receipts != null && receipts.length > 0)
+            || (saved != null && saved.length > 0 && InheritedLogs.followsALoss(saved));
     Reporter own = membership.directory().get(self);
     boolean isOfThisVersion = saved != null && saved.length > 0 && InheritedLogs.areListedIn(saved);
     if (!isOfThisVersion) {
@@ -317,7 +319,7 @@ final class Marks {
     savingVersion = version;
     savedMillis = clock.uptimeMillis();
     var out = new ByteWriter();
-    inherited.write(out);
+    inherited.write(out, hasLostMarks && !unlearnt.isEmpty());
     out.list(unlearnt, (log, to) -> to.number(log));
     for (int log : logsWhere(line -> line.mark().number() > 0)) {
       out.number(log);

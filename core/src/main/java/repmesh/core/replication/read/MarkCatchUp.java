@@ -16,6 +16,7 @@ import repmesh.core.host.Signatures;
 import repmesh.core.host.Timing;
 import repmesh.core.log.Allowance;
 import repmesh.core.log.Head;
+import repmesh.core.log.Page;
 import repmesh.core.log.PageHeader;
 import repmesh.core.log.PageStore;
 import repmesh.core.log.StoredPage;
@@ -51,6 +52,7 @@ final class MarkCatchUp {
   private final PageSearches searches;
   private final MarkPolls polls;
   private final PageStore disk;
+  private final FirstMarks firstMarks;
   private final Map<Integer, Stall> stalls = new TreeMap<>();
   private final Deque<Integer> unreviewed = new ArrayDeque<>();
   private final IntSet running = new IntOpenHashSet();
@@ -66,7 +68,9 @@ final class MarkCatchUp {
       Finality finality,
       PageSearches searches,
       MarkPolls polls,
-      PageStore disk) {
+      PageStore disk,
+      FirstMarks firstMarks) {
+    this.firstMarks = firstMarks;
     this.disk = disk;
     this.clock = clock;
     this.signatures = signatures;
@@ -192,20 +196,37 @@ final class MarkCatchUp {
   private void settle(int log) {
     Offered offered = Objects.requireNonNull(offers.get(log));
     boolean isBorneOut = offered.poll.bearsOutSought(membership.inForce().liarsAtMost());
-    if (isBorneOut || offered.poll.ageMillis() >= Timing.SPREAD_MILLIS - Timing.TICK_MILLIS) {
+    Page first = offered.pages.getFirst().page();
+    boolean isOldEnd =
+        finality.mark(log).number() == 0
+            && (finality.mayEndInOldPages(log) || first.header().isLegacy());
+    boolean isOver = isBorneOut && (!isOldEnd || offered.poll.haveAllWitnessesAnswered());
+    if (isOver || offered.poll.ageMillis() >= Timing.SPREAD_MILLIS - Timing.TICK_MILLIS) {
       offers.remove(log);
       polls.close(offered.poll);
-      if (isBorneOut) {
-        follow(log, offered.pages);
+      if (isBorneOut && isOldEnd) {
+        firstMarks.check(
+            log,
+            offered.pages.getLast().page().head(),
+            offered.poll.otherMarksOfWitnesses(),
+            fits -> followOrRefuse(log, offered.pages, fits));
       } else {
-        List<Head> refused = stall(log).refused;
-        if (refused.size() == MAX_REFUSED) {
-          refused.clear();
-        }
-        refused.add(offered.pages.getLast().page().head());
-        giveUp(log, false);
+        followOrRefuse(log, offered.pages, isBorneOut);
       }
     }
+  }
+
+  private void followOrRefuse(int log, List<StoredPage> pages, boolean isBorneOut) {
+    if (isBorneOut) {
+      follow(log, pages);
+      return;
+    }
+    List<Head> refused = stall(log).refused;
+    if (refused.size() == MAX_REFUSED) {
+      refused.clear();
+    }
+    refused.add(pages.getLast().page().head());
+    giveUp(log, false);
   }
 
   private void follow(int log, List<StoredPage> pages) {

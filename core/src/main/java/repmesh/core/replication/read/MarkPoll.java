@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -306,6 +307,21 @@ final class MarkPoll {
                     .filter(it -> it != null && it.hasSought())
                     .count()
                 > Math.min(doubted, group.size() / 2));
+  }
+
+  boolean haveAllWitnessesAnswered() {
+    return witnesses.intStream().allMatch(reports::containsKey);
+  }
+
+  /** The marks of the witnesses that do not have the sought head on their lines. */
+  List<Head> otherMarksOfWitnesses() {
+    var marks = new TreeSet<>(PageSearches.BY_BYTES);
+    witnesses
+        .intStream()
+        .mapToObj(reports::get)
+        .filter(it -> it != null && !it.hasSought() && it.mark().number() > 0)
+        .forEach(it -> marks.add(it.mark()));
+    return List.copyOf(marks);
   }
 
   /** Those who missed its checkpoint and took a rival can keep a head from turning final again. */

@@ -423,12 +423,13 @@ final class PageSearches {
       long heard = witnesses.intStream().filter(answered::contains).count();
       // Too few archives are no reason to leave out what a silent holder may have.
       boolean allAnswered =
-          answered.containsAll(
-              sources.holders(query.log).stream().filter(sources::isSeat).toList());
+          Stream.concat(sources.holders(query.log).stream(), sources.keepers(query.log).stream())
+              .filter(it -> sources.isSeat(it) && it != peers.self())
+              .allMatch(it -> answered.contains((int) it));
       int tooFew =
-          Math.max(
-              Math.min(sources.liars(), witnesses.size() / 2),
-              allAnswered ? 0 : Replication.COPIES - 1);
+          allAnswered
+              ? Math.min(sources.liars(), witnesses.size() / 2)
+              : Math.max(sources.liars(), Replication.COPIES - 1);
       long archivedThrough =
           archived.values().stream()
               .sorted(Comparator.reverseOrder())

@@ -22,8 +22,9 @@ final class RetirementCheck {
     next.listed().forEach(seat -> staying.set(seat.seat()));
     for (Reporter author : directory.reporters()) {
       List<Reporter> running =
-          sources
-              .witnesses(author.number())
+          directory
+              .holders()
+              .of(author.number())
               .intStream()
               .filter(sources::isInReach)
               .mapToObj(directory::get)

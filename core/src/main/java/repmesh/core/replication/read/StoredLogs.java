@@ -124,18 +124,18 @@ public final class StoredLogs {
             replication,
             past,
             new ForkSearch(signatures, membership, searches));
-    reads =
-        new LogReads(
-            self,
-            machine,
-            pages,
+    Predicate<Page> isGenuine = page -> page.signed().isGenuine(membership.directory(), signatures);
+    reads = new LogReads(self, machine, pages, finality, replication, searches, polls, isGenuine);
+    catchUp =
+        new MarkCatchUp(
+            machine.clock(),
+            signatures,
+            membership,
             finality,
-            replication,
             searches,
             polls,
-            page -> page.signed().isGenuine(membership.directory(), signatures));
-    catchUp =
-        new MarkCatchUp(machine.clock(), signatures, membership, finality, searches, polls, pages);
+            pages,
+            new FirstMarks(searches, isGenuine, pages.lastLegacy(self)));
     missedEnds = new MissedEnds(clock, gossip, finality, polls);
     splitLogs = new SplitLogs(machine.clock(), membership, finality, polls);
     heardPages = new HeardPages(machine, pages, finality);

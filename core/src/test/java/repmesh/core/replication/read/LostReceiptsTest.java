@@ -6,11 +6,15 @@ import static repmesh.core.replication.read.Reads.entries;
 import static repmesh.core.replication.read.Reads.readAt;
 import static repmesh.core.replication.read.Reads.write;
 
+import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
+import repmesh.core.log.Head;
+import repmesh.core.log.PageHeader;
 import repmesh.core.roster.Rules;
 import repmesh.core.testing.MemoryFolder;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
+import repmesh.core.wire.MessageType;
 
 class LostReceiptsTest {
   @Test
@@ -88,6 +92,41 @@ class LostReceiptsTest {
 
     mesh.awaitAll(2 * FINAL_MILLIS, node -> node.core().finalHead(0).number() == 3);
     assertThat(readAt(mesh, _ -> true, 0, 100, false)).containsOnly(entries(1, 3));
+  }
+
+  /** W - f seats, with the liars among them, need not include any that endorsed a final head. */
+  @Test
+  void aSeatThatHasLostItsMarksLearnsNoneFromSoFewAfterASecondStartEither() {
+    TestMesh mesh = TestMesh.ready(11, 6);
+    write(mesh, 0, 1, 2);
+    mesh.run(FINAL_MILLIS);
+    mesh.nodes().subList(6, 11).forEach(TestNode::kill);
+    mesh.run(FINAL_MILLIS);
+    startWithoutMarks(mesh.node(6));
+    var lastReceipts = new ArrayList<Long>();
+    mesh.filter((from, _, frame) -> {
+      if (MessageType.of(frame) != MessageType.MARK) {
+        return true;
+      }
+      MarkReport report = MarkReport.read(Reads.body(frame));
+      if (from == 1 && report.id() == 1) {
+        lastReceipts.add(report.lastReceipt());
+      }
+      return false;
+    });
+    TestNode node = mesh.node(1);
+    node.kill();
+    startWithoutMarks(node);
+
+    for (int life = 0; life < 2; life++) {
+      mesh.run(2 * FINAL_MILLIS);
+      mesh.inject(2, 1, new AskMark(1, 0, Head.NONE));
+      mesh.run(100);
+      node.kill();
+      node.start();
+    }
+
+    assertThat(lastReceipts).containsExactly(PageHeader.LIMIT - 1, PageHeader.LIMIT - 1);
   }
 
   private static void startWithoutMarks(TestNode node) {

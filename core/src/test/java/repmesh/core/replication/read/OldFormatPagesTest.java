@@ -9,6 +9,7 @@ import static repmesh.core.replication.read.Reads.readAt;
 import static repmesh.core.replication.read.Reads.verdict;
 import static repmesh.core.replication.read.Reads.write;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ import repmesh.core.roster.SignedRoster;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.wire.Message;
 import repmesh.core.wire.MessageType;
+import repmesh.testing.KnownBug;
 
 /** Pages of the old format have no marks and no links, so seats take each other's word on them. */
 class OldFormatPagesTest {
@@ -89,6 +91,77 @@ class OldFormatPagesTest {
 
     assertThat(readAt(mesh, seat -> seat > 0, 0, 1, false))
         .hasOnlyElementsOfType(Reading.Unavailable.class);
+  }
+
+  @Test
+  void aThiefWithMostWitnessesGivesNoFirstMarkBeyondTheFinalHead() {
+    var old = new OldMesh(55, 1);
+    TestMesh mesh = old.mesh;
+    old.store(old.log(0, 3, _ -> true));
+    int late = IntStream.range(1, 55).filter(seat -> !old.holdsWhole(seat, 0)).max().orElseThrow();
+    old.start(seat -> seat != late);
+    old.awaitFinal(0, 3);
+    forgeAnOldEnd(old, mesh.nowMillis() + 20_000);
+    old.start(seat -> seat == late);
+    old.awaitFinal(0, 3);
+
+    assertThat(readAll(mesh, late, 0)).isEqualTo(OldMesh.entries(1, 3));
+  }
+
+  @Test
+  void norBeforeTheFirstFinalHead() {
+    readForgedOldLog(true);
+  }
+
+  @Test
+  @KnownBug("forged-old-mark")
+  void norIfNoHonestWitnessRuns() {
+    readForgedOldLog(false);
+  }
+
+  private static void readForgedOldLog(boolean honestWitnessesRun) {
+    var old = new OldMesh(55, 1);
+    old.store(old.log(0, 3, _ -> true));
+    List<Integer> liars = forgeAnOldEnd(old, 0);
+    old.start(seat ->
+        seat != 0 && (honestWitnessesRun || !old.holdsWhole(seat, 0) || liars.contains(seat)));
+    old.mesh.run(30_000);
+
+    assertThat(readAt(old.mesh, seat -> !old.holdsWhole(seat, 0) && seat % 8 == 0, 0, 1, false))
+        .doesNotContain(new Reading.Entries(1, List.of(verdict(1_001))));
+  }
+
+  /** Nine of the 16 witnesses say that log 0 ends with a forged page 9. */
+  private static List<Integer> forgeAnOldEnd(OldMesh old, long firstCheckpointMillis) {
+    TestMesh mesh = old.mesh;
+    List<Integer> liars =
+        IntStream.range(1, 55).filter(seat -> old.holdsWhole(seat, 0)).limit(9).boxed().toList();
+    var forged = new ArrayList<StoredPage>();
+    LegacyPage last = null;
+    for (int page = 1; page <= 9; page++) {
+      last = OldMesh.after(mesh, 0, last, 1_000L * page, List.of(verdict(1_000 + page)));
+      forged.add(stored(last));
+    }
+    mesh.filter((from, to, frame) -> {
+      Message lie =
+          liars.contains(to) && !liars.contains(from) ? lie(frame, forged.getLast()) : null;
+      if (lie instanceof Proof proof
+          && AskProof.read(body(frame)).span().unit() == Span.Unit.ENTRIES) {
+        lie = new Proof(proof.id(), List.of(), forged);
+      }
+      if (lie == null && from != to && MessageType.of(frame) == MessageType.ASK_PROOF) {
+        // The honest witnesses are slower to name an end.
+        AskProof ask = AskProof.read(body(frame));
+        return ask.log() != 0 || !ask.anchor().equals(Head.NONE);
+      }
+      if (lie != null) {
+        mesh.inject(to, from, lie);
+      }
+      return lie == null
+          && (MessageType.of(frame) != MessageType.CHECKPOINT
+              || mesh.nowMillis() >= firstCheckpointMillis);
+    });
+    return liars;
   }
 
   private static StoredPage stored(LegacyPage page) {

@@ -222,6 +222,18 @@ class RepairTest {
     mesh.awaitAll(30_000, node -> synced(node, 0).containsAll(verdicts(1, 20)));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {7, 86})
+  void allPagesBeforeOneThatEveryDiskHasLostAreReadAtAnyNode(int seats) {
+    TestMesh mesh = TestMesh.ready(seats, 13);
+    write(mesh, 0, 1, 9);
+    mesh.awaitAll(FINAL_MILLIS, node -> node.core().finalHead(0).number() == 9);
+    mesh.run(2_000);
+    mesh.nodes().forEach(node -> lose(node, 8));
+
+    assertThat(readAt(mesh, node -> node % 6 == 0, 0, 7, false)).containsOnly(entries(1, 7));
+  }
+
   @Test
   void pagesThatALiarMayHaveMadeUpAreNotWaitedForThoughItStaysSilent() {
     TestMesh mesh = TestMesh.ready(7, 10);
