@@ -338,6 +338,9 @@ Those of the third core that are fixed:
 - [cold-search-stalls-core](bugs/cold-search-stalls-core.md)
 - [blind-roster-sign](bugs/blind-roster-sign.md)
 - [unproved-before-a-gap](bugs/unproved-before-a-gap.md)
+- [archived-keys-stop-writes](bugs/archived-keys-stop-writes.md)
+- [retire-while-fetching](bugs/retire-while-fetching.md)
+- [past-watch-rounds-away](bugs/past-watch-rounds-away.md)
 - [stale-answers-unmarked](bugs/stale-answers-unmarked.md)
 - [A stale draft stranded a node](bugs/stale-draft-strands-node.md)
 - [A stale draft undid a roster](bugs/stale-draft-undoes-roster.md)

@@ -8,7 +8,7 @@
 
 **Fix.** It now takes 180 of the sample, or else a majority of all seats as well. An author asks all seats after two timeouts. [Acknowledging on W marks](../acknowledging-on-w.md) was tried too.
 
-**Test.** `PrivateSampleTest.noAuthorAcknowledgesOnAnIslandOfUnderHalf`.
+**Test.** `MarkersTest.marksAreCountedExactlyWhoeverGivesThem`.
 
 **Cost.** None up to 256 seats. From 360 on, an author asks 202 seats for each page, up from 145. With about 30% or more away it asks every seat, and a post takes a second longer. That was not measured at 3,000 seats. The odds still assume that liars cannot pick an author's sample.
 

@@ -79,7 +79,9 @@ public final class Weights {
 
   /** For explaining: tallies are in integers. */
   public boolean isWatch(double support, int sites) {
-    return support >= share(watchBar()) && sites >= WATCH_SITES;
+    // A sum of shares is off by its roundings.
+    return Math.round(support * roster.seatCount() * FULL_VOTE) >= watchBar()
+        && sites >= WATCH_SITES;
   }
 
   public double share(long tally) {

@@ -360,6 +360,18 @@ class InquiriesTest {
     assertThat(search(mesh, 4).isComplete()).isFalse();
   }
 
+  @Test
+  void aPastWatchAtExactlyItsBarIsAWatch() {
+    TestMesh mesh = ready(7, 1);
+    say(mesh, Kind.ATTACK, 3, 0, 2);
+    say(mesh, Kind.ATTACK, 1, 2, 3);
+    mesh.await(5_000, () -> mesh.node(6).stateOf(TARGET) == State.WATCH);
+    var past = new PastState(mesh.nowMillis(), Condition.FRESH, RULES, List.of(), List.of());
+
+    assertThat(ask(mesh, 6, new Question(TARGET, true, false, past)).subject().state())
+        .isEqualTo(State.WATCH);
+  }
+
   private static EntryQuery.Matches search(TestMesh mesh, int node) {
     var answers = new ArrayList<EntryQuery.Matches>();
     mesh.node(node)

@@ -82,7 +82,8 @@ final class PageSearches {
    * @param fewAreSilent whether the holders within the search's reach that did not are under a
    *     fifth
    * @param isExhaustive whether {@linkplain Sources#leaveNoHope nobody is left} to wait for
-   * @param archived what the holders have archived from the span's first page on
+   * @param archiveEnds where the holders' archives of the span's first page end, up to the last
+   *     page that enough have archived. None if too few have
    */
   record Found(
       List<StoredPage> pages,
@@ -90,16 +91,7 @@ final class PageSearches {
       boolean mostAnswered,
       boolean fewAreSilent,
       boolean isExhaustive,
-      Archived archived) {}
-
-  /**
-   * The holders' word on their archives.
-   *
-   * @param ends where those end, up to the last page that enough have archived. None if too few
-   *     have
-   * @param isUnanimous whether no holder was silent
-   */
-  record Archived(List<Long> ends, boolean isUnanimous) {}
+      List<Long> archiveEnds) {}
 
   private final Peers peers;
   private final Clock clock;
@@ -416,7 +408,7 @@ final class PageSearches {
     private void finish(List<StoredPage> found) {
       searches.remove(id);
       if (!found.isEmpty()) {
-        done.accept(new Found(found, 0, false, false, false, new Archived(List.of(), false)));
+        done.accept(new Found(found, 0, false, false, false, List.of()));
         return;
       }
       IntList witnesses = sources.witnesses(query.log);
@@ -450,7 +442,7 @@ final class PageSearches {
               2 * heard > witnesses.size(),
               fewAreSilent(witnesses),
               sources.leaveNoHope(query.log, answered),
-              new Archived(ends, allAnswered)));
+              ends));
     }
   }
 }

@@ -453,8 +453,8 @@ final class Repair {
     }
 
     private void take(long first, PageSearches.Found found) {
-      if (!found.archived().ends().isEmpty()) {
-        passOver(first, found.archived());
+      if (!found.archiveEnds().isEmpty()) {
+        passOver(first, found.archiveEnds());
         return;
       }
       if (found.pages().isEmpty()) {
@@ -467,19 +467,16 @@ final class Repair {
     }
 
     /** A holder whose archive ends sooner than the others' may have the pages after it. */
-    private void passOver(long first, PageSearches.Archived archived) {
+    private void passOver(long first, List<Long> ends) {
       if (archiveEnds.ceiling(first) == null) {
-        archiveEnds.addAll(archived.ends());
+        archiveEnds.addAll(ends);
       }
-      long last = Math.min(archiveEnds.tailSet(first).first(), archived.ends().getLast());
+      long last = Math.min(archiveEnds.tailSet(first).first(), ends.getLast());
       long unproved = pages.shelf().ceiling(log, Math.max(first, provedBefore + 1));
       if (unproved > 0 && unproved <= last) {
         passedOver.merge(log, unproved, Math::min);
       }
-      // A word that is repeated passes for another archive, so no holder may have the pages.
-      if (archived.isUnanimous()) {
-        elsewhere.add(log, first, last);
-      }
+      elsewhere.add(log, first, last);
       duty.owedFrom = failures == 0 ? Math.max(duty.owedFrom, last + 1) : duty.owedFrom;
       proceed(last + 1);
     }

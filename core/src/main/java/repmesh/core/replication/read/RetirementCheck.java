@@ -20,6 +20,11 @@ final class RetirementCheck {
   static void check(Directory directory, Roster next, Sources sources, IntPredicate isFetching) {
     var staying = new BitSet();
     next.listed().forEach(seat -> staying.set(seat.seat()));
+    boolean anyLeaves =
+        sources
+            .seats()
+            .intStream()
+            .anyMatch(it -> sources.isInReach(it) && !staying.get(directory.get(it).seat()));
     for (Reporter author : directory.reporters()) {
       List<Reporter> running =
           directory
@@ -35,9 +40,10 @@ final class RetirementCheck {
       int leaving = running.size() - left.size();
       // As many as can be captured may go as soon as one copy stays, and liars hold up nobody.
       int needed = leaving <= Math.max(1, sources.liars()) ? 1 : Replication.COPIES;
-      if (leaving > 0
-          && (left.isEmpty() || fetching.size() > sources.liars())
-          && left.size() - fetching.size() < needed) {
+      int copies = left.size() - fetching.size();
+      // Holders that all fetch may do so from a seat that held the log under an earlier roster.
+      boolean mayTakeTheLast = copies == 0 && (leaving > 0 || (anyLeaves && !fetching.isEmpty()));
+      if (mayTakeTheLast || (fetching.size() > sources.liars() && leaving > 0 && copies < needed)) {
         throw new RefusedException(
             "the seats that it retires may have the only copies of the log of %s; %s, and publish it again. `roster rotate` replaces a stolen key at once"
                 .formatted(

@@ -419,8 +419,9 @@ public final class StoredLogs {
         !finality.isReady()
             || repair.lacking().stream()
                 .filter(wholeLogs::contains)
-                .anyMatch(
-                    log -> pages.shelf().firstMissing(log, 1) <= finality.finalHead(log).number());
+                .anyMatch(log ->
+                    pages.shelf().firstMissing(log, 1)
+                        <= Math.max(finality.finalHead(log).number(), missedEnds.of(log)));
     takeover.review();
   }
 }

@@ -43,6 +43,19 @@ class KeysAndArchivesTest {
   }
 
   @Test
+  void alsoFromANewDiskWhileAHolderIsDown() {
+    TestMesh mesh = TestMesh.ready(7, 1);
+    write(mesh, 0, 1, 20);
+    mesh.run(900_000);
+    mesh.nodes().forEach(node -> node.data().archive(0, 8));
+    mesh.node(6).kill();
+    Reads.wipe(mesh.node(0));
+    mesh.await(30_000, () -> isRepaired(mesh.node(0)));
+
+    write(mesh, 0, 1, 1);
+  }
+
+  @Test
   void archivedPagesAreNotMissedOnceEveryDiskHasBeenReplaced() {
     TestMesh mesh = withTwentyPages();
     mesh.nodes().forEach(node -> node.data().archive(0, 8));

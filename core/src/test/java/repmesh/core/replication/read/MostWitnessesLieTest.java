@@ -17,6 +17,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.SignedRoster;
+import repmesh.core.status.HostHealth;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
@@ -69,6 +70,27 @@ class MostWitnessesLieTest {
 
     silent.getLast().start();
     mesh.await(40_000, () -> synced(wiped, 0).equals(verdicts(1, 3)));
+  }
+
+  @Test
+  void theOtherHoldersAreNotRetiredWhileSoFewSayThatTheyFetch() {
+    write(mesh, 0, 1, 3);
+    mesh.awaitAll(FINAL_MILLIS, node -> node.core().finalHead(0).number() == 3);
+    mesh.filter((_, to, frame) ->
+        !liars.contains(to)
+            || !List.of(MessageType.PROOF, MessageType.REFILL, MessageType.PULLED)
+                .contains(MessageType.of(frame)));
+    liars.forEach(seat -> wipe(mesh.node(seat)));
+    mesh.nodes().forEach(node -> node.core().report(new HostHealth("test", 0, 0, 0, null)));
+    mesh.run(6_000);
+    Roster next = mesh.founders().roster();
+    for (int holder : mesh.node(0).core().directory().holders().of(0)) {
+      next = liars.contains(holder) ? next : next.retire("sensor-" + holder);
+    }
+    SignedRoster retiring = TestMesh.sign(next);
+
+    assertThatThrownBy(() -> mesh.node(0).core().enrol(retiring, _ -> {}))
+        .hasMessageContainingAll("log of sensor-0", "says repaired at");
   }
 
   @Test
