@@ -13,7 +13,7 @@ The core was written three times, and "the third core" is today's. **Start with 
 - [Acknowledging on the marks of W seats](acknowledging-on-w.md)
 - [Final heads, proved reads and repair](final-heads.md)
 - [A mark binds a seat only once it is pledged](pledged-marks.md)
-- [The older branch of a split log wins](older-branch.md)
+- [Letting the older branch of a split log win: built, and taken out](older-branch.md)
 - [What proves three copies](three-copies.md)
 - [Public holders, and an exact count of marks](public-holders.md)
 - [One rule for which signatures are valid](signatures.md)

@@ -12,4 +12,4 @@
 
 **Cost.** With over 40% of the seats away, a local read of pages that are not final is a 503.
 
-**Second fix.** A misled seat now leaves the forgery, or at least withholds it, as soon as it reaches seats that had [the true page earlier](../older-branch.md). `OlderBranchTest.aMisledSeatGivesNoForgeryFromTheMomentThatItReachesTheHolders`, and the next. [What is left](../older-branch.md#what-is-left) keeps the id.
+**Second attempt.** [Letting the older branch win](../older-branch.md) cured this, and lost an acknowledged page in the mirror case. That page also has the proof that no rule serves both.

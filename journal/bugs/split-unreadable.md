@@ -14,4 +14,4 @@ A 200 is impossible there. Of 7 seats, three honest ones have each page, and eit
 
 **Cost.** Such a 503 takes up to four more searches. It shows the four most common branches, so a rare one can be left out.
 
-**Second fix.** "Impossible" above was wrong: the two stories differ in their times. [The older branch wins](../older-branch.md), and `stolen-after-a-cut` passes. The tests are in `OlderBranchTest`. [What is left](../older-branch.md#what-is-left) keeps the id.
+**Second attempt.** [Letting the older branch win](../older-branch.md) cured this, and lost an acknowledged page in the mirror case. That page also has the proof that no rule serves both.

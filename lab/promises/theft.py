@@ -5,7 +5,7 @@ import shutil
 from asyncio import gather, sleep
 
 from directed import Directed, directed
-from reference import acknowledging
+from reference import acknowledging, wide_majority
 from scenarios import lasting
 from wire import verdict
 
@@ -19,7 +19,7 @@ class Theft(Directed):
     """Nothing is posted but by the scenario, so that it knows which seats hold which pages."""
 
     async def run(self, play):
-        self.last, self.told = {}, []
+        self.last, self.told, self.misled = {}, [], {}
         try:
             await self.begin()
             await gather(*(self.write(node, 5) for node in self.nodes))
@@ -40,7 +40,7 @@ class Theft(Directed):
         for author in self.nodes:
             await self.read(author, self.honest() if author.gone else self.random.sample(self.honest(), 3), owed=True)
             for read in await gather(*(node.api.read_log(author.fields, 1, self.last[author] if author.gone else None, local=True) for node in self.honest())):
-                self.record.write("read", **read, final=True)
+                self.record.write("read", **read, final=True, misled=self.misled.get(author, []))
 
     async def write(self, author, pages):
         for _ in range(pages):
@@ -55,7 +55,7 @@ class Theft(Directed):
         """Asks for all that was acknowledged. A short 200 is wrong, and so is a 503 if the entries are `owed`."""
         reads = await gather(*(node.api.read_log(author.fields, 1, self.last[author], local) for node in nodes))
         for read in reads:
-            self.record.write("read", **read, owed=owed)
+            self.record.write("read", **read, owed=owed, misled=self.misled.get(author, []))
         self.say(f"log {author.i} has {self.last[author]} entries; read:", sorted({(read["code"], len(read["entries"])) for read in reads}))
 
     async def holders(self, author):
@@ -147,12 +147,27 @@ async def unstored_head(m):
 
 @theft(captives=1)
 async def stolen_after_a_cut(m):
-    """A bare majority stores pages. The thief gives the rest others. No read may give a forgery, and the true pages are still owed."""
-    thief, island = m.captives[0], m.nodes[:acknowledging(m.nodes)]
+    """A wide majority stores pages. The thief gives the rest others. No read may give a forgery, and the true pages are still owed."""
+    await split_log(m, m.nodes[:wide_majority(m.nodes)])
+
+
+@theft(captives=1)
+async def stolen_after_a_tie(m):
+    """The same with the fewest that acknowledge, where no rule can tell the branches apart (journal/older-branch.md).
+    The true pages must be at their holders and in each 503. Only the misled may give a forgery, locally and marked."""
+    island = m.nodes[:acknowledging(m.nodes)]
+    m.misled[m.captives[0]] = [node.i for node in m.others(island)]
+    await split_log(m, island)
+
+
+async def split_log(m, island):
+    thief = m.captives[0]
     rest = m.others(island)
     await sleep(FINAL)
     async with m.cut(m.others(rest + [thief]), bridge=[thief]):
         async with m.hidden_pages(thief, island):
+            if thief not in m.misled:
+                await m.write(thief, 1)  # a node that turns fresh is posted to, so its last entry is not known
             await m.capture([thief])
             m.command_all([thief], "second-heads")
         await sleep(8)

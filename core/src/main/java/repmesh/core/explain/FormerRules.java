@@ -2,6 +2,7 @@ package repmesh.core.explain;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
@@ -67,7 +68,7 @@ final class FormerRules {
             .filter(
                 it -> block.sinceMillis() <= it.untilMillis || it.rules.spanMillis() == spanMillis)
             .map(Used::rules);
-    List<Rules> known = Stream.concat(Stream.of(present), former).distinct().toList();
+    List<Rules> known = Stream.concat(Stream.of(present), former).toList();
     var origins = new ArrayList<BlockOrigin>();
     Rules newer = present;
     for (Rules rules : known) {
@@ -83,6 +84,9 @@ final class FormerRules {
     if (origins.getFirst().quorumMillis < beforeMillis) {
       origins.add(new BlockOrigin(present, beforeMillis));
     }
-    return origins.stream().distinct().toList();
+    return IntStream.range(0, origins.size())
+        .filter(i -> origins.indexOf(origins.get(i)) == i)
+        .mapToObj(origins::get)
+        .toList();
   }
 }

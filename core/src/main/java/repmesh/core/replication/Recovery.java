@@ -15,6 +15,7 @@ import repmesh.core.host.Diagnostics;
 import repmesh.core.host.Machine;
 import repmesh.core.host.Peers;
 import repmesh.core.host.Signatures;
+import repmesh.core.host.Timing;
 import repmesh.core.log.Head;
 import repmesh.core.log.PageStore;
 import repmesh.core.log.SignedHead;

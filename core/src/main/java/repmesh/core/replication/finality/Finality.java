@@ -5,11 +5,11 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.gossip.Gossip;
+import repmesh.core.host.Clock;
 import repmesh.core.host.Diagnostics;
 import repmesh.core.host.Machine;
 import repmesh.core.host.Peers;
 import repmesh.core.host.Signatures;
-import repmesh.core.host.Timing;
 import repmesh.core.log.Head;
 import repmesh.core.log.Heartbeat;
 import repmesh.core.log.Page;
@@ -24,8 +24,7 @@ import repmesh.core.time.MeshClock;
 
 /** This node's marks, and the final heads. */
 public final class Finality {
-  private final int self;
-  private final MeshClock clock;
+  private final Clock clock;
   private final Diagnostics diagnostics;
   private final Membership membership;
   private final Marks marks;
@@ -48,12 +47,13 @@ public final class Finality {
       PageStore pages,
       Gossip gossip,
       Diagnostics diagnostics) {
-    this.self = peers.self();
-    this.clock = clock;
+    this.clock = machine.clock();
     this.diagnostics = diagnostics;
     this.membership = membership;
     isolation = new Isolation(peers, membership, gossip);
-    marks = new Marks(machine.keyFolder(), machine.disk(), clock, pages, membership, peers.self());
+    marks =
+        new Marks(
+            machine.keyFolder(), machine.disk(), machine.clock(), pages, membership, peers.self());
     checkpoints =
         new Checkpoints(
             peers,
@@ -171,55 +171,6 @@ public final class Finality {
     return own != null && !own.equals(page.head());
   }
 
-  /** Whether this node has marked another page with that number, which is not final. */
-  public boolean hasRivalOf(int reporter, Head page) {
-    return page.number() > finalHead(reporter).number() && marks.line(reporter).hasRivalOf(page);
-  }
-
-  /** The highest page that can have been acknowledged on this node's word. */
-  public long lastMarked(int reporter) {
-    return marks.line(reporter).lastMarked();
-  }
-
-  /** Grows whenever the mark leaves its line for a rival. */
-  public int departures(int reporter) {
-    return marks.line(reporter).departures();
-  }
-
-  /** The line's page with that number, if this node can tell which it is and when it had it. */
-  public @Nullable DatedPage dated(int reporter, long number) {
-    Head page = clock.isKnown() ? onLine(reporter, number) : null;
-    if (page == null) {
-      return null;
-    }
-    long byMillis = marks.line(reporter).timeOf(number).latestMillis();
-    return new DatedPage(page, byMillis, Math.max(0, clock.nowMillis() - byMillis));
-  }
-
-  /** By this node's time, the later reading of a word that has just come. */
-  public long latestMillis(DatedPage word) {
-    return Math.max(word.byMillis(), clock.nowMillis() - word.ageMillis());
-  }
-
-  /** Until then this node had marked no page with that number. An author stands by its own. */
-  public long earliestMillis(int reporter, long number) {
-    return clock.isKnown() && reporter != self
-        ? marks.line(reporter).timeOf(number).earliestMillis()
-        : Timing.NEVER;
-  }
-
-  /**
-   * Moves the mark to a rival that A seats had before this node had its own page.
-   *
-   * @param lastPage how far the rival's branch may go
-   */
-  public void yieldTo(int log, Head rival, long lastPage) {
-    diagnostics.count("marks_yielded");
-    marks.yieldTo(log, rival);
-    marks.line(log).heardOf(lastPage);
-    unproved.merge(log, rival.number(), Math::min);
-  }
-
   /** Whether all that the disk has from that page to the mark is known to be on the line. */
   public boolean agreesWithDiskFrom(int reporter, long number) {
     return marks.line(reporter).agreesWithDiskFrom(number);
@@ -283,7 +234,8 @@ public final class Finality {
 
   public SavedMark markToSave(int reporter) {
     Line line = marks.line(reporter);
-    return line.toSave(line.receiptsBeyondMark());
+    SavedMark mark = line.toSave();
+    return new SavedMark(mark.head(), mark.before(), line.receiptsBeyondMark());
   }
 
   public int receiptsBeyondMark(int reporter) {

@@ -38,7 +38,6 @@ final class Line {
   /** The pages beyond the pledge that have this node's receipt. Each counts as its mark. */
   private final NavigableMap<Long, SavedMark.Receipted> receipted = new TreeMap<>();
 
-  private final MarkTimes times;
   private Head mark = Head.NONE;
   private @Nullable PageHeader markHeader;
   private Head finalHead = Head.NONE;
@@ -58,11 +57,7 @@ final class Line {
   /** Since this page the mark has moved only step by step. */
   private long steppedFrom;
 
-  /** How often the mark has left its line. */
-  private int departures;
-
-  Line(int log, PageStore pages, MarkTimes times) {
-    this.times = times;
+  Line(int log, PageStore pages) {
     this.log = log;
     this.pages = pages;
     this.markHeader = PageHeader.origin(log);
@@ -81,14 +76,6 @@ final class Line {
     return pledged;
   }
 
-  int departures() {
-    return departures;
-  }
-
-  MarkTimes.TimedRun timeOf(long page) {
-    return times.of(page);
-  }
-
   void pledge(Head receiptedPage) {
     pledged = mark;
     receiptedThrough = Math.max(receiptedThrough, receiptedPage.number());
@@ -97,7 +84,6 @@ final class Line {
     }
     if (receiptedPage.number() > pledged.number()) {
       receipted.putIfAbsent(receiptedPage.number(), SavedMark.Receipted.of(receiptedPage));
-      times.marked(receiptedPage.number(), receiptedPage.number());
     }
   }
 
@@ -115,23 +101,6 @@ final class Line {
   boolean hasReceiptedRivalOf(Head page) {
     SavedMark.Receipted own = page.number() > mark.number() ? receipted.get(page.number()) : null;
     return own != null && !own.equals(SavedMark.Receipted.of(page));
-  }
-
-  /** Whether this node has marked another page with that number. */
-  boolean hasRivalOf(Head page) {
-    Head own = at(page.number());
-    return own == null ? hasReceiptedRivalOf(page) : !own.equals(page);
-  }
-
-  /** Leaves its own page for an older rival with the same parent. */
-  void yieldTo(Head rival, long uptimeMillis) {
-    long number = rival.number();
-    // A receipt beyond the mark may be for a page of the older branch.
-    receipted.headMap(Math.max(number, mark.number()), true).clear();
-    receiptedThrough = Math.min(receiptedThrough, number - 1);
-    hasRetreated = true;
-    early.clear();
-    leaveFor(rival, uptimeMillis);
   }
 
   /** The key has forked. Were the mark to stay, it could keep the other line from turning final. */
@@ -236,15 +205,12 @@ final class Line {
   void resume(SavedMark saved, long uptimeMillis) {
     saved.beyond().forEach(page -> receipted.put(page.number(), page));
     long number = saved.head().number();
-    boolean isNewer = number > Math.max(mark.number(), abandoned);
-    if (isNewer) {
+    if (number > Math.max(mark.number(), abandoned)) {
       jumpTo(saved, uptimeMillis);
     }
-    times.resume(saved.times(), isNewer, lastMarked());
-    times.dropThrough(finalHead.number());
   }
 
-  SavedMark toSave(List<SavedMark.Receipted> beyond) {
+  SavedMark toSave() {
     var before = new ArrayList<Hash>();
     long first = Math.max(finalHead.number() + 1, mark.number() - SavedMark.MAX_BEFORE);
     Head page;
@@ -253,7 +219,7 @@ final class Line {
         number--) {
       before.add(page.hash());
     }
-    return new SavedMark(mark, before, beyond, times.toSave());
+    return new SavedMark(mark, before);
   }
 
   /** Some page between the final head and the mark, likelier near either. Else the final head. */
@@ -276,8 +242,8 @@ final class Line {
     if (head.number() > mark.number()) {
       jumpTo(new SavedMark(head), uptimeMillis);
     } else if (own != null && !own.equals(head)) {
-      recent.clear();
-      leaveFor(head, uptimeMillis);
+      abandoned = Math.max(abandoned, mark.number());
+      jumpTo(new SavedMark(head), uptimeMillis);
     } else {
       pledged = head.number() > pledged.number() ? head : pledged;
       steppedFrom = own == null ? mark.number() : steppedFrom;
@@ -288,45 +254,29 @@ final class Line {
     join(head, uptimeMillis);
     finalHead = head;
     recent.dropBefore(head.number());
-    times.dropThrough(head.number());
   }
 
   void read(ByteReader in, long uptimeMillis) {
     resume(SavedMark.read(in), uptimeMillis);
     finalHead = Objects.requireNonNullElse(in.optional(Head::read), mark);
-    times.dropThrough(finalHead.number());
     abandoned = in.number();
-    // The disk may still have the line that it left. Other receipts come with their own list.
-    receiptedThrough = abandoned > mark.number() ? mark.number() : receiptedThrough;
   }
 
   void write(ByteWriter out) {
-    toSave(List.of()).write(out);
+    toSave().write(out);
     out.optional(finalHead.equals(mark) ? null : finalHead, Head::write);
     out.number(abandoned);
   }
 
-  private void leaveFor(Head rival, long uptimeMillis) {
-    abandoned = Math.max(abandoned, mark.number());
-    departures++;
-    times.marked(rival.number(), rival.number());
-    landOn(rival, uptimeMillis);
-  }
-
   private void jumpTo(SavedMark saved, long uptimeMillis) {
     Head head = saved.head();
-    times.marked(finalHead.number() + 1, head.number());
+    steppedFrom = head.number();
+    PageHeader heard = early.get(head.number());
     recent.clear();
     long number = head.number() - saved.before().size();
     for (Hash hash : saved.before().reversed()) {
       recent.append(new Head(number++, hash), uptimeMillis);
     }
-    landOn(head, uptimeMillis);
-  }
-
-  private void landOn(Head head, long uptimeMillis) {
-    steppedFrom = head.number();
-    PageHeader heard = early.get(head.number());
     moveTo(head, heard != null && heard.head().equals(head) ? heard : null, uptimeMillis);
     pledged = head;
     advance(uptimeMillis);
@@ -351,7 +301,6 @@ final class Line {
       return false;
     }
     moveTo(head, next, uptimeMillis);
-    times.marked(head.number(), head.number());
     // An old page was acknowledged without any seat's mark.
     pledged = next.isLegacy() ? head : pledged;
     return true;

@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
+import repmesh.core.host.Clock;
 import repmesh.core.host.Disk;
 import repmesh.core.host.KeyFolder;
 import repmesh.core.host.SideRecord;
@@ -24,7 +25,6 @@ import repmesh.core.log.PageHeader;
 import repmesh.core.log.PageStore;
 import repmesh.core.membership.Membership;
 import repmesh.core.roster.Reporter;
-import repmesh.core.time.MeshClock;
 
 /** The line of every log, and the one file beside the key that has their marks and final heads. */
 final class Marks {
@@ -37,17 +37,13 @@ final class Marks {
   /** Pages that all lines together remember on each side of their marks. */
   private static final int REMEMBERED_PAGES = 100_000;
 
-  /** A line keeps one time for so many of the pages that it may remember. */
-  private static final int PAGES_PER_TIME = 4;
-
   private record Waiter(long version, Runnable done) {}
 
   private final int self;
   private final boolean hasLostMarks;
   private final SideRecord file;
   private final Disk disk;
-  private final MeshClock clock;
-  private final MarkClock markClock;
+  private final Clock clock;
   private final PageStore pages;
   private final Membership membership;
   private final Int2ObjectMap<Line> lines = new Int2ObjectOpenHashMap<>();
@@ -72,21 +68,14 @@ final class Marks {
   private long savedVersion;
   private long savedMillis;
   private int pageSyncs;
-  private long steppedMillis;
 
   Marks(
-      KeyFolder folder,
-      Disk disk,
-      MeshClock clock,
-      PageStore pages,
-      Membership membership,
-      int self) {
+      KeyFolder folder, Disk disk, Clock clock, PageStore pages, Membership membership, int self) {
     this.self = self;
 
     this.file = folder.marks();
     this.disk = disk;
     this.clock = clock;
-    markClock = new MarkClock(clock::nowMillis, clock::uptimeMillis);
     this.pages = pages;
     this.membership = membership;
     byte[] saved = file.load();
@@ -130,8 +119,7 @@ final class Marks {
 
   /** To look at. Changes that the file must have go through this class. */
   Line line(int log) {
-    return lines.computeIfAbsent(
-        log, _ -> new Line(log, pages, new MarkTimes(markClock, () -> room() / PAGES_PER_TIME)));
+    return lines.computeIfAbsent(log, _ -> new Line(log, pages));
   }
 
   List<Integer> logsWhere(Predicate<Line> test) {
@@ -181,12 +169,8 @@ final class Marks {
     if (begunElsewhere.contains(page.reporter()) && line(page.reporter()).mark().number() == 0) {
       return;
     }
-    change(page.reporter(), line -> line.heard(page, room(), clock.uptimeMillis()));
-  }
-
-  void yieldTo(int log, Head rival) {
-    change(log, line -> line.yieldTo(rival, clock.uptimeMillis()));
-    save();
+    int room = Math.clamp(REMEMBERED_PAGES / membership.inForce().seatCount(), 32, 1_024);
+    change(page.reporter(), line -> line.heard(page, room, clock.uptimeMillis()));
   }
 
   /** Comes before another node is told of the mark. The page is that of a receipt, or none. */
@@ -259,20 +243,10 @@ final class Marks {
 
   void tick() {
     membership.forkers().forEach(this::retreatIfForked);
-    markClock.nowMillis();
-    // The next start could not tell that the saved times are from before a step.
-    if (steppedMillis < markClock.forwardMillis() + markClock.backMillis()) {
-      steppedMillis = markClock.forwardMillis() + markClock.backMillis();
-      finalVersion = ++version;
-    }
     long waitMillis = finalVersion > savedVersion ? SAVE_FINAL_MILLIS : SAVE_MILLIS;
     if (version > savedVersion && clock.uptimeMillis() - savedMillis >= waitMillis) {
       save();
     }
-  }
-
-  private int room() {
-    return Math.clamp(REMEMBERED_PAGES / membership.inForce().seatCount(), 32, 1_024);
   }
 
   private void retreatIfForked(int log) {

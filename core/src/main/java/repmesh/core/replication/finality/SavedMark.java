@@ -14,8 +14,7 @@ import repmesh.core.log.Head;
  * @param before of the pages just below the head that are not final, the newest first
  * @param beyond the later pages that have this node's receipt, which a wipe takes from its disk
  */
-public record SavedMark(
-    Head head, List<Hash> before, List<Receipted> beyond, List<MarkTimes.TimedRun> times) {
+public record SavedMark(Head head, List<Hash> before, List<Receipted> beyond) {
   public static final SavedMark NONE = new SavedMark(Head.NONE, List.of());
 
   /** As many pages as an author can have signed and not stored. */
@@ -23,8 +22,6 @@ public record SavedMark(
 
   /** Added to the count of hashes. */
   private static final int HAS_BEYOND = MAX_BEFORE + 1;
-
-  private static final int HAS_TIMES = 2 * HAS_BEYOND;
 
   /** A page's number and half of its hash, which is enough to tell a rival from it. */
   public record Receipted(long number, long high, long low) {
@@ -48,33 +45,24 @@ public record SavedMark(
   }
 
   public SavedMark(Head head, List<Hash> before) {
-    this(head, before, List.of(), List.of());
+    this(head, before, List.of());
   }
 
   public static SavedMark read(ByteReader in) {
     Head head = Head.read(in);
-    int count = in.upTo(HAS_TIMES + HAS_BEYOND + MAX_BEFORE);
+    int count = in.upTo(HAS_BEYOND + MAX_BEFORE);
     List<Hash> before =
         IntStream.range(0, count % HAS_BEYOND).mapToObj(_ -> Hash.read(in)).toList();
-    List<Receipted> beyond =
-        count % HAS_TIMES < HAS_BEYOND ? List.of() : in.list(in.remaining(), Receipted::read);
     return new SavedMark(
-        head,
-        before,
-        beyond,
-        count < HAS_TIMES ? List.of() : in.list(in.remaining(), MarkTimes.TimedRun::read));
+        head, before, count < HAS_BEYOND ? List.of() : in.list(in.remaining(), Receipted::read));
   }
 
   public void write(ByteWriter out) {
     head.write(out);
-    out.number(
-        before.size() + (beyond.isEmpty() ? 0 : HAS_BEYOND) + (times.isEmpty() ? 0 : HAS_TIMES));
+    out.number(beyond.isEmpty() ? before.size() : HAS_BEYOND + before.size());
     before.forEach(hash -> hash.write(out));
     if (!beyond.isEmpty()) {
       out.list(beyond, Receipted::write);
-    }
-    if (!times.isEmpty()) {
-      out.list(times, MarkTimes.TimedRun::write);
     }
   }
 }

@@ -33,9 +33,6 @@ import repmesh.core.roster.Roster;
  * the log over, the count must hold among the earlier seats too, where a retired key is silent.
  */
 final class MarkPoll {
-  /** By then the seats in reach have answered, and a page that was on its way has come. */
-  private static final long ANSWERED_MILLIS = Timing.SPREAD_MILLIS / 4;
-
   private final long id;
   private final int log;
   private final Head sought;
@@ -48,7 +45,6 @@ final class MarkPoll {
   private final IntList seats;
   private final Succession succession;
   private final long startMillis;
-  private final Branches branches;
   private final IntSet waiting = new IntOpenHashSet();
   private final Map<Integer, MarkReport> reports = new TreeMap<>();
 
@@ -64,7 +60,6 @@ final class MarkPoll {
    */
   private final Int2LongMap nextReceipts = new Int2LongOpenHashMap();
 
-  private int departures;
   private long retryMillis;
   private long dueMillis;
 
@@ -89,8 +84,6 @@ final class MarkPoll {
     this.succession = succession;
     this.seats = sources.seats();
     this.startMillis = clock.uptimeMillis();
-    branches = new Branches(log, seats, finality);
-    departures = finality.departures(log);
     this.retryMillis = startMillis + Timing.SPREAD_MILLIS;
     endsBy.defaultReturnValue(Long.MAX_VALUE);
   }
@@ -128,7 +121,6 @@ final class MarkPoll {
     if (clock.uptimeMillis() >= retryMillis) {
       retryMillis = clock.uptimeMillis() + Timing.SPREAD_MILLIS;
       waiting.clear();
-      branches.askAgain();
     }
     int before = waiting.size();
     List.of(witnesses, seats, IntList.of(log), succession.panel()).forEach(this::ask);
@@ -140,15 +132,11 @@ final class MarkPoll {
   }
 
   /** This node's own mark may have moved since the answers came. */
-  void review() {
-    followLine();
-    branches.yieldToOlder();
-    followLine();
+  void reweigh() {
     reports.forEach(this::weigh);
   }
 
   void answered(int peer, MarkReport report) {
-    followLine();
     waiting.remove(peer);
     MarkReport before = reports.put(peer, report);
     // What it said before it had taken the log over says nothing of earlier terms or versions.
@@ -159,19 +147,12 @@ final class MarkPoll {
     Head said = report.finalHead();
     if (said.number() > finality.finalHead(log).number() && isVouchedFor(said)) {
       finality.adopt(log, said);
-      startOver();
+      // They were weighed against a line that this node may just have left.
+      marked.clear();
+      endsBy.clear();
+      reweigh();
     }
-    boolean mayBeSplit =
-        finality.hasForked(log)
-            || (ageMillis() >= ANSWERED_MILLIS
-                && finality.mark(log).number() > finality.finalHead(log).number());
-    if (!weigh(peer, report) && mayBeSplit && sought.equals(Head.NONE) && peer != log) {
-      Head next = branches.narrow(peer, report);
-      if (next != null) {
-        waiting.add(peer);
-        peers.send(peer, new AskMark(id, log, next));
-      }
-    }
+    weigh(peer, report);
   }
 
   /** The marks that the nodes state, the most common first, and how many state each. */
@@ -195,7 +176,6 @@ final class MarkPoll {
    * acknowledged. The author's signature stands for its mark.
    */
   long stored() {
-    followLine();
     int needed = Math.max(Quorums.wide(seats.size()), finality.seatsToEnd(log, seats.size()));
     return markedBy(needed, finality.mark(log).number());
   }
@@ -206,20 +186,13 @@ final class MarkPoll {
    * marks, so then it is the highest that may have been acknowledged.
    */
   long provisional() {
-    followLine();
-    long silent = seats.intStream().filter(it -> it != log && !reports.containsKey(it)).count();
-    return Math.min(mayBeAcknowledged(), branches.lastUnrivalled((int) silent));
-  }
-
-  private long mayBeAcknowledged() {
-    boolean isYoung = ageMillis() < 2 * ANSWERED_MILLIS;
+    boolean isYoung = ageMillis() < Timing.SPREAD_MILLIS / 2;
     if (finality.hasForked(log)) {
       return isYoung ? 0 : Math.min(finality.mark(log).number(), undenied());
     }
     boolean mayGetMore =
         isYoung
-            && seats.intStream().filter(it -> sources.isInReach(it) || peers.isUp(it)).count()
-                >= Quorums.wide(seats.size());
+            && seats.intStream().filter(sources::isInReach).count() >= Quorums.wide(seats.size());
     return mayGetMore ? 0 : markedBy(Quorums.acknowledging(seats.size()), marked.get(log));
   }
 
@@ -246,22 +219,17 @@ final class MarkPoll {
         : number - 1;
   }
 
-  private long markedThrough(int seat) {
-    return Math.max(marked.get(seat), branches.sharedWith(seat));
-  }
-
   private long markedBy(int needed, long byAuthor) {
-    if (reports.size() + 1 < needed) {
+    if (marked.size() + 1 < needed) {
       return 0;
     }
     return nthLowest(
-        seats.intStream().mapToLong(seat -> seat == log ? byAuthor : markedThrough(seat)),
+        seats.intStream().mapToLong(seat -> seat == log ? byAuthor : marked.get(seat)),
         seats.size() - needed + 1);
   }
 
   /** No page beyond this one of this node's line, and none off it, had been acknowledged. */
   long end() {
-    followLine();
     long next = finality.mark(log).number() + 1;
     endsBy.keySet().removeIf((int peer) -> nextReceipts.get(peer) <= next);
     // An author that is heard gets time to answer, since seats may have been put back unawares.
@@ -338,27 +306,10 @@ final class MarkPoll {
         IntArrayList.toList(nodes.intStream().filter(waiting::add)), new AskMark(id, log, sought));
   }
 
-  private void followLine() {
-    if (departures != finality.departures(log)) {
-      startOver();
-    }
-  }
-
-  /** The answers were weighed against a line that this node may have left. */
-  private void startOver() {
-    departures = finality.departures(log);
-    marked.clear();
-    endsBy.clear();
-    branches.clear();
-    reports.forEach(this::weigh);
-  }
-
-  /** Tells whether the mark is known to be on this node's line. */
-  private boolean weigh(int peer, MarkReport report) {
+  private void weigh(int peer, MarkReport report) {
     long settled = finality.finalHead(log).number();
     long number = report.mark().number();
-    boolean isOnLine = number <= settled || report.mark().equals(finality.onLine(log, number));
-    if (isOnLine) {
+    if (number <= settled || report.mark().equals(finality.onLine(log, number))) {
       marked.put(peer, Math.max(marked.get(peer), number));
       long last = Math.max(number, settled);
       long nextReceipt = report.lastReceipt() <= last ? Long.MAX_VALUE : report.nextReceipt();
@@ -367,7 +318,6 @@ final class MarkPoll {
         nextReceipts.put(peer, nextReceipt);
       }
     }
-    return isOnLine;
   }
 
   /** By the author, by an honest seat that has taken the log over, or by each earlier term. */

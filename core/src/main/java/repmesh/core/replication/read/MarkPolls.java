@@ -12,7 +12,6 @@ import repmesh.core.log.Head;
 import repmesh.core.membership.Membership;
 import repmesh.core.replication.Detours;
 import repmesh.core.replication.Replication;
-import repmesh.core.replication.finality.DatedPage;
 import repmesh.core.replication.finality.Finality;
 import repmesh.core.wire.MessageType;
 
@@ -106,7 +105,7 @@ final class MarkPolls {
 
   void tick() {
     for (Running running : polls.values()) {
-      running.poll.review();
+      running.poll.reweigh();
       if (running.purpose == Purpose.READ || hasBudget()) {
         ask(running);
       }
@@ -134,12 +133,6 @@ final class MarkPolls {
       boolean hasSought =
           ask.sought().number() <= mark.number()
               && ask.sought().equals(finality.onLine(log, ask.sought().number()));
-      long sought = ask.sought().number();
-      // Most questions seek no page, and the first of a log is then long final.
-      boolean hasNext =
-          hasSought
-              && sought < mark.number()
-              && (sought > 0 || finality.finalHead(log).number() == 0);
       replication
           .detours()
           .answer(
@@ -155,8 +148,7 @@ final class MarkPolls {
                   hasSought,
                   past.owes(log) ? 0 : membership.term(),
                   membership.hasNewDisk(),
-                  finality.isInherited(log),
-                  new MarkReport.Split(sought, hasNext ? finality.dated(log, sought + 1) : null)));
+                  finality.isInherited(log)));
     }
   }
 
@@ -165,14 +157,9 @@ final class MarkPolls {
     if (running != null) {
       peers.chargeSignatures(peer, 1);
       running.poll.answered(peer, report);
-      DatedPage next = report.split().next();
-      Head theirs =
-          next == null || !finality.hasRivalOf(running.poll.log(), next.page())
-              ? report.mark()
-              : next.page();
-      Head own = finality.inMemory(running.poll.log(), theirs.number());
-      if (own != null && !own.equals(theirs) && comparisons.isDue(clock.uptimeMillis())) {
-        forks.compare(running.poll.log(), own, theirs);
+      Head own = finality.inMemory(running.poll.log(), report.mark().number());
+      if (own != null && !own.equals(report.mark()) && comparisons.isDue(clock.uptimeMillis())) {
+        forks.compare(running.poll.log(), own, report.mark());
       }
       // Weighing a poll sorts all seats, so in a large mesh it is not done for every answer.
       if (running.poll.answers() % Math.ceilDiv(membership.inForce().seatCount(), WEIGHINGS) == 0) {

@@ -1,10 +1,8 @@
 package repmesh.core.replication.read;
 
-import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.log.Head;
-import repmesh.core.replication.finality.DatedPage;
 import repmesh.core.wire.Message;
 import repmesh.core.wire.MessageType;
 
@@ -26,44 +24,14 @@ public record MarkReport(
     boolean hasSought,
     long term,
     boolean hasNewDisk,
-    boolean isInherited,
-    Split split)
+    boolean isInherited)
     implements Message {
-  /**
-   * What tells the branches of a split log apart.
-   *
-   * @param sought the number of the page that was asked about
-   * @param next the page after that one on the node's line
-   */
-  public record Split(long sought, @Nullable DatedPage next) {
-    static final Split NONE = new Split(0, null);
-
-    static Split read(ByteReader in) {
-      return new Split(in.number(), in.optional(DatedPage::read));
-    }
-
-    void write(ByteWriter out) {
-      out.number(sought);
-      out.optional(next, DatedPage::write);
-    }
-  }
-
   /** Stands for the term in a report that states none. */
   private static final long ANY_TERM = Long.MAX_VALUE;
 
   public MarkReport(
       long id, Head mark, Head finalHead, long lastReceipt, long nextReceipt, boolean hasSought) {
-    this(
-        id,
-        mark,
-        finalHead,
-        lastReceipt,
-        nextReceipt,
-        hasSought,
-        ANY_TERM,
-        false,
-        false,
-        Split.NONE);
+    this(id, mark, finalHead, lastReceipt, nextReceipt, hasSought, ANY_TERM, false, false);
   }
 
   public static MarkReport read(ByteReader in) {
@@ -84,8 +52,7 @@ public record MarkReport(
             hasSought,
             in.number(),
             in.flag(),
-            in.flag(),
-            in.remaining() == 0 ? Split.NONE : Split.read(in));
+            in.flag());
   }
 
   @Override
@@ -101,14 +68,10 @@ public record MarkReport(
     out.number(lastReceipt);
     out.number(nextReceipt);
     out.flag(hasSought);
-    boolean isSplit = !split.equals(Split.NONE);
-    if (term != ANY_TERM || isSplit) {
+    if (term != ANY_TERM) {
       out.number(term);
       out.flag(hasNewDisk);
       out.flag(isInherited);
-    }
-    if (isSplit) {
-      split.write(out);
     }
   }
 }

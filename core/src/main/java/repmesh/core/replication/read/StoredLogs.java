@@ -54,7 +54,6 @@ public final class StoredLogs {
   private final MarkCatchUp catchUp;
   private final HeardPages heardPages;
   private final MissedEnds missedEnds;
-  private final SplitLogs splitLogs;
   private final Farewells farewells;
   private final PastRosters past;
   private final LogTakeover takeover;
@@ -137,7 +136,6 @@ public final class StoredLogs {
             pages,
             new FirstMarks(searches, isGenuine, pages.lastLegacy(self)));
     missedEnds = new MissedEnds(clock, gossip, finality, polls);
-    splitLogs = new SplitLogs(machine.clock(), membership, finality, polls);
     heardPages = new HeardPages(machine, pages, finality);
     repair =
         new Repair(
@@ -344,7 +342,6 @@ public final class StoredLogs {
     catchUp.tick(suspected, heldLogs);
     polls.tick();
     takeover.tick();
-    splitLogs.tick();
     reads.tick();
   }
 
@@ -404,13 +401,6 @@ public final class StoredLogs {
     var stretches = new ArrayList<KeptPages.Stretch>();
     wholeLogs.forEach(log -> stretches.add(new KeptPages.Stretch(log, 1, PageHeader.LIMIT - 1)));
     replication.kept().stream().filter(it -> !wholeLogs.contains(it.log())).forEach(stretches::add);
-    for (int log : membership.forkers()) {
-      long first = finality.finalHead(log).number() + 1;
-      if (!wholeLogs.contains(log) && splitLogs.lacksOwnBranch(log)) {
-        stretches.removeIf(it -> it.log() == log && it.first() == first);
-        stretches.add(new KeptPages.Stretch(log, first, PageHeader.LIMIT - 1));
-      }
-    }
     heldLogs.clear();
     stretches.forEach(stretch -> heldLogs.add(stretch.log()));
     repair.keep(stretches);

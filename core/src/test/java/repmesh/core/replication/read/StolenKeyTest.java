@@ -307,6 +307,35 @@ class StolenKeyTest {
     assertThat(readLocal(withAProvedSplit(7), 6, 0)).isInstanceOf(Reading.Unavailable.class);
   }
 
+  /**
+   * The owner runs on, unaware of the theft. So the older of two branches need not be the true one.
+   */
+  @Test
+  void aForgeryThatCameFirstToAsManySeatsDisplacesNoAcknowledgedPage() {
+    TestMesh mesh = withFinalPast(7);
+    var thief = new Thief(mesh, 0, 5);
+    mesh.filter((from, to, _) -> from != 0 && to != 0);
+    mesh.cut(node -> node <= 3);
+    thief.send(thief.forge(), node -> node <= 3);
+    mesh.run(5_000);
+    assertThat(synced(mesh.node(1), 0)).contains(verdict(1_006));
+    mesh.cut(node -> node >= 1 && node <= 3);
+    mesh.filter((_, _, _) -> true);
+    mesh.run(3_000);
+    write(mesh, 0, 6, 8);
+
+    mesh.heal();
+    mesh.run(4 * FINAL_MILLIS);
+
+    assertThat(mesh.nodes()).allMatch(node -> node.core().finalHead(0).number() == 5);
+    assertThat(mesh.nodes().subList(4, 7)).allMatch(node -> synced(node, 0).equals(verdicts(1, 8)));
+    for (Reading reading : readAt(mesh, node -> node > 0, 0, 8, false)) {
+      assertThat(((Reading.Unavailable) reading).disputed())
+          .<Reading>map(Reading.Branch::entries)
+          .contains(entries(6, 8));
+    }
+  }
+
   @Test
   @KnownBug("no-known-end")
   void aLogEndsBeforeBranchesThatNobodyAcknowledged() {
@@ -374,7 +403,6 @@ class StolenKeyTest {
     return mesh;
   }
 
-  /** The forgery follows at once, so the times tell nothing. See {@link OlderBranchTest}. */
   private static Thief splitAfterPageFive(TestMesh mesh, int seats) {
     IntPredicate captured = node -> node <= helpers(seats);
     IntPredicate missed = node -> node >= Quorums.acknowledging(seats);
