@@ -164,7 +164,7 @@ public final class Replication {
     Salt salt = Salt.draw(machine.random());
     var unanswered =
         new UnansweredRequests(
-            machine.disk(), salt, file.tail(), clock, lifeMillis, post -> restate(post, restated));
+            self, machine, salt, file.tail(), clock, lifeMillis, post -> restate(post, restated));
     acknowledgements =
         new Acknowledgements(
             self, pages, file, rounds, wanted, unanswered, this::isArchived, isFresh);

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.host.Disk;
+import repmesh.core.host.Machine;
 import repmesh.core.host.Timing;
 import repmesh.core.log.PageHeader;
 import repmesh.core.log.entry.RequestKey;
@@ -16,6 +17,8 @@ import repmesh.core.time.MeshClock;
 /**
  * The keys of requests that are signed, but whose clients never got their numbers. A page keeps its
  * time, so if such a request is retried after its life, a new page restates its verdicts first.
+ *
+ * <p>No other node knows what a client was told, so this is kept beside the key.
  */
 final class UnansweredRequests {
   private static final String KEYS = "unanswered";
@@ -25,6 +28,7 @@ final class UnansweredRequests {
   private static final int MAX_KEYS = Tail.MAX_UNSTORED * PageHeader.MAX_ENTRIES;
 
   private final Disk disk;
+  private final String suffix;
   private final MeshClock clock;
   private final LongSupplier lifeMillis;
   private final Consumer<Post> author;
@@ -34,25 +38,28 @@ final class UnansweredRequests {
   private boolean hasAnswered;
 
   UnansweredRequests(
-      Disk disk,
+      int self,
+      Machine machine,
       Salt salt,
       Tail tail,
       MeshClock clock,
       LongSupplier lifeMillis,
       Consumer<Post> author) {
-    this.disk = disk;
+    disk = machine.keyFolder().history();
+    // A new key takes that folder over.
+    suffix = "-" + self;
     this.salt = salt;
     this.clock = clock;
     this.lifeMillis = lifeMillis;
     this.author = author;
-    byte[] saved = disk.load(KEYS);
+    byte[] saved = load(KEYS, machine.disk());
     if (saved != null) {
       new ByteReader(saved)
           .list(MAX_KEYS, ByteReader::fixed64)
           .forEach(key -> keys.add(salt.mix(key)));
     }
-    byte[] through = disk.load(THROUGH);
-    // After a wipe only the retry itself tells, and it says that the client had no answer.
+    byte[] through = load(THROUGH, machine.disk());
+    // If that is lost, only the retry itself tells, and it says that the client had no answer.
     long page = through == null ? 0 : new ByteReader(through).number();
     tail.unstored().stream()
         .filter(stored -> stored.page().number() > page)
@@ -102,15 +109,29 @@ final class UnansweredRequests {
   void save(long throughPage) {
     if (hasChanged) {
       disk.save(
-          KEYS, ByteWriter.encode(out -> out.list(keys, (key, to) -> to.fixed64(salt.unmix(key)))));
+          KEYS + suffix,
+          ByteWriter.encode(out -> out.list(keys, (key, to) -> to.fixed64(salt.unmix(key)))));
     }
     if (hasAnswered) {
-      disk.save(THROUGH, ByteWriter.encode(out -> out.number(throughPage)));
+      disk.save(THROUGH + suffix, ByteWriter.encode(out -> out.number(throughPage)));
     }
     if (hasChanged || hasAnswered) {
       disk.syncSoon(() -> {});
     }
     hasChanged = false;
     hasAnswered = false;
+  }
+
+  /** Earlier versions kept it in the data folder. */
+  private byte @Nullable [] load(String name, Disk data) {
+    byte[] value = disk.load(name + suffix);
+    if (value == null) {
+      value = data.load(name);
+      if (value != null) {
+        disk.save(name + suffix, value);
+        disk.syncSoon(() -> {});
+      }
+    }
+    return value;
   }
 }

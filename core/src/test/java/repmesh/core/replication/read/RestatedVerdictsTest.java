@@ -7,11 +7,15 @@ import static repmesh.core.replication.read.Reads.readAt;
 import static repmesh.core.replication.read.Reads.verdict;
 import static repmesh.core.replication.read.Reads.write;
 
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import repmesh.core.decision.state.State;
 import repmesh.core.log.entry.Category;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
+import repmesh.core.replication.Outcome;
 import repmesh.core.roster.Rules;
 import repmesh.core.testing.TestMesh;
 
@@ -60,5 +64,62 @@ class RestatedVerdictsTest {
     mesh.node(0).start();
     mesh.run(15_000);
     assertThat(mesh.node(0).stateOf(sure.prefix())).isEqualTo(State.LOCAL);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,true", "true,false", "false,true", "false,false"})
+  void aLostDataFolderDoesNotChangeWhetherARetryCountsAnew(boolean wasAnswered, boolean isWiped) {
+    var mesh = new TestMesh(7, 3, new Rules(0.21, 60_000, 60_000));
+    mesh.awaitAll(20_000, node -> node.core().unreadyReason() == null);
+    var sure = new Entry(Kind.ATTACK, verdict(1).prefix(), Category.SCAN, 99);
+    var author = mesh.node(0);
+    var backup = author.data().backup();
+    mesh.cut(seat -> seat == 0 && !wasAnswered);
+    var _ = author.post("key", sure);
+    mesh.run(70_000);
+    mesh.heal();
+    mesh.run(10_000);
+    if (!wasAnswered) {
+      write(mesh, 0, 2, 3);
+    }
+    author.kill();
+    if (isWiped) {
+      author.data().wipe();
+    } else {
+      author.data().restore(backup);
+    }
+    author.start();
+    mesh.run(15_000);
+    assertThat(author.stateOf(sure.prefix())).isEqualTo(State.NONE);
+
+    var answer = author.post("key", sure);
+    mesh.run(3_000);
+
+    assertThat(answer).containsExactly(new Outcome.Acknowledged(1, 1));
+    assertThat(author.stateOf(sure.prefix())).isEqualTo(wasAnswered ? State.NONE : State.LOCAL);
+  }
+
+  @Test
+  void whatAnEarlierVersionNotedInTheDataFolderStillCounts() {
+    var mesh = new TestMesh(7, 4, new Rules(0.21, 30_000, 60_000));
+    mesh.awaitAll(20_000, node -> node.core().unreadyReason() == null);
+    var author = mesh.node(0);
+    write(mesh, 0, 1, 1);
+    mesh.run(40_000);
+    author.kill();
+    author
+        .data()
+        .save(
+            "answered-through",
+            Objects.requireNonNull(author.besideKey().load("answered-through-0")));
+    var files = author.besideKey().backup();
+    files.values().remove("answered-through-0");
+    author.besideKey().restore(files);
+    author.start();
+    mesh.run(15_000);
+
+    write(mesh, 0, 1, 1);
+
+    assertThat(author.core().lastPage(0).restatedCount()).isZero();
   }
 }
