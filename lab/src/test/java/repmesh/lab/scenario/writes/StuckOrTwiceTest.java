@@ -152,6 +152,8 @@ class StuckOrTwiceTest {
   }
 
   private static SimulatedMachine seatAGuest(ScriptedMesh mesh) {
+    // Only a node that has not heard of the guest takes such a roster from an operator.
+    mesh.seat(1).kill();
     SimulatedMachine guest = mesh.world().addGuest(mesh.seat(0));
     mesh.pass(5_000);
     SimulatedMachine seat = mesh.world().seat(guest);
