@@ -40,7 +40,24 @@ Once the roster is in force anywhere, such votes [count for nothing](bugs/old-ro
 ## stale-publishes
 
 A page that has reached any seat spreads without its author. One that has reached none could be held back, but its author cannot tell the two apart, and so cannot sign another in its place.
-Every later verdict would wait behind it, for as long as the node is `stale`. That was [N5](bugs/n5-a-recovered-confirmation.md) in an earlier core: four of seven nodes took no verdicts. It was not built again.
+Every later verdict would wait behind it, for as long as the node is `stale`. That was [N5](bugs/n5-a-recovered-confirmation.md) in an earlier core: four of seven nodes took no verdicts.
+
+It was built again all the same. A `stale` author gave nobody an unstored page with a confirmation: not in a round, on a new link, or in answer to a pull, a refill or a search. In `LateWordsTest`, with 7 seats:
+
+| after 40 s alone, the author reaches | as it is | holding back |
+|---|---|---|
+| one seat | the page leaves | it stays, so the bug's test passes |
+| three | takes verdicts | 503, which breaks item 27 |
+| four, which makes W | all are fresh | not fresh in the 10 s of item 38 |
+
+By reading, the last never ends. The others count the author only once they have the page that its heartbeat names, and it turns fresh only once they count it. So nothing is certified or lifted. The attempt was taken out.
+
+Three more were not built:
+
+- To name the head before that page would tell a lift that the log has no newer accusation, though the page may hold one.
+- To hold it only while in a minority passes the test, but a bare majority is `stale` too. So is a neighbour that had the page when the cut began.
+- A page could carry only a confirmation's hash, to be opened by a fresh node. That cures it, but takes a new format of pages, and a second round of copies before the 200.
+
 The confirmation appears either way, and its client was told that the outcome is unknown.
 
 ## upgrade-losses

@@ -45,3 +45,4 @@ A heartbeat over its budget is not pulled either. Sections of up to 1.6 KB all p
 A smaller bound on one heartbeat would not do: a vote must hold a whole mask to name and one to endorse. A guest's sections have 256 bytes, and no vote.
 
 **Left open:** liars can still make honest votes long, by claims that are true in part. The same budget bounds that, at 96 Mbit/s for all seats together.
+That (long-votes) has since been played. In `LongVotesTest` liars claim in every turn with masks of 1 KiB, and pass nothing on. Honest votes grow to 3.9 kB, yet all stay fresh and certify each block in time. It has 7 and 11 seats, so the bandwidth at 3,000 is still arithmetic.

@@ -36,6 +36,7 @@ By its last certificate it would be behind, and liars could replay the heartbeat
 - A majority under W waits the full 10 s after an outage of all. The second core showed its blocks on a tentative time meanwhile.
 - Up to f nodes that are ahead are stale for as long as they are ahead. A restart ends that, unless they hold a certificate of that time.
 - If all but f of those who start have lost the folders beside their keys too, the mesh can start before its last certificate. When that time comes again, its findings count.
+  That (start-before-last-certificate) gives no wrong fresh answer: `DisputedOutagesTest.seatsThatLoseBothFoldersAndStartBeforeTheLastCertificateAreNotFreshWithoutIt`.
 - A machine whose clock stands still with its uptime has no sign of it until its next probes, as before.
 - No real machine was suspended. Nothing has run above 80 seats.
 

@@ -73,7 +73,7 @@ public final class FoundLifts {
   /** What a quorum of clears on the prefix waits for, or null if none does. */
   public @Nullable Wait waitOf(Prefix prefix) {
     Lift lift = lifts.get(prefix);
-    if (lift == null || lift.provenMillis >= lift.quorumMillis) {
+    if (lift == null || Math.max(lift.provenMillis, attackMillis(prefix)) >= lift.quorumMillis) {
       return null;
     }
     Against against = against(prefix, lift, Long.MAX_VALUE);
@@ -119,9 +119,7 @@ public final class FoundLifts {
   void certified(Prefix prefix) {
     Lift lift = lifts.get(prefix);
     long certifiedMillis = certified.of(prefix).clearMillis();
-    if (lift != null
-        && certifiedMillis
-            >= (lift.provenMillis == NEVER ? lift.quorumMillis : lift.provenMillis)) {
+    if (lift != null && certifiedMillis >= lift.leadingMillis()) {
       drop(prefix, certifiedMillis);
     }
   }
@@ -248,7 +246,7 @@ public final class FoundLifts {
 
   private boolean isOwed(Lift lift, long roomForAccusers) {
     return (lift.needsNoLiar || lift.newerAccusers < roomForAccusers)
-        && tallies.isFoundByAll(lift.provenMillis == NEVER ? lift.quorumMillis : lift.provenMillis);
+        && tallies.isFoundByAll(lift.leadingMillis());
   }
 
   /** The most that logs can hide of which some part since the oldest clears is missing. */
@@ -272,18 +270,26 @@ public final class FoundLifts {
     lift.reviewedMillis = nowMillis;
     long newestMillis =
         Math.max(tallies.quorumMillis(prefix, Stance.CLEAR), copiedMillis(prefix, lift));
-    long toBeatMillis = Math.max(attackMillis(prefix), certified.of(prefix).clearMillis());
+    QuorumTimes times = certified.of(prefix);
+    long certifiedMillis = Math.max(times.attackMillis(), times.clearMillis());
+    long toBeatMillis = Math.max(attackMillis(prefix), certifiedMillis);
     // Other weights have made the quorum older. It has waited all the same.
     if (newestMillis < lift.quorumMillis
-        && newestMillis > toBeatMillis
+        && newestMillis > certifiedMillis
         && mayCount(prefix, newestMillis)) {
       lift.test(newestMillis, nowMillis);
-      lift.provenMillis = NEVER;
-      lift.provenAtMillis = Long.MAX_VALUE;
+      lift.forgetProof();
     }
+    boolean isOutdone = toBeatMillis >= lift.leadingMillis();
     if (newestMillis < lift.quorumMillis
-        || toBeatMillis >= (lift.provenMillis == NEVER ? lift.quorumMillis : lift.provenMillis)) {
-      drop(prefix, toBeatMillis);
+        || certifiedMillis >= lift.leadingMillis()
+        || (isOutdone && newestMillis > toBeatMillis)) {
+      drop(prefix, certifiedMillis);
+      return;
+    }
+    // An attack that has no certificate may yet lapse.
+    if (isOutdone) {
+      lift.setAside();
       return;
     }
     // Only its certificate is missing. Going through every log again would delay that.

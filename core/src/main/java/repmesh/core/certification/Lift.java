@@ -39,6 +39,25 @@ final class Lift {
     this.sinceMillis = sinceMillis;
   }
 
+  /** The proven quorum, or else the one under test. */
+  long leadingMillis() {
+    return provenMillis == NEVER ? quorumMillis : provenMillis;
+  }
+
+  void forgetProof() {
+    provenMillis = NEVER;
+    provenAtMillis = Long.MAX_VALUE;
+  }
+
+  /** Until its next review it is neither claimed, owed nor marked. */
+  void setAside() {
+    forgetProof();
+    reviewedMillis = NEVER;
+    newerAccusers = Long.MAX_VALUE;
+    needsNoLiar = false;
+    snapshot = null;
+  }
+
   void test(long millis, long nowMillis) {
     quorumMillis = millis;
     seenMillis = nowMillis;

@@ -10,6 +10,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.decision.state.State;
 import repmesh.core.host.Timing;
 import repmesh.core.log.entry.Kind;
+import repmesh.core.replication.Outcome;
 import repmesh.core.roster.Rules;
 import repmesh.core.testing.TestNode;
 import repmesh.testing.KnownBug;
@@ -30,6 +31,35 @@ class LateWordsTest {
 
     Ring.require(!Story.isFresh(story.mesh.node(6)), "it is still stale");
     assertThat(story.mesh.node(5).core().lastPage(6).number()).isZero();
+  }
+
+  @Test
+  void itsNodeStillCompletesAWideMajority() {
+    Story story = confirmAsACutBeginsAndReturnTo(5);
+
+    story.await(Story::isFresh);
+  }
+
+  @Test
+  void andStillTakesVerdictsInABareOne() {
+    Story story = confirmAsACutBeginsAndReturnTo(4);
+    story.mesh.run(Timing.PROMISE_MILLIS);
+
+    List<Outcome> answer = story.mesh.node(6).post(null, Story.verdict(Kind.ATTACK, TARGET));
+    story.mesh.run(5_000);
+
+    assertThat(answer).singleElement().isInstanceOf(Outcome.Acknowledged.class);
+  }
+
+  private static Story confirmAsACutBeginsAndReturnTo(int seats) {
+    var story = new Story(7, 1);
+    story.block(0, 2);
+    story.mesh.cut(seat -> seat == 6);
+    story.say(Kind.CONFIRM_ATTACK, TARGET, 6, 7);
+    story.mesh.nodes().subList(0, 7 - seats).forEach(TestNode::kill);
+    story.mesh.run(40_000);
+    story.mesh.heal();
+    return story;
   }
 
   /** A verdict has no time of its own, so whether a first try was signed must not matter. */

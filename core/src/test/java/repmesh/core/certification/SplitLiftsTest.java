@@ -64,6 +64,32 @@ class SplitLiftsTest {
   }
 
   @Test
+  void clearsThatALiarOutdoesAtSomeNodesLiftOnceItHasForked() {
+    var story = new Story(7, Long.getLong("seed", 1));
+    story.block(0, 2);
+    Liar liar = story.capture(6);
+    story.say(Kind.CLEAR, TARGET, 0, 1);
+    story.say(Kind.ATTACK, TARGET, 2, 3);
+    story.say(Kind.CLEAR, TARGET, 1, 2);
+    story.mesh.cut(seat -> seat < 3 || seat == 6);
+    liar.show(seat -> seat < 3, story.mesh.nowMillis(), Story.verdict(Kind.ATTACK, TARGET));
+    story.mesh.run(300);
+
+    story.mesh.cut(seat -> seat < 3);
+    for (int rival = 0; rival < 2; rival++) {
+      liar.show(
+          seat -> seat >= 3,
+          story.mesh.nowMillis(),
+          Story.verdict(Kind.ATTACK, Story.prefix(rival)));
+    }
+    story.mesh.run(100);
+    story.mesh.heal();
+
+    story.await(node -> !Story.blocks(node));
+    story.always(15_000, Story::isFresh);
+  }
+
+  @Test
   void fiftyThousandLiftsThatWaitHoldUpNoWatermarkAndNoBlock() {
     var story = new Story(7, 1);
     List<Prefix> prefixes = Bursts.prefixes(0, 50_000);
