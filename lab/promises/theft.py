@@ -22,6 +22,7 @@ class Theft(Directed):
         self.last, self.told, self.misled = {}, [], {}
         try:
             await self.begin()
+            await asyncio.wait([node.ready for node in self.nodes if not node.tricks], timeout=self.plan.start_patience)  # each posts, which `last` must cover
             await gather(*(self.write(node, 5) for node in self.nodes))
             await play(self)
             await self.audit()
