@@ -26,6 +26,7 @@ import repmesh.core.testing.FakeSigner;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
+import repmesh.testing.KnownBug;
 
 /** What one roster has acknowledged, the next must not deny. */
 class TakeoverTest {
@@ -84,6 +85,18 @@ class TakeoverTest {
     mesh.awaitAll(60_000, node -> node.core().unreadyReason() == null && isRepaired(node));
     assertThat(readAt(mesh, _ -> true, 0, 100, false)).containsOnly(entries(1, 5));
     write(mesh, seats, 1, 1);
+  }
+
+  @Test
+  @KnownBug("silent-seat-bars-takeover")
+  void silentLiarsDoNotKeepThreeNewKeysFromTakingOver() {
+    TestMesh mesh = TestMesh.ready(11, 1);
+    mesh.nodes().subList(9, 11).forEach(TestNode::kill);
+    write(mesh, 0, 1, 5);
+    mesh.run(2 * FINAL_MILLIS);
+    rotate(mesh, 3, true);
+
+    mesh.awaitAll(60_000, Reads::isRepaired);
   }
 
   @Test
