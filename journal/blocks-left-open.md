@@ -64,7 +64,8 @@ The confirmation appears either way, and its client was told that the outcome is
 
 Old blocks have no certificate, so a disk's word is all there is. A block on f disks looks exactly like one that f liars made up.
 Between f + 1 and W − f − 1 disks, it looks like the liars' together with one honest node that missed the block's lift, or was misled. `UpgradedFindingsTest.twoDisksGetNoBlockLiftOrDebtIn` demands that those get nothing in.
-Wiped seats could tell these apart from intact ones that lack the block, and wait. But they would wait for an operator, who has nothing to bring the block back with. No cure was built.
+Wiped seats can tell these apart from intact ones that lack the block, and [now wait](bugs/upgrade-losses.md). That cures blocks only, since those end by the clock.
+A debt fades only as the mesh makes progress, so to wait for it would keep the mesh `stale` for good. An old backup looks like an intact disk.
 
 ## Two seeds at 32a8cf83
 

@@ -70,6 +70,10 @@ public final class Certification {
   private final Turns turns;
   private final boolean isNew;
   private final Alerts alerts = new Alerts();
+
+  /** It began with no history and no old disk, so it cannot deny what others have inherited. */
+  private boolean isBlank;
+
   private long weighedVersion = -1;
 
   /**
@@ -160,11 +164,13 @@ public final class Certification {
             freshness,
             findings,
             this::onClaim);
-    if (replica.load(signatures)) {
+    boolean wasEmptied = replica.load(signatures);
+    if (wasEmptied) {
       startOver();
       replica.settle();
     }
     isNew = history.newestTurnMillis() == NEVER;
+    isBlank = isNew && !wasEmptied && membership.hasNewDisk();
     clock.atLeast(history.newestTurnMillis());
     weigh();
     // Otherwise it cannot tell under which weights the record was made.
@@ -189,7 +195,8 @@ public final class Certification {
 
   /** Takes an operator's word that nothing is forgotten, and tells whether it was waiting. */
   public boolean attestHistory() {
-    boolean wasWaiting = replica.hasForgotten();
+    boolean wasWaiting = replica.hasForgotten() || mayLackOldBlocks();
+    isBlank = false;
     replica.caughtUp();
     return wasWaiting;
   }
@@ -205,6 +212,15 @@ public final class Certification {
   /** Whether an earlier version listed it as a block, and the mesh has yet to speak on that. */
   public boolean isDueSinceTheUpgrade(Prefix prefix) {
     return inherited.isDueSinceTheUpgrade(prefix);
+  }
+
+  public boolean standsByOldBlocks() {
+    return inherited.dueSinceMillis() != Long.MAX_VALUE;
+  }
+
+  /** Its watermark would make their holders give them up. */
+  private boolean mayLackOldBlocks() {
+    return isBlank && freshness.hasAnHonestSeatOldBlocks();
   }
 
   public FoundAttacks attacks() {
@@ -337,7 +353,11 @@ public final class Certification {
     certified.rights().review(history.floorMillis(), clock.nowMillis());
     inherited.tick(
         freshness.isFresh() || (!inherited.isEmpty() && freshness.haveTooFewLeftToCertify()));
-    freshness.advanceWatermark(Math.min(tallies.talliedMillis(), findings.certifiedUntilMillis()));
+    isBlank &= certified.progressMillis() == NEVER;
+    if (!mayLackOldBlocks()) {
+      freshness.advanceWatermark(
+          Math.min(tallies.talliedMillis(), findings.certifiedUntilMillis()));
+    }
     freshness.advancePartialWatermark(
         Math.min(evidence.owedSinceMillis(), findings.oldestFoundMillis()));
     named.tick(

@@ -145,8 +145,13 @@ final class SavedHistory {
   private boolean needsNoWord(int self, long certifiedMillis) {
     LegacyValues legacy = machine.disk()::load;
     return (machine.keyFolder().tail().load() != null || legacy.predatesLastSeal(self))
+        && (certifiedMillis != NEVER || !wasWipedAtTheUpgrade(legacy))
         && (certifiedMillis == NEVER
             || certifiedMillis - inData.loadedMillis(0) <= HistoryReplica.MOST_UNSAVED_MILLIS);
+  }
+
+  private static boolean wasWipedAtTheUpgrade(LegacyValues legacy) {
+    return legacy.load(LegacyValues.LOST) != null && LegacyMembers.in(legacy).roster() == null;
   }
 
   private void saveWord() {

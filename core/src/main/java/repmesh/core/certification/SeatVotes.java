@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Timing;
 import repmesh.core.log.Heartbeat;
+import repmesh.core.log.Sections;
 
 /** Each seat's newest vote, and up to when this node holds all that the seat has named. */
 final class SeatVotes {
@@ -123,6 +124,15 @@ final class SeatVotes {
     return seat == null || seat.lastMet == null
         ? null
         : PartialWatermark.in(seat.lastMet.sections());
+  }
+
+  /** The stamp of the seat's newest vote, if it then stood by inherited blocks. Or NEVER. */
+  long oldBlocksMillis(int reporter) {
+    Seat seat = seats.get(reporter);
+    return seat == null
+            || seat.newest.heartbeat.sections().get(Sections.Tag.OLD_BLOCKS, _ -> true) == null
+        ? NEVER
+        : seat.newest.stampMillis;
   }
 
   /** Since when this node has lacked something that the seat names, or NEVER. */

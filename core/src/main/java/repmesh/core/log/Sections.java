@@ -26,7 +26,9 @@ public record Sections(byte[] bytes) {
     OUTCOMES,
     PARTIAL_WATERMARK,
     /** Present while the signer is not sure that the head is the end of its log. */
-    UNSURE_END
+    UNSURE_END,
+    /** Present while the signer stands by blocks that it has inherited. */
+    OLD_BLOCKS
   }
 
   /** An empty section is left out. */

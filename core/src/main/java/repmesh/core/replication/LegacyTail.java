@@ -26,9 +26,6 @@ import repmesh.core.roster.Signer;
  * could stop before the sealed page was stored. Most of its holders then have it as a draft.
  */
 final class LegacyTail {
-  /** On a disk that lacked this node's old pages at the upgrade. */
-  private static final String LOST = "upgraded-without-pages";
-
   private static final byte[] NO_SEAL = new byte[Signer.SIGNATURE_BYTES];
 
   private final int self;
@@ -46,9 +43,9 @@ final class LegacyTail {
     keyFiles = LegacyKeyFiles.decode(machine.keyFolder().tail().load());
     lastSeal = keyFiles == null ? null : keyFiles.lastSeal();
     if (lastSeal != null && pages.shelf().highest(self) < lastSeal.header().number() - 1) {
-      disk.save(LOST, new byte[] {1});
+      disk.save(LegacyValues.LOST, new byte[] {1});
     }
-    hasLostPages = disk.load(LOST) != null;
+    hasLostPages = disk.load(LegacyValues.LOST) != null;
   }
 
   /** Whether the tail's file is still an earlier version's. */

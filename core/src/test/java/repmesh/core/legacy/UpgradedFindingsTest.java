@@ -11,9 +11,11 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import repmesh.core.decision.state.Block;
 import repmesh.core.decision.state.State;
+import repmesh.core.log.Sections;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.roster.Rules;
 import repmesh.core.testing.Attacks;
+import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
 import repmesh.testing.KnownBug;
 
@@ -69,7 +71,6 @@ class UpgradedFindingsTest {
   }
 
   @Test
-  @KnownBug("upgrade-losses")
   void aBlockOfAllOutlastsAnUpgradeInWhichFiveOfSevenLoseTheirData() {
     IntStream.range(0, 7)
         .forEach(node -> old.saveQuorums(node, List.of(new LegacyQuorums(TARGET, OLD_MILLIS, 0))));
@@ -78,6 +79,72 @@ class UpgradedFindingsTest {
     old.mesh.run(MINUTE_MILLIS);
     assertThat(old.mesh.running())
         .allMatch(node -> !Attacks.isFresh(node) || node.stateOf(TARGET) == State.BLOCK);
+  }
+
+  @Test
+  void alsoIfThoseStartFirstAndAllAreFreshOnceItHasEnded() {
+    long endMillis = TestMesh.START_MILLIS + 3 * MINUTE_MILLIS;
+    loseFiveDisksOfABlockUntil(endMillis);
+    old.start(node -> node >= 2);
+    old.mesh.run(30_000);
+    old.start(node -> node < 2);
+    old.mesh.run(MINUTE_MILLIS);
+    assertThat(old.mesh.running()).noneMatch(Attacks::isFresh);
+    assertThat(old.mesh.node(0).stateOf(TARGET)).isEqualTo(State.BLOCK);
+
+    IntStream.range(0, 2).forEach(node -> old.mesh.node(node).post(null, verdict(2)));
+    old.mesh.awaitAll(10_000, node -> node.core().decisions().isCertified(verdict(2).prefix()));
+
+    old.mesh.awaitAll(endMillis + 20_000 - old.mesh.nowMillis(), Attacks::isFresh);
+  }
+
+  @Test
+  void orOnceAnOperatorHasGivenItUp() {
+    loseFiveDisksOfABlockUntil(OLD_MILLIS + Rules.DEFAULT.spanMillis());
+    old.start(_ -> true);
+    old.mesh.run(20_000);
+
+    IntStream.range(2, 7)
+        .forEach(node -> assertThat(old.mesh.node(node).core().attestDisk()).isTrue());
+
+    old.mesh.awaitAll(10_000, Attacks::isFresh);
+  }
+
+  @Test
+  void aLiarOneHolderAndOneWipedSeatKeepNobodyStale() {
+    IntStream.range(0, 2)
+        .forEach(node -> old.saveQuorums(node, List.of(new LegacyQuorums(TARGET, OLD_MILLIS, 0))));
+    old.mesh.node(6).data().wipe();
+    old.start(_ -> true);
+    old.mesh.awaitAll(20_000, node -> node.core().silenceMillis(0) < 1_000);
+    // The liar hears no watermark, so it never gives the block up.
+    old.mesh.filter((_, to, _) -> to != 0);
+
+    old.mesh.awaitAll(10_000, node -> node.number() == 0 || Attacks.isFresh(node));
+
+    assertThat(
+            old.mesh.node(6).core().sectionsOf(0).<Boolean>get(Sections.Tag.OLD_BLOCKS, _ -> true))
+        .isTrue();
+  }
+
+  private void loseFiveDisksOfABlockUntil(long endMillis) {
+    for (int node = 0; node < 7; node++) {
+      old.saveQuorums(
+          node, List.of(new LegacyQuorums(TARGET, endMillis - Rules.DEFAULT.spanMillis(), 0)));
+      old.store(old.log(node, 5, _ -> false));
+    }
+    IntStream.range(2, 7).forEach(node -> old.mesh.node(node).data().wipe());
+  }
+
+  @Test
+  @KnownBug("upgrade-losses")
+  void aDebtOfAllOutlastsItToo() {
+    IntStream.range(0, 7).forEach(node -> old.saveDebt(node, 6, 100));
+    IntStream.range(2, 7).forEach(node -> old.mesh.node(node).data().wipe());
+    old.start(_ -> true);
+    old.mesh.run(MINUTE_MILLIS);
+    assertThat(old.mesh.running())
+        .allMatch(node -> !Attacks.isFresh(node) || weight(node, 6) < 0.1);
   }
 
   @Test
