@@ -30,6 +30,11 @@ final class PeerRateLimiter {
   private static final long REFILL_MILLIS = 50;
   private static final long PENALTY_MILLIS = 4_000;
 
+  /** What a seat gets however greedy all others, and all their guests, are. */
+  static long sureBytesPerMilli(int seats) {
+    return Math.max(LEAST_BYTES_PER_MILLI, TOTAL_BYTES_PER_MILLI / (2L * seats));
+  }
+
   private static final class Bucket {
     long usedBytes;
 

@@ -40,6 +40,11 @@ public final class Peers {
     this.diagnostics = diagnostics;
   }
 
+  /** How much every node admits from a seat, whatever others send it. */
+  public static long sureBytesPerMilli(int seats) {
+    return PeerRateLimiter.sureBytesPerMilli(seats);
+  }
+
   /** This node's reporter number. */
   public int self() {
     return self;

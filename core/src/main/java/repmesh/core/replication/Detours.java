@@ -36,12 +36,13 @@ public final class Detours {
       List.of(MessageType.RECEIPT, MessageType.MARK, MessageType.LOG_END);
 
   /**
-   * Each receiver charges this node for what it passes on. This is a quarter of the least budget.
-   * Writes have so much, and so have polls, so that reads hold up no write.
+   * Each receiver charges this node for what it passes on. Writes may take a quarter of the budget
+   * that it is sure of there, and so may polls, so that reads hold up no write.
    */
-  private static final int PASSED_BYTES_PER_MILLI = 16;
+  private static final int PASSED_ONE_IN = 4;
 
-  private static final long BURST_MILLIS = 60_000;
+  private static final long BURST_MILLIS = 15_000;
+  private static final long LEAST_BURST_BYTES = 960_000;
   private static final int TARGETS_PER_ANSWER = 8;
 
   private record Arrival(int via, long stampMillis, boolean isAnswer) {}
@@ -204,10 +205,14 @@ public final class Detours {
   }
 
   private boolean spendOn(int node, long bytes, Map<Integer, Long> spentUntilMillis) {
+    long bytesPerMilli =
+        Peers.sureBytesPerMilli(membership.directory().roster().seatsMadeBy(Long.MAX_VALUE))
+            / PASSED_ONE_IN;
+    long burstMillis = Math.max(BURST_MILLIS, LEAST_BURST_BYTES / bytesPerMilli);
     long untilMillis =
         Math.max(spentUntilMillis.getOrDefault(node, 0L), clock.uptimeMillis())
-            + bytes / PASSED_BYTES_PER_MILLI;
-    boolean fits = untilMillis <= clock.uptimeMillis() + BURST_MILLIS;
+            + Math.ceilDiv(bytes, bytesPerMilli);
+    boolean fits = untilMillis <= clock.uptimeMillis() + burstMillis;
     if (fits) {
       spentUntilMillis.put(node, untilMillis);
     }
