@@ -1,9 +1,11 @@
 package repmesh.core.decision;
 
 import java.util.AbstractSet;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
-import java.util.NoSuchElementException;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.table.Salt;
@@ -18,75 +20,35 @@ final class PackedPrefixSet extends AbstractSet<Prefix> {
   /** Shards fill at one pace, so they begin at so many sizes, or all would grow at once. */
   private static final int FIRST_SIZES = 32;
 
-  /** Open addressing. An empty slot has no tag. */
-  private static final class Shard {
-    final long[] addresses;
-    final char[] tags;
-    int size;
+  private static final int PAGE_BITS = 9;
+  private static final int PAGE_MASK = (1 << PAGE_BITS) - 1;
 
-    Shard(int slots) {
-      this(new long[2 * slots], new char[slots], 0);
-    }
-
-    Shard(long[] addresses, char[] tags, int size) {
-      this.addresses = addresses;
-      this.tags = tags;
-      this.size = size;
-    }
-
-    /** The slot of that key, or else the empty one where it belongs. */
-    int find(long high, long low, char tag, long hash) {
-      int at = (int) (((hash >>> Integer.SIZE) * tags.length) >>> Integer.SIZE);
-      while (tags[at] != 0 && (tags[at] != tag || high(at) != high || low(at) != low)) {
-        at = next(at);
-      }
-      return at;
-    }
-
-    void put(long high, long low, char tag, long hash) {
-      int at = find(high, low, tag, hash);
-      addresses[2 * at] = high;
-      addresses[2 * at + 1] = low;
-      tags[at] = tag;
-      size++;
-    }
-
-    void clear(int at) {
-      tags[at] = 0;
-      size--;
-    }
-
-    long high(int at) {
-      return addresses[2 * at];
-    }
-
-    long low(int at) {
-      return addresses[2 * at + 1];
-    }
-
-    int next(int at) {
-      return at + 1 == tags.length ? 0 : at + 1;
-    }
-  }
+  /** An entry's address and shape. */
+  private static final int WORDS = 3;
 
   private final Salt salt;
-  private final Shard[] shards = new Shard[SHARDS];
+
+  /** Open addressing. A slot has the upper half of the hash, and its entry's place plus one. */
+  private final long[][] shards = new long[SHARDS][];
+
+  private final int[] shardSizes = new int[SHARDS];
+
+  /** The entries, with no holes. */
+  private final List<long[]> pages = new ArrayList<>();
+
   private int size;
 
   PackedPrefixSet(Salt salt) {
     this.salt = salt;
     // It is too small for any key, so it is never written.
-    Arrays.fill(shards, new Shard(1));
+    Arrays.fill(shards, new long[1]);
   }
 
   PackedPrefixSet copy() {
     var copy = new PackedPrefixSet(salt);
-    for (int i = 0; i < SHARDS; i++) {
-      Shard shard = shards[i];
-      if (shard.size > 0) {
-        copy.shards[i] = new Shard(shard.addresses.clone(), shard.tags.clone(), shard.size);
-      }
-    }
+    Arrays.setAll(copy.shards, shard -> shards[shard].clone());
+    Arrays.setAll(copy.shardSizes, shard -> shardSizes[shard]);
+    pages.forEach(page -> copy.pages.add(page.clone()));
     copy.size = size;
     return copy;
   }
@@ -101,23 +63,25 @@ final class PackedPrefixSet extends AbstractSet<Prefix> {
     if (!(other instanceof Prefix prefix)) {
       return false;
     }
-    long hash = hash(prefix.high(), prefix.low(), prefix.shape());
-    Shard shard = shards[shardOf(hash)];
-    return shard.tags[shard.find(prefix.high(), prefix.low(), tagOf(prefix, hash), hash)] != 0;
+    long hash = hash(prefix);
+    return shards[shardOf(hash)][find(prefix, hash)] != 0;
   }
 
   @Override
   public boolean add(Prefix prefix) {
-    if (contains(prefix)) {
+    long hash = hash(prefix);
+    int shard = shardOf(hash);
+    if (shards[shard][find(prefix, hash)] != 0) {
       return false;
     }
-    long hash = hash(prefix.high(), prefix.low(), prefix.shape());
-    int index = shardOf(hash);
-    if ((shards[index].size + 1) * 4L > shards[index].tags.length * 3L) {
-      grow(index);
+    if (++shardSizes[shard] * 4L > shards[shard].length * 3L) {
+      grow(shard);
     }
-    shards[index].put(prefix.high(), prefix.low(), tagOf(prefix, hash), hash);
-    size++;
+    if (size >>> PAGE_BITS == pages.size()) {
+      pages.add(new long[WORDS << PAGE_BITS]);
+    }
+    write(size, prefix);
+    insert(shards[shard], slotOf(hash, size++));
     return true;
   }
 
@@ -126,75 +90,104 @@ final class PackedPrefixSet extends AbstractSet<Prefix> {
     if (!(other instanceof Prefix prefix) || !contains(prefix)) {
       return false;
     }
-    long hash = hash(prefix.high(), prefix.low(), prefix.shape());
-    Shard shard = shards[shardOf(hash)];
-    int hole = shard.find(prefix.high(), prefix.low(), tagOf(prefix, hash), hash);
-    shard.clear(hole);
-    for (int at = shard.next(hole); shard.tags[at] != 0; at = shard.next(at)) {
-      move(shard, at, shard);
+    long hash = hash(prefix);
+    long[] slots = shards[shardOf(hash)];
+    int hole = find(prefix, hash);
+    int place = placeOf(slots[hole]);
+    slots[hole] = 0;
+    shardSizes[shardOf(hash)]--;
+    for (int at = next(hole, slots); slots[at] != 0; at = next(at, slots)) {
+      long slot = slots[at];
+      slots[at] = 0;
+      insert(slots, slot);
     }
-    size--;
+    if (place != --size) {
+      Prefix last = read(size);
+      long lastHash = hash(last);
+      shards[shardOf(lastHash)][find(last, lastHash)] = slotOf(lastHash, place);
+      write(place, last);
+    }
+    if ((size >>> PAGE_BITS) + 1 < pages.size()) {
+      pages.removeLast();
+    }
     return true;
   }
 
   /** The set must not change meanwhile. */
   @Override
   public Iterator<Prefix> iterator() {
-    return new Iterator<>() {
-      private int left = size;
-      private int index;
-      private int at = -1;
-
-      @Override
-      public boolean hasNext() {
-        return left > 0;
-      }
-
-      @Override
-      public Prefix next() {
-        if (left == 0) {
-          throw new NoSuchElementException();
-        }
-        left--;
-        do {
-          if (++at == shards[index].tags.length) {
-            at = 0;
-            index++;
-          }
-        } while (shards[index].tags[at] == 0);
-        Shard shard = shards[index];
-        return Prefix.ofShape(shapeOf(shard.tags[at]), shard.high(at), shard.low(at));
-      }
-    };
+    return IntStream.range(0, size).mapToObj(this::read).iterator();
   }
 
-  private void grow(int index) {
-    Shard old = shards[index];
-    shards[index] = new Shard(Math.max(2 * old.tags.length, FIRST_SIZES + index % FIRST_SIZES));
-    for (int at = 0; at < old.tags.length; at++) {
-      if (old.tags[at] != 0) {
-        move(old, at, shards[index]);
+  /** The slot of that prefix in its shard, or else an empty one. */
+  private int find(Prefix prefix, long hash) {
+    long[] slots = shards[shardOf(hash)];
+    int at = home(hash, slots);
+    while (slots[at] != 0
+        && ((slots[at] ^ hash) >>> Integer.SIZE != 0 || !isAt(placeOf(slots[at]), prefix))) {
+      at = next(at, slots);
+    }
+    return at;
+  }
+
+  private boolean isAt(int place, Prefix prefix) {
+    long[] page = pages.get(place >>> PAGE_BITS);
+    int at = (place & PAGE_MASK) * WORDS;
+    return page[at] == prefix.high()
+        && page[at + 1] == prefix.low()
+        && page[at + 2] == prefix.shape();
+  }
+
+  private Prefix read(int place) {
+    long[] page = pages.get(place >>> PAGE_BITS);
+    int at = (place & PAGE_MASK) * WORDS;
+    return Prefix.ofShape((int) page[at + 2], page[at], page[at + 1]);
+  }
+
+  private void write(int place, Prefix prefix) {
+    long[] page = pages.get(place >>> PAGE_BITS);
+    int at = (place & PAGE_MASK) * WORDS;
+    page[at] = prefix.high();
+    page[at + 1] = prefix.low();
+    page[at + 2] = prefix.shape();
+  }
+
+  private void grow(int shard) {
+    long[] old = shards[shard];
+    shards[shard] = new long[Math.max(2 * old.length, FIRST_SIZES + shard % FIRST_SIZES)];
+    for (long slot : old) {
+      if (slot != 0) {
+        insert(shards[shard], slot);
       }
     }
   }
 
-  private void move(Shard from, int at, Shard to) {
-    char tag = from.tags[at];
-    from.clear(at);
-    to.put(from.high(at), from.low(at), tag, hash(from.high(at), from.low(at), shapeOf(tag)));
+  private long hash(Prefix prefix) {
+    return salt.mix(prefix.hash(salt));
   }
 
-  private long hash(long high, long low, int shape) {
-    return salt.mix(high + salt.mix(low) * (2 * shape + 1));
+  private static void insert(long[] slots, long slot) {
+    int at = home(slot, slots);
+    while (slots[at] != 0) {
+      at = next(at, slots);
+    }
+    slots[at] = slot;
   }
 
-  /** With some bits of the hash, so that a search seldom loads another key's address. */
-  private static char tagOf(Prefix prefix, long hash) {
-    return (char) ((hash >>> Byte.SIZE & 0xff00) | (prefix.shape() + 1));
+  private static long slotOf(long hash, int place) {
+    return ((hash >>> Integer.SIZE) << Integer.SIZE) | (place + 1);
   }
 
-  private static int shapeOf(char tag) {
-    return (tag & 0xff) - 1;
+  private static int placeOf(long slot) {
+    return (int) slot - 1;
+  }
+
+  private static int home(long hashOrSlot, long[] slots) {
+    return (int) (((hashOrSlot >>> Integer.SIZE) * slots.length) >>> Integer.SIZE);
+  }
+
+  private static int next(int at, long[] slots) {
+    return at + 1 == slots.length ? 0 : at + 1;
   }
 
   private static int shardOf(long hash) {

@@ -216,15 +216,25 @@ final class Alerts {
     reviews++;
     Stance stance = table.stance(record);
     boolean wasWatched = has(record, WATCHED);
-    long slack =
-        stance == Stance.ATTACK && !has(record, TIMED) ? reviewWatch(record) : Long.MAX_VALUE;
+    long slack = Long.MAX_VALUE;
+    // No life of its verdicts comes to more.
+    long most = chains.count(record) * Weights.FULL_VOTE;
+    if (stance == Stance.ATTACK && !has(record, TIMED)) {
+      set(record, WATCHED, false);
+      slack = weights.watchBar() - most;
+      if (slack <= 0 && chains.count(record) >= Weights.WATCH_SITES) {
+        Tally.Live live = tally.live(record, nowMillis, weights, 3 * weights.watchBar());
+        most = live.verdicts() == chains.count(record) ? live.sum() : most;
+        slack = reviewWatch(record, live);
+      }
+    }
     long afterMillis = records.get48(record, ALERT_AFTER);
     long quorumMillis = NEVER;
     if (afterMillis != OFF) {
       long bar = weights.findBar();
       Tally.Quorum quorum =
-          mostOf(record) < bar / 2
-              ? new Tally.Quorum(NEVER, mostOf(record))
+          most < bar / 2
+              ? new Tally.Quorum(NEVER, most)
               : tally.quorum(record, afterMillis + 1, weights, bar);
       quorumMillis = quorum.millis();
       if (quorumMillis == NEVER) {
@@ -244,13 +254,8 @@ final class Alerts {
   }
 
   /** Returns how much must be added for a watch to begin. */
-  private long reviewWatch(int record) {
+  private long reviewWatch(int record, Tally.Live live) {
     long bar = weights.watchBar();
-    set(record, WATCHED, false);
-    if (mostOf(record) < bar || chains.count(record) < Weights.WATCH_SITES) {
-      return bar - mostOf(record);
-    }
-    Tally.Live live = tally.live(record, nowMillis, weights, 3 * bar);
     if (live.sum() < bar || live.sites() < Weights.WATCH_SITES) {
       return bar - live.sum();
     }
@@ -265,11 +270,6 @@ final class Alerts {
       timers.enqueue(dueMillis << RECORD_BITS | record);
     }
     return Long.MAX_VALUE;
-  }
-
-  /** What its verdicts come to at most, whatever the weights. */
-  private long mostOf(int record) {
-    return chains.count(record) * Weights.FULL_VOTE;
   }
 
   private boolean has(int record, int anyOf) {

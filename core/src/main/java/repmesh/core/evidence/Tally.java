@@ -20,8 +20,10 @@ final class Tally {
 
   /**
    * Live verdicts. Of their sites, so many as a watch needs stay until {@code sitesUntilMillis}.
+   *
+   * @param verdicts how many were added up
    */
-  record Live(long sum, int sites, long sitesUntilMillis) {}
+  record Live(long sum, int sites, long sitesUntilMillis, int verdicts) {}
 
   private final VerdictChains.Reader reader;
   private final VerdictChains chains;
@@ -122,7 +124,8 @@ final class Tally {
       }
       countNew(weights);
     }
-    return new Live(sum, sites, nthHighest(newestBySite, Weights.WATCH_SITES) + lifeMillis);
+    return new Live(
+        sum, sites, nthHighest(newestBySite, Weights.WATCH_SITES) + lifeMillis, counted);
   }
 
   /** After {@link #live}: a time to come, before which its sum stays at the target or over. */
