@@ -3,6 +3,7 @@ package repmesh.sensor;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
@@ -37,6 +38,8 @@ public final class SensorPipeline {
 
   /** What the detectors spared when entries last went out. */
   private List<Prefix> spared = List.of();
+
+  private Map<String, Long> sparedUntilMillis = Map.of();
 
   private boolean isHolding = true;
   private long verdicts;
@@ -73,7 +76,8 @@ public final class SensorPipeline {
   public Figures run(RecordSource source, NodeApi node, boolean takesSecondLook)
       throws IOException, InterruptedException {
     SecondLook secondLook = takesSecondLook ? detectors.secondLook() : null;
-    spared = outlet.spared();
+    // They may have been removed. So wider ones wait for the node, and then drop what is held.
+    spared = outlet.spared().stream().filter(networks::isPartOfAPrefix).toList();
     detectors.spare(spared);
     try (var follower =
         new NodeFollower(
@@ -139,10 +143,14 @@ public final class SensorPipeline {
     List<Prefix> allowed = policySource.allowedByPolicy();
     if (allowed == null) {
       outlet.holdForPolicy();
-    } else if (isHolding || !allowed.equals(spared)) {
+    } else if (isHolding
+        || !allowed.equals(spared)
+        || !policySource.allowedUntilMillis().equals(sparedUntilMillis)) {
       var news = new TreeSet<>(allowed);
       spared.forEach(news::remove);
-      outlet.release(allowed, new Allowlist(List.copyOf(news)), System.currentTimeMillis());
+      sparedUntilMillis = policySource.allowedUntilMillis();
+      outlet.release(
+          allowed, sparedUntilMillis, new Allowlist(List.copyOf(news)), System.currentTimeMillis());
       spared = allowed;
     }
     isHolding = allowed == null;

@@ -348,6 +348,24 @@ class SensorPipelineTest {
     assertThat(node.logged().stream().skip(1)).containsExactly(SCAN);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"0.0.0.0/0", "198.51.100.77/32 2020-01-01T00:00:00Z"})
+  void anAllowThatEndedWhileTheSensorWasOffHidesNoAttack(String allow) throws Exception {
+    node.answerPolicyWith(200, allow);
+    append("");
+    run();
+    node.answerPolicyWith(503);
+    append(probes("198.51.100.77", 0, 25) + probes("198.18.7.77", 0, 25));
+    try (var threads = Executors.newSingleThreadExecutor()) {
+      long before = policyPolls();
+      var second = threads.submit(() -> run());
+      await().until(() -> second.isDone() || policyPolls() >= before + 3);
+      node.answerPolicyWith(200);
+      second.get();
+    }
+    assertThat(node.logged().toString()).contains("198.51.100.0/24");
+  }
+
   private long policyPolls() {
     return node.requests().stream().filter(next -> next.path().startsWith("/v1/policy")).count();
   }

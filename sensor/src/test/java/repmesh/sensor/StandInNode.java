@@ -45,6 +45,7 @@ public final class StandInNode implements AutoCloseable {
   }
 
   public void answerPolicyWith(int next, String... networks) {
+    // Each may be followed by a space and its end.
     allowed = List.of(networks);
     policyStatus = next;
   }
@@ -109,6 +110,7 @@ public final class StandInNode implements AutoCloseable {
 
   private String policy() {
     return allowed.stream()
+        .map(it -> it.replace(" ", "\",\"until\":\""))
         .map("{\"kind\":\"allow\",\"prefix\":\"%s\"}"::formatted)
         .collect(
             Collectors.joining(",", "{\"tag\":\"\",\"entries\":[", "],\"stale\":" + isStale + "}"));

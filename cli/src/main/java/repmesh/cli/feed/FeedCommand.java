@@ -247,7 +247,7 @@ public final class FeedCommand implements Callable<Integer> {
     String text = (lastId + "\n" + String.join("\n", toldAllowed)).strip() + "\n";
     if (stateFile != null && !text.equals(saved)) {
       syncOutput.flush();
-      TextFile.replace("position", stateFile, text);
+      TextFile.replaceOutput("position", stateFile, text);
       saved = text;
     }
   }

@@ -32,6 +32,7 @@ public final class SavedMembership {
   private static final String ROSTER = "roster";
   private static final String RECORDS = "members-";
   private static final String FORKS = "forks";
+  private static final String UNSETTLED = "unsettled-places";
 
   /** Records stay in the order in which they came, so only the last value is written again. */
   private static final int RECORDS_PER_VALUE = 256;
@@ -47,6 +48,7 @@ public final class SavedMembership {
   private @Nullable SignedRoster savedRoster;
   private int savedRecords;
   private int savedBesideKey;
+  private int savedUnsettled;
 
   /** Throws {@code RefusedException} if the roster or the invitation is not properly signed. */
   public static SavedMembership load(
@@ -58,12 +60,8 @@ public final class SavedMembership {
             machine.verifier(),
             given,
             invitation);
-    byte[] forks = machine.keyFolder().history().load(FORKS);
-    if (forks != null) {
-      List<MemberRecord> proofs = new ByteReader(forks).list(Integer.MAX_VALUE, MemberRecord::read);
-      saved.add(proofs.stream().filter(saved::lacks).toList());
-      saved.settle(invitationsIn(proofs));
-    }
+    saved.settle(invitationsIn(saved.addSaved(machine.keyFolder().history().load(FORKS))));
+    var _ = saved.addSaved(machine.keyFolder().history().load(UNSETTLED));
     saved.saveBesideKey(machine.keyFolder().history(), machine.signer().key());
     return saved;
   }
@@ -240,8 +238,8 @@ public final class SavedMembership {
   }
 
   /**
-   * A seat's vote rests on the seats' forks, and it must give no guest's place twice. So those
-   * proofs and its own invitations are kept beside the key too, with those that are settled.
+   * A seat's vote rests on the seats' forks, and its receipts on who has each guest's place. So
+   * those proofs and the invitations are kept beside the key too.
    */
   void saveBesideKey(Disk besideKey, Key self) {
     unsettled.removeIf(place -> directory.get(directory.get(place).sponsor()).key().equals(self));
@@ -252,11 +250,27 @@ public final class SavedMembership {
                     .filter(it -> !unsettled.contains(it.number()))
                     .map(it -> new MemberRecord(it, null)))
             .toList();
-    if (proofs.size() != savedBesideKey) {
+    if (proofs.size() != savedBesideKey || unsettled.size() != savedUnsettled) {
+      savedUnsettled = unsettled.size();
       savedBesideKey = proofs.size();
       besideKey.save(FORKS, ByteWriter.encode(out -> out.list(proofs, MemberRecord::write)));
+      besideKey.save(
+          UNSETTLED,
+          ByteWriter.encode(out ->
+              out.list(
+                  unsettled,
+                  (place, to) -> new MemberRecord(directory.invitation(place), null).write(to))));
       besideKey.sync(() -> {});
     }
+  }
+
+  private List<MemberRecord> addSaved(byte @Nullable [] value) {
+    List<MemberRecord> found =
+        value == null
+            ? List.of()
+            : new ByteReader(value).list(Integer.MAX_VALUE, MemberRecord::read);
+    add(found.stream().filter(this::lacks).toList());
+    return found;
   }
 
   private static List<Invitation> invitationsIn(List<MemberRecord> records) {

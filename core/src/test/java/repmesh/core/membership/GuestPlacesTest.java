@@ -108,6 +108,21 @@ class GuestPlacesTest {
     }
   }
 
+  @Test
+  void aWipeMakesNoSeatForgetAPlaceThatIsNotSettledYet() {
+    Key second = FakeSigner.numbered(102).key();
+    mesh.filter((_, _, frame) -> MessageType.of(frame) != MessageType.PLACES);
+    mesh.node(0).core().invite(second, "second", _ -> {});
+    mesh.run(3_000);
+    TestNode node = mesh.node(1);
+    node.cutPower();
+    node.data().wipe();
+    mesh.cut(number -> number == 1);
+    node.start();
+
+    assertThat(node.core().directory().find(second)).isNotNull();
+  }
+
   private List<Reading> readAt(TestNode node) {
     List<Reading> read = node.read(GUEST, 1, 1, true);
     mesh.await(10_000, () -> !read.isEmpty());

@@ -15,7 +15,7 @@ public final class InvitationFile {
   }
 
   public static void write(Path file, Invitation invitation) {
-    TextFile.replace("invitation", file, format(invitation));
+    TextFile.replaceOutput("invitation", file, format(invitation));
   }
 
   /** Throws {@link ConfigException}, and nothing else, if the text is no invitation. */

@@ -44,7 +44,7 @@ public record PolicyFile(Hash mesh, List<SignedChange> changes) {
   }
 
   public void write(Path file) {
-    TextFile.replace("policy file", file, format());
+    TextFile.replaceOutput("policy file", file, format());
   }
 
   public String format() {

@@ -30,7 +30,7 @@ public final class RosterFile {
   }
 
   public static void write(Path file, SignedRoster roster) {
-    TextFile.replace("roster", file, format(roster));
+    TextFile.replaceOutput("roster", file, format(roster));
   }
 
   /** Throws {@link ConfigException}, and nothing else, if the text is no roster. */

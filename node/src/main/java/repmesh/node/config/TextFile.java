@@ -6,7 +6,9 @@ import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -69,6 +71,29 @@ public final class TextFile {
     } catch (IOException e) {
       throw failure("write the " + what, file, e);
     }
+  }
+
+  /** As {@link #replace}, for a file that an operator has named, perhaps by a slip. */
+  public static void replaceOutput(String what, Path file, String text) {
+    Path target = file;
+    if (Files.exists(file)) {
+      try {
+        if (!Files.isRegularFile(file)) {
+          throw new IOException("it is not a plain file; choose another name");
+        }
+        try (InputStream in = Files.newInputStream(file)) {
+          if (new String(in.readNBytes(4_096), StandardCharsets.US_ASCII)
+              .lines()
+              .anyMatch(line -> line.matches("\\W*-BEGIN .*PRIVATE KEY-----.*"))) {
+            throw new IOException("it holds a private key; choose another name");
+          }
+        }
+        target = file.toRealPath();
+      } catch (IOException e) {
+        throw failure("write the " + what, file, e);
+      }
+    }
+    replace(what, target, text);
   }
 
   /** Writes a new file that only its owner can read. */

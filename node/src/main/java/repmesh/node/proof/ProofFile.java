@@ -39,7 +39,7 @@ public record ProofFile(JsonNode content, Hash hash, byte[] signature) {
   }
 
   public static void write(Path file, String proof) {
-    TextFile.replace("proof", file, proof);
+    TextFile.replaceOutput("proof", file, proof);
   }
 
   /** Throws {@link RefusedException} if the text has not the form of a proof. */

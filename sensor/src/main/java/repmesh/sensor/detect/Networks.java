@@ -79,6 +79,11 @@ public record Networks(
     return pieceWith(address, home.subtractFrom(address.widenedTo(lengthFor(address))));
   }
 
+  /** Whether it is narrower than what a verdict names. */
+  public boolean isPartOfAPrefix(Prefix network) {
+    return network.length() > lengthFor(network);
+  }
+
   private boolean isSpared(Prefix address) {
     return home.covers(address) || partners.covers(address);
   }

@@ -60,6 +60,7 @@ public final class DurableOutbox implements Outlet {
   private @Nullable Bookmark bookmark;
   private Allowlist allowed = new Allowlist(List.of());
   private List<Prefix> spared = List.of();
+  private Map<String, Long> sparedUntilMillis = Map.of();
   private boolean keepsUp;
   private boolean awaitsPolicy;
   private boolean isUnsaved;
@@ -79,7 +80,8 @@ public final class DurableOutbox implements Outlet {
     if (stateFile != null) {
       State saved = stateFile.read();
       bookmark = saved.bookmark();
-      spared = saved.sparedNetworks();
+      spared = saved.sparedAt(System.currentTimeMillis());
+      sparedUntilMillis = saved.ends();
       saved.batches().forEach(batch -> deliveries.add(new Delivery(batch)));
     }
   }
@@ -130,9 +132,12 @@ public final class DurableOutbox implements Outlet {
   }
 
   @Override
-  public void release(List<Prefix> allowed, Allowlist news, long nowMillis) throws IOException {
+  public void release(
+      List<Prefix> allowed, Map<String, Long> untilMillis, Allowlist news, long nowMillis)
+      throws IOException {
     this.allowed = new Allowlist(allowed);
-    isUnsaved |= !allowed.equals(spared);
+    isUnsaved |= !allowed.equals(spared) || !untilMillis.equals(sparedUntilMillis);
+    sparedUntilMillis = untilMillis;
     spared = allowed;
     if (!awaitsPolicy) {
       return;
@@ -232,7 +237,12 @@ public final class DurableOutbox implements Outlet {
     }
     if (stateFile != null) {
       List<OutgoingBatch> batches = deliveries.stream().map(next -> next.batch).toList();
-      stateFile.write(new State(bookmark, batches, spared.stream().map(Prefix::toString).toList()));
+      stateFile.write(
+          new State(
+              bookmark,
+              batches,
+              spared.stream().map(Prefix::toString).toList(),
+              sparedUntilMillis));
     }
     isUnsaved = false;
     savedMillis = nowMillis;

@@ -12,6 +12,7 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -88,6 +89,11 @@ public final class NodeFollower implements AutoCloseable {
   /** What the policy allows, or null while the node does not say. Fails if it never will. */
   public @Nullable List<Prefix> allowedByPolicy() throws IOException {
     return policy.allowedNow();
+  }
+
+  /** When those end, if they do. */
+  public Map<String, Long> allowedUntilMillis() {
+    return policy.endMillis();
   }
 
   @Override

@@ -36,7 +36,9 @@ public interface Outlet extends Closeable {
    * the detectors did not know to spare. No entry that waits goes out if it lies within {@code
    * allowed}.
    */
-  default void release(List<Prefix> allowed, Allowlist news, long nowMillis) throws IOException {}
+  default void release(
+      List<Prefix> allowed, Map<String, Long> untilMillis, Allowlist news, long nowMillis)
+      throws IOException {}
 
   /** Takes all that the log gave up to {@code after}. */
   void add(List<Entry> entries, @Nullable Bookmark after);

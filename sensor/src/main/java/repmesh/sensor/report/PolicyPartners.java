@@ -4,7 +4,10 @@ import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +31,7 @@ final class PolicyPartners {
   private Duration patience = FIRST_PATIENCE;
   private volatile @Nullable List<Prefix> allowed;
   private volatile Delivery.@Nullable Answer failure;
+  private volatile Map<String, Long> endMillis = Map.of();
   private volatile long answeredNanos;
   private volatile boolean wasAnswered;
 
@@ -88,6 +92,7 @@ final class PolicyPartners {
           both.addAll(networks);
           networks = List.copyOf(both);
         }
+        endMillis = endsIn(policy.required("entries"));
         changed.accept(networks);
         allowed = networks;
         tag = policy.required("tag").asString();
@@ -101,5 +106,25 @@ final class PolicyPartners {
     failure = null;
     answeredNanos = System.nanoTime();
     return true;
+  }
+
+  /** Of the networks whose allows all have an end. */
+  Map<String, Long> endMillis() {
+    return endMillis;
+  }
+
+  private static Map<String, Long> endsIn(JsonNode entries) {
+    var ends = new TreeMap<String, Long>();
+    for (JsonNode entry : entries) {
+      if (entry.required("kind").asString().equals("allow")) {
+        JsonNode until = entry.path("until");
+        ends.merge(
+            entry.required("prefix").asString(),
+            until.isString() ? Instant.parse(until.asString()).toEpochMilli() : Long.MAX_VALUE,
+            Math::max);
+      }
+    }
+    ends.values().removeIf(end -> end == Long.MAX_VALUE);
+    return ends;
   }
 }

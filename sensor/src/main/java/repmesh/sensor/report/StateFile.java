@@ -34,9 +34,21 @@ final class StateFile implements Closeable {
    * @param spared the allows that the detectors last knew. An older version did not save this.
    */
   record State(
-      @Nullable Bookmark bookmark, List<OutgoingBatch> batches, @Nullable List<String> spared) {
-    List<Prefix> sparedNetworks() {
-      return spared == null ? List.of() : spared.stream().map(Prefix::parseAnyLength).toList();
+      @Nullable Bookmark bookmark,
+      List<OutgoingBatch> batches,
+      @Nullable List<String> spared,
+      @Nullable Map<String, Long> sparedUntilMillis) {
+    Map<String, Long> ends() {
+      return sparedUntilMillis == null ? Map.of() : sparedUntilMillis;
+    }
+
+    List<Prefix> sparedAt(long nowMillis) {
+      return spared == null
+          ? List.of()
+          : spared.stream()
+              .filter(it -> nowMillis < ends().getOrDefault(it, Long.MAX_VALUE))
+              .map(Prefix::parseAnyLength)
+              .toList();
     }
   }
 
@@ -59,7 +71,7 @@ final class StateFile implements Closeable {
 
   State read() throws IOException {
     if (Files.notExists(file)) {
-      return new State(null, List.of(), null);
+      return new State(null, List.of(), null, null);
     }
     try {
       State state = JsonMapper.shared().readValue(Files.readAllBytes(file), State.class);
