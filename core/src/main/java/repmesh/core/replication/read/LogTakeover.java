@@ -6,9 +6,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import repmesh.core.gossip.Gossip;
 import repmesh.core.log.Head;
 import repmesh.core.log.Heartbeat;
+import repmesh.core.log.Page;
 import repmesh.core.log.PageStore;
 import repmesh.core.log.Sections;
 import repmesh.core.log.StoredPage;
@@ -30,10 +32,12 @@ final class LogTakeover {
   private final PastRosters past;
   private final LostReceipts lost;
   private final MarkPolls polls;
+  private final PageSearches searches;
+  private final Predicate<Page> isGenuine;
   private final Map<Integer, MarkPoll> asking = new TreeMap<>();
   private final Deque<Integer> unasked = new ArrayDeque<>();
 
-  /** For each log, the last term in which every seat had nothing beyond this node's mark. */
+  /** For each log, the last term in which no seat had a page beyond this node's mark. */
   private final Map<Integer, Long> unanimousIn = new TreeMap<>();
 
   LogTakeover(
@@ -42,7 +46,11 @@ final class LogTakeover {
       Finality finality,
       PastRosters past,
       LostReceipts lost,
-      MarkPolls polls) {
+      MarkPolls polls,
+      PageSearches searches,
+      Predicate<Page> isGenuine) {
+    this.searches = searches;
+    this.isGenuine = isGenuine;
     this.lost = lost;
     this.membership = membership;
     this.gossip = gossip;
@@ -127,6 +135,23 @@ final class LogTakeover {
         && newest.head().equals(finality.mark(log));
   }
 
+  /** Seats can have marked a page that is on no disk. The log's end then stays unknown. */
+  private void seekNextPage(int log, long term) {
+    long next = finality.mark(log).number() + 1;
+    searches.find(
+        new PageSearches.Query(
+            log,
+            Head.NONE,
+            Span.pages(next, next),
+            PageSearches.Reach.ALL,
+            pages -> isGenuine.test(pages.getFirst().page())),
+        found -> {
+          if (found.isExhaustive()) {
+            unanimousIn.merge(log, term, Math::max);
+          }
+        });
+  }
+
   /** Tells whether the poll is over. */
   private boolean settle(MarkPoll poll) {
     int log = poll.log();
@@ -140,6 +165,8 @@ final class LogTakeover {
     }
     if (poll.isUnanimous()) {
       unanimousIn.put(log, poll.term());
+    } else if (isLate && mayLack(log) && poll.hasEveryAnswer()) {
+      seekNextPage(log, poll.term());
     }
     boolean makesGood = lost.of(log) && (hasEnd || poll.isUnanimous());
     if (makesGood) {

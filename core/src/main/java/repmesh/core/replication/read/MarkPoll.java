@@ -277,6 +277,10 @@ final class MarkPoll {
                 > Math.min(doubted, group.size() / 2));
   }
 
+  boolean hasEveryAnswer() {
+    return seats.intStream().allMatch(reports::containsKey);
+  }
+
   boolean haveAllWitnessesAnswered() {
     return witnesses.intStream().allMatch(reports::containsKey);
   }

@@ -151,7 +151,15 @@ public final class StoredLogs {
             replication.archivedElsewhere(),
             diagnostics);
     takeover =
-        new LogTakeover(membership, gossip, finality, past, replication.lostReceipts(), polls);
+        new LogTakeover(
+            membership,
+            gossip,
+            finality,
+            past,
+            replication.lostReceipts(),
+            polls,
+            searches,
+            isGenuine);
     takeover.markFromDisk(pages, searches::gapFreeHead);
     audit =
         new WitnessAudit(
