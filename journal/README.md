@@ -339,6 +339,7 @@ Those of the third core that are fixed:
 - [cold-search-stalls-core](bugs/cold-search-stalls-core.md)
 - [blind-roster-sign](bugs/blind-roster-sign.md)
 - [unproved-before-a-gap](bugs/unproved-before-a-gap.md)
+- [replaced-holder-backs-forgery](bugs/replaced-holder-backs-forgery.md)
 - [half-marked-page-bars-repaired](bugs/half-marked-page-bars-repaired.md)
 - [archived-keys-stop-writes](bugs/archived-keys-stop-writes.md)
 - [retire-while-fetching](bugs/retire-while-fetching.md)

@@ -288,11 +288,17 @@ public final class Finality {
     if (support == CheckpointTally.Support.MARKED) {
       return;
     }
+    // Beyond that head, this seat may once have marked either branch of a fork.
+    boolean teaches = !hasForked(log);
     if (support == CheckpointTally.Support.COMMON) {
-      marks.learnIfLate(log, head);
+      if (teaches) {
+        marks.learnIfLate(log, head);
+      }
       return;
     }
-    marks.learn(log, head);
+    if (teaches) {
+      marks.learn(log, head);
+    }
     if (support != CheckpointTally.Support.CURRENT) {
       adopt(log, head);
     }

@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import repmesh.core.gossip.Gossip;
+import repmesh.core.host.Every;
 import repmesh.core.log.Head;
 import repmesh.core.log.Heartbeat;
 import repmesh.core.log.Page;
@@ -36,6 +37,9 @@ final class LogTakeover {
   private final Predicate<Page> isGenuine;
   private final Map<Integer, MarkPoll> asking = new TreeMap<>();
   private final Deque<Integer> unasked = new ArrayDeque<>();
+
+  /** These may be split for good. */
+  private final Every forkedLogs = new Every(3 * MarkPolls.TIMEOUT_MILLIS);
 
   /** For each log, the last term in which no seat had a page beyond this node's mark. */
   private final Map<Integer, Long> unanimousIn = new TreeMap<>();
@@ -68,7 +72,9 @@ final class LogTakeover {
         finality.adopt(log, settled);
         long end = pages.shelf().firstMissing(log, settled.number() + 1) - 1;
         StoredPage last =
-            end > settled.number() && !membership.hasForked(log) ? pages.get(log, end) : null;
+            end > settled.number() && !(membership.hasForked(log) && finality.hasLearnt(log))
+                ? pages.get(log, end)
+                : null;
         if (last != null) {
           finality.resume(log, new SavedMark(last.page().head()));
         }
@@ -77,7 +83,7 @@ final class LogTakeover {
   }
 
   /** Finds the logs that are left, and forgets the earlier terms once there is none. */
-  void review() {
+  void review(long uptimeMillis) {
     List<Integer> left =
         membership.directory().reporters().stream()
             .map(Reporter::number)
@@ -87,7 +93,8 @@ final class LogTakeover {
         .filter(this::hasAllOfItsAuthor)
         .forEach(log -> past.tookOver(log, membership.term()));
     if (unasked.isEmpty()) {
-      unasked.addAll(left);
+      boolean asksOfForks = forkedLogs.isDue(uptimeMillis);
+      left.stream().filter(log -> asksOfForks || !membership.hasForked(log)).forEach(unasked::add);
     }
     if (!past.isEmpty() && left.stream().noneMatch(past::owes)) {
       long term = membership.term();
@@ -120,7 +127,8 @@ final class LogTakeover {
 
   private boolean isOpen(int log) {
     return past.owes(log)
-        || ((lost.of(log) || !finality.hasLearnt(log)) && !membership.hasForked(log));
+        || !finality.hasLearnt(log)
+        || (lost.of(log) && !membership.hasForked(log));
   }
 
   /**

@@ -177,7 +177,7 @@ final class MarkPoll {
    */
   long stored() {
     int needed = Math.max(Quorums.wide(seats.size()), finality.seatsToEnd(log, seats.size()));
-    return markedBy(needed, finality.mark(log).number());
+    return markedBy(needed, finality.mark(log).number(), MarkReport::remembers);
   }
 
   /**
@@ -193,7 +193,9 @@ final class MarkPoll {
     boolean mayGetMore =
         isYoung
             && seats.intStream().filter(sources::isInReach).count() >= Quorums.wide(seats.size());
-    return mayGetMore ? 0 : markedBy(Quorums.acknowledging(seats.size()), marked.get(log));
+    return mayGetMore
+        ? 0
+        : markedBy(Quorums.acknowledging(seats.size()), marked.get(log), _ -> true);
   }
 
   /** So many lack the later pages of this node's line that none of those was acknowledged. */
@@ -209,7 +211,7 @@ final class MarkPoll {
   /** The highest page of this node's line that the seat's answer does not rule out. */
   private long mayHold(int seat) {
     MarkReport report = reports.get(seat);
-    if (report == null) {
+    if (report == null || !report.remembers()) {
       return Long.MAX_VALUE;
     }
     long number = report.mark().number();
@@ -219,12 +221,14 @@ final class MarkPoll {
         : number - 1;
   }
 
-  private long markedBy(int needed, long byAuthor) {
+  private long markedBy(int needed, long byAuthor, Predicate<MarkReport> counts) {
     if (marked.size() + 1 < needed) {
       return 0;
     }
     return nthLowest(
-        seats.intStream().mapToLong(seat -> seat == log ? byAuthor : marked.get(seat)),
+        seats
+            .intStream()
+            .mapToLong(seat -> seat == log ? byAuthor : says(seat, counts) ? marked.get(seat) : 0),
         seats.size() - needed + 1);
   }
 
@@ -247,9 +251,17 @@ final class MarkPoll {
 
   /**
    * Whether W of the newest roster's seats have nothing beyond or off this node's line, and of the
-   * keys in force that are not retired, all but so many as can be liars.
+   * keys in force that are not retired, all but so many as can be liars. Of a forked log, no other
+   * seat that has answered may differ.
    */
   boolean leavesNoOtherLine() {
+    if (finality.hasForked(log)
+        && (ageMillis() < Timing.SPREAD_MILLIS
+            || seats
+                .intStream()
+                .anyMatch(it -> it != log && reports.containsKey(it) && !marked.containsKey(it)))) {
+      return false;
+    }
     IntList newest = succession.newest();
     return newest.intStream().filter(marked::containsKey).count() >= Quorums.wide(newest.size())
         && seats.intStream().filter(it -> sources.isSeat(it) && !marked.containsKey(it)).count()

@@ -3,6 +3,7 @@ package repmesh.core.replication.read;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.log.Head;
+import repmesh.core.log.PageHeader;
 import repmesh.core.wire.Message;
 import repmesh.core.wire.MessageType;
 
@@ -32,6 +33,13 @@ public record MarkReport(
   public MarkReport(
       long id, Head mark, Head finalHead, long lastReceipt, long nextReceipt, boolean hasSought) {
     this(id, mark, finalHead, lastReceipt, nextReceipt, hasSought, ANY_TERM, false, false);
+  }
+
+  /**
+   * If not, its seat may have given its word on any other line, under this key or an earlier one.
+   */
+  boolean remembers() {
+    return lastReceipt < PageHeader.LIMIT - 1;
   }
 
   public static MarkReport read(ByteReader in) {

@@ -420,6 +420,6 @@ public final class StoredLogs {
                 .anyMatch(log ->
                     pages.shelf().firstMissing(log, 1)
                         <= Math.max(finality.finalHead(log).number(), missedEnds.of(log)));
-    takeover.review();
+    takeover.review(machine.clock().uptimeMillis());
   }
 }

@@ -29,6 +29,7 @@ import repmesh.core.log.StoredPage;
 import repmesh.core.membership.Quorums;
 import repmesh.core.replication.AskReceipt;
 import repmesh.core.roster.Roster;
+import repmesh.core.roster.SignedRoster;
 import repmesh.core.testing.MemoryFolder;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
@@ -334,6 +335,32 @@ class StolenKeyTest {
           .<Reading>map(Reading.Branch::entries)
           .contains(entries(6, 8));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHoldersNewKeyNeitherBacksTheForgeryNorDeniesThePage(boolean keepsItsDisk) {
+    TestMesh mesh = withAProvedSplit(7);
+    mesh.nodes().subList(1, 4).forEach(TestNode::kill);
+    mesh.node(2).start();
+    SignedRoster rotated =
+        TestMesh.sign(mesh.founders().roster().rotate("sensor-1", TestMesh.applicant(7).key()));
+    mesh.node(6).core().enrol(rotated, _ -> {});
+    TestNode heir = mesh.add(7, rotated, null);
+    if (keepsItsDisk) {
+      heir.takeOverMachineOf(mesh.node(1));
+    }
+    heir.start();
+    mesh.run(3 * FINAL_MILLIS);
+    mesh.node(3).start();
+    mesh.run(3 * FINAL_MILLIS);
+
+    assertThat(heir.core().rosterInForce().version()).isEqualTo(rotated.roster().version());
+    assertThat(readAt(mesh, node -> node > 0, 0, 6, false))
+        .hasOnlyElementsOfType(Reading.Unavailable.class);
+    assertThat(
+            readAt(mesh, node -> node == 2 || node == 3 || (keepsItsDisk && node == 7), 0, 6, true))
+        .containsOnly(new Reading.Entries(1, verdicts(1, 6), 6));
   }
 
   @Test
