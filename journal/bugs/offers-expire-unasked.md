@@ -13,3 +13,6 @@ And each wait for the relay gave every item in the queue more time, also those t
 **Test.** `LateSweepsTest`
 
 **Cost.** One such list for each loss. The sweep can still end before it comes, as after any timeout.
+
+**The first fix caused a loop.** Every node asked for the list after any page that it gave up. Where two keys write in one guest's place, the list then named a head that could not be taken either: `MemberRecordsTest` counted 11,260 pulls against a limit of 8,640.
+Now only a node that is behind asks, and only for a seat's page beyond every head that it knows.

@@ -107,7 +107,7 @@ final class Partner {
     if (open == null && wanted.awaitsRelay()) {
       return null;
     } else if (open == null) {
-      // The refill seeks only pages that it knows of, so the partner must say where the logs end.
+      // Without a cursor, the partner says where every log ends.
       cursor = wanted.takeGivenUp() ? ArrivalFeed.NO_CURSOR : cursor;
       open =
           new Question(

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import repmesh.core.host.Timing;
+import repmesh.core.roster.Reporter;
 import repmesh.core.table.Salt;
 
 /** What one partner has offered and this node lacks. It has at most one pull open. */
@@ -77,7 +78,7 @@ final class PullQueue {
     return failedMillis + Timing.PROMISE_MILLIS < patience.nowMillis();
   }
 
-  /** Whether it has given up any since the last call. */
+  /** Whether since the last call it has given up a page that nothing else would bring. */
   boolean takeGivenUp() {
     boolean had = hasGivenUpPages;
     hasGivenUpPages = false;
@@ -111,7 +112,7 @@ final class PullQueue {
       }
       boolean lacks = holdings.lacks(want.ref, want.salt);
       if (want.sinceMillis < expiredMillis || !lacks) {
-        hasGivenUpPages |= lacks && want.ref.sort() != ItemRef.Sort.HEARTBEAT;
+        hasGivenUpPages |= lacks && wouldStayUnknown(want.ref, holdings.logs());
         rest.remove();
         done.accept(want.ref);
       } else if (pulled.size() == room) {
@@ -143,6 +144,16 @@ final class PullQueue {
     open.stream().skip(count).forEach(want -> want.pulledMillis = NOT_PULLED);
     window = count < window ? window : Math.min(4 * window, GossipMessage.MAX_ITEMS);
     open = List.of();
+  }
+
+  /**
+   * The refill seeks only pages below a head that it knows. A new partner lists all heads, but a
+   * node that is behind draws none. A guest's page decides nothing, and may be another key's.
+   */
+  private static boolean wouldStayUnknown(ItemRef ref, HeardLogs logs) {
+    return logs.isBehind()
+        && !Reporter.isGuest(ref.reporter())
+        && ref.number() > logs.of(ref.reporter()).highest();
   }
 
   private void giveUpIfUnanswered(Patience patience) {
