@@ -15,6 +15,6 @@ It looks beyond the folder, since the obvious answer to a refusal is a folder fo
 | Let the first few holders archive, and the others keep their pages | Liars choose their seats, so all f + 3 copies are needed |
 | Tell the peers which disk has the archive | The disk would have to be named by a file on it, which is this fix with a message added |
 
-**Test.** `ArchiveOwnerTest`, `ArchiveTest.anotherSeatsDiskTakesNothing`.
+**Test.** `ArchiveOwnerTest`, `ArchiveTest.anotherSeatsDiskTakesNothing`, and `lab/cases/logs/shared-archive.py` on real processes.
 
 **Cost.** Nodes can no longer share one mount, even of storage that keeps copies by itself. Those that did need the changelog's step. Separate exports of one disk cannot be told from separate disks.

@@ -3,9 +3,12 @@ package repmesh.node.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -63,12 +66,13 @@ public record ArchiveOwner(int seat, String name, Path dataDir) {
     var unread = new ArrayDeque<>(List.of(target));
     for (Path folder; (folder = unread.poll()) != null; ) {
       var next = new ArrayList<>(Stream.ofNullable(folder.getParent()).toList());
-      for (String file : visibleIn(folder, device, drive)) {
+      for (Path path : visibleIn(folder, device, drive)) {
+        String file = String.valueOf(path.getFileName());
         if (file.startsWith(PREFIX) && !file.equals(PREFIX + seat)) {
-          return folder.resolve(file);
+          return path;
         }
         if (!StoreFolder.isStore(file)) {
-          next.add(folder.resolve(file));
+          next.add(path);
         }
       }
       next.stream().filter(it -> seen.size() < MOST_NAMES && seen.add(it)).forEach(unread::add);
@@ -79,13 +83,20 @@ public record ArchiveOwner(int seat, String name, Path dataDir) {
   /**
    * Most disks have folders of other users, such as lost+found, and those may change at any time.
    */
-  private static List<String> visibleIn(Path folder, long device, Drive drive) throws IOException {
+  private static List<Path> visibleIn(Path folder, long device, Drive drive) throws IOException {
     try {
-      return !Files.isSymbolicLink(folder) && drive.deviceOf(folder) == device
-          ? StoreFolder.names(folder)
-          : List.of();
-    } catch (AccessDeniedException | NoSuchFileException _) {
+      if (!Files.isDirectory(folder, LinkOption.NOFOLLOW_LINKS)
+          || drive.deviceOf(folder) != device) {
+        return List.of();
+      }
+      // As text, a name outside the locale's charset could not be opened again.
+      try (Stream<Path> paths = Files.list(folder)) {
+        return paths.limit(MOST_NAMES).toList();
+      }
+    } catch (AccessDeniedException | NoSuchFileException | NotDirectoryException _) {
       return List.of();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
     }
   }
 }

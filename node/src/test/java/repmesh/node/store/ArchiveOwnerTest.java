@@ -65,6 +65,19 @@ class ArchiveOwnerTest {
   }
 
   @Test
+  void aNameThatIsNoTextNeitherStopsTheSearchNorHidesASeat() throws Exception {
+    claim(0, "cold/ams-1", new Disks());
+    Process rename =
+        new ProcessBuilder("sh", "-c", "mv ams-1 \"$(printf 'caf\\351')\"")
+            .directory(disks.resolve("cold").toFile())
+            .start();
+    assertThat(rename.waitFor()).isZero();
+
+    assertThatThrownBy(() -> claim(1, "cold/fra-1", new Disks())).hasMessageContaining("seat-0");
+    claim(0, "cold/ams-1", new Disks());
+  }
+
+  @Test
   void aDiskPassesToAnotherSeatOnceTheFileIsDeleted() throws IOException {
     claim(0, "cold", new Disks());
     Files.delete(disks.resolve("cold/archive-of-seat-0"));
