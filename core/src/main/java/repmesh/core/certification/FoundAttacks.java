@@ -2,6 +2,8 @@ package repmesh.core.certification;
 
 import static repmesh.core.host.Timing.NEVER;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -68,6 +70,11 @@ public final class FoundAttacks {
 
   /** Far more often than a renewal may wait, and at once after a pause. */
   private final Every queueReviews = new Every(Timing.PROMISE_MILLIS);
+
+  /** Newer verdicts raise no alert while a renewal waits, but they move the end that is shown. */
+  private final Every queueTallies = new Every(Timing.PROMISE_MILLIS / 2);
+
+  private final Deque<Prefix> toTally = new ArrayDeque<>();
 
   private long weighedMillis = NEVER;
 
@@ -235,6 +242,20 @@ public final class FoundAttacks {
           .map(Map.Entry::getKey)
           .toList()
           .forEach(this::refresh);
+    }
+    tallySomeRenewals();
+  }
+
+  private void tallySomeRenewals() {
+    if (toTally.isEmpty() && queueTallies.isDue(clock.nowMillis())) {
+      toTally.addAll(renewals.keySet());
+    }
+    for (int left = Math.min(toTally.size(), tallies.reviewsPerTick()); left > 0; left--) {
+      Prefix prefix = toTally.remove();
+      Found queued = renewals.get(prefix);
+      if (queued != null && tallies.quorumMillis(prefix, Stance.ATTACK) > queued.quorumMillis) {
+        refresh(prefix);
+      }
     }
   }
 

@@ -44,6 +44,21 @@ class OwedWorkTest {
     assertAllLastUntil(untilMillis);
   }
 
+  @Test
+  void aQueuedRenewalShowsItsNewestEndInTime() {
+    block(RENEWED);
+    post(Kind.ATTACK, RENEWED, 2);
+    story.mesh.run(3_000);
+    long untilMillis = story.mesh.nowMillis() + Rules.DEFAULT.spanMillis();
+
+    post(Kind.ATTACK, RENEWED, 2);
+    story.mesh.run(10_000);
+
+    assertThat(story.honest())
+        .map(node -> lastingUntil(untilMillis, node))
+        .containsOnly((long) RENEWED);
+  }
+
   /** Three clearers need no liar. Two must wait for the logs behind the cut. */
   @ParameterizedTest
   @ValueSource(ints = {2, 3})
