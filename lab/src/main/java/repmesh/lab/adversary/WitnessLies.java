@@ -74,7 +74,7 @@ final class WitnessLies {
     if (page == null) {
       return Bridge.Load.HEARTBEATS;
     }
-    return page.entries().getLast().kind() == Kind.CLEAR ? Bridge.Load.CLEARS : Bridge.Load.ALL;
+    return page.stated().getLast().kind() == Kind.CLEAR ? Bridge.Load.CLEARS : Bridge.Load.ALL;
   }
 
   private byte @Nullable [] changed(int peer, byte[] frame) {

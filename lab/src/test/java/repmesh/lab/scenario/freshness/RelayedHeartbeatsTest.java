@@ -2,12 +2,15 @@ package repmesh.lab.scenario.freshness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.lab.scenario.ScriptedMesh.PROMISED_MILLIS;
+import static repmesh.lab.scenario.ScriptedMesh.freshWithout;
 import static repmesh.lab.scenario.ScriptedMesh.isFresh;
 import static repmesh.lab.scenario.ScriptedMesh.post;
 
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import repmesh.core.gossip.GossipMessage;
@@ -16,10 +19,12 @@ import repmesh.core.log.Heartbeat;
 import repmesh.core.log.Page;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
+import repmesh.core.replication.Outcome;
 import repmesh.core.wire.MessageType;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.Tampering;
 import repmesh.lab.sim.world.SimulatedMachine;
+import repmesh.testing.KnownBug;
 
 /** Promise 4, for a node that only liars reach. They pass on all heartbeats and certificates. */
 class RelayedHeartbeatsTest {
@@ -29,7 +34,8 @@ class RelayedHeartbeatsTest {
   @CsvSource({"1, true", "2, false", "1000, false"})
   void itStaysFreshOnlyIfTheyPassOnEveryPageToo(int oneIn, boolean staysFresh) {
     SimulatedMachine victim = mesh.seat(10);
-    mesh.seats(0, 2).forEach(liar -> passOn(liar, victim, page -> page.number() % oneIn == 0));
+    mesh.seats(0, 2)
+        .forEach(liar -> passOn(liar, victim::equals, (_, page) -> page.number() % oneIn == 0));
     Runnable heal = mesh.separate(List.of(victim), mesh.seats(2, 10));
 
     for (int second = 1; second <= 70; second++) {
@@ -44,22 +50,46 @@ class RelayedHeartbeatsTest {
     assertThat(mesh.await(() -> isFresh(victim), PROMISED_MILLIS)).isTrue();
   }
 
+  /** Each side of 9 seats acknowledges with the liar. The seats that accuse nobody are idle. */
+  @Test
+  @KnownBug("idle-seats-hide-split-quorum")
+  void nobodyIsFreshWithoutAQuorumThatBothSidesAcknowledged() {
+    var nine = ScriptedMesh.started(9);
+    var prefix = Prefix.parse("192.0.2.0/24");
+    passOn(nine.seat(0), _ -> true, (to, page) -> (page.reporter() < 5) == (to.number() < 5));
+    var _ = nine.separate(nine.seats(1, 5), nine.seats(5, 9));
+    List<Outcome> outcomes = post(nine.seats(4, 6), Kind.ATTACK, prefix, 100);
+    nine.await(() -> outcomes.size() == 2, PROMISED_MILLIS);
+    assertThat(outcomes).hasSize(2).allMatch(Outcome.Acknowledged.class::isInstance);
+
+    nine.pass(PROMISED_MILLIS);
+
+    assertThat(freshWithout(nine.seats(1, 9), prefix)).isEmpty();
+  }
+
   private static void passOn(
-      SimulatedMachine liar, SimulatedMachine victim, Predicate<Page> passes) {
+      SimulatedMachine liar,
+      Predicate<SimulatedMachine> isVictim,
+      BiPredicate<SimulatedMachine, Page> isShown) {
     Tampering.tamper(
         liar,
-        (to, message) ->
-            !to.equals(victim)
-                ? message
-                : switch (message) {
-                  case GossipMessage.Relay it -> new GossipMessage.Relay(only(passes, it.items()));
-                  case GossipMessage.Pulled it ->
-                      new GossipMessage.Pulled(it.answered(), only(passes, it.items()));
-                  case GossipMessage.Refilled it ->
-                      new GossipMessage.Refilled(
-                          it.nonce(), it.pages().stream().filter(passes).toList());
-                  default -> message.type() == MessageType.PROOF ? null : message;
-                });
+        (to, message) -> {
+          Predicate<Page> passes = page -> isShown.test(to, page);
+          return !isVictim.test(to)
+              ? message
+              : switch (message) {
+                case GossipMessage.Relay it -> new GossipMessage.Relay(only(passes, it.items()));
+                case GossipMessage.Pulled it ->
+                    new GossipMessage.Pulled(it.answered(), only(passes, it.items()));
+                case GossipMessage.Refilled it ->
+                    new GossipMessage.Refilled(
+                        it.nonce(), it.pages().stream().filter(passes).toList());
+                default ->
+                    message.type() == MessageType.PROOF || message.type() == MessageType.FORWARD
+                        ? null
+                        : message;
+              };
+        });
   }
 
   private static List<Item> only(Predicate<Page> passes, List<Item> items) {
