@@ -46,3 +46,15 @@ But the guess was wrong. An owner usually runs on, unaware of the theft. Let the
 That case is also **the proof that no rule will do where A is W − 1.** Each honest seat sees the same messages at the same times in both cases, and the true page is the older in one and the newer in the other. Only to stop writing at 4 of 7 would end it.
 
 So the scenario asked for the impossible, and is now two. Pages that W seats acknowledged are owed as a 200. Those of exactly A must be at their holders and in every 503's `disputed`, and no forgery may come unmarked.
+
+## Waiting for a final head
+
+Where A is W, a 200 could wait until its page is final. That was timed in `TestMesh` with no rule changed: 30 posts, one at a time, each until its page was final at its author.
+
+| seats that run | over 3 s | over 5 s, and so a 503 |
+|---|--:|--:|
+| 7 of 11 | 30 | 30 |
+| 10 of 16 | 30 | 30 |
+| 11 of 16 | 26 | 18 |
+
+Quicker checkpoints could help the last row only. In the others no head turns final, since that takes A seats besides the author.
