@@ -236,6 +236,7 @@ Those of the third core that are fixed:
 - [retries-spend-the-budget](bugs/retries-spend-the-budget.md)
 - [narrow-detour](bugs/narrow-detour.md)
 - [detours-run-out](bugs/detours-run-out.md)
+- [short-of-cpu](bugs/short-of-cpu.md)
 - [over-rate](bugs/over-rate.md)
 - [heal-stops-writes](bugs/heal-stops-writes.md)
 - [ready-then-503](bugs/ready-then-503.md)

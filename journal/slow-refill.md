@@ -93,3 +93,27 @@ Ten nodes with 34 million verdicts each took 13 s of CPU apiece on the core's an
 By those 0.35 µs or so, 1,000 seats take 30 s and 3,000 take 90 s. Neither size has been run again.
 
 A wrong guess: that a start with all its old pages could only be quicker. After a short outage its logs seemed whole to within 10 s, so a slow node no longer skipped ahead, and pulled up to three times as much.
+
+## The replay's profile
+
+Ten nodes replay 34 million verdicts each, on 2 million prefixes that all become watches. Eight cores give each node 16 s of CPU in the 20 s. All figures are from a VM whose other 24 cores were full, where the same work varies by a quarter.
+
+**The roofline.** A small C program took 8, 16 and 18 ns for overlapped misses in arrays the size of the index, the records and the chunks. That is 1.4 s for the case. A first touch of memory took 2.6 s a GB, which is 1.4 s more.
+
+| part | before, s | after, s | change |
+|---|--:|--:|---|
+| Filing, alone in a process | 5.2 | 4.4 | The loops that load ahead store no references |
+| Tallies, alone in a process | 1.3 | 1.0 | A watch whose live verdicts are all that it has needs no second tally. Queued records are loaded ahead, which gained little |
+| The set of watches, with its share of the collector | about 3.5 | about 1 | Packed arrays that grow by parts, and no object for a watch |
+| A whole node, from its first answer | about 19 | 13.5 to 16 | |
+
+What is left is filing with its first touches at twice the roofline, 2.5 s of the compilers, and much that is small.
+
+| tried | result |
+|---|---|
+| No loading ahead of a chunk's end | 5.4 s against 5.9, but this case's chunks are in order, which real ones are not. Left out |
+| Batches of 256, not 64; the default limits of inlining; one lookup of a record's slab for all its fields | No gain |
+| Two slots of the index compared without a branch | 5.9 s against 5.3 |
+| The compiler's default limits of traps | 3.7 s against 4.3. Left out: a node's flags avoid them for the sake of overloads |
+
+Not tried: filing ranges of prefixes on several threads. It would help a node that has cores to spare, and these have none.

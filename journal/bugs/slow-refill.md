@@ -14,3 +14,10 @@ To tally only after the replay would save some of that, but would put off new bl
 **Test.** `BusyNodesTest`, `SavedPagesTest`, `FileSpoolTest`, and the case `slow-refill`
 
 **Cost.** By arithmetic 4 MB/s of writes and 3 GB at 3,000 seats, where a replay still takes longer than 20 s.
+
+## A cheaper replay
+
+[Filing, tallies and the set of watches](../slow-refill.md#the-replays-profile) now take less, and the rules for fresh are as they were.
+With priority on its eight cores of a full machine, the case took 20.2 s, and a profiled copy of it 20.9. On cores that it shared, earlier forms of the change took 19.6 to 58 s, and the old code 30 to 53. The old code was not run with priority.
+
+**Still open.** That leaves no slack, and the time grows with the evidence.

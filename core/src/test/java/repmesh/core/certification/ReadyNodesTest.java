@@ -11,6 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.replication.Outcome;
 import repmesh.core.testing.TestNode;
+import repmesh.testing.KnownBug;
 
 /** What being ready is worth at the very moment at which a node says so. */
 class ReadyNodesTest {
@@ -37,6 +38,23 @@ class ReadyNodesTest {
     story.mesh.run(5_000);
 
     assertThat(answers.values()).allMatch(it -> it.getFirst() instanceof Outcome.Acknowledged);
+  }
+
+  /** Being ready does not show how much time the holders have to spare. */
+  @ParameterizedTest
+  @ValueSource(ints = {1_000, 1})
+  @KnownBug(value = "fresh-but-cannot-write", cases = "1")
+  void aReadyNodeAcknowledgesThoughTheOthersHaveJustRunShortOfCpu(int signaturesPerSecond) {
+    var story = new Story(10, 1);
+    story.honest().stream().skip(1).forEach(node -> node.checkEachSecond(signaturesPerSecond));
+    story.mesh.run(2_000);
+    TestNode ready = story.mesh.node(0);
+    boolean wasReady = ready.core().unreadyReason() == null;
+
+    List<Outcome> answer = ready.post(null, Story.verdict(Kind.ATTACK, TARGET));
+    story.mesh.run(6_000);
+
+    assertThat(answer.getFirst()).matches(it -> it instanceof Outcome.Acknowledged || !wasReady);
   }
 
   @Test
