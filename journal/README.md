@@ -32,6 +32,7 @@ The core was written three times, and "the third core" is today's. **Start with 
 - [A page key that is quick to check](page-keys.md)
 - [A late node reads before it asks](late-node.md)
 - [A slow node among 3,000](slow-node-at-size.md)
+- [The outages again, on one machine](outages-on-one-machine.md)
 - [A node that starts under load](starting-under-load.md)
 - [Links: dialling, silence and hostile peers](links.md)
 - [Every byte is paid for](cost-of-a-byte.md)
