@@ -11,3 +11,7 @@
 **Test.** `LateLiftsTest.norJustAfterARestart`, `norJustAfterACut`
 
 **Cost.** After a start, a lift that would come within a second is marked too. A node that still fetches its evidence may not know of the clears, and its answer says only `partial`.
+
+## Again, during a refill
+
+A model that checked a record of real processes later saw the mark missing for up to 2 s. The node was fresh on certificates before its refill had brought the clears. [The wait is now certified](absent-node-unmarks-lift.md), so a fresh node holds it.
