@@ -136,6 +136,7 @@ The core was written three times, and "the third core" is today's. **Start with 
 - [The second black-box check of the third core](third-core-second-check.md)
 - [The third black-box check of the third core](third-core-third-check.md)
 - [The final black-box check](final-check.md)
+- [The whole check, begun](whole-check.md)
 - [Stolen keys and lost folders, on the third core](third-core-stolen-keys.md)
 - [Sweeping the third core](third-core-sweeps.md)
 - [New seeds](new-seeds.md)
