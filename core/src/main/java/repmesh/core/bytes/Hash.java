@@ -44,6 +44,19 @@ public record Hash(long a, long b, long c, long d) {
     return out.toBytes();
   }
 
+  /** As the signed bytes of {@link #toBytes} compare. */
+  public int compareBytes(Hash other) {
+    int order = compareBytes(a, other.a);
+    order = order != 0 ? order : compareBytes(b, other.b);
+    order = order != 0 ? order : compareBytes(c, other.c);
+    return order != 0 ? order : compareBytes(d, other.d);
+  }
+
+  private static int compareBytes(long one, long other) {
+    long signs = 0x8080_8080_8080_8080L;
+    return Long.compareUnsigned(one ^ signs, other ^ signs);
+  }
+
   /** A record's own is slow until it is fully compiled. */
   @Override
   public boolean equals(@Nullable Object other) {

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import repmesh.core.evidence.Weights;
 import repmesh.core.log.Heartbeat;
 import repmesh.core.log.Sections;
@@ -207,11 +208,8 @@ final class Ballot {
     Comparator<Voucher> bySize = Comparator.comparingInt(voucher -> bytesOf(voucher.heartbeat));
     List<Voucher> signers =
         seatedIn(roster)
-            .flatMap(all ->
-                all.stream()
-                    .filter(it -> isWithin(findings, backing.in(it.support)))
-                    .min(bySize)
-                    .stream())
+            .map(all -> shortestOf(all, findings, backing))
+            .filter(Objects::nonNull)
             .sorted(bySize)
             .toList();
     int needed = backing.seats(roster);
@@ -225,6 +223,17 @@ final class Ballot {
             .limit(needed)
             .toList();
     return proof.size() == needed ? proof : List.of();
+  }
+
+  private @Nullable Voucher shortestOf(List<Voucher> ofSeat, BitSet findings, Backing backing) {
+    Voucher shortest = null;
+    for (Voucher each : ofSeat) {
+      if ((shortest == null || bytesOf(each.heartbeat) < bytesOf(shortest.heartbeat))
+          && isWithin(findings, backing.in(each.support))) {
+        shortest = each;
+      }
+    }
+    return shortest;
   }
 
   private Stream<List<Voucher>> seatedIn(Roster roster) {

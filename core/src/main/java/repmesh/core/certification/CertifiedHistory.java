@@ -56,6 +56,11 @@ final class CertifiedHistory {
     return known != null && ref.isWithin(known.covered);
   }
 
+  boolean coversAllOf(Claim claim) {
+    Held known = held.get(claim.id());
+    return known != null && known.covered.nextClearBit(0) >= claim.findingCount();
+  }
+
   BitSet lackingOf(ClaimRef ref) {
     var lacking = (BitSet) ref.mask().clone();
     Held known = held.get(ref.id());

@@ -1,6 +1,6 @@
 package repmesh.core.certification;
 
-import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.Hash;
@@ -12,7 +12,18 @@ public record ClaimId(long turnMillis, Hash hash) implements Comparable<ClaimId>
     if (turnMillis != other.turnMillis) {
       return Long.compare(turnMillis, other.turnMillis);
     }
-    return hash.equals(other.hash) ? 0 : Arrays.compare(hash.toBytes(), other.hash.toBytes());
+    return hash.compareBytes(other.hash);
+  }
+
+  /** A record's own is slow until it is fully compiled. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof ClaimId that && turnMillis == that.turnMillis && hash.equals(that.hash);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * Long.hashCode(turnMillis) + hash.hashCode();
   }
 
   static ClaimId read(ByteReader in) {

@@ -26,8 +26,8 @@ import repmesh.core.log.Sections;
  */
 final class ClaimLog {
   /**
-   * A certificate can reach the disk before its claim's ancestors do. So older ones are kept too,
-   * in values that are written in turn.
+   * A certificate can reach the disk though its claim's ancestors fail to. So older ones are kept
+   * too, in values that are written in turn.
    */
   private static final int SLOTS = 3;
 
@@ -38,6 +38,9 @@ final class ClaimLog {
 
   /** A certificate, and what it proved under the roster of its time. */
   record SavedTip(ClaimRef ref, ClaimMessage.Certificate certificate) {}
+
+  /** The values of one slot. Both folders are given the same arrays. */
+  record EncodedTips(long newestMillis, byte[] shared, List<byte[]> others) {}
 
   private final SegmentLog claims;
   private final Disk disk;
@@ -86,30 +89,52 @@ final class ClaimLog {
     claims.append(segmentOf(claim.turnMillis()), claim.bytes());
   }
 
+  /** A saved claim counts only under a saved certificate, so each needs no sync of its own. */
+  void commit() {
+    claims.commit();
+  }
+
   /** As many as fit share the slot's value, and each of the others gets its own. */
-  void saveTips(List<SavedTip> tips, long newestTurnMillis) {
-    // While claims cannot be written, the older slots are the only ones that have their ancestors.
-    if (newestTurnMillis - slotBeganMillis >= Timing.PROMISE_MILLIS && disk.failure() == null) {
-      slotBeganMillis = newestTurnMillis;
-      slot++;
-    }
+  static EncodedTips encode(List<SavedTip> tips, long newestTurnMillis) {
     var fitting = new ArrayList<byte[]>();
-    int left = MOST_SAVED_BYTES;
-    int others = 0;
+    var others = new ArrayList<byte[]>();
+    int fittingBytes = 0;
     for (SavedTip tip : tips) {
-      byte[] encoded = ByteWriter.encode(tip.certificate::write);
-      if (encoded.length <= left) {
-        left -= encoded.length;
+      byte[] encoded = encode(tip.certificate);
+      if (encoded.length <= MOST_SAVED_BYTES - fittingBytes) {
+        fittingBytes += encoded.length;
         fitting.add(encoded);
       } else {
-        disk.save(nameOf(slot, others++), encoded);
+        others.add(encoded);
       }
     }
-    var out = new ByteWriter();
+    byte[] refs = ByteWriter.encode(to -> to.list(tips, (tip, each) -> tip.ref.write(each)));
+    var out = new ByteWriter(2 * Long.BYTES + fittingBytes + refs.length);
     out.number(newestTurnMillis);
     out.list(fitting, (encoded, to) -> to.raw(encoded));
-    out.list(tips, (tip, to) -> tip.ref.write(to));
-    disk.save(nameOf(slot), out.toBytes());
+    out.raw(refs);
+    return new EncodedTips(newestTurnMillis, out.toBytes(), others);
+  }
+
+  private static byte[] encode(ClaimMessage.Certificate certificate) {
+    int votesBytes = certificate.heartbeats().stream().mapToInt(Ballot::bytesOf).sum();
+    var out = new ByteWriter(certificate.claim().bytes().length + votesBytes);
+    certificate.write(out);
+    return out.toBytes();
+  }
+
+  void saveTips(EncodedTips tips) {
+    // While claims cannot be written, the older slots are the only ones that have their ancestors.
+    if (tips.newestMillis - slotBeganMillis >= Timing.PROMISE_MILLIS && disk.failure() == null) {
+      slotBeganMillis = tips.newestMillis;
+      slot++;
+    }
+    commit();
+    int others = 0;
+    for (byte[] other : tips.others) {
+      disk.save(nameOf(slot, others++), other);
+    }
+    disk.save(nameOf(slot), tips.shared);
     while (load(nameOf(slot, others)).length > 0) {
       disk.save(nameOf(slot, others++), new byte[0]);
     }
@@ -125,6 +150,7 @@ final class ClaimLog {
 
   /** Reaches the disk no later than the certificates that are saved after it. */
   void saveInherited(List<ClaimRef> tips) {
+    commit();
     disk.save(INHERITED, ByteWriter.encode(out -> out.list(tips, ClaimRef::write)));
   }
 

@@ -51,6 +51,7 @@ final class CountedClaims {
     var stillUneven = new TreeMap<ClaimId, Long>();
     ballots
         .raisedSince(nowMillis - LISTED_MILLIS)
+        .filter(ballot -> !history.coversAllOf(ballot.claim()))
         .forEach(ballot -> {
           ClaimId id = ballot.claim().id();
           long ageMillis = nowMillis - id.turnMillis();

@@ -47,6 +47,7 @@ final class SavedHistory {
       }
     }
     ofData.values().forEach(visitor.andThen(besideKey::append));
+    inBoth(ClaimLog::commit);
   }
 
   /** Newest first. */
@@ -116,7 +117,8 @@ final class SavedHistory {
   }
 
   void saveTips(List<ClaimLog.SavedTip> tips, long newestTurnMillis) {
-    inBoth(log -> log.saveTips(tips, newestTurnMillis));
+    ClaimLog.EncodedTips encoded = ClaimLog.encode(tips, newestTurnMillis);
+    inBoth(log -> log.saveTips(encoded));
   }
 
   List<ClaimRef> loadInherited() {

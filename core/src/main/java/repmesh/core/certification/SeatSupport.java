@@ -67,6 +67,9 @@ record SeatSupport(BitSet vouched, BitSet counted, BitSet named, BitSet whole) {
     if (some.isEmpty() || others.isEmpty()) {
       return some;
     }
+    if (some.equals(others)) {
+      return NONE.vouched;
+    }
     var rest = (BitSet) some.clone();
     rest.andNot(others);
     return rest;

@@ -190,6 +190,10 @@ public final class Credibility {
     return hasMore || isExpiring;
   }
 
+  long sparseRounds() {
+    return estimator == null ? 0 : estimator.sparseRounds();
+  }
+
   /** Every confirmation heard by this time has been scored, or NEVER. Evidence waits for it. */
   public long scoredUntilMillis() {
     return estimator == null ? NEVER : estimator.scoredUntilMillis();

@@ -191,6 +191,10 @@ final class Estimator {
     return opinions.queued();
   }
 
+  long sparseRounds() {
+    return sparseRights.rounds();
+  }
+
   Seats seats() {
     return seats;
   }

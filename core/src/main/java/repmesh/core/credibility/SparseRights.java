@@ -56,6 +56,10 @@ final class SparseRights {
   private @Nullable Prefix next;
   private BitSet debtors = new BitSet();
   private boolean isOutdated;
+  private boolean hasNewDebtor;
+  private long newestDebtorMillis;
+  private long roundDueMillis;
+  private long rounds;
   private long work;
 
   SparseRights(ConfirmationTable table, EvidenceStore evidence, Outcomes outcomes, Ledger ledger) {
@@ -70,8 +74,12 @@ final class SparseRights {
   }
 
   void countFor(BitSet seats) {
-    isOutdated |= seats.stream().anyMatch(seat -> !debtors.get(seat));
+    hasNewDebtor |= seats.stream().anyMatch(seat -> !debtors.get(seat));
     debtors = seats;
+  }
+
+  long rounds() {
+    return rounds;
   }
 
   boolean isCounting() {
@@ -80,9 +88,8 @@ final class SparseRights {
 
   /** Tells whether there is more to do now. An urgent pass does not wait for its budget. */
   boolean step(Seats seats, boolean isUrgent, long nowMillis) {
-    if (!isCounting() && isOutdated) {
-      isOutdated = false;
-      waiting.or(debtors);
+    if (!isCounting() && (hasNewDebtor || (isOutdated && nowMillis >= roundDueMillis))) {
+      beginRound(nowMillis);
     }
     long allowed = isUrgent ? WorkBudget.PER_STEP : budget.forStep(nowMillis);
     for (work = 0; work < allowed && isCounting(); ) {
@@ -99,6 +106,19 @@ final class SparseRights {
     }
     budget.spend(isUrgent ? 0 : work);
     return work >= WorkBudget.PER_STEP;
+  }
+
+  /**
+   * A busy table is always outdated, and a liar stays a debtor. So rounds come further apart the
+   * longer the newest debtor has been one.
+   */
+  private void beginRound(long nowMillis) {
+    newestDebtorMillis = hasNewDebtor ? nowMillis : newestDebtorMillis;
+    roundDueMillis = nowMillis + Math.min(Slots.MILLIS, (nowMillis - newestDebtorMillis) / 4);
+    rounds++;
+    hasNewDebtor = false;
+    isOutdated = false;
+    waiting.or(debtors);
   }
 
   private void beginPass() {

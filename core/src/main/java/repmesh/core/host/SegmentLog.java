@@ -8,8 +8,14 @@ import java.util.function.Consumer;
  * ever returned damaged.
  */
 public interface SegmentLog {
-  /** Adds a record to any segment. It is synced in the background, at once. */
+  /** Adds a record to any segment. It may stay in memory until the next {@link #commit}. */
   void append(long segment, byte[] record);
+
+  /**
+   * Syncs the records so far, in the background. Unless that fails, they are durable before any
+   * value that is saved later in the same folder.
+   */
+  default void commit() {}
 
   /** Visits the segments from the lowest, each in the order of its records. Only at a start. */
   void replay(Consumer<byte[]> visitor);

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.credibility.ConfirmedQuorums;
 import repmesh.core.credibility.LateOutcome;
 import repmesh.core.host.Disk;
+import repmesh.core.host.Timing;
 import repmesh.core.log.Page;
 import repmesh.core.log.PageIndex;
 import repmesh.core.log.PrefixScan;
@@ -26,10 +27,15 @@ import repmesh.core.time.MeshClock;
 
 /**
  * Searches every seat's pages on this disk, whether as a witness, a keeper or their author. One
- * pass serves all the outcomes that came while the pass before was under way.
+ * pass serves all the outcomes that came since the pass before began.
  */
 final class DiskSearch {
   private static final int BYTES_PER_TICK = 1 << 20;
+
+  /** Each pass reads the end of every log again, which has no index yet. So it rests afterwards. */
+  private static final int BYTES_PER_RESTED_MILLI = 128;
+
+  private static final long LONGEST_REST_MILLIS = 2 * Timing.PROMISE_MILLIS;
 
   /** A stretch of time, and the prefixes of the outcomes within it. */
   private record Stretch(long fromMillis, long toMillis, Set<Prefix> prefixes) {}
@@ -53,6 +59,9 @@ final class DiskSearch {
 
   /** The pass is for all the outcomes that the node had by this time. */
   private long passMillis = NEVER;
+
+  private long passBytes;
+  private long restUntilUptimeMillis;
 
   DiskSearch(
       Disk disk,
@@ -105,11 +114,18 @@ final class DiskSearch {
    */
   void tick(boolean wasRepaired) {
     if (stretches.isEmpty()) {
+      if (!waiting.isEmpty() && clock.uptimeMillis() < restUntilUptimeMillis) {
+        return;
+      }
       passMillis = clock.nowMillis();
+      passBytes = 0;
       plan();
     }
-    for (long bytes = 0; bytes < BYTES_PER_TICK && !stretches.isEmpty() && !disk.mayHidePages(); ) {
-      bytes += step(stretches.element());
+    long mostBytes = passBytes + BYTES_PER_TICK;
+    while (passBytes < mostBytes && !stretches.isEmpty() && !disk.mayHidePages()) {
+      passBytes += step(stretches.element());
+      restUntilUptimeMillis =
+          clock.uptimeMillis() + Math.min(LONGEST_REST_MILLIS, passBytes / BYTES_PER_RESTED_MILLI);
     }
     if (stretches.isEmpty()) {
       list.searchedUntil(wasRepaired ? passMillis : NEVER);

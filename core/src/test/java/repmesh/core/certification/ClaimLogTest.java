@@ -75,14 +75,15 @@ class ClaimLogTest {
     Heartbeat heartbeat = heartbeat(new byte[4_600]);
     new ClaimLog(folder, folder)
         .saveTips(
-            LongStream.range(0, tips)
-                .mapToObj(age -> Claim.of(0, tips - age, 0, List.of(), List.of()))
-                .map(claim ->
-                    new ClaimLog.SavedTip(
-                        ref(claim, 1),
-                        new Certificate(claim, Collections.nCopies(signers, heartbeat))))
-                .toList(),
-            tips);
+            ClaimLog.encode(
+                LongStream.range(0, tips)
+                    .mapToObj(age -> Claim.of(0, tips - age, 0, List.of(), List.of()))
+                    .map(claim ->
+                        new ClaimLog.SavedTip(
+                            ref(claim, 1),
+                            new Certificate(claim, Collections.nCopies(signers, heartbeat))))
+                    .toList(),
+                tips));
     return new ClaimLog(folder, folder)
         .loadTips().stream().map(each -> each.certificate().claim().turnMillis()).toList();
   }

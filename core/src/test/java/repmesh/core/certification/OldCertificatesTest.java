@@ -27,7 +27,7 @@ class OldCertificatesTest {
     story.mesh.nodes().forEach(TestNode::kill);
     TestNode keeper = story.mesh.node(0);
     var tip = new ClaimLog.SavedTip(Liar.all(claim), new ClaimMessage.Certificate(claim, votes));
-    new ClaimLog(keeper.data(), keeper.data()).saveTips(List.of(tip), nowMillis);
+    new ClaimLog(keeper.data(), keeper.data()).saveTips(ClaimLog.encode(List.of(tip), nowMillis));
     story.mesh.node(1).data().wipe();
     story.mesh.run(60_000);
 

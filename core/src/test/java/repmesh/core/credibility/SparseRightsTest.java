@@ -59,6 +59,25 @@ class SparseRightsTest {
   }
 
   @Test
+  void anOldDebtorIsCountedOnceInTenSecondsAndANewOneAtOnce() {
+    node.tell(0, ATTACK, 0, 270);
+    confirm(2, 100, CONFIRM_BENIGN, 0, 270);
+    node.passSeconds(60);
+    long before = node.credibility().sparseRounds();
+
+    for (int second = 0; second < 32; second++) {
+      confirm(2, 100, CONFIRM_ATTACK, 1_000 + second, 1);
+      node.passSeconds(1);
+    }
+    assertThat(node.credibility().sparseRounds() - before).isEqualTo(4);
+
+    node.tell(1, ATTACK, 2_000, 270);
+    confirm(2, 100, CONFIRM_BENIGN, 2_000, 270);
+    node.passSeconds(7);
+    assertThat(node.credibility().sparseRounds() - before).isGreaterThan(4);
+  }
+
+  @Test
   void aRightVerdictCountsOnceHoweverOftenItIsRepeatedOrConfirmed() {
     for (int slot = 0; slot < 5; slot++) {
       node.tell(0, ATTACK, 0, 1_150);

@@ -74,6 +74,29 @@ class LateOutcomesTest {
   }
 
   @Test
+  void outcomesThatTrickleInShareTheirSearches() {
+    for (int page = 0; page < 200; page++) {
+      for (int seat = 0; seat < 6; seat++) {
+        mesh.node(seat)
+            .post(
+                null, new Entry(Kind.ATTACK, prefix(1_000 + 6 * page + seat), Category.OTHER, 50));
+      }
+      mesh.run(100);
+    }
+    mesh.run(20_000);
+    long readsBefore = mesh.node(3).data().pageReads();
+
+    for (int outcome = 0; outcome < 15; outcome++) {
+      publish(false, outcome, outcome + 1);
+      mesh.run(1_000);
+    }
+    long publishedMillis = mesh.nowMillis();
+    mesh.awaitAll(25_000, node -> node.core().outcomes().searchedMillis() >= publishedMillis);
+
+    assertThat(mesh.node(3).data().pageReads() - readsBefore).isBetween(1_200L, 9_000L);
+  }
+
+  @Test
   void aSearchIsNotDoneBeforeTheDiskCanBeRead() {
     post(0, Kind.ATTACK, 0, 60);
     post(0, Kind.ATTACK, 100, 101);

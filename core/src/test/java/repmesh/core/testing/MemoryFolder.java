@@ -51,10 +51,12 @@ public final class MemoryFolder implements Disk, Shelf, SegmentLog {
 
   private final Consumer<Runnable> afterSync;
   private final Deque<Consumer<Content>> unsynced = new ArrayDeque<>();
+  private final List<Map.Entry<Long, byte[]>> uncommitted = new ArrayList<>();
   private Content visible = Content.empty();
   private Content durable = Content.empty();
   private final Map<Integer, Long> archivedThrough = new TreeMap<>();
   private long writes;
+  private long pageReads;
   private @Nullable String failure;
   private boolean isUnreadable;
   private boolean isSlow;
@@ -91,6 +93,10 @@ public final class MemoryFolder implements Disk, Shelf, SegmentLog {
   /** From now on it shows no page, as a disk whose files cannot be opened. */
   public void makeUnreadable() {
     isUnreadable = true;
+  }
+
+  public long pageReads() {
+    return pageReads;
   }
 
   public void makeReadable() {
@@ -203,6 +209,7 @@ public final class MemoryFolder implements Disk, Shelf, SegmentLog {
 
   @Override
   public byte @Nullable [] get(int reporter, long number) {
+    pageReads++;
     return isUnreadable ? null : visible.pages.get(new Place(reporter, number));
   }
 
@@ -219,7 +226,7 @@ public final class MemoryFolder implements Disk, Shelf, SegmentLog {
   @Override
   public long firstMissing(int reporter, long from) {
     long number = Math.max(from, archivedThrough.getOrDefault(reporter, 0L) + 1);
-    while (get(reporter, number) != null) {
+    while (!isUnreadable && visible.pages.containsKey(new Place(reporter, number))) {
       number++;
     }
     return number;
@@ -227,13 +234,22 @@ public final class MemoryFolder implements Disk, Shelf, SegmentLog {
 
   @Override
   public void append(long segment, byte[] record) {
-    var place = new Place(segment, writes);
-    write(content -> content.records.put(place, record));
+    uncommitted.add(Map.entry(segment, record));
+  }
+
+  @Override
+  public void commit() {
+    for (Map.Entry<Long, byte[]> record : uncommitted) {
+      var place = new Place(record.getKey(), writes);
+      write(content -> content.records.put(place, record.getValue()));
+    }
+    uncommitted.clear();
     sync(() -> {});
   }
 
   @Override
   public void replay(Consumer<byte[]> visitor) {
+    uncommitted.clear();
     List.copyOf(visible.records.values()).forEach(visitor);
   }
 

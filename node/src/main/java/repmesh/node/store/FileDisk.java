@@ -80,7 +80,8 @@ public final class FileDisk implements Disk, AutoCloseable {
     try {
       StoreFolder store = StoreFolder.in(dataDir, drive);
       var disk = new FileDisk(dataDir, lock, store, sizes, coreThread, reads);
-      disk.threads.execute(() -> disk.journal.commitUntilStopped(disk::callBackIfDue));
+      disk.threads.execute(() ->
+          disk.journal.commitUntilStopped(disk.segments::awaitCommitted, disk::callBackIfDue));
       return disk;
     } catch (IOException e) {
       lock.close();

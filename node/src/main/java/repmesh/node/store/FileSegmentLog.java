@@ -15,6 +15,7 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.host.SegmentLog;
 import repmesh.node.logbook.Logbook;
 
-/** A file for each segment. What comes during one sync shares the next. */
+/** A file for each segment. All that comes between two commits shares one sync. */
 final class FileSegmentLog implements SegmentLog, AutoCloseable {
   private static final Logbook LOG = Logbook.of(FileSegmentLog.class);
   private static final String SUFFIX = ".segment";
@@ -32,6 +33,9 @@ final class FileSegmentLog implements SegmentLog, AutoCloseable {
 
   /** Past this a slow disk loses records, which the node fetches again after its next start. */
   private static final long MAX_WAITING_BYTES = 64 << 20;
+
+  /** So much is written without a commit, as when a node catches up. */
+  private static final long BATCH_BYTES = 1 << 20;
 
   private final StoreFolder store;
   private final Path folder;
@@ -42,6 +46,7 @@ final class FileSegmentLog implements SegmentLog, AutoCloseable {
   private long waitingBytes;
   private long dropBefore;
   private boolean isWriteQueued;
+  private volatile CompletableFuture<?> lastWrite = CompletableFuture.completedFuture(true);
   private volatile @Nullable String failure;
 
   FileSegmentLog(StoreFolder store) {
@@ -59,7 +64,21 @@ final class FileSegmentLog implements SegmentLog, AutoCloseable {
     }
     waitingBytes += item.size();
     waiting.computeIfAbsent(segment, _ -> new ArrayList<>()).add(item);
-    queueWrite();
+    if (waitingBytes >= BATCH_BYTES) {
+      queueWrite();
+    }
+  }
+
+  @Override
+  public synchronized void commit() {
+    if (!waiting.isEmpty()) {
+      queueWrite();
+    }
+  }
+
+  /** Returns once the writes of all commits so far have ended, well or not. */
+  void awaitCommitted() {
+    var _ = lastWrite.join();
   }
 
   @Override
@@ -99,9 +118,7 @@ final class FileSegmentLog implements SegmentLog, AutoCloseable {
   @Override
   public void close() {
     synchronized (this) {
-      if (!waiting.isEmpty()) {
-        queueWrite();
-      }
+      commit();
       writer.shutdown();
     }
     try {
@@ -114,7 +131,7 @@ final class FileSegmentLog implements SegmentLog, AutoCloseable {
   private void queueWrite() {
     if (!isWriteQueued && !writer.isShutdown()) {
       isWriteQueued = true;
-      writer.execute(this::writeWaiting);
+      lastWrite = CompletableFuture.runAsync(this::writeWaiting, writer);
     }
   }
 

@@ -231,10 +231,14 @@ final class Journal {
     }
   }
 
-  /** The committing thread's whole life. Calls {@code committed} after each success. */
-  void commitUntilStopped(Runnable committed) {
+  /**
+   * The committing thread's whole life. Calls {@code prepare} before it writes a batch, and {@code
+   * committed} after each success.
+   */
+  void commitUntilStopped(Runnable prepare, Runnable committed) {
     for (Batch batch; (batch = nextBatch()) != null; ) {
       try {
+        prepare.run();
         long liveBytes = finish(batch, files.append(batch.items));
         committed.run();
         files.closeAt(sizes.journalBytes() + 2 * liveBytes);

@@ -8,6 +8,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.LockSupport;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -66,6 +69,7 @@ class FileSegmentLogTest {
     try (var log = new FileSegmentLog(StoreFolder.in(folder, drive))) {
       drive.full = true;
       log.append(1, new byte[] {1});
+      log.commit();
       Awaitility.await().until(() -> log.failure() != null);
 
       drive.full = false;
@@ -74,6 +78,36 @@ class FileSegmentLogTest {
       Awaitility.await().until(() -> log.failure() == null);
       assertThat(replay()).containsExactly(1);
     }
+  }
+
+  @Test
+  void recordsShareOneSyncWhichComesBeforeThatOfALaterValue() throws IOException {
+    var synced = new CopyOnWriteArrayList<String>();
+    var drive =
+        new Drive() {
+          @Override
+          void sync(Path path, FileChannel file) {
+            String name = path.getFileName().toString();
+            LockSupport.parkNanos(name.endsWith(".segment") ? 50_000_000 : 0);
+            synced.add(name);
+          }
+        };
+    try (var disk = FileDisk.openWithoutChores(folder, Runnable::run, Sizes.REAL, drive)) {
+      synced.clear();
+      for (byte record = 0; record < 3; record++) {
+        disk.segments().append(1, new byte[] {record});
+        if (record == 2) {
+          disk.segments().commit();
+        }
+        var done = new CompletableFuture<Boolean>();
+        disk.save("value", new byte[] {record});
+        disk.sync(() -> done.complete(true));
+        assertThat(done.join()).isTrue();
+      }
+    }
+
+    assertThat(synced).containsExactly("1.journal", "1.journal", "1.segment", "1.journal");
+    assertThat(replay()).containsExactly(0, 1, 2);
   }
 
   private List<Integer> replay() throws IOException {
