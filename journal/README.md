@@ -128,7 +128,7 @@ The core was written three times, and "the third core" is today's. **Start with 
 - [Replacing a policy key](policy-renewals.md): why a renewal is a copy that keeps its entry's place
 - [Requests that take long](long-requests.md): steps on the core, a worker for the rest, and lines that drop who has left.
 - [Late and partial certificates](late-certificates.md): a model of the drips, the cures that failed, and the rules that the code has.
-- [What the newest fixes cost](cost-since-32a8cf83.md): the rig at 3,000 seats, against `32a8cf83`.
+- [What the newest fixes cost](cost-since-32a8cf83.md): the rig at 3,000 seats and 100 real nodes, against `32a8cf83`.
 
 ## Checks and their results
 

@@ -30,3 +30,52 @@ The same command and machine, later. Every run kept every promise. Only the end 
 | MB/s in | 5.7; 6.0; 5.9 | 7.9; 8.3; 8.0 |
 | messages a second, in | 1,002; 1,121; 1,123 | 2,761; 2,748; 2,756 |
 | GiB of disk a day | too little to show in 15 s | 190; 210; 198 |
+
+## A hundred real nodes
+
+`./repmesh bench steady --nodes 100 --warmup 60 --seconds 20 --json` on 32 idle cores, three runs each in turn. Each pair of rows had a machine of its own. **The fixes have broken the 10 s here, and the changes below only make that milder.**
+
+| commit | p99 to `block`, ms | p99 to acknowledged, ms | CPU, s | promises |
+|---|---|---|---|---|
+| `32a8cf83` | 2,071; 1,771; 1,517 | 1,441; 1,186; 1,020 | 3,351; 3,177; 3,073 | |
+| `8e471e1d` | 18,135; 7,492; 7,130 | 25,818; 10,735; 9,845 | 4,182; 3,800; 3,821 | 1,045 late blocks in the first |
+| `32a8cf83` | 3,244; 2,130; 1,280 | 2,272; 1,273; 896 | 3,452; 3,093; 2,885 | kept |
+| with the first two changes | 8,484; 5,431; 4,189 | 8,420; 3,556; 2,808 | 3,813; 3,649; 3,472 | 6 late or missing lifts in the first |
+| `32a8cf83` | 1,864; 1,443; 1,458 | 1,266; 1,008; 983 | 3,394; 3,026; 3,048 | kept |
+| with all | 4,279; 9,840; 3,792 | 2,866; 11,197; 2,533 | 3,527; 3,952; 3,474 | 12 late blocks in the second |
+
+Only the first breach of those two runs was kept. The later commits have other fixes too, so the table gives no change's own gain. These figures do, from smaller runs:
+
+| change | by itself |
+|---|---|
+| [Claims are synced with their certificates](bugs/certificates-cost-twice.md) | Their threads take 0.0006 core for both folders, against 0.003 for one at `32a8cf83` |
+| [Sparse rights rest](bugs/sparse-rights-never-rest.md) | 4 rounds for 32. They took 6% of the core's thread in the rig |
+| [The search for outcomes rests](bugs/searches-back-to-back.md) | 7,534 pages read for 18,820. It took 11% of that thread in a late mesh of 16 |
+| Certificates are encoded once | One encoding for two. Saving them took over 7% of that thread there |
+| Ids are compared by hand | That took 7% of a simulated late mesh of 32. Not measured apart afterwards |
+
+### Where the rest goes
+
+The old code left 1 to 6 of the 32 cores idle, and the rig shows a node that is on time taking about 15% more CPU since. So the machine fills, and lateness then costs more than it did. For a node in the last pair of rows:
+
+| | `32a8cf83` | now |
+|---|---|---|
+| the core's thread, thousandths of a core | 160 to 178 | 192 to 197 |
+| the collector's threads | 11 to 15 | 20 to 22 |
+| messages in, a second | 330 to 380 | 229 to 272 |
+| kB/s in | 387 to 439 | 621 to 638 |
+| MB/s written | 0.4 | 1.6 |
+
+Fewer messages carry more bytes. Whole cores in simulated time show why. Under this traffic, with 32 seats and 500 ms on each link, a heartbeat had 580 to 680 bytes and named 5 to 7 claims. Now it has 1,230 to 1,290, and names 10 to 13.
+Seats differ on a few debts in a claim, so it is not endorsed whole and waits for the counts. It is then overdue, and volunteers claim it again. Every node saves a certificate for each claim that it names.
+
+| tried or suspected | outcome |
+|---|---|
+| The disk: syncs rose from 17 to 24 a second | A wrong guess. The cores were full, and nothing waited for the disk |
+| Signatures took twice as long in one profile | It did not repeat |
+| Resent pages | Under 0.1 a second at the sampled nodes |
+| Volunteers wait for 3 or 4 lags, not 2 | At 24 seats, 115 and 93 claims in 20 s, for 125. Not kept: liars' turns would delay blocks more |
+| A slow mesh has fewer volunteers | 101 claims. Not kept, for the same reason |
+| Debts go into only some claims, so that the others are endorsed whole | Not built. It is the likeliest cure |
+
+The run with 12 late blocks was the only one in which nodes were seen reading each other's finds, as after the outcomes of each tenth minute. That may be what tipped it, and was not traced.
