@@ -113,6 +113,7 @@ The core was written three times, and "the third core" is today's. **Start with 
 
 - [The checker](checker.md)
 - [Making the judges as strict as the promises](stricter-judges.md)
+- [A long record on default settings](long-record.md)
 - [The third core in the simulator](third-core-simulator.md)
 - [Making the simulator find what outsiders found](simulated-episodes.md)
 - [Fuzzing](fuzzing.md)

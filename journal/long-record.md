@@ -1,0 +1,31 @@
+# A long record on default settings
+
+A model that wrote none of the code recorded every request and answer at `497b4549`. It extended the load and checker of `lab/cases/record` to 112 rules, which touch 112 of the 229 promises that were listed then.
+
+| seats | load | life, hold | entries | 200s |
+|--:|--:|---|--:|--:|
+| 10 | 80 min | default | 1,339,729 | 69,233 |
+| 7 | 17 min | 40 s, 150 s | 97,770 | 12,420 |
+| 20 | 9 min | 90 s, 200 s | 63,485 | 11,261 |
+| 6 | 18 min | 24 s, 40 s | 68,101 | 15,929 |
+
+The long run had 124 power cuts, 46 kills and stops, 23 wipes, 14 old disks, 29 pauses, 47 cuts, bad disks, lossy links, wrong clocks and two new keys. All nodes were down for 660 s, just after renewals, clears and new quorums.
+
+## What it found
+
+No acknowledged entry was lost, altered or logged twice. In the records no fresh node lacked a due block, or showed a false, lifted or expired one. But fresh answers were wrong in other ways, and two directed scripts gave a wrong block.
+
+| bug | how it was found |
+|---|---|
+| [wipe-restates-acknowledged](bugs/wipe-restates-acknowledged.md) | by reading; the record had it as too high a support |
+| [wipe-forgets-unanswered](bugs/wipe-forgets-unanswered.md) | by reading |
+| fresh-with-old-until, restart-unmarks-waiting-lift | in the long record |
+| past-watch-rounds-away | in a short one |
+
+## What it does not show
+
+- The cores were 93% busy, so it says little about times. The checker flagged 266 of 38,920 posts for a 503, and 945 of 120,131 answers for `stale`. Those were not traced one by one, nor were a bouncer's deletes during a restart of all with a lease of 40 s.
+- The tester loosened five rules after tracing their flags. For one, `why --at` may say `unknown` for the minutes before a power cut, since that history is never synced.
+- Of 40 planted violations the checker found 37, and the rest once they were planted where its rules apply.
+- It had no sensors, real firewalls, guests, added or retired seats, archives, late outcomes, upgrades or hostile peers.
+- It has not been repeated since these bugs were fixed.
