@@ -42,3 +42,10 @@ A sensor sees only its records. If an attacker and an innocent give the same one
 | xff-escape | A CDN forwards an attack, or the attacker writes the header | Accuse nobody, and say so. A verdict of 0.15 would not block the attacker either, and would accuse every CDN. `--no-other-proxies` gives the missing fact |
 | xff-overwrite-raw-rule | A host attacks, or Suricata has put its address in place of the sender's, and written no header | Accuse, since the manual forbids that mode. Learning the mode from earlier alerts fails both ways: a framer avoids them, and an attacker fakes one by naming itself |
 | shuffled-connect-scan | A scanner tries random hosts and high ports, or a client tries peers that have left. Peers behind a carrier's NAT share hosts, and some clients keep one source port | Accuse nobody |
+
+Two of the other choices were built, and taken out again:
+
+| bug | built | result |
+|---|---|---|
+| forged-scan | Verdicts that forged packets can cause are capped at 0.15 | In `bench carrier-day --seed 2`, a tap blocked 30 of 180 attackers, all guessers. Routers' flows blocked none |
+| xff-escape | An alert with a forwarding header gives 0.15 | Its test passes, but 0.15 at every seat is under the threshold, so the attacker is still never blocked. Eight tests of the promise that a CDN is spared failed |

@@ -79,6 +79,7 @@ public final class SensorPipeline {
     // They may have been removed. So wider ones wait for the node, and then drop what is held.
     spared = outlet.spared().stream().filter(networks::isPartOfAPrefix).toList();
     detectors.spare(spared);
+    detectors.recallSpared(outlet.sparedLately());
     try (var follower =
         new NodeFollower(
             node, secondLook, detectors.suspicions(), detectors.vouching(), detectors::spare)) {
@@ -151,6 +152,9 @@ public final class SensorPipeline {
       sparedUntilMillis = policySource.allowedUntilMillis();
       outlet.release(
           allowed, sparedUntilMillis, new Allowlist(List.copyOf(news)), System.currentTimeMillis());
+      if (isHolding) {
+        detectors.forgetTold(new Allowlist(List.copyOf(news)));
+      }
       spared = allowed;
     }
     isHolding = allowed == null;

@@ -366,6 +366,47 @@ class SensorPipelineTest {
     assertThat(node.logged().toString()).contains("198.51.100.0/24");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aScanThatWasSparedDoesNotMuteTheNext(boolean restarts) throws Exception {
+    node.answerPolicyWith(restarts ? 200 : 503, "198.51.100.0/24");
+    append(probes("198.51.100.77", 0, 25) + probes("198.18.7.77", 0, 25));
+    if (restarts) {
+      run();
+      node.answerPolicyWith(200);
+      run();
+      append(probes("198.51.100.78", 100, 25));
+      run();
+    } else {
+      try (var threads = Executors.newSingleThreadExecutor();
+          var outbox = new DurableOutbox(node.api(), folder.resolve("state"), _ -> {})) {
+        var pipeline = new SensorPipeline(Networks.usual(), outbox, _ -> {});
+        var source =
+            new RecordSource.Log(
+                Format.FLOWS, LineSource.open(log(), oldDir, true, false, null, _ -> {}));
+        var _ = threads.submit(() -> pipeline.run(source, node.api(), false));
+        try {
+          await()
+              .ignoreExceptions()
+              .until(() -> Files.readString(folder.resolve("state")).contains("198.18.7.0/24"));
+          node.answerPolicyWith(200, "198.51.100.0/24");
+          await().until(() -> node.logged().size() == 1);
+          node.answerPolicyWith(200);
+          long before = policyPolls();
+          await().until(() -> policyPolls() >= before + 2);
+          append(probes("198.51.100.78", 100, 25) + probes("192.0.2.77", 0, 25));
+          await().until(() -> node.logged().toString().contains("192.0.2.0/24"));
+        } finally {
+          pipeline.stop();
+          threads.close();
+        }
+      }
+    }
+    assertThat(node.logged().toString())
+        .containsOnlyOnce("198.51.100.0/24")
+        .containsOnlyOnce("198.18.7.0/24");
+  }
+
   private long policyPolls() {
     return node.requests().stream().filter(next -> next.path().startsWith("/v1/policy")).count();
   }

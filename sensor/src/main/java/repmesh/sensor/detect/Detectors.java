@@ -79,6 +79,16 @@ public final class Detectors {
     networks = configured.withPartners(partners);
   }
 
+  /** An earlier run spared those, so what the log shows of them may not have been told. */
+  public void recallSpared(List<Prefix> partners) {
+    told.recallSpared(new Allowlist(partners));
+  }
+
+  /** The verdicts on those networks were dropped, so the next is news. */
+  public void forgetTold(Allowlist partners) {
+    told.forget(partners);
+  }
+
   public SecondLook secondLook() {
     return secondLook;
   }

@@ -2,11 +2,13 @@ package repmesh.sensor.detect;
 
 import static repmesh.sensor.detect.SensorSalt.SALT;
 
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.MalformedException;
+import repmesh.core.decision.state.Allowlist;
 import repmesh.core.log.entry.Category;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
@@ -37,6 +39,7 @@ final class RecentReports {
 
   private final int capacity;
   private final Runnable overflowed;
+  private Allowlist sparedEarlier = new Allowlist(List.of());
 
   /** {@code overflowed} runs whenever something is forgotten before its renewal is due. */
   RecentReports(int capacity, Runnable overflowed) {
@@ -66,6 +69,9 @@ final class RecentReports {
    */
   void assume(Detection finding) {
     Said known = said.get(finding.subject());
+    if (known == null && overlaps(sparedEarlier, finding.subject())) {
+      return;
+    }
     long earlierMillis = known == null ? NEVER : known.earlierMillis();
     Said before = known == null || known.confidence() == UNKNOWN ? null : known;
     long firstMillis = before == null ? finding.atMillis() : before.atMillis();
@@ -79,6 +85,23 @@ final class RecentReports {
     put(
         finding.subject(),
         new Said(confidence, Math.min(atMillis, finding.atMillis()), earlierMillis));
+  }
+
+  /** An earlier run may have had no findings there. */
+  void recallSpared(Allowlist networks) {
+    sparedEarlier = networks;
+  }
+
+  /** The accusations there were dropped before they went out. */
+  void forget(Allowlist networks) {
+    if (!networks.isEmpty()) {
+      said.keySet()
+          .removeIf(subject -> subject.kind() == Kind.ATTACK && overlaps(networks, subject));
+    }
+  }
+
+  private static boolean overlaps(Allowlist networks, Subject subject) {
+    return !networks.subtractFrom(subject.prefix()).equals(List.of(subject.prefix()));
   }
 
   void recall(Stream<Map.Entry<String, Long>> times) {

@@ -7,6 +7,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.ListIterator;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
@@ -127,6 +128,13 @@ public final class DurableOutbox implements Outlet {
   }
 
   @Override
+  public List<Prefix> sparedLately() {
+    return Stream.concat(
+            spared.stream(), sparedUntilMillis.keySet().stream().map(Prefix::parseAnyLength))
+        .toList();
+  }
+
+  @Override
   public void holdForPolicy() {
     awaitsPolicy = true;
   }
@@ -136,8 +144,14 @@ public final class DurableOutbox implements Outlet {
       List<Prefix> allowed, Map<String, Long> untilMillis, Allowlist news, long nowMillis)
       throws IOException {
     this.allowed = new Allowlist(allowed);
-    isUnsaved |= !allowed.equals(spared) || !untilMillis.equals(sparedUntilMillis);
-    sparedUntilMillis = untilMillis;
+    // The next run reads again what an allow has spared, so its end is kept for that long.
+    var ends = new TreeMap<>(sparedUntilMillis);
+    spared.forEach(network -> ends.put(network.toString(), nowMillis));
+    allowed.forEach(network -> ends.remove(network.toString()));
+    ends.values().removeIf(end -> end < nowMillis - 2 * Detectors.WINDOW_MILLIS);
+    ends.putAll(untilMillis);
+    isUnsaved |= !allowed.equals(spared) || !ends.equals(sparedUntilMillis);
+    sparedUntilMillis = ends;
     spared = allowed;
     if (!awaitsPolicy) {
       return;

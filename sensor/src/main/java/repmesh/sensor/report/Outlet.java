@@ -57,4 +57,9 @@ public interface Outlet extends Closeable {
 
   /** How many never will. */
   long dropped();
+
+  /** The saved allows, with those that have ended of late. */
+  default List<Prefix> sparedLately() {
+    return List.of();
+  }
 }
