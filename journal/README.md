@@ -240,6 +240,7 @@ Those of the third core that are fixed:
 - [narrow-detour](bugs/narrow-detour.md)
 - [detours-run-out](bugs/detours-run-out.md)
 - [short-of-cpu](bugs/short-of-cpu.md)
+- [full-node-dies-at-start](bugs/full-node-dies-at-start.md)
 - [over-rate](bugs/over-rate.md)
 - [heal-stops-writes](bugs/heal-stops-writes.md)
 - [ready-then-503](bugs/ready-then-503.md)

@@ -268,6 +268,7 @@ public final class EvidenceStore {
     this.nowMillis = nowMillis;
     alerts.advanceTo(nowMillis);
     continuePass(listener);
+    purgeWhileOverfull(listener);
     return alerts.step(alerts.work() + WORK_PER_STEP, listener)
         || pass.isUrgent()
         || nextPass.isUrgent();
@@ -347,6 +348,18 @@ public final class EvidenceStore {
         untilWork -= pass.purges ? (long) WORK_PER_VERDICT_PURGED * chains.count(passedRecord) : 0;
         visit(passedRecord, listener);
       }
+    }
+  }
+
+  /** Filing can outrun the purge, as in a replay. A long step is better than a full heap. */
+  private void purgeWhileOverfull(Listener listener) {
+    long beforeBytes = Long.MAX_VALUE;
+    while (takenBytes() - mostBytes > mostBytes / 32 && takenBytes() < beforeBytes) {
+      // The rest of a purge that is under way may free nothing.
+      beforeBytes = pass.purges ? Long.MAX_VALUE : takenBytes();
+      do {
+        continuePass(listener);
+      } while (pass.purges || nextPass.purges);
     }
   }
 

@@ -372,6 +372,22 @@ class EvidenceStoreTest {
     assertThat(heard.quorums).hasSize(10_000);
   }
 
+  /** A replay files far more between two steps than one step purges. */
+  @Test
+  void filingThatOutrunsThePurgeStillStaysNearTheBound() {
+    long mostBytes = 16 << 20;
+    var store = new EvidenceStore(RULES, weights(5), new Salt(1));
+    store.limitTo(mostBytes);
+    for (int step = 0; step < 60; step++) {
+      long now = START_MILLIS + 10_000L * step;
+      List<Entry> page = accusations(15_000 * step, 15_000);
+      store.file(Reporter.FIRST_GUEST, now, page);
+      store.file(Reporter.FIRST_GUEST + 1, now, page);
+      store.step(now, heard);
+      assertThat(store.takenBytes()).isLessThan(mostBytes + mostBytes / 8);
+    }
+  }
+
   @Test
   void aFewDeadVerdictsMakeRoomWithoutAnyLiveOne() {
     var store = new EvidenceStore(RULES, weights(100), new Salt(1));
