@@ -99,3 +99,31 @@ The old demand is kept as the known bug local-forgery, and the true holders now 
 | Planted bugs | `acknowledge-before-fsync` is the old patch again, which the simulator catches. The eased one is `put-the-fsync-off`. `follow-the-clocks` is caught by its ten random seeds again |
 
 `any-roster` still gives new keys the old history, as the manual does.
+
+## A second reading: `497b4549` to `e0e3773b`
+
+A model that wrote none of these changes read the diffs of the tests that their authors listed. It planted no fault, and ran only seed 930725.
+
+| Test | Verdict | Why |
+|---|---|---|
+| `SeedSweepTest.aBlockOutlastsAOneWayCut` | **Weaker** | The seed was deleted, though it passes (930725, 7 nodes) and needed only its mark taken off. `OneWayCutTest` demands the block after a cut within a life. After a longer one it demands the opposite, for a verdict that got no 200 |
+| `Reference.needsUnreachedVerdicts` | Weaker, with reason | The excuse is wider in every seed. But a vote that was never signed can bear out no block, so the judge was wrong |
+| `theft.py`, stolen-after-a-cut and -tie | **Weaker** | The old demands are now made of 5 of 7 seats, with one more page. At 4 of 7 a 503 with the true branch passes, and so does a marked local forgery. The old demands stay as known bugs in `StolenKeyTest`, but not on real processes |
+| `RosterScript.mostLeaving` | **Weaker** than the workload that failed | It was narrowed after seed 54 failed, which the rule forbids. The bug is listed. Without liars the limits are as at `497b4549` |
+| `WitnessAuditTest.theNextSeatOfItsCell…` | **Weaker** | Deleted with its feature. Nothing in that class takes its place |
+| `wire.read_log` | Slightly weaker | After 20 s, any answer of under 500 entries ends the read as a 200, whether or not the log grows. A 503 at the log's end is then missed. A read that lacks acknowledged entries still fails |
+| `StolenKeyTest`, the misled seat's local read | Slightly weaker, with reason | It takes a 503 too, which the known bug's case demands. An unmarked forgery still fails |
+| `EvidenceStoreTest.verdictsPastTheirLife…` | Slightly weaker | The same assertions, but nothing is filed under the limit any more. The old order could have stayed beside it |
+| `MemberRecordsTest.aPlaceThatIsGivenToTwoKeys…` | As strict, on another workload | The old assertions run with `PLACES` lost, and agreement is then demanded. That no `ASK_MEMBERSHIP` goes out is not checked after settling |
+| `FloodTest` | As strict, with another limit | The same flood and assertions in a quarter of the room, so that it still overflows. Two new cases have a flood that fits |
+| `StuckOrTwiceTest.seatAGuest` | As strict, with another set-up | The same assertions. Seat 1 is down so that it still does not know the guest |
+| `EvidenceStoreTest`, the flood | Stricter | The old case lost its mark. A harder one is the known bug |
+| `KeyReplacementTest` | Stricter | Two more cases, and one mark less |
+| `InquiriesTest`, `FormerRulesTest` | Stricter | Both cases moved unchanged, and one lost its mark |
+| `InheritedLogsTest` | Stricter | The first even checkpoint must do. The longest wait is 198 s, where it was always 180 s |
+| `AcknowledgedAcrossACutTest` | Stricter | Each case demands its number of 200s, and three reach the check of freshness, which the old two skipped |
+| `Story.capture` | As strict | Seven classes lose the pulls themselves. The others now run only with pulls, which is another workload |
+| `theft.py`, the wait for the probes | As strict | More entries are owed |
+| `pinned-bytes.txt` | As strict | No old bytes changed. The decoded text has new fields, and two messages are added |
+
+Seed 930725 has been put back since. Nobody else has read the later changes to `MemoryFolder` and `FileSegmentLogTest`, in `dcfb2d5d`.

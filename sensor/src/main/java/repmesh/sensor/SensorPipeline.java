@@ -149,11 +149,11 @@ public final class SensorPipeline {
         || !policySource.allowedUntilMillis().equals(sparedUntilMillis)) {
       var news = new TreeSet<>(allowed);
       spared.forEach(news::remove);
+      Allowlist unheeded = Networks.withTheirSixToFour(news);
       sparedUntilMillis = policySource.allowedUntilMillis();
-      outlet.release(
-          allowed, sparedUntilMillis, new Allowlist(List.copyOf(news)), System.currentTimeMillis());
+      outlet.release(allowed, sparedUntilMillis, unheeded, System.currentTimeMillis());
       if (isHolding) {
-        detectors.forgetTold(new Allowlist(List.copyOf(news)));
+        detectors.forgetTold(unheeded);
       }
       spared = allowed;
     }

@@ -407,6 +407,21 @@ class SensorPipelineTest {
         .containsOnlyOnce("198.18.7.0/24");
   }
 
+  @Test
+  void heldVerdictsSpareTheSixToFourFormOfAnAllow() throws Exception {
+    node.answerPolicyWith(503);
+    append(probes("2002:c633:6407::1", 0, 25) + probes("198.18.7.77", 0, 25));
+    try (var threads = Executors.newSingleThreadExecutor()) {
+      var running = threads.submit(() -> run());
+      await()
+          .ignoreExceptions()
+          .until(() -> Files.readString(folder.resolve("state")).contains("2002:c633"));
+      node.answerPolicyWith(200, "198.51.100.0/24");
+      running.get();
+    }
+    assertThat(node.logged().toString()).contains("198.18.7.0/24").doesNotContain("2002:");
+  }
+
   private long policyPolls() {
     return node.requests().stream().filter(next -> next.path().startsWith("/v1/policy")).count();
   }

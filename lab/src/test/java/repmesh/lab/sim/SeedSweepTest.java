@@ -55,6 +55,11 @@ class SeedSweepTest {
   }
 
   @Test
+  void aBlockOutlastsAOneWayCut() {
+    assertThat(simulation(Scenario.RANDOM, 7, EventLog.NONE).run(930_725).failure()).isNull();
+  }
+
+  @Test
   void aSeedReplaysExactly() {
     var first = new ArrayList<Integer>();
     var second = new ArrayList<Integer>();

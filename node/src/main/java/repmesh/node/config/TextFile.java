@@ -12,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -64,7 +65,7 @@ public final class TextFile {
 
   /** Replaces a file atomically, so that a loss of power leaves the old text or the new. */
   public static void replace(String what, Path file, String text) {
-    Path next = file.resolveSibling(file.getFileName() + ".new");
+    Path next = temporaryOf(file);
     try {
       Files.writeString(next, text, CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
       Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
@@ -75,25 +76,35 @@ public final class TextFile {
 
   /** As {@link #replace}, for a file that an operator has named, perhaps by a slip. */
   public static void replaceOutput(String what, Path file, String text) {
-    Path target = file;
-    if (Files.exists(file)) {
-      try {
-        if (!Files.isRegularFile(file)) {
-          throw new IOException("it is not a plain file; choose another name");
-        }
-        try (InputStream in = Files.newInputStream(file)) {
-          if (new String(in.readNBytes(4_096), StandardCharsets.US_ASCII)
-              .lines()
-              .anyMatch(line -> line.matches("\\W*-BEGIN .*PRIVATE KEY-----.*"))) {
-            throw new IOException("it holds a private key; choose another name");
-          }
-        }
-        target = file.toRealPath();
-      } catch (IOException e) {
-        throw failure("write the " + what, file, e);
-      }
-    }
+    Path target = checkedOutput(what, file);
+    var _ = checkedOutput(what, temporaryOf(target));
     replace(what, target, text);
+  }
+
+  private static Path temporaryOf(Path file) {
+    return file.resolveSibling(file.getFileName() + ".new");
+  }
+
+  /** The file behind any links. Throws unless it may be overwritten. */
+  private static Path checkedOutput(String what, Path file) {
+    if (!Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
+      return file;
+    }
+    try {
+      if (!Files.isRegularFile(file)) {
+        throw new IOException("it is not a plain file; choose another name");
+      }
+      try (InputStream in = Files.newInputStream(file)) {
+        if (new String(in.readNBytes(4_096), StandardCharsets.US_ASCII)
+            .lines()
+            .anyMatch(line -> line.matches("\\W*-BEGIN .*PRIVATE KEY-----.*"))) {
+          throw new IOException("it holds a private key; choose another name");
+        }
+      }
+      return file.toRealPath();
+    } catch (IOException e) {
+      throw failure("write the " + what, file, e);
+    }
   }
 
   /** Writes a new file that only its owner can read. */

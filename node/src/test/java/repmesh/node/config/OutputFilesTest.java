@@ -40,4 +40,14 @@ class OutputFilesTest {
     assertThat(link).isSymbolicLink();
     assertThat(file).hasContent("{}");
   }
+
+  @Test
+  void aKeyWithTheNameOfTheTemporaryFileIsKeptToo(@TempDir Path folder) throws IOException {
+    String key = "-----BEGIN PRIVATE KEY-----\nnone\n-----END PRIVATE KEY-----\n";
+    Path file = Files.writeString(folder.resolve("alice.new"), key);
+
+    assertThatThrownBy(() -> ProofFile.write(folder.resolve("alice"), "{}"))
+        .hasMessageContaining("alice.new");
+    assertThat(file).hasContent(key);
+  }
 }

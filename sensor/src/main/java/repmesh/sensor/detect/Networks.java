@@ -1,5 +1,7 @@
 package repmesh.sensor.detect;
 
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -82,6 +84,17 @@ public record Networks(
   /** Whether it is narrower than what a verdict names. */
   public boolean isPartOfAPrefix(Prefix network) {
     return network.length() > lengthFor(network);
+  }
+
+  /** The networks, and the 6to4 sites whose gateways are in them. */
+  public static Allowlist withTheirSixToFour(Collection<Prefix> networks) {
+    var all = new ArrayList<>(networks);
+    networks.stream()
+        .filter(it -> !it.v6())
+        .forEach(it ->
+            all.add(
+                new Prefix(true, SIX_TO_FOUR.high() | (it.high() >>> 16), 0, 16 + it.length())));
+    return new Allowlist(all);
   }
 
   private boolean isSpared(Prefix address) {
