@@ -79,3 +79,5 @@ Seats differ on a few debts in a claim, so it is not endorsed whole and waits fo
 | Debts go into only some claims, so that the others are endorsed whole | Not built. It is the likeliest cure |
 
 The run with 12 late blocks was the only one in which nodes were seen reading each other's finds, as after the outcomes of each tenth minute. That may be what tipped it, and was not traced.
+
+No quick test shows this yet. With 16 seats, 500 ms on each link and made-up debts, 40 s had 160 to 164 claims, for 128 at `32a8cf83`. That is too close for a limit, and 32 seats took over 50 s to simulate.

@@ -1,6 +1,6 @@
 # half-proven-lift-stalls-mesh
 
-**Found by** a model that wrote none of the code, testing liars on real processes. So was liar-splits-a-lift, which has the same cause.
+**Found by** a model that wrote none of the code, testing liars on real processes. So was [liar-splits-a-lift](liar-splits-a-lift.md), which has the same cause.
 
 **How it showed.** One of 7 seats was stopped. Two cleared a prefix, and a third accused it half a second later. All six were `stale` until the seventh returned, and other lifts waited. One liar could do the same, by showing its true heartbeats to two nodes only.
 

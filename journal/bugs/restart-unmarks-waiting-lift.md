@@ -15,3 +15,5 @@
 ## Again, during a refill
 
 A model that checked a record of real processes later saw the mark missing for up to 2 s. The node was fresh on certificates before its refill had brought the clears. [The wait is now certified](absent-node-unmarks-lift.md), so a fresh node holds it.
+
+**Test.** `LateLiftsTest.norAtARestartedNodeWhoseRefillHasNotBroughtTheClearsYet`, which fails at `497b4549`.

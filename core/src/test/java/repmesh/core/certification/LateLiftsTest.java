@@ -122,6 +122,23 @@ class LateLiftsTest {
     assertThat(Story.isSure(node)).isFalse();
   }
 
+  @Test
+  void norAtARestartedNodeWhoseRefillHasNotBroughtTheClearsYet() {
+    Story story = clearWithTheAccusersAway();
+    for (int page = 0; page < 100; page++) {
+      story.say(Kind.CLEAR, Story.prefix(page), 0, 3);
+    }
+    story.mesh.loseAll(MessageType.REFILL);
+    TestNode node = story.mesh.node(7);
+
+    node.start();
+    story.mesh.await(20_000, () -> Story.isFresh(node));
+
+    assertThat(node.core().decisions().decide(TARGET).clear()).as("clears that it has").isZero();
+    assertThat(node.stateOf(TARGET)).isEqualTo(State.BLOCK);
+    assertThat(Story.isSure(node)).isFalse();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {4, 5})
   void aNodeThatMissedALiftTakesItFromAMajority(int dead) {

@@ -14,6 +14,7 @@ import repmesh.core.testing.Bursts;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
+import repmesh.testing.KnownBug;
 
 /** Slow nodes in a mesh so large that most pages come by relay. */
 class OvertakenNodeTest {
@@ -48,6 +49,22 @@ class OvertakenNodeTest {
       staysFresh(1);
     }
     assertThat(slow.core().isPartial()).isFalse();
+  }
+
+  /** A node among 3,000 has little to spare too, and the refill gets only that. */
+  @Test
+  @KnownBug("slow-catch-up-at-size")
+  void itIsWholeTwentySecondsAfterASpellOnAQuarterOfItsCpu() {
+    slowDown(slow, 0.3);
+    load(15);
+    Ring.require(slow.core().isPartial(), "it has fallen behind");
+
+    slowDown(slow, 1.2);
+    for (int second = 0; second < 20 && slow.core().isPartial(); second++) {
+      load(1);
+    }
+
+    assertThat(slow.core().isPartial()).as("partial").isFalse();
   }
 
   @Test
