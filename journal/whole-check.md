@@ -53,6 +53,9 @@ One cure to try: a node is not fresh while over f seats endorse a head whose pag
 
 Each failure of `check.py` came with the cores at least 97% busy, which fits short-of-cpu. None was traced further, or run on free cores. None lost an entry or made a false block.
 
+The controls of the 161 scripts from `32a8cf83`, without those about load, ran once at `497b4549`. 160 held. That of retired-site-loses-entries did not reach its case, since 6 of 11 seats no longer acknowledge.
+`bench carrier-day --seed 2` gave the manual's shares again, and blocked no benign prefix.
+
 ## Not run
 
 The other seeds, every scenario and outage that is not named here, `large`, and `scripts/planted check`. Of `scripts/planted simulate` only the plants that were added or changed ran.
