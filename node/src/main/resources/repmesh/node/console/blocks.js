@@ -87,8 +87,10 @@ async function ended(live, room) {
   const gone = room > 0 ? rows.filter((row) => !listed.has(around(row.prefix)[0])).slice(-room) : [];
   const { reasons } = await reasonsFor(gone.filter((row) => !row.endedAs).map((row) => row.prefix));
   const states = new Map(reasons.map(({ prefix, state }) => [prefix, state]));
-  // A block that is now listed in pieces has not ended, and nor has a piece that is whole again.
-  const goesOn = ({ prefix, state }) => states.get(prefix) === state || around(prefix).some((wider) => listed.has(wider));
+  // A row that is now listed in pieces has not ended, whatever its state, and nor has a piece that is whole again.
+  const before = new Set(rows.filter((row) => !row.endedAs).map((row) => row.prefix));
+  const cutUp = new Set(live.filter((row) => !before.has(row.prefix)).flatMap((row) => around(row.prefix)));
+  const goesOn = ({ prefix, state }) => states.get(prefix) === state || cutUp.has(around(prefix)[0]) || around(prefix).some((wider) => listed.has(wider));
   return gone
     .filter((row) => row.endedAs || !goesOn(row))
     .map((row) => ({ endedAs: states.get(row.prefix) === "allowed" ? "allowed" : "lifted", ...row }));

@@ -90,6 +90,19 @@ final class ConsoleChangesTest {
   }
 
   @Test
+  void aPieceThatIsCutAgainIsNotCalledLifted() {
+    allow("45.1.7.7/32");
+    mesh.say("attack", List.of("45.1.7.0/24"), 1);
+    signIn(mesh);
+    browser.enter("#within", "45.1.7.0/24");
+    browser.see("#block-count", "8 in 45.1.7.0/24");
+
+    allow("45.1.7.128/27");
+    browser.see("#block-count", "9 in 45.1.7.0/24");
+    assertThat(browser.texts("#block-list .ended")).isEmpty();
+  }
+
+  @Test
   void theCountIsOfTheListAndSaysWhenThatIsCut(@TempDir Path folder) throws IOException {
     try (var own = new SmallMesh(folder, 3)) {
       own.start(0);
