@@ -330,8 +330,7 @@ public final class MeshCore {
 
   /** Answers once, within a second. Throws {@code RefusedException} if too many are open. */
   public void explain(Question question, Consumer<Explanation> done) {
-    boolean isStale = condition() != Condition.FRESH || decisions().isInDoubt(question.asked());
-    inquiries.ask(question, isStale, done);
+    inquiries.ask(question, condition() != Condition.FRESH, done);
   }
 
   /** Answers once, within 14 s. Throws {@code RefusedException} if too many are open. */

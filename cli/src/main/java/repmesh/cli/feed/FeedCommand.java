@@ -96,7 +96,7 @@ public final class FeedCommand implements Callable<Integer> {
           command.commandLine(), "--syslog is udp://HOST:PORT or tcp://HOST:PORT.");
     }
     NodeClient client = node.client();
-    if (stateFile != null && Files.exists(stateFile)) {
+    if (stateFile != null && Files.isRegularFile(stateFile)) {
       List<String> lines = TextFile.read("position", stateFile, FeedCommand::position);
       lastId = lines.getFirst();
       toldAllowed.addAll(lines.subList(1, lines.size()));
@@ -178,14 +178,17 @@ public final class FeedCommand implements Callable<Integer> {
         lines.stream()
             .map(line -> line.required("prefix").asString())
             .collect(Collectors.joining(","));
-    Iterator<JsonNode> reasons =
-        client.getJson("/v1/reasons?prefixes=" + prefixes).required("reasons").iterator();
+    JsonNode answer = client.getJson("/v1/reasons?prefixes=" + prefixes);
+    Iterator<JsonNode> reasons = answer.required("reasons").iterator();
     for (ObjectNode line : lines) {
       var reason = (ObjectNode) reasons.next();
       String then = line.required("state").asString();
       String now = reason.remove("state").asString();
       if (now.equals(then) || (then.equals("local") && now.equals("block"))) {
         line.setAll(reason);
+        if (answer.path("stale").asBoolean(false)) {
+          line.put("stale", true);
+        }
       } else {
         line.put("reason", "Its state has changed again. Run: repmesh why PREFIX --at TIME");
       }

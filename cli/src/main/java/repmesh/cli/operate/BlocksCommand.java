@@ -133,7 +133,7 @@ public final class BlocksCommand implements Callable<Integer> {
     return network.overlaps(Prefix.parse(block.required("prefix").asString()));
   }
 
-  private static String text(JsonNode answer) {
+  static String text(JsonNode answer) {
     var lines = new StringJoiner(System.lineSeparator());
     if (answer.required("stale").asBoolean()) {
       lines.add(Show.STALE);
@@ -165,7 +165,7 @@ public final class BlocksCommand implements Callable<Integer> {
       table.row(
           block.required("prefix").asString(),
           Show.time(block.required("since")),
-          until.isNull() ? "for good" : Show.time(until),
+          Show.until(block),
           until.isNull() ? "" : Show.fromNow(until, now));
     }
     if (!blocks.isEmpty()) {

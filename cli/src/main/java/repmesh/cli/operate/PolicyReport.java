@@ -33,7 +33,7 @@ final class PolicyReport {
           signed.kind(),
           (signed.subject() + " " + detail(signed)).strip(),
           Show.time(change.required("time")),
-          until(change),
+          Show.until(change),
           change.required("signatures").size(),
           change.required("note").asString());
     }
@@ -47,7 +47,7 @@ final class PolicyReport {
           entry.required("prefix").asString(),
           entry.required("kind").asString(),
           Show.time(entry.required("since")),
-          until(entry),
+          Show.until(entry),
           entry.required("author").asString(),
           entry
               .required("signers")
@@ -119,9 +119,5 @@ final class PolicyReport {
     return change.isRenewal() && change.prefix() != null
         ? "(renews that of %s)".formatted(Instant.ofEpochMilli(change.placeMillis()))
         : change.detail();
-  }
-
-  private static String until(JsonNode row) {
-    return row.hasNonNull("until") ? Show.time(row.required("until")) : "for good";
   }
 }

@@ -13,6 +13,12 @@ public final class Show {
 
   private Show() {}
 
+  /** The end of a block or of an entry of the policy. A fresh node too can doubt a single row. */
+  public static String until(JsonNode row) {
+    return (row.hasNonNull("until") ? time(row.required("until")) : "for good")
+        + (row.path("stale").asBoolean(false) ? " (STALE: it may be over)" : "");
+  }
+
   public static String percent(JsonNode share) {
     return percent(share.asDouble());
   }

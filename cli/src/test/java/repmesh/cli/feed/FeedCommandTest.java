@@ -28,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -109,6 +110,32 @@ final class FeedCommandTest {
     assertThat(feed(out, "--state", place.toString())).isNotZero();
 
     assertThat(place).content().doesNotContain(PARTNER);
+  }
+
+  @Test
+  @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aPipeIsRefusedAsAPlace(@TempDir Path folder) throws IOException, InterruptedException {
+    String pipe = folder.resolve("pipe").toString();
+    assertThat(new ProcessBuilder("mkfifo", pipe).start().waitFor()).isZero();
+    assertThat(feed(new StringWriter(), "--state", pipe)).isNotZero();
+  }
+
+  @Test
+  void aLineIsStaleIfItsFiguresCameFromANodeThatHadTurnedStale() throws IOException {
+    node.removeContext("/v1/events");
+    serve(
+        "/v1/events",
+        "id: a-1\ndata: {'prefix':'45.0.0.0/24','state':'block','stale':false,'time':'-'}\n\n");
+    serve("/v1/reasons", "{'stale':true,'reasons':[{'state':'block','support':0}]}");
+    try (var collector = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      collector.setSoTimeout(PATIENCE_MILLIS);
+      threads.execute(() ->
+          feed(new StringWriter(), "--syslog", "tcp://127.0.0.1:" + collector.getLocalPort()));
+      try (Socket link = collector.accept()) {
+        assertThat(lines(link).filter(line -> line.contains("support")).findFirst().orElseThrow())
+            .contains("\"stale\":true");
+      }
+    }
   }
 
   @Test
@@ -254,11 +281,21 @@ final class FeedCommandTest {
   }
 
   private static List<String> events(Socket link, int count) throws IOException {
+    return lines(link).limit(count).map(line -> line.split(" ", -1)[5]).toList();
+  }
+
+  private static Stream<String> lines(Socket link) throws IOException {
     link.setSoTimeout(PATIENCE_MILLIS);
-    return new BufferedReader(new InputStreamReader(link.getInputStream(), UTF_8))
-        .lines()
-        .limit(count)
-        .map(line -> line.split(" ", -1)[5])
-        .toList();
+    return new BufferedReader(new InputStreamReader(link.getInputStream(), UTF_8)).lines();
+  }
+
+  private void serve(String path, String body) {
+    node.createContext(
+        path,
+        exchange -> {
+          exchange.sendResponseHeaders(200, 0);
+          exchange.getResponseBody().write(body.replace('\'', '"').getBytes(UTF_8));
+          exchange.close();
+        });
   }
 }

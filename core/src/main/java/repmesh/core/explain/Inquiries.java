@@ -77,6 +77,7 @@ public final class Inquiries {
   private final LogScanner scanner;
   private final MeshClock meshClock;
   private final FormerRules formerRules;
+  private final Decisions decisions;
   private final Function<Question, Open> begin;
   private final List<Open> open = new ArrayList<>();
   private final SearchRounds.Context context;
@@ -106,6 +107,7 @@ public final class Inquiries {
             page -> page.signed().isGenuine(membership.directory(), signatures));
     liars = () -> membership.inForce().liarsAtMost();
     this.meshClock = meshClock;
+    this.decisions = decisions;
     formerRules = new FormerRules(machine.keyFolder().history(), rules);
     begin =
         question -> {
@@ -145,7 +147,8 @@ public final class Inquiries {
       asked = begin.apply(question);
       open.add(asked);
     }
-    asked.stale |= stale;
+    asked.stale |=
+        stale || decisions.isInDoubt(question.asked()) || decisions.isInDoubt(asked.first.prefix());
     if (asked.askers.isEmpty()) {
       asked.dueMillis = clock.uptimeMillis() + ANSWER_MILLIS;
     }

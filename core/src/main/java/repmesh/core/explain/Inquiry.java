@@ -11,6 +11,7 @@ import repmesh.core.evidence.Stance;
 import repmesh.core.evidence.Weights;
 import repmesh.core.host.Timing;
 import repmesh.core.log.Page;
+import repmesh.core.log.entry.Prefix;
 import repmesh.core.membership.Membership;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Reporter;
@@ -141,6 +142,11 @@ final class Inquiry {
       rounds.begin(unsatisfied(lacksQuorum()));
     }
     return rounds.running() == 0;
+  }
+
+  /** The one that it explains, which may be wider than what was asked about. */
+  Prefix prefix() {
+    return subject.prefix();
   }
 
   boolean lacksQuorum() {

@@ -46,7 +46,7 @@ async function askAgainIfOutdated() {
 
 async function statesAround(prefix) {
   const { reasons, stale } = await reasonsFor(around(prefix));
-  return JSON.stringify([stale, document.body.dataset.partial, reasons.map(({ state }) => state)]);
+  return JSON.stringify([stale, document.body.dataset.partial, reasons.map((reason) => [reason.state, reason.stale])]);
 }
 
 const subject = () => new URLSearchParams(location.hash.slice(1)).get("why") ?? "";

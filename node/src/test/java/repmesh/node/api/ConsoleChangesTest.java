@@ -126,6 +126,24 @@ final class ConsoleChangesTest {
   }
 
   @Test
+  void aBlockWhoseLiftWaitsIsMarkedInTheListAndInAnOpenLookup(@TempDir Path folder)
+      throws IOException {
+    try (var own = new SmallMesh(folder, 6)) {
+      own.startAll();
+      own.say("attack", List.of("45.1.8.0/24"), 0, 1);
+      signIn(own);
+      browser.enter("#subject", "45.1.8.7");
+      browser.see("#why h2", texts -> texts.singleElement().asString().contains("/24 BLOCKED as"));
+      own.stop(4);
+      own.stop(5);
+      own.say("clear", List.of("45.1.8.0/24"), 2, 3);
+      browser.see("#block-list", "45.1.8.0/24 stale");
+      browser.see("#why h2", "STALE");
+      browser.see("#condition", "FRESH");
+    }
+  }
+
+  @Test
   void withoutAMajorityTheLightIsRed(@TempDir Path folder) throws IOException {
     try (var own = new SmallMesh(folder, 3)) {
       own.startAll();
