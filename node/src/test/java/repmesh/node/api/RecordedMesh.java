@@ -66,7 +66,7 @@ final class RecordedMesh implements AutoCloseable, Tap {
       configs.add(
           Settings.parse(Files.readString(home.resolve("node.toml")))
               .set("peers.listen", address)
-              .set("api.listen", "127.0.0.1:" + SmallMesh.freeAddress("127.0.0.1").getPort())
+              .set("api.listen", "127.0.0.1:0")
               .set("api.tokens", List.of(RawClient.TOKEN))
               .check(home));
     }
