@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -19,6 +20,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +39,8 @@ record AllowlistFile(Path path) {
   static final int MOST_LINES = 100_000;
 
   private static final int REWRITE_TRIES = 5;
+  private static final int PAGE_BYTES = 4_096;
+  private static final int NEXT_PAGE_MILLIS = 250;
 
   static String format(List<Allowed> entries) {
     return entries.stream()
@@ -56,12 +61,37 @@ record AllowlistFile(Path path) {
     }
   }
 
+  /**
+   * A reader sees another's single write arrive page by page, and half a line can name a wider
+   * network. So a last line that stops at the end of a page gets a moment to go on.
+   */
+  static byte[] readWholeWrites(InputStream file) throws IOException {
+    var all = new ByteArrayOutputStream();
+    boolean isMidLine = false;
+    for (int waitedMillis = 0; waitedMillis < NEXT_PAGE_MILLIS; waitedMillis++) {
+      byte[] more = file.readAllBytes();
+      all.writeBytes(more);
+      isMidLine = more.length == 0 ? isMidLine : more[more.length - 1] != '\n';
+      if (!isMidLine || all.size() % PAGE_BYTES != 0) {
+        break;
+      }
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
+    }
+    return all.toByteArray();
+  }
+
   List<Allowed> read() {
     return Files.notExists(path) ? List.of() : readExisting();
   }
 
   List<Allowed> readExisting() {
-    return entriesOf(TextFile.read("allowlist", path, this::parse));
+    try (InputStream file = Files.newInputStream(path)) {
+      return entriesOf(parse(decode(readWholeWrites(file))));
+    } catch (IOException e) {
+      throw TextFile.failure("read the allowlist", path, e);
+    } catch (ConfigException e) {
+      throw new ConfigException(path + ": " + e.getMessage());
+    }
   }
 
   /**
@@ -127,8 +157,8 @@ record AllowlistFile(Path path) {
       throws IOException {
     Object inode = inodeOf(real);
     try (InputStream old = Files.newInputStream(real)) {
-      byte[] before = old.readAllBytes();
-      String text = UTF_8.newDecoder().decode(ByteBuffer.wrap(before)).toString();
+      byte[] before = readWholeWrites(old);
+      String text = decode(before);
       List<Line> lines = parse(text);
       List<String> kept =
           lines.stream()
@@ -153,7 +183,9 @@ record AllowlistFile(Path path) {
       if ((firstChange >= 0 && firstChange < before.length) || !inode.equals(inodeOf(real))) {
         return false;
       }
-      if (!keepsOwner && Files.isWritable(real)) {
+      // Whoever is appending may have the file open, and would write on into the replaced one.
+      boolean hasGrown = firstChange >= 0;
+      if ((hasGrown || !keepsOwner) && Files.isWritable(real)) {
         Files.delete(next);
         changeInPlace(real, text, dropped, added);
         return true;
@@ -207,6 +239,10 @@ record AllowlistFile(Path path) {
   private static void appendLines(Path file, String text, List<Allowed> added) throws IOException {
     String lineBreak = text.isEmpty() || text.endsWith("\n") ? "" : "\n";
     append(file, (lineBreak + format(added)).getBytes(UTF_8));
+  }
+
+  private static String decode(byte[] bytes) throws IOException {
+    return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
   }
 
   private List<Line> parse(String content) {
