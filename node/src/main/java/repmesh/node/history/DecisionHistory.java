@@ -56,7 +56,17 @@ public final class DecisionHistory implements AutoCloseable {
   private long collectedMillis;
 
   private record Batch(
-      List<Consumer<HistoryWriter>> changes, Condition condition, long untilMillis) {}
+      List<Consumer<HistoryWriter>> changes, Condition condition, long untilMillis) {
+    /** Zero if the condition has not changed. */
+    long firstConditionMillis() {
+      for (Consumer<HistoryWriter> change : changes) {
+        if (change instanceof ConditionChange first) {
+          return first.atMillis;
+        }
+      }
+      return 0;
+    }
+  }
 
   private record ConditionChange(long atMillis, Condition condition)
       implements Consumer<HistoryWriter> {
@@ -181,13 +191,14 @@ public final class DecisionHistory implements AutoCloseable {
     }
     try {
       Batch batch = collect(node);
-      boolean wasPaused = batch.untilMillis - collectedMillis > Timing.PROMISE_MILLIS;
+      long sinceMillis = collectedMillis > 0 ? collectedMillis : batch.firstConditionMillis();
+      boolean wasPaused = batch.untilMillis - sinceMillis > Timing.PROMISE_MILLIS;
       if (wasPaused) {
         writer.became(collectedMillis, Condition.SYNCING);
         // One from just before the pause would seem to hold all through it.
         batch.changes.removeIf(ConditionChange.class::isInstance);
       }
-      batch.changes.forEach(change -> change.accept(writer));
+      batch.changes.forEach(this::apply);
       if (wasPaused) {
         writer.became(batch.untilMillis, batch.condition);
       }
@@ -198,8 +209,24 @@ public final class DecisionHistory implements AutoCloseable {
     } catch (RejectedExecutionException _) {
       // The core is busy or stopping, and keeps what waits.
     } catch (IOException | RuntimeException e) {
-      LOG.warn("the history of decisions has a gap: {}", e.toString());
+      warnOfGap(e);
     }
+  }
+
+  /** A file knows nothing from before it began, so it begins when the node stopped syncing. */
+  private void apply(Consumer<HistoryWriter> change) {
+    change.accept(writer);
+    if (change instanceof ConditionChange next && !writer.hasFile()) {
+      try {
+        writer.write(next.atMillis);
+      } catch (IOException | RuntimeException e) {
+        warnOfGap(e);
+      }
+    }
+  }
+
+  private static void warnOfGap(Exception cause) {
+    LOG.warn("the history of decisions has a gap: {}", cause.toString());
   }
 
   /** This thread waits meanwhile, so the core's may use the writer. */

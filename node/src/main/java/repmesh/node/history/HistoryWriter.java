@@ -121,6 +121,10 @@ final class HistoryWriter {
     return prefixes;
   }
 
+  boolean hasFile() {
+    return file != null;
+  }
+
   /** Whether a write is worth its cost. One that failed is not tried again at once. */
   boolean isDue(long nowMillis) {
     if (file == null) {

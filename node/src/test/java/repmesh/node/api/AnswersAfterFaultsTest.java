@@ -60,6 +60,18 @@ final class AnswersAfterFaultsTest {
   }
 
   @Test
+  void theHistoryBeginsWhenTheNodeTurnsFresh() throws IOException {
+    mesh.stop(0);
+    mesh.start(0);
+    CheckedClient client = mesh.client(0);
+    Served.await(
+        "it is fresh", () -> client.read("/v1/status").get("state").asString().equals("fresh"));
+    String now = client.read("/v1/status").get("mesh_time").asString();
+
+    assertThat(state("/v1/why/" + PREFIX + "?at=" + now)).isEqualTo("none");
+  }
+
+  @Test
   void anIndicatorFromBeforeARestartIsRevoked() throws IOException {
     mesh.say("attack", List.of(PREFIX), 1);
     Served.await("an indicator", () -> mesh.client(0).read(OBJECTS).has("objects"));
