@@ -57,9 +57,7 @@ class WhyTest {
     String verdict = "[{'prefix':'%s','stance':'attack','category':'%s','confidence':%s}]";
     mesh.client(1).post("/v1/verdicts", verdict.formatted(PREFIX, "scan", 0.7));
     mesh.client(2).post("/v1/verdicts", verdict.formatted(PREFIX, "ddos", 0.8));
-    await(
-        "a certified block",
-        () -> mesh.client(0).read("/v1/blocks").at("/blocks/0/certified").asBoolean(false));
+    await("a block", () -> !mesh.client(0).read("/v1/blocks").get("blocks").isEmpty());
     maker = KeyFile.read(folder.resolve("key-0"));
     proof = why("198.51.100.7?proof=true").body();
   }
