@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import repmesh.node.crypto.Ed25519;
+import repmesh.node.http.Served;
 
 /** The console in a real browser, on a mesh of six in which two nodes are a quorum. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -209,6 +210,11 @@ final class ConsoleTest {
     mesh.say("attack", SmallMesh.prefixes(0, 5_000), 0, 1);
     browser.see("#block-count", "newest 100 of 5,0");
     browser.see("#block-list li", rows -> rows.hasSize(100));
+    // Until all are certified, an answer lists the newest local blocks too.
+    CheckedClient client = mesh.client(5);
+    Served.await(
+        "the certificates",
+        () -> client.read("/v1/blocks/newest?within=10.0.0.0/8").get("total").asInt() == 5_000);
 
     signIn(mesh, 5);
     browser.see("#block-list li", rows -> rows.hasSize(100));
