@@ -1,5 +1,6 @@
 package repmesh.core.policy;
 
+import java.util.Set;
 import static repmesh.core.host.Timing.NEVER;
 
 import java.util.ArrayDeque;
@@ -192,7 +193,7 @@ public final class Policy {
   }
 
   public byte[] section() {
-    noteRetirements();
+    noteOtherSeats();
     return replica.section();
   }
 
@@ -211,7 +212,7 @@ public final class Policy {
     List<Reporter> unmet = replica.seats().unmetSince(sinceMillis, inForce);
     return unmet.isEmpty() || inForce.seatCount() - unmet.size() < Quorums.wide(inForce)
         ? null
-        : ("Seats have been lost or retired, so a change of the policy may be only at %d that are away, such as %s."
+        : ("Seats have been lost, added or retired, so a change of the policy may be only at %d that are away, such as %s."
                 + " This node is stale until they return, or are retired.")
             .formatted(
                 unmet.size(),
@@ -243,7 +244,7 @@ public final class Policy {
     if (clock.isKnown()) {
       replica.tick(membership.directory(), clock.uptimeMillis(), clock.nowMillis());
     }
-    noteRetirements();
+    noteOtherSeats();
     metMillis = replica.seats().metMillis(inForce, !keys.keys().isEmpty());
     keptUpMillis =
         clock.nowMillis() - metMillis > Timing.SPREAD_MILLIS
@@ -260,18 +261,22 @@ public final class Policy {
     return !view.tag().equals(before);
   }
 
-  /** W of the seats that stay need not include one of the W that acknowledged a change. */
-  private void noteRetirements() {
+  /** W of the seats that count now need not include one of the W that acknowledged a change. */
+  private void noteOtherSeats() {
     Roster before = inForce;
     inForce = membership.inForce();
-    if (before.version() != inForce.version()
+    if ((before.version() != inForce.version() || before.seatCount() != inForce.seatCount())
         && !keys().keys().isEmpty()
         && metMillis < membership.changedMillis() - Timing.PROMISE_MILLIS
-        && !new TreeSet<>(inForce.seats().stream().map(Reporter::seat).toList())
-            .containsAll(before.seats().stream().map(Reporter::seat).toList())) {
+        && (!seatsOf(inForce).containsAll(seatsOf(before))
+            || !seatsOf(before).contains(membership.directory().get(self).seat()))) {
       replica.markLost();
       doubtedUptimeMillis = clock.uptimeMillis();
     }
+  }
+
+  private static Set<Integer> seatsOf(Roster roster) {
+    return new TreeSet<>(roster.seats().stream().map(Reporter::seat).toList());
   }
 
   /**

@@ -107,10 +107,12 @@ final class PolicyReplica {
             .max()
             .orElse(-1);
     byte[] tail = machine.keyFolder().tail().load();
-    boolean isNewKey = earlierKey >= 0 && (tail == null || tail.length == 0);
-    boolean hadMore = isNewKey ? ofCopy.leftBy != earlierKey : copy != null;
+    boolean isUnused = tail == null || tail.length == 0;
+    boolean isNewSeat = isUnused && !self.isFounder() && !self.isGuest();
+    boolean mayLackSome =
+        isUnused && earlierKey >= 0 ? ofCopy.leftBy != earlierKey : isNewSeat || copy != null;
     // An empty policy is never saved. The tail is made with the key, so it tells new from lost.
-    doubts = saved != null ? savedDoubts : new Doubts(hadMore || tail == null, ofCopy.voided);
+    doubts = saved != null ? savedDoubts : new Doubts(mayLackSome || tail == null, ofCopy.voided);
     // The next start would take a copy without a file of this key for a loss.
     syncedVersion = saved == null && copy != null ? -1 : 0;
     held = new AskPolicy(set.digests());

@@ -1,0 +1,103 @@
+package repmesh.core.policy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static repmesh.core.policy.Operators.ALICE;
+import static repmesh.core.policy.Operators.BOB;
+import static repmesh.core.policy.Operators.CAROL;
+import static repmesh.core.policy.Operators.ON_CALL;
+import static repmesh.core.policy.PolicyChange.ALLOW;
+import static repmesh.core.policy.PolicyChange.DAY_MILLIS;
+import static repmesh.core.policy.PolicyChange.DENY;
+import static repmesh.core.policy.PolicyChange.REMOVE;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.core.credibility.LateOutcome;
+import repmesh.core.decision.state.State;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.roster.Roster;
+import repmesh.core.roster.SignedRoster;
+import repmesh.core.testing.Attacks;
+import repmesh.core.testing.FakeSigner;
+import repmesh.core.testing.TestMesh;
+import repmesh.core.testing.TestNode;
+import repmesh.core.wire.MessageType;
+
+import repmesh.core.wire.MessageType;
+
+/** Three seats grow to nine, whose wide majority of six need include no founder. */
+class NewSeatsPolicyTest {
+  private static final Prefix NETWORK = Prefix.parse("198.51.100.0/24");
+
+  private final TestMesh mesh = TestMesh.ready(3, 1);
+  private final Operators operators = new Operators(mesh);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void newSeatsThatCountBeforeTheyHaveThePolicyAreNotFreshWithoutIt(boolean isOlderThanThey) {
+    if (isOlderThanThey) {
+      operators.publish(operators.joint(ALLOW, NETWORK));
+    }
+    mesh.filter((_, to, frame) -> to < 3 || MessageType.of(frame) != MessageType.POLICY_CHANGES);
+    addSix(9);
+    mesh.run(10_000);
+    if (!isOlderThanThey) {
+      operators.publish(operators.joint(ALLOW, NETWORK));
+    }
+    cutOffTheFoundersOnceAllCount();
+    assertThat(mesh.nodes().subList(3, 9))
+        .allMatch(node -> node.stateOf(NETWORK) == State.NONE && !Attacks.isFresh(node));
+
+    mesh.filter((_, _, _) -> true);
+    mesh.heal();
+    mesh.awaitAll(20_000, node -> Attacks.isFresh(node) && node.stateOf(NETWORK) == State.ALLOWED);
+  }
+
+  @Test
+  void thoseThatHaveItNeedNoFounder() {
+    operators.publish(operators.joint(ALLOW, NETWORK));
+    addSix(9);
+    cutOffTheFoundersOnceAllCount();
+    assertThat(mesh.nodes().subList(3, 9))
+        .allMatch(node -> Attacks.isFresh(node) && node.stateOf(NETWORK) == State.ALLOWED);
+  }
+
+  @Test
+  void norANewSeatThatNeverStarts() {
+    operators.publish(operators.joint(ALLOW, NETWORK));
+    addSix(6);
+    mesh.run(70_000);
+    assertThat(mesh.running())
+        .allMatch(node -> Attacks.isFresh(node) && node.core().rosterInForce().seatCount() == 9);
+  }
+
+  private void addSix(int running) {
+    Roster next = mesh.node(0).core().roster().roster();
+    for (int seat = 3; seat < 9; seat++) {
+      next = next.add(TestMesh.applicant(seat), mesh.nowMillis() + 30_000);
+    }
+    SignedRoster signed = TestMesh.sign(next);
+    mesh.node(0).core().enrol(signed, _ -> {});
+    mesh.run(1_000);
+    for (int seat = 3; seat < running; seat++) {
+      mesh.add(seat, signed, null).start();
+    }
+  }
+
+  private void cutOffTheFoundersOnceAllCount() {
+    mesh.awaitAll(60_000, node -> node.core().rosterInForce().seatCount() == 9);
+    mesh.run(5_000);
+    mesh.cut(node -> node < 3);
+    mesh.run(35_000);
+  }
+}
