@@ -168,7 +168,7 @@ class ForgedPacketsTest {
     return eve(
         "flow",
         server,
-        "'flow':{'pkts_toserver':9,'bytes_toserver':1900,'pkts_toclient':9},"
+        "'flow':{'pkts_toserver':9,'bytes_toserver':1900,'pkts_toclient':9,'age':2},"
             + "'tcp':{'tcp_flags_ts':'%02x','tcp_flags_tc':'%02x'}".formatted(flags, answers));
   }
 

@@ -88,7 +88,8 @@ class HonestTrafficTest {
   @ParameterizedTest
   @ValueSource(strings = {VISITOR, "192.0.2.9"})
   void aServiceAtAHighPortCanHaveAnOutageToo(String user) throws Exception {
-    String retries = lines(24, i -> conn(VISITOR, i % 12, 50_051, SYN));
+    String retries =
+        lines(24, i -> conn(VISITOR, i % 12, 50_051, SYN).replace("50000", "5100" + i / 12));
     assertThat(verdicts(lines(12, i -> conn(user, i, 50_051, SESSION)) + retries)).isEmpty();
     assertThat(verdicts(retries)).containsExactly(SCAN);
   }

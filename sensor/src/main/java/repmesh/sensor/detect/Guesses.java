@@ -5,12 +5,10 @@ import repmesh.core.log.entry.Category;
 import repmesh.core.log.entry.Prefix;
 import repmesh.sensor.detect.Detection.Strength;
 import repmesh.sensor.read.Flow;
+import repmesh.sensor.read.Ports;
 
 /** Finds prefixes that open many short sessions with services that ask for a password. */
 final class Guesses {
-  /** FTP, SSH, Telnet, SQL Server, SSH again, MySQL, RDP, PostgreSQL and VNC. */
-  private static final Set<Integer> PORTS = Set.of(21, 22, 23, 1433, 2222, 3306, 3389, 5432, 5900);
-
   /** SSH and RDP, where a login comes after an exchange of keys. */
   private static final Set<Integer> ENCRYPTED = Set.of(22, 2222, 3389);
 
@@ -60,7 +58,7 @@ final class Guesses {
         && flow.bytes() <= MOST_BYTES
         && flow.packets() <= MOST_PACKETS
         && flow.durationMillis() <= LONGEST_MILLIS
-        && PORTS.contains(flow.port())
+        && Ports.asksForPassword(flow.port())
         && mayHoldALogin(flow);
   }
 

@@ -79,13 +79,16 @@ final class HoneypotSessions {
     return null;
   }
 
-  /** A call can come from any port that is no service's, and then only the order tells. */
+  /** A call can come from any port. At one that is no service's, the order must rule that out. */
   private static boolean mayHaveCalledOut(HalfSession visit, HalfSession answer) {
-    return !Ports.isUsualForServices(visit.port())
-        && (visit.durationMillis() < 0
-            || answer.durationMillis() < 0
-            || visit.atMillis() - visit.durationMillis()
-                >= answer.atMillis() - answer.durationMillis());
+    boolean isService = Ports.isUsualForServices(visit.port()) && visit.port() != Ports.FTP_DATA;
+    HalfSession.Start came = visit.start();
+    HalfSession.Start answered = answer.start();
+    if (came == null || answered == null || came.exporter() != answered.exporter()) {
+      return !isService;
+    }
+    int leadMillis = answered.millis() - came.millis();
+    return isService ? leadMillis < 0 : leadMillis <= 0;
   }
 
   private static boolean beginsBeforeEndOf(HalfSession one, HalfSession other) {

@@ -32,6 +32,7 @@ final class Scans {
   /** Many hosts drop pings, so their silence shows nothing. */
   private static final int PING = 0;
 
+  private static final int MOST_PROBE_BYTES = 576;
   private static final int DNS = 53;
   private static final int SIP = 5_060;
 
@@ -61,6 +62,9 @@ final class Scans {
 
   /** Takes any flow. */
   @Nullable Detection weigh(Prefix suspect, Flow flow) {
+    if (isTooLargeForAProbe(flow)) {
+      return null;
+    }
     return switch (flow.fate()) {
       case CLAIMED, COMPLETED, PARTIAL, REPLY, ANSWERED -> {
         gotThrough(
@@ -78,6 +82,14 @@ final class Scans {
                   : tried(suspect, flow, target(flow));
       case ONE_WAY -> ofUnknownFate(suspect, flow);
     };
+  }
+
+  /** A reflector's answers are large, and no list has the ports of all reflectors. */
+  private static boolean isTooLargeForAProbe(Flow flow) {
+    return (flow.fate() == Fate.UNANSWERED
+            || (flow.fate() == Fate.ONE_WAY && Ports.isPrivileged(flow.port())))
+        && flow.port() != PING
+        && flow.bytes() / Math.max(1, flow.packets()) > MOST_PROBE_BYTES;
   }
 
   /** Takes a flow that got through. */

@@ -18,44 +18,23 @@ final class SynFloods {
   /** The users of a service all retry while it is down. */
   private static final int LENIENCE_FOR_USERS = 100;
 
+  /** Records with no times come in batches, which may be of two windows. */
+  private static final float UNTIMED_SHARE = 0.5f;
+
   private static final class Count extends Recent.Reusable {
+    final TriesByTime tries = new TriesByTime();
     long sinceMillis;
-    long samples;
-    double tries;
     long sessions;
-
-    /** A second window, since one router may export a minute later than another. */
-    long otherSinceMillis;
-
-    long otherSamples;
-    double otherTries;
 
     /** Kept here, since {@link #users} may forget it while the service is down. */
     boolean isUser;
 
     @Override
     void reset() {
+      tries.clear();
       sinceMillis = 0;
-      samples = 0;
-      tries = 0;
       sessions = 0;
       isUser = false;
-      otherSinceMillis = 0;
-    }
-
-    /** Goes to the other window if the time is in it, or else to a new one. */
-    void moveTo(long atMillis) {
-      boolean isInOther = Math.abs(atMillis - otherSinceMillis) <= FloodKey.WINDOW_MILLIS;
-      long nextMillis = isInOther ? otherSinceMillis : atMillis;
-      long nextSamples = isInOther ? otherSamples : 0;
-      double nextTries = isInOther ? otherTries : 0;
-      otherSinceMillis = sinceMillis;
-      otherSamples = samples;
-      otherTries = tries;
-      sinceMillis = nextMillis;
-      samples = nextSamples;
-      tries = nextTries;
-      sessions /= isInOther ? 1 : 2;
     }
   }
 
@@ -80,20 +59,24 @@ final class SynFloods {
   @Nullable Detection weigh(Prefix suspect, Flow flow) {
     var key = new FloodKey(suspect, Scans.target(flow));
     Count count = counts.use(key, flow.atMillis());
-    long ageMillis = Math.abs(flow.atMillis() - count.sinceMillis);
+    long ageMillis = flow.atMillis() - count.sinceMillis;
     if (ageMillis > FloodKey.WINDOW_MILLIS) {
-      count.moveTo(flow.atMillis());
+      count.sinceMillis = flow.atMillis();
+      count.sessions /= 2;
       count.isUser &= ageMillis < Tries.WINDOW_MILLIS;
     }
+    float tries = flow.isSampled() ? (float) flow.packets() / SYNS_PER_TRY : 1;
+    TriesByTime.Window window =
+        count.tries.add(
+            flow.atMillis(),
+            flow.isSampled() ? (float) flow.samples() : 1,
+            flow.isUntimed() ? UNTIMED_SHARE * tries : tries);
     count.isUser |=
-        count.samples + flow.samples() >= FloodKey.LEAST_SAMPLES
-            && users.has(key.hash(SALT), flow.atMillis());
-    count.samples += flow.isSampled() ? flow.samples() : 1;
-    count.tries += flow.isSampled() ? (double) flow.packets() / SYNS_PER_TRY : 1;
+        window.samples() >= FloodKey.LEAST_SAMPLES && users.has(key.hash(SALT), flow.atMillis());
     int lenience = count.isUser ? LENIENCE_FOR_USERS : 1;
     boolean isOneSided =
-        count.samples >= FloodKey.LEAST_SAMPLES + TRIES_PER_SESSION * count.sessions;
-    if ((isOneSided && count.tries >= TRIES * lenience) || isOneByItself(flow)) {
+        window.samples() >= FloodKey.LEAST_SAMPLES + TRIES_PER_SESSION * count.sessions;
+    if ((isOneSided && window.tries() >= TRIES * lenience) || isOneByItself(flow)) {
       return key.alarm(flow.atMillis());
     }
     return isOneSided && !count.isUser ? key.suspicion(flow.atMillis()) : null;

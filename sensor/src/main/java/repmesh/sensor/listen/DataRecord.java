@@ -17,6 +17,8 @@ final class DataRecord {
   private static final long MAX_VALUE = 1L << 48;
 
   private static final int HEADER_BYTES = 52;
+  private static final int FULL_PACKET_BYTES = 1_500;
+  private static final int MOST_PROBES = 2;
   private static final long NTP_TO_UNIX_SECONDS = 2_208_988_800L;
 
   private final long[] values = new long[Element.values().length];
@@ -107,11 +109,11 @@ final class DataRecord {
 
   /** How long before its export the flow ended, by the router's clock or its uptime. */
   long ageMillis(long exportMillis, @Nullable Integer uptimeMillis, long statedBootMillis) {
-    if (uptimeMillis != null && has(Element.END_UPTIME)) {
+    if (uptimeMillis != null && hasEndUptime()) {
       return (int) (uptimeMillis - get(Element.END_UPTIME));
     }
     long bootMillis = has(Element.BOOT_MILLIS) ? get(Element.BOOT_MILLIS) : statedBootMillis;
-    if (endMillis() == 0 && bootMillis > 0 && has(Element.END_UPTIME)) {
+    if (endMillis() == 0 && bootMillis > 0 && hasEndUptime()) {
       return (int) (exportMillis - bootMillis - get(Element.END_UPTIME));
     }
     return endMillis() == 0 ? 0 : exportMillis - endMillis();
@@ -127,6 +129,7 @@ final class DataRecord {
     }
     return new RouterRecord(
         endMillis,
+        (int) (endMillis() > 0 ? endMillis() : get(Element.END_UPTIME)),
         durationMillis(),
         protocol,
         requireNonNull(source),
@@ -135,7 +138,7 @@ final class DataRecord {
         (char) port,
         (int) get(Element.FLAGS) & 0xff,
         packets,
-        bytes > 0 ? bytes : get(Element.PAYLOAD_BYTES) + packets * HEADER_BYTES,
+        bytes > 0 ? bytes : get(Element.PAYLOAD_BYTES) + packets * unstatedBytes(protocol),
         rate,
         point());
   }
@@ -144,6 +147,7 @@ final class DataRecord {
   RouterRecord reverseOf(RouterRecord flow) {
     return new RouterRecord(
         flow.endMillis(),
+        flow.statedEndMillis(),
         flow.durationMillis(),
         flow.protocol(),
         flow.destination(),
@@ -157,16 +161,30 @@ final class DataRecord {
         flow.point());
   }
 
+  /** For each packet. Datagrams of unknown size may be those of a stream. */
+  private int unstatedBytes(int protocol) {
+    boolean mayBeAStream =
+        protocol == RouterRecord.UDP
+            && !has(Element.PAYLOAD_BYTES)
+            && firstOf(Element.PACKETS, Element.OTHER_PACKETS) > MOST_PROBES;
+    return mayBeAStream ? FULL_PACKET_BYTES : HEADER_BYTES;
+  }
+
   private long durationMillis() {
     long startMillis = unixMillis(Element.START_MILLIS, Element.START_NTP, Element.START_SECONDS);
     long byUptime =
-        has(Element.START_UPTIME) && has(Element.END_UPTIME)
+        has(Element.START_UPTIME) && hasEndUptime()
             ? (int) (get(Element.END_UPTIME) - get(Element.START_UPTIME))
             : RouterRecord.UNKNOWN_DURATION;
     long between = startMillis > 0 && endMillis() > 0 ? endMillis() - startMillis : byUptime;
     long stated =
         has(Element.DURATION_MILLIS) ? get(Element.DURATION_MILLIS) : RouterRecord.UNKNOWN_DURATION;
     return Math.min(Math.max(stated, between), Integer.MAX_VALUE);
+  }
+
+  /** A router that keeps no times leaves both at 0. */
+  private boolean hasEndUptime() {
+    return has(Element.END_UPTIME) && get(Element.START_UPTIME) + get(Element.END_UPTIME) > 0;
   }
 
   private long endMillis() {

@@ -39,6 +39,8 @@ enum Element {
   IP_PACKET,
   FIREWALL_EVENT,
   INTERFACE,
+  OUT_INTERFACE,
+  DIRECTION,
   SAMPLER,
   /** What an options record is about, if not an interface, a sampler or the whole exporter. */
   TEMPLATE_SCOPE,
@@ -74,6 +76,7 @@ enum Element {
               case 143 -> PROCESS_SCOPE;
               case 149 -> DOMAIN_SCOPE;
               case 145 -> TEMPLATE_SCOPE;
+              case 14, 61 -> OTHER_SCOPE;
               default -> of(number, length) == IGNORED ? OTHER_SCOPE : of(number, length);
             }
             : switch (number) {
@@ -123,6 +126,8 @@ enum Element {
       case 161 -> DURATION_MILLIS;
       case 233 -> FIREWALL_EVENT;
       case 10 -> INTERFACE;
+      case 14 -> OUT_INTERFACE;
+      case 61 -> DIRECTION;
       case 48, 302 -> SAMPLER;
       case 34, 50 -> RATE;
       case 305, 309 -> PACKETS_TAKEN;

@@ -109,9 +109,13 @@ final class Ipfix {
       Scope scope = domain.with(u16(set));
       int firstCount = u16(set);
       // If the new one is damaged, the old one must not be applied to its records.
+      Template old = templates.get(scope);
       templates.remove(scope);
       if (firstCount > 0 || (isOptions && !isIpfix)) {
         templates.put(scope, new Template(set, firstCount, isIpfix, isOptions));
+      }
+      if (old != null && !old.hasLayoutOf(templates.get(scope))) {
+        rates.forgetTemplate(scope);
       }
     }
   }

@@ -53,12 +53,14 @@ final class Netflow5 {
     int flags = u8(in);
     int protocol = u8(in);
     skip(in, 9); // The type of service, autonomous systems and masks.
+    boolean isTimed = firstMillis != 0 || lastMillis != 0;
     // Uptime wraps around, and differences of ints do not mind.
-    int ageMillis = uptimeMillis - lastMillis;
+    int ageMillis = isTimed ? uptimeMillis - lastMillis : 0;
     int durationMillis = lastMillis - firstMillis;
     return new RouterRecord(
         datagram.endMillis(ageMillis),
-        durationMillis,
+        lastMillis,
+        isTimed ? durationMillis : RouterRecord.UNKNOWN_DURATION,
         protocol,
         source,
         sourcePort,

@@ -59,6 +59,7 @@ record PacketHeader(
     return new RouterRecord(
         atMillis,
         0,
+        0,
         protocol,
         source,
         sourcePort,

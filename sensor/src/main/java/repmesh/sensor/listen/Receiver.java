@@ -6,7 +6,10 @@ import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedSelectorException;
 import java.nio.channels.DatagramChannel;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +19,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.decision.state.Allowlist;
 import repmesh.core.log.entry.Prefix;
@@ -32,7 +36,14 @@ public final class Receiver implements Closeable {
   private static final int MAX_BATCH = 256;
   private static final long GATHERING_NANOS = 500_000;
 
+  /** It looks this often at an idle socket, so that a longer gap shows a pause. */
+  private static final long LOOK_MILLIS = 500;
+
+  private static final long PAUSE_MILLIS = 4 * LOOK_MILLIS;
+
   private final DatagramChannel channel;
+  private final Selector selector;
+  private final LongSupplier clock;
   private final Allowlist exporters;
 
   /** Bounded by {@link #room}. */
@@ -44,12 +55,21 @@ public final class Receiver implements Closeable {
   private volatile @Nullable Prefix lastUnlisted;
   private volatile @Nullable IOException failure;
 
-  private Receiver(DatagramChannel channel, Allowlist exporters) {
+  private Receiver(DatagramChannel channel, Allowlist exporters, LongSupplier clock)
+      throws IOException {
     this.channel = channel;
     this.exporters = exporters;
+    this.clock = clock;
+    selector = Selector.open();
+    channel.configureBlocking(false).register(selector, SelectionKey.OP_READ);
   }
 
   public static Receiver open(InetSocketAddress address, Allowlist exporters) throws IOException {
+    return open(address, exporters, System::currentTimeMillis);
+  }
+
+  static Receiver open(InetSocketAddress address, Allowlist exporters, LongSupplier clock)
+      throws IOException {
     DatagramChannel channel = DatagramChannel.open();
     try {
       channel.setOption(StandardSocketOptions.SO_RCVBUF, QUEUE_BYTES).bind(address);
@@ -60,7 +80,7 @@ public final class Receiver implements Closeable {
               .formatted(address.getHostString(), address.getPort(), e.getMessage()),
           e);
     }
-    var receiver = new Receiver(channel, exporters);
+    var receiver = new Receiver(channel, exporters, clock);
     Thread.ofPlatform().name("sensor-receiver").daemon().start(receiver::receive);
     return receiver;
   }
@@ -97,44 +117,69 @@ public final class Receiver implements Closeable {
 
   @Override
   public void close() throws IOException {
+    selector.close();
     channel.close();
   }
 
   private void receive() {
     ByteBuffer buffer = ByteBuffer.allocateDirect(MAX_DATAGRAM_BYTES);
+    var came = new ArrayList<Datagram>();
     try {
-      while (true) {
-        var from = (InetSocketAddress) next(buffer.clear());
-        Prefix sender = AddressParser.of(from.getAddress());
-        if (!exporters.covers(sender)) {
-          lastUnlisted = sender;
-          unlisted.incrementAndGet();
-        } else if (room.tryAcquire(cost(buffer.flip()))) {
-          ByteBuffer copy = ByteBuffer.allocate(buffer.limit()).put(buffer).flip();
-          queue.add(new Datagram(sender, from.getPort(), copy, System.currentTimeMillis()));
+      for (long lookedMillis = clock.getAsLong(); ; came.clear()) {
+        take(next(buffer.clear()), buffer, came);
+        long nowMillis = clock.getAsLong();
+        if (nowMillis - lookedMillis > PAUSE_MILLIS) {
+          takeAllThatWait(buffer, came, nowMillis + LOOK_MILLIS);
+          queue.addAll(Backlog.spread(came, lookedMillis, nowMillis));
         } else {
-          overflowed.incrementAndGet();
+          queue.addAll(came);
         }
+        lookedMillis = nowMillis;
       }
     } catch (IOException e) {
       failure = e;
+    } catch (ClosedSelectorException e) {
+      failure = new IOException("it was closed", e);
+    }
+  }
+
+  private void takeAllThatWait(ByteBuffer buffer, List<Datagram> came, long untilMillis)
+      throws IOException {
+    SocketAddress from;
+    while (clock.getAsLong() < untilMillis && (from = channel.receive(buffer.clear())) != null) {
+      take(from, buffer, came);
+    }
+  }
+
+  private void take(@Nullable SocketAddress address, ByteBuffer buffer, List<Datagram> came) {
+    if (!(address instanceof InetSocketAddress from)) {
+      return;
+    }
+    Prefix sender = AddressParser.of(from.getAddress());
+    if (!exporters.covers(sender)) {
+      lastUnlisted = sender;
+      unlisted.incrementAndGet();
+    } else if (room.tryAcquire(cost(buffer.flip()))) {
+      ByteBuffer copy = ByteBuffer.allocate(buffer.limit()).put(buffer).flip();
+      came.add(new Datagram(sender, from.getPort(), copy, clock.getAsLong()));
+    } else {
+      overflowed.incrementAndGet();
     }
   }
 
   /**
    * While datagrams keep coming, it lets some gather: a wake-up for each costs more than it does.
    */
-  private SocketAddress next(ByteBuffer buffer) throws IOException {
+  private @Nullable SocketAddress next(ByteBuffer buffer) throws IOException {
     SocketAddress from = channel.receive(buffer);
     if (from == null) {
       LockSupport.parkNanos(GATHERING_NANOS);
       from = channel.receive(buffer);
     }
     if (from == null) {
-      channel.configureBlocking(true);
+      selector.select(_ -> {}, LOOK_MILLIS);
       from = channel.receive(buffer);
     }
-    channel.configureBlocking(false);
     return from;
   }
 

@@ -1,6 +1,7 @@
 package repmesh.sensor.listen;
 
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import repmesh.sensor.read.Sampling;
 
@@ -18,6 +19,7 @@ final class SamplingRates {
   private static final long ANY_SCOPE = FIRST_INTERFACE - 2;
   private static final long FIRST_TEMPLATE = 1L << 61;
   private static final long NONE = -1;
+  private static final int EGRESS = 1;
 
   private record Question(Scope domain, int template, long sampler, long port) {}
 
@@ -34,34 +36,49 @@ final class SamplingRates {
     this.caveats = caveats;
   }
 
-  void learn(Scope domain, DataRecord options) {
+  /** A stated rate of 0 ends the earlier one. */
+  void learn(Scope sender, DataRecord options) {
     int rate = options.rate();
-    if (rate == Sampling.UNSTATED) {
+    if (rate == Sampling.UNSTATED
+        && !options.has(Element.RATE)
+        && !options.has(Element.PACKETS_TAKEN)) {
       return;
     }
     lastQuestion = null;
-    rates.put(domain.with(ANY_SCOPE), rate);
+    // Domain 0 stands for none in particular.
+    boolean isOfOneDomain = options.get(Element.DOMAIN_SCOPE) != 0;
+    Scope domain = isOfOneDomain ? sender.inDomain(options.get(Element.DOMAIN_SCOPE)) : sender;
+    ObjIntConsumer<Scope> put = isOfOneDomain ? rates::put : this::putInAllDomains;
+    if (rate != Sampling.UNSTATED) {
+      rates.put(sender.with(ANY_SCOPE), rate);
+    }
     if (options.has(Element.SAMPLER)) {
-      put(domain.with(options.get(Element.SAMPLER)), rate);
-      put(domain.with(ANY_SAMPLER), rate);
+      put.accept(domain.with(options.get(Element.SAMPLER)), rate);
+      put.accept(domain.with(ANY_SAMPLER), 1);
     } else if (options.has(Element.INTERFACE)) {
       knowsInterfaces = true;
-      put(domain.with(FIRST_INTERFACE + options.get(Element.INTERFACE)), rate);
+      put.accept(domain.with(FIRST_INTERFACE + options.get(Element.INTERFACE)), rate);
       // Interface 0 stands for all.
       if (options.get(Element.INTERFACE) == 0) {
-        put(domain, rate);
+        put.accept(domain, rate);
       }
     } else if (options.has(Element.TEMPLATE_SCOPE)) {
       rates.put(domain.with(FIRST_TEMPLATE + options.get(Element.TEMPLATE_SCOPE)), rate);
     } else if (!options.has(Element.OTHER_SCOPE)) {
       if (options.has(Element.DOMAIN_SCOPE)) {
-        rates.put(domain.inDomain(options.get(Element.DOMAIN_SCOPE)), rate);
+        rates.put(sender.inDomain(options.get(Element.DOMAIN_SCOPE)), rate);
       } else if (options.has(Element.PROCESS_SCOPE)) {
         rates.put(domain, rate);
       } else {
-        put(domain, rate);
+        putInAllDomains(domain, rate);
       }
     }
+  }
+
+  /** Its number may be used for another. */
+  void forgetTemplate(Scope template) {
+    lastQuestion = null;
+    rates.remove(template.with(FIRST_TEMPLATE + template.id()));
   }
 
   int of(Scope domain, int template, DataRecord flow) {
@@ -70,11 +87,13 @@ final class SamplingRates {
       return own;
     }
     long sampler = flow.has(Element.SAMPLER) ? flow.get(Element.SAMPLER) : NONE;
-    long port = knowsInterfaces && flow.has(Element.INTERFACE) ? flow.get(Element.INTERFACE) : NONE;
+    Element meter =
+        flow.get(Element.DIRECTION) == EGRESS ? Element.OUT_INTERFACE : Element.INTERFACE;
+    long port = knowsInterfaces && flow.has(meter) ? flow.get(meter) : NONE;
     var question = new Question(domain, template, sampler, port);
     if (!question.equals(lastQuestion)) {
       lastQuestion = question;
-      lastAnswer = lookUp(domain, template, flow);
+      lastAnswer = lookUp(domain, template, port, flow);
       if (lastAnswer == Sampling.UNSTATED && rates.get(domain.with(ANY_SCOPE)) != null) {
         caveats.accept(
             domain.exporter()
@@ -84,7 +103,7 @@ final class SamplingRates {
     return lastAnswer;
   }
 
-  private int lookUp(Scope domain, int template, DataRecord flow) {
+  private int lookUp(Scope domain, int template, long port, DataRecord flow) {
     int rate = Sampling.UNSTATED;
     if (flow.has(Element.SAMPLER)) {
       rate = find(domain.with(flow.get(Element.SAMPLER)));
@@ -93,14 +112,14 @@ final class SamplingRates {
         return rate;
       }
     }
-    if (rate == Sampling.UNSTATED && flow.has(Element.INTERFACE)) {
-      rate = find(domain.with(FIRST_INTERFACE + flow.get(Element.INTERFACE)));
+    if (rate == Sampling.UNSTATED && port != NONE) {
+      rate = find(domain.with(FIRST_INTERFACE + port));
     }
     rate = rate == Sampling.UNSTATED ? find(domain.with(FIRST_TEMPLATE + template)) : rate;
     return rate == Sampling.UNSTATED ? find(domain) : rate;
   }
 
-  private void put(Scope scope, int rate) {
+  private void putInAllDomains(Scope scope, int rate) {
     rates.put(scope, rate);
     rates.put(scope.inAllDomains(), rate);
   }

@@ -3,6 +3,8 @@ package repmesh.sensor.listen;
 import static repmesh.sensor.listen.Octets.u16;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 
 /** The layout of some records of NetFlow v9 or IPFIX. */
@@ -50,6 +52,12 @@ final class Template {
   /** Whether its records describe the exporter, and no flows. */
   boolean isOptions() {
     return isOptions;
+  }
+
+  boolean hasLayoutOf(@Nullable Template other) {
+    return other != null
+        && Arrays.equals(elements, other.elements)
+        && Arrays.equals(lengths, other.lengths);
   }
 
   /** False if what is left is padding. */

@@ -13,6 +13,7 @@ final class EveFlows {
 
   private final Sampling sampling;
   private final TapSides tap;
+  private final ConnectionCopies copies = new ConnectionCopies();
   private final Times ends = new Times(ZoneOffset.UTC);
 
   EveFlows(int statedRate, Consumer<String> caveats) {
@@ -38,7 +39,7 @@ final class EveFlows {
       // end, must stay news.
       boolean hasOwnTime = !fate.gotThrough() && row.find("flow.end") != null;
       long bytes = Math.max(0, row.count("flow.bytes_toserver") - packets * ETHERNET_BYTES);
-      out.accept(
+      Flow flow =
           sampling.estimate(
               new Flow(
                   hasOwnTime ? ends.millis(row, "flow.end") : atMillis,
@@ -49,7 +50,8 @@ final class EveFlows {
                   packets,
                   bytes,
                   row.millis("flow.age")),
-              row.find("flow.age") != null));
+              row.find("flow.age") != null);
+      copies.passOnce(flow, row.port("src_port"), out);
     }
   }
 

@@ -80,9 +80,21 @@ public record Flow(
     return sampling > 1;
   }
 
+  /** Whether its record does not say when it was. */
+  public boolean isUntimed() {
+    return durationMillis == LONGEST_LOGGED_MILLIS;
+  }
+
   /** The packets that were really seen. */
   public long samples() {
     return Math.max(1, packets / sampling);
+  }
+
+  /** A failed connection, and no sample or flood. */
+  boolean isOneTry() {
+    return (fate == Fate.REFUSED || fate == Fate.ABORTED)
+        && !isSampled()
+        && packets < RouterFlows.LEAST_FLOOD_PACKETS;
   }
 
   Flow withFate(Fate other) {
@@ -105,14 +117,16 @@ public record Flow(
   }
 
   /**
-   * For a record with no duration. Only its rate tells a flood from a long call, so it is taken to
-   * be slow.
+   * For a record with no duration. Only its rate tells a flood from a long call, and only its
+   * length a guess from an idle session, so it is taken to be long.
    */
   Flow untimed(long longestMillis, Consumer<String> caveats) {
-    if (fate != Fate.ONE_WAY || samples() < LEAST_STREAM_PACKETS) {
+    boolean mayBeALogin = fate.isSession() && packets > 0 && Ports.asksForPassword(port);
+    if (!mayBeALogin && (fate != Fate.ONE_WAY || samples() < LEAST_STREAM_PACKETS)) {
       return this;
     }
-    caveats.accept("some records lack a start or an end, so UDP floods in them may be missed");
+    caveats.accept(
+        "some records lack a start or an end, so UDP floods and guessing in them may be missed");
     return lastPart(longestMillis, 1);
   }
 }

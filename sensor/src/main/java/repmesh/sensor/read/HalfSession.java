@@ -1,5 +1,6 @@
 package repmesh.sensor.read;
 
+import org.jspecify.annotations.Nullable;
 import repmesh.core.log.entry.Prefix;
 
 /**
@@ -8,6 +9,7 @@ import repmesh.core.log.entry.Prefix;
  *
  * @param durationMillis negative if it is not known
  * @param wentOn whether the sender also sent data or closed in good order
+ * @param start null if the router or its time is not known
  */
 public record HalfSession(
     long atMillis,
@@ -16,5 +18,9 @@ public record HalfSession(
     int sourcePort,
     Prefix destination,
     int port,
-    boolean wentOn)
-    implements Sighting {}
+    boolean wentOn,
+    @Nullable Start start)
+    implements Sighting {
+  /** By that exporter's own clock, which wraps. */
+  public record Start(int exporter, int millis) {}
+}

@@ -71,6 +71,7 @@ final class NfdumpReader implements LogReader {
     flows.read(
         new RouterRecord(
             endMillis,
+            (int) endMillis,
             row.find("te") == null && row.find("td") == null
                 ? RouterRecord.UNKNOWN_DURATION
                 : endMillis - startMillis,

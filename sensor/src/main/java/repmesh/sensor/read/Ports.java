@@ -2,7 +2,17 @@ package repmesh.sensor.read;
 
 /** What honest traffic does at which ports. */
 public final class Ports {
+  public static final int FTP_DATA = 20;
+
   private Ports() {}
+
+  /** FTP, SSH, Telnet, SQL Server, SSH again, MySQL, RDP, PostgreSQL and VNC. */
+  public static boolean asksForPassword(int port) {
+    return switch (port) {
+      case 21, 22, 23, 1_433, 2_222, 3_306, 3_389, 5_432, 5_900 -> true;
+      default -> false;
+    };
+  }
 
   public static boolean isPrivileged(int port) {
     return port < 1_024;
@@ -61,6 +71,8 @@ public final class Ports {
       case 0 -> port == 0;
       // DNS, NTP, SNMP, QUIC; the media relays of calls; CoAP.
       case 53, 123, 161, 443, 3_478, 3_479, 3_480, 3_481, 8_801, 19_302, 19_305, 5_683 -> true;
+      // RDP, Mitel, Steam, Plex and Dahua, which reflect too.
+      case 3_389, 10_074, 27_015, 32_410, 32_414, 37_810 -> true;
       default ->
           isAmplifier(sourcePort) || isTunnel(sourcePort) || Packets.isAnswer(sourcePort, port);
     };
@@ -68,7 +80,7 @@ public final class Ports {
 
   /** An FTP server that calls its client back, which a NAT often refuses. */
   static boolean isFtpData(int sourcePort, int port) {
-    return sourcePort == 20 && !isPrivileged(port);
+    return sourcePort == FTP_DATA && !isPrivileged(port);
   }
 
   /** The classic program counts up from 33,434, and mtr from 33,000 for as long as it runs. */

@@ -74,7 +74,8 @@ public final class RouterFlows {
               record.sourcePort(),
               record.destination(),
               record.port(),
-              (record.flags() & (PSH | FIN)) != 0));
+              (record.flags() & (PSH | FIN)) != 0,
+              startOf(record)));
     }
     if (fate != null) {
       var flow =
@@ -100,10 +101,33 @@ public final class RouterFlows {
           };
       // A reply accuses nobody, so it takes no room from the flows that could.
       Flow news = fate == Fate.REPLY ? scaled : seen.add(record, exporter, scaled);
-      if (news != null) {
-        out.accept(news);
+      if (news != null && !mayBeASynAck(record, news)) {
+        seen.copies().passLoginOnce(markedIfUntimed(record, news), record.sourcePort(), out);
       }
     }
+  }
+
+  private static Flow markedIfUntimed(RouterRecord record, Flow flow) {
+    return record.durationMillis() < 0 && flow.isOneTry()
+        ? flow.lastPart(Flow.LONGEST_LOGGED_MILLIS, 1)
+        : flow;
+  }
+
+  private HalfSession.@Nullable Start startOf(RouterRecord record) {
+    return exporter == SeenFlows.UNKNOWN_EXPORTER
+            || record.statedEndMillis() == 0
+            || record.durationMillis() < 0
+        ? null
+        : new HalfSession.Start(exporter, record.statedEndMillis() - (int) record.durationMillis());
+  }
+
+  /** A flood's victim answers forged SYNs with packets of a SYN's size, at any port. */
+  private boolean mayBeASynAck(RouterRecord record, Flow flow) {
+    return record.flags() == 0
+        && flow.fate() == Fate.REFUSED
+        && flow.samples() < LEAST_FLOOD_PACKETS
+        && !Ports.isUsualForServices(record.port())
+        && seen.copies().keepsToItsPort(flow, record.sourcePort());
   }
 
   /**

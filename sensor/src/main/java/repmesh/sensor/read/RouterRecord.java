@@ -5,6 +5,8 @@ import repmesh.core.log.entry.Prefix;
 /**
  * One direction of a flow, as a router exports it.
  *
+ * @param statedEndMillis by the router's own clock or uptime, which wraps, or 0. Only it orders
+ *     flows, since {@code endMillis} counts from when a datagram was read
  * @param durationMillis negative if the router does not say, or ends the flow before its start
  * @param port for ICMP, the type times 256 plus the code
  * @param flags all that TCP's packets had, or 0 if the router does not say
@@ -14,6 +16,7 @@ import repmesh.core.log.entry.Prefix;
  */
 public record RouterRecord(
     long endMillis,
+    int statedEndMillis,
     long durationMillis,
     int protocol,
     Prefix source,
@@ -38,6 +41,7 @@ public record RouterRecord(
   RouterRecord unsampled() {
     return new RouterRecord(
         endMillis,
+        statedEndMillis,
         durationMillis,
         protocol,
         source,

@@ -31,9 +31,6 @@ public final class SeenFlows {
    */
   private static final int HANDOVER_MILLIS = 120_000;
 
-  /** Linux gives up a SYN after 127 s. */
-  private static final int RETRY_MILLIS = 130_000;
-
   private static final int SHORTEST_ACTIVE_TIMEOUT_MILLIS = 10_000;
 
   // A slot's fields. Times wrap.
@@ -45,6 +42,12 @@ public final class SeenFlows {
   private static final int FIELDS = 5;
 
   private final int[] slots = new int[FIELDS * SLOTS];
+  private final ConnectionCopies copies = new ConnectionCopies();
+
+  /** For records that differ in their destination or their clock. */
+  ConnectionCopies copies() {
+    return copies;
+  }
 
   /** What is new in the flow that the record was read as, if anything. */
   @Nullable Flow add(RouterRecord record, int exporter, Flow flow) {
@@ -94,15 +97,10 @@ public final class SeenFlows {
         || (!isTcp && record.durationMillis() < 0)) {
       return flow;
     }
-    boolean isTry = flow.fate() == Fate.REFUSED || flow.fate() == Fate.ABORTED;
     boolean isCovered =
         step.endMillis <= SLACK_MILLIS
             && (isTcp || step.packets == 0 || step.endMillis <= millis / 2);
-    if (isCovered
-        || (isTry
-            && step.startMillis <= RETRY_MILLIS
-            && !flow.isSampled()
-            && flow.packets() < RouterFlows.LEAST_FLOOD_PACKETS)) {
+    if (isCovered || (flow.isOneTry() && step.startMillis <= ConnectionCopies.RETRY_MILLIS)) {
       return null;
     }
     boolean overlaps = millis - step.endMillis > SLACK_MILLIS;

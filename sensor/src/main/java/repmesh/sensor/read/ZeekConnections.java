@@ -11,8 +11,11 @@ final class ZeekConnections {
   static final List<String> NEEDED =
       List.of("ts", "id.orig_h", "id.resp_h", "id.resp_p", "conn_state");
 
+  private static final List<String> UDP_STATES = List.of("S0", "SF", "SHR", "OTH");
+
   private final Sampling sampling;
   private final TapSides tap;
+  private final ConnectionCopies copies = new ConnectionCopies();
   private final Consumer<String> caveats;
 
   ZeekConnections(int statedRate, Consumer<String> caveats) {
@@ -36,7 +39,7 @@ final class ZeekConnections {
     if (fate != null) {
       // The count of payload comes from sequence numbers, and is wild where packets are missing.
       long bytes = row.count(row.find("orig_ip_bytes") == null ? "orig_bytes" : "orig_ip_bytes");
-      out.accept(
+      Flow flow =
           sampling.estimate(
               new Flow(
                   startMillis + durationMillis,
@@ -47,14 +50,21 @@ final class ZeekConnections {
                   packets,
                   bytes,
                   durationMillis),
-              row.find("duration") != null));
+              row.find("duration") != null);
+      copies.passOnce(flow, row.port("id.orig_p"), out);
     }
   }
 
   private @Nullable Fate fate(Row row, int port, long packets) {
     String state = row.text("conn_state");
     int sourcePort = row.port("id.orig_p");
-    return switch (row.textOr("proto", "tcp")) {
+    boolean mayBeUdp = UDP_STATES.contains(state) && !row.textOr("history", "").contains("S");
+    String protocol = row.textOr("proto", mayBeUdp ? "" : "tcp");
+    if (protocol.isEmpty() || (!protocol.equals("tcp") && row.find("id.orig_p") == null)) {
+      caveats.accept("some records lack proto or id.orig_p, and accuse nobody");
+      return state.equals("SF") ? Fate.ANSWERED : null;
+    }
+    return switch (protocol) {
       case "tcp" -> Ports.isFtpData(sourcePort, port) ? null : ofTcp(row, state);
       case "udp" ->
           // In the state SHR, only the answer was seen.
@@ -114,7 +124,11 @@ final class ZeekConnections {
         : history.contains("h") && (history.contains("d") || history.contains("f"))) {
       return Fate.COMPLETED;
     }
-    if (state.equals("RSTO") && row.count("orig_bytes") == 0) {
+    boolean sentNothing =
+        row.find("orig_bytes") != null
+            ? row.count("orig_bytes") == 0
+            : history != null && !history.contains("D");
+    if (state.equals("RSTO") && sentNothing) {
       return Fate.ABORTED;
     }
     return history == null || history.contains("A") ? Fate.CLAIMED : Fate.REFUSED;

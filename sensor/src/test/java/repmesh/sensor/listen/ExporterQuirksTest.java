@@ -244,18 +244,16 @@ class ExporterQuirksTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aConnectionThatTheHoneypotBeganIsNoVisit(boolean honeypotBegan) {
-    detectors.see(
-        new HalfSession(
-            NOW, honeypotBegan ? 2_050 : 1_950, HONEYPOT, 40_000, VISITOR, 50_000, true));
-    detectors.see(new HalfSession(NOW, 2_000, VISITOR, 50_000, HONEYPOT, 40_000, true));
+    detectors.see(half(honeypotBegan ? 2_050 : 1_950, HONEYPOT, 40_000, VISITOR, 50_000));
+    detectors.see(half(2_000, VISITOR, 50_000, HONEYPOT, 40_000));
     assertThat(detectors.conclude()).hasSize(honeypotBegan ? 0 : 2);
   }
 
   @Test
   void norIsOneFromALowPortOrOneOfUnknownLength() {
     for (long millis : new long[] {2_050, -1}) {
-      detectors.see(new HalfSession(NOW, millis, HONEYPOT, 20_000, VISITOR, 50_000, true));
-      detectors.see(new HalfSession(NOW, 2_000, VISITOR, 50_000, HONEYPOT, 20_000, true));
+      detectors.see(half(millis, HONEYPOT, 20_000, VISITOR, 50_000));
+      detectors.see(half(2_000, VISITOR, 50_000, HONEYPOT, 20_000));
     }
     assertThat(detectors.conclude()).isEmpty();
   }
@@ -388,6 +386,11 @@ class ExporterQuirksTest {
                     + set(256, end + Exports.FLOW.replace("9c40", "9c41"))))) {
       assertThat(decode(datagram)).extracting(Flow::atMillis).containsExactly(NOW - 7_000);
     }
+  }
+
+  private static HalfSession half(long millis, Prefix from, int fromPort, Prefix to, int toPort) {
+    HalfSession.Start start = millis < 0 ? null : new HalfSession.Start(0, UPTIME - (int) millis);
+    return new HalfSession(NOW, millis, from, fromPort, to, toPort, true, start);
   }
 
   /** One in 1,000. Scope 1 is the system, and 2 an interface. */

@@ -8,7 +8,11 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import repmesh.core.decision.state.Allowlist;
@@ -41,6 +45,29 @@ class ReceiverTest {
         sender.send(ByteBuffer.allocate(60_001), receiver.address());
       }
       assertThat(receiver.unlisted()).isZero();
+    }
+  }
+
+  @Test
+  void whatWaitedThroughAPauseIsSpreadOverIt() throws Exception {
+    var resumed = new CompletableFuture<Long>();
+    var looks = new AtomicInteger();
+    LongSupplier clock = () -> looks.getAndIncrement() == 0 ? 0 : resumed.join();
+    try (Receiver receiver = Receiver.open(ANY_PORT, listing("127.0.0.1/32"), clock);
+        DatagramChannel sender = DatagramChannel.open()) {
+      for (int i = 0; i < 20; i++) {
+        sender.send(ByteBuffer.allocate(1), receiver.address());
+      }
+      resumed.complete(100_000L);
+      var came = new ArrayList<Datagram>();
+      while (came.size() < 20) {
+        came.addAll(receiver.poll(Duration.ofSeconds(1)));
+      }
+      assertThat(came.subList(0, 10))
+          .extracting(Datagram::atMillis)
+          .startsWith(0L)
+          .doesNotHaveDuplicates()
+          .isSorted();
     }
   }
 

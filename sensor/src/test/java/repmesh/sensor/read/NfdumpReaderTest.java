@@ -93,7 +93,7 @@ class NfdumpReaderTest {
     assertThat(Read.of(Format.NFDUMP, PINNED.formatted(22, 40000, "...AP.SF")).sightings())
         .containsExactly(
             new HalfSession(
-                1_700_000_001_000L, 1_000, Read.OUTSIDER, 22, Read.SERVER, 40000, true));
+                1_700_000_001_000L, 1_000, Read.OUTSIDER, 22, Read.SERVER, 40000, true, null));
   }
 
   @Test
