@@ -1,12 +1,12 @@
 package repmesh.core.policy;
 
-import java.util.Set;
 import static repmesh.core.host.Timing.NEVER;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;

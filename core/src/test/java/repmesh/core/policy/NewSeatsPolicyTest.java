@@ -1,38 +1,17 @@
 package repmesh.core.policy;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static repmesh.core.policy.Operators.ALICE;
-import static repmesh.core.policy.Operators.BOB;
-import static repmesh.core.policy.Operators.CAROL;
-import static repmesh.core.policy.Operators.ON_CALL;
 import static repmesh.core.policy.PolicyChange.ALLOW;
-import static repmesh.core.policy.PolicyChange.DAY_MILLIS;
-import static repmesh.core.policy.PolicyChange.DENY;
-import static repmesh.core.policy.PolicyChange.REMOVE;
 
-import java.time.Instant;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.function.UnaryOperator;
-import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import repmesh.core.credibility.LateOutcome;
 import repmesh.core.decision.state.State;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.SignedRoster;
 import repmesh.core.testing.Attacks;
-import repmesh.core.testing.FakeSigner;
 import repmesh.core.testing.TestMesh;
-import repmesh.core.testing.TestNode;
-import repmesh.core.wire.MessageType;
-
 import repmesh.core.wire.MessageType;
 
 /** Three seats grow to nine, whose wide majority of six need include no founder. */
