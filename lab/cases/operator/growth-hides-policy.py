@@ -4,7 +4,7 @@ The new seats meet one another's incomplete policies, and say `fresh`: they lack
 --control: the cut comes once the new seats have the policy.
 --retire: the founders are then retired, as the manual allows once the new seats count and say `repaired`. The entries are lost for good (promise 69)."""
 import sys; sys.dont_write_bytecode = True
-from ops import each, json, need, os, run, say, time, wait
+from ops import json, need, os, run, say, time, wait
 
 CONTROL = any(it.endswith("control") for it in sys.argv[1:])
 ENTRIES = int(os.environ.get("ENTRIES", 10000))

@@ -64,6 +64,8 @@ public final class HeldPolicy {
             outlastsRenewal(it.change())
                 || endsALaterRenewal(it.change())
                 || mayEndAHiddenRenewal(it.change()))
+        // A renewal that is repeated after a break begins with what the first had left.
+        .sorted(Comparator.comparingLong(it -> it.change().timeMillis()))
         .map(it -> renewal(it, author, rosterVersion))
         .sorted(Comparator.comparing(it -> it.kind().equals(PolicyChange.OUTCOME)))
         .toList();

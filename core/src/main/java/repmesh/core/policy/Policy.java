@@ -418,11 +418,8 @@ public final class Policy {
       }
     }
     RefusedException.unless(
-        held != null
-            || change.onCall()
-            || set.copiesBeside(change)
-                < PolicySet.MOST_COPIES * (change.isForAnEmergency() ? 2 : 1),
-        "the policy is full of changes; see `repmesh roster policy --forget`");
+        held != null || change.onCall() || set.copiesBeside(change) < set.mostCopiesBeside(change),
+        "the policy is full of changes; remove entries, or see `repmesh roster policy --forget`");
     RefusedException.unless(!set.isVoid(change), "its key's changes of that day are void");
   }
 

@@ -110,7 +110,7 @@ final class PolicyReplica {
     boolean isUnused = tail == null || tail.length == 0;
     boolean isNewSeat = isUnused && !self.isFounder() && !self.isGuest();
     boolean mayLackSome =
-        isUnused && earlierKey >= 0 ? ofCopy.leftBy != earlierKey : isNewSeat || copy != null;
+        (isUnused && earlierKey >= 0) ? ofCopy.leftBy != earlierKey : isNewSeat || copy != null;
     // An empty policy is never saved. The tail is made with the key, so it tells new from lost.
     doubts = saved != null ? savedDoubts : new Doubts(mayLackSome || tail == null, ofCopy.voided);
     // The next start would take a copy without a file of this key for a loss.

@@ -38,6 +38,9 @@ final class PolicySet {
   /** The changes in those slots, with renewals. From peers it takes twice that. */
   static final int MOST_COPIES = 5 * MOST_JOINT;
 
+  /** What renewals leave for emergencies, and for changes that cross. */
+  private static final int SPARE_COPIES = 2_000;
+
   /**
    * Of each entry, the newest. So a node that keeps them all agrees after a repeated renewal too.
    */
@@ -160,6 +163,14 @@ final class PolicySet {
 
   int copiesBeside(PolicyChange change) {
     return copyCounts[roomOf(change)];
+  }
+
+  /** For a client's change. Renewals and removals are the ways out of a full policy. */
+  int mostCopiesBeside(PolicyChange change) {
+    if (change.isForAnEmergency() || rivalsOf(change).stream().anyMatch(it -> drops(change, it))) {
+      return 2 * MOST_COPIES;
+    }
+    return change.isRenewal() ? 2 * MOST_COPIES - SPARE_COPIES : MOST_COPIES;
   }
 
   /** Whether it would add to {@link #countBeside}. */

@@ -12,6 +12,7 @@ import static repmesh.core.policy.PolicyChange.DENY;
 import static repmesh.core.policy.PolicyChange.REMOVE;
 
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -409,6 +410,26 @@ class KeyReplacementTest {
   }
 
   @Test
+  void aPolicyThatIsFullOfChangesStillTakesRenewalsAndRemovals() {
+    importTenListsAtOneNode(PolicySet.MOST_COPIES);
+    mesh.run(10);
+    SignedChange[] first = Arrays.copyOf(renewals(), Policy.MAX_REQUEST);
+    operators.submit(0, first);
+    mesh.run(10);
+    assertThat(Arrays.copyOf(renewals(), Policy.MAX_REQUEST))
+        .as("a repeated renewal begins with what is left")
+        .noneMatch(next ->
+            Stream.of(first)
+                .anyMatch(it ->
+                    it.change().subject().equals(next.change().subject())
+                        && it.change().isCopyOf(next.change())));
+
+    operators.submit(0, operators.joint(REMOVE, Prefix.v4(1, 32)));
+    mesh.run(200);
+    assertThat(mesh.node(0).stateOf(Prefix.v4(1, 32))).isEqualTo(State.NONE);
+  }
+
+  @Test
   void aFullPolicyStillTakesTheAllowOfEverything() {
     publishInParts(
         IntStream.range(0, PolicySet.MOST_JOINT)
@@ -425,23 +446,7 @@ class KeyReplacementTest {
 
   @Test
   void soDoesOneThatIsFullOfChangesToFewerNetworks() {
-    mesh.cut(node -> node == 0);
-    long now = mesh.nowMillis();
-    IntStream.range(0, PolicySet.MOST_COPIES)
-        .mapToObj(i ->
-            new PolicyChange(
-                DENY,
-                Prefix.v4(i / 10, 32).toString(),
-                ALICE.key(),
-                false,
-                now,
-                PolicyChange.FOR_GOOD,
-                0,
-                "list " + i % 10,
-                PolicyChange.OF_ITS_LIST))
-        .map(change -> operators.sign(change, ALICE, BOB))
-        .gather(Gatherers.windowFixed(Policy.MAX_REQUEST))
-        .forEach(part -> operators.submit(0, part.toArray(SignedChange[]::new)));
+    importTenListsAtOneNode(PolicySet.MOST_COPIES);
     assertThatThrownBy(() -> operators.submit(0, operators.joint(ALLOW, NETWORK)))
         .hasMessageContaining("full of changes");
 
@@ -576,6 +581,26 @@ class KeyReplacementTest {
     return node.core().policy().view().outcomes().stream()
         .map(it -> it.change().outcome())
         .toList();
+  }
+
+  private void importTenListsAtOneNode(int entries) {
+    mesh.cut(node -> node == 0);
+    long now = mesh.nowMillis();
+    IntStream.range(0, entries)
+        .mapToObj(i ->
+            new PolicyChange(
+                DENY,
+                Prefix.v4(i / 10, 32).toString(),
+                ALICE.key(),
+                false,
+                now,
+                PolicyChange.FOR_GOOD,
+                0,
+                "list " + i % 10,
+                PolicyChange.OF_ITS_LIST))
+        .map(change -> operators.sign(change, ALICE, BOB))
+        .gather(Gatherers.windowFixed(Policy.MAX_REQUEST))
+        .forEach(part -> operators.submit(0, part.toArray(SignedChange[]::new)));
   }
 
   private void publishInParts(Stream<SignedChange> changes) {

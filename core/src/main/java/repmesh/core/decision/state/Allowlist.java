@@ -46,6 +46,11 @@ public final class Allowlist {
             .toList());
   }
 
+  /** In order, and none within another. */
+  public List<Prefix> networks() {
+    return List.copyOf(networks);
+  }
+
   public boolean isEmpty() {
     return networks.isEmpty();
   }
