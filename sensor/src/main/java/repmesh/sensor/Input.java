@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.entry.Entry;
 import repmesh.sensor.detect.Detectors;
@@ -41,8 +42,11 @@ sealed interface Input extends AutoCloseable {
     };
   }
 
-  /** Null if nothing comes in that time. Records from before {@code sinceMillis} do not count. */
-  @Nullable Found poll(Duration patience, long sinceMillis)
+  /**
+   * Null if nothing comes in that time. Records from before {@code sinceMillis} do not count. That
+   * is asked after the wait, which a pause can make long.
+   */
+  @Nullable Found poll(Duration patience, LongSupplier sinceMillis)
       throws IOException, InterruptedException;
 
   boolean isAtEnd();
@@ -54,7 +58,7 @@ sealed interface Input extends AutoCloseable {
 
   record FromLog(ReadAhead feed, RecordIntake intake) implements Input {
     @Override
-    public @Nullable Found poll(Duration patience, long sinceMillis)
+    public @Nullable Found poll(Duration patience, LongSupplier sinceMillis)
         throws IOException, InterruptedException {
       Lines lines = feed.poll(patience);
       if (feed.isAtEnd()) {
@@ -62,7 +66,7 @@ sealed interface Input extends AutoCloseable {
       }
       return lines == null
           ? null
-          : new Found(intake.read(lines, sinceMillis), intake.bookmarkAfter(lines));
+          : new Found(intake.read(lines, sinceMillis.getAsLong()), intake.bookmarkAfter(lines));
     }
 
     @Override
@@ -83,7 +87,7 @@ sealed interface Input extends AutoCloseable {
 
   record FromRouters(Collector collector, Detectors detectors) implements Input {
     @Override
-    public @Nullable Found poll(Duration patience, long sinceMillis)
+    public @Nullable Found poll(Duration patience, LongSupplier sinceMillis)
         throws IOException, InterruptedException {
       collector.poll(patience, sinceMillis, detectors::see, detectors::seeOld);
       List<Entry> entries = detectors.conclude();

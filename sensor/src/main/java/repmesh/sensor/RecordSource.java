@@ -7,6 +7,8 @@ import repmesh.sensor.read.Sampling;
 
 /** Where a sensor's records come from. {@code sampling} is a rate, or {@link Sampling#UNSTATED}. */
 public sealed interface RecordSource {
+  int sampling();
+
   /** The sensor closes the feed. */
   record Log(Format format, LineSource feed, int sampling) implements RecordSource {
     public Log(Format format, LineSource feed) {

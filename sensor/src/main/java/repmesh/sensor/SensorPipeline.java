@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.LongUnaryOperator;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.decision.state.Allowlist;
 import repmesh.core.log.entry.Entry;
@@ -41,6 +41,9 @@ public final class SensorPipeline {
 
   private Map<String, Long> sparedUntilMillis = Map.of();
 
+  /** Those of another run, whose sources are not known. */
+  private boolean hasEarlierEntries;
+
   private boolean isHolding = true;
   private long verdicts;
   private long secondLooks;
@@ -69,7 +72,7 @@ public final class SensorPipeline {
 
   /** Reads to the end with no node, whatever the records' age. */
   public Figures dryRun(RecordSource source) throws IOException, InterruptedException {
-    return figures(read(source, _ -> Long.MIN_VALUE));
+    return figures(read(source, () -> Long.MIN_VALUE));
   }
 
   /** Reads to the end, and then waits for acknowledgements for as long as they keep coming. */
@@ -80,13 +83,16 @@ public final class SensorPipeline {
     spared = outlet.spared().stream().filter(networks::isPartOfAPrefix).toList();
     detectors.spare(spared);
     detectors.recallSpared(outlet.sparedLately());
+    detectors.begin(source.sampling(), System.currentTimeMillis());
+    hasEarlierEntries = outlet.waiting() > 0;
     try (var follower =
         new NodeFollower(
             node, secondLook, detectors.suspicions(), detectors.vouching(), detectors::spare)) {
       outlet.holdForPolicy();
       policySource = follower;
       followPolicy();
-      Input.Counts counts = read(source, nowMillis -> nowMillis - Detectors.WINDOW_MILLIS);
+      Input.Counts counts =
+          read(source, () -> System.currentTimeMillis() - Detectors.WINDOW_MILLIS);
       finish(secondLook);
       return figures(counts);
     }
@@ -97,7 +103,7 @@ public final class SensorPipeline {
     isStopping = true;
   }
 
-  private Input.Counts read(RecordSource source, LongUnaryOperator oldestMillis)
+  private Input.Counts read(RecordSource source, LongSupplier oldestMillis)
       throws IOException, InterruptedException {
     try (Input input = Input.open(source, networks, detectors, outlet.bookmark(), notes)) {
       while (!input.isAtEnd() && !isStopping) {
@@ -105,7 +111,7 @@ public final class SensorPipeline {
           Thread.sleep(TICK);
           tick();
         }
-        Input.Found found = input.poll(TICK, oldestMillis.applyAsLong(System.currentTimeMillis()));
+        Input.Found found = input.poll(TICK, oldestMillis);
         if (found != null) {
           count(found.entries());
           outlet.add(found.entries(), found.after());
@@ -149,7 +155,9 @@ public final class SensorPipeline {
         || !policySource.allowedUntilMillis().equals(sparedUntilMillis)) {
       var news = new TreeSet<>(allowed);
       spared.forEach(news::remove);
-      Allowlist unheeded = Networks.withTheirSixToFour(news);
+      Allowlist all = Networks.withTheirSixToFour(news);
+      Allowlist weighed = detectors.unchecked().takeWithin(all);
+      Allowlist unheeded = hasEarlierEntries ? all : weighed;
       sparedUntilMillis = policySource.allowedUntilMillis();
       outlet.release(allowed, sparedUntilMillis, unheeded, System.currentTimeMillis());
       if (isHolding) {

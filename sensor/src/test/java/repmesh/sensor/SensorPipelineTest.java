@@ -2,14 +2,19 @@ package repmesh.sensor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.io.PipedInputStream;
+import java.io.PipedOutputStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executors;
@@ -23,6 +28,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.core.decision.state.Allowlist;
+import repmesh.core.log.entry.Prefix;
+import repmesh.sensor.detect.Detectors;
 import repmesh.sensor.detect.Networks;
 import repmesh.sensor.follow.LineSource;
 import repmesh.sensor.read.Format;
@@ -422,6 +430,62 @@ class SensorPipelineTest {
     assertThat(node.logged().toString()).contains("198.18.7.0/24").doesNotContain("2002:");
   }
 
+  @Test
+  void aFirstRunDropsOnlyTheHeldVerdictsThatAnAllowedAddressHadAPartIn() throws Exception {
+    node.answerPolicyWith(503);
+    append(probes("192.0.2.77", 0, 25) + probes("198.51.100.77", 0, 25));
+    try (var threads = Executors.newSingleThreadExecutor()) {
+      var running = threads.submit(() -> run());
+      await()
+          .ignoreExceptions()
+          .until(() -> Files.readString(folder.resolve("state")).contains("198.51.100.0/24"));
+      node.answerPolicyWith(200, "198.51.100.1/32", "192.0.2.77/32");
+      running.get();
+    }
+    assertThat(node.logged()).containsExactly(SCAN);
+  }
+
+  @Test
+  void whatOtherOptionsSparedDoesNotCountAsTold() throws Exception {
+    Networks usual = Networks.usual();
+    var partner = new Allowlist(List.of(Prefix.parse("198.51.100.0/24")));
+    append(probes("198.51.100.77", 0, 25) + probes("198.18.7.77", 0, 25));
+    runWith(new Networks(usual.home(), partner, usual.honeypots(), 24, 48));
+    run();
+    append(probes("198.51.100.77", 100, 25) + probes("198.18.7.77", 100, 25));
+    run();
+    assertThat(node.logged().toString())
+        .containsOnlyOnce("198.51.100.0/24")
+        .containsOnlyOnce("198.18.7.0/24");
+  }
+
+  @Test
+  void aTraceOutlastsARestart() throws Exception {
+    append(probes("198.18.7.77", 0, 16));
+    run();
+    run();
+    assertThat(node.requests())
+        .filteredOn(request -> request.path().equals("/v1/prefixes/198.18.7.0/24"))
+        .hasSize(2);
+  }
+
+  @Test
+  void theAgeOfRecordsIsJudgedOnceTheyHaveCome() throws Exception {
+    var writer = new PipedOutputStream();
+    var source = new RecordSource.Log(Format.FLOWS, LineSource.of(new PipedInputStream(writer)));
+    Networks usual = Networks.usual();
+    try (Input input = Input.open(source, usual, new Detectors(usual), null, notes::add);
+        writer) {
+      assertThat(input.poll(Duration.ZERO, () -> fail("nothing has come"))).isNull();
+      writer.write(probes("198.51.100.77", 0, 1).getBytes(StandardCharsets.UTF_8));
+      writer.close();
+      while (!input.isAtEnd()) {
+        input.poll(Duration.ofMillis(50), () -> Long.MAX_VALUE);
+      }
+      assertThat(input.counts().oldRecords()).isOne();
+    }
+  }
+
   private long policyPolls() {
     return node.requests().stream().filter(next -> next.path().startsWith("/v1/policy")).count();
   }
@@ -446,10 +510,14 @@ class SensorPipelineTest {
   }
 
   private Figures run() throws IOException, InterruptedException {
+    return runWith(Networks.usual());
+  }
+
+  private Figures runWith(Networks networks) throws IOException, InterruptedException {
     NodeApi api = node.api();
     try (var outbox = new DurableOutbox(api, folder.resolve("state"), notes::add)) {
       LineSource feed = LineSource.open(log(), oldDir, false, false, outbox.bookmark(), notes::add);
-      return new SensorPipeline(Networks.usual(), outbox, notes::add)
+      return new SensorPipeline(networks, outbox, notes::add)
           .run(new RecordSource.Log(Format.FLOWS, feed), api, true);
     }
   }

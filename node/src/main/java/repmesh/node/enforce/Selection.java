@@ -236,6 +236,9 @@ final class Selection {
     } else {
       cap.put(prefix, now);
     }
+    if (routes.contains(prefix) && before != now) {
+      ofNewOrigin.add(prefix);
+    }
     if (now == State.NONE) {
       routesWithin(prefix).filter(route -> !isHeld(route)).toList().forEach(routes::remove);
     } else if (before != State.NONE && isOwn(before) != isOwn(now)) {

@@ -39,6 +39,18 @@ final class SelectionTest {
   }
 
   @Test
+  void aRouteThatBecomesABlockOfItsOwnHasANewOrigin() {
+    var selection = new Selection(Enforcing.NO_CAP, List.of());
+    selection.decide(Prefix.parse("10.0.0.0/16"), State.BLOCK);
+    selection.addRoutes(List.of(A));
+    assertThat(selection.takeOfNewOrigin()).isEmpty();
+    for (State state : List.of(State.DENIED, State.NONE)) {
+      selection.decide(A, state);
+      assertThat(selection.takeOfNewOrigin()).containsExactly(A);
+    }
+  }
+
+  @Test
   void aPieceStaysWhileAnotherBlockWantsIt() {
     Prefix half = Prefix.parse("10.0.1.128/25");
     var selection = new Selection(Enforcing.NO_CAP, List.of());

@@ -49,6 +49,7 @@ public final class Detectors {
       new RecentReports(RecentReports.CAPACITY, overflow("verdicts may be repeated early"));
   private final SecondLook secondLook = new SecondLook();
   private final Suspicions suspicions = new Suspicions();
+  private final UncheckedSources unchecked = new UncheckedSources();
   private final Vouching vouching;
   private final HoneypotSessions honeypotSessions;
   private final boolean knowsHome;
@@ -87,6 +88,15 @@ public final class Detectors {
   /** The verdicts on those networks were dropped, so the next is news. */
   public void forgetTold(Allowlist partners) {
     told.forget(partners);
+  }
+
+  /** Call it after {@link #recall}, and before the first record. */
+  public void begin(int sampling, long nowMillis) {
+    told.runWith(configured.describe() + sampling, nowMillis);
+  }
+
+  public UncheckedSources unchecked() {
+    return unchecked;
   }
 
   public SecondLook secondLook() {
@@ -152,17 +162,21 @@ public final class Detectors {
   }
 
   /**
-   * For a record that an earlier run has dealt with. It may have told of its traces too. Each is
-   * concluded alone, so that an alarm counts as told from its first record and not its last.
+   * For a record that an earlier run has dealt with. Each is concluded alone, so that an alarm
+   * counts as told from its first record and not its last.
    */
   public void seeAgain(Sighting sighting) {
     isRereading = true;
     see(sighting);
     isRereading = false;
     if (!found.isEmpty()) {
-      found.values().stream()
-          .filter(next -> next.strength() == Strength.ALARM)
-          .forEach(told::assume);
+      for (Detection finding : found.values()) {
+        if (finding.strength() == Strength.ALARM) {
+          told.assume(finding);
+        } else if (!told.knows(finding.subject())) {
+          secondLook.hold(finding);
+        }
+      }
       found.clear();
     }
   }
@@ -210,6 +224,7 @@ public final class Detectors {
   private void weigh(Alert alert) {
     Prefix suspect = networks.around(alert.attacker());
     if (suspect != null) {
+      unchecked.add(alert.attacker());
       int confidence =
           alert.victim() == null || isOurs(alert.victim())
               ? alert.confidence()
@@ -225,6 +240,7 @@ public final class Detectors {
     if (suspect == null) {
       return;
     }
+    unchecked.add(flow.source());
     if (causes != null) {
       lastFlows.add(suspect, flow);
     }

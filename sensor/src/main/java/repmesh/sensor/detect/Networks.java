@@ -65,6 +65,18 @@ public record Networks(
     return new Networks(new Allowlist(PRIVATE), none, none, USUAL_V4_LENGTH, USUAL_V6_LENGTH);
   }
 
+  /** The same text for the same options, in every run. */
+  String describe() {
+    return List.of(
+            home.networks(),
+            partners.networks(),
+            honeypots.networks(),
+            v4Length,
+            v6Length,
+            knowsProxies)
+        .toString();
+  }
+
   Networks withPartners(List<Prefix> more) {
     return new Networks(home, partners.with(more), honeypots, v4Length, v6Length, knowsProxies);
   }

@@ -29,6 +29,7 @@ final class RecentReports {
   private static final int UNKNOWN = -LEAST_RISE;
 
   private static final long NEVER = Long.MIN_VALUE;
+  private static final String OPTIONS = "options ";
 
   /**
    * {@code earlierMillis} is when an earlier run said it. That can only bring a renewal forward.
@@ -41,6 +42,9 @@ final class RecentReports {
   private final Runnable overflowed;
   private Allowlist sparedEarlier = new Allowlist(List.of());
 
+  /** Their name, and since when they hold. It is saved among the times. */
+  private Map.@Nullable Entry<String, Long> options;
+
   /** {@code overflowed} runs whenever something is forgotten before its renewal is due. */
   RecentReports(int capacity, Runnable overflowed) {
     this.capacity = capacity;
@@ -51,7 +55,21 @@ final class RecentReports {
     Said before = said.get(finding.subject());
     return before == null
         || finding.entry().confidence() >= before.confidence() + LEAST_RISE
-        || Math.abs(finding.atMillis() - before.atMillis()) >= RENEWAL_MILLIS;
+        || finding.atMillis() - before.atMillis() >= RENEWAL_MILLIS
+        // A record that is merely late is not as old as this, so a clock has been set back.
+        || before.atMillis() - finding.atMillis() >= Tries.WINDOW_MILLIS;
+  }
+
+  boolean knows(Subject subject) {
+    return said.containsKey(subject);
+  }
+
+  /** What the log shows from before a change of options may not have been found then. */
+  void runWith(String present, long nowMillis) {
+    String name = OPTIONS + Integer.toHexString(present.hashCode());
+    if (options == null || !options.getKey().equals(name)) {
+      options = Map.entry(name, options == null ? 0 : nowMillis);
+    }
   }
 
   /** Notes the finding if it is news, and says whether it was. */
@@ -69,7 +87,8 @@ final class RecentReports {
    */
   void assume(Detection finding) {
     Said known = said.get(finding.subject());
-    if (known == null && overlaps(sparedEarlier, finding.subject())) {
+    boolean hadOtherOptions = options != null && finding.atMillis() <= options.getValue();
+    if (known == null && (hadOtherOptions || overlaps(sparedEarlier, finding.subject()))) {
       return;
     }
     long earlierMillis = known == null ? NEVER : known.earlierMillis();
@@ -112,6 +131,8 @@ final class RecentReports {
           Subject subject = subject(time.getKey());
           if (subject != null) {
             put(subject, new Said(UNKNOWN, time.getValue(), time.getValue()));
+          } else if (time.getKey().startsWith(OPTIONS)) {
+            options = Map.Entry.copyOf(time);
           }
         });
   }
@@ -119,9 +140,11 @@ final class RecentReports {
   /** When each thing was said, as far as a later run can meet it again in the log. */
   Stream<Map.Entry<String, Long>> times(long nowMillis) {
     long oldestMillis = nowMillis - Tries.WINDOW_MILLIS - RENEWAL_MILLIS;
-    return said.entrySet().stream()
-        .filter(one -> one.getValue().atMillis() >= oldestMillis)
-        .map(one -> Map.entry(name(one.getKey()), one.getValue().atMillis()));
+    return Stream.concat(
+        Stream.ofNullable(options),
+        said.entrySet().stream()
+            .filter(one -> one.getValue().atMillis() >= oldestMillis)
+            .map(one -> Map.entry(name(one.getKey()), one.getValue().atMillis())));
   }
 
   private void put(Subject subject, Said last) {

@@ -3,6 +3,7 @@ package repmesh.sensor.listen;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import repmesh.sensor.read.Flow;
 import repmesh.sensor.read.Sighting;
 
@@ -28,13 +29,14 @@ public final class Collector {
    * {@code sinceMillis} go to {@code old}.
    */
   public void poll(
-      Duration patience, long sinceMillis, Consumer<Sighting> out, Consumer<Sighting> old)
+      Duration patience, LongSupplier sinceMillis, Consumer<Sighting> out, Consumer<Sighting> old)
       throws IOException, InterruptedException {
     for (Datagram datagram : receiver.poll(patience)) {
+      long oldestMillis = sinceMillis.getAsLong();
       decoder.decode(
           datagram,
           sighting -> {
-            boolean isOld = sighting.atMillis() < sinceMillis;
+            boolean isOld = sighting.atMillis() < oldestMillis;
             if (isOld && sighting instanceof Flow && oldRecords++ == 0) {
               notes.accept(
                   datagram.exporter()

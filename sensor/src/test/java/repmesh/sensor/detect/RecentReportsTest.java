@@ -11,6 +11,16 @@ class RecentReportsTest {
   private static final long NOW = 1_800_000_000_000L;
 
   @Test
+  void aSecondRouterThatExportsLateRepeatsNoVerdict() {
+    var told = new RecentReports(10, () -> {});
+    for (int i = 0; i < 6; i++) {
+      long atMillis = NOW - i % 2 * 400_000;
+      var finding = Detection.attack(Prefix.v4(0, 24), Category.SCAN, 70, Strength.ALARM, atMillis);
+      assertThat(told.tell(finding)).isEqualTo(i == 0);
+    }
+  }
+
+  @Test
   void whatEarlierRunsSaidAndWhatThisOneSaysShareOneBound() {
     var last = new RecentReports(100_000, () -> {});
     for (int run = 0; run < 3; run++) {
