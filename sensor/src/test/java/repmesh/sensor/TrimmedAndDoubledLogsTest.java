@@ -58,9 +58,12 @@ class TrimmedAndDoubledLogsTest {
 
   @Test
   void andOneFromTwoRoutersWhoseClocksDiffer() throws Exception {
-    String line = "%d.000,0.900,6,198.51.100.7,%d,203.0.113.5,22,...AP.SF,22,4100";
     String log =
-        lines(28, i -> line.formatted(1_767_261_600 + i / 2 * 9 + i % 2 * 3, 40_000 + i / 2));
+        lines(
+            28,
+            i ->
+                "%d.000,0.900,6,198.51.100.7,%d,203.0.113.5,22,...AP.SF,22,4100"
+                    .formatted(1_767_261_600 + i / 2 * 9 + i % 2 * 3, 40_000 + i / 2));
     assertThat(DryRun.of(Format.NFDUMP, log)).isEqualTo(new DryRun(List.of(), List.of()));
   }
 

@@ -14,7 +14,7 @@ class RecentReportsTest {
   void aSecondRouterThatExportsLateRepeatsNoVerdict() {
     var told = new RecentReports(10, () -> {});
     for (int i = 0; i < 6; i++) {
-      long atMillis = NOW - i % 2 * 400_000;
+      long atMillis = NOW - i % 2 * 400_000L;
       var finding = Detection.attack(Prefix.v4(0, 24), Category.SCAN, 70, Strength.ALARM, atMillis);
       assertThat(told.tell(finding)).isEqualTo(i == 0);
     }
