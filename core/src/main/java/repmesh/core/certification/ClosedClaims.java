@@ -27,11 +27,15 @@ final class ClosedClaims {
   /** Beyond the bound the oldest go, and then nobody lists or endorses what builds on them. */
   void keepAncestors(List<Claim> closing, Stream<Claim> open, CertifiedHistory history) {
     closing.forEach(claim -> claims.put(claim.id(), claim));
+    claims.keySet().removeIf(id -> history.find(id) != null);
+    if (claims.isEmpty()) {
+      return;
+    }
     var needed = new TreeSet<ClaimId>();
     open.forEach(claim -> claim.parents().forEach(parent -> needed.add(parent.id())));
     long bytes = 0;
     for (Claim claim : List.copyOf(claims.descendingMap().values())) {
-      if (needed.contains(claim.id()) && history.find(claim.id()) == null && bytes < MOST_BYTES) {
+      if (needed.contains(claim.id()) && bytes < MOST_BYTES) {
         bytes += Math.max(claim.bytes().length, LEAST_BYTES);
         claim.parents().forEach(parent -> needed.add(parent.id()));
       } else {

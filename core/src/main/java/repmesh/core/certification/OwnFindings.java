@@ -57,20 +57,28 @@ final class OwnFindings {
     return freshness.isWhole() || (claimed.equals(JOIN) && mayClaim());
   }
 
-  /** The few kinds come first, so that a burst of blocks cannot crowd them out. */
   List<Finding> toClaim(long turnMillis) {
     if (!freshness.isWhole()) {
       return JOIN;
     }
+    List<Finding> news = news(turnMillis);
+    // Any claim joins the tips. Seats differ on the progress, so one that has it is seldom endorsed
+    // whole, and its late certificate would pile up more.
+    long graceMillis = news.isEmpty() ? 0 : 2 * freshness.lagMillis() + Timing.HEARTBEAT_MILLIS;
     Stream<Finding> progress =
-        isProgressDue(turnMillis)
+        isProgressDue(turnMillis, graceMillis)
             ? Stream.of(new Finding.Progress(progressMillis()))
             : Stream.empty();
-    Predicate<Finding> isNew =
-        finding -> certified.isNew(finding, turnMillis) || joinsTips(finding, turnMillis);
+    return Stream.concat(progress.filter(it -> !isCertified(it, turnMillis)), news.stream())
+        .limit(Claim.MAX_FINDINGS)
+        .toList();
+  }
+
+  /** The few kinds come first, so that a burst of blocks cannot crowd them out. */
+  private List<Finding> news(long turnMillis) {
+    Predicate<Finding> isNew = finding -> certified.isNew(finding, turnMillis);
     Stream<Finding> few =
         Stream.of(
-                progress,
                 lifts.toClaim(),
                 Stream.of(
                         debts(),
@@ -123,7 +131,7 @@ final class OwnFindings {
       case Finding.Debt(int account, int level) -> level <= credibility.estimates().get(account);
       case Finding.Progress(long millis) ->
           millis <= Math.max(progressMillis(), certified.progressMillis())
-              && isProgressDue(turnMillis);
+              && isProgressDue(turnMillis, 0);
       case Finding.Confirmed confirmed -> certified.outcomes().bearsOut(confirmed, turnMillis);
       case Finding.Rights counts -> certified.rights().bearsOut(counts);
       case Finding.WaitingLift(Prefix prefix, long millis) -> lifts.bearsOutWait(prefix, millis);
@@ -172,10 +180,10 @@ final class OwnFindings {
         : Math.min(freshness.meshWatermarkMillis(), credibility.scoredUntilMillis());
   }
 
-  private boolean isProgressDue(long turnMillis) {
+  private boolean isProgressDue(long turnMillis, long graceMillis) {
     return !certified.hasProgressInMinuteOf(turnMillis)
         || hasStalled(turnMillis)
-        || havePiledUp(turnMillis);
+        || havePiledUp(turnMillis, graceMillis);
   }
 
   /** A seat that has just started may hold the watermark back for a quorum that is too late. */
@@ -186,14 +194,17 @@ final class OwnFindings {
 
   /** Even if it is not new: tips that fill the votes are just what stops the progress. */
   private boolean joinsTips(Finding finding, long turnMillis) {
-    return finding instanceof Finding.Progress && havePiledUp(turnMillis);
+    return finding instanceof Finding.Progress && havePiledUp(turnMillis, 0);
   }
 
-  private boolean havePiledUp(long turnMillis) {
+  /** Tips that fill the votes get no grace. */
+  private boolean havePiledUp(long turnMillis, long graceMillis) {
     long looseMillis = turnMillis - 2 * freshness.lagMillis();
     List<ClaimRef> loose =
         history.tips().stream().filter(tip -> tip.id().turnMillis() < looseMillis).toList();
-    return loose.size() > MOST_LOOSE_TIPS
+    long overdue =
+        loose.stream().filter(tip -> tip.id().turnMillis() < looseMillis - graceMillis).count();
+    return overdue > MOST_LOOSE_TIPS
         || ClaimRef.bytesOf(loose) > Vote.mostBytes(membership.inForce()) / 4;
   }
 }

@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
 import java.util.Random;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.Hash;
+import repmesh.core.log.entry.Kind;
 import repmesh.core.testing.Attacks;
 import repmesh.core.testing.TestMesh;
+import repmesh.core.wire.MessageType;
 
 class CertificateCostTest {
   @Test
@@ -20,6 +23,33 @@ class CertificateCostTest {
     assertThat(mesh.node(0).data().load("certificates-0"))
         .isNotEmpty()
         .isSameAs(mesh.node(0).besideKey().load("certificates-0"));
+  }
+
+  /** Seats differ on the progress, so a claim that has it mostly needs a second round. */
+  @Test
+  void claimsOfBlocksInALateMeshJoinTheTipsWithoutAProgress() {
+    var story = new Story(16, 1);
+    story.mesh.delay(400);
+    var claims = new TreeMap<ClaimId, Claim>();
+    story.mesh.filter((_, to, frame) -> {
+      if (to == 0 && MessageType.of(frame) == MessageType.CLAIM) {
+        var body = new ByteReader(Arrays.copyOfRange(frame, 1, frame.length));
+        Claim claim = ClaimMessage.SignedClaim.read(body).claim();
+        claims.put(claim.id(), claim);
+      }
+      return true;
+    });
+
+    for (int i = 0; i < 100; i++) {
+      story.say(Kind.ATTACK, Story.prefix(i), 0, 16);
+    }
+
+    assertThat(claims.size()).isGreaterThan(30);
+    assertThat(
+            claims.values().stream()
+                .filter(claim -> claim.findings().getFirst() instanceof Finding.Progress)
+                .count())
+        .isLessThan(claims.size() / 5);
   }
 
   @Test
