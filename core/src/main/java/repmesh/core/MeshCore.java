@@ -493,6 +493,7 @@ public final class MeshCore {
         .with(Sections.Tag.OUTCOMES, votes ? lateOutcomes.section() : new byte[0])
         .with(Sections.Tag.POLICY, policy.section())
         .with(Sections.Tag.OLD_BLOCKS, new byte[certification.standsByOldBlocks() ? 1 : 0])
+        .with(Sections.Tag.NEWEST_PAGES, votes ? gossip.withheld().section() : new byte[0])
         .with(Sections.Tag.STATUS, statusSection())
         .with(Sections.Tag.UNSURE_END, new byte[replication.knowsItsEnd() ? 0 : 1]);
   }

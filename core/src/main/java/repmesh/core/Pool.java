@@ -211,7 +211,11 @@ final class Pool implements Certification.Listener {
   }
 
   private boolean mayBeFresh() {
-    return isCurrent() && hasOwnVerdicts && gossip.getsPages() && !decisions.hasUnsureBlock();
+    return isCurrent()
+        && hasOwnVerdicts
+        && gossip.getsPages()
+        && !certification.freshness().isDeniedPages()
+        && !decisions.hasUnsureBlock();
   }
 
   /**

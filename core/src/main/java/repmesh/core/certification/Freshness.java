@@ -72,6 +72,11 @@ public final class Freshness {
     return clock.isKnown() && clock.nowMillis() - currentUntilMillis() < FRESH_MILLIS;
   }
 
+  /** Whether it lacks pages that may have been acknowledged 10 s ago, though it keeps up. */
+  public boolean isDeniedPages() {
+    return clock.nowMillis() - gossip.withheld().noneUntilMillis() >= FRESH_MILLIS;
+  }
+
   /** It holds every block that was to be found by this time. */
   public long currentUntilMillis() {
     return Math.max(meshWatermarkMillis, stayedFreshMillis);
@@ -214,6 +219,7 @@ public final class Freshness {
       touchedMostMillis = Quorums.reachedBy(Quorums.majority(roster), roster, this::heldMillis);
     }
     sweptMillis = Math.max(sweptMillis, Math.min(gossip.sweptMillis(), claimsSweptMillis));
+    gossip.withheld().tick(isWhole() && !gossip.isBehind());
     // Or a lone neighbour could end a cut with the last words of seats that have just left.
     if (heardMillis > aloneMillis) {
       meshWatermarkMillis = Math.max(meshWatermarkMillis, reachedByWide(votes::watermarkMillis));
@@ -227,7 +233,10 @@ public final class Freshness {
    * island.
    */
   void advanceWatermark(long certifiedUntilMillis) {
-    if (isWhole() && !lacksVerdicts.getAsBoolean() && certifiedUntilMillis > joinedMillis) {
+    if (isWhole()
+        && !lacksVerdicts.getAsBoolean()
+        && !isDeniedPages()
+        && certifiedUntilMillis > joinedMillis) {
       watermarkMillis = Math.max(watermarkMillis, Math.min(certifiedUntilMillis, touchMillis));
     }
   }

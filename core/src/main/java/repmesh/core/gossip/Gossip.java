@@ -61,6 +61,7 @@ public final class Gossip {
   private final Sweeps sweeps;
   private final GossipServer server;
   private final PageFlow flow;
+  private final WithheldPages withheld;
 
   /** The logs whose last page on this node's disk has been heard. */
   private final IntSet loaded = new IntOpenHashSet();
@@ -104,6 +105,7 @@ public final class Gossip {
     refill = new Refill(peers, membership, holdings, intake, holders, patience, random);
     sweeps = new Sweeps(peers, clock, holdings, intake, refill, partners, patience, random);
     flow = new PageFlow(logs);
+    withheld = new WithheldPages(logs, membership, clock, rules.lifeMillis());
     server = new GossipServer(peers, clock, holdings);
     peers.on(MessageType.SWEEP, GossipMessage.Sweep::read, this::onSweep);
   }
@@ -185,6 +187,10 @@ public final class Gossip {
   /** Whether the recent pages of a wide majority have come, and not only their heartbeats. */
   public boolean getsPages() {
     return flow.isFlowing(clock.nowMillis());
+  }
+
+  public WithheldPages withheld() {
+    return withheld;
   }
 
   /** Whether the node has read enough, since it last asked for anything, to ask in this tick. */

@@ -33,6 +33,7 @@ final class HeardLog {
   private long highest;
   private long oldEntries;
   private long skippedMillis = NEVER;
+  private long newestPageMillis = NEVER;
 
   HeardLog(int reporter) {
     this.reporter = reporter;
@@ -66,7 +67,12 @@ final class HeardLog {
 
   void add(Page page) {
     runs.add(page);
+    newestPageMillis = Math.max(newestPageMillis, page.stampMillis());
     markEnd();
+  }
+
+  long newestPageMillis() {
+    return newestPageMillis;
   }
 
   /** The page came too late for its entries to be read. */

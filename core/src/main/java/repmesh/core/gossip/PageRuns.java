@@ -149,11 +149,20 @@ final class PageRuns {
    * {@code after}, or NEVER.
    */
   long completeUntilMillis(long sinceMillis, long after) {
+    return lastCovering(sinceMillis, after).untilMillis;
+  }
+
+  /** The last page before the first gap since that time. */
+  PageHeader lastWithoutGap(long sinceMillis) {
+    return lastCovering(sinceMillis, 0).last.header;
+  }
+
+  private Run lastCovering(long sinceMillis, long after) {
     Run run = top;
     while (!run.coversAll(sinceMillis, after)) {
       run = atOrBelow(run.firstNumber - 1);
     }
-    return run.untilMillis;
+    return run;
   }
 
   /** The newest gaps within {@code first} to {@code last} that may hold pages since that time. */

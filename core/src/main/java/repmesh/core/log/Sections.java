@@ -28,7 +28,8 @@ public record Sections(byte[] bytes) {
     /** Present while the signer is not sure that the head is the end of its log. */
     UNSURE_END,
     /** Present while the signer stands by blocks that it has inherited. */
-    OLD_BLOCKS
+    OLD_BLOCKS,
+    NEWEST_PAGES
   }
 
   /** An empty section is left out. */

@@ -28,6 +28,8 @@ import repmesh.testing.KnownBug;
 
 /** Promise 4, for a node that only liars reach. They pass on all heartbeats and certificates. */
 class RelayedHeartbeatsTest {
+  private static final Prefix SPLIT = Prefix.parse("192.0.2.0/24");
+
   private final ScriptedMesh mesh = ScriptedMesh.started(11);
 
   @ParameterizedTest
@@ -52,7 +54,6 @@ class RelayedHeartbeatsTest {
 
   /** Each side of 9 seats acknowledges with the liar. The seats that accuse nobody are idle. */
   @Test
-  @KnownBug("idle-seats-hide-split-quorum")
   void nobodyIsFreshWithoutAQuorumThatBothSidesAcknowledged() {
     var nine = ScriptedMesh.started(9);
     var prefix = Prefix.parse("192.0.2.0/24");
@@ -65,6 +66,56 @@ class RelayedHeartbeatsTest {
     nine.pass(PROMISED_MILLIS);
 
     assertThat(freshWithout(nine.seats(1, 9), prefix)).isEmpty();
+  }
+
+  @Test
+  void theyStayStaleThoughLaterPagesPassAndOneRestartsAndAllBlockAtTheHeal() {
+    var nine = ScriptedMesh.started(9);
+    Runnable heal = splitAQuorum(nine);
+
+    for (int second = 1; second <= 90; second++) {
+      post(nine.seats(1, 8), Kind.ATTACK, Prefix.parse("198.51.100.0/24"), 1);
+      nine.pass(1_000);
+      if (second == 30) {
+        nine.seat(8).kill();
+        nine.seat(8).start();
+      }
+      if (second >= 10) {
+        assertThat(freshWithout(nine.seats(1, 9), SPLIT)).as("after %d s", second).isEmpty();
+      }
+    }
+
+    heal.run();
+    nine.pass(PROMISED_MILLIS);
+    assertThat(nine.seats(1, 9)).allMatch(ScriptedMesh::isFresh);
+    assertThat(freshWithout(nine.seats(1, 9), SPLIT)).isEmpty();
+  }
+
+  @Test
+  @KnownBug("pages-withheld-after-a-cut")
+  void norIsAnyoneFreshWithoutItIfTheLiarFirstCarriesNothingForAWhile() {
+    var nine = ScriptedMesh.started(9);
+    var _ = splitAQuorum(nine);
+    Runnable bridge = nine.separate(nine.seats(0, 1), nine.seats(1, 9));
+    nine.pass(2 * PROMISED_MILLIS);
+
+    bridge.run();
+    nine.pass(2 * PROMISED_MILLIS);
+
+    assertThat(freshWithout(nine.seats(1, 9), SPLIT)).isEmpty();
+  }
+
+  /** The liar keeps back only the first pages of the two accusers. Returns what heals the cut. */
+  private static Runnable splitAQuorum(ScriptedMesh nine) {
+    passOn(
+        nine.seat(0),
+        _ -> true,
+        (to, page) -> page.number() > 1 || page.reporter() != (to.number() < 5 ? 5 : 4));
+    Runnable heal = nine.separate(nine.seats(1, 5), nine.seats(5, 9));
+    List<Outcome> outcomes = post(nine.seats(4, 6), Kind.ATTACK, SPLIT, 100);
+    nine.await(() -> outcomes.size() == 2, PROMISED_MILLIS);
+    assertThat(outcomes).hasSize(2).allMatch(Outcome.Acknowledged.class::isInstance);
+    return heal;
   }
 
   private static void passOn(
