@@ -4,10 +4,10 @@
 
 **How it showed.** All 7 seats got new keys, and five were wiped. The mesh was rightly `stale`. After a pause of one holder, or a rolling restart of the five, all were `fresh` without the block.
 
-**Cause.** By reading, two gaps in the cure of upgrade-losses. A holder that is silent for 10 s passes for one that has given up. And each start works out anew whether the node is blank, which one certified claim denies.
+**Cause.** Two gaps in the cure of upgrade-losses. A holder that was silent for 10 s passed for one that had given up. And each start worked out anew whether the node was blank, which one certified claim denied.
 
-**Fix.** None: it is open. To try: remember a seat's flag until it withdraws it, and save that a node is blank.
+**Fix.** A seat's last word stands until it withdraws it, or for a life and a hold. A node saves that it is blank, and whose word it waits on [`OldBlockWait`]. Its reason for not being ready names the wait.
 
-**Test.** `lab/cases/leads/old-blocks-given-up.py`. It has no quick test.
+**Test.** `UpgradedFindingsTest.theyWaitForASilentHolderAcrossARestartOfAll` and `theWipedStillWaitIfTheyRestartAfterANewBlock`, and `lab/cases/leads/old-blocks-given-up.py`
 
-**Cost.** None.
+**Cost.** If over f holders die for good, such a mesh is `stale` for a life and a hold, unless an operator runs `recover`.

@@ -133,7 +133,7 @@ final class Pool implements Certification.Listener {
       return "the evidence is full, and has dropped live verdicts; retire the seats that flood";
     }
     if (condition() != Condition.FRESH) {
-      return "the node is " + condition.name().toLowerCase(Locale.ROOT);
+      return "the node is " + condition.name().toLowerCase(Locale.ROOT) + knownCause();
     }
     Freshness freshness = certification.freshness();
     return freshness.isWhole() && freshness.hasWatermark()
@@ -199,6 +199,15 @@ final class Pool implements Certification.Listener {
                 .credibility()
                 .step(clock.nowMillis(), certification.freshness().isWhole());
     return hasMore || isScoring;
+  }
+
+  private String knownCause() {
+    if (certification.waitsForOldBlocks()) {
+      return ": it lacks old blocks that other seats stand by; wait until those end, or give them up with repmesh recover";
+    }
+    return certification.freshness().isWhole() && certification.freshness().isDeniedPages()
+        ? ": pages that other seats have heard do not reach it; check its links"
+        : "";
   }
 
   private boolean maySyncOn() {

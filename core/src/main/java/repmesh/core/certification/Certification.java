@@ -70,9 +70,7 @@ public final class Certification {
   private final Turns turns;
   private final boolean isNew;
   private final Alerts alerts = new Alerts();
-
-  /** It began with no history and no old disk, so it cannot deny what others have inherited. */
-  private boolean isBlank;
+  private final OldBlockWait oldBlocks;
 
   private long weighedVersion = -1;
 
@@ -170,7 +168,8 @@ public final class Certification {
       replica.settle();
     }
     isNew = history.newestTurnMillis() == NEVER;
-    isBlank = isNew && !wasEmptied && membership.hasNewDisk();
+    boolean isBlank = isNew && !wasEmptied && membership.hasNewDisk();
+    oldBlocks = new OldBlockWait(machine.disk(), votes, rules.spanMillis(), isBlank);
     clock.atLeast(history.newestTurnMillis());
     weigh();
     // Otherwise it cannot tell under which weights the record was made.
@@ -195,8 +194,8 @@ public final class Certification {
 
   /** Takes an operator's word that nothing is forgotten, and tells whether it was waiting. */
   public boolean attestHistory() {
-    boolean wasWaiting = replica.hasForgotten() || mayLackOldBlocks();
-    isBlank = false;
+    boolean wasWaiting = replica.hasForgotten() || oldBlocks.waits();
+    oldBlocks.end();
     replica.caughtUp();
     return wasWaiting;
   }
@@ -218,9 +217,8 @@ public final class Certification {
     return inherited.dueSinceMillis() != Long.MAX_VALUE;
   }
 
-  /** Its watermark would make their holders give them up. */
-  private boolean mayLackOldBlocks() {
-    return isBlank && freshness.hasAnHonestSeatOldBlocks();
+  public boolean waitsForOldBlocks() {
+    return oldBlocks.waits();
   }
 
   public FoundAttacks attacks() {
@@ -353,8 +351,11 @@ public final class Certification {
     certified.rights().review(history.floorMillis(), clock.nowMillis());
     inherited.tick(
         freshness.isFresh() || (!inherited.isEmpty() && freshness.haveTooFewLeftToCertify()));
-    isBlank &= certified.progressMillis() == NEVER;
-    if (!mayLackOldBlocks()) {
+    if (certified.progressMillis() != NEVER) {
+      oldBlocks.end();
+    }
+    oldBlocks.review(membership.inForce(), clock.nowMillis());
+    if (!oldBlocks.waits()) {
       freshness.advanceWatermark(
           Math.min(tallies.talliedMillis(), findings.certifiedUntilMillis()));
     }

@@ -156,12 +156,6 @@ public final class Freshness {
     return isRecent(Quorums.reachedBy(enough, roster, votes::watermarkMillis));
   }
 
-  /** Whether over f seats stand by blocks that they have inherited. */
-  boolean hasAnHonestSeatOldBlocks() {
-    Roster roster = membership.inForce();
-    return isRecent(Quorums.reachedBy(roster.liarsAtMost() + 1, roster, votes::oldBlocksMillis));
-  }
-
   /** Whether W seats of that roster have lately named no claim or roster that this node lacks. */
   boolean hasMet(Roster roster) {
     return isRecent(Quorums.reachedBy(Quorums.wide(roster), roster, votes::metMillis));

@@ -126,13 +126,11 @@ final class SeatVotes {
         : PartialWatermark.in(seat.lastMet.sections());
   }
 
-  /** The stamp of the seat's newest vote, if it then stood by inherited blocks. Or NEVER. */
-  long oldBlocksMillis(int reporter) {
+  /** Whether the seat stood by inherited blocks at its newest vote. */
+  boolean standsByOldBlocks(int reporter) {
     Seat seat = seats.get(reporter);
-    return seat == null
-            || seat.newest.heartbeat.sections().get(Sections.Tag.OLD_BLOCKS, _ -> true) == null
-        ? NEVER
-        : seat.newest.stampMillis;
+    return seat != null
+        && seat.newest.heartbeat.sections().get(Sections.Tag.OLD_BLOCKS, _ -> true) != null;
   }
 
   /** Since when this node has lacked something that the seat names, or NEVER. */

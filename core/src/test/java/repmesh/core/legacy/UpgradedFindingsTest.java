@@ -111,6 +111,56 @@ class UpgradedFindingsTest {
   }
 
   @Test
+  void theyWaitForASilentHolderAcrossARestartOfAll() {
+    loseFiveDisksOfABlockUntil(OLD_MILLIS + Rules.DEFAULT.spanMillis());
+    old.start(_ -> true);
+    old.mesh.run(20_000);
+
+    old.mesh.node(0).cutPower();
+    old.mesh.run(30_000);
+    assertThat(old.mesh.running()).noneMatch(Attacks::isFresh);
+
+    IntStream.range(1, 7).forEach(node -> old.mesh.node(node).cutPower());
+    old.start(node -> node > 0);
+    old.mesh.run(30_000);
+    assertThat(old.mesh.running()).noneMatch(Attacks::isFresh);
+    assertThat(old.mesh.node(1).stateOf(TARGET)).isEqualTo(State.BLOCK);
+  }
+
+  @Test
+  void aHolderThatNeverReturnsKeepsNobodyStaleOnceTheBlockHasEnded() {
+    long endMillis = TestMesh.START_MILLIS + 2 * MINUTE_MILLIS;
+    loseFiveDisksOfABlockUntil(endMillis);
+    old.start(_ -> true);
+    old.mesh.run(20_000);
+
+    old.mesh.node(0).cutPower();
+
+    old.mesh.awaitAll(endMillis + 20_000 - old.mesh.nowMillis(), Attacks::isFresh);
+  }
+
+  @Test
+  void theWipedStillWaitIfTheyRestartAfterANewBlock() {
+    loseFiveDisksOfABlockUntil(OLD_MILLIS + Rules.DEFAULT.spanMillis());
+    old.start(_ -> true);
+    old.mesh.run(20_000);
+    IntStream.range(0, 2).forEach(node -> old.mesh.node(node).post(null, verdict(2)));
+    old.mesh.awaitAll(10_000, node -> node.core().decisions().isCertified(verdict(2).prefix()));
+
+    IntStream.range(2, 7)
+        .forEach(wiped -> {
+          old.mesh.run(3_000);
+          old.mesh.node(wiped).cutPower();
+          old.start(node -> node == wiped);
+        });
+    old.mesh.run(30_000);
+
+    assertThat(old.mesh.running()).noneMatch(Attacks::isFresh);
+    assertThat(old.mesh.node(0).stateOf(TARGET)).isEqualTo(State.BLOCK);
+    assertThat(old.mesh.node(2).core().unreadyReason()).contains("old blocks");
+  }
+
+  @Test
   void aLiarOneHolderAndOneWipedSeatKeepNobodyStale() {
     IntStream.range(0, 2)
         .forEach(node -> old.saveQuorums(node, List.of(new LegacyQuorums(TARGET, OLD_MILLIS, 0))));
