@@ -19,7 +19,7 @@ Of the 3,000 that were wanted, 700 ran in whole batches, and 18 of those failed.
 | 940213 | In a cut, stale nodes show a block that needs a liar. The liar forks, and after the heal they end that block with no clear. Taken for stale-nodes-differ, which is open |
 | 940351, and seed 54 at 11 seats | silent-seat-bars-takeover, which is open |
 | 940206, 940253, 940294, 940314, 940390, 940398, 940412, 940470, 940493, 940495, 940507, 940517 | The same failure as 940351. Not traced, but 940294 has its silent liar and its new keys |
-| 940585 | idle-seats-hide-split-quorum, which is open |
+| 940585 | [idle-seats-hide-split-quorum](bugs/idle-seats-hide-split-quorum.md) |
 | 25, outside these batches | [half-marked-page-bars-repaired](bugs/half-marked-page-bars-repaired.md) |
 | 940751, in an unfinished batch | The simulator's own liar threw on a page that only restates verdicts. Fixed |
 
@@ -27,7 +27,6 @@ Since `d2eadfe0`, seeds with liars keep enough old keys to stay clear of silent-
 Letting a new key on its seat's disk answer for the old key is no cure: the old key's marks are not on that disk.
 
 In idle-seats-hide-split-quorum any W seats do include one that holds the acknowledged page, as the design intends. But a heartbeat names only its own log, and half a quorum holds no watermark back.
-One cure to try: a node is not fresh while over f seats endorse a head whose page it has lacked for 10 s.
 
 ## Real processes
 

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -20,6 +21,7 @@ import repmesh.core.log.Page;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.replication.Outcome;
+import repmesh.core.wire.Message;
 import repmesh.core.wire.MessageType;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.Tampering;
@@ -92,6 +94,26 @@ class RelayedHeartbeatsTest {
   }
 
   @Test
+  void liarsWhoStatePagesThatTheyGiveNobodyKeepNobodyStale() {
+    mesh.seats(0, 2)
+        .forEach(liar ->
+            Tampering.tamper(
+                liar,
+                (_, message) ->
+                    message.type() == MessageType.STORE
+                        ? null
+                        : only(page -> page.reporter() >= 2, message)));
+
+    for (int second = 1; second <= 40; second++) {
+      post(mesh.seats(0, 11), Kind.ATTACK, SPLIT, 1);
+      mesh.pass(1_000);
+      assertThat(mesh.seats(2, 11)).as("after %d s", second).allMatch(ScriptedMesh::isFresh);
+    }
+    assertThat(mesh.seat(0).meshCore().lastPage(0).number()).isPositive();
+    assertThat(mesh.seat(2).meshCore().lastPage(0).number()).isZero();
+  }
+
+  @Test
   @KnownBug("pages-withheld-after-a-cut")
   void norIsAnyoneFreshWithoutItIfTheLiarFirstCarriesNothingForAWhile() {
     var nine = ScriptedMesh.started(9);
@@ -124,23 +146,22 @@ class RelayedHeartbeatsTest {
       BiPredicate<SimulatedMachine, Page> isShown) {
     Tampering.tamper(
         liar,
-        (to, message) -> {
-          Predicate<Page> passes = page -> isShown.test(to, page);
-          return !isVictim.test(to)
-              ? message
-              : switch (message) {
-                case GossipMessage.Relay it -> new GossipMessage.Relay(only(passes, it.items()));
-                case GossipMessage.Pulled it ->
-                    new GossipMessage.Pulled(it.answered(), only(passes, it.items()));
-                case GossipMessage.Refilled it ->
-                    new GossipMessage.Refilled(
-                        it.nonce(), it.pages().stream().filter(passes).toList());
-                default ->
-                    message.type() == MessageType.PROOF || message.type() == MessageType.FORWARD
-                        ? null
-                        : message;
-              };
-        });
+        (to, message) ->
+            isVictim.test(to) ? only(page -> isShown.test(to, page), message) : message);
+  }
+
+  private static @Nullable Message only(Predicate<Page> passes, Message message) {
+    return switch (message) {
+      case GossipMessage.Relay it -> new GossipMessage.Relay(only(passes, it.items()));
+      case GossipMessage.Pulled it ->
+          new GossipMessage.Pulled(it.answered(), only(passes, it.items()));
+      case GossipMessage.Refilled it ->
+          new GossipMessage.Refilled(it.nonce(), it.pages().stream().filter(passes).toList());
+      default ->
+          message.type() == MessageType.PROOF || message.type() == MessageType.FORWARD
+              ? null
+              : message;
+    };
   }
 
   private static List<Item> only(Predicate<Page> passes, List<Item> items) {
