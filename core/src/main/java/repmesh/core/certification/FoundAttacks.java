@@ -39,6 +39,9 @@ public final class FoundAttacks {
   /** Time enough to certify what was found before the weights changed. */
   private static final long STAND_BY_MILLIS = 2 * Timing.SPREAD_MILLIS;
 
+  /** A verdict takes the rest of the promised time to get here. */
+  private static final long MOST_UNTALLIED_MILLIS = Timing.PROMISE_MILLIS - Timing.SPREAD_MILLIS;
+
   /**
    * A quorum that awaits its certificate.
    *
@@ -75,6 +78,11 @@ public final class FoundAttacks {
   private final Every queueTallies = new Every(Timing.PROMISE_MILLIS / 2);
 
   private final Deque<Prefix> toTally = new ArrayDeque<>();
+
+  private long passBeganMillis = NEVER;
+
+  /** Each queued renewal has been tallied since. */
+  private long queueTalliedMillis = NEVER;
 
   private long weighedMillis = NEVER;
 
@@ -143,6 +151,18 @@ public final class FoundAttacks {
               ? Math.max(quorumMillis, found.quorumMillis)
               : former.raise(prefix, quorumMillis, found.foundMillis));
     }
+  }
+
+  /** Whether its renewal waits in a queue that is not tallied again in time. */
+  public boolean mayEndLater(Prefix prefix) {
+    Found queued = renewals.get(prefix);
+    if (queued == null) {
+      return false;
+    }
+    // Or the mark would come and go with each pass, and the feeds publish each change.
+    long passMillis = renewals.size() * Timing.TICK_MILLIS / tallies.reviewsPerTick();
+    long talliedMillis = 3 * passMillis > MOST_UNTALLIED_MILLIS ? NEVER : queueTalliedMillis;
+    return clock.nowMillis() - Math.max(queued.foundMillis, talliedMillis) > MOST_UNTALLIED_MILLIS;
   }
 
   /** Its block is shown without a certificate, which may have to wait for W seats. */
@@ -249,6 +269,7 @@ public final class FoundAttacks {
   private void tallySomeRenewals() {
     if (toTally.isEmpty() && queueTallies.isDue(clock.nowMillis())) {
       toTally.addAll(renewals.keySet());
+      passBeganMillis = clock.nowMillis();
     }
     for (int left = Math.min(toTally.size(), tallies.reviewsPerTick()); left > 0; left--) {
       Prefix prefix = toTally.remove();
@@ -256,6 +277,9 @@ public final class FoundAttacks {
       if (queued != null && tallies.quorumMillis(prefix, Stance.ATTACK) > queued.quorumMillis) {
         refresh(prefix);
       }
+    }
+    if (toTally.isEmpty()) {
+      queueTalliedMillis = passBeganMillis;
     }
   }
 

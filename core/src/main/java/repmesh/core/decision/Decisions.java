@@ -161,6 +161,11 @@ public final class Decisions {
     return false;
   }
 
+  /** Whether an answer that gives the end of the prefix's block is stale, even at a fresh node. */
+  public boolean isEndInDoubt(Prefix prefix) {
+    return isInDoubt(prefix) || certification.attacks().mayEndLater(prefix);
+  }
+
   /**
    * Whether the prefix's block or policy may be over, or its watch may not be. Its answer is then
    * stale, even at a fresh node.

@@ -148,7 +148,9 @@ public final class Inquiries {
       open.add(asked);
     }
     asked.stale |=
-        stale || decisions.isInDoubt(question.asked()) || decisions.isInDoubt(asked.first.prefix());
+        stale
+            || decisions.isEndInDoubt(question.asked())
+            || decisions.isEndInDoubt(asked.first.prefix());
     if (asked.askers.isEmpty()) {
       asked.dueMillis = clock.uptimeMillis() + ANSWER_MILLIS;
     }

@@ -3,6 +3,9 @@ package repmesh.core.certification;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -13,18 +16,16 @@ import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.testing.Bursts;
 import repmesh.core.testing.TestMesh;
-import repmesh.testing.KnownBug;
 
 class QueuedRenewalsTest {
   private static final int SAMPLED = 1_000;
 
   private final TestMesh mesh = TestMesh.ready(3, 1);
 
-  /** The short queue is the control. */
+  /** In the short queue nothing may be marked. */
   @ParameterizedTest
   @ValueSource(ints = {8_000, 128_000})
-  @KnownBug(value = "until-lags-at-size", cases = "128000")
-  void aFreshNodeShowsANewerEndInTimeHoweverManyRenewalsWait(int count) {
+  void aFreshNodeShowsANewerEndInTimeOrMarksTheOldOne(int count) {
     List<Prefix> all = Bursts.prefixes(0, count);
     accuse(all);
     mesh.run(15_000);
@@ -32,13 +33,28 @@ class QueuedRenewalsTest {
     mesh.run(3_000);
     long untilMillis = mesh.nowMillis() + mesh.rules().spanMillis();
 
-    accuse(IntStream.range(0, SAMPLED).mapToObj(i -> all.get(i * (count / SAMPLED))).toList());
+    List<Prefix> sample =
+        IntStream.range(0, SAMPLED).mapToObj(i -> all.get(i * (count / SAMPLED))).toList();
+    accuse(sample);
     mesh.run(Timing.PROMISE_MILLIS);
 
     var blocks = mesh.node(0).core().decisions().blocksAllowedOrNot();
     Ring.require(Story.isFresh(mesh.node(0)) && blocks.size() == count, "it is fresh with all");
-    assertThat(blocks.stream().filter(it -> it.untilMillis() >= untilMillis).count())
-        .isEqualTo(SAMPLED);
+    Predicate<Prefix> isMarked = mesh.node(0).core().decisions()::isEndInDoubt;
+    Set<Prefix> renewed = lastingUntil(untilMillis);
+    assertThat(sample).containsAll(renewed).allMatch(isMarked.or(renewed::contains));
+    assertThat(all.stream().anyMatch(isMarked)).isEqualTo(count > 8_000);
+
+    mesh.run(60_000);
+    assertThat(lastingUntil(untilMillis)).containsExactlyInAnyOrderElementsOf(sample);
+    assertThat(all).noneMatch(isMarked);
+  }
+
+  private Set<Prefix> lastingUntil(long millis) {
+    return mesh.node(0).core().decisions().blocksAllowedOrNot().stream()
+        .filter(it -> it.untilMillis() >= millis)
+        .map(it -> it.prefix())
+        .collect(Collectors.toSet());
   }
 
   private void accuse(List<Prefix> prefixes) {

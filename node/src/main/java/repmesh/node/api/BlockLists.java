@@ -52,7 +52,7 @@ final class BlockLists implements DecisionWalks.Visitor {
                     block.sinceMillis(),
                     block.untilMillis(),
                     state == State.BLOCK ? Optional.of(node.isCertified(prefix)) : Optional.empty(),
-                    node.isInDoubt(prefix)));
+                    node.isEndInDoubt(prefix)));
           }
         });
   }

@@ -126,7 +126,7 @@ final class FeedRoutes {
         node.pooledBlock(decision.prefix()),
         node.repeatHold(decision.prefix()),
         isListed ? node.policy().around(decision.prefix()) : List.of(),
-        node.isInDoubt(decision.prefix()));
+        node.isEndInDoubt(decision.prefix()));
   }
 
   private static void write(Reason reason, double threshold, JsonGenerator out) {

@@ -42,7 +42,7 @@ public record MispEvent(Roster roster, long nowMillis) {
     out.writeStringProperty("value", value(indicator));
     out.writeStringProperty(
         "comment",
-        (indicator.inDoubt() ? "Stale: it may be over. " : "")
+        (indicator.inDoubt() ? "Stale: it may be over, or end later. " : "")
             + "A quorum accused it. Blocked until "
             + Json.time(indicator.block().untilMillis()));
 

@@ -189,11 +189,15 @@ public final class Core {
     prefixes.forEach(core.decisions()::suspect);
   }
 
-  /** Whether a pooled block has a certificate yet. */
   public boolean isInDoubt(Prefix blocked) {
     return core.decisions().isInDoubt(blocked);
   }
 
+  public boolean isEndInDoubt(Prefix blocked) {
+    return core.decisions().isEndInDoubt(blocked);
+  }
+
+  /** Whether a pooled block has a certificate yet. */
   public boolean isCertified(Prefix blocked) {
     return core.decisions().isCertified(blocked);
   }
