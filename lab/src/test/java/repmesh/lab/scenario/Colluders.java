@@ -118,7 +118,10 @@ public final class Colluders {
       byte[] section =
           (tag == Sections.Tag.CERTIFICATION ? to.meshCore().sections() : own)
               .get(tag, in -> in.raw(in.remaining()));
-      sections = section == null ? sections : sections.with(tag, section);
+      // That one would give away the pages that they hide.
+      if (section != null && tag != Sections.Tag.NEWEST_PAGES) {
+        sections = sections.with(tag, section);
+      }
     }
     return Item.of(
         Heartbeat.sign(
