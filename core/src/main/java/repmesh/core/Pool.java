@@ -211,7 +211,7 @@ final class Pool implements Certification.Listener {
   }
 
   private boolean maySyncOn() {
-    return runningMillis() < Timing.PROMISE_MILLIS;
+    return runningMillis() < Timing.PROMISE_MILLIS || policy.isArriving();
   }
 
   /** One that holds the mesh's findings may still be syncing, for its own sensor's verdicts. */

@@ -3,6 +3,11 @@ package repmesh.core.policy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.core.policy.PolicyChange.ALLOW;
 
+import java.util.List;
+import java.util.TreeSet;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -10,9 +15,12 @@ import repmesh.core.decision.state.State;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.SignedRoster;
+import repmesh.core.status.Condition;
 import repmesh.core.testing.Attacks;
 import repmesh.core.testing.TestMesh;
+import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
+import repmesh.testing.KnownBug;
 
 /** Three seats grow to nine, whose wide majority of six need include no founder. */
 class NewSeatsPolicyTest {
@@ -58,6 +66,42 @@ class NewSeatsPolicyTest {
     mesh.run(70_000);
     assertThat(mesh.running())
         .allMatch(node -> Attacks.isFresh(node) && node.core().rosterInForce().seatCount() == 9);
+  }
+
+  @Test
+  void aNewSeatBlocksNothingThatIsAllowedWhileALargePolicyArrivesSlowly() {
+    startBesideALargePolicy(Integer.MAX_VALUE);
+    assertThat(mesh.node(3).core().policy().changes()).hasSize(5_000);
+  }
+
+  @Test
+  @KnownBug("rebuilt-node-drops-allowed")
+  void norIfTheRestOfItNeverComes() {
+    startBesideALargePolicy(2);
+  }
+
+  /** It gets so many answers, one in 3 s. */
+  private void startBesideALargePolicy(int answers) {
+    List<Prefix> blocked = IntStream.range(0, 20).mapToObj(i -> Attacks.block(mesh, i)).toList();
+    Stream.concat(blocked.stream(), IntStream.range(20, 5_000).mapToObj(i -> Prefix.v4(i, 32)))
+        .map(prefix -> operators.joint(ALLOW, prefix))
+        .toList()
+        .stream()
+        .gather(Gatherers.windowFixed(Policy.MAX_REQUEST))
+        .forEach(part -> operators.publish(part.toArray(SignedChange[]::new)));
+    var turns = new TreeSet<Long>();
+    mesh.filter((_, to, frame) ->
+        to < 3
+            || MessageType.of(frame) != MessageType.POLICY_CHANGES
+            || (turns.size() < answers && turns.add(mesh.nowMillis() / 3_000)));
+    addSix(4);
+    TestNode added = mesh.node(3);
+    for (int second = 0; second < 120; second++) {
+      mesh.run(1_000);
+      if (added.core().condition() != Condition.SYNCING) {
+        assertThat(blocked).noneMatch(prefix -> added.stateOf(prefix) == State.BLOCK);
+      }
+    }
   }
 
   private void addSix(int running) {
