@@ -11,8 +11,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,10 +30,10 @@ import repmesh.node.logbook.Logbook;
  * which the node stood behind all of it. Just before the {@code +} of what is not pooled, {@code
  * ~PREFIX;} or {@code >PREFIX;} gives its {@link Origin}. {@code shadow;} says that none of it was
  * enforced, and {@code @-1;} that the device may hold more, from before a ledger was lost. It is
- * synced only for a device that cannot be swept, where nothing else could name what a power cut
- * loses. A failure stops no enforcing: without a ledger, the next run leaves the device as it is
- * until it can sweep. A second copy outlasts the data folder, which may be lost or put back. A
- * change is written before the device gets it, unless the disk is slow: then it follows.
+ * synced at each change, since the next run would undo at the device whatever a power cut loses. A
+ * failure stops no enforcing: without a ledger, the next run leaves the device as it is until it
+ * can sweep. A second copy outlasts the data folder, which may be lost or put back. A change is
+ * written before the device gets it, unless the disk is slow: then it follows.
  */
 final class DeviceLedger {
   private static final Logbook LOG = Logbook.of(DeviceLedger.class);
@@ -101,8 +99,11 @@ final class DeviceLedger {
     Origin next = Origin.POOLED;
     vouchedMillis = wallMillis;
     // Of two that look as new, the data folder's may have been put back.
-    Path file =
-        Collections.max(copies.reversed(), Comparator.comparingLong(Copy::newestMillis)).file;
+    // Nor does a time that has yet to come show it to be newer.
+    long ownMillis = copies.getFirst().newestMillis();
+    long spareMillis = copies.getLast().newestMillis();
+    boolean isNewer = ownMillis > spareMillis && (ownMillis <= wallMillis || spareMillis < 0);
+    Path file = (isNewer ? copies.getFirst() : copies.getLast()).file;
     try (BufferedReader in = Files.newBufferedReader(file, ISO_8859_1)) {
       for (String line = in.readLine(); line != null; line = in.readLine()) {
         // A line that was cut short could name a far wider prefix.
@@ -302,7 +303,7 @@ final class DeviceLedger {
 
     /** On the disk's thread. */
     private boolean store(CharSequence text, boolean isWhole) {
-      boolean syncs = liftsKeptMillis > 0 && (isWhole || text.chars().anyMatch(it -> it == '+'));
+      boolean syncs = isWhole || text.chars().anyMatch(it -> it == '+' || it == '-');
       try {
         if (isWhole) {
           Path next = file.resolveSibling(file.getFileName() + ".new");

@@ -29,6 +29,7 @@ final class BouncerPosition {
   /** A slow bouncer takes a second or two for so many. */
   private static final int LEAST_BACKLOG_PER_ANSWER = 500;
 
+  private static final int LIFTS_AT_A_START = 2 * LEAST_BACKLOG_PER_ANSWER;
   private static final long MILLIS_PER_BACKLOG = 10;
   private static final int MOST_BACKLOG = 1_000_000;
 
@@ -103,6 +104,7 @@ final class BouncerPosition {
       marks.clear();
     }
     long heard = heardChange;
+    long answered = lastAnswers.isEmpty() ? Long.MAX_VALUE : lastAnswers.getLast();
     boolean takeTurns = rhythm.staysEven(startup, nowMillis) || seen.starts() <= 1;
     long roundAgo = noteAnswer(log.lastChange(), Math.min(seen.starts(), MOST_IN_STEP));
     // Packets pass at each deletion, so there is only one for each bouncer that may be polling.
@@ -127,7 +129,11 @@ final class BouncerPosition {
                 || reminders.stream().anyMatch(span -> span.has(ban.firstChange()));
     Predicate<Ban> isOwed = isNews.or(ban -> ban.change() > owedAfter);
     var told = new ArrayList<>(log.liftsAfter(after));
-    if (startup && client.startsEmpty()) {
+    if (startup && client.ignoresRenewals()) {
+      // Its set outlives it. The newest lifts may have been on their way as it died.
+      told.subList(0, Math.max(0, told.size() - LIFTS_AT_A_START))
+          .removeIf(lift -> lift.change() <= answered);
+    } else if (startup && client.startsEmpty()) {
       told.clear();
     }
     told.addAll(log.bansAfter(after));

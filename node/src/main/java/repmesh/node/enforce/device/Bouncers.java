@@ -70,7 +70,7 @@ public final class Bouncers implements Device {
 
     /** It empties its sets as it starts. */
     boolean startsEmpty() {
-      return product.equals(FIREWALL);
+      return product.equals(FIREWALL) && takesRanges;
     }
 
     /** In nftables mode it skips what is in its set. It deletes before it adds. */

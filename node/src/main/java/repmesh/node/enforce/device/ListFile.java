@@ -40,6 +40,9 @@ final class ListFile {
         Files.write(reserve, new byte[(int) lacking], CREATE, APPEND);
       }
       Files.write(next, text);
+      try (FileChannel written = FileChannel.open(next, WRITE)) {
+        written.force(false);
+      }
       publish(next);
     } finally {
       Files.deleteIfExists(next);

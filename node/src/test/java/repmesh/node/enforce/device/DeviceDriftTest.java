@@ -58,6 +58,23 @@ final class DeviceDriftTest {
   }
 
   @Test
+  @KnownBug("bouncer-first-address")
+  void oneWhoseKeyNamesNoModeGetsWhatEveryModeCanBlock() {
+    bouncers.change(List.of(RANGE), List.of(), 0);
+    assertThat(bouncers.poll(RANGES, CONNECTION, true, 0).added())
+        .anyMatch(ban -> ban.prefix().equals(HOST));
+  }
+
+  /** In nftables mode its set outlives it. */
+  @Test
+  void aBouncerThatWasKilledHearsAtItsStartOfWhatWasLiftedMeanwhile() {
+    bouncers.change(networks(20), List.of(), 0);
+    bouncers.poll(ADDRESSES, CONNECTION, true, 1_000);
+    bouncers.change(List.of(), networks(20), 2_000);
+    assertThat(bouncers.poll(ADDRESSES, CONNECTION + 1, true, 3_000).deleted()).hasSize(20 * 256);
+  }
+
+  @Test
   void oldLiftsDoNotCrowdOutANewOne() {
     bouncers.change(List.of(), networks(300), 0);
     bouncers.change(List.of(), List.of(RANGE), 1_000);
