@@ -115,11 +115,13 @@ final class PolicyReplica {
     boolean isUnused = tail == null || tail.length == 0;
     boolean isNewSeat = isUnused && !self.isFounder() && !self.isGuest();
     boolean mayLackSome =
-        (isUnused && earlierKey >= 0) ? ofCopy.leftBy != earlierKey : isNewSeat || copy != null;
-    // An empty policy is never saved. The tail is made with the key, so it tells new from lost.
+        (isUnused && earlierKey >= 0)
+            ? ofCopy.leftBy != earlierKey
+            : isNewSeat || copy != null || (!isUnused && membership.hasNewDisk());
+    // The tail is made with the key, so it tells new from lost.
     doubts = saved != null ? savedDoubts : new Doubts(mayLackSome || tail == null, ofCopy.voided);
-    // The next start would take a copy without a file of this key for a loss.
-    syncedVersion = saved == null && copy != null ? -1 : 0;
+    // The next start would take the lack of a file for a loss, so an empty policy is saved too.
+    syncedVersion = saved == null ? -1 : 0;
     held = new AskPolicy(set.digests());
     flood = new DigestFlood<>(peers, random, offer -> !seats.hasHad(offer.digest()), () -> held);
     peers.on(MessageType.POLICY_DIGEST, PolicyDigest::read, flood::offered);

@@ -247,6 +247,26 @@ class KeyReplacementTest {
   }
 
   @Test
+  void norDoesAWipedOneWhoseOtherCopyIsDamaged() {
+    Attacks.block(mesh, 0);
+    List<TestNode> missed = allowWhileTwoAreDown();
+    TestNode wiped = mesh.node(2);
+    wiped.kill();
+    wiped.data().wipe();
+    var rest = wiped.besideKey().backup();
+    assertThat(rest.values().remove("policy")).isNotNull();
+    wiped.besideKey().restore(rest);
+    mesh.cut(node -> node < 2);
+    missed.forEach(TestNode::start);
+    wiped.start();
+    assertNoneIsFreshWithoutTheAllow();
+
+    mesh.heal();
+    mesh.awaitAll(30_000, Attacks::isFresh);
+    assertEverywhere(NETWORK, State.ALLOWED);
+  }
+
+  @Test
   void norDoesTheRetirementOfMostSeatsThatHaveAChange() {
     List<TestNode> missed = allowWhileTwoAreDown();
     mesh.running().forEach(TestNode::kill);
