@@ -3,15 +3,21 @@ package repmesh.node;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import repmesh.core.MeshCore;
+import repmesh.core.host.FormerKey;
 import repmesh.core.host.KeyFolder;
 import repmesh.core.host.Machine;
 import repmesh.core.membership.SavedMembership;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Key;
 import repmesh.core.roster.RefusedException;
+import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Roster;
 import repmesh.core.roster.Verifier;
 import repmesh.node.config.Config;
+import repmesh.node.config.ConfigException;
 import repmesh.node.config.ShadowFile;
 import repmesh.node.net.Network;
 import repmesh.node.seam.Core;
@@ -37,7 +43,8 @@ final class CoreStart {
             parts.opener().apply(ShadowFile.of(keyFile, id, "policy")),
             parts.historyBesideKey(),
             parts.historyBesideKey().segments(),
-            new BootMarker(BootMarker.folder(), id, parts.thread()));
+            new BootMarker(BootMarker.folder(), id, parts.thread()),
+            formerKey(keyFile, id, parts.roster()));
     var machine =
         new Machine(
             parts.clock(),
@@ -68,6 +75,33 @@ final class CoreStart {
         () -> network.start(new TappedReceiver(core, tap), core::poll),
         parts.announcer().history()::allowed,
         tap::takes);
+  }
+
+  private static FormerKey formerKey(Path keyFile, Key id, Roster roster) {
+    Reporter former =
+        roster.rows().stream()
+            .filter(row -> row.key().equals(id))
+            .findFirst()
+            .map(row -> roster.keyBefore(row.number()))
+            .orElse(null);
+    return former == null
+        ? FormerKey.NONE
+        : new FormerKey(
+            ifReadable(ShadowFile.ofTail(keyFile, former.key())),
+            ifReadable(ShadowFile.of(keyFile, former.key(), "marks")),
+            ifReadable(ShadowFile.of(keyFile, former.key(), "kept-pages")),
+            ifReadable(ShadowFile.of(keyFile, former.key(), "roster")));
+  }
+
+  /** A node can do without its former key's files. */
+  private static Supplier<byte @Nullable []> ifReadable(ShadowFile file) {
+    return () -> {
+      try {
+        return file.read();
+      } catch (ConfigException _) {
+        return null;
+      }
+    };
   }
 
   /** Throws if the tail cannot be read. Changes nothing. */

@@ -1,6 +1,8 @@
 package repmesh.core.membership;
 
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.roster.Roster;
@@ -30,6 +32,25 @@ public record PastTerm(long endedBy, BitSet seats, BitSet closed, boolean isGues
     PastTerm past = of(first.roster(), first.term());
     past.seats.or(past.closed);
     return new PastTerm(past.endedBy, past.seats, new BitSet(), true);
+  }
+
+  /**
+   * The terms that a guess stands for, by the record of the seat's former key: the one that it went
+   * by, and those from which it had yet to take over. None if that record is of other rosters.
+   */
+  public static List<PastTerm> ofFormerKey(byte[] record, Roster newest) {
+    var in = new ByteReader(record);
+    TermProof last = TermProof.read(in);
+    if (!Terms.leadsTo(last, newest) || in.remaining() == 0) {
+      return List.of();
+    }
+    in.number();
+    if (in.remaining() == 0) {
+      return List.of();
+    }
+    var terms = new ArrayList<>(in.list(in.remaining(), PastTerm::read));
+    terms.add(of(last.roster(), last.term()));
+    return terms;
   }
 
   static PastTerm read(ByteReader in) {

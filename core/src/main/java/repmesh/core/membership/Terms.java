@@ -80,7 +80,7 @@ final class Terms {
     this.isReadyFor = isReadyFor;
     this.newest = newest;
     TermProof saved = load(file.load(), newest);
-    proof = saved != null && leadsToNewest(saved) ? saved : null;
+    proof = saved != null && leadsTo(saved, newest.roster()) ? saved : null;
     inForce = proof == null ? newest.roster() : proof.roster();
     if (proof != null) {
       directlyFollows = proof.directlyFollows();
@@ -210,7 +210,7 @@ final class Terms {
 
   /** Takes a later proof that has been checked. */
   void take(TermProof next) {
-    if (!leadsToNewest(next)) {
+    if (!leadsTo(next, newest.roster())) {
       return;
     }
     PastTerm ended = proof == null ? PastTerm.before(next) : PastTerm.of(inForce, next.term());
@@ -327,8 +327,8 @@ final class Terms {
   }
 
   /** False only if the enrolment keys have signed two rosters that contradict each other. */
-  private boolean leadsToNewest(TermProof other) {
-    List<Reporter> rows = newest.roster().rows();
+  static boolean leadsTo(TermProof other, Roster newest) {
+    List<Reporter> rows = newest.rows();
     return other.signed().roster().rows().stream()
         .allMatch(row ->
             row.number() < rows.size()

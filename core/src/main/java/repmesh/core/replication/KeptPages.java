@@ -36,12 +36,17 @@ public final class KeptPages {
   public record Stretch(int log, long first, long last) {}
 
   private final SideRecord file;
-  private final Map<Integer, List<Stretch>> byLog = new TreeMap<>();
+  private final Map<Integer, List<Stretch>> byLog;
 
   /** Gives {@code marked} each mark that was saved. */
   KeptPages(SideRecord file, BiConsumer<Integer, SavedMark> marked) {
     this.file = file;
-    var in = new ByteReader(Objects.requireNonNullElse(file.load(), new byte[0]));
+    byLog = read(Objects.requireNonNullElse(file.load(), new byte[0]), marked);
+  }
+
+  static Map<Integer, List<Stretch>> read(byte[] saved, BiConsumer<Integer, SavedMark> marked) {
+    var byLog = new TreeMap<Integer, List<Stretch>>();
+    var in = new ByteReader(saved);
     while (in.remaining() > 0) {
       int log = Reporter.readNumber(in);
       marked.accept(log, SavedMark.read(in));
@@ -50,6 +55,7 @@ public final class KeptPages {
           new ArrayList<>(
               in.list(in.remaining(), it -> new Stretch(log, it.number(), it.number()))));
     }
+    return byLog;
   }
 
   /** Takes the stretches of an earlier version, for logs that are not listed yet. */

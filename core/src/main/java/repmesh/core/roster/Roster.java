@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.Hash;
@@ -217,6 +218,16 @@ public final class Roster {
 
   public int seatCount() {
     return seats.size();
+  }
+
+  /** The key that had that one's seat just before it, or null. */
+  public @Nullable Reporter keyBefore(int number) {
+    return number >= rows().size()
+        ? null
+        : rows().subList(0, number).reversed().stream()
+            .filter(row -> row.seat() == rows().get(number).seat())
+            .findFirst()
+            .orElse(null);
   }
 
   /** How many seats had begun to count by that time, retired ones too. */

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.host.Clock;
 import repmesh.core.host.Diagnostics;
+import repmesh.core.host.FormerKey;
 import repmesh.core.host.KeyFolder;
 import repmesh.core.host.Machine;
 import repmesh.core.host.PeerLinks;
@@ -116,7 +117,8 @@ final class GossipNode implements Gossip.Listener, Clock, PeerLinks {
                 unused,
                 disk,
                 disk,
-                unused),
+                unused,
+                FormerKey.NONE),
             key,
             FakeSigner.VERIFIER,
             mesh.random.split());

@@ -15,6 +15,7 @@ import repmesh.core.MeshCore;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.decision.state.State;
 import repmesh.core.host.Clock;
+import repmesh.core.host.FormerKey;
 import repmesh.core.host.KeyFolder;
 import repmesh.core.host.Machine;
 import repmesh.core.host.PeerLinks;
@@ -74,7 +75,8 @@ final class LoneAuthor implements Clock, PeerLinks, MeshCore.Listener {
             side.sideRecord("policy"),
             side,
             side,
-            side.sideRecord("marker"));
+            side.sideRecord("marker"),
+            FormerKey.NONE);
     var machine =
         new Machine(
             this,

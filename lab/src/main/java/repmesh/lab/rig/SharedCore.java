@@ -19,6 +19,7 @@ import repmesh.core.certification.ClaimMessage;
 import repmesh.core.certification.Turns;
 import repmesh.core.decision.state.State;
 import repmesh.core.gossip.GossipMessage;
+import repmesh.core.host.FormerKey;
 import repmesh.core.host.KeyFolder;
 import repmesh.core.host.Machine;
 import repmesh.core.host.PeerLinks;
@@ -92,7 +93,8 @@ final class SharedCore implements AutoCloseable {
     // A seat that has lost its tail says so, and its answers then count for nothing.
     SideRecord tail = disk.sideRecord(new byte[0]);
     SideRecord proof = disk.sideRecord(proofOf(roster, cast));
-    var keyFolder = new KeyFolder(tail, none, none, none, proof, none, none, disk, disk, none);
+    var keyFolder =
+        new KeyFolder(tail, none, none, none, proof, none, none, disk, disk, none, FormerKey.NONE);
     Key nodeKey = cast.key(cast.node).key();
     Verifier ofNodeOnly =
         (key, message, signature) ->

@@ -5,7 +5,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import repmesh.core.roster.Roster;
-import repmesh.lab.reference.Promises;
 import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.lab.sim.world.SimulatedNetwork.Way;
 import repmesh.lab.sim.world.World;
@@ -39,12 +38,13 @@ final class RosterScript {
   void changeInTrouble() {
     operator.beginRounds();
     for (int changes = random.nextInt(1, 4); changes > 0; changes--) {
+      List<SimulatedMachine> before = world.seats();
       int troubleMillis =
           CHANGE_MILLIS + random.nextInt(random.nextBoolean() ? -CHANGE_MILLIS : -500, 3_000);
       disruptions.after(troubleMillis, "trouble begins", this::trouble);
       world.timeline().runFor(CHANGE_MILLIS);
-      switch (mostLeaving() > 0 ? random.nextInt(3) : 2) {
-        case 0 -> rotate(some(honestSeats(), mostLeaving()));
+      switch (random.nextInt(3)) {
+        case 0 -> rotate(some(honestSeats(), before.size()));
         case 1 -> retire();
         default -> grow();
       }
@@ -93,9 +93,9 @@ final class RosterScript {
       grow();
       return;
     }
-    List<SimulatedMachine> leaving =
-        some(honestSeats(), Math.min(mostLeaving(), Math.min((seats - 1) / 2, seats - fewest)));
+    List<SimulatedMachine> leaving = some(honestSeats(), Math.min((seats - 1) / 2, seats - fewest));
     leaving.forEach(world::retire);
+    run.referee().retiredFrom(seats);
     run.inject("retire " + leaving, () -> publish(leaving));
     leaving.forEach(seat -> switchOff(seat, () -> {}));
     noteUnheard(leaving);
@@ -149,15 +149,6 @@ final class RosterScript {
             switchOff(seat, latestMillis, then);
           }
         });
-  }
-
-  /**
-   * Beside liars, enough honest keys stay to end a log. More is the bug silent-seat-bars-takeover.
-   */
-  private int mostLeaving() {
-    int seats = world.seats().size();
-    int toEnd = seats - Promises.acknowledging(seats) + Promises.mostLiars(seats) + 1;
-    return honestSeats().size() == seats ? seats : honestSeats().size() - toEnd;
   }
 
   private List<SimulatedMachine> honestSeats() {

@@ -17,6 +17,7 @@ import java.util.zip.ZipInputStream;
 import org.jspecify.annotations.Nullable;
 import org.tukaani.xz.XZInputStream;
 import repmesh.core.host.Clock;
+import repmesh.core.host.FormerKey;
 import repmesh.core.host.KeyFolder;
 import repmesh.core.host.Machine;
 import repmesh.core.host.SideRecord;
@@ -146,7 +147,8 @@ final class RecordedMesh implements AutoCloseable, Tap {
             key.policy(),
             key.history(),
             key.claims(),
-            new NoBootMarker(coreThread)),
+            new NoBootMarker(coreThread),
+            FormerKey.NONE),
         real.signer(),
         real.verifier(),
         real.random());

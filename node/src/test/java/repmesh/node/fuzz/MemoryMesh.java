@@ -15,6 +15,7 @@ import repmesh.core.bytes.ByteReader;
 import repmesh.core.certification.ClaimMessage;
 import repmesh.core.decision.state.State;
 import repmesh.core.host.Clock;
+import repmesh.core.host.FormerKey;
 import repmesh.core.host.KeyFolder;
 import repmesh.core.host.Machine;
 import repmesh.core.host.PeerLinks;
@@ -173,7 +174,8 @@ final class MemoryMesh implements Clock, MeshCore.Listener {
         missing,
         new MemoryDisk(tasks::add),
         new NoSegments(),
-        missing);
+        missing,
+        FormerKey.NONE);
   }
 
   /** No node starts twice, so nothing that is saved is read again. */

@@ -1,7 +1,9 @@
 package repmesh.core.replication.finality;
 
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.IntToLongFunction;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
@@ -40,6 +42,10 @@ final class InheritedLogs {
 
   void add(int log) {
     floors.put(log, Long.MAX_VALUE);
+  }
+
+  Set<Integer> logs() {
+    return new TreeSet<>(floors.keySet());
   }
 
   boolean contains(int log) {

@@ -85,7 +85,7 @@ final class Marks {
             || (saved == null && receipts != null && receipts.length > 0)
             || (saved != null && saved.length > 0 && InheritedLogs.followsALoss(saved));
     Reporter own = membership.directory().get(self);
-    boolean isOfThisVersion = saved != null && saved.length > 0 && InheritedLogs.areListedIn(saved);
+    boolean isOfThisVersion = saved != null && MarksFile.isOfThisVersion(saved);
     if (!isOfThisVersion) {
       byte[] tail = folder.tail().load();
       if (saved != null || (tail != null && tail.length > 0) || isBeingUpgraded(tail, self)) {

@@ -30,7 +30,8 @@ import repmesh.core.roster.Roster;
  * this node's line, one of them is honest and has marked each acknowledged page.
  *
  * <p>Those of an earlier roster need not meet so many of the present. So until this node has taken
- * the log over, the count must hold among the earlier seats too, where a retired key is silent.
+ * the log over, the count must hold among the earlier seats too, where a retired key is silent
+ * unless its seat's next key answers for it.
  */
 final class MarkPoll {
   private final long id;
@@ -141,7 +142,9 @@ final class MarkPoll {
     MarkReport before = reports.put(peer, report);
     // What it said before it had taken the log over says nothing of earlier terms or versions.
     if (before != null
-        && (before.term() < report.term() || before.isInherited() != report.isInherited())) {
+        && (before.term() < report.term()
+            || before.isInherited() != report.isInherited()
+            || before.coversFormerKey() != report.coversFormerKey())) {
       endsBy.remove(peer);
     }
     Head said = report.finalHead();
@@ -363,8 +366,28 @@ final class MarkPoll {
             .filter(heir -> past.seats().contains(heir) || says(heir, it -> !it.hasNewDisk()))
             .count();
     return Math.min(
-        endAmong(past.seats()),
+        Math.min(endAmong(past.seats()), endByNextKeys(past)),
         remembering < past.needed() ? Long.MAX_VALUE : endBy(left.intStream(), left.size()));
+  }
+
+  /**
+   * A thief's receipts are on no machine, and other seats may lie by now. So all but f of the seats
+   * that are left must agree too.
+   */
+  private long endByNextKeys(Succession.Past past) {
+    if (past.nextKeys().isEmpty()) {
+      return Long.MAX_VALUE;
+    }
+    IntStream voices =
+        past.seats()
+            .intStream()
+            .map(key -> {
+              int next = past.nextKeys().getOrDefault(key, key);
+              return says(next, MarkReport::coversFormerKey) ? next : key;
+            });
+    int allButLiars = Math.max(1, past.heirs().size() - Roster.liarsAmong(seats.size()));
+    return Math.max(
+        endAmong(IntArrayList.toList(voices)), endBy(past.heirs().intStream(), allButLiars));
   }
 
   private boolean says(int seat, Predicate<MarkReport> test) {

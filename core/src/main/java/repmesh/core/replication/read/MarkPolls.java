@@ -148,7 +148,8 @@ final class MarkPolls {
                   hasSought,
                   past.owes(log) ? 0 : membership.term(),
                   membership.hasNewDisk(),
-                  finality.isInherited(log)));
+                  finality.isInherited(log),
+                  past.coversFormerKey(log, mark)));
     }
   }
 

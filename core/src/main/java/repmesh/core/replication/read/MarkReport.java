@@ -15,6 +15,8 @@ import repmesh.core.wire.MessageType;
  * @param term its mark has all that was acknowledged before this term of the roster
  * @param hasNewDisk whether its data folder began under its present key
  * @param isInherited a bare majority may have acknowledged a page that is not final there
+ * @param coversFormerKey the key before it in its seat gave no receipt beyond the mark, or off its
+ *     line
  */
 public record MarkReport(
     long id,
@@ -25,14 +27,15 @@ public record MarkReport(
     boolean hasSought,
     long term,
     boolean hasNewDisk,
-    boolean isInherited)
+    boolean isInherited,
+    boolean coversFormerKey)
     implements Message {
   /** Stands for the term in a report that states none. */
   private static final long ANY_TERM = Long.MAX_VALUE;
 
   public MarkReport(
       long id, Head mark, Head finalHead, long lastReceipt, long nextReceipt, boolean hasSought) {
-    this(id, mark, finalHead, lastReceipt, nextReceipt, hasSought, ANY_TERM, false, false);
+    this(id, mark, finalHead, lastReceipt, nextReceipt, hasSought, ANY_TERM, false, false, false);
   }
 
   /**
@@ -60,7 +63,8 @@ public record MarkReport(
             hasSought,
             in.number(),
             in.flag(),
-            in.flag());
+            in.flag(),
+            in.remaining() > 0 && in.flag());
   }
 
   @Override
@@ -80,6 +84,7 @@ public record MarkReport(
       out.number(term);
       out.flag(hasNewDisk);
       out.flag(isInherited);
+      out.flag(coversFormerKey);
     }
   }
 }

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import repmesh.core.gossip.Gossip;
 import repmesh.core.host.Diagnostics;
 import repmesh.core.host.Every;
+import repmesh.core.host.FormerKey;
 import repmesh.core.host.Machine;
 import repmesh.core.host.Peers;
 import repmesh.core.host.Signatures;
@@ -25,6 +26,7 @@ import repmesh.core.log.PageStore;
 import repmesh.core.log.SignedHead;
 import repmesh.core.log.StoredPage;
 import repmesh.core.membership.Membership;
+import repmesh.core.replication.FormerReceipts;
 import repmesh.core.replication.KeptPages;
 import repmesh.core.replication.Replication;
 import repmesh.core.replication.WantedPages;
@@ -112,7 +114,14 @@ public final class StoredLogs {
             machine.disk(),
             replication.archivedElsewhere());
     farewells = new Farewells(machine, peers, membership, replication);
-    past = new PastRosters(membership, finality, farewells);
+    FormerKey formerKey = machine.keyFolder().formerKey();
+    past =
+        new PastRosters(
+            membership,
+            finality,
+            farewells,
+            formerKey,
+            new FormerReceipts(formerKey, membership, finality, pages, self));
     polls =
         new MarkPolls(
             machine,

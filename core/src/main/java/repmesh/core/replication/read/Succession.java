@@ -1,5 +1,6 @@
 package repmesh.core.replication.read;
 
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
@@ -17,11 +18,13 @@ record Succession(long term, List<Past> pasts, IntList newest) {
    * One earlier term.
    *
    * @param heirs the present keys of its seats. A new key may have its seat's disk
+   * @param nextKeys for each of its keys that has been replaced, the one that came after it, unless
+   *     that is among its seats too
    * @param toEnd the word of so many of its seats ends the log
    * @param needed so many heirs must have their keys or their disks of that term, or else all the
    *     honest holders of a page may be gone
    */
-  record Past(IntList seats, IntList heirs, int toEnd, int needed) {
+  record Past(IntList seats, IntList heirs, Int2IntMap nextKeys, int toEnd, int needed) {
     /**
      * How many marks of a page can be passed over as lies: none if the keys that are left cannot
      * end the log without them, since one of those may then have the last copy of an acknowledged

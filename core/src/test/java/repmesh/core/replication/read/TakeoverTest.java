@@ -23,6 +23,7 @@ import repmesh.core.roster.SignedRoster;
 import repmesh.core.status.HostHealth;
 import repmesh.core.testing.Attacks;
 import repmesh.core.testing.FakeSigner;
+import repmesh.core.testing.MemoryFolder;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
@@ -88,13 +89,71 @@ class TakeoverTest {
   }
 
   @Test
-  @KnownBug("silent-seat-bars-takeover")
   void silentLiarsDoNotKeepThreeNewKeysFromTakingOver() {
     TestMesh mesh = TestMesh.ready(11, 1);
     mesh.nodes().subList(9, 11).forEach(TestNode::kill);
     write(mesh, 0, 1, 5);
     mesh.run(2 * FINAL_MILLIS);
     rotate(mesh, 3, true);
+
+    mesh.awaitAll(60_000, Reads::isRepaired);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"11, 3, 2", "11, 9, 2", "7, 6, 1", "16, 13, 3"})
+  void newKeysEndTheOldLogsForTheirFormerKeysWhileSeatsAreSilent(
+      int seats, int rotated, int silent) {
+    TestMesh mesh = TestMesh.ready(seats, 1);
+    write(mesh, seats - 1, 1, 2);
+    mesh.nodes().subList(seats - silent, seats).forEach(TestNode::kill);
+    write(mesh, 0, 1, 3);
+    mesh.run(2 * FINAL_MILLIS);
+    write(mesh, 0, 4, 5);
+    rotate(mesh, rotated, true);
+
+    mesh.awaitAll(60_000, Reads::isRepaired);
+    assertThat(readAt(mesh, _ -> true, 0, 100, false)).containsOnly(entries(1, 5));
+    assertThat(readAt(mesh, _ -> true, seats - 1, 100, false)).containsOnly(entries(1, 2));
+  }
+
+  /** Only the two that are silent still have the pages, but the others' former keys marked them. */
+  @Test
+  void aNewKeyDeniesNothingThatItsFormerKeyHasMarked() {
+    TestMesh mesh = TestMesh.ready(11, 1);
+    write(mesh, 0, 1, 3);
+    mesh.run(2 * FINAL_MILLIS);
+    List<MemoryFolder.Content> backups =
+        mesh.nodes().stream().map(it -> it.data().backup()).toList();
+    List<TestNode> away = List.copyOf(mesh.nodes().subList(7, 11));
+    away.forEach(TestNode::kill);
+    write(mesh, 0, 4, 5);
+    mesh.running().forEach(TestNode::kill);
+    away.forEach(TestNode::start);
+    rotate(
+        mesh,
+        5,
+        (node, old) -> {
+          node.takeOverMachineOf(old);
+          node.data().restore(backups.get(old.number()));
+        });
+    mesh.run(60_000);
+
+    assertNoShortRead(mesh, 5);
+    List.of(5, 6).forEach(seat -> mesh.node(seat).start());
+    mesh.awaitAll(90_000, Reads::isRepaired);
+    assertThat(readAt(mesh, _ -> true, 0, 100, false)).containsOnly(entries(1, 5));
+  }
+
+  @Test
+  @KnownBug("silent-seat-bars-takeover")
+  void aSilentSeatDoesNotKeepTheRestFromTakingOverFromSeatsThatAreRetiredAsTheyRun() {
+    TestMesh mesh = TestMesh.ready(13, 1);
+    mesh.node(12).kill();
+    write(mesh, 0, 1, 5);
+    mesh.run(2 * FINAL_MILLIS);
+    mesh.node(6).core().enrol(retiring(mesh.founders().roster(), 6), _ -> {});
+    mesh.run(1_000);
+    mesh.nodes().subList(0, 6).forEach(TestNode::kill);
 
     mesh.awaitAll(60_000, Reads::isRepaired);
   }

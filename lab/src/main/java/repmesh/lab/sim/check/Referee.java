@@ -15,6 +15,7 @@ import repmesh.core.credibility.Standing;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.replication.read.Reading;
+import repmesh.core.replication.read.RepairStatus;
 import repmesh.core.roster.Reporter;
 import repmesh.core.status.Condition;
 import repmesh.lab.reference.Promises;
@@ -47,6 +48,7 @@ public final class Referee {
   private final BlockCheck blocks;
   private final FreshnessCheck freshness;
   private final Set<SimulatedMachine> retiredUnheard = new HashSet<>();
+  private final Set<Integer> logsLeftToLiars = new HashSet<>();
   private int readsUnderWay;
 
   public Referee(World world, Clients clients) {
@@ -125,6 +127,19 @@ public final class Referee {
     retiredUnheard.add(author);
   }
 
+  /**
+   * Seats have just left a roster of so many. If they, the liars and f more could have acknowledged
+   * a page, a silent liar looks like an honest seat with its last copy. Then only an author can
+   * tell where its log of that time ends: see journal/bugs/silent-seat-bars-takeover.md.
+   */
+  public void retiredFrom(int seats) {
+    long honest = world.seats().stream().filter(SimulatedMachine::isHonest).count();
+    if (honest < world.seats().size()
+        && seats - honest + Promises.mostLiars(seats) >= Promises.acknowledging(seats)) {
+      world.everSeated().forEach(machine -> logsLeftToLiars.add(machine.number()));
+    }
+  }
+
   public void demandSettled(long withinMillis) {
     if (!world.timeline().runUntil(this::isSettled, withinMillis)) {
       throw A_HEALED_MESH_CONVERGES.broken(
@@ -195,8 +210,19 @@ public final class Referee {
 
   private List<SimulatedMachine> sayingUnrepaired() {
     return world.honestMembers().stream()
-        .filter(machine -> !machine.core().status().repair().repaired())
+        .filter(machine -> !isAllThatCanBeSaid(machine.core().status().repair()))
         .toList();
+  }
+
+  private boolean isAllThatCanBeSaid(RepairStatus status) {
+    long unknowable = logsLeftToLiars.stream().filter(this::onlyLiarsCanEnd).count();
+    return status.repaired() || (status.logsLeft() > 0 && status.logsLeft() <= unknowable);
+  }
+
+  private boolean onlyLiarsCanEnd(int log) {
+    return logsLeftToLiars.contains(log)
+        && !world.seats().stream().allMatch(SimulatedMachine::isHonest)
+        && world.honestMembers().stream().noneMatch(it -> it.number() == log);
   }
 
   /** The read may fail, but may give nothing else. */
@@ -231,6 +257,7 @@ public final class Referee {
             author.isHonest()
                     && !custody.mayHaveNoKnownEnd(author)
                     && !retiredUnheard.contains(author)
+                    && !onlyLiarsCanEnd(author.number())
                 ? 1_000
                 : Math.min(1_000, truth.size() - soFar.size()),
             false,
