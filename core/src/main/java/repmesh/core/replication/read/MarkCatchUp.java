@@ -195,11 +195,12 @@ final class MarkCatchUp {
 
   private void settle(int log) {
     Offered offered = Objects.requireNonNull(offers.get(log));
-    boolean isBorneOut = offered.poll.bearsOutSought(membership.inForce().liarsAtMost());
+    int liars = membership.inForce().liarsAtMost();
     Page first = offered.pages.getFirst().page();
     boolean isOldEnd =
         finality.mark(log).number() == 0
             && (finality.mayEndInOldPages(log) || first.header().isLegacy());
+    boolean isBorneOut = offered.poll.bearsOutSought(liars) && !(isOldEnd && offered.poll.awaitsAnHonestWitness(liars));
     boolean isOver = isBorneOut && (!isOldEnd || offered.poll.haveAllWitnessesAnswered());
     if (isOver || offered.poll.ageMillis() >= Timing.SPREAD_MILLIS - Timing.TICK_MILLIS) {
       offers.remove(log);

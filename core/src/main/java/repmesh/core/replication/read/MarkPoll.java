@@ -296,6 +296,12 @@ final class MarkPoll {
     return seats.intStream().allMatch(reports::containsKey);
   }
 
+  /** Whether only liars may have answered for the log's witnesses, though one of those is honest. */
+  boolean awaitsAnHonestWitness(int liars) {
+    return witnesses.size() > liars
+        && witnesses.intStream().filter(reports::containsKey).count() <= liars;
+  }
+
   boolean haveAllWitnessesAnswered() {
     return witnesses.intStream().allMatch(reports::containsKey);
   }

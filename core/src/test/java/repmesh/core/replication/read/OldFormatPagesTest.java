@@ -110,17 +110,22 @@ class OldFormatPagesTest {
 
   @Test
   void norBeforeTheFirstFinalHead() {
-    readForgedOldLog(true);
+    readForgedOldLog(55, true);
+  }
+
+  @Test
+  void norIfNoHonestWitnessRuns() {
+    readForgedOldLog(55, false);
   }
 
   @Test
   @KnownBug("forged-old-mark")
-  void norIfNoHonestWitnessRuns() {
-    readForgedOldLog(false);
+  void norWhereAllWitnessesCanBeLiars() {
+    readForgedOldLog(81, false);
   }
 
-  private static void readForgedOldLog(boolean honestWitnessesRun) {
-    var old = new OldMesh(55, 1);
+  private static void readForgedOldLog(int seats, boolean honestWitnessesRun) {
+    var old = new OldMesh(seats, 1);
     old.store(old.log(0, 3, _ -> true));
     List<Integer> liars = forgeAnOldEnd(old, 0);
     old.start(seat ->
@@ -135,7 +140,7 @@ class OldFormatPagesTest {
   private static List<Integer> forgeAnOldEnd(OldMesh old, long firstCheckpointMillis) {
     TestMesh mesh = old.mesh;
     List<Integer> liars =
-        IntStream.range(1, 55).filter(seat -> old.holdsWhole(seat, 0)).limit(9).boxed().toList();
+        IntStream.range(1, mesh.nodes().size()).filter(seat -> old.holdsWhole(seat, 0)).limit(9).boxed().toList();
     var forged = new ArrayList<StoredPage>();
     LegacyPage last = null;
     for (int page = 1; page <= 9; page++) {
