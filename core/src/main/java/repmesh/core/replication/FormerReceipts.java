@@ -61,7 +61,12 @@ public final class FormerReceipts {
 
   /** Whether the former key gave its word on nothing beyond that page of this line, or off it. */
   public boolean areCoveredBy(int log, Head mark) {
-    if (former == NOBODY || unsure.contains(log) || mayBeAnOldCopy()) {
+    return seemCoveredBy(log, mark) && finality.hasLearnt(former);
+  }
+
+  /** The same, though the former key's own log may yet show its files to be an old copy. */
+  public boolean seemCoveredBy(int log, Head mark) {
+    if (former == NOBODY || unsure.contains(log) || finality.mark(former).number() > lastOwnPage) {
       return false;
     }
     long settled = Math.min(mark.number(), finality.finalHead(log).number());
@@ -75,10 +80,6 @@ public final class FormerReceipts {
       covered = Math.max(covered, number);
     }
     return lastReceipts.getOrDefault(log, 0L) <= covered;
-  }
-
-  private boolean mayBeAnOldCopy() {
-    return !finality.hasLearnt(former) || finality.mark(former).number() > lastOwnPage;
   }
 
   private void add(int log, SavedMark mark) {

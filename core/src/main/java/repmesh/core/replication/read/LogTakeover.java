@@ -164,7 +164,7 @@ final class LogTakeover {
   private boolean settle(MarkPoll poll) {
     int log = poll.log();
     boolean isLate = poll.ageMillis() >= MarkPolls.TIMEOUT_MILLIS;
-    if (!finality.hasLearnt(log) && (isLate || !poll.showsMore()) && poll.leavesNoOtherLine()) {
+    if (!finality.hasLearnt(log) && (isLate || !poll.showsMore()) && poll.leavesNoOtherLine(past.seemsToCoverFormerKey(log))) {
       finality.learn(log);
     }
     boolean hasEnd = poll.end() != Long.MAX_VALUE;

@@ -256,8 +256,10 @@ final class MarkPoll {
    * Whether W of the newest roster's seats have nothing beyond or off this node's line, and of the
    * keys in force that are not retired, all but so many as can be liars. Of a forked log, no other
    * seat that has answered may differ.
+   *
+   * @param keepsSeatsLine whether the line is that of this seat's former key. The seat then goes back on no word, so the keys in force need not answer
    */
-  boolean leavesNoOtherLine() {
+  boolean leavesNoOtherLine(boolean keepsSeatsLine) {
     if (finality.hasForked(log)
         && (ageMillis() < Timing.SPREAD_MILLIS
             || seats
@@ -267,8 +269,8 @@ final class MarkPoll {
     }
     IntList newest = succession.newest();
     return newest.intStream().filter(marked::containsKey).count() >= Quorums.wide(newest.size())
-        && seats.intStream().filter(it -> sources.isSeat(it) && !marked.containsKey(it)).count()
-            <= Roster.liarsAmong(seats.size());
+        && (keepsSeatsLine || seats.intStream().filter(it -> sources.isSeat(it) && !marked.containsKey(it)).count()
+            <= Roster.liarsAmong(seats.size()));
   }
 
   /** Whether every seat has answered, with nothing beyond or off this node's line. */

@@ -66,6 +66,10 @@ final class PastRosters {
     return formerReceipts.areCoveredBy(log, mark);
   }
 
+  boolean seemsToCoverFormerKey(int log) {
+    return !membership.hasForked(log) && formerReceipts.seemCoveredBy(log, finality.mark(log));
+  }
+
   boolean isEmpty() {
     return owed.isEmpty();
   }
