@@ -164,9 +164,14 @@ public final class Membership {
     return terms.mayHaveRival();
   }
 
-  /** The same in words for an operator, or null. */
+  /** Whether unheard seats may have acknowledged pages that the present ones could displace. */
+  public boolean oldSeatsMayHidePages() {
+    return terms.mayHidePages();
+  }
+
+  /** Either of those in words for an operator, or null. */
   public @Nullable String waitsForOldSeats() {
-    return terms.waitsForOldSeats();
+    return terms.waitsForOldSeats(nowMillis());
   }
 
   /**

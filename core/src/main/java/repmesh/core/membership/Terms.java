@@ -55,6 +55,9 @@ final class Terms {
   /** No majority goes by a term before this one. */
   private long abandonedThrough;
 
+  /** Nor can the seats that are unheard since such a term hide a page that it acknowledged. */
+  private long heardThrough;
+
   private Due due;
   private @Nullable Readiness own;
 
@@ -238,9 +241,17 @@ final class Terms {
     return !rivals().isEmpty();
   }
 
-  /** Why {@link #mayHaveRival} holds and what ends it, in words for an operator, or null. */
-  @Nullable String waitsForOldSeats() {
-    List<Reporter> rivals = rivals();
+  /**
+   * Whether the unheard seats of an earlier term and its liars could acknowledge a page, and the
+   * present seats a rival of it without them. Its author may be a thief, whose word proves nothing.
+   */
+  boolean mayHidePages() {
+    return !hiding().isEmpty();
+  }
+
+  /** Why either of those holds and what ends it, in words for an operator, or null. */
+  @Nullable String waitsForOldSeats(long nowMillis) {
+    List<Reporter> rivals = mayHaveRival() || wasSpreadingAt(nowMillis) ? rivals() : hiding();
     return rivals.isEmpty()
         ? null
         : ("%d of the seats from before the last change of roster have not been heard since, such as %s,"
@@ -251,16 +262,10 @@ final class Terms {
   }
 
   private List<Reporter> rivals() {
-    List<Reporter> rows = newest.roster().rows();
     for (PastTerm ended : past) {
       if (ended.endedBy() > abandonedThrough) {
         int majority = ended.seats().cardinality() / 2 + 1;
-        List<Reporter> staying =
-            ended.seats().stream()
-                .filter(seat -> !rows.get(seat).retired() && seat != self)
-                .filter(seat -> termOf(seat).rank() < ended.endedBy())
-                .mapToObj(rows::get)
-                .toList();
+        List<Reporter> staying = unheardSince(ended);
         if (Math.min(staying.size(), inForce.seatCount() - Quorums.majority(inForce)) >= majority) {
           return staying;
         }
@@ -268,6 +273,30 @@ final class Terms {
       }
     }
     return List.of();
+  }
+
+  private List<Reporter> hiding() {
+    int spare = inForce.seatCount() - Quorums.acknowledging(inForce.seatCount());
+    for (PastTerm ended : past) {
+      if (ended.endedBy() > heardThrough && !ended.isGuessed()) {
+        int seats = ended.seats().cardinality();
+        List<Reporter> unheard = unheardSince(ended);
+        if (inForce.seatCount() > seats && Math.min(unheard.size(), spare) >= Quorums.acknowledging(seats) - Roster.liarsAmong(seats)) {
+          return unheard;
+        }
+        heardThrough = ended.endedBy();
+      }
+    }
+    return List.of();
+  }
+
+  private List<Reporter> unheardSince(PastTerm ended) {
+    List<Reporter> rows = newest.roster().rows();
+    return ended.seats().stream()
+        .filter(seat -> !rows.get(seat).retired() && seat != self)
+        .filter(seat -> termOf(seat).rank() < ended.endedBy())
+        .mapToObj(rows::get)
+        .toList();
   }
 
   List<PastTerm> past() {

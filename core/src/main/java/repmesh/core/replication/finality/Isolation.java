@@ -35,6 +35,9 @@ final class Isolation {
   private long silentMillis;
   private long returningMillis;
 
+  /** For how long a mesh that has grown has missed too many of its old seats. */
+  private long outgrownMillis;
+
   /** How long the last cut has lasted. */
   private long cutMillis;
 
@@ -46,7 +49,7 @@ final class Isolation {
 
   /** It stays so after a cut until the pages of the other side, or a fork's proof, have come. */
   boolean isCutOff() {
-    return returningMillis > 0;
+    return returningMillis > 0 || membership.oldSeatsMayHidePages();
   }
 
   /** A pause or a suspension counts here, since rosters change meanwhile. */
@@ -76,8 +79,9 @@ final class Isolation {
         silentMillis = 0;
       }
       cutMillis = silentMillis >= Timing.PROMISE_MILLIS ? silentMillis : cutMillis;
+      outgrownMillis = membership.oldSeatsMayHidePages() ? outgrownMillis + REVIEW_MILLIS : 0;
       returningMillis =
-          silentMillis >= Timing.PROMISE_MILLIS
+          silentMillis >= Timing.PROMISE_MILLIS || outgrownMillis > Timing.SPREAD_MILLIS
               ? Timing.SPREAD_MILLIS
               : Math.max(0, returningMillis - REVIEW_MILLIS);
     }

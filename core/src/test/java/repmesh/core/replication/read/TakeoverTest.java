@@ -16,6 +16,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import java.util.HexFormat;
+import repmesh.core.log.Page;
 import repmesh.core.host.Timing;
 import repmesh.core.replication.Outcome;
 import repmesh.core.roster.Roster;
@@ -336,6 +338,31 @@ class TakeoverTest {
     mesh.heal();
     mesh.awaitAll(30_000, node -> node.core().unreadyReason() == null && isRepaired(node));
     assertThat(readAt(mesh, _ -> true, 0, 100, false)).containsOnly(entries(1, 5));
+  }
+
+  @Test
+  void norDoTheyLetAThiefDisplaceWhatTheOldSeatsHaveAcknowledged() {
+    TestMesh mesh = TestMesh.ready(6, 6);
+    write(mesh, 0, 1, 2);
+    grow(mesh, 9, 30_000);
+    mesh.run(27_000);
+    mesh.cut(seat -> seat < 4);
+    write(mesh, 0, 3, 3);
+    // The captured seat helps the other side to the new roster, and keeps that page from it.
+    String page = HexFormat.of().formatHex(Page.encode(verdicts(3, 3)));
+    mesh.filter((_, to, frame) -> to < 4 || !HexFormat.of().formatHex(frame).contains(page));
+    mesh.cut(seat -> seat == 0 || seat >= 4);
+    mesh.awaitAll(10_000, node -> node.number() < 4 || node.core().rosterInForce().seatCount() == 9);
+    var thief = new Thief(mesh, 0, 2);
+    thief.send(thief.forge(), seat -> seat >= 4);
+    mesh.run(2 * FINAL_MILLIS);
+
+    assertThat(readAt(mesh, seat -> seat > 0, 0, 3, false)).doesNotContain(thief.reading());
+    assertThat(mesh.node(4).core().writeObstacle()).contains("sensor-1, sensor-2, sensor-3");
+    mesh.heal();
+    mesh.run(60_000);
+    assertThat(readAt(mesh, seat -> seat > 0, 0, 3, false)).containsOnly(entries(1, 3));
+    write(mesh, 8, 1, 1);
   }
 
   @Test

@@ -136,7 +136,7 @@ public final class Referee {
     long honest = world.seats().stream().filter(SimulatedMachine::isHonest).count();
     if (honest < world.seats().size()
         && seats - honest + Promises.mostLiars(seats) >= Promises.acknowledging(seats)) {
-      world.everSeated().forEach(machine -> logsLeftToLiars.add(machine.number()));
+      world.everMembers().forEach(machine -> logsLeftToLiars.add(machine.number()));
     }
   }
 

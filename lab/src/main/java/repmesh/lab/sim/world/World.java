@@ -113,6 +113,11 @@ public final class World {
     return Objects.requireNonNull(machines.get(number));
   }
 
+  /** Seats and guests, retired or not. */
+  public List<SimulatedMachine> everMembers() {
+    return List.copyOf(machines.values());
+  }
+
   /** Seats and guests, except those that have been retired. */
   public List<SimulatedMachine> members() {
     return machines.values().stream().filter(machine -> !isRetired(machine)).toList();
