@@ -337,6 +337,8 @@ Those of the third core that are fixed:
 - [slow-final-before-a-fork: the pages before a fork took minutes to turn final](bugs/slow-final-before-a-fork.md)
 - [split-hidden-at-holders](bugs/split-hidden-at-holders.md)
 - [forged-old-mark](bugs/forged-old-mark.md)
+- [growth-makes-forgery-final](bugs/growth-makes-forgery-final.md)
+- [silent-seat-bars-takeover](bugs/silent-seat-bars-takeover.md)
 - [lost-marks-forgotten](bugs/lost-marks-forgotten.md)
 - [witnesses-say-archived](bugs/witnesses-say-archived.md)
 - [retirement-ignores-keepers](bugs/retirement-ignores-keepers.md)

@@ -12,4 +12,6 @@
 
 **Cost.** Such a log stays a 503 at the seats that never held it. A silent witness makes each first mark 2 s later.
 
-**Still open** where no honest witness answers before the log's first final head. Those seats then look like an honest mesh with a few witnesses down, and from 81 seats on all witnesses can be liars. The old versions put a page on too few disks for any rule to mend that afterwards.
+**Second fix.** That left the case in which no honest witness runs. Where a log has over f witnesses, which is up to 80 seats with 16 cells, a first mark now waits until over f have answered. `norIfNoHonestWitnessRuns` shows it. Until then the seats that never held the log neither read it nor mark its new pages: at 55 seats that takes 11 of 16 witnesses, and at 80 all.
+
+**Still open** from 81 seats on, where all witnesses can be liars: `norWhereAllWitnessesCanBeLiars`. The old versions put a page on no other disk, so a mesh in which they lie looks like one in which their log is true. Waiting for every witness there would narrow the case, but not close it, and each dead seat would stop a fifth of the logs at 81 seats. That was not built.

@@ -281,7 +281,9 @@ final class Terms {
       if (ended.endedBy() > heardThrough && !ended.isGuessed()) {
         int seats = ended.seats().cardinality();
         List<Reporter> unheard = unheardSince(ended);
-        if (inForce.seatCount() > seats && Math.min(unheard.size(), spare) >= Quorums.acknowledging(seats) - Roster.liarsAmong(seats)) {
+        if (inForce.seatCount() > seats
+            && Math.min(unheard.size(), spare)
+                >= Quorums.acknowledging(seats) - Roster.liarsAmong(seats)) {
           return unheard;
         }
         heardThrough = ended.endedBy();

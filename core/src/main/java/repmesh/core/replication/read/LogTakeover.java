@@ -164,7 +164,9 @@ final class LogTakeover {
   private boolean settle(MarkPoll poll) {
     int log = poll.log();
     boolean isLate = poll.ageMillis() >= MarkPolls.TIMEOUT_MILLIS;
-    if (!finality.hasLearnt(log) && (isLate || !poll.showsMore()) && poll.leavesNoOtherLine(past.seemsToCoverFormerKey(log))) {
+    if (!finality.hasLearnt(log)
+        && (isLate || !poll.showsMore())
+        && poll.leavesNoOtherLine(past.seemsToCoverFormerKey(log))) {
       finality.learn(log);
     }
     boolean hasEnd = poll.end() != Long.MAX_VALUE;

@@ -200,7 +200,9 @@ final class MarkCatchUp {
     boolean isOldEnd =
         finality.mark(log).number() == 0
             && (finality.mayEndInOldPages(log) || first.header().isLegacy());
-    boolean isBorneOut = offered.poll.bearsOutSought(liars) && !(isOldEnd && offered.poll.awaitsAnHonestWitness(liars));
+    boolean isBorneOut =
+        offered.poll.bearsOutSought(liars)
+            && !(isOldEnd && offered.poll.awaitsAnHonestWitness(liars));
     boolean isOver = isBorneOut && (!isOldEnd || offered.poll.haveAllWitnessesAnswered());
     if (isOver || offered.poll.ageMillis() >= Timing.SPREAD_MILLIS - Timing.TICK_MILLIS) {
       offers.remove(log);

@@ -257,7 +257,8 @@ final class MarkPoll {
    * keys in force that are not retired, all but so many as can be liars. Of a forked log, no other
    * seat that has answered may differ.
    *
-   * @param keepsSeatsLine whether the line is that of this seat's former key. The seat then goes back on no word, so the keys in force need not answer
+   * @param keepsSeatsLine whether the line is that of this seat's former key. The seat then goes
+   *     back on no word, so the keys in force need not answer
    */
   boolean leavesNoOtherLine(boolean keepsSeatsLine) {
     if (finality.hasForked(log)
@@ -269,8 +270,9 @@ final class MarkPoll {
     }
     IntList newest = succession.newest();
     return newest.intStream().filter(marked::containsKey).count() >= Quorums.wide(newest.size())
-        && (keepsSeatsLine || seats.intStream().filter(it -> sources.isSeat(it) && !marked.containsKey(it)).count()
-            <= Roster.liarsAmong(seats.size()));
+        && (keepsSeatsLine
+            || seats.intStream().filter(it -> sources.isSeat(it) && !marked.containsKey(it)).count()
+                <= Roster.liarsAmong(seats.size()));
   }
 
   /** Whether every seat has answered, with nothing beyond or off this node's line. */
@@ -298,7 +300,9 @@ final class MarkPoll {
     return seats.intStream().allMatch(reports::containsKey);
   }
 
-  /** Whether only liars may have answered for the log's witnesses, though one of those is honest. */
+  /**
+   * Whether only liars may have answered for the log's witnesses, though one of those is honest.
+   */
   boolean awaitsAnHonestWitness(int liars) {
     return witnesses.size() > liars
         && witnesses.intStream().filter(reports::containsKey).count() <= liars;

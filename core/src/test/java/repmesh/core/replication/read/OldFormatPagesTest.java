@@ -140,7 +140,11 @@ class OldFormatPagesTest {
   private static List<Integer> forgeAnOldEnd(OldMesh old, long firstCheckpointMillis) {
     TestMesh mesh = old.mesh;
     List<Integer> liars =
-        IntStream.range(1, mesh.nodes().size()).filter(seat -> old.holdsWhole(seat, 0)).limit(9).boxed().toList();
+        IntStream.range(1, mesh.nodes().size())
+            .filter(seat -> old.holdsWhole(seat, 0))
+            .limit(9)
+            .boxed()
+            .toList();
     var forged = new ArrayList<StoredPage>();
     LegacyPage last = null;
     for (int page = 1; page <= 9; page++) {

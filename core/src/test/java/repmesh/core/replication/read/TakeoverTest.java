@@ -10,15 +10,15 @@ import static repmesh.core.replication.read.Reads.synced;
 import static repmesh.core.replication.read.Reads.verdicts;
 import static repmesh.core.replication.read.Reads.write;
 
+import java.util.HexFormat;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import java.util.HexFormat;
-import repmesh.core.log.Page;
 import repmesh.core.host.Timing;
+import repmesh.core.log.Page;
 import repmesh.core.replication.Outcome;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.SignedRoster;
@@ -352,7 +352,8 @@ class TakeoverTest {
     String page = HexFormat.of().formatHex(Page.encode(verdicts(3, 3)));
     mesh.filter((_, to, frame) -> to < 4 || !HexFormat.of().formatHex(frame).contains(page));
     mesh.cut(seat -> seat == 0 || seat >= 4);
-    mesh.awaitAll(10_000, node -> node.number() < 4 || node.core().rosterInForce().seatCount() == 9);
+    mesh.awaitAll(
+        10_000, node -> node.number() < 4 || node.core().rosterInForce().seatCount() == 9);
     var thief = new Thief(mesh, 0, 2);
     thief.send(thief.forge(), seat -> seat >= 4);
     mesh.run(2 * FINAL_MILLIS);
