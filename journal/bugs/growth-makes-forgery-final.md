@@ -8,6 +8,8 @@
 
 **Fix.** After a growth a seat pledges nothing while A − f old seats are unheard under the new roster, if the rest could acknowledge without them [`Terms.mayHidePages`]. It gives no receipt, endorsement or newer mark, as in a cut, and goes on 2 s after the heal, when the fork is proved.
 
+That alone made `norDoTheirAnswersFromTheCutEndAReadThatOutlastsIt` give a short read: in those 2 s a seat said that it had taken the log over, beside its older pledged mark. It now says so only with its present mark.
+
 **Test.** `TakeoverTest.norDoTheyLetAThiefDisplaceWhatTheOldSeatsHaveAcknowledged`.
 
 **Cost.** Receipts wait for about a heartbeat at such a growth. If that many old seats die just then, posts get 503 until they are started or retired.

@@ -10,7 +10,7 @@
 
 - It does not if the data folder was emptied, as the runbook asks after a snapshot or a capture, if a file is missing or damaged, or if the former key's log goes beyond its tail.
 - A thief's receipts are on no machine, and f other seats may lie once the stolen keys are replaced. So all but f of the seats that are left must agree too, and 3f is less than A.
-- With over f old keys down or lying, new keys could not learn their marks, so their roster waited (seed 940398). A mark that covers the former key's now needs only W of the new roster.
+- With over f old keys down or lying, new keys could not learn their marks, so their roster waited (seed 940398). A mark that covers the former key's now needs only W of the new roster. That seed now fails the same check at a later change of keys, which is not traced.
 - A new key had to guess which rosters there had been, and counted every retired key as a seat. It now takes the former key's record.
 
 **Test.** `TakeoverTest.silentLiarsDoNotKeepThreeNewKeysFromTakingOver`, and the next two. The simulator again changes any number of keys beside liars.

@@ -130,6 +130,8 @@ final class MarkPolls {
     if (membership.directory().find(log) != null) {
       peers.charge(peer, ask.sought().number() == 0 ? 0 : WALK_BYTES);
       Head mark = finality.pledgeMark(log);
+      // While it is cut off, a node states an older mark than the one that took the log over.
+      boolean hasTakenOver = !past.owes(log) && mark.equals(finality.mark(log));
       boolean hasSought =
           ask.sought().number() <= mark.number()
               && ask.sought().equals(finality.onLine(log, ask.sought().number()));
@@ -146,7 +148,7 @@ final class MarkPolls {
                       replication.lastReceipt(log)),
                   replication.nextReceipt(log, mark),
                   hasSought,
-                  past.owes(log) ? 0 : membership.term(),
+                  hasTakenOver ? membership.term() : 0,
                   membership.hasNewDisk(),
                   finality.isInherited(log),
                   past.coversFormerKey(log, mark)));
