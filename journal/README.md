@@ -338,6 +338,8 @@ Those of the third core that are fixed:
 - [split-hidden-at-holders](bugs/split-hidden-at-holders.md)
 - [forged-old-mark](bugs/forged-old-mark.md)
 - [growth-makes-forgery-final](bugs/growth-makes-forgery-final.md)
+- [growth-both-sides-fresh](bugs/growth-both-sides-fresh.md)
+- [retirement-makes-forgery-final](bugs/retirement-makes-forgery-final.md)
 - [silent-seat-bars-takeover](bugs/silent-seat-bars-takeover.md)
 - [lost-marks-forgotten](bugs/lost-marks-forgotten.md)
 - [witnesses-say-archived](bugs/witnesses-say-archived.md)

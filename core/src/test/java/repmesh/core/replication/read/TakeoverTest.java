@@ -452,7 +452,7 @@ class TakeoverTest {
         .allMatch(it -> it instanceof Reading.Unavailable || it.equals(entries(1, acknowledged)));
   }
 
-  private static Roster grow(TestMesh mesh, int seats, long afterMillis) {
+  static Roster grow(TestMesh mesh, int seats, long afterMillis) {
     Roster roster = mesh.founders().roster();
     int founders = roster.seatCount();
     for (int seat = founders; seat < seats; seat++) {
@@ -465,7 +465,7 @@ class TakeoverTest {
     return roster;
   }
 
-  private static SignedRoster retiring(Roster roster, int firstSeats) {
+  static SignedRoster retiring(Roster roster, int firstSeats) {
     Roster next = roster;
     for (int seat = 0; seat < firstSeats; seat++) {
       next = next.retire("sensor-" + seat);

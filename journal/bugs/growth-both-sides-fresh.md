@@ -1,0 +1,9 @@
+# growth-both-sides-fresh: a liar kept two rosters fresh
+
+**Found by** a model that wrote none of the code, testing liars on real processes.
+
+**How it showed.** Six seats grew to nine during a cut, and one captured seat sent heartbeats on both sides. Three honest seats accused a prefix. After 13 s four nodes said `block` and five said `none`, and all were `fresh`. Two runs of two failed. It passed with no growth, and with no thief.
+
+**Cause.** `Terms.rivals` waited only while a majority of the old seats was unheard. But liars count on both sides, so W − f unheard seats are enough to stay fresh by the old roster.
+
+**Test.** `ThiefAcrossRostersTest.newSeatsAreNotFreshWithoutABlockThatTheOldOnesHaveCertified`, and `lab/cases/logs/growth-with-a-stolen-key.py`.
