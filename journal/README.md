@@ -175,102 +175,216 @@ Their code is gone. [The second core's manual](second-core/README.md) is kept, w
 
 Those of the third core that are fixed:
 
+- [503-after-clock-skip](bugs/503-after-clock-skip.md)
+- [absent-node-unmarks-lift](bugs/absent-node-unmarks-lift.md)
+- [absent-renewal-undoes-drafted-removals](bugs/absent-renewal-undoes-drafted-removals.md)
+- [absent-renewal-undoes-removal](bugs/absent-renewal-undoes-removal.md)
 - [accused-inside-a-deny](bugs/accused-inside-a-deny.md)
 - [added-signature-dropped](bugs/added-signature-dropped.md)
+- [allow-after-deleted-file](bugs/allow-after-deleted-file.md)
 - [allow-breaks-linked-file](bugs/allow-breaks-linked-file.md)
+- [allow-empties-capped-device](bugs/allow-empties-capped-device.md)
 - [allow-overwrites-edit](bugs/allow-overwrites-edit.md)
+- [allow-remove-loses-owner](bugs/allow-remove-loses-owner.md)
 - [allowed-hosts-hang-core](bugs/allowed-hosts-hang-core.md)
+- [allowlist-change-stalls-core](bugs/allowlist-change-stalls-core.md)
+- [allowlist-floods-new-bouncer](bugs/allowlist-floods-new-bouncer.md)
+- [allowlist-half-line](bugs/allowlist-half-line.md)
 - [allowlist-lost](bugs/allowlist-lost.md)
 - [allowlist-vanishes-with-its-disk](bugs/allowlist-vanishes-with-its-disk.md)
+- [answers-taken-for-tries](bugs/answers-taken-for-tries.md)
+- [archive-forgotten](bugs/archive-forgotten.md)
+- [archive-in-memory](bugs/archive-in-memory.md)
 - [archive-makes-read-error-last](bugs/archive-makes-read-error-last.md)
-- [archive-read-empty-after-rotate: `archive read` printed nothing for a seat with a new key](bugs/archive-read-empty-after-rotate.md)
-- [archive-read-hides-loss: `archive read` exited 0 with half an archive](bugs/archive-read-hides-loss.md)
+- [archive-name-not-synced](bugs/archive-name-not-synced.md)
+- [archive-read-empty-after-rotate](bugs/archive-read-empty-after-rotate.md)
+- [archive-read-hides-loss](bugs/archive-read-hides-loss.md)
 - [archive-sync-fails](bugs/archive-sync-fails.md)
+- [archive-takes-held-blocks-proof](bugs/archive-takes-held-blocks-proof.md)
+- [archived-key-never-answers](bugs/archived-key-never-answers.md)
+- [archived-keys-stop-writes](bugs/archived-keys-stop-writes.md)
+- [archived-start](bugs/archived-start.md)
 - [attacks-lapse-first](bugs/attacks-lapse-first.md)
 - [backdated-lies](bugs/backdated-lies.md)
 - [backlog-gives-up](bugs/backlog-gives-up.md)
+- [bare-majority-keeps-lifted-block](bugs/bare-majority-keeps-lifted-block.md)
 - [behind-scores-nothing](bugs/behind-scores-nothing.md)
+- [bird-exceeds-cap](bugs/bird-exceeds-cap.md)
+- [bird-forgets-longer-routes](bugs/bird-forgets-longer-routes.md)
+- [bird-ledger-calls-block-a-route](bugs/bird-ledger-calls-block-a-route.md)
+- [blind-roster-sign](bugs/blind-roster-sign.md)
+- [bouncer-first-address](bugs/bouncer-first-address.md)
+- [bouncer-ignores-renewals](bugs/bouncer-ignores-renewals.md)
+- [bouncer-new-and-deleted](bugs/bouncer-new-and-deleted.md)
+- [bouncer-repeats-delay-blocks](bugs/bouncer-repeats-delay-blocks.md)
+- [bouncer-replicas-miss-bans](bugs/bouncer-replicas-miss-bans.md)
+- [broad-rule-accuses](bugs/broad-rule-accuses.md)
+- [burst-hides-all-scans](bugs/burst-hides-all-scans.md)
+- [burst-repeats-verdicts](bugs/burst-repeats-verdicts.md)
+- [busy-server-is-a-guesser](bugs/busy-server-is-a-guesser.md)
 - [buy-back-weight](bugs/buy-back-weight.md)
+- [cap-counts-pieces-twice](bugs/cap-counts-pieces-twice.md)
 - [cap-drops-deny-at-restart](bugs/cap-drops-deny-at-restart.md)
 - [cdn-accused-by-raw-rule](bugs/cdn-accused-by-raw-rule.md)
+- [certificates-cost-twice](bugs/certificates-cost-twice.md)
+- [change-during-roster-publish](bugs/change-during-roster-publish.md)
+- [clocks-ahead](bugs/clocks-ahead.md)
+- [clocks-minutes-ahead](bugs/clocks-minutes-ahead.md)
+- [cold-search-stalls-core](bugs/cold-search-stalls-core.md)
 - [confirmations-dropped](bugs/confirmations-dropped.md)
-- [broad-rule-accuses](bugs/broad-rule-accuses.md)
+- [console-strikes-live-block](bugs/console-strikes-live-block.md)
 - [copytruncate](bugs/copytruncate.md)
+- [count-differs-from-list](bugs/count-differs-from-list.md)
+- [crashed-bouncer-keeps-bans](bugs/crashed-bouncer-keeps-bans.md)
 - [customer-suspected-after-restart](bugs/customer-suspected-after-restart.md)
 - [cut-export-exits-0](bugs/cut-export-exits-0.md)
 - [cut-vote](bugs/cut-vote.md)
+- [damaged-marks-silent](bugs/damaged-marks-silent.md)
 - [deny-cuts-seats](bugs/deny-cuts-seats.md)
 - [deny-ends-allow](bugs/deny-ends-allow.md)
 - [deny-private](bugs/deny-private.md)
 - [detour-too-late](bugs/detour-too-late.md)
+- [detours-run-out](bugs/detours-run-out.md)
+- [disputed-outage-ends-policy](bugs/disputed-outage-ends-policy.md)
+- [disputed-outage-hides-watches](bugs/disputed-outage-hides-watches.md)
 - [download-from-high-port](bugs/download-from-high-port.md)
-- [emptied-while-running: receipts for pages in a deleted file](bugs/emptied-while-running.md)
+- [dropped-draft-sets-rules](bugs/dropped-draft-sets-rules.md)
+- [emptied-while-running](bugs/emptied-while-running.md)
 - [empty-log-has-no-bookmark](bugs/empty-log-has-no-bookmark.md)
-- [entry-format-misdocumented: the manual gave the wrong bytes for an entry](bugs/entry-format-misdocumented.md)
-- [eve-flush-is-a-flood](bugs/eve-flush-is-a-flood.md)
+- [ended-allow-hides-attack](bugs/ended-allow-hides-attack.md)
+- [entry-format-misdocumented](bugs/entry-format-misdocumented.md)
+- [errors-quote-the-parser](bugs/errors-quote-the-parser.md)
 - [estimates-differ](bugs/estimates-differ.md)
+- [eve-flush-is-a-flood](bugs/eve-flush-is-a-flood.md)
 - [eve-proto-006](bugs/eve-proto-006.md)
+- [events-miss-end-of-allow](bugs/events-miss-end-of-allow.md)
+- [expanded-lift-never-sent](bugs/expanded-lift-never-sent.md)
+- [expired-ack](bugs/expired-ack.md)
+- [expired-entry-bars-roster](bugs/expired-entry-bars-roster.md)
 - [extra-debtor-frees-all](bugs/extra-debtor-frees-all.md)
+- [fast-clock-drops-blocks](bugs/fast-clock-drops-blocks.md)
 - [feed-hangs-in-an-answer](bugs/feed-hangs-in-an-answer.md)
 - [feed-loses-lines-at-stop](bugs/feed-loses-lines-at-stop.md)
 - [feed-power-cut-loses-lines](bugs/feed-power-cut-loses-lines.md)
+- [feed-state-pipe-hangs](bugs/feed-state-pipe-hangs.md)
 - [feeds-hide-stale](bugs/feeds-hide-stale.md)
+- [feeds-lack-prefix-mark](bugs/feeds-lack-prefix-mark.md)
 - [firewall-created-events](bugs/firewall-created-events.md)
 - [first-confirmer-loses-say](bugs/first-confirmer-loses-say.md)
 - [first-packet-flags](bugs/first-packet-flags.md)
+- [first-page-fork](bugs/first-page-fork.md)
+- [first-run-drops-neighbour](bugs/first-run-drops-neighbour.md)
 - [first-witness-punished](bugs/first-witness-punished.md)
 - [flagless-first-keepalives](bugs/flagless-first-keepalives.md)
 - [flagless-keepalives](bugs/flagless-keepalives.md)
+- [flood](bugs/flood.md)
 - [floor-by-operators-clock](bugs/floor-by-operators-clock.md)
 - [flow-sampling](bugs/flow-sampling.md)
 - [followed-pipe-ends](bugs/followed-pipe-ends.md)
 - [followed-pipe-keeps-no-outbox](bugs/followed-pipe-keeps-no-outbox.md)
+- [forged-old-mark](bugs/forged-old-mark.md)
 - [forged-scan](bugs/forged-scan.md)
 - [forgotten-syncs](bugs/forgotten-syncs.md)
-- [slow-refill](bugs/slow-refill.md)
-- [stale-in-a-cut-after-restart](bugs/stale-in-a-cut-after-restart.md)
-- [slow-relay](bugs/slow-relay.md)
-- [flood](bugs/flood.md)
-- [future-stamp-holds-sweep](bugs/future-stamp-holds-sweep.md)
-- [offers-expire-unasked](bugs/offers-expire-unasked.md)
-- [never-repaired](bugs/never-repaired.md)
-- [swept-too-soon](bugs/swept-too-soon.md)
-- [page-on-no-disk](bugs/page-on-no-disk.md)
-- [retries-spend-the-budget](bugs/retries-spend-the-budget.md)
-- [narrow-detour](bugs/narrow-detour.md)
-- [detours-run-out](bugs/detours-run-out.md)
-- [short-of-cpu](bugs/short-of-cpu.md)
-- [full-node-dies-at-start](bugs/full-node-dies-at-start.md)
-- [over-rate](bugs/over-rate.md)
-- [heal-stops-writes](bugs/heal-stops-writes.md)
-- [ready-then-503](bugs/ready-then-503.md)
+- [fork-alert-waits-an-hour](bugs/fork-alert-waits-an-hour.md)
+- [fork-lifts-waiting-renewal](bugs/fork-lifts-waiting-renewal.md)
+- [fork-loses-a-lift](bugs/fork-loses-a-lift.md)
 - [fresh-before-refill](bugs/fresh-before-refill.md)
+- [fresh-mesh-cannot-read](bugs/fresh-mesh-cannot-read.md)
+- [fresh-with-old-until](bugs/fresh-with-old-until.md)
+- [fresh-with-removed-entry](bugs/fresh-with-removed-entry.md)
+- [fresh-without-own-blocks](bugs/fresh-without-own-blocks.md)
+- [full-disk-vote-forgotten](bugs/full-disk-vote-forgotten.md)
+- [full-key-folder-then-wipe](bugs/full-key-folder-then-wipe.md)
+- [full-node-dies-at-start](bugs/full-node-dies-at-start.md)
+- [full-of-copies-refuses-emergency](bugs/full-of-copies-refuses-emergency.md)
+- [full-policy-bars-emergency](bugs/full-policy-bars-emergency.md)
 - [full-table-stops-late-scoring](bugs/full-table-stops-late-scoring.md)
-- [Going back did not start](bugs/going-back-does-not-start.md)
-- [A growth in a cut made two meshes](bugs/growth-in-a-cut-ends-read.md)
+- [future-stamp-holds-sweep](bugs/future-stamp-holds-sweep.md)
+- [going-back-does-not-start](bugs/going-back-does-not-start.md)
+- [green-while-out-of-reach](bugs/green-while-out-of-reach.md)
+- [growth-hides-policy](bugs/growth-hides-policy.md)
+- [growth-in-a-cut-ends-read](bugs/growth-in-a-cut-ends-read.md)
+- [growth-two-founders-down](bugs/growth-two-founders-down.md)
 - [guessed-rate-doubles-a-stream](bugs/guessed-rate-doubles-a-stream.md)
-- [guest-log-404-after-wipe: a wiped node denied that a guest's log exists](bugs/guest-log-404-after-wipe.md)
+- [guest-log-404-after-wipe](bugs/guest-log-404-after-wipe.md)
+- [guest-place-stolen](bugs/guest-place-stolen.md)
+- [gzip-rotation-skips-a-line](bugs/gzip-rotation-skips-a-line.md)
+- [half-marked-page-bars-repaired](bugs/half-marked-page-bars-repaired.md)
+- [half-proven-lift-stalls-mesh](bugs/half-proven-lift-stalls-mesh.md)
+- [heal-ends-read-early](bugs/heal-ends-read-early.md)
+- [heal-stops-writes](bugs/heal-stops-writes.md)
+- [hidden-quorum](bugs/hidden-quorum.md)
+- [history-begins-late](bugs/history-begins-late.md)
 - [history-of-a-pause](bugs/history-of-a-pause.md)
 - [honeypot-calls-from-low-port](bugs/honeypot-calls-from-low-port.md)
+- [honeypot-order-guessed](bugs/honeypot-order-guessed.md)
 - [honeypot-own-download](bugs/honeypot-own-download.md)
+- [hung-archive-stops-scrub](bugs/hung-archive-stops-scrub.md)
+- [idle-hung-disk](bugs/idle-hung-disk.md)
+- [idle-seats-hide-split-quorum](bugs/idle-seats-hide-split-quorum.md)
 - [immortal-quorums](bugs/immortal-quorums.md)
 - [import-after-renewal-removes-nothing](bugs/import-after-renewal-removes-nothing.md)
+- [import-draft-revives-deny](bugs/import-draft-revives-deny.md)
 - [import-half-spreads](bugs/import-half-spreads.md)
+- [inherited-block-stops-mesh](bugs/inherited-block-stops-mesh.md)
 - [inherited-quorums-lost](bugs/inherited-quorums-lost.md)
+- [invitation-on-one-disk](bugs/invitation-on-one-disk.md)
 - [ipfix-restart-keeps-rate](bugs/ipfix-restart-keeps-rate.md)
 - [ipfix-uptime-counts-twice](bugs/ipfix-uptime-counts-twice.md)
-- [journal-rot-unseen: nobody looked for rot in the journal](bugs/journal-rot-unseen.md)
+- [journal-rot-unseen](bugs/journal-rot-unseen.md)
 - [keeper-not-replaced](bugs/keeper-not-replaced.md)
 - [kept-start-hides-flood](bugs/kept-start-hides-flood.md)
+- [lapsing-block-is-announced](bugs/lapsing-block-is-announced.md)
 - [large-import-stops](bugs/large-import-stops.md)
-- [large-limit-ends-early: a read was cut at 100,000 entries in silence](bugs/large-limit-ends-early.md)
+- [large-limit-ends-early](bugs/large-limit-ends-early.md)
+- [larger-side-fresh](bugs/larger-side-fresh.md)
+- [last-renewal-lost](bugs/last-renewal-lost.md)
 - [last-witness-punished](bugs/last-witness-punished.md)
-- [log-all-ends-early: `log --all` exited 0 with a third of a log](bugs/log-all-ends-early.md)
-- [log-tail-is-head: `log` showed the first entries in place of the last](bugs/log-tail-is-head.md)
+- [late-farewell-bars-log](bugs/late-farewell-bars-log.md)
+- [late-rate-hides-flood](bugs/late-rate-hides-flood.md)
+- [late-records-repeat-verdicts](bugs/late-records-repeat-verdicts.md)
+- [late-renewal-undoes-removal](bugs/late-renewal-undoes-removal.md)
+- [liar-splits-a-lift](bugs/liar-splits-a-lift.md)
+- [lifted-pieces-stay](bugs/lifted-pieces-stay.md)
+- [limit-becomes-ban](bugs/limit-becomes-ban.md)
+- [limits-evicted](bugs/limits-evicted.md)
+- [list-and-bird](bugs/list-and-bird.md)
+- [live-backup-loses-allow](bugs/live-backup-loses-allow.md)
+- [local-forgery](bugs/local-forgery.md)
+- [local-frees-early](bugs/local-frees-early.md)
+- [log-all-ends-early](bugs/log-all-ends-early.md)
+- [log-prefix-after-rotate](bugs/log-prefix-after-rotate.md)
+- [log-tail-is-head](bugs/log-tail-is-head.md)
+- [long-absent-seat-stops-start](bugs/long-absent-seat-stops-start.md)
 - [long-outage-accuses](bugs/long-outage-accuses.md)
+- [longer-life-revives-local](bugs/longer-life-revives-local.md)
+- [lookup-misses-changes](bugs/lookup-misses-changes.md)
+- [lookup-outlives-outage](bugs/lookup-outlives-outage.md)
 - [lost-disk-hides-policy](bugs/lost-disk-hides-policy.md)
+- [lost-marks-forgotten](bugs/lost-marks-forgotten.md)
 - [many-lifts-late](bugs/many-lifts-late.md)
+- [meter-leaks](bugs/meter-leaks.md)
+- [missing-field-accuses](bugs/missing-field-accuses.md)
+- [moved-flow-waits](bugs/moved-flow-waits.md)
 - [mtr-is-a-scan](bugs/mtr-is-a-scan.md)
+- [narrow-detour](bugs/narrow-detour.md)
+- [network-called-allowed](bugs/network-called-allowed.md)
+- [never-fresh](bugs/never-fresh.md)
+- [never-repaired](bugs/never-repaired.md)
+- [new-hold-hides-quorum](bugs/new-hold-hides-quorum.md)
+- [new-hold-loses-proof](bugs/new-hold-loses-proof.md)
+- [new-hold-shortens-renewals](bugs/new-hold-shortens-renewals.md)
+- [new-key-file-loses-allowlist](bugs/new-key-file-loses-allowlist.md)
+- [new-key-forgets-last-lift](bugs/new-key-forgets-last-lift.md)
+- [new-key-hides-policy](bugs/new-key-hides-policy.md)
+- [new-key-on-old-backup-votes](bugs/new-key-on-old-backup-votes.md)
+- [new-key-then-backup-loses-allows](bugs/new-key-then-backup-loses-allows.md)
+- [new-keys-cannot-write](bugs/new-keys-cannot-write.md)
+- [new-keys-forget-debts](bugs/new-keys-forget-debts.md)
+- [new-keys-set-time-back](bugs/new-keys-set-time-back.md)
+- [new-keys-with-one-seat-down](bugs/new-keys-with-one-seat-down.md)
+- [new-life-loses-renewals](bugs/new-life-loses-renewals.md)
+- [new-life-loses-waiting-lifts](bugs/new-life-loses-waiting-lifts.md)
 - [nfdump-double-count](bugs/nfdump-double-count.md)
 - [nfdump-json-taken-for-repeat](bugs/nfdump-json-taken-for-repeat.md)
 - [nfdump-mixed-rates](bugs/nfdump-mixed-rates.md)
@@ -278,122 +392,245 @@ Those of the third core that are fixed:
 - [nfdump-scaled-counts](bugs/nfdump-scaled-counts.md)
 - [no-duration-is-an-instant](bugs/no-duration-is-an-instant.md)
 - [no-start-between-logs](bugs/no-start-between-logs.md)
+- [no-writes-in-partial-cut](bugs/no-writes-in-partial-cut.md)
 - [note-is-altered](bugs/note-is-altered.md)
+- [odd-name-stops-archiving](bugs/odd-name-stops-archiving.md)
+- [offers-expire-unasked](bugs/offers-expire-unasked.md)
+- [old-allowance](bugs/old-allowance.md)
 - [old-attack-shields-smears](bugs/old-attack-shields-smears.md)
+- [old-backup-ends-reads](bugs/old-backup-ends-reads.md)
+- [old-backup-revives-policy](bugs/old-backup-revives-policy.md)
+- [old-blocks-given-up](bugs/old-blocks-given-up.md)
 - [old-flows-dated-now](bugs/old-flows-dated-now.md)
+- [old-receipt-acknowledges](bugs/old-receipt-acknowledges.md)
+- [old-release-backup-revives-allow](bugs/old-release-backup-revives-allow.md)
+- [old-retirements-bar-new-seat](bugs/old-retirements-bar-new-seat.md)
+- [old-roster-votes-replayed](bugs/old-roster-votes-replayed.md)
+- [old-strays-crowd-out-burst](bugs/old-strays-crowd-out-burst.md)
 - [old-template-after-restart](bugs/old-template-after-restart.md)
-- [one-archive-excuses-repair: one archive passed for three copies](bugs/one-archive-excuses-repair.md)
+- [one-archive-excuses-repair](bugs/one-archive-excuses-repair.md)
+- [one-connection-counts-twice](bugs/one-connection-counts-twice.md)
+- [one-fast-clock-among-reset](bugs/one-fast-clock-among-reset.md)
+- [one-new-key-ends-read](bugs/one-new-key-ends-read.md)
 - [one-session-is-many-logins](bugs/one-session-is-many-logins.md)
+- [one-slow-clock-sets-time](bugs/one-slow-clock-sets-time.md)
+- [one-way-cut-ends-block](bugs/one-way-cut-ends-block.md)
 - [open-ports-hide-scan](bugs/open-ports-hide-scan.md)
+- [order-still-matters](bugs/order-still-matters.md)
+- [outage-at-high-port](bugs/outage-at-high-port.md)
+- [outage-drops-neighbours-verdict](bugs/outage-drops-neighbours-verdict.md)
+- [outbox-ignores-new-allow](bugs/outbox-ignores-new-allow.md)
 - [outcome-counts-twice](bugs/outcome-counts-twice.md)
 - [outcomes-block-renewal](bugs/outcomes-block-renewal.md)
 - [outcomes-keep-out-import](bugs/outcomes-keep-out-import.md)
+- [output-eats-dot-new](bugs/output-eats-dot-new.md)
+- [output-replaces-key](bugs/output-replaces-key.md)
+- [over-rate](bugs/over-rate.md)
 - [padding-erases-saved-history](bugs/padding-erases-saved-history.md)
+- [page-on-no-disk](bugs/page-on-no-disk.md)
+- [past-watch-rounds-away](bugs/past-watch-rounds-away.md)
+- [pause-posts-old-records](bugs/pause-posts-old-records.md)
+- [paused-sensor-sees-flood](bugs/paused-sensor-sees-flood.md)
 - [ping-flood-no-type](bugs/ping-flood-no-type.md)
 - [ping-monitor-is-a-scan](bugs/ping-monitor-is-a-scan.md)
 - [piped-verdict-has-no-sources](bugs/piped-verdict-has-no-sources.md)
+- [policy-allow-flushes-at-start](bugs/policy-allow-flushes-at-start.md)
 - [policy-allow-forgotten](bugs/policy-allow-forgotten.md)
+- [policy-burst-stale](bugs/policy-burst-stale.md)
 - [policy-change-returns](bugs/policy-change-returns.md)
 - [polls-take-no-detour](bugs/polls-take-no-detour.md)
+- [pooled-proxy-hides-replicas](bugs/pooled-proxy-hides-replicas.md)
+- [poor-refusals](bugs/poor-refusals.md)
 - [power-cut-logs-twice](bugs/power-cut-logs-twice.md)
+- [power-cut-rewinds-list](bugs/power-cut-rewinds-list.md)
 - [power-cut-strands-bans](bugs/power-cut-strands-bans.md)
 - [power-cut-then-rotation-skips](bugs/power-cut-then-rotation-skips.md)
+- [prefix-search](bugs/prefix-search.md)
+- [progress-in-every-claim](bugs/progress-in-every-claim.md)
+- [proxied-renewals-leak](bugs/proxied-renewals-leak.md)
+- [put-back-author-hands-over](bugs/put-back-author-hands-over.md)
+- [put-back-before-upgrade](bugs/put-back-before-upgrade.md)
 - [quick-flood-is-one-sample](bugs/quick-flood-is-one-sample.md)
+- [quorums-of-time-zero](bugs/quorums-of-time-zero.md)
+- [quorums-push-out-debts](bugs/quorums-push-out-debts.md)
 - [random-order-scan](bugs/random-order-scan.md)
 - [rate-of-another-interface](bugs/rate-of-another-interface.md)
 - [rate-of-another-monitor](bugs/rate-of-another-monitor.md)
 - [rate-of-another-template](bugs/rate-of-another-template.md)
-- [read-error-deletes-journal: a passing read error deleted an intact journal](bugs/read-error-deletes-journal.md)
+- [rate-outside-its-scope](bugs/rate-outside-its-scope.md)
+- [read-error-deletes-journal](bugs/read-error-deletes-journal.md)
+- [readded-key-allows-return](bugs/readded-key-allows-return.md)
 - [readers-stall-core](bugs/readers-stall-core.md)
-- [`recover` was taken with nobody in reach](bugs/recover-alone-not-refused.md)
-- [`recover` did nothing](bugs/recover-does-nothing.md)
-- [A recovered mesh could not end a read](bugs/recovered-mesh-reads-503.md)
+- [ready-then-503](bugs/ready-then-503.md)
+- [rebuilt-node-drops-allowed](bugs/rebuilt-node-drops-allowed.md)
+- [rebuilt-node-erases-backups-allows](bugs/rebuilt-node-erases-backups-allows.md)
+- [rebuilt-then-backup-loses-allows](bugs/rebuilt-then-backup-loses-allows.md)
+- [recover-alone-not-refused](bugs/recover-alone-not-refused.md)
+- [recover-does-nothing](bugs/recover-does-nothing.md)
+- [recovered-mesh-reads-503](bugs/recovered-mesh-reads-503.md)
+- [refill-given-up](bugs/refill-given-up.md)
+- [refused-post-blocks](bugs/refused-post-blocks.md)
+- [relayed-fresh](bugs/relayed-fresh.md)
 - [renew-hides-signers](bugs/renew-hides-signers.md)
+- [renewal-ends-disputed-entries](bugs/renewal-ends-disputed-entries.md)
+- [renewal-launders-theft](bugs/renewal-launders-theft.md)
 - [renewal-undoes-removal](bugs/renewal-undoes-removal.md)
 - [renewals-lost](bugs/renewals-lost.md)
 - [renewed-policy-has-a-gap](bugs/renewed-policy-has-a-gap.md)
+- [repair-drops-idempotency-keys](bugs/repair-drops-idempotency-keys.md)
 - [repeated-hour-is-skipped](bugs/repeated-hour-is-skipped.md)
 - [repeated-on-call-allow](bugs/repeated-on-call-allow.md)
-- [Replaced seats took the logs with them](bugs/replaced-seats-take-the-logs.md)
+- [repeated-renewal-fills-policy](bugs/repeated-renewal-fills-policy.md)
+- [replaced-holder-backs-forgery](bugs/replaced-holder-backs-forgery.md)
+- [replaced-seats-take-the-logs](bugs/replaced-seats-take-the-logs.md)
+- [report-accuses-private](bugs/report-accuses-private.md)
+- [rerouted-flood-is-hidden](bugs/rerouted-flood-is-hidden.md)
 - [resent-syn-counts-twice](bugs/resent-syn-counts-twice.md)
+- [reset-skips-changes](bugs/reset-skips-changes.md)
 - [restart-after-rotation-forgets](bugs/restart-after-rotation-forgets.md)
+- [restart-behind-one-link](bugs/restart-behind-one-link.md)
+- [restart-behind-two-links](bugs/restart-behind-two-links.md)
+- [restart-drops-neighbours-verdict](bugs/restart-drops-neighbours-verdict.md)
+- [restart-forgets-farewells](bugs/restart-forgets-farewells.md)
+- [restart-forgets-old-votes](bugs/restart-forgets-old-votes.md)
+- [restart-forgets-traces](bugs/restart-forgets-traces.md)
 - [restart-in-burst-runs-out-of-memory](bugs/restart-in-burst-runs-out-of-memory.md)
-- [A retired site lost its last entries](bugs/retired-site-loses-entries.md)
+- [restart-sweeps-too-soon](bugs/restart-sweeps-too-soon.md)
+- [restart-takes-untold-for-told](bugs/restart-takes-untold-for-told.md)
+- [restart-unmarks-waiting-lift](bugs/restart-unmarks-waiting-lift.md)
+- [restated-local-lost](bugs/restated-local-lost.md)
+- [restored-backup-ignored](bugs/restored-backup-ignored.md)
+- [retire-while-fetching](bugs/retire-while-fetching.md)
+- [retired-as-a-cut-begins](bugs/retired-as-a-cut-begins.md)
+- [retired-site-loses-entries](bugs/retired-site-loses-entries.md)
 - [retirement-erases-debts](bugs/retirement-erases-debts.md)
+- [retirement-hides-policy](bugs/retirement-hides-policy.md)
+- [retirement-ignores-keepers](bugs/retirement-ignores-keepers.md)
+- [retries-spend-the-budget](bugs/retries-spend-the-budget.md)
+- [reweigh-unmarks-waiting-lift](bugs/reweigh-unmarks-waiting-lift.md)
+- [rig-falls-behind](bugs/rig-falls-behind.md)
 - [right-repeat-punished](bugs/right-repeat-punished.md)
 - [rights-late](bugs/rights-late.md)
-- [New keys for all seats emptied the logs](bugs/rotate-all-empties-logs.md)
+- [ring-certifies-nothing](bugs/ring-certifies-nothing.md)
+- [rotate-all-empties-logs](bugs/rotate-all-empties-logs.md)
 - [rotate-all-loses-newest-blocks](bugs/rotate-all-loses-newest-blocks.md)
-- [New keys for most seats stopped the mesh](bugs/rotate-most-stops-mesh.md)
-- [A damaged list of receipts ended a read](bugs/rotten-kept-pages-ends-read.md)
-- [Seats that were put off counted at once](bugs/schedule-seats-count-at-once.md)
+- [rotate-most-stops-mesh](bugs/rotate-most-stops-mesh.md)
+- [rotten-claim-drops-all-blocks](bugs/rotten-claim-drops-all-blocks.md)
+- [rotten-kept-pages-ends-read](bugs/rotten-kept-pages-ends-read.md)
+- [rotten-policy-passes-for-empty](bugs/rotten-policy-passes-for-empty.md)
 - [rotten-value-forgotten](bugs/rotten-value-forgotten.md)
+- [row-marks-dropped](bugs/row-marks-dropped.md)
+- [rule-change](bugs/rule-change.md)
+- [sample-ack](bugs/sample-ack.md)
+- [sampled-spray-is-a-stream](bugs/sampled-spray-is-a-stream.md)
+- [saved-debt-ends-block](bugs/saved-debt-ends-block.md)
+- [schedule-seats-count-at-once](bugs/schedule-seats-count-at-once.md)
+- [search-complete-in-a-cut](bugs/search-complete-in-a-cut.md)
+- [search-gives-other-entries](bugs/search-gives-other-entries.md)
+- [searches-back-to-back](bugs/searches-back-to-back.md)
+- [second-outage-revives-blocks](bugs/second-outage-revives-blocks.md)
 - [second-renewal-ends-allow](bugs/second-renewal-ends-allow.md)
 - [sensor-hangs-in-an-answer](bugs/sensor-hangs-in-an-answer.md)
+- [settling-drops-acknowledged-guest](bugs/settling-drops-acknowledged-guest.md)
 - [sflow-every-packet](bugs/sflow-every-packet.md)
+- [shared-archive](bugs/shared-archive.md)
+- [shared-list-network](bugs/shared-list-network.md)
 - [shared-mistake-kept-as-opinion](bugs/shared-mistake-kept-as-opinion.md)
 - [shared-mistake-sinks-first](bugs/shared-mistake-sinks-first.md)
+- [short-drip](bugs/short-drip.md)
+- [short-of-cpu](bugs/short-of-cpu.md)
 - [short-udp-flood](bugs/short-udp-flood.md)
-- [slow-final-before-a-fork: the pages before a fork took minutes to turn final](bugs/slow-final-before-a-fork.md)
+- [silence-silences-alerts](bugs/silence-silences-alerts.md)
+- [six-tabs](bugs/six-tabs.md)
+- [slow-catch-up-at-size](bugs/slow-catch-up-at-size.md)
+- [slow-clock-revives-local](bugs/slow-clock-revives-local.md)
+- [slow-final-before-a-fork](bugs/slow-final-before-a-fork.md)
+- [slow-pages-too-close](bugs/slow-pages-too-close.md)
+- [slow-reads-freeze-node](bugs/slow-reads-freeze-node.md)
+- [slow-receipts-stop-checks](bugs/slow-receipts-stop-checks.md)
+- [slow-refill](bugs/slow-refill.md)
+- [slow-relay](bugs/slow-relay.md)
+- [slow-replica-misses-renewals](bugs/slow-replica-misses-renewals.md)
+- [snapshot-fork](bugs/snapshot-fork.md)
+- [snapshot-hides-policy](bugs/snapshot-hides-policy.md)
+- [spared-scan-counts-as-told](bugs/spared-scan-counts-as-told.md)
+- [sparse-rights-never-rest](bugs/sparse-rights-never-rest.md)
 - [split-hidden-at-holders](bugs/split-hidden-at-holders.md)
-- [forged-old-mark](bugs/forged-old-mark.md)
-- [growth-makes-forgery-final](bugs/growth-makes-forgery-final.md)
-- [growth-both-sides-fresh](bugs/growth-both-sides-fresh.md)
-- [retirement-makes-forgery-final](bugs/retirement-makes-forgery-final.md)
-- [silent-seat-bars-takeover](bugs/silent-seat-bars-takeover.md)
-- [lost-marks-forgotten](bugs/lost-marks-forgotten.md)
-- [witnesses-say-archived](bugs/witnesses-say-archived.md)
-- [retirement-ignores-keepers](bugs/retirement-ignores-keepers.md)
-- [why-incomplete](bugs/why-incomplete.md)
-- [cold-search-stalls-core](bugs/cold-search-stalls-core.md)
-- [blind-roster-sign](bugs/blind-roster-sign.md)
-- [unproved-before-a-gap](bugs/unproved-before-a-gap.md)
-- [replaced-holder-backs-forgery](bugs/replaced-holder-backs-forgery.md)
-- [half-marked-page-bars-repaired](bugs/half-marked-page-bars-repaired.md)
-- [archived-keys-stop-writes](bugs/archived-keys-stop-writes.md)
-- [retire-while-fetching](bugs/retire-while-fetching.md)
-- [past-watch-rounds-away](bugs/past-watch-rounds-away.md)
+- [split-unreadable](bugs/split-unreadable.md)
 - [stale-answers-unmarked](bugs/stale-answers-unmarked.md)
-- [A stale draft stranded a node](bugs/stale-draft-strands-node.md)
-- [A stale draft undid a roster](bugs/stale-draft-undoes-roster.md)
+- [stale-draft-strands-node](bugs/stale-draft-strands-node.md)
+- [stale-draft-undoes-roster](bugs/stale-draft-undoes-roster.md)
+- [stale-for-26-s](bugs/stale-for-26-s.md)
+- [stale-in-a-cut-after-restart](bugs/stale-in-a-cut-after-restart.md)
 - [stale-node-voids-policy](bugs/stale-node-voids-policy.md)
 - [stale-policy-passes-for-empty](bugs/stale-policy-passes-for-empty.md)
 - [stale-sampling-rate](bugs/stale-sampling-rate.md)
-- [stall-in-repair-ends-writes: a stall of 8 s during repair ended all writes until a restart](bugs/stall-in-repair-ends-writes.md)
+- [stall-in-repair-ends-writes](bugs/stall-in-repair-ends-writes.md)
+- [start-accuses-allowed](bugs/start-accuses-allowed.md)
+- [status-500-for-unknown-guest](bugs/status-500-for-unknown-guest.md)
 - [stop-drops-last-verdicts](bugs/stop-drops-last-verdicts.md)
 - [strangers-cut-bouncers](bugs/strangers-cut-bouncers.md)
+- [suspension-guess](bugs/suspension-guess.md)
+- [swept-too-soon](bugs/swept-too-soon.md)
+- [syn-window-is-a-minute](bugs/syn-window-is-a-minute.md)
 - [syslog-loses-lines](bugs/syslog-loses-lines.md)
+- [syslog-repeats-for-ever](bugs/syslog-repeats-for-ever.md)
+- [syslog-reset-repeats](bugs/syslog-reset-repeats.md)
 - [taxii-filter-hangs-api](bugs/taxii-filter-hangs-api.md)
+- [taxii-ids-change-at-restart](bugs/taxii-ids-change-at-restart.md)
 - [taxii-revokes-live-blocks](bugs/taxii-revokes-live-blocks.md)
+- [time-goes-back](bugs/time-goes-back.md)
+- [token-blames-node](bugs/token-blames-node.md)
 - [total-counts-are-added](bugs/total-counts-are-added.md)
+- [true-proof-fails](bugs/true-proof-fails.md)
 - [tunnelled-records-count-as-proof](bugs/tunnelled-records-count-as-proof.md)
 - [two-exporters-one-address](bugs/two-exporters-one-address.md)
+- [two-guests-one-place](bugs/two-guests-one-place.md)
 - [two-interfaces-double-tries](bugs/two-interfaces-double-tries.md)
-- [Two rosters had one version](bugs/two-rosters-one-version.md)
+- [two-rosters-one-version](bugs/two-rosters-one-version.md)
 - [two-routers-double-count](bugs/two-routers-double-count.md)
 - [two-routers-hide-flood](bugs/two-routers-hide-flood.md)
+- [two-streams-are-a-flood](bugs/two-streams-are-a-flood.md)
 - [two-timeouts-double-a-stream](bugs/two-timeouts-double-a-stream.md)
 - [udp-answers-are-a-scan](bugs/udp-answers-are-a-scan.md)
+- [uneven-archives-excuse-repair](bugs/uneven-archives-excuse-repair.md)
+- [unlearnt-seats](bugs/unlearnt-seats.md)
 - [unmounted-archive-not-refused](bugs/unmounted-archive-not-refused.md)
+- [unproved-before-a-gap](bugs/unproved-before-a-gap.md)
 - [unreachable-counts-as-answer](bugs/unreachable-counts-as-answer.md)
-- [An upgrade waited for the founders](bugs/upgrade-needs-founders.md)
-- [An upgrade shortened blocks](bugs/upgrade-shortens-blocks.md)
+- [unread-at-1000](bugs/unread-at-1000.md)
+- [unreadable-disks-end-refill](bugs/unreadable-disks-end-refill.md)
 - [unreadable-passes-for-searched](bugs/unreadable-passes-for-searched.md)
+- [unrenewed-removals](bugs/unrenewed-removals.md)
+- [unsaved-claims-void-history](bugs/unsaved-claims-void-history.md)
+- [until-lags-at-size](bugs/until-lags-at-size.md)
+- [upgrade-crash-loses-marks](bugs/upgrade-crash-loses-marks.md)
+- [upgrade-hides-pages-before-split](bugs/upgrade-hides-pages-before-split.md)
+- [upgrade-losses](bugs/upgrade-losses.md)
+- [upgrade-needs-founders](bugs/upgrade-needs-founders.md)
+- [upgrade-shortens-blocks](bugs/upgrade-shortens-blocks.md)
+- [upgrade-stale-after-new-keys](bugs/upgrade-stale-after-new-keys.md)
 - [verify-ignores-threshold](bugs/verify-ignores-threshold.md)
 - [verify-skips-a-mark](bugs/verify-skips-a-mark.md)
+- [voided-change-confirmed](bugs/voided-change-confirmed.md)
+- [voided-entry-cannot-be-removed](bugs/voided-entry-cannot-be-removed.md)
 - [voided-outcomes-return](bugs/voided-outcomes-return.md)
 - [vote-drip](bugs/vote-drip.md)
-- [short-drip](bugs/short-drip.md)
-- [new-keys-forget-debts](bugs/new-keys-forget-debts.md)
-- [full-disk-vote-forgotten](bugs/full-disk-vote-forgotten.md)
-- [unsaved-claims-void-history](bugs/unsaved-claims-void-history.md)
-- [rotten-claim-drops-all-blocks](bugs/rotten-claim-drops-all-blocks.md)
-- [wiped-majority](bugs/wiped-majority.md)
-- [never-fresh](bugs/never-fresh.md)
+- [waiting-clears-delay-lifts](bugs/waiting-clears-delay-lifts.md)
+- [waiting-lift](bugs/waiting-lift.md)
+- [waiting-lift-forgotten](bugs/waiting-lift-forgotten.md)
 - [weightless-seats-certify](bugs/weightless-seats-certify.md)
 - [weightless-seats-set-time](bugs/weightless-seats-set-time.md)
-- [why-trusts-failed-disk: a holder that could not read called its scan complete](bugs/why-trusts-failed-disk.md)
+- [why-at-differs](bugs/why-at-differs.md)
+- [why-incomplete](bugs/why-incomplete.md)
+- [why-trusts-failed-disk](bugs/why-trusts-failed-disk.md)
+- [wide-range-holds-up-expansion](bugs/wide-range-holds-up-expansion.md)
+- [wipe-forgets-unanswered](bugs/wipe-forgets-unanswered.md)
+- [wipe-restates-acknowledged](bugs/wipe-restates-acknowledged.md)
+- [wiped-majority](bugs/wiped-majority.md)
+- [witnesses-say-archived](bugs/witnesses-say-archived.md)
 - [xff-escape](bugs/xff-escape.md)
 - [xff-overwrite-frames](bugs/xff-overwrite-frames.md)
 - [xff-overwrite-raw-rule](bugs/xff-overwrite-raw-rule.md)
+- [young-lift-not-saved](bugs/young-lift-not-saved.md)
 - [zeekctl-archive-skipped](bugs/zeekctl-archive-skipped.md)

@@ -162,7 +162,7 @@ At `b403ecb4` the 20 situations were played again through the commands, and none
 
 ## The bug pages
 
-`scripts/old-bugs` checks that every page has a row, and that every test on this page exists. A row names the ports of the tests that its page names. Tests of one class of the second core are not ported.
+The tests have the names that they had at `32a8cf83`. Thirteen have since been renamed or replaced. A row names the ports of the tests that its page names. Tests of one class of the second core are not ported.
 
 | page | on the third core |
 |---|---|
