@@ -173,7 +173,7 @@ Their code is gone. [The second core's manual](second-core/README.md) is kept, w
 
 [The bugs of the first two cores](bugs/README.md) have a page each, with the reviews of the fixes. Those that are open today are in [the README](../README.md#known-issues).
 
-Those of the third core that are fixed:
+Those of the third core:
 
 - [503-after-clock-skip](bugs/503-after-clock-skip.md)
 - [absent-node-unmarks-lift](bugs/absent-node-unmarks-lift.md)
