@@ -11,3 +11,5 @@
 **Test.** `UpgradedFindingsTest.theyWaitForASilentHolderAcrossARestartOfAll` and `theWipedStillWaitIfTheyRestartAfterANewBlock`, and `lab/cases/leads/old-blocks-given-up.py`
 
 **Cost.** If over f holders die for good, such a mesh is `stale` for a life and a hold, unless an operator runs `recover`.
+
+The first version of the fix let a new key inherit its former key's note of being blank, from a backup of the mesh's first seconds. `NewKeysForAllTest` showed that mesh staying `stale`. The note now counts only in a folder that began under the running key.

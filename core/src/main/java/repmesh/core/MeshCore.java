@@ -294,7 +294,18 @@ public final class MeshCore {
     boolean isLogged = idempotencyKey != null && replication.hasLogged(idempotencyKey);
     var atOnce = new ArrayList<Outcome>(1);
     boolean hasRoom = isAdmitted && credibility().hasRoomFor(peers.self(), entries);
-    replication.post(List.copyOf(entries), idempotencyKey, hasRoom, done.andThen(atOnce::add));
+    List<Entry> copy = List.copyOf(entries);
+    Consumer<Outcome> noted = atOnce::add;
+    if (!isLogged && pool.wasTried(entries, idempotencyKey)) {
+      // Its page will have the present time, and not that of the first try.
+      noted =
+          noted.andThen(outcome -> {
+            if (outcome instanceof Outcome.Acknowledged) {
+              restated(copy);
+            }
+          });
+    }
+    replication.post(copy, idempotencyKey, hasRoom, noted.andThen(done));
     // What is refused counts for nothing, and a retry that is in the log has been counted.
     if (!isLogged && (atOnce.isEmpty() || atOnce.getFirst() instanceof Outcome.NotDurable)) {
       pool.posted(entries, idempotencyKey);

@@ -143,11 +143,19 @@ final class Pool implements Certification.Listener {
 
   /** The sensor's verdicts count here before they are logged, and even if they never are. */
   void posted(List<Entry> entries, @Nullable String idempotencyKey) {
-    List<Entry> strong = entries.stream().filter(decisions::isLocalEvidence).toList();
+    List<Entry> strong = localEvidenceIn(entries);
     if (!strong.isEmpty()) {
       long ageMillis = firstTries.ageMillis(idempotencyKey, strong, clock.uptimeMillis());
       strong.forEach(entry -> decisions.sensed(entry, ageMillis));
     }
+  }
+
+  boolean wasTried(List<Entry> entries, @Nullable String idempotencyKey) {
+    return firstTries.has(idempotencyKey, localEvidenceIn(entries));
+  }
+
+  private List<Entry> localEvidenceIn(List<Entry> entries) {
+    return entries.stream().filter(decisions::isLocalEvidence).toList();
   }
 
   void heard(Page page, List<Entry> entries) {

@@ -168,8 +168,10 @@ public final class Certification {
       replica.settle();
     }
     isNew = history.newestTurnMillis() == NEVER;
-    boolean isBlank = isNew && !wasEmptied && membership.hasNewDisk();
-    oldBlocks = new OldBlockWait(machine.disk(), votes, rules.spanMillis(), isBlank);
+    oldBlocks = new OldBlockWait(machine.disk(), votes, rules.spanMillis());
+    if (membership.hasNewDisk()) {
+      oldBlocks.begin(isNew && !wasEmptied);
+    }
     clock.atLeast(history.newestTurnMillis());
     weigh();
     // Otherwise it cannot tell under which weights the record was made.

@@ -25,10 +25,14 @@ final class OldBlockWait {
   private long startedMillis = NEVER;
   private boolean waits;
 
-  OldBlockWait(Disk disk, SeatVotes votes, long spanMillis, boolean beginsBlank) {
+  OldBlockWait(Disk disk, SeatVotes votes, long spanMillis) {
     this.disk = disk;
     this.votes = votes;
     this.spanMillis = spanMillis;
+  }
+
+  /** Only for a data folder that began under this key. An earlier key's note is not this one's. */
+  void begin(boolean beginsBlank) {
     byte[] saved = disk.load(NAME);
     if (saved != null && saved.length > 0 && saved[0] == 1) {
       isBlank = true;

@@ -186,6 +186,10 @@ public final class Decisions {
                     own.stampMillis(),
                     clock.doubt().latestMillis(own.stampMillis()) + rules.lifeMillis(),
                     clock.nowMillis()))
+        || (shown == null
+            && (own != null || weakStateOf(prefix) == State.LIMIT)
+            && !isOverridden(prefix)
+            && certification.lifts().awaitsSeats(prefix))
         || (shown == null && own == null && mayLackSupport() && !isOverridden(prefix))
         || doubtedPolicy.covers(prefix);
   }

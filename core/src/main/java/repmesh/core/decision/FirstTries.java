@@ -17,6 +17,10 @@ public final class FirstTries {
 
   /** A key that never reached the log may be used again for other entries. */
   private record Request(RequestKey key, int entriesHash) implements Salted {
+    static Request of(String idempotencyKey, List<Entry> entries) {
+      return new Request(RequestKey.of(idempotencyKey), Arrays.hashCode(Page.encode(entries)));
+    }
+
     @Override
     public long hash(Salt salt) {
       return salt.mix(key.high(), entriesHash);
@@ -29,6 +33,12 @@ public final class FirstTries {
     triedUptimeMillis = new SaltedMap<>(salt);
   }
 
+  public boolean has(@Nullable String idempotencyKey, List<Entry> entries) {
+    return idempotencyKey != null
+        && !entries.isEmpty()
+        && triedUptimeMillis.containsKey(Request.of(idempotencyKey, entries));
+  }
+
   /** Notes a try, and gives the time since the first. */
   public long ageMillis(@Nullable String idempotencyKey, List<Entry> entries, long uptimeMillis) {
     if (idempotencyKey == null) {
@@ -37,7 +47,7 @@ public final class FirstTries {
     if (triedUptimeMillis.size() >= MAX_REQUESTS) {
       triedUptimeMillis.removeFirst();
     }
-    var request = new Request(RequestKey.of(idempotencyKey), Arrays.hashCode(Page.encode(entries)));
+    Request request = Request.of(idempotencyKey, entries);
     return uptimeMillis - triedUptimeMillis.merge(request, uptimeMillis, Math::min);
   }
 }

@@ -45,6 +45,27 @@ class RestatedVerdictsTest {
   }
 
   @Test
+  void aSureOneThatIsFirstSignedAtARetryBlocksLocallyFromThen() {
+    var mesh = new TestMesh(7, 2, new Rules(0.21, 60_000, 60_000));
+    mesh.awaitAll(20_000, node -> node.core().unreadyReason() == null);
+    var sure = new Entry(Kind.ATTACK, verdict(1).prefix(), Category.SCAN, 99);
+    mesh.cut(seat -> seat == 0);
+    for (int page = 2; page < 8; page++) {
+      var _ = mesh.node(0).post(null, verdict(page));
+      mesh.run(4_000);
+    }
+    var _ = mesh.node(0).post("key", sure);
+    mesh.run(70_000);
+    mesh.heal();
+    mesh.run(10_000);
+
+    var answer = mesh.node(0).post("key", sure);
+    mesh.run(2_000);
+    assertThat(answer).containsExactly(new Outcome.Acknowledged(5, 5));
+    assertThat(mesh.node(0).stateOf(sure.prefix())).isEqualTo(State.LOCAL);
+  }
+
+  @Test
   void aSureOneBlocksLocallyAgainAndAfterARestartToo() {
     var mesh = new TestMesh(7, 2, new Rules(0.21, 60_000, 60_000));
     mesh.awaitAll(20_000, node -> node.core().unreadyReason() == null);
