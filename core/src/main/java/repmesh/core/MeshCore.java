@@ -3,6 +3,7 @@ package repmesh.core;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.Hash;
@@ -179,7 +180,8 @@ public final class MeshCore {
             () -> condition() == Condition.FRESH,
             this::isOverloaded,
             rules::lifeMillis,
-            this::restated);
+            this::restated,
+            this::readProved);
 
     storedLogs =
         new StoredLogs(
@@ -584,6 +586,19 @@ public final class MeshCore {
 
   private void restated(List<Entry> verdicts) {
     pool.posted(verdicts, null);
+  }
+
+  private void readProved(int log, long fromSeq, int limit, Consumer<Optional<List<Entry>>> done) {
+    read(
+        log,
+        fromSeq,
+        limit,
+        false,
+        reading ->
+            done.accept(
+                reading instanceof Reading.Entries found
+                    ? Optional.of(found.entries())
+                    : Optional.empty()));
   }
 
   private boolean isOverloaded() {

@@ -44,7 +44,11 @@ final class CoreStart {
             parts.historyBesideKey(),
             parts.historyBesideKey().segments(),
             new BootMarker(BootMarker.folder(), id, parts.thread()),
-            formerKey(keyFile, id, parts.roster()));
+            formerKey(keyFile, id, parts.roster()),
+            former ->
+                new KeyFolder.FormerFiles(
+                    ShadowFile.ofTail(keyFile, former).read(),
+                    ShadowFile.of(keyFile, former, "request-keys").read()));
     var machine =
         new Machine(
             parts.clock(),

@@ -1,9 +1,14 @@
 package repmesh.core.replication;
 
+import repmesh.core.roster.Reporter;
+
 /** How a request to log entries ended. */
 public sealed interface Outcome {
   /** The entries are signed, and on disk at enough nodes. */
   record Acknowledged(long firstSeq, long lastSeq) implements Outcome {}
+
+  /** Acknowledges a retry whose first try an earlier key of this seat has logged. */
+  record InFormerLog(Reporter author, Acknowledged numbers) implements Outcome {}
 
   /** Over the allowance. Nothing was logged. */
   record OverAllowance(long retryAfterMillis) implements Outcome {}

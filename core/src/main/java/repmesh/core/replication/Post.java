@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.RequestKey;
+import repmesh.core.roster.Reporter;
 
 /**
  * A client's request, until it has its one answer.
@@ -36,6 +37,17 @@ record Post(
   Post restatement(Consumer<Outcome> restated) {
     List<Entry> verdicts = entries.stream().filter(entry -> entry.kind().isVerdict()).toList();
     return new Post(verdicts, null, false, true, arrivedMillis, restated);
+  }
+
+  /** The same, but its numbers are in the log of that earlier key. */
+  Post inLogOf(Reporter author) {
+    Consumer<Outcome> named =
+        outcome ->
+            answer(
+                outcome instanceof Outcome.Acknowledged numbers
+                    ? new Outcome.InFormerLog(author, numbers)
+                    : outcome);
+    return new Post(entries, key, confirms, restates, arrivedMillis, named);
   }
 
   boolean hasTimedOut(long uptimeMillis) {

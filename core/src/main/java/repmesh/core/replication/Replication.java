@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -43,6 +44,12 @@ public final class Replication {
   /** So that the node is not ready by the time that a post gets its 503. */
   private static final long LATE_MILLIS = Post.TIMEOUT_MILLIS * 2 / 3;
 
+  /** A client's plain read of a log. */
+  public interface ProvedEntries {
+    /** Answers once: with fewer entries if the log ends, and empty if the mesh cannot tell. */
+    void read(int log, long fromSeq, int limit, Consumer<Optional<List<Entry>>> done);
+  }
+
   private final Machine machine;
   private final int self;
   private final Membership membership;
@@ -65,6 +72,8 @@ public final class Replication {
   private final Recovery recovery;
   private final Acknowledgements acknowledgements;
   private final Author author;
+  private final FormerRequests formerRequests;
+  private final Consumer<List<Entry>> restated;
 
   /**
    * The last page of an earlier run. Until it is stored again, nothing shows that a new one can be.
@@ -90,7 +99,9 @@ public final class Replication {
       BooleanSupplier isFresh,
       BooleanSupplier isOverloaded,
       LongSupplier lifeMillis,
-      Consumer<List<Entry>> restated) {
+      Consumer<List<Entry>> restated,
+      ProvedEntries proved) {
+    this.restated = restated;
     this.machine = machine;
     this.self = peers.self();
     this.membership = membership;
@@ -162,9 +173,20 @@ public final class Replication {
             diagnostics);
     archivedElsewhere = new ArchivedElsewhere(machine.disk());
     Salt salt = Salt.draw(machine.random());
+    List<FormerLog> formerLogs =
+        FormerLog.loadAll(
+            machine, directory, self, salt, it -> it.isGenuine(directory, signatures));
     var unanswered =
         new UnansweredRequests(
-            self, machine, salt, file.tail(), clock, lifeMillis, post -> restate(post, restated));
+            self,
+            machine,
+            salt,
+            file.tail(),
+            formerLogs,
+            clock,
+            lifeMillis,
+            post -> countAnew(post, true));
+    formerRequests = new FormerRequests(formerLogs, pages, unanswered, proved, isFresh);
     acknowledgements =
         new Acknowledgements(
             self, pages, file, rounds, wanted, unanswered, this::isArchived, isFresh);
@@ -191,17 +213,19 @@ public final class Replication {
       boolean canBeScored,
       Consumer<Outcome> done) {
     String barred = barredKey();
-    if (barred == null) {
-      author.post(
-          Post.of(entries, idempotencyKey, clock.uptimeMillis(), done), knowsLog(), canBeScored);
-    } else {
+    Post post = Post.of(entries, idempotencyKey, clock.uptimeMillis(), done);
+    if (barred != null) {
       done.accept(new Outcome.NotDurable(barred));
+    } else if (isInOwnLog(post.key())
+        || !formerRequests.takes(post, () -> countAnew(post, canBeScored))) {
+      author.post(post, knowsLog(), canBeScored);
     }
   }
 
   /** Whether a request with that key has been signed, so that another would be a retry. */
   public boolean hasLogged(@Nullable String idempotencyKey) {
-    return idempotencyKey != null && file.requests().pageOf(RequestKey.of(idempotencyKey)) > 0;
+    RequestKey key = idempotencyKey == null ? null : RequestKey.of(idempotencyKey);
+    return key != null && (isInOwnLog(key) || formerRequests.has(key));
   }
 
   /** What a heartbeat may name: the last page that is synced in the tail. */
@@ -350,6 +374,7 @@ public final class Replication {
     archivedElsewhere.save();
     file.requests()
         .rebuild(pages, this::isArchived, file.tail().last(), file.synced().number(), isRestLost);
+    formerRequests.expire(clock.uptimeMillis());
     List<Post> late = new ArrayList<>(author.expire());
     late.addAll(acknowledgements.expire(clock.uptimeMillis()));
     if (!late.isEmpty()) {
@@ -369,9 +394,13 @@ public final class Replication {
     return Math.min(maySign ? author.poll() : Long.MAX_VALUE, receipts.poll());
   }
 
-  private void restate(Post verdicts, Consumer<List<Entry>> restated) {
-    restated.accept(verdicts.entries());
-    author.post(verdicts, knowsLog(), true);
+  private boolean isInOwnLog(@Nullable RequestKey key) {
+    return key != null && file.requests().pageOf(key) > 0;
+  }
+
+  private void countAnew(Post post, boolean canBeScored) {
+    restated.accept(post.entries());
+    author.post(post, knowsLog(), canBeScored);
   }
 
   private boolean isArchived(long ownPage) {

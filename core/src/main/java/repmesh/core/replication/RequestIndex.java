@@ -38,7 +38,6 @@ final class RequestIndex {
    */
   record Logged(long key, long page, long firstSeq, long digest) {}
 
-  private final SideRecord file;
   private final Salt salt;
   private final Long2ObjectLinkedOpenHashMap<Logged> byKey = new Long2ObjectLinkedOpenHashMap<>();
   private final List<Logged> unsaved = new ArrayList<>();
@@ -51,15 +50,13 @@ final class RequestIndex {
 
   private long legacyMillis;
 
-  RequestIndex(SideRecord file, Salt salt) {
-    this.file = file;
+  RequestIndex(Salt salt) {
     this.salt = salt;
   }
 
   /** Reads the file, and what {@link #writeUnsaved} put in a tail that ends at that page. */
-  void load(ByteReader inTail, long lastPage) {
+  void load(byte @Nullable [] bytes, ByteReader inTail, long lastPage) {
     indexedThrough = inTail.number();
-    byte[] bytes = file.load();
     if (bytes != null && bytes.length > 0) {
       var in = new ByteReader(bytes);
       savedThrough = Math.min(lastPage, in.number());
@@ -86,6 +83,10 @@ final class RequestIndex {
     return byKey.get(salt.mix(key.high()));
   }
 
+  int size() {
+    return byKey.size();
+  }
+
   static long digestOf(RequestKey key, List<Entry> entries) {
     return key.low() ^ Hash.of(Page.encode(entries)).a();
   }
@@ -99,20 +100,25 @@ final class RequestIndex {
   void add(StoredPage stored) {
     long number = stored.page().number();
     if (number == indexedThrough + 1) {
-      List<Entry> entries = stored.requests().isEmpty() ? List.of() : stored.page().validEntries();
-      for (StoredPage.Request request : stored.requests()) {
-        int end = Math.min(entries.size(), request.offset() + request.count());
-        long digest =
-            digestOf(request.key(), entries.subList(Math.min(end, request.offset()), end));
-        put(
-            new Logged(
-                request.key().high(),
-                number,
-                stored.page().header().firstSeq() + request.offset(),
-                digest));
-      }
+      requestsIn(stored).forEach(this::put);
       indexedThrough = number;
     }
+  }
+
+  static List<Logged> requestsIn(StoredPage stored) {
+    var requests = new ArrayList<Logged>();
+    List<Entry> entries = stored.requests().isEmpty() ? List.of() : stored.page().validEntries();
+    for (StoredPage.Request request : stored.requests()) {
+      int end = Math.min(entries.size(), request.offset() + request.count());
+      long digest = digestOf(request.key(), entries.subList(Math.min(end, request.offset()), end));
+      requests.add(
+          new Logged(
+              request.key().high(),
+              stored.page().number(),
+              stored.page().header().firstSeq() + request.offset(),
+              digest));
+    }
+    return requests;
   }
 
   /** Reads some of what a lost file had back from the log. Archived pages are too old to matter. */
@@ -144,7 +150,7 @@ final class RequestIndex {
    * Call it only while every page added is synced. Each page writes the unsaved keys again and each
    * save writes all, so the sum is least near the square root.
    */
-  void saveIfDue() {
+  void saveIfDue(SideRecord file) {
     int count = unsaved.size();
     if (isSaving || count < Math.max(LEAST_KEYS_PER_SAVE, 2 * Math.sqrt(byKey.size()))) {
       return;

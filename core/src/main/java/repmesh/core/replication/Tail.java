@@ -1,6 +1,7 @@
 package repmesh.core.replication;
 
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
@@ -8,6 +9,7 @@ import repmesh.core.log.Ancestry;
 import repmesh.core.log.Head;
 import repmesh.core.log.Page;
 import repmesh.core.log.PageHeader;
+import repmesh.core.log.SignedHead;
 import repmesh.core.log.StoredPage;
 import repmesh.core.replication.finality.SavedMark;
 import repmesh.core.roster.Reporter;
@@ -37,6 +39,12 @@ record Tail(
   static Tail ofLegacy(PageHeader last, Reporter author) {
     return new Tail(
         last.head(), last, Ancestry.ofLegacy(last.head()), List.of(), RosterAge.before(author));
+  }
+
+  /** False if its key wrote it as a guest, or in another mesh. */
+  boolean isOf(Reporter author, Predicate<SignedHead> isGenuine) {
+    return last.reporter() == author.number()
+        && unstored.stream().allMatch(it -> isGenuine.test(it.page().signed()));
   }
 
   boolean lacksLastPage() {

@@ -46,7 +46,7 @@ final class TailFile {
   TailFile(Machine machine, Reporter self, Predicate<SignedHead> isGenuine) {
     clock = machine.clock();
     folder = machine.keyFolder();
-    requests = new RequestIndex(folder.requestKeys(), Salt.draw(machine.random()));
+    requests = new RequestIndex(Salt.draw(machine.random()));
     tail = Tail.empty(self);
     byte[] bytes = folder.tail().load();
     legacy = new LegacyTail(machine, self.number());
@@ -67,13 +67,11 @@ final class TailFile {
     } else {
       var in = new ByteReader(bytes);
       Tail saved = Tail.read(in, self);
-      boolean isOwn =
-          saved.last().reporter() == self.number()
-              && saved.unstored().stream().allMatch(it -> isGenuine.test(it.page().signed()));
+      boolean isOwn = saved.isOf(self, isGenuine);
       found = isOwn ? Found.OWN : Found.ANOTHER_LOG;
       if (isOwn) {
         tail = saved;
-        requests.load(in, tail.head().number());
+        requests.load(folder.requestKeys().load(), in, tail.head().number());
       }
     }
     synced = tail.head();
@@ -157,7 +155,7 @@ final class TailFile {
         () -> {
           isSaving = false;
           synced = head;
-          requests.saveIfDue();
+          requests.saveIfDue(folder.requestKeys());
           done.run();
         };
     var out = new ByteWriter();

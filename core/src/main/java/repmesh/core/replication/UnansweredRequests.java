@@ -1,6 +1,7 @@
 package repmesh.core.replication;
 
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,7 @@ final class UnansweredRequests {
       Machine machine,
       Salt salt,
       Tail tail,
+      List<FormerLog> formerLogs,
       MeshClock clock,
       LongSupplier lifeMillis,
       Consumer<Post> author) {
@@ -54,17 +56,21 @@ final class UnansweredRequests {
     this.author = author;
     byte[] saved = load(KEYS, machine.disk());
     if (saved != null) {
-      new ByteReader(saved)
-          .list(MAX_KEYS, ByteReader::fixed64)
-          .forEach(key -> keys.add(salt.mix(key)));
+      addSaved(saved);
+    } else {
+      inherit(formerLogs);
     }
     byte[] through = load(THROUGH, machine.disk());
     // If that is lost, only the retry itself tells, and it says that the client had no answer.
     long page = through == null ? 0 : new ByteReader(through).number();
-    tail.unstored().stream()
-        .filter(stored -> stored.page().number() > page)
-        .forEach(stored -> stored.requests().forEach(request -> add(request.key())));
+    addBeyond(page, tail);
     save(page);
+  }
+
+  /** A page up to which that log was stored when its key last gave an answer, or 0. */
+  long answeredThrough(FormerLog log) {
+    byte[] through = disk.load(THROUGH + "-" + log.number());
+    return through == null ? 0 : new ByteReader(through).number();
   }
 
   void add(@Nullable RequestKey key) {
@@ -120,6 +126,35 @@ final class UnansweredRequests {
     }
     hasChanged = false;
     hasAnswered = false;
+  }
+
+  /** The newest list that was saved includes those of the keys before. */
+  private void inherit(List<FormerLog> newestFirst) {
+    for (FormerLog log : newestFirst) {
+      long page = answeredThrough(log);
+      // After a wipe a new key has none of these notes, and must not restate clears on a guess.
+      if (page > 0) {
+        addBeyond(page, log.tail());
+      }
+      byte[] saved = disk.load(KEYS + "-" + log.number());
+      if (saved != null) {
+        addSaved(saved);
+        hasChanged = true;
+        return;
+      }
+    }
+  }
+
+  private void addSaved(byte[] saved) {
+    new ByteReader(saved)
+        .list(MAX_KEYS, ByteReader::fixed64)
+        .forEach(key -> keys.add(salt.mix(key)));
+  }
+
+  private void addBeyond(long page, Tail tail) {
+    tail.unstored().stream()
+        .filter(stored -> stored.page().number() > page)
+        .forEach(stored -> stored.requests().forEach(request -> add(request.key())));
   }
 
   /** Earlier versions kept it in the data folder. */

@@ -110,6 +110,8 @@ final class LogRoutes {
           writeUnmatched(unmatched, out);
         });
       }
+      case Outcome.InFormerLog former ->
+          answer(former.numbers(), LogId.of(former.author()), startNanos, unmatched);
       case Outcome.OverAllowance(long retryAfterMillis) ->
           new Problem(429, "This node is over its allowance. Nothing was logged; retry later.")
               .retryAfter(retryAfterMillis)

@@ -108,6 +108,8 @@ public final class Clients {
     world.note(request + ": " + outcome);
     switch (outcome) {
       case Outcome.Acknowledged answer -> request.acknowledged(answer, world.nowMillis());
+      case Outcome.InFormerLog _ ->
+          throw new IllegalStateException(request + " was never sent to an earlier key");
       case Outcome.NotDurable _ -> {}
       case Outcome.NotFresh(boolean earlierTryMayAppear) when earlierTryMayAppear ->
           request.refusedOneTry();

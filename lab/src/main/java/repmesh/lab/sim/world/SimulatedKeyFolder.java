@@ -4,8 +4,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import repmesh.core.host.FormerKey;
 import repmesh.core.host.KeyFolder;
+import repmesh.core.roster.Key;
 
 /** What a node keeps beside its key, and its boot marker. A new key has only an empty tail. */
 public final class SimulatedKeyFolder {
@@ -15,8 +17,11 @@ public final class SimulatedKeyFolder {
   private final Runnable emptyHistory;
   private final KeyFolder folder;
   private FormerKey formerKey = FormerKey.NONE;
+  private final SimulatedMachine machine;
+  private @Nullable SimulatedKeyFolder former;
 
   SimulatedKeyFolder(World world, SimulatedMachine machine, RandomGenerator random) {
+    this.machine = machine;
     Supplier<SimulatedSideRecord> missing =
         () -> {
           records.add(new SimulatedSideRecord(world, machine, random));
@@ -44,7 +49,8 @@ public final class SimulatedKeyFolder {
                 () -> formerKey.tail().get(),
                 () -> formerKey.marks().get(),
                 () -> formerKey.keptPages().get(),
-                () -> formerKey.rosterInForce().get()));
+                () -> formerKey.rosterInForce().get()),
+            this::leftBy);
   }
 
   /** As when the key alone is put on a new machine. */
@@ -58,6 +64,7 @@ public final class SimulatedKeyFolder {
   public void takeHistoryFrom(SimulatedKeyFolder former) {
     history.takeFrom(former.history);
     formerKey = FormerKey.of(former.folder);
+    this.former = former;
   }
 
   public void loseHistory() {
@@ -80,6 +87,13 @@ public final class SimulatedKeyFolder {
 
   public KeyFolder folder() {
     return folder;
+  }
+
+  private KeyFolder.FormerFiles leftBy(Key key) {
+    if (machine.signer().key().equals(key)) {
+      return new KeyFolder.FormerFiles(folder.tail().load(), folder.requestKeys().load());
+    }
+    return former == null ? KeyFolder.FormerFiles.NONE : former.leftBy(key);
   }
 
   void crash(boolean powerLost) {

@@ -1,0 +1,155 @@
+package repmesh.lab.scenario.writes;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static repmesh.lab.scenario.ScriptedMesh.NEVER_SAID;
+import static repmesh.lab.scenario.ScriptedMesh.PROMISED_MILLIS;
+import static repmesh.lab.scenario.ScriptedMesh.SAID;
+import static repmesh.lab.scenario.ScriptedMesh.pagesAt;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import repmesh.core.replication.Outcome;
+import repmesh.core.replication.read.Reading;
+import repmesh.lab.scenario.ScriptedMesh;
+import repmesh.lab.sim.world.SimulatedMachine;
+import repmesh.testing.KnownBug;
+
+/** Idempotency keys belong to the seat, and not to its key. */
+class RetryAfterNewKeyTest {
+  private final ScriptedMesh mesh = ScriptedMesh.started(7);
+  private final SimulatedMachine old = mesh.seat(0);
+
+  @Test
+  void aRetryGetsItsFirstNumbersAndDoesNotCountAgain() {
+    // So many that the first are in the index's file, and the last in the tail.
+    for (int seq = 1; seq <= 70; seq++) {
+      assertThat(mesh.post(old, SAID, "key-" + seq)).isEqualTo(entry(seq));
+    }
+    SimulatedMachine next = rotate(old);
+
+    assertInLogOf(old, 1, mesh.post(next, SAID, "key-1"));
+    assertInLogOf(old, 70, mesh.post(next, SAID, "key-70"));
+    assertThat(mesh.post(next, NEVER_SAID, "key-2")).isEqualTo(new Outcome.KeyReused());
+    assertThat(pagesAt(next, next)).isEmpty();
+  }
+
+  @Test
+  void soItDoesTwoKeysLater() {
+    mesh.post(old, SAID, "first");
+    SimulatedMachine second = rotate(old);
+    assertThat(mesh.post(second, SAID, "second")).isEqualTo(entry(1));
+    SimulatedMachine third = rotate(second);
+
+    assertInLogOf(old, 1, mesh.post(third, SAID, "first"));
+    assertInLogOf(second, 1, mesh.post(third, SAID, "second"));
+    assertThat(pagesAt(third, third)).isEmpty();
+  }
+
+  @Test
+  void aRequestWhosePageNeverLeftTheMachineIsLoggedByTheNewKey() {
+    mesh.cut(List.of(old));
+    assertThat(mesh.post(old, SAID, "key")).isInstanceOf(Outcome.NotDurable.class);
+
+    assertThatTheRetryIsLoggedOnce(rotate(old));
+  }
+
+  @Test
+  void itsOutcomeIsUnknownWhileTheOldLogCannotBeRead() {
+    mesh.cut(List.of(old));
+    mesh.post(old, SAID, "key");
+    SimulatedMachine next = rotate(old);
+    Runnable heal = mesh.cut(List.of(next));
+
+    assertThat(mesh.post(next, SAID, "key")).isInstanceOf(Outcome.NotDurable.class);
+    assertThat(pagesAt(next, next)).isEmpty();
+    heal.run();
+    mesh.pass(PROMISED_MILLIS);
+    assertThatTheRetryIsLoggedOnce(next);
+  }
+
+  @Test
+  void oneWhosePageReachedAMinorityIsLoggedOnce() {
+    Runnable heal = mesh.cut(mesh.seats(0, 3));
+    assertThat(mesh.post(old, SAID, "key")).isInstanceOf(Outcome.NotDurable.class);
+    old.losePower();
+    heal.run();
+
+    assertThatTheRetryIsLoggedOnce(rotate(old));
+  }
+
+  @Test
+  void oneThatWasStoredButNeverAnsweredIsRestatedOnce() {
+    mesh.post(old, SAID, "answered");
+    mesh.pass(1_000);
+    mesh.world().network().setSlower(200);
+    old.ask(node -> node.post(List.of(SAID), "key", _ -> {}));
+    mesh.pass(300);
+    old.pause();
+    mesh.world().network().setSlower(0);
+    mesh.pass(PROMISED_MILLIS);
+    SimulatedMachine next = rotate(old);
+
+    assertInLogOf(old, 2, mesh.post(next, SAID, "key"));
+    mesh.pass(1_000);
+    ScriptedMesh.restart(next);
+    mesh.pass(PROMISED_MILLIS);
+    assertInLogOf(old, 2, mesh.post(next, SAID, "key"));
+    assertThat(pagesAt(next, next))
+        .singleElement()
+        .satisfies(page -> {
+          assertThat(page.entries()).isEmpty();
+          assertThat(page.stated()).containsExactly(SAID);
+        });
+  }
+
+  @Test
+  @KnownBug("new-machine-revives-retry")
+  void aRetryIsLoggedOnceThoughTheNewKeyIsOnANewMachine() {
+    mesh.post(old, SAID, "key");
+    SimulatedMachine next = mesh.world().rotateKey(old);
+    mesh.publishRosterAt(mesh.seat(6));
+    old.kill();
+    next.start();
+    mesh.pass(2 * PROMISED_MILLIS);
+
+    assertThat(mesh.post(next, SAID, "key")).isNotEqualTo(entry(1));
+  }
+
+  private SimulatedMachine rotate(SimulatedMachine seat) {
+    SimulatedMachine next = mesh.world().rotateKey(seat);
+    mesh.publishRosterAt(mesh.seat(6));
+    mesh.pass(2_000);
+    seat.kill();
+    next.disk().takeFrom(seat.disk());
+    next.keyFolder().takeHistoryFrom(seat.keyFolder());
+    next.start();
+    mesh.pass(2 * PROMISED_MILLIS);
+    return next;
+  }
+
+  private void assertThatTheRetryIsLoggedOnce(SimulatedMachine next) {
+    Outcome outcome = mesh.post(next, SAID, "key");
+    assertThat(outcome).isInstanceOfAny(Outcome.Acknowledged.class, Outcome.InFormerLog.class);
+    mesh.pass(PROMISED_MILLIS);
+    assertThat(mesh.post(next, SAID, "key")).isEqualTo(outcome);
+    boolean isOld = outcome instanceof Outcome.InFormerLog;
+    assertThat(mesh.read(mesh.seat(6), isOld ? old : next, 1, 9, false))
+        .isEqualTo(ScriptedMesh.TRUTH);
+    assertThat(mesh.read(mesh.seat(6), isOld ? next : old, 1, 9, false))
+        .isEqualTo(new Reading.Entries(1, List.of()));
+  }
+
+  private static void assertInLogOf(SimulatedMachine author, long seq, Outcome outcome) {
+    assertThat(outcome)
+        .isInstanceOfSatisfying(
+            Outcome.InFormerLog.class,
+            it -> {
+              assertThat(it.author().number()).isEqualTo(author.number());
+              assertThat(it.numbers()).isEqualTo(entry(seq));
+            });
+  }
+
+  private static Outcome entry(long seq) {
+    return new Outcome.Acknowledged(seq, seq);
+  }
+}
