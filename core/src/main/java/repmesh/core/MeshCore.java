@@ -199,7 +199,18 @@ public final class MeshCore {
 
     policy = new Policy(machine, peers, signatures, membership, clock, diagnostics);
 
-    pool = new Pool(machine, rules, peers, signatures, membership, clock, gossip, policy, listener);
+    pool =
+        new Pool(
+            machine,
+            rules,
+            peers,
+            signatures,
+            membership,
+            clock,
+            gossip,
+            policy,
+            replication::formerPages,
+            listener);
     certification = pool.certification();
     lateOutcomes =
         new LateOutcomes(

@@ -79,6 +79,7 @@ final class Pool implements Certification.Listener {
       MeshClock clock,
       Gossip gossip,
       Policy policy,
+      Iterable<Page> formerPages,
       MeshCore.Listener listener) {
     this.self = peers.self();
     this.clock = clock;
@@ -96,7 +97,8 @@ final class Pool implements Certification.Listener {
     var pages = new PageStore(machine.disk().vault());
     var formerLife = new FormerLife(machine.disk(), rules.lifeMillis());
     recalled =
-        new RecalledVerdicts(self, rules.lifeMillis(), formerLife, pages, clock, gossip, decisions);
+        new RecalledVerdicts(
+            self, rules.lifeMillis(), formerLife, pages, formerPages, clock, gossip, decisions);
   }
 
   Certification certification() {

@@ -2,6 +2,7 @@ package repmesh.core.replication;
 
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -72,6 +73,7 @@ public final class Replication {
   private final Recovery recovery;
   private final Acknowledgements acknowledgements;
   private final Author author;
+  private final List<FormerLog> formerLogs;
   private final FormerRequests formerRequests;
   private final Consumer<List<Entry>> restated;
 
@@ -173,7 +175,7 @@ public final class Replication {
             diagnostics);
     archivedElsewhere = new ArchivedElsewhere(machine.disk());
     Salt salt = Salt.draw(machine.random());
-    List<FormerLog> formerLogs =
+    formerLogs =
         FormerLog.loadAll(
             machine, directory, self, salt, it -> it.isGenuine(directory, signatures));
     var unanswered =
@@ -226,6 +228,11 @@ public final class Replication {
   public boolean hasLogged(@Nullable String idempotencyKey) {
     RequestKey key = idempotencyKey == null ? null : RequestKey.of(idempotencyKey);
     return key != null && (isInOwnLog(key) || formerRequests.has(key));
+  }
+
+  /** What this seat's earlier keys have signed on this machine, newest first. */
+  public Iterator<Page> formerPages() {
+    return new FormerPages(formerLogs, pages);
   }
 
   /** What a heartbeat may name: the last page that is synced in the tail. */

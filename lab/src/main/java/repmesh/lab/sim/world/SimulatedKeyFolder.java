@@ -67,6 +67,11 @@ public final class SimulatedKeyFolder {
     this.former = former;
   }
 
+  /** The node that ran on this machine under the seat's last key, or null. */
+  public @Nullable SimulatedMachine formerNode() {
+    return former == null ? null : former.machine;
+  }
+
   public void loseHistory() {
     emptyHistory.run();
   }
