@@ -302,8 +302,10 @@ Those of the third core:
 - [future-stamp-holds-sweep](bugs/future-stamp-holds-sweep.md)
 - [going-back-does-not-start](bugs/going-back-does-not-start.md)
 - [green-while-out-of-reach](bugs/green-while-out-of-reach.md)
+- [growth-both-sides-fresh](bugs/growth-both-sides-fresh.md)
 - [growth-hides-policy](bugs/growth-hides-policy.md)
 - [growth-in-a-cut-ends-read](bugs/growth-in-a-cut-ends-read.md)
+- [growth-makes-forgery-final](bugs/growth-makes-forgery-final.md)
 - [growth-two-founders-down](bugs/growth-two-founders-down.md)
 - [guessed-rate-doubles-a-stream](bugs/guessed-rate-doubles-a-stream.md)
 - [guest-log-404-after-wipe](bugs/guest-log-404-after-wipe.md)
@@ -341,6 +343,7 @@ Those of the third core:
 - [last-renewal-lost](bugs/last-renewal-lost.md)
 - [last-witness-punished](bugs/last-witness-punished.md)
 - [late-farewell-bars-log](bugs/late-farewell-bars-log.md)
+- [late-logged-verdict-not-local](bugs/late-logged-verdict-not-local.md)
 - [late-rate-hides-flood](bugs/late-rate-hides-flood.md)
 - [late-records-repeat-verdicts](bugs/late-records-repeat-verdicts.md)
 - [late-renewal-undoes-removal](bugs/late-renewal-undoes-removal.md)
@@ -352,6 +355,7 @@ Those of the third core:
 - [live-backup-loses-allow](bugs/live-backup-loses-allow.md)
 - [local-forgery](bugs/local-forgery.md)
 - [local-frees-early](bugs/local-frees-early.md)
+- [local-outlives-clears](bugs/local-outlives-clears.md)
 - [log-all-ends-early](bugs/log-all-ends-early.md)
 - [log-prefix-after-rotate](bugs/log-prefix-after-rotate.md)
 - [log-tail-is-head](bugs/log-tail-is-head.md)
@@ -374,10 +378,12 @@ Those of the third core:
 - [new-hold-hides-quorum](bugs/new-hold-hides-quorum.md)
 - [new-hold-loses-proof](bugs/new-hold-loses-proof.md)
 - [new-hold-shortens-renewals](bugs/new-hold-shortens-renewals.md)
+- [new-key-drops-local](bugs/new-key-drops-local.md)
 - [new-key-file-loses-allowlist](bugs/new-key-file-loses-allowlist.md)
 - [new-key-forgets-last-lift](bugs/new-key-forgets-last-lift.md)
 - [new-key-hides-policy](bugs/new-key-hides-policy.md)
 - [new-key-on-old-backup-votes](bugs/new-key-on-old-backup-votes.md)
+- [new-key-revives-retry](bugs/new-key-revives-retry.md)
 - [new-key-then-backup-loses-allows](bugs/new-key-then-backup-loses-allows.md)
 - [new-keys-cannot-write](bugs/new-keys-cannot-write.md)
 - [new-keys-forget-debts](bugs/new-keys-forget-debts.md)
@@ -506,6 +512,7 @@ Those of the third core:
 - [retirement-erases-debts](bugs/retirement-erases-debts.md)
 - [retirement-hides-policy](bugs/retirement-hides-policy.md)
 - [retirement-ignores-keepers](bugs/retirement-ignores-keepers.md)
+- [retirement-makes-forgery-final](bugs/retirement-makes-forgery-final.md)
 - [retries-spend-the-budget](bugs/retries-spend-the-budget.md)
 - [reweigh-unmarks-waiting-lift](bugs/reweigh-unmarks-waiting-lift.md)
 - [rig-falls-behind](bugs/rig-falls-behind.md)
@@ -541,6 +548,7 @@ Those of the third core:
 - [short-of-cpu](bugs/short-of-cpu.md)
 - [short-udp-flood](bugs/short-udp-flood.md)
 - [silence-silences-alerts](bugs/silence-silences-alerts.md)
+- [silent-seat-bars-takeover](bugs/silent-seat-bars-takeover.md)
 - [six-tabs](bugs/six-tabs.md)
 - [slow-catch-up-at-size](bugs/slow-catch-up-at-size.md)
 - [slow-clock-revives-local](bugs/slow-clock-revives-local.md)

@@ -114,6 +114,7 @@ final class HostileFrames {
               : (int) Math.min(number(), Integer.MAX_VALUE);
       case "long", "Long" -> overheard.getOrDefault(name, number());
       case "byte[]" -> name.startsWith("s") ? signature() : new byte[recipe.number(Trait.COUNT)];
+      case "short[]" -> new short[1];
       case "BitSet" ->
           BitSet.valueOf(
               random
