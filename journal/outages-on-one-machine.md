@@ -32,4 +32,18 @@ Before the public holders, a wiped node among 3,000 was fresh in [5 to 7 s on a 
 Now it makes over 2,000 while its code is cold, at 15 to 180 a second, and stores the pages of 677 logs, which it never skips.
 Meanwhile each page of its tail times out every few seconds and asks every seat again. By reading, those questions wait for their links, and are then all answered: it read up to 8,500 frames a second.
 
-No cure was tried. The first to try are to queue a question only once for a seat that has no link, and to dial only the cell and the partners until the node is fresh.
+### On idle cores
+
+    ./repmesh bench rig --nodes 3000 --warmup 10 --seconds 48 --restart-at 2 --wipe-at 26
+
+Three runs each, in turn, on 32 idle cores. The times are from the node's log, and run from when it listens until it is fresh, so they leave out the JVM's start.
+A limit of 105 s ended every run during its last checks, so **none was judged.**
+
+| build | restart, s | wipe, s |
+|---|---|---|
+| `da002c73` | 3.2; 2.9; 5.5 | 5.1; 7.5; 9.2 |
+| with a repeated question queued once for each dial, and [less progress in claims](bugs/progress-in-every-claim.md) | 3.7; 2.9; 4.2 | 5.8; 4.6; 8.4 |
+
+No node was stale again once it was fresh. So the 24 and 32 s need a shortage of CPU, or the longer run with its lost site, which these lack.
+Queueing a question once gained nothing beyond the spread. It also made a link drop a frame that equals another, which `NetworkTest` does not allow, so it was left out.
+Dialling only the cell and the partners until the node is fresh was not tried. It would put off the node's first acknowledgement.

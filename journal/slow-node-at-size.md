@@ -47,5 +47,5 @@ At 1,000 seats, held to 0.45 core for 45 s, the node had no late block, and was 
 - **On 0.3 core blocks are late.** The core's thread then gets 0.15, and the upkeep of 3,000 links takes most of that. It has about one turn a second, and by reading a certificate of 600 kB takes five turns to read.
 - **The missed block** did not recur in four runs. The judge calls a block missing if the node never shows it, and the trace lifts some 15 s after their block. One that is due just before the throttle comes 16 s late, so its lift can come with it. That fits, but the run's records are gone.
 - **The node is whole no sooner.** The refill gets only what the thread can spare.
-- **A node that starts among 3,000** [still takes 24 to 32 s](outages-on-one-machine.md#the-rig).
+- **A node that starts among 3,000** [still takes 24 to 32 s](outages-on-one-machine.md#the-rig) on crowded cores, and 3 to 9 s on idle ones.
 - **Pages that come from their authors are never skipped.** Among seven seats that is all of them, so `BusyNodesTest`'s slow node still turns stale.

@@ -117,3 +117,19 @@ What is left is filing with its first touches at twice the roofline, 2.5 s of th
 | The compiler's default limits of traps | 3.7 s against 4.3. Left out: a node's flags avoid them for the sake of overloads |
 
 Not tried: filing ranges of prefixes on several threads. It would help a node that has cores to spare, and these have none.
+
+## A second profile
+
+Six nodes replayed 20 million verdicts each, on five cores that other work shared. A sampling profiler followed one from its first answer until it was fresh, for 12 s of CPU.
+
+| part | share |
+|---|--:|
+| Filing, half of it the loads ahead | 26% |
+| The compilers, two thirds of it the quick one | 18% |
+| Announcing 2 million watches; a third of that is the set's first miss | 15% |
+| Their tallies | 8% |
+| Reading and checking the spool | 6% |
+| The collector | 3% |
+
+No method of ours takes over 4% by itself, so no small change gives a margin, and none was made. To announce the watches after turning fresh would save a sixth, but a fresh node's lists and events would then lack them.
+The case itself took 32 s on five cores just after `98c5af27`. That is at most 16 s of CPU a node, or still 20 s on eight. What is left to try is [saving the store's slabs](#the-design), and the set of watches with them.

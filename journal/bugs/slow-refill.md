@@ -21,3 +21,4 @@ To tally only after the replay would save some of that, but would put off new bl
 With priority on its eight cores of a full machine, the case took 20.2 s, and a profiled copy of it 20.9. On cores that it shared, earlier forms of the change took 19.6 to 58 s, and the old code 30 to 53. The old code was not run with priority.
 
 **Still open.** That leaves no slack, and the time grows with the evidence.
+[A second profile](../slow-refill.md#a-second-profile) found no small change that would give any.
