@@ -76,8 +76,82 @@ Seats differ on a few debts in a claim, so it is not endorsed whole and waits fo
 | Resent pages | Under 0.1 a second at the sampled nodes |
 | Volunteers wait for 3 or 4 lags, not 2 | At 24 seats, 115 and 93 claims in 20 s, for 125. Not kept: liars' turns would delay blocks more |
 | A slow mesh has fewer volunteers | 101 claims. Not kept, for the same reason |
-| Debts go into only some claims, so that the others are endorsed whole | Not built. It is the likeliest cure |
+| Debts go into only some claims, so that the others are endorsed whole | Taken for the likeliest cure, which was [mostly wrong](#what-seats-differ-on) |
 
 The run with 12 late blocks was the only one in which nodes were seen reading each other's finds, as after the outcomes of each tenth minute. That may be what tipped it, and was not traced.
 
 No quick test shows this yet. With 16 seats, 500 ms on each link and made-up debts, 40 s had 160 to 164 claims, for 128 at `32a8cf83`. That is too close for a limit, and 32 seats took over 50 s to simulate.
+
+## What seats differ on
+
+A profile of 20 real nodes is flat: the core's thread has 54% of the CPU, the API's 14%, the compilers 12% and the disks' threads 13%. All of certification is 16%, and no method of ours but the check of signatures has 2% by itself.
+
+So 20 whole cores played the benchmark's traffic in simulated time, and counted which findings seats refuse. **It is mostly [the progress](bugs/progress-in-every-claim.md), and seldom a debt.** One run each; the claims are those of 20 s.
+
+| rule | 300 ms a link: claims | bytes of a vote | median wait for a certificate, ms | 550 ms: claims | bytes | wait |
+|---|--:|--:|--:|--:|--:|--:|
+| as before | 164 | 803 | 1,214 | 60 | 606 | 2,158 |
+| debts, outcomes and rights in every fourth turn | 165 | 833 | 1,212 | | | |
+| the progress in every fourth turn | 156 | 666 | 1,077 | | | |
+| both | 150 | 609 | 1,104 | | | |
+| **chosen:** a claim of other findings adds a progress a round later | 135 | 574 | 1,064 | 63 | 529 | 1,815 |
+| that, and debts in every fourth turn | | | | 52 | 430 | 1,815 |
+
+The last would let liars keep their weight for seconds longer in a late mesh, so it was left out.
+Among 100 real nodes the chosen rule gains little. The third pair had a like host, and shows 5%; in the others the host was busier for the old code.
+
+| commit | p99 to `block`, ms | CPU, s | waited for the host, s | promises |
+|---|---|---|---|---|
+| `da002c73` | 8,351; 8,203; 3,788 | 3,850; 3,846; 3,505 | 45; 17; 2 | 6 late or missing lifts; 2; kept |
+| with that rule | 6,198; 5,505; 3,600 | 3,543; 3,600; 3,455 | 5; 7; 2 | kept |
+
+## All the fixes
+
+Both commands above, three runs each in turn, each benchmark on a 32-core EPYC VM of its own. Costs are the worst node's. Later commits have a few more fixes, and were not measured.
+
+| 100 real nodes | `32a8cf83` | `44298012` |
+|---|---|---|
+| waited for the host, s | 340; 273; 6 | 317; 94; 2 |
+| p50 to `block`, ms | 2,657; 2,964; 1,015 | 9,800; 4,250; 3,434 |
+| p99 to `block`, ms | 4,219; 4,388; 2,200 | 14,025; 6,735; 4,988 |
+| slowest timed block, ms | 5,470; 5,305; 2,447 | 17,056; 7,432; 5,827 |
+| slowest untimed block, ms | 6,894; 4,993; 3,689 | 21,648; 7,545; 5,850 |
+| p99 to acknowledged, ms | 4,418; 4,024; 1,467 | 24,086; 4,412; 3,385 |
+| CPU of the whole run, s | 3,643; 3,370; 3,106 | 4,003; 3,675; 3,527 |
+| cores | 0.27; 0.29; 0.30 | 0.31; 0.29; 0.31 |
+| MiB | 346; 351; 330 | 490; 459; 484 |
+| Mbit/s in | 5.1; 4.8; 4.5 | 8.7; 5.9; 6.2 |
+| MB/s written | 0.9; 0.7; 0.5 | 3.5; 2.5; 2.3 |
+| promises | kept | **775 late blocks and 23 late or missing lifts**; kept; kept |
+
+Only the first two kinds of breach in that run were kept. It had no missing or false block, and no wrong answer. **The bug is still open:** the old code bore a host that was as busy.
+
+| the rig, 3,000 seats | `32a8cf83` | `70b3e8d4` |
+|---|---|---|
+| p50 to `block`, ms | 967; 968; 979 | 1,491; 1,548; 1,510 |
+| p99 to `block`, ms | 1,496; 1,317; 1,547 | 1,984; 2,060; 2,101 |
+| p99 to enforced, ms | 765; 658; 670 | 1,202; 1,330; 1,205 |
+| p99 to acknowledged, ms | 902; 904; 846 | 1,628; 1,779; 1,593 |
+| cores | 1.18; 1.42; 1.29 | 1.55; 1.62; 1.55 |
+| MiB | 814; 805; 874 | 1,075; 1,050; 1,037 |
+| Mbit/s in | 48.5; 49.0; 49.4 | 71.7; 72.3; 71.0 |
+| Mbit/s out | 53.6; 49.6; 50.5 | 75.4; 72.7; 74.6 |
+| MB/s written | 0.8; 0.8; 0.8 | 11.6; 11.6; 11.4 |
+| promises | kept | kept |
+
+The writes have grown fourteenfold. A node now keeps 677 logs, the spool, and its certificates twice; their shares were not traced.
+
+## Older figures
+
+Costs are the worst node's, in its worst minute. The 100 nodes ran `bench burst`.
+
+| mesh | commit | p99, ms | cores | MiB | Mbit/s in | promises |
+|---|---|---|---|---|---|---|
+| [one node of 3,000](public-holders.md#what-it-costs), three short runs | `e4294dd2` | 2,166; 2,057; 2,556 | | | | kept |
+| [the same before pages had f + 3 copies](cost-at-3000-seats.md#runs), 12 minutes, on a crowded machine | `25ea3e2c` | 1,710 | 1.28 | 3,600 | 47 | kept |
+| [the same on a quiet machine](cost-at-3000-seats.md#other-traffic-and-the-second-core), three short runs | `584e5f1c` | 1,710; 1,580; 1,590 | 1.08 | 1,250 | 46 | kept |
+| the last release, in turn with those; its rig ran late | `33831a28` | 2,980; 1,070; 1,210 | 1.06 | 400 | 13 | kept |
+| [100 nodes on 32 cores](crowded-cores.md#a-hundred-nodes), three short runs on a busy host | `92f80510` | 6,290; 4,860; 3,630 | 0.31 | 379 | 4.9 | kept |
+| the last release, in turn with those; the host was busier still in two | `33831a28` | 60,400; 4,190; 35,400 | 0.31 | 290 | 4.0 | broken in all three |
+| [300 nodes on 75 machines](full-size.md#the-runs), four kinds of outage in 6 minutes | a draft of `0fa6dbce` | 4,718 | 1.23 | 1,052 | 33 | kept, but `stale` for 98 s after a restart of all |
+| [1,000 nodes on 252 machines](full-size.md#a-thousand-nodes), the same in 12 minutes | `0b1f4a9d` | 9,509 | 1.44 | 2,348 | 81 | **broken**: 263 late blocks, 55 late lifts, no writes after a heal (fixed, not run again), not `fresh` again after a restart of all, and more |
