@@ -215,6 +215,13 @@ public final class Certification {
     return inherited.isDueSinceTheUpgrade(prefix);
   }
 
+  /**
+   * Whether it had lifted that block before its history was emptied, and has not caught up since.
+   */
+  public boolean mayLackTheLift(Prefix prefix, long quorumMillis) {
+    return inherited.hadLifted(prefix, quorumMillis) && !freshness.isFresh();
+  }
+
   public boolean standsByOldBlocks() {
     return inherited.dueSinceMillis() != Long.MAX_VALUE;
   }

@@ -300,7 +300,7 @@ public final class FoundAttacks {
   }
 
   /** A claim stays open so long after its maker found the quorum in time. */
-  boolean isTooLateToEndorse(long quorumMillis) {
+  public boolean isTooLateToEndorse(long quorumMillis) {
     return tallies.isTooLateBy(Timing.PROMISE_MILLIS, quorumMillis);
   }
 

@@ -45,6 +45,10 @@ final class InheritedFindings {
   private final Consumer<Prefix> changed;
   private final Map<Prefix, Finding.Quorum> quorums;
   private final Set<Prefix> due;
+
+  /** The emptied history's lifts, until the node has caught up with the next. Never evidence. */
+  private final Map<Prefix, Long> formerLifts;
+
   private final Every expiries = new Every(Timing.PROMISE_MILLIS);
 
   /**
@@ -67,6 +71,7 @@ final class InheritedFindings {
     this.changed = changed;
     quorums = new SaltedMap<>(salt);
     due = new SaltedSet<>(salt);
+    formerLifts = new SaltedMap<>(salt);
   }
 
   /** Comes before any certificate. */
@@ -84,6 +89,9 @@ final class InheritedFindings {
           times.attackMillis(),
           times.clearMillis(),
           times.endMillis() - times.attackMillis());
+      if (times.clearMillis() > times.attackMillis()) {
+        formerLifts.put(prefix, times.clearMillis());
+      }
     }
     mayBeMisled |= !certified.prefixes().isEmpty();
   }
@@ -105,6 +113,10 @@ final class InheritedFindings {
   /** Whether the mesh has run for so long that only certificates count. */
   boolean isOver() {
     return certified.progressMillis() > history.oldestTurnMillis() + OFFERED_MILLIS;
+  }
+
+  boolean hadLifted(Prefix prefix, long quorumMillis) {
+    return quorumMillis < formerLifts.getOrDefault(prefix, NEVER);
   }
 
   boolean isEmpty() {
@@ -167,6 +179,10 @@ final class InheritedFindings {
 
   /** Once under W − f seats lack a watermark, whatever W − f honest disks had is certified. */
   void tick(boolean isCertified) {
+    if (isCertified && !formerLifts.isEmpty()) {
+      formerLifts.keySet().forEach(changed);
+      formerLifts.clear();
+    }
     if (isCertified || certified.progressMillis() != NEVER) {
       List.copyOf(due).forEach(this::settle);
       if (mayBeMisled) {

@@ -64,7 +64,7 @@ final class PooledBlocks {
   /** Shown for longer than anything bears out now, until the node can be sure of that. */
   private final Set<Prefix> doubted;
 
-  /** Found by weights that the node knows it may have lost, and not enforced until it has them. */
+  /** Not enforced until the node has the weights, or the lift, that it knows it may have lost. */
   private final Set<Prefix> withheld;
 
   PooledBlocks(Certification certification, MeshClock clock, Salt salt) {
@@ -121,7 +121,7 @@ final class PooledBlocks {
   void review(Prefix prefix, long nowMillis, boolean isTallied) {
     Shown before = blocks.get(prefix);
     Shown after = borneOut(prefix, before, nowMillis);
-    note(withheld, prefix, before == null && after != null && after.isLocal() && lacksWeights());
+    note(withheld, prefix, before == null && after != null && mustWait(after));
     after = withheld.contains(prefix) ? null : after;
     boolean isDoubted = false;
     if (before != null
@@ -179,14 +179,26 @@ final class PooledBlocks {
     return new Shown(prefix, ownMillis, ownEndMillis, shown.sinceMillis, basis);
   }
 
-  /** Without a clear, the node must have looked for the quorum in whole evidence. */
+  private boolean mustWait(Shown next) {
+    return (next.isLocal() && lacksWeights())
+        || certification.mayLackTheLift(next.prefix, next.quorumMillis);
+  }
+
+  /**
+   * Without a clear, the node must have looked for the quorum in whole evidence, unless no seat
+   * would endorse it any more.
+   */
   private boolean mayEnd(Shown shown, long nowMillis, boolean isTallied) {
     Freshness freshness = certification.freshness();
     boolean isCleared = isCleared(shown);
+    boolean isTooLate =
+        shown.basis == Basis.OVERDUE
+            && certification.attacks().isTooLateToEndorse(shown.quorumMillis);
     return shown.isLocal()
         || nowMillis >= shown.endMillis
         || (isCleared && isTallied && freshness.hasWhatMostHave())
-        || (freshness.isFresh() && (isCleared || (freshness.isWhole() && isTallied)));
+        || (freshness.isFresh()
+            && (isCleared || ((freshness.isWhole() || isTooLate) && isTallied)));
   }
 
   private boolean isCleared(@Nullable Shown shown) {

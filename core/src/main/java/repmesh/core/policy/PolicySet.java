@@ -79,6 +79,9 @@ final class PolicySet {
 
   private final int[] copyCounts = new int[2];
 
+  /** The copies beyond the first of each entry. */
+  private final int[] repeatCounts = new int[2];
+
   static PolicySet of(List<SignedChange> changes) {
     var set = new PolicySet();
     for (SignedChange signed : changes) {
@@ -170,7 +173,8 @@ final class PolicySet {
     if (change.isForAnEmergency() || rivalsOf(change).stream().anyMatch(it -> drops(change, it))) {
       return 2 * MOST_COPIES;
     }
-    return change.isRenewal() ? 2 * MOST_COPIES - SPARE_COPIES : MOST_COPIES;
+    int most = 2 * MOST_COPIES - SPARE_COPIES;
+    return change.isRenewal() ? most : Math.min(most, MOST_COPIES + repeatCounts[roomOf(change)]);
   }
 
   /** Whether it would add to {@link #countBeside}. */
@@ -238,6 +242,8 @@ final class PolicySet {
       onCallCounts.remove(new KeyDay(change), 0);
     } else {
       copyCounts[roomOf(change)] += step;
+      repeatCounts[roomOf(change)] +=
+          rivalsOf(change).stream().anyMatch(change::isCopyOf) ? step : 0;
       slotCounts[roomOf(change)] += needsRoom(change) ? step : 0;
     }
   }

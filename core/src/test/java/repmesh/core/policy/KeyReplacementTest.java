@@ -450,6 +450,16 @@ class KeyReplacementTest {
   }
 
   @Test
+  void renewalsTakeNoRoomFromNewEntries() {
+    importTenListsAtOneNode(PolicySet.MOST_COPIES - 10);
+    mesh.run(10);
+    operators.submit(0, Arrays.copyOf(renewals(), Policy.MAX_REQUEST));
+    operators.submit(0, operators.joint(ALLOW, NETWORK));
+    mesh.run(200);
+    assertThat(mesh.node(0).stateOf(NETWORK)).isEqualTo(State.ALLOWED);
+  }
+
+  @Test
   void aFullPolicyStillTakesTheAllowOfEverything() {
     publishInParts(
         IntStream.range(0, PolicySet.MOST_JOINT)

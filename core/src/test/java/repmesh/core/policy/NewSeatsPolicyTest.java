@@ -80,6 +80,22 @@ class NewSeatsPolicyTest {
     startBesideALargePolicy(2);
   }
 
+  @Test
+  @KnownBug("added-seats-stale-first-start")
+  void aMeshThatFirstStartsAfterItsGrowthNeedsNoNewSeatThatIsDown() {
+    mesh.running().forEach(TestNode::kill);
+    Roster next = new PolicyKeys(Operators.KEYS, 2, 0).applyTo(mesh.founders().roster());
+    for (int seat = 3; seat < 6; seat++) {
+      next = next.add(TestMesh.applicant(seat), mesh.nowMillis());
+    }
+    mesh.run(2_000);
+    for (int seat = 0; seat < 5; seat++) {
+      mesh.add(seat, TestMesh.sign(next), null).start();
+    }
+    mesh.run(60_000);
+    assertThat(mesh.running()).hasSize(5).allMatch(Attacks::isFresh);
+  }
+
   /** It gets so many answers, one in 3 s. */
   private void startBesideALargePolicy(int answers) {
     List<Prefix> blocked = IntStream.range(0, 20).mapToObj(i -> Attacks.block(mesh, i)).toList();
