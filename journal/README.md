@@ -180,6 +180,7 @@ Those of the third core:
 - [absent-renewal-undoes-drafted-removals](bugs/absent-renewal-undoes-drafted-removals.md)
 - [absent-renewal-undoes-removal](bugs/absent-renewal-undoes-removal.md)
 - [accused-inside-a-deny](bugs/accused-inside-a-deny.md)
+- [added-seats-stale-first-start](bugs/added-seats-stale-first-start.md)
 - [added-signature-dropped](bugs/added-signature-dropped.md)
 - [allow-after-deleted-file](bugs/allow-after-deleted-file.md)
 - [allow-breaks-linked-file](bugs/allow-breaks-linked-file.md)
@@ -240,6 +241,7 @@ Those of the third core:
 - [cut-export-exits-0](bugs/cut-export-exits-0.md)
 - [cut-vote](bugs/cut-vote.md)
 - [damaged-marks-silent](bugs/damaged-marks-silent.md)
+- [dead-block-awaits-evidence](bugs/dead-block-awaits-evidence.md)
 - [deny-cuts-seats](bugs/deny-cuts-seats.md)
 - [deny-ends-allow](bugs/deny-ends-allow.md)
 - [deny-private](bugs/deny-private.md)
@@ -474,6 +476,7 @@ Those of the third core:
 - [recover-alone-not-refused](bugs/recover-alone-not-refused.md)
 - [recover-does-nothing](bugs/recover-does-nothing.md)
 - [recovered-mesh-reads-503](bugs/recovered-mesh-reads-503.md)
+- [refill-brings-lifted-block](bugs/refill-brings-lifted-block.md)
 - [refill-given-up](bugs/refill-given-up.md)
 - [refused-post-blocks](bugs/refused-post-blocks.md)
 - [relayed-fresh](bugs/relayed-fresh.md)
@@ -500,6 +503,7 @@ Those of the third core:
 - [restart-forgets-farewells](bugs/restart-forgets-farewells.md)
 - [restart-forgets-old-votes](bugs/restart-forgets-old-votes.md)
 - [restart-forgets-traces](bugs/restart-forgets-traces.md)
+- [restart-gives-old-until](bugs/restart-gives-old-until.md)
 - [restart-in-burst-runs-out-of-memory](bugs/restart-in-burst-runs-out-of-memory.md)
 - [restart-sweeps-too-soon](bugs/restart-sweeps-too-soon.md)
 - [restart-takes-untold-for-told](bugs/restart-takes-untold-for-told.md)

@@ -127,3 +127,16 @@ A model that wrote none of these changes read the diffs of the tests that their 
 | `pinned-bytes.txt` | As strict | No old bytes changed. The decoded text has new fields, and two messages are added |
 
 Seed 930725 has been put back since. Nobody else has read the later changes to `MemoryFolder` and `FileSegmentLogTest`, in `dcfb2d5d`.
+
+## The last changes
+
+A model that wrote none of them read these diffs.
+
+| test | verdict | why |
+|---|---|---|
+| `Referee` | **Weaker** | After a large retirement with liars, it excuses as many unrepaired logs as [no node can end](bugs/silent-seat-bars-takeover.md). It compares a count, so a stuck honest log can hide there. The workload is wide again |
+| `QueuedRenewalsTest` | Weaker at 128,000 | It takes a mark for a right answer. The old demand has since been put back as a known bug |
+| `LocalBlockCheck` | Looser, with reason | A `local` block may outlast a new key on the same machine, within its life |
+| `HonestTrafficTest` | The same assertions, another input | A second try from the same port is now one try |
+| `ConsoleTest` | The same bound | It is measured once all blocks are certified |
+| `ForgedPacketsTest`, `ExporterQuirksTest`, `RecordedMesh`, `Colluders` | As strict | Only inputs changed |

@@ -28,4 +28,32 @@ No acknowledged entry was lost, altered or logged twice. In the records no fresh
 - The tester loosened five rules after tracing their flags. For one, `why --at` may say `unknown` for the minutes before a power cut, since that history is never synced.
 - Of 40 planted violations the checker found 37, and the rest once they were planted where its rules apply.
 - It had no sensors, real firewalls, guests, added or retired seats, archives, late outcomes, upgrades or hostile peers.
-- It has not been repeated since these bugs were fixed.
+
+## The second record
+
+Another such model repeated it at `297ac6a4`, with 100 rules. Its checker found all of 43 planted violations.
+
+    lab/cases/record/load.py OUT --nodes 9 --seconds 4620 --rate 100 --stories .8 --seed 71 --power --list --more --clocks \
+      --plan 800:newkey,1900:blackout,3100:newkey-wipe --calm 1.6
+
+| seats | load | life, hold | entries | 200s | cores busy |
+|--:|--:|---|--:|--:|--:|
+| 9 | 77 min | default | 1,687,235 | 71,225 | 54% |
+| 7 | 15 min | 40 s, 120 s | 125,161 | 14,945 | 60% |
+| 8 | 25 min | 90 s, 200 s | 293,840 | 18,846 | 70% |
+
+The long run had 93 power cuts, 56 kills and stops, 16 wipes, 12 old disks, 60 pauses, 54 cuts, full disks, wrong clocks, two new keys and 640 s with all nodes down.
+
+No acknowledged entry was lost or altered, and no log ended early. No fresh list lacked a due block, or had a lifted one with no mark. But it found five wrong answers:
+[local-outlives-clears](bugs/local-outlives-clears.md), [new-key-revives-retry](bugs/new-key-revives-retry.md), [power-cut-rewinds-list](bugs/power-cut-rewinds-list.md), [late-logged-verdict-not-local](bugs/late-logged-verdict-not-local.md) and [restart-gives-old-until](bugs/restart-gives-old-until.md).
+
+These flags were not traced to the end:
+
+- A fresh `until` went back by 7 ms for a second at a heal, and was 114 ms short at a node whose key had just been retired.
+- A fresh list had `certified: false` with no mark for one poll, nine times.
+- `/readyz` gave 200 beside `writable: false`, four times.
+- Six supports were too high after a pause of all. Those that were traced fit restated retries.
+- Twenty answers were stale on full cores, and a few posts got 503 as partial cuts began.
+
+The tester loosened nine rules, most to match the manual. One goes beyond it: a node may be stale for 1 s after its clock steps.
+It had no hostile seats, growth, archives, upgrades, sensors or enforcers but the list. **It has not been repeated since those fixes.**

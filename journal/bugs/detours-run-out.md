@@ -13,3 +13,5 @@
 **Test.** `SparseLinksTest`
 
 **Cost.** None.
+
+By reading, each target's budget is shared by all origins, so one liar's forwards could use it up. That has not been played.

@@ -6,7 +6,7 @@
 
 **Cause.** The cap on copies counted renewals like new entries, and a repeated renewal began with those that were done.
 
-**Fix.** Renewals may use the room that peers allow, less 2,000. A change that drops another is taken. The entries with the oldest copies are renewed first.
+**Fix.** Renewals may use the room that peers allow, less 2,000. A change that drops another is taken. The entries with the oldest copies are renewed first. A second tester found that new entries were still refused after such a renewal, so renewals now take no room from those either.
 
 **Test.** `KeyReplacementTest.aPolicyThatIsFullOfChangesStillTakesRenewalsAndRemovals`, which failed before.
 

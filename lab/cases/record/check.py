@@ -3,7 +3,7 @@
 
 An answer is wrong only if it is wrong at every moment between its request and its arrival, so a slow client makes none up.
 With --plant it puts violations into the record, one at a time, and demands that each is found."""
-import argparse, copy, functools, json, math, sys
+import argparse, copy, functools, gc, json, math, sys
 sys.dont_write_bytecode = True
 from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
@@ -42,7 +42,11 @@ class Check:
         self.hostile = self.run["hostile"]
         self.liar = None if self.run["no_liar"] else self.N - 1
         self.caught = record["caught"][0]["t"] if record["caught"] else INF
+        self.rotations, self.log_of = record["rotation"], {e["name"]: e["log"] for e in record["log_name"]}
+        self.author = {**{n: n for n in self.all}, **{e["new"]: e["n"] for e in self.rotations}}
         self.read_faults()
+        for e in self.rotations:
+            e["restart"] = next(x["t1"] for x in self.faults if x.get("new_key") and e["t0"] <= x["t1"])
         self.read_posts()
         self.oracle = functools.lru_cache(None)(self.oracle)
 
@@ -63,6 +67,11 @@ class Check:
 
     def read_faults(self):
         self.faults = faults = list({e["id"]: e for e in self.by["fault"]}.values())
+        for k, e in enumerate(list(faults)):
+            if e.get("new_key"):  # from the publishing to its last answer the node still runs
+                stop = max([e["t0"], *(x["t1"] for x in self.by["status"] if x["n"] in e["nodes"] and x["code"] == 200 and x["t1"] < e["t1"])])
+                faults[k] = {**e, "t0": stop}
+                faults.append({**e, "t1": stop, "kind": "new-key", "soft": True, "new_key": False})
         settling = lambda e: 20 if "pairs" in e or "soft" in e or e["kind"] == "pause" else 40
 
         @functools.lru_cache(None)
@@ -92,32 +101,51 @@ class Check:
 
     def read_posts(self):
         self.requests, self.tries, self.logs = {e["r"]: e for e in self.by["request"]}, defaultdict(list), defaultdict(list)
+        self.stamps, self.restated = defaultdict(list), set()
         for e in self.by["try"]:
             self.tries[e["r"]].append(e)
         for e in self.by["log"]:
             self.logs[e["log"]] += e["rows"]
         marks, self.place = {entries_of({**q, "fill": 0, "said": []})[0][0]: q for q in self.requests.values()}, {}
-        for log, rows in self.logs.items():
+        self.places = defaultdict(dict)
+        for log, rows in sorted(self.logs.items()):
             self.hold_that("4 a log is numbered from 1 with no gap", [row[0] for row in rows] == list(range(1, len(rows) + 1)), {"n": log})
             k = 0
             while k < len(rows):
                 q = marks.get(rows[k][2])
                 sent = entries_of(q) if q else [None]
-                self.hold_that("3,18 a log holds only whole requests, as posted", q and q["n"] == log and [row[2:] for row in rows[k:k + len(sent)]] == sent, {"n": log}, rows[k])
+                sent = sent if self.by["end"] else sent[:len(rows) - k]  # the copy of a growing log may stop within a request
+                self.hold_that("3,18 a log holds only whole requests, as posted", q and q["n"] == self.author[log] and [row[2:] for row in rows[k:k + len(sent)]] == sent, {"n": log}, rows[k])
                 if q:
-                    self.hold_that("19 a request is logged once", q["r"] not in self.place, q, q["r"], rows[k])
+                    self.hold_that("19 a request is logged once", log not in self.places[q["r"]], q, q["r"], rows[k])
+                    self.places[q["r"]].setdefault(log, (rows[k][0], rows[k][0] + len(sent) - 1, when(rows[k][1])))
+                    self.stamps[q["r"]].append((log, rows[k][0], when(rows[k][1])))
                     self.place.setdefault(q["r"], (rows[k][0], rows[k][0] + len(sent) - 1, when(rows[k][1])))
                 k += len(sent)
-        self.votes, self.sensed, self.acked = defaultdict(list), defaultdict(list), [[(0, 0)] for _ in self.all]
+        self.votes, self.sensed, self.acked = defaultdict(list), defaultdict(list), [[(0, 0)] for _ in self.author]
         for r, q in self.requests.items():
-            acked = min((e["t1"] for e in self.tries[r] if e["code"] == 200), default=INF)
+            times = []
+            for log, first, stamp in self.stamps[r] if q["said"] else ():
+                acked = min((e["t1"] for e in self.tries[r] if e["code"] == 200 and (self.log_of[e["got"]["log"]], e["got"]["first_seq"]) == (log, first)), default=INF)
+                times.append((stamp, acked))
+                # A retry of what was never acknowledged, with under 10 s of life left, restates its verdicts at some moment of that try.
+                late = [e for e in self.tries[r] if e["t1"] + 60 * (not e["code"]) > stamp + self.life - 10 - SLACK and stamp < e["t0"] < acked]
+                times += [(t, INF) for e in late for t in (e["t0"], e["t1"] + SLACK)]
+                times += {(x["t1"] + 5, INF) for e in late if not e["code"] for x in self.own[q["n"]] if x["kind"] == "pause" and x["t0"] < e["t1"] < x["t1"]}  # read from the socket after a pause
+                self.restated.update(p for p, *_ in q["said"] if late)
+                if late and stamp + self.life < acked < INF and all(e["code"] for e in self.tries[r] if e["t0"] < acked):
+                    times.append((max(stamp + self.life - 10, late[0]["t0"]) - SLACK, acked))
             for prefix, stance, _, hundredths in q["said"]:
-                if r in self.place:
-                    self.votes[prefix].append((self.place[r][2], acked, q["n"], "attack" if stance == "attack" else "clear", hundredths))
+                for stamp, acked in times:
+                    self.votes[prefix].append((stamp, acked, q["n"], "attack" if stance == "attack" else "clear", hundredths))
                 if stance == "attack" and self.tries[r]:
                     self.sensed[q["n"], prefix].append((hundredths, r))
         for e in sorted((e for e in self.by["try"] if e["code"] == 200), key=lambda e: e["t1"]):
-            self.acked[e["n"]].append((e["t1"], max(self.acked[e["n"]][-1][1], e["got"]["last_seq"])))
+            log = self.log_of[e["got"]["log"]]
+            self.acked[log].append((e["t1"], max(self.acked[log][-1][1], e["got"]["last_seq"])))
+
+    def log_at(self, n, t):
+        return max([n, *(e["new"] for e in self.rotations if e["n"] == n and e["t0"] < t)])
 
     def acked_by(self, log, t):
         return self.acked[log][bisect_left(self.acked[log], (t, 0)) - 1][1]
@@ -128,7 +156,18 @@ class Check:
             best[n] = max(best[n], hundredths * (0 if n >= self.N else 1 if n != self.liar else 0 if not most else .1 if stamp > self.caught + 2 else 1))
         return sum(best.values()) + 100 * (most and self.hostile)
 
+    def dead(self, v, t):
+        """Whether a vote's key was replaced by a roster that was published by t."""
+        return any(v[2] == e["n"] and v[0] < e["restart"] and e["t1"] <= t for e in self.rotations)
+
     def quorum(self, votes, bar, most):
+        """A replaced key's votes count only in quorums that were complete before."""
+        if not any(self.dead(v, INF) for v in votes):
+            return self.plain_quorum(votes, bar, most)
+        edges = [(e["t1"], e["t1"] + DUE if most else e["t0"] - 1) for e in self.rotations] + [(INF, INF)]
+        return max(self.plain_quorum([v for v in votes if not self.dead(v, t - .001) and v[not most] <= edge], bar, most) for t, edge in edges)
+
+    def plain_quorum(self, votes, bar, most):
         """The latest time from which one life of verdicts reaches the bar. What is owed must have been acknowledged while alive."""
         for start in sorted({v[0] for v in votes}, reverse=True):
             if self.total([v for v in votes if start <= v[0] < start + self.life and (most or v[1] < start + self.life)], most) >= bar:
@@ -178,7 +217,7 @@ class Check:
         for e in self.by["try"]:
             q, n, code, got = self.requests[e["r"]], e["n"], e["code"], e["got"]
             if code == 200:
-                good = self.place.get(e["r"], ())[:2] == (got["first_seq"], got["last_seq"]) and "log" in got
+                good = self.places[e["r"]].get(self.log_of.get(got.get("log")), ())[:2] == (got["first_seq"], got["last_seq"]) and "log" in got
                 self.hold_that("2,21,22,158 a 200 reads back at its numbers", good, e, e["r"], got, self.place.get(e["r"]))
                 if e is not self.tries[e["r"]][0] and self.befell(n, self.place.get(e["r"], [INF])[-1], e["t0"]):
                     self.hold_that("19 a retry after a restart or wipe has the same numbers", good, e, e["r"], got)
@@ -211,9 +250,9 @@ class Check:
                     owed = min(e["limit"], self.acked_by(e["log"], e["repaired"] - 30) + 1 - e["start"])
                     self.hold_that("24,131,132 a repaired node holds its logs", len(rows) >= owed, e, e["log"], e["start"], len(rows), owed)
         places = defaultdict(list)
-        for r, (first, _, _) in self.place.items():
+        for r, log, first in ((r, log, first) for r, some in self.stamps.items() for log, first, _ in some):
             for k, said in enumerate(self.requests[r]["said"]):
-                places[self.requests[r]["n"], said[0]].append(first + 1 + k)
+                places[log, said[0]].append(first + 1 + k)
         for e in self.by["search"]:
             if e["code"] == 200 and e["got"]["complete"] and not e["got"]["resume"]:
                 rows, log = e["got"]["rows"], self.logs[e["log"]]
@@ -243,7 +282,134 @@ class Check:
         edges = [0, *turns, count]
         return [(a, b, k % 2 == 1) for k, (a, b) in enumerate(zip(edges, edges[1:])) if a < b]
 
+    def read_rows(self):
+        self.rows, self.polls = defaultdict(list), defaultdict(list)
+        for e in self.by["pooled"]:
+            for prefix, row in [*e["put"].items(), *((p, None) for p in e["gone"])]:
+                self.rows[e["n"], prefix].append((len(self.polls[e["n"]]), e["t0"], row and [*row, None, None]))
+            self.polls[e["n"]].append(e)
+
+    def row(self, n, prefix, e):
+        rows = self.rows[n, prefix]
+        return rows[bisect_right(rows, e["t0"], key=lambda row: row[1]) - 1][2]
+
+    def rule_until(self):
+        """Every row of every fresh list: against the votes, and against what fresh nodes have said before, which needs no oracle."""
+        self.read_rows()
+        lasts, said = self.life + self.hold, defaultdict(list)
+        fresh = {n: [k for k, e in enumerate(polls) if not e["stale"]] for n, polls in self.polls.items()}
+        for prefix in {p for _, p in self.rows}:
+            truth, votes = self.truth(prefix), self.votes.get(prefix, ())
+            cleared = functools.lru_cache(None)(lambda t: self.quorum([v for v in votes if v[3] == "clear" and v[0] <= t], 20 * self.N, True))
+            said = []  # until or 0, the first and last fresh answer with it
+            for n, polls in self.polls.items():
+                rows, before = [(0, 0, None), *self.rows.get((n, prefix), ())], None
+                for (a, _, row), (b, _, _) in zip(rows, [*rows[1:], (len(polls), 0, 0)]):
+                    until = when(row[0]) if row else 0
+                    if row and prefix not in self.restated:
+                        self.hold_that("34 until is exactly a life and a hold after an accusation", any(-.003 < until - v[0] - lasts < self.fuzz(polls[a]["t1"]) for v in votes if v[3] == "attack"), polls[a], prefix, row)
+                    if row and row[3]:
+                        self.hold_that("159,218 since is not in the future, nor before the first accusation", min((v[0] for v in votes), default=0) - SLACK <= when(row[3]) <= polls[a]["t1"] + SLACK or polls[a]["stale"], polls[a], prefix, row)
+                    if row and not row[1]:
+                        self.hold_that("83 a listed block without a certificate is marked stale", polls[a]["stale"] or row[2], polls[a], prefix, row)
+                    if before and before[1] and not row and when(before[0]) > polls[a]["t1"] + SLACK and not self.befell(n, polls[a - 1]["t0"], polls[a]["t1"], "wipe", "old"):
+                        self.hold_that("37,86 a node keeps its certified blocks, stale or restarted", cleared(math.ceil(polls[a]["t1"] + SLACK)) > when(before[0]) - lasts, polls[a], prefix, before, "stale" * polls[a]["stale"])
+                    before, lo, hi = row, bisect_left(fresh[n], a), bisect_left(fresh[n], b)
+                    if lo == hi:
+                        continue
+                    first, last = polls[fresh[n][lo]], polls[fresh[n][hi - 1]]
+                    if row and row[2]:
+                        self.hold_that("33,38 a row is stale only while clears wait", cleared(math.ceil(first["t1"] + SLACK)) or self.doubts(n, first["t1"]), first, prefix, row)
+                        self.hold_that("33 no row stays stale with all in reach", not within(self.calm, last["t0"] - DUE, last["t1"]) or last["t0"] - first["t1"] < DUE, last, prefix, row, "since", round(first["t0"] - self.zero, 1))
+                        continue
+                    said.append((until, first, last))
+                    if row:
+                        self.hold_that("34,36 a fresh until has every renewal of 10 s ago", until >= truth["owed"](int(last["t0"])) + lasts - .003, last, prefix, row, "short by", round(truth["owed"](int(last["t0"])) + lasts - until, 3), "shown since", round(first["t0"] - self.zero, 1))
+            shown = {}
+            for until, first, _ in said:
+                if until:
+                    shown[until] = min(shown.get(until, INF), first["t1"])
+            for until, t in shown.items():
+                lifted = INF
+                for other, first, last in said:
+                    # What a node heard in the first seconds of a cut binds only that node.
+                    if other and last["t0"] > t + DUE and (other >= until or any(u == until and a["t1"] + DUE < last["t0"] and (a["n"] == last["n"] or b["t0"] > a["t1"] + DUE and not within(self.narrow[a["n"]], a["t1"] + 2, a["t1"] + 2)) for u, a, b in said)):
+                        self.hold_that("34,35,36 an until that a fresh node gave never goes back", other >= until - self.fuzz(t), last, prefix, "short by", round(until - other, 3), "given at", round(t - self.zero, 1))
+                    elif not other and last["t0"] > t + DUE and max(first["t1"], t + DUE) < until - SLACK:
+                        e = first if first["t0"] > t + DUE else last
+                        self.hold_that("32,35,37 a block that a fresh node gave ends only by clears or at its until", cleared(math.ceil(e["t1"] + SLACK)) > until - lasts, e, prefix, "given at", round(t - self.zero, 1), "until", round(until - self.zero, 1))
+                        lifted = min(lifted, first["t1"] if first["t0"] > t + DUE else INF)
+                for other, first, last in said:
+                    if other == until and lifted < INF:
+                        self.hold_that("33,35 a lift that a fresh node showed is for good", last["t0"] < lifted + DUE, last, prefix, "lifted at", round(lifted - self.zero, 1))
+        for e in self.by["why"]:
+            if e["code"] == 200 and not e["at"] and e["got"]["state"] == "block" and not e["got"]["stale"]:
+                truth, until = self.truth(e["p"]), when(e["got"]["until"]) - lasts
+                self.hold_that("34,58 why gives the right until", truth["owed"](int(e["t0"])) - .003 <= until <= truth["possible"](math.ceil(e["t1"] + SLACK)) + self.fuzz(e["t1"]), e, e["p"], e["got"]["until"])
+
+    def rule_waits(self):
+        """Any newer quorum of clears, however small, has lifted its block or marked it."""
+        self.read_rows()
+        @functools.lru_cache(None)
+        def is_cleared(votes, t0, t1):
+            q = self.quorum([v for v in votes if v[3] == "clear" and v[1] <= t0 - DUE and not self.dead(v, t1)], 21 * self.N, False)
+            return q if q and self.total([v for v in votes if v[3] == "attack" and q <= v[0] <= t1 + SLACK], True) < 20 * self.N else 0
+        fresh = {n: [k for k, e in enumerate(polls) if not e["stale"]] for n, polls in self.polls.items()}
+        for (n, prefix), rows in self.rows.items():
+            for (a, _, row), (b, _, _) in zip(rows, [*rows[1:], (len(self.polls[n]), 0, 0)]):
+                if row and not row[2] and (hi := bisect_left(fresh[n], b)) > (lo := bisect_left(fresh[n], a)):
+                    for e in (self.polls[n][fresh[n][k]] for k in {lo, hi - 1}):
+                        self.hold_that("33,36 a block with a newer quorum of clears is lifted or marked", not is_cleared(tuple(self.votes.get(prefix, ())), int(e["t0"]), math.ceil(e["t1"])), e, prefix, row)
+        for e in self.by["prefix"]:
+            if e["code"] != 200 or e["got"]["stale"] or e["p"].startswith("99."):
+                continue
+            votes, got = tuple(self.votes.get(e["p"], ())), e["got"]
+            q, own = is_cleared(votes, int(e["t0"]), math.ceil(e["t1"])), [v for v in votes if v[2:4] == (e["n"], "attack")]
+            if q:
+                self.hold_that("33,36 a block with a newer quorum of clears is lifted or marked", got["state"] != "block", e, got)
+                if own and not any(x["t0"] < e["t1"] and x["t1"] + 60 * (not x["code"]) > q - SLACK for x in self.by["suspicion"] if x["p"] == e["p"] and x["n"] == e["n"]) and all(x["t1"] + 60 * (not x["code"]) < q - SLACK for _, r in self.sensed[e["n"], e["p"]] for x in self.tries[r] if x["t0"] < e["t1"]):
+                    self.hold_that("40 a local or limit with a newer quorum of clears is ended or marked", got["state"] not in ("local", "limit"), e, got)
+            for v in own:
+                if v[4] >= 95 and v[1] < e["t0"] and e["t1"] < v[0] + self.life - DUE and not self.dead(v, e["t1"]) and not any(c[3] == "clear" and c[0] < e["t1"] + SLACK for c in votes):
+                    self.hold_that("40 an acknowledged 0.95 is local for its life, partial or not", got["state"] in ("local", "block"), e, got, "age", round(e["t0"] - v[0]))
+
+    def rule_more(self):
+        ends = defaultdict(lambda: [(0, 0)])
+        reads = sorted((e for e in self.by["read"] if e["code"] == 200 and not e["local"]), key=lambda e: e["t1"])
+        for e in reads:
+            if e["got"]:
+                ends[e["log"]].append((e["t1"], max(ends[e["log"]][-1][1], e["got"][-1][0])))
+            if len(e["got"]) < e["limit"]:
+                seen = ends[e["log"]][bisect_left(ends[e["log"]], (e["t0"], 0)) - 1][1]
+                self.hold_that("4,25 a log never ends before an entry that was read", e["start"] + len(e["got"]) > seen, e, e["log"], e["start"], len(e["got"]), seen)
+        for e in self.by["tail"]:
+            self.hold_that("2,3 every entry, read when new, is the same at the end", e["rows"] == self.logs[e["log"]][e["start"] - 1:e["start"] - 1 + len(e["rows"])], e, e["log"], e["start"])
+            if e["whole"]:
+                self.hold_that("25,75 a short read is the log's end", e["start"] + len(e["rows"]) > self.acked_by(e["log"], e["t0"]), e, e["log"], e["start"], len(e["rows"]))
+        for log, rows in self.logs.items():
+            self.hold_that("4,88 a log's times never go back", all(a[1] <= b[1] for a, b in zip(rows, rows[1:])), {"n": log})
+        for x in self.rotations:
+            for e in self.by["try"]:
+                if e["code"] == 200 and e["n"] == x["n"] and self.requests[e["r"]]["t"] > x["t1"] + 2:
+                    self.hold_that("48,104,105 a replaced key acknowledges nothing new", self.log_of[e["got"]["log"]] != x["old"], e, e["got"])
+        for e in self.by["reporters"]:
+            if e["code"] == 200:
+                self.hold_that("3 no log is said to be longer than it is", all(r[3] <= max(len(self.logs[log]) for log, n in self.author.items() if r[0] == f"sensor-{n}") for r in e["got"]), e, e["got"])
+        clocks = {n: [dict(t=0, shift=0), *(c for c in self.by["clock"] if c["n"] == n)] for n in self.all}
+        since = {}
+        for e in self.by["status"]:
+            if e["code"] == 200:
+                n, got = e["n"], e["got"]
+                clock = clocks[n][bisect_left(clocks[n], e["t1"], key=lambda c: c["t"]) - 1]
+                if got["state"] == "fresh" and clock["t"] < e["t0"] - 3:
+                    self.hold_that("88 a wrong clock is measured and warned of", abs(abs(got["clock_error_ms"]) / 1000 - abs(clock["shift"])) < SLACK and (abs(clock["shift"]) < 20 or any("clock" in w for w in got["warnings"])), e, clock, got["clock_error_ms"], got["warnings"])
+                if got["state"] != "syncing" or n not in since or self.befell(n, since[n], e["t1"]) or self.befell(n, since[n], e["t1"], "pause"):
+                    since[n] = e["t1"]
+                if got["state"] == "syncing":
+                    self.hold_that("86 syncing lasts 10 s at most", e["t0"] - since[n] < 11, e, got)
+
     def rule_blocks(self):
+        self.read_rows()
         seen = defaultdict(list)
         for n in self.all:
             polls, turns = self.presence("pooled", n)
@@ -262,13 +428,14 @@ class Check:
                         lo, hi = bisect_left(starts, t0), bisect_right(ends, t1)
                         if bisect_left(among, hi) > bisect_left(among, lo):
                             bad = [k for a, b, held in stretches if held == wrong for k in among[bisect_left(among, max(a, lo)):bisect_left(among, min(b, hi))]]
+                            bad = [k for k in bad if not (kind == "lifted" and self.row(n, prefix, polls[k])[2])]  # the row itself says stale
                             self.hold_that(rule, not bad, polls[bad[0]] if bad else {}, prefix, len(bad), "answers until", bad and round(ends[bad[-1]] - self.zero, 2), "; owed from", round(t0 - self.zero, 2))
                 if prefix in self.asked_about:
                     seen[prefix] += [(ends[max(a, c)], starts[min(b, d) - 1], held, n) for a, b, held in stretches for c, d in runs if min(b, d) > max(a, c) + 5]
             for e in polls:
-                for prefix, (until, certified) in e["put"].items():
+                for prefix, (until, certified, *_) in e["put"].items():
                     truth, lasts = self.truth(prefix), self.life + self.hold
-                    self.hold_that("34 until is a life and a hold after a quorum", when(until) <= truth["possible"](math.ceil(e["t1"] + SLACK)) + lasts + .002, e, prefix, until)
+                    self.hold_that("34 until is a life and a hold after a quorum", when(until) <= truth["possible"](math.ceil(e["t1"] + SLACK)) + lasts + self.fuzz(e["t1"]), e, prefix, until)
             held = {}
             for k, e in enumerate(polls):
                 held.update(e["put"])
@@ -287,6 +454,28 @@ class Check:
     def asked_about(self):
         return {e["p"] for e in self.by["prefix"]}
 
+    def may_wait(self, e):
+        """Item 33: a lift that waits for seats makes its own prefix stale."""
+        clears = [v for v in self.votes.get(e["p"], ()) if v[3] == "clear" and v[0] <= e["t1"]]
+        return self.quorum(clears, 20 * self.N, True) > self.truth(e["p"])["owed"](int(e["t0"])) and not within(self.calm, e["t0"], e["t1"])
+
+    def doubts(self, n, t):
+        """docs/limits.md: a clock that steps ahead while no majority is in reach looks like a suspension. n is None for any node."""
+        return any(since < t and n in (m, None) for m, since in self.steps)
+
+    @functools.cached_property
+    def steps(self):
+        shifts, steps = defaultdict(int), []
+        for c in self.by["clock"]:
+            if c["shift"] > shifts[c["n"]] and not within(self.connected[c["n"]], c["t"], c["t"] + 5) and not self.befell(c["n"], c["t"], c["t"]):
+                steps.append((c["n"], c["t"]))
+            shifts[c["n"]] = c["shift"]
+        return steps
+
+    def fuzz(self, t):
+        """A node in such doubt adds its readings' delay to every until."""
+        return .25 if self.doubts(None, t) else .003
+
     def rule_marks(self):
         marked = [(e, e["stale"]) for kind in ("pooled", "blocks", "policy") for e in self.by[kind]]
         marked += [(e, e["got"]["stale"]) for kind in ("prefix", "fleet", "why") for e in self.by[kind] if e["code"] == 200 and not e.get("at")]
@@ -297,8 +486,12 @@ class Check:
                 self.hold_that("8 stale after 30 s in a cut", stale, e, e["k"])
             if within(self.narrow[e["n"]], e["t0"] - 12, e["t1"]):
                 self.hold_that("36,89 stale after 13 s without a wide majority", stale, e, e["k"])
+            if stale and (e["k"] == "events" and (self.doubts(e["n"], e["t1"]) or self.may_wait({**e, "p": e["rows"][0][1]})) or any(c["n"] == e["n"] and e["t0"] - 1 < c["t"] < e["t1"] + .1 for c in self.by["clock"])):
+                continue  # for a moment after a step of its clock a node asks for the time again
+            if e["k"] in ("prefix", "why") and stale and (e["got"]["state"] in ("block", "local") and self.may_wait(e) or self.doubts(e["n"], e["t1"])):
+                continue
             if within(self.wide[e["n"]], e["t0"], e["t1"]):
-                self.hold_that("38 a node with a wide majority is fresh", not stale, e, e["k"])
+                self.hold_that("38 a node with a wide majority is fresh", not stale, e, e["k"], e.get("p", ""))
         for e in self.by["refusal"]:
             self.hold_that("39,86 decisions get 503 only just after a start", e["code"] == 503 and (self.befell(e["n"], e["t0"] - 30, e["t1"]) or self.befell(e["n"], e["t0"] - 10, e["t1"], "pause")), e, e["got"])
 
@@ -306,8 +499,8 @@ class Check:
 
     def bounds(self, prefix, stance, e):
         votes = [v for v in self.votes.get(prefix, ()) if v[3] == stance]
-        sure = [v for v in votes if v[1] <= e["t0"] - DUE and v[0] + self.life - SLACK > e["t1"] and v[2] != self.liar and v[4]]
-        maybe = [v for v in votes if v[0] - SLACK <= e["t1"] and v[0] + self.life + SLACK + .3 > e["t0"]]
+        sure = [v for v in votes if v[1] <= e["t0"] - DUE and v[0] + self.life - SLACK > e["t1"] and v[2] != self.liar and v[4] and not self.dead(v, e["t1"] + 5)]
+        maybe = [v for v in votes if v[0] - SLACK <= e["t1"] and v[0] + self.life + SLACK + .3 > e["t0"] and not self.dead(v, e["t0"] - DUE)]
         sites = lambda some: len({self.run["seats"][v[2]][1] for v in some if v[2] < self.N})
         return self.total(sure, False) / 100 / self.N, self.total(maybe, True) / 100 / self.N, sites(sure), sites(maybe) + self.hostile
 
@@ -341,9 +534,10 @@ class Check:
             may_own = sure_own = 0
             for hundredths, r in self.sensed.get((n, prefix), ()):
                 first, last = min(x["t0"] for x in self.tries[r]), self.place[r][2] if r in self.place else max(x["t1"] + 60 * (x["code"] == 0) for x in self.tries[r])
+                last = max([last, *(v[0] for v in self.votes.get(prefix, ()) if v[2:] == (n, "attack", hundredths) and v[0] <= t1 + SLACK)])  # restated, or logged again
                 if first <= t1 and (last + self.life + 1 > t0 or self.befell(n, t0 - .5, t1, "pause") and (got["stale"] or last + self.life + DUE > t0)):
                     may_own = max(may_own, hundredths)
-                if first + self.life - 1 > t1 and cleared < first - SLACK and any(
+                if first + self.life - 1 > t1 and not self.dead((first, 0, n), t1) and cleared < first - SLACK and any(
                         x["t1"] < t0 and (x["code"] in (200, 503) and not self.befell(n, first, t1) or x["code"] == 200 and not got["partial"] and x["t1"] < t0 - DUE) for x in self.tries[r]):
                     sure_own = max(sure_own, hundredths)
             if sure_own >= 95 or sure_own >= 80 and sure_watch:
@@ -370,7 +564,7 @@ class Check:
                 continue
             got, truth, t = e["got"], self.truth(e["p"]), e["at"]
             real = {(names[n], stance, h, round(stamp, 3)) for stamp, _, n, stance, h in self.votes.get(e["p"], ())}
-            self.hold_that("58 why names only verdicts that were posted", all((v[0], v[1], v[2], round(when(v[3]), 3)) in real for v in got["verdicts"] if not (self.hostile and v[0] == names[self.liar])), e, e["p"], got["verdicts"])
+            self.hold_that("58 why names only verdicts that were posted", all((v[0], v[1], v[2], round(when(v[3]), 3)) in real or e["p"] in self.restated and any(x[:3] == tuple(v[:3]) and abs(x[3] - when(v[3])) < 5 for x in real) for v in got["verdicts"] if not (self.hostile and v[0] == names[self.liar])), e, e["p"], got["verdicts"])
             if got["state"] == "block" and got["search"]["done"] and not got["search"]["unreachable"] and within(self.wide[e["n"]], e["t0"], e["t1"]):
                 self.hold_that("58,148,152 why shows the quorum of a block", sum(v[2] for v in got["verdicts"] if v[1] == "attack") >= 20 * self.N, e, e["p"], t and t - self.zero, got["summary"], got["verdicts"])
             if t and got["state"] != "unknown":
@@ -422,6 +616,8 @@ class Check:
                     fresh[-1:] = [[fresh[-1][0], b["t0"]]] if fresh and fresh[-1][1] == a["t0"] else [*fresh[-1:], [a["t1"], b["t0"]]]
             held, told = {}, set()
             for k, e in enumerate(e for e in self.by["taxii"] if e["n"] == n):
+                if any(x["wipe"] and x["n"] == n and any(t < x["restart"] < e["t1"] for _, _, t in held.values()) for x in self.rotations):
+                    held.clear()  # docs/api.md: ids do not outlast a lost last-seal
                 held.update({name: (prefix, 0 if revoked else when(until), e["t0"]) for name, prefix, until, revoked in e["rows"]})
                 if k % 4 == 0 and e["code"] == 200 and within(fresh, e["t0"] - 3, e["t1"]):
                     live = {prefix: t for prefix, until, t in held.values() if until > e["t1"]}
@@ -469,7 +665,7 @@ class Check:
             changes[e["p"]].append(e)
             if within(self.narrow[e["n"]], e["t0"], e["t1"]):
                 self.hold_that("113 no change succeeds without a wide majority", not e["done"], e, e)
-            if within(self.calm, e["t0"], e["t1"]):
+            if within(self.calm, e["t0"], e["t1"]) and (e["verb"] != "remove" or [c["verb"] for c in changes[e["p"]][:-1] if c["done"] or c["verb"] == "remove"][-1:] in (["allow"], ["deny"])):
                 self.hold_that("60,66 a change succeeds when all are in reach", e["done"], e, e)
         for e in self.by["allowlist"]:
             allows[e["p"]].append(e)
@@ -523,7 +719,7 @@ class Check:
                 rows = [r for r in e["got"] if r[0] in {f"sensor-{n}" for n in self.all}]
                 self.hold_that("23,46,95 honest seats keep their weight", all((.99 <= r[1] <= 1 or int(r[0][7:]) >= self.N) and not r[2] for r in rows if r[0] != f"sensor-{self.liar}"), e, rows)
                 if within(self.wide[e["n"]], e["t0"], e["t1"]):
-                    self.hold_that("80 a connected node has heard each log to its end", all(r[3] >= self.acked_by(int(r[0][7:]), e["t0"] - 2) for r in rows), e, rows)
+                    self.hold_that("80 a connected node has heard each log to its end", all(r[3] >= self.acked_by(self.log_at(int(r[0][7:]), e["t1"]), e["t0"] - 2) for r in rows), e, rows)
                 if e["state"] == "fresh" and e["state_t0"] > self.caught + 3 and not self.befell(e["n"], e["state_t0"], e["t1"]):
                     self.hold_that("13,47,93 a caught liar stays under 0.1", all(r[1] <= .1 for r in rows if r[0] == f"sensor-{self.liar}"), e, rows[-1])
         for e in self.by["fleet"]:
@@ -558,7 +754,23 @@ class Check:
         return self
 
 
-def plant(record, base):
+def read_record(folder):
+    """A record that still grows is judged up to the last moment at which all logs were read to their ends."""
+    gc.disable()
+    record = defaultdict(list)
+    for text in open(Path(folder) / "record.jsonl"):
+        if text.endswith("\n"):
+            record[(line := json.loads(text))["k"]].append(line)
+    if not record["end"]:
+        old = {e["old"] for e in record["rotation"]}
+        edge = min({e["log"]: e["t0"] for e in record["tail"] if e["whole"] and e["log"] not in old}.values()) - 1
+        for kind in record.keys() - {"fault", "request", "tail", "run", "log_name", "rotation", "change", "allowlist", "broken", "suspicion"}:
+            record[kind] = [e if e.get("t1", e.get("t", 0)) < edge else {**e, "code": 0, "got": {}, "patience": 0} for e in record[kind] if e.get("t1", e.get("t", 0)) < edge - 3 * (kind == "blocks") or kind == "try"]
+        record["log"] = record["tail"]
+    return record
+
+
+def plant(record, base, part):
     """Each plant changes one line of the record, or adds one."""
     ok = lambda e: e.get("code") == 200
     at = lambda e, kind: within(base.truth(e["p"])[kind], e["t0"], e["t1"]) and not e["p"].startswith("99.")
@@ -572,7 +784,7 @@ def plant(record, base):
         ("a request is logged twice", "log", lambda e: 0 < len(e["rows"]) < 20000 and e["rows"][0][0] == 1, lambda e: e["rows"].append(e["rows"][0]), "posts", "19 a request"),
         ("a 200 has other numbers", "try", ok, got(first_seq=10 ** 9), "posts", "2,21,22"),
         ("a refused request appears", "try", seen, lambda e: e.update(code=429), "posts", "20 "),
-        ("a minority acknowledges", "try", lambda e: within(base.minority[e["n"]], e["t0"], e["t1"]), lambda e: e.update(code=200, got=dict(first_seq=1, last_seq=1)), "posts", "73 "),
+        ("a minority acknowledges", "try", lambda e: within(base.minority[e["n"]], e["t0"], e["t1"]), lambda e: e.update(code=200, got=dict(first_seq=1, last_seq=1, log=next(iter(base.log_of)))), "posts", "73 "),
         ("a 503 with no fault", "try", lambda e: seen(e) and within(base.calm, e["t0"], e["t1"]) and not base.requests[e["r"]]["confirms"], lambda e: e.update(code=503), "posts", "27 "),
         ("a pipeline is out of order", "pipeline", lambda e: all(r in base.place for r in e["rs"]), lambda e: e["rs"].reverse(), "posts", "28 "),
         ("two copies", "copies", bool, lambda e: e.update(held=[1, 1] + [0] * (base.N - 2)), "posts", "1 three"),
@@ -598,10 +810,21 @@ def plant(record, base):
         ("a node is called forked", "status", ok, got(forked=["x"]), "status", "23 no"),
         ("ready in a cut", "status", lambda e: ok(e) and within(base.narrow[e["n"]], e["t0"] - 20, e["t1"]), lambda e: e.update(ready=200), "status", "59,176 not"),
         ("the liar has its weight back", "reporters", lambda e: ok(e) and e["state"] == "fresh" and e["t0"] > base.caught + 9, lambda e: [r.__setitem__(1, 1) for r in e["got"]], "status", "13,47"),
+        ("an until misses a renewal", "pooled", lambda e: not e["stale"] and some(e, "block"), lambda e: e["put"].update({some(e, "block"): [rig.iso(e["t0"] + 5), True]}), "until", "34,36 a fresh until"),
+        ("an until goes back", "pooled", lambda e: not e["stale"] and some(e, "block"), lambda e: e["put"].update({some(e, "block"): [rig.iso(e["t0"] + 5), True]}), "until", "34,35,36"),
+        ("an until is 1 s off", "pooled", lambda e: e["put"], lambda e: [row.__setitem__(0, rig.iso(when(row[0]) + 1)) for row in e["put"].values()], "until", "34 until is exactly"),
+        ("a stale node drops a block", "pooled", lambda e: e["stale"] and not base.befell(e["n"], e["t0"] - 30, e["t1"]) and some(e, "block"), lambda e: e["gone"].append(some(e, "block")), "until", "37,86"),
+        ("a given block vanishes", "pooled", lambda e: not e["stale"] and some(e, "block"), lambda e: e["gone"].append(some(e, "block")), "until", "32,35,37"),
+        ("a block outlasts its hold", "pooled", lambda e: e["t0"] > base.zero + base.life + base.hold + 30 and some(e, "ended"), lambda e: e["put"].update({some(e, "ended"): [rig.iso(e["t0"]), True]}), "blocks", "34 no list"),
+        ("a new entry changes later", "tail", lambda e: e["rows"], lambda e: e["rows"][0].__setitem__(1, "x"), "more", "2,3 every"),
+        ("a log's end goes back", "read", lambda e: ok(e) and not e["local"] and len(e["got"]) == 200 and e["start"] < base.acked_by(e["log"], e["t0"] - 30), lambda e: e["got"].clear(), "more", "4,25"),
+        ("a wrong clock goes unseen", "status", lambda e: ok(e) and e["got"]["state"] == "fresh" and abs(e["got"]["clock_error_ms"]) > 9000 and all(abs(c["t"] - e["t0"]) > 5 for c in record["clock"]), got(clock_error_ms=0), "more", "88 "),
+        ("the mesh's time is wrong", "status", lambda e: ok(e) and e["got"]["state"] == "fresh", lambda e: e["got"].update(mesh_time=rig.iso(e["t0"] + 3)), "status", "45,88"),
+        ("a waiting lift is not marked", "prefix", lambda e: ok(e) and not e["got"]["stale"] and at(e, "lifted"), got(state="block"), "waits", "33,36 a block"),
         ("a node dies", "exit", bool, lambda e: e.update(how="by itself"), "status", "53 no"),
     ]
     missed = 0
-    for name, kind, fits, change, group, rule in plants:
+    for name, kind, fits, change, group, rule in plants[part[0]::part[1]]:
         k = next((k for k, e in enumerate(record[kind]) if fits(e)), None)
         if k is None:
             print(f"no place  {name}")
@@ -624,9 +847,10 @@ if __name__ == "__main__":
     parser.add_argument("--plant", action="store_true")
     parser.add_argument("--prefix", nargs="*", help="print what is known of these")
     parser.add_argument("--show", type=int, default=4)
-    args, record = parser.parse_args(), defaultdict(list)
-    for text in open(args.folder / "record.jsonl"):
-        record[(line := json.loads(text))["k"]].append(line)
+    parser.add_argument("--part", type=int, nargs=2, default=[0, 1], help="with --plant: the Kth of M parts")
+    parser.add_argument("--only", help="one group of rules")
+    args = parser.parse_args()
+    record = read_record(args.folder)
     if record["broken"] or not record["end"]:
         print("the load script failed:", record["broken"][:1])
     check = Check(record)
@@ -635,12 +859,13 @@ if __name__ == "__main__":
         print(prefix, *(f"\n  signed {since(v[0])} acknowledged {since(v[1])} {v[2:]}" for v in sorted(check.votes[prefix])))
         print({k: [[since(a), since(b)] for a, b in spans] for k, spans in check.truth(prefix).items() if not callable(spans)})
         for n in check.all:
-            print(n, [(since(e["t0"]), "stale" * e["stale"], prefix in e["put"] and (since(when(e["put"][prefix][0])), e["put"][prefix][1])) for e in record["pooled"] if e["n"] == n and (prefix in e["put"] or prefix in e["gone"])])
+            print(n, [(since(e["t0"]), "stale" * e["stale"], prefix in e["put"] and (since(when(e["put"][prefix][0])), *e["put"][prefix][1:3])) for e in record["pooled"] if e["n"] == n and (prefix in e["put"] or prefix in e["gone"])])
     if args.prefix:
         sys.exit()
-    check.judge()
+    check.judge(args.only)
+    (args.folder / "flags.json").write_text(json.dumps(check.wrong, indent=1))
     if args.plant:
-        sys.exit(1 if plant(record, check) else 0)
+        sys.exit(1 if plant(record, check, args.part) else 0)
     for rule in sorted(check.counts, key=lambda r: (int(r.split()[0].split(",")[0]), r)):
         print(f"{check.counts[rule]:9} checked {len(check.wrong.get(rule, ())):6} wrong  {rule}", dict(Counter(line[line.index("["):line.index("]") + 1] for line in check.wrong.get(rule, ()))) or "")
         lines = sorted(check.wrong.get(rule, ()), key=lambda line: float(line.split()[0][2:]))

@@ -22,6 +22,9 @@ parser.add_argument("--waiting", type=int, default=0, help="seats that are added
 parser.add_argument("--delay", type=int, default=0, help="ms each way")
 parser.add_argument("--hostile", action="store_true", help="the last seat is captured, plays random tricks, and is rotated again and again")
 parser.add_argument("--rosters", action="store_true", help="publish rosters that leave N as it is")
+parser.add_argument("--plan", default="", help="SECOND:WHAT,... with WHAT one of newkey, newkey-wipe, blackout, outage")
+parser.add_argument("--clocks", action="store_true", help="wrong wall clocks, at up to 2 nodes at a time")
+parser.add_argument("--calm", type=float, default=1, help="stretches the pauses between faults")
 TRICKS = "whitewash pile-on echo drop-pages delay-pages spoil-seals dawdle eclipse fork fork-unsealed rewrite-past show-to-one last-moment skip-pages false-notices false-quorums twin-guests forge replay store-nothing lie-about-tails lie-in-snapshots hide-decisions misdate fake-time fake-heartbeats smear".split()
 CATEGORIES = ["scan", "bruteforce", "ddos", "exploit", "spam", "c2", "other"]
 
@@ -91,11 +94,22 @@ class Run:
         if code >= 0:
             self.write("try", r=request["r"], n=request["n"], t0=t0, t1=now(), code=code, got=got, retry_after=head.get("retry-after"), **more)
         if code == 200:
-            self.ends[request["n"]] = max(self.ends.get(request["n"], 0), got["last_seq"])
+            log = self.log_of(request["n"], got["log"])
+            self.ends[log] = max(self.ends.get(log, 0), got["last_seq"])
             if request["key"] and request["fill"] < 300:
                 self.old.setdefault(request["n"], []).append(request)
             if self.rnd.random() < .02:
                 self.spawn(self.count_copies(request, got))
+
+    def log_of(self, n, name):
+        """Logs are numbered: a seat's first has the seat's number, and each new key takes the next free one."""
+        if name not in self.log_names:
+            self.log_names[name] = self.nodes[n].log
+            self.write("log_name", name=name, log=self.nodes[n].log, n=n, t=now())
+        return self.log_names[name]
+
+    def log_id(self, log):
+        return next((name for name, k in self.log_names.items() if k == log), self.keys[log])
 
     async def attempt(self, request, timeout=8):
         t0, answer = now(), await self.nodes[request["n"]].raw(*self.words(request), timeout=timeout)
@@ -213,7 +227,7 @@ class Run:
                 await gather(self.say(self.liar, [prefix], "attack", 90), self.vote([prefix], "attack", 21 * N - 80))
             elif what == "clear":
                 await self.vote([prefix], "clear", pick([20 * N - 1, 21 * N, 25 * N, strong, strong, strong + 50]), pick([0, 0, 0, 0, 8, spread]))
-            await sleep(pick([0, .3, 2, 13, 13, 25, 25, 60, life - 3, life + 15, life + 75] + [life + hold + self.rnd.uniform(-12, 3)] * 2 * (hold < 600)))
+            await sleep(pick([0, .3, 2, 13, 13, 25, 25, 60, life - 3, life + 15, life + 75] + [life + hold + self.rnd.uniform(-12, 3), hold + self.rnd.uniform(-20, 20)] * 2 * (now() + life + hold + 30 < self.began + self.args.seconds)))
             if not self.loading:
                 return
 
@@ -231,6 +245,69 @@ class Run:
             await self.vote(prefixes, "attack", 30 * N, 3, least=math.ceil(N * .5), patience=60)
             await sleep(self.rnd.uniform(5, 60))
             await self.vote(prefixes[len(prefixes) // 10:], "clear", 45 * N, 3, patience=60)
+            self.told += prefixes[:len(prefixes) // 5:10]
+            self.spawn(self.renew(prefixes[len(prefixes) // 20:len(prefixes) // 8]))
+
+    async def renew(self, prefixes):
+        """An attack that goes on: some of these are blocked, and some were lifted."""
+        for _ in range(self.rnd.choice([1, 3, 20])):
+            await sleep(self.rnd.choice([.03, .1, .5, .99, 1.2]) * self.args.life)
+            await self.vote(prefixes, "attack", self.rnd.choice([21, 30]) * self.args.nodes, self.rnd.choice([0, 5]), patience=30)
+
+    async def clocks(self):
+        while self.loading:
+            await sleep(self.dice.uniform(10, 120))
+            node = self.dice.choice([n for n in self.nodes if n not in self.skewed])
+            self.skewed.add(node)
+            for shift in (self.dice.choice([-1, 1]) * self.dice.choice([3, 20, 50, 700, 5000, 90000, 40000000]), 0):
+                self.mesh.shift_clock(node, shift)
+                self.write("clock", n=node.i, t=now(), shift=shift)
+                print(f"[{now() - self.began:6.1f}] clock", node.i, shift, flush=True)
+                await sleep(self.dice.uniform(40, 240) * bool(shift))
+            self.skewed.discard(node)
+
+    async def new_key(self, wipe):
+        mesh, (node,) = self.mesh, self.take(1)
+        wipe = wipe and len(self.unrepaired.keys() - {node}) < 2
+        (folder := node.folder / f"key-{len(self.keys)}" if wipe else self.key_folders.get(node, node.folder)).mkdir(exist_ok=True)
+        self.key_folders[node] = folder
+        key = json.loads(await mesh.must("key", "new", path := folder / f"new-{len(self.keys)}.key", "--json"))["id"]
+        await mesh.ready([at := self.dice.choice([n for n in self.nodes if n is not node])])
+        file = await mesh.change_roster(at, ["rotate", "--name", node.name, "--key", key], publish=False)
+        with self.fault("wipe" if wipe else "term", [node], new_key=True):
+            t0 = now()
+            await mesh.publish(at, file)
+            self.write("roster", n=at.i, t=now(), version=json.loads(file.read_text()).get("version"))
+            self.write("rotation", n=node.i, t0=t0, t1=now(), old=node.log, new=len(self.keys), wipe=wipe)
+            await sleep(self.dice.choice([0, 5, 15]))
+            await mesh.kill(node, signal.SIGTERM)
+            await sleep(.5)
+            if wipe:
+                self.unrepaired[node] = math.inf
+                mesh.wipe(node)
+            config = node.folder / "node.toml"
+            config.write_text(f'key_file = "{path}"\n' + "".join(l for l in config.read_text().splitlines(True) if not l.startswith("key_file")))
+            await asyncio.to_thread(subprocess.run, ["sync", "-f", config])
+            node.id, node.log = key, len(self.keys)
+            self.keys[node.log] = key
+            mesh.start(node)
+        if node in self.unrepaired:
+            self.unrepaired[node] = now()
+        await sleep(3)
+        self.busy.discard(node)
+
+    async def tail_logs(self):
+        """Copies of the logs as they grow, so that a record can be judged before its end."""
+        starts = {}
+        while self.watching:
+            for log in list(self.keys):
+                node, start, t0 = self.rnd.choice(self.honest), starts.get(log, 1), now()
+                code, got = await node.get(f"/v1/logs/{self.log_id(log)}?from={start}&limit=5000", 3)
+                if code == 200:
+                    self.write("tail", n=node.i, log=log, t0=t0, start=start, rows=(rows := rows_of(got)), whole=len(rows) < 5000)
+                    starts[log] = start + len(rows)
+            self.file.flush()
+            await sleep(4)
 
     async def catch_liar(self):
         prefixes = list({self.prefix(): 0 for _ in range(110)})
@@ -348,10 +425,10 @@ class Run:
         """What a node holds when it first says repaired."""
         for log, end in list(self.ends.items()):
             for start in (1, self.rnd.randint(1, end), self.rnd.randint(1, end)):
-                await self.ask("read", node, f"/v1/logs/{self.nodes[log].id}?from={start}&limit=20&local=true", rows_of, log=log, start=start, limit=20, local=True, repaired=t)
+                await self.ask("read", node, f"/v1/logs/{self.log_id(log)}?from={start}&limit=20&local=true", rows_of, log=log, start=start, limit=20, local=True, repaired=t)
 
     async def count_copies(self, request, got):
-        t0, log, seq = now(), request["n"], got["last_seq"]
+        t0, log, seq = now(), self.log_of(request["n"], got["log"]), got["last_seq"]
         answers = await gather(*(self.ask("read", n, f"/v1/logs/{got['log']}?from={seq}&limit=1&local=true", rows_of, log=log, start=seq, limit=1, local=True) for n in self.honest))
         self.write("copies", r=request["r"], t0=t0, t1=now(), held=[None if a is None else len(a["entries"]) for a in answers])
 
@@ -366,14 +443,14 @@ class Run:
             await sleep(.05 if got and got["partial"] and not got["stale"] else .16)
 
     async def read(self, node):
-        luck, log = self.rnd.random(), self.rnd.choice(self.honest).i
+        luck, log = self.rnd.random(), self.rnd.choice(list(self.keys))
         if luck < .6:
             end, limit, local = self.ends.get(log, 0), self.rnd.choice([1, 20, 200]), self.rnd.random() < .2
             start = max(1, end - self.rnd.randrange(15)) if self.rnd.random() < .6 else self.rnd.randint(1, end + 1)
-            await self.ask("read", node, f"/v1/logs/{self.nodes[log].id}?from={start}&limit={limit}&local={str(local).lower()}", rows_of, log=log, start=start, limit=limit, local=local)
+            await self.ask("read", node, f"/v1/logs/{self.log_id(log)}?from={start}&limit={limit}&local={str(local).lower()}", rows_of, log=log, start=start, limit=limit, local=local)
         elif luck < .72 and self.recent:
             prefix, author = self.rnd.choice(self.recent[-self.rnd.choice([100, 100000]):])
-            await self.ask("search", node, f"/v1/logs/{author.id}?prefix={prefix}", lambda got: dict(rows=rows_of(got), complete=got["complete"], resume=got.get("resume")), log=author.i, p=prefix)
+            await self.ask("search", node, f"/v1/logs/{author.id}?prefix={prefix}", lambda got: dict(rows=rows_of(got), complete=got["complete"], resume=got.get("resume")), log=author.log, p=prefix)
         elif luck < .95:
             prefix, at = self.some_prefix(node), self.rnd.choice([None, self.rnd.uniform(self.began, now() - 1), now() - self.rnd.uniform(1, 60)])
             t0 = now()
@@ -400,7 +477,7 @@ class Run:
             path = self.mesh.scratch / f"list-{node.i}.txt"
             return (200, {"lines": path.read_text().split("\n")}) if path.exists() else (-1, {})
         for work in [self.follow_events(node), self.follow_status(node), self.probe(node), self.reads(node),
-                     self.follow_list("pooled", node, "/v1/blocks?allowed=true", 1, lambda got: {b["prefix"]: [b["until"], b.get("certified")] for b in got["blocks"]}),
+                     self.follow_list("pooled", node, "/v1/blocks?allowed=true", 1, lambda got: {b["prefix"]: [b["until"], b.get("certified"), b.get("stale"), b.get("since")] for b in got["blocks"]}),
                      self.follow_list("blocks", node, "/v1/blocks", 3, lambda got: {b["prefix"] + tag: 1 for part, tag in (("blocks", ""), ("denied", " denied")) for b in got.get(part, [])}),
                      self.follow_list("policy", node, "/v1/policy", 1, lambda got: {f"{e['prefix']} {e['kind']}": 1 for e in got["entries"]}),
                      self.follow_list("allowed", node, "/v1/allowlist", 3, lambda got: {e["prefix"]: 1 for e in got["allowlist"]})]:
@@ -505,14 +582,14 @@ class Run:
                     self.spawn(self.send(self.request(node, fill=4500), 0))
                 await sleep(1 / 3)
 
-    async def outage(self):
+    async def outage(self, blackout=False):
         """No wide majority for over a life, just after many blocks were renewed."""
-        N, lasts, prefixes = len(self.nodes), self.args.life + 18, list({self.prefix(): 0 for _ in range(600)})
+        N, lasts, prefixes = len(self.nodes), self.args.life + (40 if blackout else 18), list({self.prefix(): 0 for _ in range(300)})
         self.told += prefixes[::30]
         for wait in (14, 0):
             await self.vote(prefixes, "attack", 35 * N)
             await sleep(wait)
-        await self.dice.choice([lambda: self.down(N, "reboot", lasts, 8), lambda: self.pause(N, lasts), lambda: self.down((N - 1) // 2, "kill", lasts, 8), lambda: self.cut("thirds", lasts)])()
+        await self.dice.choice([lambda: self.down(N, "reboot", lasts, 8), lambda: self.pause(N, lasts), lambda: self.down((N - 1) // 2, "kill", lasts, 8), lambda: self.cut("thirds", lasts)][:1 if blackout else 4])()
 
     async def back_up(self):
         for node in self.take(2):
@@ -534,7 +611,7 @@ class Run:
                     "all-mixed": lambda: self.down(N, ["reboot", "kill", "wipe", "old"], 1, pick([0, 20])), "all-pause": lambda: self.pause(N, pick([8, 15, 35]))}
         if self.args.more:
             menu.update({"full": lambda: self.fill(few(), span())} if self.args.power else {})
-            everyone.update(overload=lambda: self.overload(6), outage=self.outage)
+            everyone.update(overload=lambda: self.overload(6), **dict(outage=self.outage) if self.args.life < 200 else {})
         names, deck = [k for k in [*menu, *everyone] if not self.args.faults or k in self.args.faults.split(",")], []
         for _ in range(N):
             await self.back_up()
@@ -542,10 +619,14 @@ class Run:
         async def second():
             await sleep(self.dice.uniform(0, 14))
             await menu[pick([k for k in names if k in menu] or ["pause"])]()
+        plan = [(int(t), what) for t, what in (step.split(":") for step in self.args.plan.split(",") if step)]
         while names and now() < end - 40:
+            if plan and now() - self.began > plan[0][0]:
+                await self.spawn({"newkey": lambda: self.new_key(False), "newkey-wipe": lambda: self.new_key(True), "blackout": lambda: self.outage(True), "outage": self.outage}[plan.pop(0)[1]]())
+                await sleep(pick([0, 10, 60]))
             deck = deck or self.dice.sample(names, len(names))
             await gather({**menu, **everyone}[deck.pop()](), *(second() for _ in range(pick([0, 1, 1, 2]))))
-            await sleep(min(max(0, end - now()), pick([0, 3, 12, 25, 35])))
+            await sleep(min(max(0, end - now()), self.args.calm * pick([0, 3, 12, 25, 35])))
             await self.back_up()
             self.file.flush()
         await sleep(end - now())
@@ -603,16 +684,16 @@ class Run:
 
     async def read_all(self, node):
         """Every log at every node. One copy goes into the record whole, and the others as hashes."""
-        for log, local in itertools.product([n.i for n in self.honest], ("false", "true")):
+        for log, local in itertools.product(list(self.keys), ("false", "true")):
             start, digest, failures = 1, hashlib.sha256(), 0
             while failures < 3:
-                code, _, data = await node.raw("GET", f"/v1/logs/{self.nodes[log].id}?from={start}&limit=20000&local={local}")
+                code, _, data = await node.raw("GET", f"/v1/logs/{self.log_id(log)}?from={start}&limit=20000&local={local}")
                 if code != 200:
                     failures += 1
                     self.write("last_refusal", n=node.i, log=log, local=local, t=now(), code=code, text=data.decode())
                     continue
                 digest.update(data)
-                if local == "false" and node.i == log:
+                if local == "false" and node.i == log % len(self.nodes):
                     self.write("log", log=log, rows=rows_of(json.loads(data)))
                 start += (count := data.count(b'"seq"'))
                 if count < 20000:
@@ -624,6 +705,10 @@ class Run:
         self.nodes = await mesh.plan(args.nodes, args.sites, args.life, args.hold, power=args.power)
         self.liar, self.quiet, self.began = None if args.no_liar else self.nodes[-1], self.nodes[-2], now()
         self.write("run", **{**vars(args), "out": None}, t=now(), seats=[[n.name, n.site] for n in self.nodes])
+        self.log_names, self.skewed, self.key_folders = {}, set(), {}
+        for node in self.nodes * args.clocks:
+            mesh.shift_clock(node, 0)
+        (args.out / "scratch").write_text(str(mesh.scratch))
         if args.delay:
             mesh.delay(args.delay)
         with self.fault("start", self.nodes):
@@ -643,7 +728,11 @@ class Run:
             list(map(mesh.start, extras))
         await mesh.ready(extras)
         self.honest = [n for n in self.nodes if not (args.hostile and n is self.liar)]
+        self.keys = {n.i: n.id for n in self.honest}
         self.spawn(self.lateness())
+        self.spawn(self.tail_logs())
+        if args.clocks:
+            self.spawn(self.clocks())
         for node in self.honest:
             self.watch(node)
         if args.hostile or args.rosters:

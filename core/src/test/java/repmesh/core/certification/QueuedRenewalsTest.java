@@ -8,6 +8,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.host.Timing;
@@ -16,6 +17,7 @@ import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.testing.Bursts;
 import repmesh.core.testing.TestMesh;
+import repmesh.testing.KnownBug;
 
 class QueuedRenewalsTest {
   private static final int SAMPLED = 1_000;
@@ -26,6 +28,17 @@ class QueuedRenewalsTest {
   @ParameterizedTest
   @ValueSource(ints = {8_000, 128_000})
   void aFreshNodeShowsANewerEndInTimeOrMarksTheOldOne(int count) {
+    renewSomeBehind(count);
+  }
+
+  @Test
+  @KnownBug("until-lags-at-size")
+  void itShowsItInTimeBehindALongQueueToo() {
+    assertThat(renewSomeBehind(128_000)).isEqualTo(SAMPLED);
+  }
+
+  /** Tells how many had their newer end in time, and checks that the others were marked. */
+  private int renewSomeBehind(int count) {
     List<Prefix> all = Bursts.prefixes(0, count);
     accuse(all);
     mesh.run(15_000);
@@ -48,6 +61,7 @@ class QueuedRenewalsTest {
     mesh.run(60_000);
     assertThat(lastingUntil(untilMillis)).containsExactlyInAnyOrderElementsOf(sample);
     assertThat(all).noneMatch(isMarked);
+    return renewed.size();
   }
 
   private Set<Prefix> lastingUntil(long millis) {

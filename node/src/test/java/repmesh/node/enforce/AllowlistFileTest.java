@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import repmesh.core.log.entry.Prefix;
+import repmesh.testing.KnownBug;
 
 /** Somebody else appends to the file, at the worst moments. */
 final class AllowlistFileTest {
@@ -68,6 +69,17 @@ final class AllowlistFileTest {
     }
 
     assertThat(networks()).containsOnly("192.0.2.2/32", "192.0.2.3/32");
+  }
+
+  @Test
+  @KnownBug("allowlist-idle-writer")
+  void soCanOneWhoWasIdleAllThroughIt() throws IOException {
+    Files.writeString(file, "192.0.2.1\n");
+    try (var other = appender()) {
+      new AllowlistFile(file).change(List.of(Prefix.parse("192.0.2.1/32")), List.of());
+      other.print("192.0.2.3\n");
+    }
+    assertThat(networks()).containsOnly("192.0.2.3/32");
   }
 
   private PrintStream appender() throws IOException {
