@@ -460,6 +460,31 @@ class SensorPipelineTest {
   }
 
   @Test
+  void aBacklogThatNewOptionsFoundCountsAsToldAfterAKill() throws Exception {
+    Networks usual = Networks.usual();
+    var partner = new Allowlist(List.of(Prefix.parse("192.0.2.0/24")));
+    String earlier = String.valueOf(System.currentTimeMillis() - 60_000);
+    append(
+        (probes("192.0.2.77", 0, 25) + probes("198.18.7.77", 0, 25))
+            .replaceAll("(?m)^\\d+", earlier));
+    runWith(new Networks(usual.home(), partner, usual.honeypots(), 24, 48));
+    append(probes("198.51.100.77", 0, 25));
+    byte[] timesAtTheKill;
+    try (var outbox = new DurableOutbox(node.api(), folder.resolve("state"), notes::add)) {
+      LineSource feed = LineSource.open(log(), oldDir, false, false, outbox.bookmark(), notes::add);
+      new SensorPipeline(usual, outbox, notes::add)
+          .run(new RecordSource.Log(Format.FLOWS, feed), node.api(), true);
+      timesAtTheKill = Files.readAllBytes(folder.resolve("state.told"));
+    }
+    Files.write(folder.resolve("state.told"), timesAtTheKill);
+    append(probes("198.51.100.77", 100, 25) + probes("192.0.2.77", 100, 25));
+    run();
+    assertThat(node.logged().toString())
+        .containsOnlyOnce("198.51.100.0/24")
+        .containsOnlyOnce("192.0.2.0/24");
+  }
+
+  @Test
   void aTraceOutlastsARestart() throws Exception {
     append(probes("198.18.7.77", 0, 16));
     run();

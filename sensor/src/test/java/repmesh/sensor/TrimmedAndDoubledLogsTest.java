@@ -1,11 +1,23 @@
 package repmesh.sensor;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.sensor.DryRun.lines;
 
+import java.io.ByteArrayInputStream;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import repmesh.core.decision.state.Allowlist;
+import repmesh.core.log.entry.Prefix;
+import repmesh.sensor.detect.Networks;
+import repmesh.sensor.follow.LineSource;
 import repmesh.sensor.read.Format;
+import repmesh.sensor.report.Printout;
 
 /** Logs that lack a column, or have several lines for one connection. */
 class TrimmedAndDoubledLogsTest {
@@ -77,6 +89,48 @@ class TrimmedAndDoubledLogsTest {
   void keepingToOnePortHidesNoAttack() throws Exception {
     assertThat(zeek(lines(20, _ -> login(0)))).containsExactly(GUESSES);
     assertThat(zeek(lines(300, _ -> syn(0)))).containsExactly(DryRun.FLOOD);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5,SF,22", "9,SF,2222", "66,SH,22"})
+  void anEarlierRecordHidesNoVisitToAHoneypot(int host, String state, int port) throws Exception {
+    assertThat(entries(session(0, host, 22, state) + "\n" + session(0, 66, port, "SF") + "\n"))
+        .contains("0.95", "\"outcome\":\"attack\"");
+  }
+
+  @Test
+  void aOneSidedTapNeitherWeakensNorDoublesProvenGuesses() throws Exception {
+    IntFunction<String> twoTaps = i -> session(i / 2, 5, 22, i % 2 == 0 ? "SH" : "SF");
+    assertThat(entries(lines(28, twoTaps))).isEmpty();
+    assertThat(entries(lines(36, twoTaps))).contains("\"confidence\":0.9");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"37810,60,1", "3389,60,1", "37810,500,0", "37810,0,0"})
+  void smallDatagramsAreNoAnswersOfAServiceWithLargeOnes(int port, int bytes, int verdicts)
+      throws Exception {
+    assertThat(zeek(lines(30, i -> conn(port, 5, 600 + i, "udp", "S0", 1, bytes))))
+        .hasSize(verdicts);
+  }
+
+  private static String entries(String log) throws Exception {
+    Networks usual = Networks.usual();
+    var honeypot = new Allowlist(List.of(Prefix.parse("203.0.113.66/32")));
+    var printed = new StringWriter();
+    new SensorPipeline(
+            new Networks(usual.home(), usual.partners(), honeypot, 24, 48),
+            new Printout(new PrintWriter(printed)),
+            _ -> {})
+        .dryRun(
+            new RecordSource.Log(
+                Format.ZEEK, LineSource.of(new ByteArrayInputStream(log.getBytes(UTF_8)))));
+    return printed.toString();
+  }
+
+  private static String session(int number, int host, int port, String state) {
+    String history = state.equals("SH") ? "SADF" : "ShADadFf";
+    return conn(40_000 + number, host, port, "tcp", state, 22, 4_100)
+        .replace("}", ",\"history\":\"" + history + "\"}");
   }
 
   private static List<String> zeek(String log) throws Exception {

@@ -19,6 +19,7 @@ import repmesh.sensor.read.Alert;
 import repmesh.sensor.read.Flow;
 import repmesh.sensor.read.Flow.Fate;
 import repmesh.sensor.read.HalfSession;
+import repmesh.sensor.read.LoginCopy;
 import repmesh.sensor.read.Sighting;
 
 /** Sightings in, entries out. For one thread. */
@@ -133,8 +134,12 @@ public final class Detectors {
 
   public void see(Sighting sighting) {
     current = sighting;
+    if (!isRereading) {
+      told.endReplay();
+    }
     switch (sighting) {
       case Flow flow -> weigh(flow);
+      case LoginCopy copy -> weigh(copy);
       case HalfSession half -> {
         Flow whole = honeypotSessions.join(half);
         if (whole != null) {
@@ -186,11 +191,7 @@ public final class Detectors {
     if (sighting instanceof Flow flow && flow.fate().gotThrough()) {
       Prefix suspect = networks.around(flow.source());
       if (suspect != null) {
-        if (!(flow.fate().isSession() && Guesses.looksLikeOne(flow))) {
-          suspicions.conversed(suspect, flow.atMillis());
-        }
-        synFloods.sawUser(suspect, flow);
-        scans.sawService(suspect, flow);
+        noteCustomer(suspect, flow);
       }
     }
   }
@@ -240,16 +241,7 @@ public final class Detectors {
     if (suspect == null) {
       return;
     }
-    unchecked.add(flow.source());
-    if (causes != null) {
-      lastFlows.add(suspect, flow);
-    }
-    if (flow.fate() == Fate.COMPLETED && networks.honeypots().covers(flow.destination())) {
-      note(
-          Detection.attack(
-              suspect, Category.OTHER, HONEYPOT_CONFIDENCE, Strength.ALARM, flow.atMillis()));
-      note(new Detection(Entry.confirmation(suspect, true), Strength.ALARM, flow.atMillis()));
-    }
+    noteVisit(suspect, flow);
     if (flow.fate().isSession() && Guesses.looksLikeOne(flow) && !serverAnswers.excuses(flow)) {
       boolean isProven = flow.fate() == Fate.COMPLETED && isOurs(flow.destination());
       note((isProven ? completedGuesses : claimedGuesses).weigh(suspect, flow));
@@ -264,6 +256,42 @@ public final class Detectors {
       case ANSWERED -> {}
     }
     note(scans.weigh(suspect, flow));
+  }
+
+  private void weigh(LoginCopy copy) {
+    Flow flow = copy.flow();
+    Prefix suspect = networks.around(flow.source());
+    if (suspect == null) {
+      return;
+    }
+    noteVisit(suspect, flow);
+    noteCustomer(suspect, flow);
+    // Proven guesses are counted apart, and the earlier records were not among them.
+    if (copy.isFirstCompleted() && isOurs(flow.destination()) && Guesses.looksLikeOne(flow)) {
+      note(completedGuesses.weigh(suspect, flow));
+    }
+  }
+
+  /** What holds however many records there are of the connection. */
+  private void noteVisit(Prefix suspect, Flow flow) {
+    unchecked.add(flow.source());
+    if (causes != null) {
+      lastFlows.add(suspect, flow);
+    }
+    if (flow.fate() == Fate.COMPLETED && networks.honeypots().covers(flow.destination())) {
+      note(
+          Detection.attack(
+              suspect, Category.OTHER, HONEYPOT_CONFIDENCE, Strength.ALARM, flow.atMillis()));
+      note(new Detection(Entry.confirmation(suspect, true), Strength.ALARM, flow.atMillis()));
+    }
+  }
+
+  private void noteCustomer(Prefix suspect, Flow flow) {
+    if (!(flow.fate().isSession() && Guesses.looksLikeOne(flow))) {
+      suspicions.conversed(suspect, flow.atMillis());
+    }
+    synFloods.sawUser(suspect, flow);
+    scans.sawService(suspect, flow);
   }
 
   /**

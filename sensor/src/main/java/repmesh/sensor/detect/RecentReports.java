@@ -45,6 +45,11 @@ final class RecentReports {
   /** Their name, and since when they hold. It is saved among the times. */
   private Map.@Nullable Entry<String, Long> options;
 
+  /** Of the newest finding in the replay that other options may have kept from being told. */
+  private long untoldMillis;
+
+  private boolean hasReplayed;
+
   /** {@code overflowed} runs whenever something is forgotten before its renewal is due. */
   RecentReports(int capacity, Runnable overflowed) {
     this.capacity = capacity;
@@ -89,6 +94,7 @@ final class RecentReports {
     Said known = said.get(finding.subject());
     boolean hadOtherOptions = options != null && finding.atMillis() <= options.getValue();
     if (known == null && (hadOtherOptions || overlaps(sparedEarlier, finding.subject()))) {
+      untoldMillis = hadOtherOptions ? Math.max(untoldMillis, finding.atMillis()) : untoldMillis;
       return;
     }
     long earlierMillis = known == null ? NEVER : known.earlierMillis();
@@ -104,6 +110,11 @@ final class RecentReports {
     put(
         finding.subject(),
         new Said(confidence, Math.min(atMillis, finding.atMillis()), earlierMillis));
+  }
+
+  /** What comes now is weighed under the present options, even if it is older than this run. */
+  void endReplay() {
+    hasReplayed = true;
   }
 
   /** An earlier run may have had no findings there. */
@@ -141,7 +152,8 @@ final class RecentReports {
   Stream<Map.Entry<String, Long>> times(long nowMillis) {
     long oldestMillis = nowMillis - Tries.WINDOW_MILLIS - RENEWAL_MILLIS;
     return Stream.concat(
-        Stream.ofNullable(options),
+        Stream.ofNullable(
+            options != null && hasReplayed ? Map.entry(options.getKey(), untoldMillis) : options),
         said.entrySet().stream()
             .filter(one -> one.getValue().atMillis() >= oldestMillis)
             .map(one -> Map.entry(name(one.getKey()), one.getValue().atMillis())));

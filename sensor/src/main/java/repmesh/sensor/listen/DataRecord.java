@@ -7,6 +7,7 @@ import java.util.EnumSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.entry.Prefix;
+import repmesh.sensor.read.Ports;
 import repmesh.sensor.read.RouterRecord;
 import repmesh.sensor.read.Sampling;
 
@@ -161,13 +162,14 @@ final class DataRecord {
         flow.point());
   }
 
-  /** For each packet. Datagrams of unknown size may be those of a stream. */
+  /** For each packet. Datagrams of unknown size may be a stream's or a reflector's. */
   private int unstatedBytes(int protocol) {
-    boolean mayBeAStream =
+    boolean mayBeLarge =
         protocol == RouterRecord.UDP
             && !has(Element.PAYLOAD_BYTES)
-            && firstOf(Element.PACKETS, Element.OTHER_PACKETS) > MOST_PROBES;
-    return mayBeAStream ? FULL_PACKET_BYTES : HEADER_BYTES;
+            && (firstOf(Element.PACKETS, Element.OTHER_PACKETS) > MOST_PROBES
+                || Ports.sendsLargeAnswers((char) get(Element.SOURCE_PORT)));
+    return mayBeLarge ? FULL_PACKET_BYTES : HEADER_BYTES;
   }
 
   private long durationMillis() {

@@ -23,6 +23,8 @@ final class ConnectionCopies {
   private static final int TAPS_APART_MILLIS = 10_000;
 
   private static final int MOST_FURTHER_TAPS = 3;
+  private static final long ANY_LOGIN = 0;
+  private static final long COMPLETED_LOGIN = 1;
   private static final Salt SALT = Salt.draw(new SecureRandom());
   private static final int SLOTS = 1 << 18;
 
@@ -43,8 +45,19 @@ final class ConnectionCopies {
 
   /** A port forward changes the destination, so that is left out. Other flows all pass. */
   void passLoginOnce(Flow flow, int sourcePort, Consumer<Sighting> out) {
-    boolean isLogin = flow.fate().isSession() && Ports.asksForPassword(flow.port());
-    pass(flow, isLogin ? count(flow, sourcePort, 0, TAPS_APART_MILLIS) : 0, MOST_FURTHER_TAPS, out);
+    if (!flow.fate().isSession() || !Ports.asksForPassword(flow.port())) {
+      out.accept(flow);
+      return;
+    }
+    int earlier = count(flow, sourcePort, ANY_LOGIN, TAPS_APART_MILLIS);
+    boolean isFirstCompleted =
+        flow.fate() == Flow.Fate.COMPLETED
+            && count(flow, sourcePort, COMPLETED_LOGIN, TAPS_APART_MILLIS) == 0;
+    if (earlier > 0 && earlier <= MOST_FURTHER_TAPS) {
+      out.accept(new LoginCopy(flow, isFirstCompleted));
+    } else {
+      pass(flow, earlier, MOST_FURTHER_TAPS, out);
+    }
   }
 
   /** An operating system takes a new port for each connection, and a server answers from one. */

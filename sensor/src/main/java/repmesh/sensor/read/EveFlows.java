@@ -33,12 +33,11 @@ final class EveFlows {
     Fate fate =
         EveReader.isTcp(row)
             ? ofTcp(row, packets, answers)
-            : isQuestion(row) ? tap.ofDatagrams(packets, isAnswered) : null;
+            : isQuestion(row, packets) ? tap.ofDatagrams(packets, isAnswered) : null;
     if (fate != null) {
       // Suricata logs all that it holds at once when it stops. Sessions, logged long after their
       // end, must stay news.
       boolean hasOwnTime = !fate.gotThrough() && row.find("flow.end") != null;
-      long bytes = Math.max(0, row.count("flow.bytes_toserver") - packets * ETHERNET_BYTES);
       Flow flow =
           sampling.estimate(
               new Flow(
@@ -48,18 +47,23 @@ final class EveFlows {
                   row.port("dest_port"),
                   fate,
                   packets,
-                  bytes,
+                  bytes(row, packets),
                   row.millis("flow.age")),
               row.find("flow.age") != null);
       copies.passOnce(flow, row.port("src_port"), out);
     }
   }
 
-  private static boolean isQuestion(Row row) {
+  private static long bytes(Row row, long packets) {
+    return Math.max(0, row.count("flow.bytes_toserver") - packets * ETHERNET_BYTES);
+  }
+
+  private static boolean isQuestion(Row row, long packets) {
     return row.find("icmp_type") != null
         ? Packets.isPing(row.count("icmp_type"))
         : row.find("dest_port") != null
-            && !Ports.isDatagramAnswer(row.port("src_port"), row.port("dest_port"));
+            && !Ports.isDatagramAnswer(
+                row.port("src_port"), row.port("dest_port"), packets, bytes(row, packets));
   }
 
   private @Nullable Fate ofTcp(Row row, long packets, long answers) {

@@ -4,6 +4,8 @@ package repmesh.sensor.read;
 public final class Ports {
   public static final int FTP_DATA = 20;
 
+  private static final int LEAST_LARGE_ANSWER_BYTES = 400;
+
   private Ports() {}
 
   /** FTP, SSH, Telnet, SQL Server, SSH again, MySQL, RDP, PostgreSQL and VNC. */
@@ -62,17 +64,26 @@ public final class Ports {
     };
   }
 
+  /** RDP and Dahua's discovery, which reflect floods from ports that clients have too. */
+  public static boolean sendsLargeAnswers(int port) {
+    return port == 3_389 || port == 37_810;
+  }
+
   /**
    * Whether UDP is a service's answer, or a later fragment, which has no ports. Whoever forges a
    * question chooses the port that the answer goes to, and a reflector is no attacker.
    */
-  static boolean isDatagramAnswer(int sourcePort, int port) {
+  static boolean isDatagramAnswer(int sourcePort, int port, long packets, long bytes) {
+    if (sendsLargeAnswers(sourcePort)) {
+      // No bytes means that the record has no count.
+      return bytes == 0 || bytes / Math.max(1, packets) >= LEAST_LARGE_ANSWER_BYTES;
+    }
     return switch (sourcePort) {
       case 0 -> port == 0;
       // DNS, NTP, SNMP, QUIC; the media relays of calls; CoAP.
       case 53, 123, 161, 443, 3_478, 3_479, 3_480, 3_481, 8_801, 19_302, 19_305, 5_683 -> true;
-      // RDP, Mitel, Steam, Plex and Dahua, which reflect too.
-      case 3_389, 10_074, 27_015, 32_410, 32_414, 37_810 -> true;
+      // Mitel, Steam and Plex, which reflect too.
+      case 10_074, 27_015, 32_410, 32_414 -> true;
       default ->
           isAmplifier(sourcePort) || isTunnel(sourcePort) || Packets.isAnswer(sourcePort, port);
     };

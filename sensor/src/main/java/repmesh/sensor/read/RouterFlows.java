@@ -154,7 +154,10 @@ public final class RouterFlows {
     return switch (record.protocol()) {
       case RouterRecord.TCP -> ofTcp(record);
       case RouterRecord.UDP ->
-          Ports.isDatagramAnswer(record.sourcePort(), record.port()) ? null : Fate.ONE_WAY;
+          Ports.isDatagramAnswer(
+                  record.sourcePort(), record.port(), record.packets(), record.bytes())
+              ? null
+              : Fate.ONE_WAY;
       case RouterRecord.ICMP, RouterRecord.ICMP6 -> ofIcmp(record);
       default -> null;
     };

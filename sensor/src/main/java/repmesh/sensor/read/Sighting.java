@@ -1,6 +1,6 @@
 package repmesh.sensor.read;
 
 /** What one record says. An address is a prefix of full length. */
-public sealed interface Sighting permits Flow, HalfSession, Alert {
+public sealed interface Sighting permits Flow, LoginCopy, HalfSession, Alert {
   long atMillis();
 }

@@ -37,8 +37,6 @@ final class ZeekConnections {
       fate = Fate.CLAIMED;
     }
     if (fate != null) {
-      // The count of payload comes from sequence numbers, and is wild where packets are missing.
-      long bytes = row.count(row.find("orig_ip_bytes") == null ? "orig_bytes" : "orig_ip_bytes");
       Flow flow =
           sampling.estimate(
               new Flow(
@@ -48,11 +46,16 @@ final class ZeekConnections {
                   "icmp".equals(row.find("proto")) ? 0 : port,
                   fate,
                   packets,
-                  bytes,
+                  bytes(row),
                   durationMillis),
               row.find("duration") != null);
       copies.passOnce(flow, row.port("id.orig_p"), out);
     }
+  }
+
+  /** The count of payload comes from sequence numbers, and is wild where packets are missing. */
+  private static long bytes(Row row) {
+    return row.count(row.find("orig_ip_bytes") == null ? "orig_bytes" : "orig_ip_bytes");
   }
 
   private @Nullable Fate fate(Row row, int port, long packets) {
@@ -68,7 +71,7 @@ final class ZeekConnections {
       case "tcp" -> Ports.isFtpData(sourcePort, port) ? null : ofTcp(row, state);
       case "udp" ->
           // In the state SHR, only the answer was seen.
-          Ports.isDatagramAnswer(sourcePort, port) || state.equals("SHR")
+          Ports.isDatagramAnswer(sourcePort, port, packets, bytes(row)) || state.equals("SHR")
               ? null
               : tap.ofDatagrams(packets, !state.equals("S0"));
       // ICMP's type stands in for the source's port.

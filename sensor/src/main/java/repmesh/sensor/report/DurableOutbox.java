@@ -67,6 +67,7 @@ public final class DurableOutbox implements Outlet {
   private boolean isUnsaved;
   private long savedMillis;
   private LongFunction<Stream<Map.Entry<String, Long>>> toldTimes = _ -> Stream.empty();
+  private boolean hasFound;
   private boolean hasUnsavedTimes;
   private long timesSavedMillis;
   private long dropped;
@@ -111,6 +112,11 @@ public final class DurableOutbox implements Outlet {
   public void add(List<Entry> entries, @Nullable Bookmark after) {
     // A replay has no bookmark. What it showed as told may be gone from the log by the next start.
     hasUnsavedTimes |= !entries.isEmpty() || after == null;
+    if (!hasFound && !entries.isEmpty()) {
+      // The replay is over, so the times now say from where this run's options hold.
+      hasFound = true;
+      timesSavedMillis = 0;
+    }
     for (Entry entry : entries) {
       boolean isForgeable =
           entry.kind().isVerdict() && entry.confidence() <= Detectors.MOST_FORGEABLE_CONFIDENCE;

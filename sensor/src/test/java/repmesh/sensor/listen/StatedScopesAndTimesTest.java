@@ -18,6 +18,7 @@ import repmesh.sensor.detect.Detectors;
 import repmesh.sensor.detect.Networks;
 import repmesh.sensor.read.Flow;
 import repmesh.sensor.read.Sampling;
+import repmesh.testing.KnownBug;
 
 /** What an exporter of IPFIX states holds that far, and what it leaves out is not made up. */
 class StatedScopesAndTimesTest {
@@ -125,6 +126,35 @@ class StatedScopesAndTimesTest {
       send(1, PLAIN + set(256, ENDS + ports + "06 00 00000001 000000000000003c"));
     }
     assertThat(detectors.conclude()).hasSize(verdicts);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100,1", "760,0"})
+  void aFloodFromAnEphemeralPortIsToldFromAReflectorsBySize(long bytes, int verdicts) {
+    String rest = "%04x 0050 11 00 %08x %016x".formatted(37_810, 5_000_000, 5_000_000 * bytes);
+    send(1, TIMED + set(256, ENDS + rest + times(1, 10_000)));
+    assertThat(detectors.conclude()).hasSize(verdicts);
+  }
+
+  @Test
+  void aReflectorsAnswersWithNoCountOfBytesAreNotTakenToBeSmall() {
+    send(
+        1,
+        set(2, "0100 0009" + FIELDS.replace("0001 0008", "0098 0008 0099 0008"))
+            + set(
+                256,
+                ENDS + "%04x 0050 11 00 %08x".formatted(37_810, 5_000_000) + times(1, 10_000)));
+    assertThat(detectors.conclude()).isEmpty();
+  }
+
+  @Test
+  @KnownBug("one-source-port-hides-attacks")
+  void aScanOfHighPortsFromOnePortIsFoundWithNoFlags() {
+    for (int i = 0; i < 2_000; i++) {
+      String ports = "%04x %04x".formatted(50_000, 10_000 + i);
+      send(1, PLAIN + set(256, ENDS + ports + "06 00 00000001 000000000000003c"));
+    }
+    assertThat(detectors.conclude()).hasSize(1);
   }
 
   /** The template of options with that element as their scope, and a rate. */
