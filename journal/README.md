@@ -234,6 +234,7 @@ Those of the third core:
 - [cold-search-stalls-core](bugs/cold-search-stalls-core.md)
 - [confirmations-dropped](bugs/confirmations-dropped.md)
 - [console-strikes-live-block](bugs/console-strikes-live-block.md)
+- [copy-hides-honeypot](bugs/copy-hides-honeypot.md)
 - [copytruncate](bugs/copytruncate.md)
 - [count-differs-from-list](bugs/count-differs-from-list.md)
 - [crashed-bouncer-keeps-bans](bugs/crashed-bouncer-keeps-bans.md)
@@ -393,6 +394,7 @@ Those of the third core:
 - [new-keys-with-one-seat-down](bugs/new-keys-with-one-seat-down.md)
 - [new-life-loses-renewals](bugs/new-life-loses-renewals.md)
 - [new-life-loses-waiting-lifts](bugs/new-life-loses-waiting-lifts.md)
+- [new-options-then-kill-posts-twice](bugs/new-options-then-kill-posts-twice.md)
 - [nfdump-double-count](bugs/nfdump-double-count.md)
 - [nfdump-json-taken-for-repeat](bugs/nfdump-json-taken-for-repeat.md)
 - [nfdump-mixed-rates](bugs/nfdump-mixed-rates.md)
@@ -422,6 +424,7 @@ Those of the third core:
 - [one-new-key-ends-read](bugs/one-new-key-ends-read.md)
 - [one-session-is-many-logins](bugs/one-session-is-many-logins.md)
 - [one-slow-clock-sets-time](bugs/one-slow-clock-sets-time.md)
+- [one-source-port-hides-attacks](bugs/one-source-port-hides-attacks.md)
 - [one-way-cut-ends-block](bugs/one-way-cut-ends-block.md)
 - [open-ports-hide-scan](bugs/open-ports-hide-scan.md)
 - [order-still-matters](bugs/order-still-matters.md)
@@ -478,6 +481,7 @@ Those of the third core:
 - [recovered-mesh-reads-503](bugs/recovered-mesh-reads-503.md)
 - [refill-brings-lifted-block](bugs/refill-brings-lifted-block.md)
 - [refill-given-up](bugs/refill-given-up.md)
+- [reflector-port-hides-datagrams](bugs/reflector-port-hides-datagrams.md)
 - [refused-post-blocks](bugs/refused-post-blocks.md)
 - [relayed-fresh](bugs/relayed-fresh.md)
 - [renew-hides-signers](bugs/renew-hides-signers.md)
@@ -554,6 +558,7 @@ Those of the third core:
 - [silence-silences-alerts](bugs/silence-silences-alerts.md)
 - [silent-seat-bars-takeover](bugs/silent-seat-bars-takeover.md)
 - [six-tabs](bugs/six-tabs.md)
+- [slices-miss-syn-flood](bugs/slices-miss-syn-flood.md)
 - [slow-catch-up-at-size](bugs/slow-catch-up-at-size.md)
 - [slow-clock-revives-local](bugs/slow-clock-revives-local.md)
 - [slow-final-before-a-fork](bugs/slow-final-before-a-fork.md)

@@ -6,8 +6,8 @@
 
 **Cause.** With no flags, a SYN-ACK has a SYN's size. Reflectors were known only by a list.
 
-**Fix.** Flagless packets from one port to many unusual ones of a host may be answers. A datagram of over 576 bytes is no probe. The list has six more ports.
+**Fix.** Flagless packets from one port to many unusual ones of a host may be answers. A datagram of over 576 bytes is no probe. The list has six more ports, two of them [only for large datagrams](reflector-port-hides-datagrams.md).
 
 **Test.** `StatedScopesAndTimesTest.packetsOfASynsSizeThatAllComeFromOnePortMayBeAnswers` and `TrimmedAndDoubledLogsTest.norAreTheLargeAnswersOfAnUnknownReflector`, which failed before.
 
-**Cost.** A scanner who looks the same is missed. An unlisted reflector's small answers still cannot be told from probes.
+**Cost.** A scanner who looks the same [is missed](one-source-port-hides-attacks.md). An unlisted reflector's small answers still cannot be told from probes.

@@ -8,6 +8,6 @@
 
 **Fix.** Until the first policy comes, the sensor notes whom it has weighed. It drops a verdict only if an allowed address is among those.
 
-**Test.** `SensorPipelineTest.aFirstRunDropsOnlyTheHeldVerdictsThatAnAllowedAddressHadAPartIn`, which failed before.
+**Test.** `SensorPipelineTest.aFirstRunDropsOnlyTheHeldVerdictsThatAnAllowedAddressHadAPartIn`, which failed before. The script seemed to fail after the fix too, but it lay in a folder without its harness.
 
 **Cost.** Beyond 200,000 addresses, or with verdicts of an earlier run, the sources are unknown and the old rule holds.

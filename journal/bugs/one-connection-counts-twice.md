@@ -6,7 +6,7 @@
 
 **Cause.** Only routers' records were checked for copies, and those by destination and within 2 s.
 
-**Fix.** Every reader with source ports knows a login again by its source and port, and an IDS's failed try by both ends. Once there are more than taps or retries could cause, all count. Dropping those too was tried first, and hid guessers who keep to one port.
+**Fix.** Every reader with source ports knows a login again by its source and port, and an IDS's failed try by both ends. Once there are more than taps or retries could cause, all count. Dropping those too was tried first, and hid guessers who keep to one port. Dropping a login's copies [hid visits to honeypots](copy-hides-honeypot.md), so they are now passed on, marked.
 
 **Test.** Five tests of `TrimmedAndDoubledLogsTest`, of which four failed before. One of `HonestTrafficTest` had used one source port for separate tries.
 

@@ -10,4 +10,4 @@
 
 **Test.** `SensorPipelineTest.whatOtherOptionsSparedDoesNotCountAsTold`, which failed before.
 
-**Cost.** None.
+**Cost.** At first, a kill soon after such a restart [repeated a verdict](new-options-then-kill-posts-twice.md).

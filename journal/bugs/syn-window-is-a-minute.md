@@ -6,8 +6,8 @@
 
 **Cause.** The window reached 30 s to both sides of its first record.
 
-**Fix.** Tries count in slices of 10 s by their own times. Those with no time count half, since a batch may be of a minute.
+**Fix.** Tries count by their own times: at first in slices of 10 s, which [missed floods](slices-miss-syn-flood.md), and now by the second. Those with no time count half, since a batch may be of a minute.
 
 **Test.** `StatedScopesAndTimesTest.aMinutesTriesCountByTheirTimesInAnyOrder` and `aBatchWithNoTimesMayBeOfAMinute`, which failed before.
 
-**Cost.** Up to 20 MiB. An exporter with no times needs 500 failures.
+**Cost.** [Memory](slices-miss-syn-flood.md). An exporter with no times needs 500 failures.
