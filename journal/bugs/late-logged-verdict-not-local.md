@@ -10,4 +10,6 @@
 
 **Test.** `RestatedVerdictsTest.aSureOneThatIsFirstSignedAtARetryBlocksLocallyFromThen`, which failed before.
 
-**Cost.** None. By reading, the old date stays if the try that is signed gets a 503 too.
+**Cost.** None.
+
+**Still open: late-signed-503-not-local.** The old date stays if the try that is signed gets a 503 too. Another tester showed that for 15 and 19 of 40 clients. There was no time for an attempt. The node should date its own verdicts as their page is signed.

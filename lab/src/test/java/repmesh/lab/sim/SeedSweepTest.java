@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import repmesh.lab.sim.world.EventLog;
+import repmesh.testing.KnownBug;
 
 /** The everyday slice of the seeds. docs/testing.md has the command for more. */
 class SeedSweepTest {
@@ -57,6 +58,24 @@ class SeedSweepTest {
   @Test
   void aBlockOutlastsAOneWayCut() {
     assertThat(simulation(Scenario.RANDOM, 7, EventLog.NONE).run(930_725).failure()).isNull();
+  }
+
+  @Test
+  @KnownBug("suspension-outlasts-block")
+  void noEndedBlockReturnsAfterASuspension() {
+    assertThat(simulation(Scenario.RANDOM, null, EventLog.NONE).run(960_568).failure()).isNull();
+  }
+
+  @Test
+  @KnownBug("lift-missed-after-outage")
+  void aNodeThatWakesInABareMajorityTakesItsLift() {
+    assertThat(simulation(Scenario.RANDOM, null, EventLog.NONE).run(960_030).failure()).isNull();
+  }
+
+  @Test
+  @KnownBug("new-key-roster-waits")
+  void aNewKeyCountsWhileOneSeatOfThreeIsCutOff() {
+    assertThat(simulation(Scenario.RANDOM, null, EventLog.NONE).run(960_066).failure()).isNull();
   }
 
   @Test
