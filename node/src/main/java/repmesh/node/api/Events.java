@@ -30,13 +30,14 @@ public final class Events {
   private final LongSupplier clock;
   private final long[] prefixesByState = new long[State.values().length];
   private long blocksBegun;
+  private long freshnessChanges;
   private Condition condition = Condition.SYNCING;
   private Set<State> awaited = Set.of();
   private @Nullable Runnable waiting;
   private Predicate<Prefix> isInDoubt = _ -> false;
 
   /** The node's state, and how many prefixes are in each, at one moment. */
-  record Census(Condition condition, long[] prefixesByState, long blocksBegun) {
+  record Census(Condition condition, long[] prefixesByState, long blocksBegun, long freshnessChanges) {
     long prefixesIn(State state) {
       return prefixesByState[state.ordinal()];
     }
@@ -80,6 +81,7 @@ public final class Events {
   }
 
   public synchronized void conditionChanged(Condition condition) {
+    freshnessChanges += (condition == Condition.FRESH) != (this.condition == Condition.FRESH) ? 1 : 0;
     this.condition = condition;
   }
 
@@ -97,7 +99,7 @@ public final class Events {
   }
 
   synchronized Census census() {
-    return new Census(condition, prefixesByState.clone(), blocksBegun);
+    return new Census(condition, prefixesByState.clone(), blocksBegun, freshnessChanges);
   }
 
   /** The position after the latest change. */

@@ -102,6 +102,7 @@ final class MetricsRoute {
     out.put("blocks_begun_total", (double) census.blocksBegun());
     out.put("denied_prefixes", (double) census.prefixesIn(State.DENIED));
     out.put("early_prefixes", (double) census.prefixesIn(State.EARLY));
+    out.put("freshness_changes_total", (double) census.freshnessChanges());
     out.put("limited_prefixes", (double) census.prefixesIn(State.LIMIT));
     out.put("local_prefixes", (double) census.prefixesIn(State.LOCAL));
     out.put("watched_prefixes", (double) census.prefixesIn(State.WATCH));

@@ -62,7 +62,8 @@ final class MonitoringTest {
             "repmesh_heard_credibility 0.8",
             "repmesh_site_heard_ratio{site=\"site-4\"} 0.0",
             "repmesh_blocks_begun_total 600.0",
-            "repmesh_forgeries_total 0.0");
+            "repmesh_forgeries_total 0.0")
+        .anyMatch(line -> line.matches("repmesh_freshness_changes_total \\d*[13579]\\.0"));
   }
 
   /** A counter that the code has dropped would stay at 0, and its alert would never fire. */

@@ -17,6 +17,7 @@ import tools.jackson.databind.JsonNode;
 final class NodePoller {
   private static final int LOOK_MILLIS = 1_000;
   private static final int LOOKS_PER_OPINION = 4;
+  private static final String FRESHNESS_CHANGES = "repmesh_freshness_changes_total ";
 
   private final CheckedMesh mesh;
   private final Map<String, Integer> nodeOfId = new HashMap<>();
@@ -74,10 +75,23 @@ final class NodePoller {
                   status,
                   minus(blocks, before),
                   minus(before, blocks)));
+      if (status == Condition.STALE || status == Condition.SYNCING) {
+        noteFreshnessChanges();
+      }
       freshLooks = status == Condition.FRESH ? freshLooks + 1 : 0;
       if (freshLooks % LOOKS_PER_OPINION == 1) {
         mesh.read(node, "/v1/reporters").ifPresent(body -> noteOpinion(body.path("reporters")));
       }
+    }
+
+    private void noteFreshnessChanges() {
+      long from = mesh.nowMillis();
+      mesh.read(node, "/metrics").stream()
+          .flatMap(metrics -> metrics.asString().lines())
+          .filter(line -> line.startsWith(FRESHNESS_CHANGES))
+          .map(line -> (long) Double.parseDouble(line.substring(FRESHNESS_CHANGES.length())))
+          .map(count -> new HistoryEvent.FreshnessChanges(from, mesh.nowMillis(), node, count))
+          .forEach(mesh.history()::add);
     }
 
     private void noteOpinion(JsonNode reporters) {

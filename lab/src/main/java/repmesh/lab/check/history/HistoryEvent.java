@@ -15,6 +15,7 @@ public sealed interface HistoryEvent
         HistoryEvent.Harmed,
         HistoryEvent.Healed,
         HistoryEvent.Look,
+        HistoryEvent.FreshnessChanges,
         HistoryEvent.Sighted,
         HistoryEvent.Opinion,
         HistoryEvent.Copies,
@@ -75,6 +76,12 @@ public sealed interface HistoryEvent
       return blocks == Condition.FRESH || blocks == Condition.STALE;
     }
   }
+
+  /**
+   * How often a node's process has turned fresh or ceased to be. It is asked right after each look
+   * that found it stale or syncing.
+   */
+  record FreshnessChanges(long from, long to, int node, long count) implements HistoryEvent {}
 
   /**
    * A node's decision on a prefix of which its own sensor said at {@code posted} that it is sure.

@@ -12,8 +12,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.TreeMap;
 import repmesh.lab.check.history.FaultKind;
+import repmesh.lab.check.history.HistoryEvent.FreshnessChanges;
 import repmesh.lab.check.history.HistoryEvent.Look;
 import repmesh.lab.check.history.HistoryEvent.Sighted;
 import repmesh.lab.check.history.Setup;
@@ -23,17 +23,18 @@ final class FreshnessJudge {
   private static final long RESYNC_MILLIS = 10_000;
 
   private static final class Node {
-    /** Spells in which every look found it stale or syncing, from start to end. */
-    final TreeMap<Long, Long> unfresh = new TreeMap<>();
-
+    final UnfreshSpells unfresh;
     final Set<FaultSpan> recoveredFrom = new HashSet<>();
-    boolean inSpell;
     boolean silent;
     long freshSince = FaultSpan.NEVER;
     final Set<String> blocks = new HashSet<>();
 
     /** When it first listed each block. */
     final Map<String, Long> listed = new HashMap<>();
+
+    Node(FaultHistory faults) {
+      unfresh = new UnfreshSpells(faults);
+    }
   }
 
   private final Setup setup;
@@ -64,6 +65,10 @@ final class FreshnessJudge {
     if (setup.mode() == Setup.Mode.OWNED && !faults.touches(look.node(), look.from(), look.to())) {
       checkReturn(node, look);
     }
+  }
+
+  void counted(FreshnessChanges reading) {
+    node(reading.node()).unfresh.counted(reading);
   }
 
   void sighted(Sighted sighting) {
@@ -123,8 +128,7 @@ final class FreshnessJudge {
 
   /** Whether, for all of this time, the node said it was not fresh or had no right to say so. */
   boolean wasNotFresh(int node, long from, long to) {
-    Map.Entry<Long, Long> spell = node(node).unfresh.floorEntry(from);
-    return (spell != null && to <= spell.getValue()) || faults.mustBeStale(node, from, to);
+    return node(node).unfresh.cover(from, to) || faults.mustBeStale(node, from, to);
   }
 
   boolean isGone(int node) {
@@ -138,11 +142,7 @@ final class FreshnessJudge {
     node.silent = look.status() == SILENT;
     node.freshSince =
         look.blocks() == FRESH ? Math.min(node.freshSince, look.to()) : FaultSpan.NEVER;
-    boolean unfresh = look.blocks() != FRESH && look.status() != FRESH && !node.silent;
-    if (unfresh) {
-      node.unfresh.put(node.inSpell ? node.unfresh.lastKey() : look.to(), look.from());
-    }
-    node.inSpell = unfresh;
+    node.unfresh.look(look);
   }
 
   private void checkReturn(Node node, Look look) {
@@ -215,6 +215,6 @@ final class FreshnessJudge {
   }
 
   private Node node(int node) {
-    return nodes.computeIfAbsent(node, _ -> new Node());
+    return nodes.computeIfAbsent(node, _ -> new Node(faults));
   }
 }

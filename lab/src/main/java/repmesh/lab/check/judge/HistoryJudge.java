@@ -102,6 +102,7 @@ public final class HistoryJudge {
         blocks.look(look);
         agreement.look(look);
       }
+      case HistoryEvent.FreshnessChanges reading -> freshness.counted(reading);
       case HistoryEvent.Sighted sighting -> freshness.sighted(sighting);
       case HistoryEvent.Opinion opinion -> credibility.opinion(opinion);
       case HistoryEvent.Copies copies -> logs.copies(copies);

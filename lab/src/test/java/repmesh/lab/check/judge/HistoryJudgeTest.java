@@ -38,6 +38,8 @@ import repmesh.lab.check.history.Setup.Mode;
 /** Plants one violation at a time in a sound history, and expects that promise, and no other. */
 class HistoryJudgeTest {
   private static final PostedVote VERDICT = new PostedVote("cold", PostedVote.Says.ATTACK, 1);
+  private static final PostedVote CONFIRMATION =
+      new PostedVote("cold", PostedVote.Says.CONFIRM_ATTACK, 100);
 
   private SampleHistory tale = new SampleHistory(Mode.OWNED, 10_000);
 
@@ -281,6 +283,42 @@ class HistoryJudgeTest {
 
   @Test
   void aStaleConfirmationThatAppearsLater() {
+    tale.log(CUT_OFF, 0);
+    breaks(Promise.NO_STALE_CONFIRMATION);
+  }
+
+  @Test
+  void aConfirmationOfANodeThatIsSyncing() {
+    tale.post(WIPED, 104, 200, CONFIRMATION);
+    breaks(Promise.NO_STALE_CONFIRMATION);
+  }
+
+  @Test
+  void aConfirmationAsANodeGoesFromSyncingToStale() {
+    tale.says(WIPED, 104, 105, STALE);
+    tale.post(WIPED, 104, 200, CONFIRMATION);
+    breaks(Promise.NO_STALE_CONFIRMATION);
+  }
+
+  @Test
+  void aConfirmationInAFreshMomentBetweenTwoLooksIsSound() {
+    tale.says(WIPED, 104, 105, STALE);
+    tale.isBrieflyFresh(WIPED, 103);
+    tale.post(WIPED, 104, 200, CONFIRMATION);
+    breaks();
+  }
+
+  @Test
+  void aFreshMomentExcusesNoLaterConfirmation() {
+    tale.says(WIPED, 105, 106, STALE);
+    tale.isBrieflyFresh(WIPED, 103);
+    tale.post(WIPED, 105, 200, CONFIRMATION);
+    breaks(Promise.NO_STALE_CONFIRMATION);
+  }
+
+  @Test
+  void aFreshMomentExcusesNothingInALongCut() {
+    tale.isBrieflyFresh(CUT_OFF, 49);
     tale.log(CUT_OFF, 0);
     breaks(Promise.NO_STALE_CONFIRMATION);
   }

@@ -53,6 +53,7 @@ final class SampleHistory {
   private final List<HistoryEvent> audit = new ArrayList<>();
   private final Map<Integer, Integer> requests = new HashMap<>();
   private final Map<Integer, Long> lastSeqs = new HashMap<>();
+  private final List<List<Integer>> freshBetweenLooks = new ArrayList<>();
   private int faults;
 
   SampleHistory(Setup.Mode mode, long patienceMillis) {
@@ -90,6 +91,11 @@ final class SampleHistory {
 
   void says(int node, int from, int to, Condition condition) {
     Arrays.fill(conditions[node], from, to, condition);
+  }
+
+  /** For a moment after its look of that second, and before the next. */
+  void isBrieflyFresh(int node, int second) {
+    freshBetweenLooks.add(List.of(node, second));
   }
 
   void blocks(int node, String prefix, int from, int to, boolean does) {
@@ -150,12 +156,26 @@ final class SampleHistory {
     for (int second = 0; second < END; second++) {
       for (int node : everyone()) {
         all.add(look(node, second, held));
+        if (List.of(STALE, SYNCING).contains(conditions[node][second])) {
+          long at = second * 1_000L + 110;
+          all.add(new HistoryEvent.FreshnessChanges(at, at + 10, node, changes(node, second)));
+        }
       }
     }
     all.addAll(audit);
     everyone().forEach(node -> all.add(new HistoryEvent.LogEnded(node, 0, "")));
     all.add(new HistoryEvent.Finished(END * 1_000L));
     return all;
+  }
+
+  private long changes(int node, int second) {
+    long count = 0;
+    for (int at = 1; at <= second; at++) {
+      count += (conditions[node][at] == FRESH) != (conditions[node][at - 1] == FRESH) ? 1 : 0;
+      count += freshBetweenLooks.contains(List.of(node, at - 1)) ? 2 : 0;
+      count = conditions[node][at] == SILENT ? 0 : count;
+    }
+    return count;
   }
 
   private HistoryEvent look(int node, int second, List<List<String>> held) {
