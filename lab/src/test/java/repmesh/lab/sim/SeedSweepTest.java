@@ -61,8 +61,7 @@ class SeedSweepTest {
   }
 
   @Test
-  @KnownBug("suspension-outlasts-block")
-  void noEndedBlockReturnsAfterASuspension() {
+  void noEndedBlockReturnsUnmarkedAfterASuspension() {
     assertThat(simulation(Scenario.RANDOM, null, EventLog.NONE).run(960_568).failure()).isNull();
   }
 

@@ -37,7 +37,8 @@ public final class Events {
   private Predicate<Prefix> isInDoubt = _ -> false;
 
   /** The node's state, and how many prefixes are in each, at one moment. */
-  record Census(Condition condition, long[] prefixesByState, long blocksBegun, long freshnessChanges) {
+  record Census(
+      Condition condition, long[] prefixesByState, long blocksBegun, long freshnessChanges) {
     long prefixesIn(State state) {
       return prefixesByState[state.ordinal()];
     }
@@ -81,7 +82,8 @@ public final class Events {
   }
 
   public synchronized void conditionChanged(Condition condition) {
-    freshnessChanges += (condition == Condition.FRESH) != (this.condition == Condition.FRESH) ? 1 : 0;
+    freshnessChanges +=
+        (condition == Condition.FRESH) != (this.condition == Condition.FRESH) ? 1 : 0;
     this.condition = condition;
   }
 

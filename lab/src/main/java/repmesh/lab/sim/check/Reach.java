@@ -153,10 +153,10 @@ final class Reach implements Watcher {
     return world.nowMillis() - widelyInTouchMillis.getOrDefault(machine, world.nowMillis());
   }
 
-  /** For how long it has reached fewer seats of its own roster than an acknowledgement takes. */
-  long tooFewToWriteMillis(SimulatedMachine machine) {
-    SeatsInForce own = rosters.at(machine);
-    return reachesAtMostMillis(machine, own, Promises.acknowledging(own.count()) - 1);
+  /** Whether the node may have reached the seat at any moment since then. */
+  boolean hasReached(SimulatedMachine machine, SimulatedMachine seat, long sinceMillis) {
+    Silence silence = silences.getOrDefault(machine, Map.of()).get(seat);
+    return silence == null || silence.sinceMillis >= sinceMillis;
   }
 
   /** For how long it has reached no more than so many of the seats. */

@@ -77,7 +77,7 @@ public final class Referee {
             custody,
             freshness,
             localBlocks,
-            new WriteCheck(world, reach, custody))
+            new WriteCheck(world, reach, custody, rosters))
         .forEach(clients::listen);
     world.timeline().every(ROUND_MILLIS, this::check);
   }

@@ -4,6 +4,8 @@ import static repmesh.lab.sim.check.Invariant.A_STEADY_MAJORITY_ACKNOWLEDGES;
 import static repmesh.lab.sim.check.Invariant.TOO_FEW_SEATS_ACKNOWLEDGE_NOTHING;
 
 import repmesh.core.replication.Outcome;
+import repmesh.lab.reference.Promises;
+import repmesh.lab.sim.check.RosterHistory.SeatsInForce;
 import repmesh.lab.sim.client.ClientRequest;
 import repmesh.lab.sim.client.Clients;
 import repmesh.lab.sim.world.SimulatedMachine;
@@ -19,8 +21,13 @@ final class WriteCheck implements Clients.Listener {
   private final World world;
   private final Reach reach;
   private final CustodyCheck custody;
+  private final RosterHistory rosters;
+  private final RoundTrips roundTrips;
 
-  WriteCheck(World world, Reach reach, CustodyCheck custody) {
+  WriteCheck(World world, Reach reach, CustodyCheck custody, RosterHistory rosters) {
+    this.rosters = rosters;
+    roundTrips = new RoundTrips(world);
+    world.watch(roundTrips);
     this.custody = custody;
     this.world = world;
     this.reach = reach;
@@ -34,7 +41,7 @@ final class WriteCheck implements Clients.Listener {
     return outcome -> {
       if (outcome instanceof Outcome.Acknowledged
           && !world.isRetired(machine)
-          && reach.tooFewToWriteMillis(machine) > world.nowMillis() - request.postedMillis()) {
+          && !mayHaveEnoughReceipts(machine, request.postedMillis())) {
         throw TOO_FEW_SEATS_ACKNOWLEDGE_NOTHING.broken(request + " was answered " + outcome);
       }
       if (isWritable
@@ -47,6 +54,18 @@ final class WriteCheck implements Clients.Listener {
         demandSigned(request);
       }
     };
+  }
+
+  /** Whether as many seats of its roster as an acknowledgement takes can have answered since. */
+  private boolean mayHaveEnoughReceipts(SimulatedMachine author, long sinceMillis) {
+    SeatsInForce own = rosters.at(author);
+    return own.seats().stream()
+            .mapToObj(world::machine)
+            .filter(seat ->
+                reach.hasReached(author, seat, sinceMillis)
+                    || roundTrips.hasAnswered(seat, author, sinceMillis))
+            .count()
+        >= Promises.acknowledging(own.count());
   }
 
   /** Signing is publishing, so the outcome is unknown if the node turned stale after that. */

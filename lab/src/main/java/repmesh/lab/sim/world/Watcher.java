@@ -10,6 +10,9 @@ public interface Watcher {
   /** An encoded page became durable in the machine's vault. */
   default void stored(SimulatedMachine holder, int reporter, long number, byte[] page) {}
 
+  /** A frame has arrived. */
+  default void delivered(SimulatedMachine from, SimulatedMachine to) {}
+
   default void claimed(SimulatedMachine liar, Lie claim) {}
 
   default void blocked(SimulatedMachine machine, Prefix prefix) {}

@@ -300,6 +300,7 @@ public final class World {
 
   void delivered(SimulatedMachine from, SimulatedMachine to, byte[] frame) {
     timeline.record(31L * (31L * from.number() + to.number()) + Arrays.hashCode(frame));
+    tell(watcher -> watcher.delivered(from, to));
     if (trace.withMessages()) {
       print(from.number() + " > " + to.number() + " " + FrameText.of(frame));
     }
