@@ -76,6 +76,7 @@ The core was written three times, and "the third core" is today's. **Start with 
 - [Blackholes in BIRD, with no orphans](bird.md)
 - [What a device cannot express](what-a-device-cannot-express.md)
 - [Telling bouncers apart](telling-bouncers-apart.md)
+- [Sparing the mesh's own addresses](sparing-the-mesh.md)
 - [Contradictions in the documents](contradictions.md)
 
 ### Operating

@@ -14,6 +14,7 @@ import repmesh.lab.cluster.Api;
 import repmesh.lab.cluster.Cluster;
 import repmesh.lab.cluster.Faults;
 import repmesh.lab.cluster.Layout;
+import repmesh.lab.cluster.Member;
 import tools.jackson.databind.JsonNode;
 
 /** A mesh of six seats, so that two are a quorum. One node enforces. */
@@ -38,6 +39,11 @@ final class Edge implements AutoCloseable {
 
   Api node() {
     return cluster.api(NAME);
+  }
+
+  /** The address of each seat. */
+  List<String> addresses() {
+    return cluster.members().stream().map(Member::address).toList();
   }
 
   URI url() {

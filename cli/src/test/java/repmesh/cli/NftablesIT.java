@@ -3,6 +3,9 @@ package repmesh.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -45,6 +48,55 @@ class NftablesIT {
       outside.awaitPassing(NEIGHBOUR);
       outside.assertNeverDropped(PARTNER);
     }
+  }
+
+  @Test
+  void aBlockOfTheSeatsOwnNetworkCutsOffNoSeatSoAnAllowStillSpreads() throws IOException {
+    try (var outside = new Outside(ATTACKER);
+        var edge = new Edge("enforce.nftables.mode=enforce");
+        var receiver = new DatagramSocket(0, InetAddress.ofLiteral("127.0.0.1"))) {
+      String network = edge.addresses().getFirst().replaceAll("\\d+\\.\\d+$", "");
+      edge.block(network + "0.0/16", "198.51.100.0/24");
+      outside.awaitDropped(ATTACKER);
+      Mesh.within(Mesh.PROMISED).until(() -> !passes(network + "255.200", receiver));
+      for (String seat : edge.addresses()) {
+        assertThat(passes(seat, receiver)).as("packets from %s pass", seat).isTrue();
+      }
+
+      edge.policy("allow", ATTACKER);
+      outside.awaitPassing(ATTACKER);
+    }
+  }
+
+  @Test
+  void aBlockAroundTheGatewayLeavesItToBeFound() throws IOException {
+    try (var outside = new Outside(ATTACKER_V6, "fd00::7");
+        var edge = new Edge("enforce.nftables.mode=enforce");
+        var socket = new DatagramSocket()) {
+      edge.block("fd00::/48");
+      outside.awaitDropped("fd00::7");
+
+      Namespace.shell("ip neighbour delete fd00::2 dev wan");
+      socket.send(new DatagramPacket(new byte[1], 1, InetAddress.ofLiteral(ATTACKER_V6), 9));
+      Mesh.within(Mesh.PROMISED)
+          .until(() -> Namespace.shell("ip neighbour show fd00::2").contains("REACHABLE"));
+    }
+  }
+
+  /** Sends one packet from that address, and one from an address that is never dropped. */
+  private static boolean passes(String source, DatagramSocket receiver) throws IOException {
+    for (String from : List.of(source, "127.0.0.1")) {
+      try (var sender = new DatagramSocket(0, InetAddress.ofLiteral(from))) {
+        sender.send(new DatagramPacket(new byte[1], 1, receiver.getLocalSocketAddress()));
+      }
+    }
+    var packet = new DatagramPacket(new byte[1], 1);
+    receiver.receive(packet);
+    boolean hasPassed = packet.getAddress().getHostAddress().equals(source);
+    if (hasPassed) {
+      receiver.receive(packet);
+    }
+    return hasPassed;
   }
 
   @Test

@@ -82,6 +82,9 @@ public final class MeshCore {
     /** The node has taken a newer roster, from which it should start even if it loses its disk. */
     void enrolled(SignedRoster roster);
 
+    /** The newest roster, the one in force or the guests may have changed. */
+    default void membershipChanged() {}
+
     /** The networks that the policy allows from now on. It comes before the changes of state. */
     default void allowedByPolicy(List<Prefix> networks) {}
 
@@ -635,6 +638,7 @@ public final class MeshCore {
     storedLogs.membershipChanged();
     storedLogs.farewells().membershipChanged();
     certification.membershipChanged();
+    listener.membershipChanged();
     if (!roster().equals(announced)) {
       announced = roster();
       listener.enrolled(roster());

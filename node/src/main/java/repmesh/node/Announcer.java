@@ -56,6 +56,11 @@ record Announcer(
   }
 
   @Override
+  public void membershipChanged() {
+    enforcement.membershipChanged();
+  }
+
+  @Override
   public void allowedByPolicy(List<Prefix> networks) {
     enforcement.allowByPolicy(networks);
     history.policyChanged();

@@ -28,7 +28,11 @@ final class AllowedNetworks {
               .toList();
     }
     var reasons = new TreeMap<String, String>();
-    for (JsonNode entry : node.getJson("/v1/allowlist").required("allowlist")) {
+    JsonNode own = node.getJson("/v1/allowlist");
+    for (JsonNode entry : own.path("spared")) {
+      reasons.put(entry.required("prefix").asString(), entry.required("reason").asString());
+    }
+    for (JsonNode entry : own.required("allowlist")) {
       reasons.put(entry.required("prefix").asString(), reason("This node's allowlist", entry));
     }
     for (JsonNode entry : policy) {

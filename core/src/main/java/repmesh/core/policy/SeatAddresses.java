@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import repmesh.core.bytes.MalformedException;
 import repmesh.core.log.entry.Prefix;
@@ -23,6 +24,15 @@ public final class SeatAddresses {
       String host = seat.address().replaceAll("^\\[|]?:\\d+$", "");
       addressesOf(host, resolve).forEach(it -> seats.add(new Seat(seat.name(), host, it)));
     }
+  }
+
+  /** Visits each address, with the name of its seat. */
+  public void forEach(BiConsumer<Prefix, String> visitor) {
+    seats.forEach(seat -> visitor.accept(seat.address, seat.name));
+  }
+
+  public boolean isEmpty() {
+    return seats.isEmpty();
   }
 
   /** Throws {@link RefusedException}. */

@@ -20,6 +20,7 @@ import repmesh.node.http.Listing;
 import repmesh.node.http.Problem;
 import repmesh.node.http.Request;
 import repmesh.node.http.Route;
+import repmesh.node.seam.SparedAddress;
 import tools.jackson.core.JsonGenerator;
 
 /** This node's allowlist, which can be changed in every condition. */
@@ -49,9 +50,9 @@ final class AllowlistRoutes {
     return Listing.answer(
         answers.of(request),
         out -> out.writeStringProperty("problem", allowlist.problem()),
-        "allowlist",
-        allowlist.entries(),
-        AllowlistRoutes::write);
+        List.of(
+            new Listing.Part<>("allowlist", allowlist.entries(), AllowlistRoutes::write),
+            new Listing.Part<>("spared", enforcement.spared(), AllowlistRoutes::writeSpared)));
   }
 
   private CompletableFuture<Answer> add(Request request) {
@@ -89,7 +90,9 @@ final class AllowlistRoutes {
 
   /** A network that was removed may still lie within another. */
   private Answer outcome(Prefix network, boolean saved, List<String> warnings) {
-    boolean allowed = allowlist.entries().stream().anyMatch(on -> on.network().contains(network));
+    boolean allowed =
+        allowlist.entries().stream().anyMatch(on -> on.network().contains(network))
+            || enforcement.spared().stream().anyMatch(it -> it.address().equals(network));
     return Answer.object(out -> {
       out.writeStringProperty("prefix", network.toString());
       out.writeBooleanProperty("allowed", allowed);
@@ -118,6 +121,11 @@ final class AllowlistRoutes {
         text.length() <= LONGEST_NOTE && !text.matches("(?s).*[\\p{Cc}\\p{Cs}].*"),
         "a note is one line of at most " + LONGEST_NOTE + " characters");
     return text;
+  }
+
+  private static void writeSpared(SparedAddress spared, JsonGenerator out) {
+    out.writeStringProperty("prefix", spared.address().toString());
+    out.writeStringProperty("reason", spared.sentence());
   }
 
   private static void write(Allowed entry, JsonGenerator out) {

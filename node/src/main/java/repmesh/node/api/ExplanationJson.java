@@ -14,6 +14,7 @@ import repmesh.core.log.entry.Entry;
 import repmesh.core.policy.PolicyView;
 import repmesh.node.http.Json;
 import repmesh.node.proof.ProofFormat;
+import repmesh.node.seam.SparedAddress;
 import tools.jackson.core.JsonGenerator;
 
 /** Writes an explanation, as the API gives it and as a proof holds it. */
@@ -21,6 +22,7 @@ record ExplanationJson(
     Explanation why,
     List<PolicyView.InForce> policy,
     @Nullable Block repeatHold,
+    @Nullable SparedAddress spared,
     @Nullable PastState past) {
   void writeHead(JsonGenerator out) {
     Subject subject = why.subject();
@@ -30,7 +32,7 @@ record ExplanationJson(
     if (past == null) {
       out.writeStringProperty("state", Json.word(subject.state()));
       out.writeBooleanProperty("stale", why.stale());
-      out.writeStringProperty("summary", Reasons.of(why, policy, repeatHold));
+      out.writeStringProperty("summary", Reasons.of(why, policy, repeatHold, spared));
     } else {
       new PastReasons(why, past).write(out);
     }

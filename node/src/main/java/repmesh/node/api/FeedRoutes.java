@@ -36,6 +36,7 @@ import repmesh.node.http.Problem;
 import repmesh.node.http.Request;
 import repmesh.node.http.Route;
 import repmesh.node.seam.Core;
+import repmesh.node.seam.SparedAddress;
 import tools.jackson.core.JsonGenerator;
 
 /**
@@ -69,6 +70,7 @@ final class FeedRoutes {
       @Nullable Block block,
       @Nullable Block repeatHold,
       List<PolicyView.InForce> policy,
+      @Nullable SparedAddress spared,
       boolean inDoubt) {}
 
   private record Explained(List<Reason> reasons, boolean stale) {}
@@ -126,6 +128,7 @@ final class FeedRoutes {
         node.pooledBlock(decision.prefix()),
         node.repeatHold(decision.prefix()),
         isListed ? node.policy().around(decision.prefix()) : List.of(),
+        isListed ? node.sparedAs(decision.prefix()) : null,
         node.isEndInDoubt(decision.prefix()));
   }
 
@@ -143,7 +146,7 @@ final class FeedRoutes {
     boolean isAllowed = decision.state() == State.ALLOWED;
     if (isAllowed || decision.state() == State.DENIED) {
       reason.policy.stream()
-          .filter(entry -> entry.allows() == isAllowed)
+          .filter(entry -> entry.allows() == isAllowed && reason.spared == null)
           .mapToLong(entry -> entry.untilMillis())
           .max()
           .stream()
@@ -157,6 +160,9 @@ final class FeedRoutes {
   private static String sentence(Reason reason, double threshold) {
     Decision decision = reason.decision;
     var rules = new Rules(threshold, 0, 0);
+    if (reason.spared != null) {
+      return reason.spared.sentence();
+    }
     if (decision.state() == State.ALLOWED
         && reason.policy.stream().noneMatch(PolicyView.InForce::allows)) {
       return "It is on this node's allowlist.";

@@ -15,18 +15,27 @@ import repmesh.core.explain.Explanation;
 import repmesh.core.explain.Subject;
 import repmesh.core.policy.PolicyView;
 import repmesh.node.http.Json;
+import repmesh.node.seam.SparedAddress;
 
 /** Puts a decision or a credibility into words, the same for the console and the command line. */
 final class Reasons {
   private Reasons() {}
 
   /** {@code policy} has the entries that hold for what was asked about. */
-  static String of(Explanation why, List<PolicyView.InForce> policy, @Nullable Block repeatHold) {
+  static String of(
+      Explanation why,
+      List<PolicyView.InForce> policy,
+      @Nullable Block repeatHold,
+      @Nullable SparedAddress spared) {
     Subject subject = why.subject();
     boolean isHeld = subject.state() == State.LOCAL && subject.block() == null;
     var sentences =
         new StringJoiner(" ")
-            .add(isHeld && repeatHold != null ? of(repeatHold) : state(why, policy));
+            .add(
+                isHeld && repeatHold != null ? of(repeatHold) : state(why, policy, spared != null));
+    if (spared != null) {
+      sentences.add(spared.sentence());
+    }
     policy.forEach(entry -> sentences.add(entry.sentence()));
     if (subject.certified() != null) {
       sentences.add(
@@ -56,11 +65,13 @@ final class Reasons {
             percent(lift.clearNeeded()));
   }
 
-  private static String state(Explanation why, List<PolicyView.InForce> policy) {
+  private static String state(Explanation why, List<PolicyView.InForce> policy, boolean isSpared) {
     String list =
-        policy.stream().anyMatch(PolicyView.InForce::allows)
-            ? "the policy's allowlist"
-            : "this node's allowlist";
+        isSpared
+            ? "the list of the mesh's own addresses"
+            : policy.stream().anyMatch(PolicyView.InForce::allows)
+                ? "the policy's allowlist"
+                : "this node's allowlist";
     Subject subject = why.subject();
     return switch (subject.state()) {
       case BLOCK -> "Blocked: " + quorum(why);

@@ -139,6 +139,7 @@ final class WhyRoute {
                       why,
                       question.past() == null ? node.policy().around(question.asked()) : List.of(),
                       node.repeatHold(why.subject().prefix()),
+                      question.past() == null ? node.sparedAs(question.asked()) : null,
                       question.past())));
     });
   }

@@ -14,6 +14,8 @@ import repmesh.core.decision.state.Allowlist;
 import repmesh.core.decision.state.State;
 import repmesh.core.host.Timing;
 import repmesh.core.log.entry.Prefix;
+import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Roster;
 import repmesh.node.config.Config;
 import repmesh.node.config.Enforcing;
 import repmesh.node.config.Limiting;
@@ -25,15 +27,20 @@ import repmesh.node.enforce.device.Bouncers;
 import repmesh.node.enforce.device.CidrList;
 import repmesh.node.enforce.device.Device;
 import repmesh.node.enforce.device.Nftables;
+import repmesh.node.logbook.Logbook;
 import repmesh.node.seam.Core;
+import repmesh.node.seam.SparedAddress;
 
 /** A node's enforcers and its allowlist. It must hear the core from the core's start. */
 public final class Enforcement implements AutoCloseable {
+  private static final Logbook LOG = Logbook.of(Enforcement.class);
+
   /** A limit may last only a minute, so it should not long outlive the node. */
   private static final long LIMIT_LEASE_MILLIS = 120_000;
 
   private final Executor coreThread;
   private final LiveAllowlist allowlist;
+  private final MeshAddresses meshAddresses;
   private final List<Enforcer> enforcers = new ArrayList<>();
   private final List<Enforcer> blockers = new ArrayList<>();
 
@@ -43,6 +50,11 @@ public final class Enforcement implements AutoCloseable {
   private @Nullable Bouncers bouncers;
   private @Nullable BouncerLimits bouncerLimits;
   private @Nullable Core core;
+
+  /** The versions of the roster in force and of the newest. For the core's thread. */
+  private List<Long> sparedVersions = List.of();
+
+  private volatile List<SparedAddress> spared = List.of();
 
   /** Guarded by this, as the next two are. */
   private @Nullable List<Prefix> allowed;
@@ -54,6 +66,7 @@ public final class Enforcement implements AutoCloseable {
   public Enforcement(Config config, Executor coreThread) {
     this.coreThread = coreThread;
     this.allowlist = LiveAllowlist.of(config);
+    this.meshAddresses = new MeshAddresses(config);
     long leaseMillis = config.enforcing().leaseMillis();
     long limitLeaseMillis = Math.min(leaseMillis, LIMIT_LEASE_MILLIS);
     for (Enforcing.Plan plan : config.enforcing().plans()) {
@@ -71,6 +84,7 @@ public final class Enforcement implements AutoCloseable {
   /** Call off the core's thread. Returns once the core has the allowlist. */
   public void start(Core core) {
     this.core = core;
+    CompletableFuture.runAsync(this::findSpared, coreThread).join();
     allowlist.follow(this::allow);
     enforcers.forEach(Enforcer::start);
   }
@@ -103,6 +117,23 @@ public final class Enforcement implements AutoCloseable {
   public synchronized void allowByPolicy(List<Prefix> networks) {
     allowedByPolicy = networks;
     tellEnforcers(true);
+  }
+
+  /** On the core's thread, which is in the middle of that change. */
+  public void membershipChanged() {
+    coreThread.execute(() -> {
+      if (core != null && findSpared()) {
+        synchronized (this) {
+          tellEnforcers(true);
+        }
+        tellCore();
+      }
+    });
+  }
+
+  /** What the roster and the config name, and no device is given. In order. */
+  public List<SparedAddress> spared() {
+    return spared;
   }
 
   public LiveAllowlist allowlist() {
@@ -189,11 +220,45 @@ public final class Enforcement implements AutoCloseable {
       allowedHere = networks;
       tellEnforcers(false);
     }
-    CompletableFuture.runAsync(() -> core().allow(networks), coreThread).join();
+    CompletableFuture.runAsync(this::tellCore, coreThread).join();
   }
 
-  private void tellEnforcers(boolean isOfPolicy) {
-    List<Prefix> networks = Stream.concat(allowedHere.stream(), allowedByPolicy.stream()).toList();
+  private void tellCore() {
+    List<Prefix> networks;
+    synchronized (this) {
+      networks = allowedHere;
+    }
+    core().allow(networks, spared);
+  }
+
+  /** On the core's thread. Tells whether other addresses are spared now. */
+  private boolean findSpared() {
+    Roster inForce = core().rosterInForce();
+    Roster newest = core().roster().roster();
+    List<Long> versions = List.of(inForce.version(), newest.version());
+    if (versions.equals(sparedVersions)) {
+      return false;
+    }
+    sparedVersions = versions;
+    List<Reporter> unspared = MeshAddresses.listedByHostName(newest);
+    if (!unspared.isEmpty() && !enforcers.isEmpty()) {
+      LOG.warn(
+          "a block can cut off the {} seats that the roster lists by a host's name, such as {}; list"
+              + " them by address, or allow their networks",
+          unspared.size(),
+          unspared.getFirst().address());
+    }
+    List<SparedAddress> before = spared;
+    spared = meshAddresses.under(inForce, newest);
+    return !spared.equals(before);
+  }
+
+  private void tellEnforcers(boolean isOfMesh) {
+    List<Prefix> networks =
+        Stream.of(
+                allowedHere, allowedByPolicy, spared.stream().map(SparedAddress::address).toList())
+            .flatMap(List::stream)
+            .toList();
     var next = new Allowlist(networks);
     var counts = new TreeMap<Prefix, Integer>();
     Objects.requireNonNullElse(allowed, networks)
@@ -201,11 +266,12 @@ public final class Enforcement implements AutoCloseable {
     List<Prefix> added =
         networks.stream().filter(network -> counts.merge(network, -1, Integer::sum) < 0).toList();
     if (allowed == null) {
-      enforcers.forEach(enforcer -> enforcer.startsWith(networks));
+      // The last run spared the mesh's addresses too, so no stray holds one.
+      enforcers.forEach(enforcer -> enforcer.startsWith(allowedHere));
     }
     allowed = networks;
     for (Enforcer enforcer : enforcers) {
-      if (isOfPolicy) {
+      if (isOfMesh) {
         enforcer.allowByPolicy(next, added);
       } else {
         enforcer.allow(next, added);

@@ -27,6 +27,7 @@ import repmesh.node.history.HistoryRecord.Decided;
 import repmesh.node.history.HistoryRecord.Watched;
 import repmesh.node.logbook.Logbook;
 import repmesh.node.seam.Core;
+import repmesh.node.seam.SparedAddress;
 
 /** Hears what the core decides, and has it written once a second. The core never waits for that. */
 public final class DecisionHistory implements AutoCloseable {
@@ -49,7 +50,7 @@ public final class DecisionHistory implements AutoCloseable {
   private volatile @Nullable Core core;
   private List<Consumer<HistoryWriter>> waiting = new ArrayList<>();
   private final int[] watchesByLength = new int[Watched.SLOTS];
-  private List<Prefix> allowedHere = List.of();
+  private List<PastState.Rule> allowedHere = List.of();
 
   // And the history's these.
   private final HistoryWriter writer;
@@ -112,9 +113,15 @@ public final class DecisionHistory implements AutoCloseable {
     queue(new ConditionChange(nowMillis(), condition));
   }
 
-  /** Takes this node's own allowlist. */
-  public void allowed(List<Prefix> networks) {
-    allowedHere = List.copyOf(networks);
+  /** Takes this node's own allowlist, and what it spares. */
+  public void allowed(List<Prefix> networks, List<SparedAddress> spared) {
+    allowedHere =
+        Stream.concat(
+                networks.stream()
+                    .map(it ->
+                        new PastState.Rule(it, true, "This node's allowlist had " + it + ".")),
+                spared.stream().map(it -> new PastState.Rule(it.address(), true, it.sentence())))
+            .toList();
     policyChanged();
   }
 
@@ -169,16 +176,13 @@ public final class DecisionHistory implements AutoCloseable {
 
   private Consumer<HistoryWriter> lists(Core node) {
     long atMillis = node.meshMillis();
-    List<Prefix> own = allowedHere;
+    List<PastState.Rule> own = allowedHere;
     PolicyView policy = node.policy();
     return to ->
         to.list(
             atMillis,
             Stream.concat(
-                    own.stream()
-                        .map(it ->
-                            new PastState.Rule(
-                                it, true, "This node's allowlist had %s.".formatted(it))),
+                    own.stream(),
                     policy.entries().stream()
                         .map(it -> new PastState.Rule(it.prefix(), it.allows(), it.sentence())))
                 .toList());

@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 import tools.jackson.core.JsonGenerator;
 
 /** A JSON object that ends in lists of any length, rendered a piece at a time. */
-public final class Listing<T> implements Source {
+public final class Listing implements Source {
   /**
    * The most that a listed item keeps on the heap: itself, its prefix and its place in the list.
    */
@@ -23,18 +23,24 @@ public final class Listing<T> implements Source {
 
   private final ByteArrayOutputStream piece = new ByteArrayOutputStream();
   private final JsonGenerator out = Json.generator(piece);
-  private final Iterator<Part<T>> parts;
+  private final Iterator<? extends Part<?>> parts;
   private final Runnable release;
-  private Part<T> part;
-  private Iterator<T> items;
+  private Part<?> part;
+  private Iterator<Consumer<JsonGenerator>> items;
 
-  public record Part<T>(String name, List<T> items, BiConsumer<T, JsonGenerator> itemFields) {}
+  public record Part<T>(String name, List<T> items, BiConsumer<T, JsonGenerator> itemFields) {
+    private Iterator<Consumer<JsonGenerator>> writers() {
+      return items.stream()
+          .<Consumer<JsonGenerator>>map(item -> out -> itemFields.accept(item, out))
+          .iterator();
+    }
+  }
 
-  private Listing(List<Part<T>> parts, Runnable release) {
+  private Listing(List<? extends Part<?>> parts, Runnable release) {
     this.parts = parts.iterator();
     this.release = release;
     this.part = this.parts.next();
-    this.items = part.items.iterator();
+    this.items = part.writers();
   }
 
   /** An object of the fields that {@code head} writes, and then the list under {@code name}. */
@@ -47,11 +53,11 @@ public final class Listing<T> implements Source {
     return answer(budget, head, List.of(new Part<>(name, items, itemFields)));
   }
 
-  public static <T> Answer answer(
-      Budget budget, Consumer<JsonGenerator> head, List<Part<T>> parts) {
-    long count = parts.stream().mapToLong(part -> part.items.size()).sum();
+  public static Answer answer(
+      Budget budget, Consumer<JsonGenerator> head, List<? extends Part<?>> parts) {
+    long count = parts.stream().mapToLong(part -> part.items().size()).sum();
     if (count <= SHORT_LIST) {
-      Listing<T> listing = new Listing<>(parts, () -> {}).begin(head);
+      Listing listing = new Listing(parts, () -> {}).begin(head);
       return Answer.ok(Answer.JSON, listing.render(Integer.MAX_VALUE));
     }
     return new Answer.Streamed(
@@ -65,10 +71,10 @@ public final class Listing<T> implements Source {
   }
 
   /** The same object, for items that keep {@code bytes} on the heap in all. */
-  public static <T> Source streamed(
-      Budget budget, long bytes, Consumer<JsonGenerator> head, List<Part<T>> parts) {
+  public static Source streamed(
+      Budget budget, long bytes, Consumer<JsonGenerator> head, List<? extends Part<?>> parts) {
     budget.take(bytes);
-    return new Listing<>(parts, () -> budget.giveBack(bytes)).begin(head);
+    return new Listing(parts, () -> budget.giveBack(bytes)).begin(head);
   }
 
   @Override
@@ -86,7 +92,7 @@ public final class Listing<T> implements Source {
     release.run();
   }
 
-  private Listing<T> begin(Consumer<JsonGenerator> head) {
+  private Listing begin(Consumer<JsonGenerator> head) {
     if (part.name.equals(BARE)) {
       out.writeStartArray();
       return this;
@@ -101,7 +107,7 @@ public final class Listing<T> implements Source {
     while (!out.isClosed() && piece.size() < enoughBytes) {
       if (items.hasNext()) {
         out.writeStartObject();
-        part.itemFields.accept(items.next(), out);
+        items.next().accept(out);
         out.writeEndObject();
       } else {
         endPart();
@@ -116,7 +122,7 @@ public final class Listing<T> implements Source {
     out.writeEndArray();
     if (parts.hasNext()) {
       part = parts.next();
-      items = part.items.iterator();
+      items = part.writers();
       out.writeArrayPropertyStart(part.name);
     } else {
       // The head may have opened more objects around the lists.

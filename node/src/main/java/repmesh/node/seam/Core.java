@@ -53,8 +53,9 @@ public final class Core {
   private final MeshCore core;
   private final RunningRules rules;
   private final Runnable serving;
-  private final Consumer<List<Prefix>> allowed;
+  private final BiConsumer<List<Prefix>, List<SparedAddress>> allowed;
   private final BiPredicate<List<Entry>, Consumer<Outcome>> intercepts;
+  private List<SparedAddress> spared = List.of();
 
   /** Over a core that its caller feeds and polls, as the simulator does. */
   public Core(MeshCore core) {
@@ -62,7 +63,7 @@ public final class Core {
         core,
         new RunningRules(Rules.DEFAULT, core.roster().roster()),
         () -> {},
-        _ -> {},
+        (_, _) -> {},
         (_, _) -> false);
   }
 
@@ -71,7 +72,7 @@ public final class Core {
       MeshCore core,
       RunningRules rules,
       Runnable serving,
-      Consumer<List<Prefix>> allowed,
+      BiConsumer<List<Prefix>, List<SparedAddress>> allowed,
       BiPredicate<List<Entry>, Consumer<Outcome>> intercepts) {
     this.core = core;
     this.rules = rules;
@@ -212,10 +213,19 @@ public final class Core {
     core.decisions().forEachIn(wanted, visitor);
   }
 
-  /** Replaces this node's allowlist. */
-  public void allow(List<Prefix> allowlist) {
-    allowed.accept(allowlist);
-    core.decisions().allow(allowlist);
+  /** Replaces this node's allowlist, and the addresses that it spares as if they were on it. */
+  public void allow(List<Prefix> allowlist, List<SparedAddress> addresses) {
+    spared = addresses;
+    allowed.accept(allowlist, addresses);
+    core.decisions()
+        .allow(
+            Stream.concat(allowlist.stream(), addresses.stream().map(SparedAddress::address))
+                .toList());
+  }
+
+  /** Null unless the prefix is one of the spared addresses. */
+  public @Nullable SparedAddress sparedAs(Prefix prefix) {
+    return spared.stream().filter(it -> it.address().equals(prefix)).findAny().orElse(null);
   }
 
   /** The policy has every change that was acknowledged by this time. */

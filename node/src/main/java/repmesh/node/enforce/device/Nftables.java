@@ -37,9 +37,16 @@ public final class Nftables implements Device {
   /** Outlasts a sweep. If the node dies during one, the spare sets empty themselves. */
   private static final long SPARE_LEASE_MILLIS = 60_000;
 
-  /** The operator's way to the API, and the node's to BIRD, must outlast any block. */
+  /**
+   * The operator's way to the API, and the node's to BIRD, must outlast any block. So must
+   * neighbour discovery, or a block around the gateway's address would end all IPv6. No router
+   * forwards a packet with that hop limit.
+   */
   private static final List<String> EXEMPTIONS =
-      List.of("iif lo ip saddr 127.0.0.1 accept", "iif lo ip6 saddr ::1 accept");
+      List.of(
+          "iif lo ip saddr 127.0.0.1 accept",
+          "iif lo ip6 saddr ::1 accept",
+          "icmpv6 type 133-136 ip6 hoplimit 255 accept");
 
   private final String table;
   private final long leaseMillis;
