@@ -162,7 +162,6 @@ public final class MeshCore {
             diagnostics,
             rules,
             this::horizonMillis,
-            this::legacyEndMillis,
             new Heard());
 
     finality =
@@ -519,7 +518,6 @@ public final class MeshCore {
         .with(Sections.Tag.FINALITY, votes ? finality.section() : new byte[0])
         .with(Sections.Tag.OUTCOMES, votes ? lateOutcomes.section() : new byte[0])
         .with(Sections.Tag.POLICY, policy.section())
-        .with(Sections.Tag.OLD_BLOCKS, new byte[certification.standsByOldBlocks() ? 1 : 0])
         .with(Sections.Tag.NEWEST_PAGES, votes ? gossip.withheld().section() : new byte[0])
         .with(Sections.Tag.STATUS, statusSection())
         .with(Sections.Tag.UNSURE_END, new byte[replication.knowsItsEnd() ? 0 : 1]);
@@ -624,10 +622,6 @@ public final class MeshCore {
 
   private long horizonMillis() {
     return certification.horizonMillis();
-  }
-
-  private long legacyEndMillis() {
-    return certification.legacyEndMillis();
   }
 
   private boolean isReadyFor(Roster next) {

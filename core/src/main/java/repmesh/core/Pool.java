@@ -212,9 +212,6 @@ final class Pool implements Certification.Listener {
   }
 
   private String knownCause() {
-    if (certification.waitsForOldBlocks()) {
-      return ": it lacks old blocks that other seats stand by; wait until those end, or give them up with repmesh recover";
-    }
     return certification.freshness().isWhole() && certification.freshness().isDeniedPages()
         ? ": pages that other seats have heard do not reach it; check its links"
         : "";

@@ -9,7 +9,9 @@ import repmesh.core.MeshCore;
 import repmesh.core.host.FormerKey;
 import repmesh.core.host.KeyFolder;
 import repmesh.core.host.Machine;
+import repmesh.core.legacy.LegacyKeyFiles;
 import repmesh.core.membership.SavedMembership;
+import repmesh.core.migration.Migration;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Key;
 import repmesh.core.roster.RefusedException;
@@ -47,7 +49,7 @@ final class CoreStart {
             formerKey(keyFile, id, parts.roster()),
             former ->
                 new KeyFolder.FormerFiles(
-                    ShadowFile.ofTail(keyFile, former).read(),
+                    formerTail(ShadowFile.ofTail(keyFile, former).read()),
                     ShadowFile.of(keyFile, former, "request-keys").read()));
     var machine =
         new Machine(
@@ -91,10 +93,15 @@ final class CoreStart {
     return former == null
         ? FormerKey.NONE
         : new FormerKey(
-            ifReadable(ShadowFile.ofTail(keyFile, former.key())),
+            () -> formerTail(ifReadable(ShadowFile.ofTail(keyFile, former.key())).get()),
             ifReadable(ShadowFile.of(keyFile, former.key(), "marks")),
             ifReadable(ShadowFile.of(keyFile, former.key(), "kept-pages")),
             ifReadable(ShadowFile.of(keyFile, former.key(), "roster")));
+  }
+
+  /** A last seal of disk versions 7 and 8 is converted only by its own key's start. */
+  private static byte @Nullable [] formerTail(byte @Nullable [] value) {
+    return LegacyKeyFiles.decode(value) == null ? value : null;
   }
 
   /** A node can do without its former key's files. */
@@ -118,7 +125,12 @@ final class CoreStart {
       Config config, Credentials own, SavedMembership.Values values, Verifier verifier) {
     byte[] inForce = ShadowFile.of(config.keyFile(), own.key().key(), "roster").read();
     try {
-      return new SavedMembership(values, inForce, verifier, own.roster(), own.invitation())
+      return new SavedMembership(
+              Migration.preview(values::load, verifier)::load,
+              inForce,
+              verifier,
+              own.roster(),
+              own.invitation())
           .directory();
     } catch (RefusedException e) {
       throw Credentials.explain(e);

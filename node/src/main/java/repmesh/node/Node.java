@@ -40,6 +40,7 @@ import repmesh.node.net.Network;
 import repmesh.node.net.Unhurried;
 import repmesh.node.seam.Core;
 import repmesh.node.store.ArchiveOwner;
+import repmesh.node.store.DataFolder;
 import repmesh.node.store.FileDisk;
 import repmesh.node.store.KnownArchives;
 
@@ -68,9 +69,15 @@ public final class Node implements AutoCloseable {
       Verifier verifier =
           new LookaheadVerifier(Ed25519.verifier(), ThreadWorker.spareThreads("verify", 3));
       var own = Credentials.read(config, verifier);
-      // Before the disk is opened, and so perhaps upgraded.
+      // Before the disk is opened, and so perhaps renamed.
       var _ = config.under(own.roster().roster());
       CoreStart.checkTail(config.keyFile(), own.key().key());
+      var migration = new FolderMigration(config.keyFile(), own.key().key());
+      if (DataFolder.isOfAnEarlierVersion(config.dataDir())) {
+        Map<String, byte[]> values = DataFolder.readValues(config.dataDir());
+        migration.check(
+            CoreStart.directoryAtStart(config, own, values::get, verifier), values::get);
+      }
       FileDisk disk = FileDisk.open(config.dataDir(), this::atNextBeat);
       stops.push(disk::close);
       // The roster file may be older than the disk's, or a draft that lost to another.
@@ -87,6 +94,7 @@ public final class Node implements AutoCloseable {
               SideFile.historyFolder(config.keyFile(), own.key().key()), this::atNextBeat);
       stops.push(historyBesideKey::close);
       Config effective = config.under(roster);
+      migration.run(members, effective.rules(), verifier, disk, historyBesideKey, thread);
       stops.push(() -> undo(sideRecords));
       var rosterCopy = new RosterCopy(config, own.roster());
       stops.push(rosterCopy::close);

@@ -34,9 +34,8 @@ public final class StartCheck {
     lastSeal.requireWritable();
     SideFile.ofKeptPages(config.keyFile(), own.key().key()).requireWritable();
     CoreStart.checkTail(config.keyFile(), own.key().key());
-    Directory directory =
-        CoreStart.directoryAtStart(
-            config, own, DataFolder.readValues(config.dataDir())::get, verifier);
+    Map<String, byte[]> values = DataFolder.readValues(config.dataDir());
+    Directory directory = CoreStart.directoryAtStart(config, own, values::get, verifier);
     var _ = config.under(directory.roster());
     try {
       Reporter self = directory.placeOf(own.key().key());
@@ -44,6 +43,7 @@ public final class StartCheck {
     } catch (RefusedException e) {
       throw Credentials.explain(e);
     }
+    new FolderMigration(config.keyFile(), own.key().key()).check(directory, values::get);
     LiveAllowlist.check(config.allowlistFile());
     var listeners = new LinkedHashMap<String, InetSocketAddress>();
     addListener(listeners, "peers.listen", config.peerListen());

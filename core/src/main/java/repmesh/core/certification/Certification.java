@@ -11,7 +11,6 @@ import repmesh.core.bytes.ByteWriter;
 import repmesh.core.credibility.CertifiedDebts;
 import repmesh.core.credibility.Credibility;
 import repmesh.core.credibility.DebtWeights;
-import repmesh.core.credibility.InheritedDebts;
 import repmesh.core.credibility.LateOutcome;
 import repmesh.core.evidence.EvidenceStore;
 import repmesh.core.evidence.Stance;
@@ -21,9 +20,6 @@ import repmesh.core.host.Machine;
 import repmesh.core.host.Peers;
 import repmesh.core.host.Signatures;
 import repmesh.core.host.Timing;
-import repmesh.core.legacy.LegacyDebts;
-import repmesh.core.legacy.LegacyQuorums;
-import repmesh.core.legacy.LegacyValues;
 import repmesh.core.log.Heartbeat;
 import repmesh.core.log.Page;
 import repmesh.core.log.entry.Entry;
@@ -62,7 +58,7 @@ public final class Certification {
   private final RecordedAttacks recorded;
   private final FoundLifts lifts;
   private final InheritedFindings inherited;
-  private final InheritedDebts inheritedDebts;
+  private final long carriedMillis;
   private final OwnFindings findings;
   private final CountedClaims counted;
   private final NamedHistory named;
@@ -70,7 +66,6 @@ public final class Certification {
   private final Turns turns;
   private final boolean isNew;
   private final Alerts alerts = new Alerts();
-  private final OldBlockWait oldBlocks;
 
   private long weighedVersion = -1;
 
@@ -104,15 +99,13 @@ public final class Certification {
     Weights first = weightsOf(membership.inForce());
     evidence = new EvidenceStore(rules, first, salt, machine.worker());
     evidence.fitIn(machine.heapBytes());
-    LegacyValues legacy = machine.disk()::load;
-    inheritedDebts =
-        new InheritedDebts(
-            LegacyDebts.in(legacy), membership.directory().roster(), first, membership::hasForked);
+    CarriedFindings carried = CarriedFindings.in(machine.keyFolder().history());
+    carriedMillis = carried.countedMillis();
     credibility =
         new Credibility(
             evidence, debts, membership::directory, this::weights, membership::hasForked, salt);
     history = new CertifiedHistory(rules, this::onCertified);
-    certified = new CertifiedFindings(rules, debts, credibility, inheritedDebts, history, salt);
+    certified = new CertifiedFindings(rules, debts, credibility, carried, history, salt);
     var votes = new SeatVotes(history, membership::holdsRosterOf);
     replica =
         new HistoryReplica(
@@ -128,7 +121,7 @@ public final class Certification {
     tallies = new Tallies(rules, evidence, first, freshness, certified);
 
     inherited = new InheritedFindings(rules, certified, history, clock, salt, listener::changed);
-    inherited.load(LegacyQuorums.in(legacy));
+    inherited.load(carried.quorums());
     var span = new BlockSpan(rules, membership);
     attacks = new FoundAttacks(span, tallies, certified, inherited, clock, salt, listener::changed);
     recorded = new RecordedAttacks(machine.disk(), attacks, freshness, clock, salt);
@@ -168,10 +161,6 @@ public final class Certification {
       replica.settle();
     }
     isNew = history.newestTurnMillis() == NEVER;
-    oldBlocks = new OldBlockWait(machine.disk(), votes, rules.spanMillis());
-    if (membership.hasNewDisk()) {
-      oldBlocks.begin(isNew && !wasEmptied);
-    }
     clock.atLeast(history.newestTurnMillis());
     weigh();
     // Otherwise it cannot tell under which weights the record was made.
@@ -196,8 +185,7 @@ public final class Certification {
 
   /** Takes an operator's word that nothing is forgotten, and tells whether it was waiting. */
   public boolean attestHistory() {
-    boolean wasWaiting = replica.hasForgotten() || oldBlocks.waits();
-    oldBlocks.end();
+    boolean wasWaiting = replica.hasForgotten();
     replica.caughtUp();
     return wasWaiting;
   }
@@ -220,14 +208,6 @@ public final class Certification {
    */
   public boolean mayLackTheLift(Prefix prefix, long quorumMillis) {
     return inherited.hadLifted(prefix, quorumMillis) && !freshness.isFresh();
-  }
-
-  public boolean standsByOldBlocks() {
-    return inherited.dueSinceMillis() != Long.MAX_VALUE;
-  }
-
-  public boolean waitsForOldBlocks() {
-    return oldBlocks.waits();
   }
 
   public FoundAttacks attacks() {
@@ -266,12 +246,6 @@ public final class Certification {
   /** Evidence expires behind the mesh's progress, so an outage of all loses nothing uncounted. */
   public long horizonMillis() {
     return certified.keptFromMillis();
-  }
-
-  /** An earlier version had stopped by the time of the oldest certified claim. */
-  public long legacyEndMillis() {
-    long oldestMillis = history.oldestTurnMillis();
-    return oldestMillis == NEVER ? Long.MAX_VALUE : oldestMillis;
   }
 
   /** For how long the oldest block that this node has found has waited for its certificate. */
@@ -346,7 +320,10 @@ public final class Certification {
   public void tick() {
     recountIfDue();
     freshness.review(replica.tick(freshness.isFresh(), gossip.isBehind() || !gossip.mayAsk()));
-    if (replica.hasForgotten() && (freshness.isFresh() || freshness.holdsWhatAllName())) {
+    // Before the first progress, seats may have findings that no claim names yet.
+    if (replica.hasForgotten()
+        && (freshness.isFresh()
+            || (freshness.holdsWhatAllName() && certified.progressMillis() != NEVER))) {
       replica.caughtUp();
     }
     clock.atLeast(history.newestTurnMillis());
@@ -360,14 +337,7 @@ public final class Certification {
     certified.rights().review(history.floorMillis(), clock.nowMillis());
     inherited.tick(
         freshness.isFresh() || (!inherited.isEmpty() && freshness.haveTooFewLeftToCertify()));
-    if (certified.progressMillis() != NEVER) {
-      oldBlocks.end();
-    }
-    oldBlocks.review(membership.inForce(), clock.nowMillis());
-    if (!oldBlocks.waits()) {
-      freshness.advanceWatermark(
-          Math.min(tallies.talliedMillis(), findings.certifiedUntilMillis()));
-    }
+    freshness.advanceWatermark(Math.min(tallies.talliedMillis(), findings.certifiedUntilMillis()));
     freshness.advancePartialWatermark(
         Math.min(evidence.owedSinceMillis(), findings.oldestFoundMillis()));
     named.tick(
@@ -390,8 +360,7 @@ public final class Certification {
     if (debts.version() == weighedVersion) {
       return;
     }
-    debts.dropBefore(
-        Math.max(history.floorMillis(), inherited.isOver() ? inheritedDebts.savedMillis() : NEVER));
+    debts.dropBefore(Math.max(history.floorMillis(), inherited.isOver() ? carriedMillis : NEVER));
     weighedVersion = debts.version();
     clock.weigh(weightsOf(membership.directory().roster()));
     Weights next = weightsOf(membership.inForce());

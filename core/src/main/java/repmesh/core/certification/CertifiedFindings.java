@@ -9,7 +9,6 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.credibility.CertifiedDebts;
 import repmesh.core.credibility.Credibility;
-import repmesh.core.credibility.InheritedDebts;
 import repmesh.core.evidence.Stance;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.roster.Rules;
@@ -22,7 +21,7 @@ final class CertifiedFindings {
   private final CertifiedDebts debts;
   private final CertifiedOutcomes outcomes;
   private final CertifiedRights rights;
-  private final InheritedDebts inheritedDebts;
+  private final long carriedMillis;
   private final CertifiedHistory history;
 
   /** In the order of their last change, which is nearly that in which they end. */
@@ -42,17 +41,17 @@ final class CertifiedFindings {
       Rules rules,
       CertifiedDebts debts,
       Credibility credibility,
-      InheritedDebts inheritedDebts,
+      CarriedFindings carried,
       CertifiedHistory history,
       Salt salt) {
     this.history = history;
-    this.inheritedDebts = inheritedDebts;
+    carriedMillis = carried.countedMillis();
     this.rules = rules;
     this.debts = debts;
     outcomes = new CertifiedOutcomes(rules, credibility);
     rights = new CertifiedRights(rules, credibility.rights());
     this.quorums = new SaltedMap<>(salt);
-    inheritedDebts.stateIn(debts);
+    carried.stateIn(debts);
   }
 
   QuorumTimes of(Prefix prefix) {
@@ -81,7 +80,7 @@ final class CertifiedFindings {
 
   /** The progress, or how far this node had counted before an upgrade. */
   long countedMillis() {
-    return Math.max(progressMillis, inheritedDebts.savedMillis());
+    return Math.max(progressMillis, carriedMillis);
   }
 
   RunningTime runningTime() {
@@ -166,7 +165,7 @@ final class CertifiedFindings {
     outcomes.clear();
     rights.clear();
     restated = new CertifiedDebts();
-    inheritedDebts.stateIn(restated);
+
     progressMillis = NEVER;
     progressTurnMillis = NEVER;
   }

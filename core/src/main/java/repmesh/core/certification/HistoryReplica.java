@@ -25,7 +25,6 @@ final class HistoryReplica {
   /** A start counts by the roster in force, so the same tips need other signers after a change. */
   private record Saved(List<ClaimRef> tips, List<Reporter> seats, List<BitSet> certifiedByThose) {}
 
-  private final int self;
   private final Membership membership;
   private final MeshClock clock;
   private final CertifiedHistory history;
@@ -66,7 +65,7 @@ final class HistoryReplica {
     this.history = history;
     this.votes = votes;
     log = new SavedHistory(machine);
-    self = peers.self();
+
     ballots = new Ballots(history, votes, log, membership, clock);
     fetcher =
         new ClaimFetcher(
@@ -102,10 +101,9 @@ final class HistoryReplica {
     saved = log.copiesAgree() ? toSave() : null;
     save();
     boolean mayStandIn =
-        (membership.hasNewDisk() || log.isOfANewKey(self, clock.savedMillis()))
+        (membership.hasNewDisk() || clock.savedMillis() == NEVER)
             && membership.directory().roster().rows().stream().anyMatch(Reporter::retired);
     log.judge(
-        self,
         mayStandIn,
         clock.savedMillis(),
         ballots.missing().isEmpty() ? Long.MAX_VALUE : history.newestTurnMillis());

@@ -14,7 +14,6 @@ import repmesh.core.credibility.CertifiedDebts;
 import repmesh.core.evidence.Stance;
 import repmesh.core.host.Every;
 import repmesh.core.host.Timing;
-import repmesh.core.legacy.LegacyQuorums;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.roster.Rules;
 import repmesh.core.table.Salt;
@@ -75,7 +74,7 @@ final class InheritedFindings {
   }
 
   /** Comes before any certificate. */
-  void load(List<LegacyQuorums> rows) {
+  void load(List<CarriedFindings.Times> rows) {
     rows.forEach(
         row -> take(row.prefix(), row.attackMillis(), row.clearMillis(), rules.spanMillis()));
   }

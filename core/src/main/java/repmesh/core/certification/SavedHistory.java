@@ -11,9 +11,6 @@ import java.util.stream.Stream;
 import repmesh.core.host.Disk;
 import repmesh.core.host.KeyFolder;
 import repmesh.core.host.Machine;
-import repmesh.core.legacy.LegacyMembers;
-import repmesh.core.legacy.LegacyValues;
-import repmesh.core.roster.SignedRoster;
 
 /**
  * The history on disk, twice. The copy beside the key outlives a wipe or a roll-back of the data
@@ -21,7 +18,7 @@ import repmesh.core.roster.SignedRoster;
  */
 final class SavedHistory {
   /** Whether the copy beside the key has all that the key has named, but for its last seconds. */
-  private static final String IS_COMPLETE = "is-complete";
+  static final String IS_COMPLETE = "is-complete";
 
   private final Machine machine;
   private final Disk keyDisk;
@@ -72,23 +69,15 @@ final class SavedHistory {
    * @param certifiedMillis the turn of the newest certificate that this key is known to have seen
    * @param heldMillis saved tips that are newer than this lack ancestors
    */
-  void judge(int self, boolean mayStandIn, long certifiedMillis, long heldMillis) {
+  void judge(boolean mayStandIn, long certifiedMillis, long heldMillis) {
     byte[] word = keyDisk.load(IS_COMPLETE);
     // A power cut can take the ancestors of the last tips, but only damage those of earlier ones.
     boolean isDamaged = heldMillis < Math.max(besideKey.loadedMillis(2), inData.loadedMillis(2));
     isComplete =
-        !isDamaged
-            && (word != null ? word[0] == 1 : !mayStandIn && needsNoWord(self, certifiedMillis));
+        !isDamaged && (word != null ? word[0] == 1 : !mayStandIn && needsNoWord(certifiedMillis));
     if (!isComplete || word == null) {
       saveWord();
     }
-  }
-
-  /** Whether the key has neither seen a certificate, nor run before there were any. */
-  boolean isOfANewKey(int self, long certifiedMillis) {
-    SignedRoster upgraded = LegacyMembers.in(machine.disk()::load).roster();
-    return certifiedMillis == NEVER
-        && (upgraded == null || self >= upgraded.roster().rows().size());
   }
 
   boolean isComplete() {
@@ -144,16 +133,10 @@ final class SavedHistory {
    * A new key has its tail and has seen no certificate. A key from before there was a second copy
    * has a data folder that reaches the last one that it saw.
    */
-  private boolean needsNoWord(int self, long certifiedMillis) {
-    LegacyValues legacy = machine.disk()::load;
-    return (machine.keyFolder().tail().load() != null || legacy.predatesLastSeal(self))
-        && (certifiedMillis != NEVER || !wasWipedAtTheUpgrade(legacy))
+  private boolean needsNoWord(long certifiedMillis) {
+    return machine.keyFolder().tail().load() != null
         && (certifiedMillis == NEVER
             || certifiedMillis - inData.loadedMillis(0) <= HistoryReplica.MOST_UNSAVED_MILLIS);
-  }
-
-  private static boolean wasWipedAtTheUpgrade(LegacyValues legacy) {
-    return legacy.load(LegacyValues.LOST) != null && LegacyMembers.in(legacy).roster() == null;
   }
 
   private void saveWord() {

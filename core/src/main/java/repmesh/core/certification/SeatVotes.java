@@ -12,7 +12,6 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Timing;
 import repmesh.core.log.Heartbeat;
-import repmesh.core.log.Sections;
 
 /** Each seat's newest vote, and up to when this node holds all that the seat has named. */
 final class SeatVotes {
@@ -124,13 +123,6 @@ final class SeatVotes {
     return seat == null || seat.lastMet == null
         ? null
         : PartialWatermark.in(seat.lastMet.sections());
-  }
-
-  /** Whether the seat stood by inherited blocks at its newest vote. */
-  boolean standsByOldBlocks(int reporter) {
-    Seat seat = seats.get(reporter);
-    return seat != null
-        && seat.newest.heartbeat.sections().get(Sections.Tag.OLD_BLOCKS, _ -> true) != null;
   }
 
   /** Since when this node has lacked something that the seat names, or NEVER. */

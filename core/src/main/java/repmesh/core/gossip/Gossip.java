@@ -72,7 +72,6 @@ public final class Gossip {
   /**
    * @param horizonMillis pages stamped before this are not wanted. It is too low until the node has
    *     caught up
-   * @param legacyEndMillis no page of the old format is stamped so late
    */
   public Gossip(
       Peers peers,
@@ -85,14 +84,13 @@ public final class Gossip {
       Diagnostics diagnostics,
       Rules rules,
       LongSupplier horizonMillis,
-      LongSupplier legacyEndMillis,
       Listener listener) {
     this.peers = peers;
     this.membership = membership;
     this.clock = clock;
     this.diagnostics = diagnostics;
     this.horizonMillis = horizonMillis;
-    logs = new HeardLogs(membership, clock, rules, legacyEndMillis);
+    logs = new HeardLogs(membership, clock, rules);
     var saved = new SavedPages(disk.spool(), membership, signatures);
     holdings =
         new Holdings(

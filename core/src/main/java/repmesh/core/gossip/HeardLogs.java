@@ -7,7 +7,6 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
-import java.util.function.LongSupplier;
 import repmesh.core.host.Timing;
 import repmesh.core.log.Allowance;
 import repmesh.core.log.Page;
@@ -27,7 +26,6 @@ final class HeardLogs {
   private final Rules rules;
   private final Backlog backlog = new Backlog();
   private final HeardIndex index = new HeardIndex();
-  private final LongSupplier legacyEndMillis;
 
   private final Int2ObjectMap<HeardLog> logs = new Int2ObjectOpenHashMap<>();
 
@@ -44,8 +42,8 @@ final class HeardLogs {
   private long skippedUntilMillis = NEVER;
   private long startedMillis = Long.MAX_VALUE;
 
-  HeardLogs(Membership membership, MeshClock clock, Rules rules, LongSupplier legacyEndMillis) {
-    this.legacyEndMillis = legacyEndMillis;
+  HeardLogs(Membership membership, MeshClock clock, Rules rules) {
+
     this.membership = membership;
     this.clock = clock;
     this.rules = rules;
@@ -251,16 +249,9 @@ final class HeardLogs {
     return !gaps(log, first, last, 1).isEmpty();
   }
 
-  /** A page of the old format states no allowance, so its time and {@link #count} bound it. */
-  boolean admitsLegacy(Page page) {
-    return page.stampMillis() < legacyEndMillis.getAsLong()
-        && of(page.reporter()).oldEntries()
-            < 2 * mostOldEntries(Allowance.toRead(membership.directory().roster(), page.header()));
-  }
-
   /** The horizon may be far too low, so the allowance since then is no bound. */
   void count(Page page, Allowance allowance) {
-    if (page.stampMillis() < oldMillis() || page.header().isLegacy()) {
+    if (page.stampMillis() < oldMillis()) {
       HeardLog log = of(page.reporter());
       long leastEntries = Math.round(allowance.pageMillis() / allowance.quotaEntryMillis());
       log.countOld(Math.max(leastEntries, page.header().statedCount()));

@@ -240,14 +240,14 @@ final class ItemIntake {
     return true;
   }
 
+  /** A page of the old format states no allowance, so it is taken for expired. */
   private boolean counts(Page page) {
-    return page.stampMillis() >= logs.sinceMillis(page.reporter());
+    return !page.header().isLegacy() && page.stampMillis() >= logs.sinceMillis(page.reporter());
   }
 
   private boolean isAdmitted(Page page) {
     return page.header().isLegacy()
-        ? logs.admitsLegacy(page)
-        : allowanceFor(page).admits(Allowance.Usage.NONE, page.header());
+        || allowanceFor(page).admits(Allowance.Usage.NONE, page.header());
   }
 
   private Allowance allowanceFor(Page page) {

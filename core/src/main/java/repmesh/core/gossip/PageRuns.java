@@ -39,7 +39,10 @@ final class PageRuns {
    */
   private record Run(
       End first, End last, long untilMillis, long firstNumber, long lastNumber, long afterMillis) {
-    /** Copies what is asked most, since each step to a header would miss the cache. */
+    /**
+     * Copies what is asked most, since each step to a header would miss the cache. All below a page
+     * of the old format has expired.
+     */
     Run(End first, End last, long untilMillis) {
       this(
           first,
@@ -47,7 +50,7 @@ final class PageRuns {
           untilMillis,
           first.header.number(),
           last.header.number(),
-          first.header.previousStampMillis());
+          first.header.isLegacy() ? NEVER - 1 : first.header.previousStampMillis());
     }
 
     boolean reachesBackTo(long sinceMillis) {
@@ -187,7 +190,8 @@ final class PageRuns {
   void forgetBefore(long millis) {
     for (Long oldest = runs.higherKey(0L); oldest != null; oldest = runs.higherKey(0L)) {
       Map.Entry<Long, Run> next = runs.higherEntry(oldest);
-      if (next == null || next.getValue().last.header.stampMillis() >= millis) {
+      PageHeader last = next == null ? null : next.getValue().last.header;
+      if (last == null || (last.stampMillis() >= millis && !last.isLegacy())) {
         return;
       }
       runs.remove(oldest);

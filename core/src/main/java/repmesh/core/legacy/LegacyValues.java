@@ -8,9 +8,6 @@ public interface LegacyValues {
   /** The disk puts this before each old name. */
   String PREFIX = "legacy-";
 
-  /** On a disk that lacked this node's old pages at the upgrade. */
-  String LOST = "upgraded-without-pages";
-
   /** Takes a name of the disk's, so a disk's own method will do. */
   byte @Nullable [] load(String name);
 

@@ -15,21 +15,30 @@ public record Sections(byte[] bytes) {
   public static final Sections NONE = new Sections(new byte[0]);
   public static final int MAX_BYTES = 48 << 10;
 
-  /** The tag is the ordinal, so new ones go last. */
+  /** Saved certificates hold these numbers, so none is ever used again for another section. */
   public enum Tag {
-    MEMBERSHIP,
-    GOSSIP,
-    CERTIFICATION,
-    FINALITY,
-    POLICY,
-    STATUS,
-    OUTCOMES,
-    PARTIAL_WATERMARK,
+    MEMBERSHIP(0),
+    GOSSIP(1),
+    CERTIFICATION(2),
+    FINALITY(3),
+    POLICY(4),
+    STATUS(5),
+    OUTCOMES(6),
+    PARTIAL_WATERMARK(7),
     /** Present while the signer is not sure that the head is the end of its log. */
-    UNSURE_END,
-    /** Present while the signer stands by blocks that it has inherited. */
-    OLD_BLOCKS,
-    NEWEST_PAGES
+    UNSURE_END(8),
+
+    NEWEST_PAGES(10);
+
+    private final int number;
+
+    Tag(int number) {
+      this.number = number;
+    }
+
+    public int number() {
+      return number;
+    }
   }
 
   /** An empty section is left out. */
@@ -39,7 +48,7 @@ public record Sections(byte[] bytes) {
     }
     var out = new ByteWriter();
     out.raw(bytes);
-    out.number(tag.ordinal());
+    out.number(tag.number);
     out.bytes(section);
     return new Sections(out.toBytes());
   }
@@ -54,7 +63,7 @@ public record Sections(byte[] bytes) {
       while (in.remaining() > 0) {
         long found = in.number();
         ByteReader section = in.section();
-        if (found == tag.ordinal()) {
+        if (found == tag.number) {
           return read.apply(section);
         }
       }

@@ -50,11 +50,6 @@ public final class Quorums {
     return meetingAny(acknowledging(seats), seats);
   }
 
-  /** The same for any majority, on whose marks earlier versions acknowledged a page. */
-  public static int meetingAnyMajority(int seats) {
-    return meetingAny(seats / 2 + 1, seats);
-  }
-
   private static int meetingAny(int group, int seats) {
     return seats - group + Roster.liarsAmong(seats) + 1;
   }

@@ -13,7 +13,6 @@ import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.host.Disk;
 import repmesh.core.host.Machine;
-import repmesh.core.legacy.LegacyMembers;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Invitation;
 import repmesh.core.roster.Key;
@@ -82,16 +81,15 @@ public final class SavedMembership {
     TermProof proof = Terms.load(inForce, given);
     SignedRoster proven = proof == null ? null : proof.signed();
     byte[] bytes = values.load(ROSTER);
-    LegacyMembers legacy = LegacyMembers.in(values::load);
-    isUpgraded = legacy.roster() != null;
-    SignedRoster saved = bytes == null ? legacy.roster() : SignedRoster.read(new ByteReader(bytes));
+    isUpgraded = values.load("legacy-papers") != null;
+    SignedRoster saved = bytes == null ? null : SignedRoster.read(new ByteReader(bytes));
     wasBlank = saved == null;
     roster = orProven(given, proven);
     if (saved != null) {
       RefusedException.unless(
           saved.roster().meshId().equals(given.roster().meshId()),
           "the data folder belongs to another mesh than the roster file does");
-      savedRoster = bytes == null ? null : saved;
+      savedRoster = saved;
       roster = newer(orProven(saved, proven), roster);
     }
     directory = new Directory(roster.roster());
@@ -110,10 +108,6 @@ public final class SavedMembership {
       }
     }
     add(known);
-    add(
-        MemberRecord.allOf(legacy, roster.roster().meshId(), verifier).stream()
-            .filter(this::lacks)
-            .toList());
   }
 
   /** The named values of a data folder. */

@@ -86,9 +86,6 @@ final class EndAnswers {
     Heartbeat newest = gossip.newest(peer);
     List<StoredPage> next =
         peers.mayServe(peer) ? after(peer, question.afterPage(), ANSWER_BYTES) : List.of();
-    if (next.isEmpty() && peers.mayServe(peer)) {
-      next = file.legacy().draft(peer, question.afterPage() + 1);
-    }
     var answer =
         new LogEnd(
             Math.max(provenEnd(peer), kept.lastPage(peer)),

@@ -7,7 +7,6 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.host.KeyFolder;
 import repmesh.core.host.Machine;
-import repmesh.core.legacy.LegacyKeyFiles;
 import repmesh.core.log.SignedHead;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Reporter;
@@ -42,7 +41,7 @@ record FormerLog(Reporter author, Tail tail, RequestIndex requests) {
 
   private static @Nullable FormerLog read(Reporter author, KeyFolder.FormerFiles files, Salt salt) {
     byte[] bytes = files.tail();
-    if (bytes == null || bytes.length == 0 || LegacyKeyFiles.decode(bytes) != null) {
+    if (bytes == null || bytes.length == 0) {
       return null;
     }
     var in = new ByteReader(bytes);

@@ -7,7 +7,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.host.FormerKey;
-import repmesh.core.legacy.LegacyKeyFiles;
 import repmesh.core.log.Head;
 import repmesh.core.log.PageStore;
 import repmesh.core.membership.Membership;
@@ -43,7 +42,6 @@ public final class FormerReceipts {
     if (key == null
         || membership.hasNewDisk()
         || tail == null
-        || LegacyKeyFiles.decode(tail) != null
         || savedMarks == null
         || !MarksFile.isOfThisVersion(savedMarks)
         || kept == null) {

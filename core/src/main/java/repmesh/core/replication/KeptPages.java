@@ -10,7 +10,6 @@ import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.host.SideRecord;
@@ -56,17 +55,6 @@ public final class KeptPages {
               in.list(in.remaining(), it -> new Stretch(log, it.number(), it.number()))));
     }
     return byLog;
-  }
-
-  /** Takes the stretches of an earlier version, for logs that are not listed yet. */
-  void inherit(Stream<Stretch> earlier) {
-    var joined = new TreeMap<Integer, Stretch>();
-    earlier.forEach(it ->
-        joined.merge(
-            it.log,
-            it,
-            (a, b) -> new Stretch(a.log, Math.min(a.first, b.first), Math.max(a.last, b.last))));
-    joined.forEach((log, stretch) -> byLog.putIfAbsent(log, new ArrayList<>(List.of(stretch))));
   }
 
   List<Stretch> stretches() {

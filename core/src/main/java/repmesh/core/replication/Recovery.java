@@ -22,7 +22,6 @@ import repmesh.core.log.SignedHead;
 import repmesh.core.log.StoredPage;
 import repmesh.core.membership.Membership;
 import repmesh.core.membership.Quorums;
-import repmesh.core.replication.finality.Finality;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.RefusedException;
 import repmesh.core.roster.Roster;
@@ -64,7 +63,7 @@ final class Recovery {
   private final Signatures signatures;
   private final Membership membership;
   private final PageStore pages;
-  private final Finality finality;
+
   private final EndAnswers answers;
   private final TailFile file;
   private final Placement placement;
@@ -92,7 +91,6 @@ final class Recovery {
       Signatures signatures,
       Membership membership,
       PageStore pages,
-      Finality finality,
       EndAnswers answers,
       TailFile file,
       Placement placement,
@@ -104,7 +102,7 @@ final class Recovery {
     this.signatures = signatures;
     this.membership = membership;
     this.pages = pages;
-    this.finality = finality;
+
     this.answers = answers;
     this.spare = new SpareTail(machine.disk());
     this.file = file;
@@ -220,8 +218,7 @@ final class Recovery {
     if (phase != Phase.ASKING) {
       return;
     }
-    file.findLastPages();
-    answers.after(peers.self(), lastPage(), Integer.MAX_VALUE).forEach(this::follow);
+    answers.after(peers.self(), question().afterPage(), Integer.MAX_VALUE).forEach(this::follow);
     askSome();
     if (waitsFor() != null) {
       settleAtMillis = Long.MAX_VALUE;
@@ -281,7 +278,7 @@ final class Recovery {
             ? RosterAge.asOfKey(membership.inForce(), peers.self()).notBefore(since)
             : since,
         placement.order(),
-        count -> finality.seatsToEnd(peers.self(), count),
+        Quorums::meetingAnyAcknowledging,
         newKeysCount ? remembers : remembersAll);
   }
 
@@ -355,7 +352,7 @@ final class Recovery {
     }
     long before = lastPage();
     for (StoredPage stored : end.next()) {
-      if (!file.legacy().take(stored) && stored.page().number() == lastPage() + 1) {
+      if (stored.page().number() == question().afterPage() + 1) {
         check(peer, stored.page().signed());
         follow(stored);
       }
@@ -368,7 +365,7 @@ final class Recovery {
     if (!end.remembers()) {
       forgetful.add(peer);
     }
-    file.findLastPages();
+
     // A seat that knows of more than it can show counts as silent. A liar could as well be.
     if (end.lastPage() <= lastPage()
         && !file.tail().lacksLastPage()
@@ -400,6 +397,7 @@ final class Recovery {
 
   /** Without its requests a page could not be stored again, and a retry would be logged twice. */
   private void follow(StoredPage stored) {
+    file.offerLastPage(stored);
     Tail tail = file.tail();
     if (stored.isWhole() && stored.page().header().follows(tail.last(), tail.head().hash())) {
       if (pages.getWhole(peers.self(), stored.page().number()) == null) {

@@ -10,7 +10,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.gossip.Gossip;
@@ -30,7 +29,6 @@ import repmesh.core.log.entry.RequestKey;
 import repmesh.core.membership.Membership;
 import repmesh.core.membership.Quorums;
 import repmesh.core.replication.finality.Finality;
-import repmesh.core.roster.Cells;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Holders;
 import repmesh.core.roster.Reporter;
@@ -56,7 +54,6 @@ public final class Replication {
   private final Membership membership;
   private final MeshClock clock;
   private final PageStore pages;
-  private final Gossip gossip;
 
   private final TailFile file;
   private final KeptPages kept;
@@ -109,22 +106,13 @@ public final class Replication {
     this.membership = membership;
     this.clock = clock;
     this.pages = pages;
-    this.gossip = gossip;
+
     this.finality = finality;
     Directory directory = membership.directory();
     file = new TailFile(machine, directory.get(self), it -> it.isGenuine(directory, signatures));
     startPage = file.synced().number();
     lostReceipts = new LostReceipts(machine, file, directory, self, diagnostics);
     kept = new KeptPages(machine.keyFolder().keptPages(), finality::resume);
-    finality.resumedAll();
-    if (file.tail().lacksLastPage()) {
-      kept.inherit(
-          file.legacy()
-              .kept(
-                  directory.reporters().stream()
-                      .mapToInt(Reporter::number)
-                      .filter(log -> !Finality.holdsWhole(directory, self, log))));
-    }
     // From now on a list that is missing has been lost.
     if (machine.keyFolder().keptPages().load() == null) {
       machine.disk().sync(kept::saveIfMissing);
@@ -155,7 +143,6 @@ public final class Replication {
             signatures,
             membership,
             pages,
-            finality,
             new EndAnswers(
                 machine,
                 peers,
@@ -415,9 +402,7 @@ public final class Replication {
   }
 
   private boolean remembers(int log) {
-    return !lostReceipts.of(log)
-        && !mayHaveLostLegacyPages(log)
-        && (log == self ? recovery.isSettled() : finality.hasLearnt(log));
+    return !lostReceipts.of(log) && (log == self ? recovery.isSettled() : finality.hasLearnt(log));
   }
 
   private boolean knowsLog() {
@@ -470,19 +455,5 @@ public final class Replication {
                 .formatted(Quorums.acknowledging(seats), seats)
             + RecoveryQuorum.names(
                 awaited.intStream().mapToObj(membership.directory()::get).toList());
-  }
-
-  /** No list says which old pages a lost disk had, and a holder that is away may have the last. */
-  private boolean mayHaveLostLegacyPages(int log) {
-    if (!file.legacy().hasLostPages() || gossip.newest(log) != null) {
-      return false;
-    }
-    PageHeader mark = finality.markHeader(log);
-    Cells cells = membership.directory().cells();
-    return finality.finalHead(log).number() == 0
-        || ((mark == null || mark.isLegacy())
-            && IntStream.range(0, cells.count())
-                .map(cell -> cells.witness(cell, log))
-                .anyMatch(witness -> witness != log && gossip.newest(witness) == null));
   }
 }

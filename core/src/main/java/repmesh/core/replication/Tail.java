@@ -35,18 +35,13 @@ record Tail(
         RosterAge.before(author));
   }
 
-  /** Goes on from an old page. It lacks its last pages until {@link #withUnstored}. */
-  static Tail ofLegacy(PageHeader last, Reporter author) {
-    return new Tail(
-        last.head(), last, Ancestry.ofLegacy(last.head()), List.of(), RosterAge.before(author));
-  }
-
   /** False if its key wrote it as a guest, or in another mesh. */
   boolean isOf(Reporter author, Predicate<SignedHead> isGenuine) {
     return last.reporter() == author.number()
         && unstored.stream().allMatch(it -> isGenuine.test(it.page().signed()));
   }
 
+  /** A last seal has no page with it, and its data folder may have been lost. */
   boolean lacksLastPage() {
     return last.isLegacy() && unstored.isEmpty();
   }

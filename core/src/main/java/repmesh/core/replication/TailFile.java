@@ -1,5 +1,6 @@
 package repmesh.core.replication;
 
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
@@ -8,7 +9,6 @@ import repmesh.core.bytes.Hash;
 import repmesh.core.host.Clock;
 import repmesh.core.host.KeyFolder;
 import repmesh.core.host.Machine;
-import repmesh.core.legacy.LegacySeal;
 import repmesh.core.log.Head;
 import repmesh.core.log.PageHeader;
 import repmesh.core.log.SignedHead;
@@ -35,7 +35,7 @@ final class TailFile {
   private final Clock clock;
   private final KeyFolder folder;
   private final RequestIndex requests;
-  private final LegacyTail legacy;
+
   private final Found found;
   private Tail tail;
   private Head synced;
@@ -49,18 +49,7 @@ final class TailFile {
     requests = new RequestIndex(Salt.draw(machine.random()));
     tail = Tail.empty(self);
     byte[] bytes = folder.tail().load();
-    legacy = new LegacyTail(machine, self.number());
-    LegacySeal seal = legacy.lastSeal();
-    PageHeader endOnDisk = bytes == null ? legacy.endOnDisk() : null;
-    if (seal != null) {
-      boolean isOwn =
-          seal.header().reporter() == self.number() && isGenuine.test(SignedHead.of(seal));
-      found = isOwn ? Found.OWN : Found.ANOTHER_LOG;
-      tail = isOwn ? Tail.ofLegacy(PageHeader.of(seal.header()), self) : tail;
-    } else if (endOnDisk != null) {
-      found = Found.OWN;
-      tail = Tail.ofLegacy(endOnDisk, self);
-    } else if (bytes == null || legacy.isInTheFile()) {
+    if (bytes == null) {
       found = Found.NOTHING;
     } else if (bytes.length == 0) {
       found = Found.OWN;
@@ -98,14 +87,10 @@ final class TailFile {
     return requests;
   }
 
-  LegacyTail legacy() {
-    return legacy;
-  }
-
-  /** Gives a tail that was made of a last seal its pages, if the disk has them. */
-  void findLastPages() {
-    if (tail.lacksLastPage()) {
-      tail = tail.withUnstored(legacy.lastPages(tail.head()));
+  /** Takes the page if it is the tail's last, and the tail lacks it. */
+  void offerLastPage(StoredPage stored) {
+    if (tail.lacksLastPage() && stored.page().head().equals(tail.head())) {
+      tail = tail.withUnstored(List.of(stored));
     }
   }
 

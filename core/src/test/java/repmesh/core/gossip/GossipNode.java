@@ -147,7 +147,6 @@ final class GossipNode implements Gossip.Listener, Clock, PeerLinks {
             diagnostics,
             mesh.rules,
             () -> mesh.horizonMillis,
-            () -> Timing.NEVER,
             this);
     peers.on(MessageType.STORE, Page::read, (_, page) -> hold(page));
     run = new Run(peers, membership, clock, gossip, diagnostics);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -22,6 +23,8 @@ import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.log.entry.RequestKey;
+import repmesh.core.migration.MemoryMigration;
+import repmesh.core.migration.MergedHeads;
 import repmesh.core.replication.Outcome;
 import repmesh.core.replication.finality.Finality;
 import repmesh.core.replication.read.Reading;
@@ -40,6 +43,7 @@ public final class OldMesh {
   static final long STOP_MILLIS = TestMesh.START_MILLIS - MINUTE_MILLIS;
 
   public final TestMesh mesh;
+  private @Nullable MergedHeads heads;
 
   public OldMesh(int seats, long seed) {
     mesh = new TestMesh(seats, seed, Rules.DEFAULT);
@@ -59,6 +63,12 @@ public final class OldMesh {
   public static Reading entries(int first, int last) {
     return new Reading.Entries(
         first, IntStream.rangeClosed(first, last).mapToObj(OldMesh::verdict).toList());
+  }
+
+  /** Such a seat seals pages even while it has no entries, so its last seal outlasts a wipe. */
+  void wipe(int node) {
+    store(log(node, 5, _ -> false));
+    mesh.node(node).data().wipe();
   }
 
   /** A page a second up to the stop. Each of those that are named has one entry, with a key. */
@@ -200,7 +210,18 @@ public final class OldMesh {
   }
 
   public void start(IntPredicate nodes) {
-    nodes(nodes).forEach(TestNode::start);
+    nodes(nodes)
+        .forEach(node -> {
+          node.data().flush();
+          node.besideKey().flush();
+          new MemoryMigration(node).run(heads);
+          node.start();
+        });
+  }
+
+  /** As an operator does before the first start. Later starts find the result beside their keys. */
+  public void mergeHeads(IntPredicate nodes, Integer... split) {
+    heads = MemoryMigration.merge(nodes(nodes).toList(), Set.of(split));
   }
 
   public void awaitFinal(int log, long page) {

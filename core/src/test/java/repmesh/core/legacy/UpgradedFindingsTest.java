@@ -11,13 +11,11 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import repmesh.core.decision.state.Block;
 import repmesh.core.decision.state.State;
-import repmesh.core.log.Sections;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.roster.Rules;
 import repmesh.core.testing.Attacks;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
-import repmesh.testing.KnownBug;
 
 class UpgradedFindingsTest {
   private static final Prefix TARGET = verdict(1).prefix();
@@ -33,7 +31,7 @@ class UpgradedFindingsTest {
       old.saveQuorums(
           node, List.of(new LegacyQuorums(TARGET, OLD_MILLIS + node * MINUTE_MILLIS, 0)));
     }
-    old.mesh.node(6).data().wipe();
+    old.wipe(6);
     old.start(_ -> true);
     Attacks.awaitReadyWith(old.mesh, TARGET);
     Attacks.staysFresh(old.mesh, 5 * MINUTE_MILLIS);
@@ -74,7 +72,7 @@ class UpgradedFindingsTest {
   void aBlockOfAllOutlastsAnUpgradeInWhichFiveOfSevenLoseTheirData() {
     IntStream.range(0, 7)
         .forEach(node -> old.saveQuorums(node, List.of(new LegacyQuorums(TARGET, OLD_MILLIS, 0))));
-    IntStream.range(2, 7).forEach(node -> old.mesh.node(node).data().wipe());
+    IntStream.range(2, 7).forEach(old::wipe);
     old.start(_ -> true);
     old.mesh.run(MINUTE_MILLIS);
     assertThat(old.mesh.running())
@@ -82,7 +80,7 @@ class UpgradedFindingsTest {
   }
 
   @Test
-  void alsoIfThoseStartFirstAndAllAreFreshOnceItHasEnded() {
+  void alsoIfThoseStartFirst() {
     long endMillis = TestMesh.START_MILLIS + 3 * MINUTE_MILLIS;
     loseFiveDisksOfABlockUntil(endMillis);
     old.start(node -> node >= 2);
@@ -91,15 +89,10 @@ class UpgradedFindingsTest {
     old.mesh.run(MINUTE_MILLIS);
     assertThat(old.mesh.running()).noneMatch(Attacks::isFresh);
     assertThat(old.mesh.node(0).stateOf(TARGET)).isEqualTo(State.BLOCK);
-
-    IntStream.range(0, 2).forEach(node -> old.mesh.node(node).post(null, verdict(2)));
-    old.mesh.awaitAll(10_000, node -> node.core().decisions().isCertified(verdict(2).prefix()));
-
-    old.mesh.awaitAll(endMillis + 20_000 - old.mesh.nowMillis(), Attacks::isFresh);
   }
 
   @Test
-  void orOnceAnOperatorHasGivenItUp() {
+  void untilAnOperatorHasGivenItUp() {
     loseFiveDisksOfABlockUntil(OLD_MILLIS + Rules.DEFAULT.spanMillis());
     old.start(_ -> true);
     old.mesh.run(20_000);
@@ -128,53 +121,48 @@ class UpgradedFindingsTest {
   }
 
   @Test
-  void aHolderThatNeverReturnsKeepsNobodyStaleOnceTheBlockHasEnded() {
-    long endMillis = TestMesh.START_MILLIS + 2 * MINUTE_MILLIS;
-    loseFiveDisksOfABlockUntil(endMillis);
+  void theMergedHeadsGiveTheWipedTheBlocksLiftsAndDebtsOfTwoDisks() {
+    Prefix lifted = verdict(2).prefix();
+    loseFiveDisksOfABlockUntil(OLD_MILLIS + Rules.DEFAULT.spanMillis());
+    for (int node = 0; node < 2; node++) {
+      old.saveQuorums(
+          node,
+          List.of(
+              new LegacyQuorums(TARGET, OLD_MILLIS, 0),
+              new LegacyQuorums(lifted, OLD_MILLIS, STOP_MILLIS)));
+      old.saveDebt(node, 6, 100);
+    }
+    old.mergeHeads(node -> node < 2);
     old.start(_ -> true);
-    old.mesh.run(20_000);
-
-    old.mesh.node(0).cutPower();
-
-    old.mesh.awaitAll(endMillis + 20_000 - old.mesh.nowMillis(), Attacks::isFresh);
+    Attacks.awaitReadyWith(old.mesh, TARGET);
+    Attacks.staysFresh(old.mesh, 5 * MINUTE_MILLIS);
+    assertThat(old.mesh.running())
+        .allMatch(node -> node.core().decisions().isCertified(TARGET) && weight(node, 6) < 0.1)
+        .flatMap(TestNode::changes)
+        .noneMatch(change -> change.prefix().equals(lifted));
   }
 
   @Test
-  void theWipedStillWaitIfTheyRestartAfterANewBlock() {
-    loseFiveDisksOfABlockUntil(OLD_MILLIS + Rules.DEFAULT.spanMillis());
+  void butNothingThatOnlyALiarsFileHas() {
+    old.saveQuorums(0, List.of(new LegacyQuorums(TARGET, OLD_MILLIS, 0)));
+    old.saveDebt(0, 6, 100);
+    old.mergeHeads(_ -> true);
     old.start(_ -> true);
-    old.mesh.run(20_000);
-    IntStream.range(0, 2).forEach(node -> old.mesh.node(node).post(null, verdict(2)));
-    old.mesh.awaitAll(10_000, node -> node.core().decisions().isCertified(verdict(2).prefix()));
-
-    IntStream.range(2, 7)
-        .forEach(wiped -> {
-          old.mesh.run(3_000);
-          old.mesh.node(wiped).cutPower();
-          old.start(node -> node == wiped);
-        });
-    old.mesh.run(30_000);
-
-    assertThat(old.mesh.running()).noneMatch(Attacks::isFresh);
-    assertThat(old.mesh.node(0).stateOf(TARGET)).isEqualTo(State.BLOCK);
-    assertThat(old.mesh.node(2).core().unreadyReason()).contains("old blocks");
+    old.mesh.awaitAll(20_000, Attacks::isFresh);
+    assertThat(old.mesh.running().subList(1, 7))
+        .allMatch(node -> node.changes().isEmpty() && weight(node, 6) == 1);
   }
 
   @Test
   void aLiarOneHolderAndOneWipedSeatKeepNobodyStale() {
     IntStream.range(0, 2)
         .forEach(node -> old.saveQuorums(node, List.of(new LegacyQuorums(TARGET, OLD_MILLIS, 0))));
-    old.mesh.node(6).data().wipe();
+    old.wipe(6);
     old.start(_ -> true);
     old.mesh.awaitAll(20_000, node -> node.core().silenceMillis(0) < 1_000);
     // The liar hears no watermark, so it never gives the block up.
     old.mesh.filter((_, to, _) -> to != 0);
-
     old.mesh.awaitAll(10_000, node -> node.number() == 0 || Attacks.isFresh(node));
-
-    assertThat(
-            old.mesh.node(6).core().sectionsOf(0).<Boolean>get(Sections.Tag.OLD_BLOCKS, _ -> true))
-        .isTrue();
   }
 
   private void loseFiveDisksOfABlockUntil(long endMillis) {
@@ -187,10 +175,9 @@ class UpgradedFindingsTest {
   }
 
   @Test
-  @KnownBug("upgrade-losses")
   void aDebtOfAllOutlastsItToo() {
     IntStream.range(0, 7).forEach(node -> old.saveDebt(node, 6, 100));
-    IntStream.range(2, 7).forEach(node -> old.mesh.node(node).data().wipe());
+    IntStream.range(2, 7).forEach(old::wipe);
     old.start(_ -> true);
     old.mesh.run(MINUTE_MILLIS);
     assertThat(old.mesh.running())
@@ -241,7 +228,7 @@ class UpgradedFindingsTest {
   void aSunkSeatStaysSunkAndItsOldVerdictsMakeNoBlock() {
     IntStream.range(0, 7).forEach(node -> old.saveDebt(node, 0, 95 + node));
     IntStream.range(0, 2).forEach(log -> old.store(old.log(log, 10, page -> page == 1)));
-    old.mesh.node(6).data().wipe();
+    old.wipe(6);
     old.start(_ -> true);
     old.mesh.awaitAll(20_000, Attacks::isFresh);
     for (int step = 0; step < 90; step++) {
@@ -255,11 +242,13 @@ class UpgradedFindingsTest {
   }
 
   @Test
-  void aLiveOldVerdictAndANewOneMakeABlock() {
+  void anOldVerdictIsAnEntryButNoEvidence() {
     old.store(old.log(0, 10, page -> page == 1));
     old.start(node -> node != 0);
     old.write(1, 1);
-    old.mesh.awaitAll(10_000, node -> node.stateOf(TARGET) == State.BLOCK);
+    old.mesh.awaitAll(20_000, Attacks::isFresh);
+    assertThat(old.read(2, 0, 1, 1, false)).isEqualTo(OldMesh.entries(1, 1));
+    assertThat(old.mesh.running()).noneMatch(node -> node.stateOf(TARGET) == State.BLOCK);
   }
 
   @Test
@@ -275,7 +264,7 @@ class UpgradedFindingsTest {
                       verdict(it).prefix(), OLD_MILLIS + random.nextLong(MINUTE_MILLIS), 0))
               .toList());
     }
-    old.mesh.node(6).data().wipe();
+    old.wipe(6);
     old.start(_ -> true);
     old.mesh.awaitAll(20_000 + blocks, Attacks::isFresh);
     assertThat(old.mesh.node(6).core().decisions().blocksAllowedOrNot()).hasSize(blocks);

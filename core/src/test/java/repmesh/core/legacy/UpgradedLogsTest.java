@@ -44,6 +44,7 @@ class UpgradedLogsTest {
   void seatsThatHeldNothingReadTheLogOfAnAuthorThatNeverReturns() {
     var old = new OldMesh(24, 2);
     old.store(old.log(0, 1_500, page -> page % 400 < 3));
+    old.mergeHeads(node -> node != 0);
     old.start(node -> node != 0);
     old.awaitFinal(0, 1_500);
     assertThat(IntStream.range(1, 24).filter(node -> !old.holdsWhole(node, 0)))
@@ -73,12 +74,36 @@ class UpgradedLogsTest {
   }
 
   @Test
-  void aWipedAuthorSealsAgainTheLastPageThatOthersHoldOnlyAsADraft() {
+  void anAuthorSealsAgainTheLastPageThatIsOnlyADraft() {
+    var old = new OldMesh(7, 4);
+    List<LegacyPage> log = old.log(0, 10, _ -> true);
+    old.store(log.subList(0, 9), _ -> true);
+    old.seal(log.getLast());
+    old.save(0, "draft-0", log.getLast().withSignature(log.getFirst().signature())::write);
+    old.start(_ -> true);
+    old.write(0, 11);
+    old.write(0, 10);
+    assertThat(old.read(5, 0, 1, 100, false)).isEqualTo(entries(1, 11));
+  }
+
+  @Test
+  void aWipedAuthorWhoseLastPageIsOnNoDiskLeavesNoGap() {
     var old = new OldMesh(7, 4);
     List<LegacyPage> log = old.log(0, 10, _ -> true);
     old.store(log.subList(0, 9), node -> node != 0);
     old.seal(log.getLast());
-    old.save(3, "draft-0", log.getLast().withSignature(log.getFirst().signature())::write);
+    old.mesh.node(0).data().wipe();
+    old.start(_ -> true);
+    old.mesh.run(30_000);
+    assertThat(old.mesh.node(0).core().writeObstacle()).contains("needs a new key");
+    assertThat(old.read(5, 0, 1, 9, false)).isEqualTo(entries(1, 9));
+  }
+
+  @Test
+  void aWipedAuthorFetchesItsLastPage() {
+    var old = new OldMesh(7, 4);
+    List<LegacyPage> log = old.log(0, 10, _ -> true);
+    old.store(log);
     old.mesh.node(0).data().wipe();
     old.start(_ -> true);
     old.write(0, 11);
@@ -157,7 +182,7 @@ class UpgradedLogsTest {
     author.cutPower();
     author.data().restore(data);
     author.besideKey().restore(besideKey);
-    author.start();
+    old.start(node -> node == 0);
 
     old.write(0, 602);
     old.write(0, 601);
@@ -236,7 +261,7 @@ class UpgradedLogsTest {
   }
 
   @Test
-  void theLastCopyOfAnAcknowledgedPageIsWaitedForAndSpreads() {
+  void theLastCopyOfAnAcknowledgedPageSpreads() {
     var old = new OldMesh(7, 13);
     List<LegacyPage> log = old.log(0, 10, _ -> true);
     old.store(old.log(2, 5, _ -> true));
@@ -244,18 +269,10 @@ class UpgradedLogsTest {
     // Its fourth receipt was a liar's.
     old.store(log, node -> node <= 2);
     old.mesh.node(2).data().wipe();
+    old.mergeHeads(node -> node == 1 || node > 2);
     old.start(node -> node >= 2);
-    old.awaitFinal(0, 9);
-    assertThat(old.read(4, 0, 1, 100, false)).isInstanceOf(Reading.Unavailable.class);
-    old.mesh.run(13 * OldMesh.MINUTE_MILLIS);
-    old.start(node -> node == 1);
-    old.mesh.await(
-        60_000,
-        () -> {
-          Reading reading = old.read(4, 0, 1, 100, false);
-          assertThat(reading).isNotEqualTo(entries(1, 9));
-          return reading.equals(entries(1, 10));
-        });
+    old.awaitFinal(0, 10);
+    assertThat(old.read(4, 0, 1, 100, false)).isEqualTo(entries(1, 10));
   }
 
   @Test
@@ -268,7 +285,7 @@ class UpgradedLogsTest {
     Page late = Page.of(old.after(0, log.getLast(), old.mesh.nowMillis(), List.of(verdict(4))));
     old.mesh.inject(0, 1, new GossipMessage.Relay(List.of(Item.of(late, null))));
     old.mesh.run(2_000);
-    assertThat(old.mesh.node(1).core().decisions().support(verdict(3).prefix())).isPositive();
+    assertThat(old.mesh.node(1).core().decisions().support(verdict(3).prefix())).isZero();
     assertThat(old.mesh.node(1).core().decisions().support(verdict(4).prefix())).isZero();
   }
 }

@@ -219,7 +219,7 @@ class PolicySpreadTest {
     for (int liar : LIARS) {
       MeshCore core = mesh.node(liar).core();
       var out = new ByteWriter();
-      out.number(Sections.Tag.POLICY.ordinal());
+      out.number(Sections.Tag.POLICY.number());
       out.bytes(section);
       out.raw(core.sections().bytes());
       var heartbeat =

@@ -259,7 +259,7 @@ public final class MemoryFolder implements Disk, Shelf, SegmentLog {
   }
 
   /** The kernel writes out what a killed process has left. */
-  void flush() {
+  public void flush() {
     flushUpTo(writes);
   }
 

@@ -86,6 +86,10 @@ public final class TestNode implements MeshCore.Listener, Clock, PeerLinks {
     return core != null;
   }
 
+  public SignedRoster roster() {
+    return roster;
+  }
+
   public MemoryFolder data() {
     return data;
   }

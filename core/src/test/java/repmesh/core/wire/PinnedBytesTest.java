@@ -73,7 +73,7 @@ class PinnedBytesTest {
       }
     }
     assertThat(pinned).containsExactly(MessageType.values());
-    assertThat(MessageType.PROTOCOL).isEqualTo("repmesh/21");
+    assertThat(MessageType.PROTOCOL).isEqualTo("repmesh/22");
   }
 
   static Object read(Sample sample) throws ReflectiveOperationException {

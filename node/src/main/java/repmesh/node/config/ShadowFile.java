@@ -25,7 +25,14 @@ import repmesh.core.roster.Key;
  * header is not synced: only a reboot loses it, and after a reboot no value is taken for current.
  */
 public final class ShadowFile implements SideStorage {
-  private static final byte[] MAGIC = "repmesh-store-v9".getBytes(StandardCharsets.US_ASCII);
+  /**
+   * Version 9 finds its own beginning and then too many extents, so it stops before it writes. Any
+   * other beginning it would take for a last seal, and write over.
+   */
+  private static final byte[] MAGIC = "repmesh-store-v9>v10".getBytes(StandardCharsets.US_ASCII);
+
+  private static final byte[] MAGIC_9 = "repmesh-store-v9".getBytes(StandardCharsets.US_ASCII);
+
   private static final int BLOCK_BYTES = 4_096;
 
   private record Extent(int offset, int length, long checksum) {
@@ -70,8 +77,27 @@ public final class ShadowFile implements SideStorage {
   }
 
   /** Whether that value of a {@link SideFile} is the start of a file of this kind. */
-  public static boolean isHeader(byte @Nullable [] value) {
-    return value != null && Arrays.equals(Arrays.copyOf(value, MAGIC.length), MAGIC);
+  private static boolean isHeader(byte @Nullable [] value) {
+    return beginsWith(value, MAGIC_9);
+  }
+
+  /** Atomically and durably, by a whole new file of this version. Null deletes it. */
+  public void replace(byte @Nullable [] value) {
+    if (value == null) {
+      header.delete();
+    } else {
+      Extent extent =
+          value.length == 0 ? Extent.EMPTY : new Extent(BLOCK_BYTES, value.length, checksum(value));
+      header.replace(encodeHeader(List.of(extent)), BLOCK_BYTES, value);
+    }
+  }
+
+  /** Keeps the value, in a file that earlier versions refuse. */
+  public void raiseVersion() {
+    byte[] value = beginsWith(header.read(), MAGIC) ? null : read();
+    if (value != null) {
+      replace(value);
+    }
   }
 
   @Override
@@ -99,16 +125,8 @@ public final class ShadowFile implements SideStorage {
     }
   }
 
-  /** A last seal is replaced by a whole new file, since a header would be written over it. */
   @Override
   public FileChannel open() {
-    byte[] legacy = legacyValue();
-    if (legacy != null) {
-      header.replace(
-          encodeHeader(List.of(new Extent(BLOCK_BYTES, legacy.length, checksum(legacy)))),
-          BLOCK_BYTES,
-          legacy);
-    }
     var _ = read();
     return header.open();
   }
@@ -152,8 +170,12 @@ public final class ShadowFile implements SideStorage {
       return List.of(Extent.EMPTY);
     }
     var in = new ByteReader(value);
-    in.skip(MAGIC.length);
+    in.skip((beginsWith(value, MAGIC) ? MAGIC : MAGIC_9).length);
     return in.list(2, Extent::read);
+  }
+
+  private static boolean beginsWith(byte @Nullable [] value, byte[] magic) {
+    return value != null && Arrays.equals(Arrays.copyOf(value, magic.length), magic);
   }
 
   private static void writeHeader(FileChannel channel, List<Extent> extents) throws IOException {

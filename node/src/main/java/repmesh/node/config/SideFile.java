@@ -153,6 +153,15 @@ public final class SideFile implements SideStorage {
     }
   }
 
+  void delete() {
+    try {
+      Files.deleteIfExists(file);
+      syncFolder(folder);
+    } catch (IOException e) {
+      throw TextFile.failure("delete", file, e);
+    }
+  }
+
   /** Records that the key has sealed nothing, which only its maker can know. */
   void createForNewKey() {
     try {

@@ -25,6 +25,12 @@ public final class DataFolder {
     }
   }
 
+  /** Whether a start would rename its store, after which the release that wrote it refuses it. */
+  public static boolean isOfAnEarlierVersion(Path dataDir) throws IOException {
+    StoreFolder store = StoreFolder.onlyIn(dataDir, new Drive());
+    return store != null && !store.root().equals(StoreFolder.rootOf(dataDir, store.mark()));
+  }
+
   /** The value last saved under a name. Throws if the folder is of another format. */
   public static byte @Nullable [] readValue(Path dataDir, String name) throws IOException {
     return readValues(dataDir).get(name);

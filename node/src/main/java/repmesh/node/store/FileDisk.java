@@ -67,6 +67,22 @@ public final class FileDisk implements Disk, AutoCloseable {
     return disk;
   }
 
+  /** Locks the folder of a stopped node, and leaves its version as it is. Nothing may be saved. */
+  public static FileDisk openToRead(Path dataDir) throws IOException {
+    StoreFolder store = StoreFolder.onlyIn(dataDir, new Drive());
+    if (store == null) {
+      throw new IOException(dataDir + " holds no store");
+    }
+    FileChannel lock = FolderLock.take(dataDir);
+    try {
+      var reads = new WatchedReads(Sizes.READ_OVERDUE_MILLIS, Runnable::run);
+      return new FileDisk(dataDir, lock, store, Sizes.REAL, Runnable::run, reads);
+    } catch (IOException e) {
+      lock.close();
+      throw new IOException("cannot open the data folder " + dataDir + ": " + e.getMessage(), e);
+    }
+  }
+
   static FileDisk openWithoutChores(Path dataDir, Executor coreThread, Sizes sizes, Drive drive)
       throws IOException {
     var reads = new WatchedReads(Sizes.READ_OVERDUE_MILLIS, coreThread);

@@ -59,7 +59,7 @@ record StoreFolder(Path root, long mark, Drive drive) {
     return NAME.matcher(name).matches();
   }
 
-  private static Path rootOf(Path parent, long mark) {
+  static Path rootOf(Path parent, long mark) {
     return parent.resolve("store-v" + StoreFormat.VERSION + "-" + HexFormat.of().toHexDigits(mark));
   }
 
@@ -83,7 +83,7 @@ record StoreFolder(Path root, long mark, Drive drive) {
       stores.add(
           new StoreFolder(
               parent.resolve(name),
-              StoreFormat.upgrades(parts.group(1)) ? StoredRecord.otherMark(mark) : mark,
+              StoreFormat.isLegacy(parts.group(1)) ? StoredRecord.otherMark(mark) : mark,
               drive));
     }
     stores.sort(Comparator.comparingLong(store -> store.root.toFile().lastModified()));

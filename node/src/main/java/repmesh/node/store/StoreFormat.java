@@ -9,13 +9,13 @@ import repmesh.core.log.StoredPage;
 
 /** The version of the files. The earlier ones differ in what a page and a value hold. */
 final class StoreFormat {
-  static final String VERSION = "9";
-  private static final List<String> UPGRADED = List.of("6", "7", "8");
+  static final String VERSION = "10";
+  private static final List<String> READ = List.of("6", "7", "8", "9", VERSION);
 
   private StoreFormat() {}
 
   static void requireReads(String found, Path store) throws IOException {
-    if (!found.equals(VERSION) && !upgrades(found)) {
+    if (!READ.contains(found)) {
       throw new IOException(
           "%s is in disk format %s, and this repmesh reads format %s. Run the version that wrote it."
               .formatted(store, found, VERSION));
@@ -28,7 +28,7 @@ final class StoreFormat {
   }
 
   /** Whether that version's records are of the legacy kind. */
-  static boolean upgrades(String found) {
-    return UPGRADED.contains(found);
+  static boolean isLegacy(String found) {
+    return Integer.parseInt(found) < 9;
   }
 }

@@ -117,7 +117,7 @@ final class RecordedMesh implements AutoCloseable, Tap {
       FileDisk.open(data(node), Runnable::run).close();
     }
     if (hasTail) {
-      ShadowFile.ofTail(keyFile, id(node)).open().close();
+      ShadowFile.ofTail(keyFile, id(node)).raiseVersion();
     } else {
       Path beside = Files.createDirectories(keyFile.resolveSibling("last-seal"));
       Files.write(beside.resolve(id(node) + ".new"), new byte[100]);

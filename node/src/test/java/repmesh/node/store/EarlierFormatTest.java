@@ -23,7 +23,7 @@ class EarlierFormatTest {
       small.disk.vault().put(1, 2, new byte[] {2});
     }
     Path root = StoreFolder.allIn(folder, new Drive()).getFirst().root();
-    String earlierName = root.getFileName().toString().replace("-v9-", "-v" + version + "-");
+    String earlierName = root.getFileName().toString().replace("-v10-", "-v" + version + "-");
     Path earlier = Files.move(root, folder.resolve(earlierName));
 
     assertThat(DataFolder.readValue(folder, "legacy-a")).containsExactly(2);

@@ -36,7 +36,7 @@ class FileDiskTest {
       small.disk.save("ab", new byte[] {4});
       small.sync();
       byte[] journal =
-          Files.readAllBytes(folder.resolve("store-v9-0123456789abcdef/journal/1.journal"));
+          Files.readAllBytes(folder.resolve("store-v10-0123456789abcdef/journal/1.journal"));
       assertThat(HexFormat.of().formatHex(journal, 0, 64))
           .isEqualTo(
               "0123456789abcdef"
@@ -52,7 +52,7 @@ class FileDiskTest {
                   + "0000000000000002"
                   + "61620400");
       small.settle();
-      assertThat(folder.resolve("store-v9-0123456789abcdef/vault/7/2.part"))
+      assertThat(folder.resolve("store-v10-0123456789abcdef/vault/7/2.part"))
           .hasBinaryContent(Arrays.copyOf(journal, 32));
     }
   }

@@ -35,10 +35,7 @@ final class CheckpointTally {
 
     /** No later head has long been final. */
     CURRENT,
-    FINAL,
-
-    /** It covers whatever an earlier version has acknowledged. */
-    COVERING
+    FINAL
   }
 
   interface Result {
@@ -106,16 +103,12 @@ final class CheckpointTally {
       boolean isFinal =
           others >= quorum.toBeFinal() && isWitnessed(i, voters, roster, directory.cells());
       if (votes > roster.liarsAtMost() && directory.find(log) != null) {
-        finalRows.set(i, isFinal && others >= quorum.toCover());
-        boolean covers = finalRows.get(i) && InheritedLogs.floorsHoldIn(hash);
+        finalRows.set(i, isFinal);
         Support unlessFinal =
             votes >= quorum.toLearn()
                 ? Support.CURRENT
                 : votes >= Quorums.certificate(roster) ? Support.COMMON : Support.MARKED;
-        result.endorsed(
-            log,
-            rows.get(i).head(),
-            covers ? Support.COVERING : isFinal ? Support.FINAL : unlessFinal);
+        result.endorsed(log, rows.get(i).head(), isFinal ? Support.FINAL : unlessFinal);
       }
     }
     return voted >= Quorums.wide(roster);

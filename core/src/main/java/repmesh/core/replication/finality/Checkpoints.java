@@ -189,7 +189,7 @@ public final class Checkpoints {
               ? FinalQuorum.Author.SEATED_AND_FORKED
               : FinalQuorum.Author.SEATED;
     }
-    return FinalQuorum.of(roster, author, marks.inherited().contains(log));
+    return FinalQuorum.of(roster, author);
   }
 
   private List<HeadEndorsement> readSection(ByteReader in) {
@@ -256,19 +256,12 @@ public final class Checkpoints {
     if (clock.uptimeMillis() < it.dueMillis && rows.stream().anyMatch(this::isAhead)) {
       return false;
     }
-    rows.stream()
-        .filter(this::isAhead)
-        .forEach(row -> marks.line(row.log()).listedAt(row.head().number()));
     var except = new BitSet();
     for (int i = 0; i < rows.size(); i++) {
       if (membership.directory().find(rows.get(i).log()) != null) {
         marks.pledge(rows.get(i).log(), Head.NONE);
       }
-      except.set(
-          i,
-          !isOnLine(rows.get(i))
-              || lacksPages(rows.get(i))
-              || !marks.inherited().mayEndorse(it.tally.hash(), rows.get(i)));
+      except.set(i, !isOnLine(rows.get(i)) || lacksPages(rows.get(i)));
     }
     var endorsement = new HeadEndorsement(it.turn, it.tally.hash(), except);
     marks.sync(() -> said.add(new Said(endorsement, clock.uptimeMillis() + SAID_MILLIS)));
@@ -294,7 +287,7 @@ public final class Checkpoints {
     }
     Line line = marks.line(row.log());
     long number = row.head().number();
-    return (number == 0 || marks.hasLearnt(row.log()))
+    return marks.mayEndorse(row.log(), number)
         && number >= line.finalHead().number()
         && row.head().equals(line.at(number));
   }

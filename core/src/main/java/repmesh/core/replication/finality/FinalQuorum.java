@@ -10,10 +10,8 @@ import repmesh.core.roster.Roster;
  *     honest seat of those that acknowledged any page, so a stolen key cannot displace that page
  *     with the help of the seats that missed it
  * @param toLearn so many seats include an honest author, or an honest endorser of each final head
- * @param toCover so many besides its author end its {@linkplain InheritedLogs inheritance}. An
- *     honest author may be away or put back, so f of them can lie
  */
-record FinalQuorum(int toBeFinal, int toLearn, int toCover) {
+record FinalQuorum(int toBeFinal, int toLearn) {
   enum Author {
     SEATED,
     /** It is one of the f, so one fewer of the others can lie. */
@@ -21,20 +19,17 @@ record FinalQuorum(int toBeFinal, int toLearn, int toCover) {
     UNSEATED
   }
 
-  static FinalQuorum of(Roster roster, Author author, boolean isInherited) {
+  static FinalQuorum of(Roster roster, Author author) {
     int others = roster.seatCount() - (author == Author.UNSEATED ? 0 : 1);
     int liars = roster.liarsAtMost();
-    int acknowledging =
-        isInherited ? Quorums.majority(roster) : Quorums.acknowledging(roster.seatCount());
+    int acknowledging = Quorums.acknowledging(roster.seatCount());
     int otherLiars = author == Author.SEATED_AND_FORKED ? Math.max(0, liars - 1) : liars;
     int toBeFinal = Math.max((others + otherLiars) / 2, others - acknowledging + liars) + 1;
-    int toCover = isInherited ? Quorums.meetingAnyMajority(roster.seatCount()) : 0;
-    return new FinalQuorum(
-        toBeFinal, others - (others + liars) / 2 + liars, Math.max(toBeFinal, toCover));
+    return new FinalQuorum(toBeFinal, others - (others + liars) / 2 + liars);
   }
 
   /** No log's head is learnt from fewer. */
   static int leastToLearn(Roster roster) {
-    return of(roster, Author.SEATED, false).toLearn;
+    return of(roster, Author.SEATED).toLearn;
   }
 }

@@ -16,7 +16,6 @@ import repmesh.core.log.Page;
 import repmesh.core.log.PageHeader;
 import repmesh.core.log.PageStore;
 import repmesh.core.membership.Membership;
-import repmesh.core.membership.Quorums;
 import repmesh.core.roster.Cells;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Reporter;
@@ -110,23 +109,6 @@ public final class Finality {
     return marks.line(reporter).markHeader();
   }
 
-  /** Whether the log has old pages, or may have, and this node knows of no new one after them. */
-  public boolean mayEndInOldPages(int reporter) {
-    return marks.mayEndInOldPages(reporter);
-  }
-
-  /** Whether a bare majority may have acknowledged its last pages, under an earlier version. */
-  public boolean isInherited(int reporter) {
-    return marks.inherited().contains(reporter);
-  }
-
-  /** So many of those seats include an honest one of any that acknowledged a page of that log. */
-  public int seatsToEnd(int reporter, int seats) {
-    return isInherited(reporter)
-        ? Quorums.meetingAnyMajority(seats)
-        : Quorums.meetingAnyAcknowledging(seats);
-  }
-
   /** Whether the key has forked or is retired. */
   public boolean mayBeStolen(int reporter) {
     Reporter author = membership.directory().find(reporter);
@@ -135,11 +117,6 @@ public final class Finality {
 
   public boolean hasForked(int reporter) {
     return membership.hasForked(reporter);
-  }
-
-  /** Comes once at a start, after the last {@link #resume} of a saved mark. */
-  public void resumedAll() {
-    marks.inherited().setFloors(log -> marks.line(log).lastMarked());
   }
 
   public Head finalHead(int reporter) {
@@ -227,7 +204,7 @@ public final class Finality {
     marks.trust();
   }
 
-  /** Takes the mark of this node's last receipt, or a first one that others have. */
+  /** Takes the mark of this node's last receipt. */
   public void resume(int reporter, SavedMark mark) {
     marks.resume(reporter, mark);
   }
@@ -301,9 +278,6 @@ public final class Finality {
     }
     if (support != CheckpointTally.Support.CURRENT) {
       adopt(log, head);
-    }
-    if (support == CheckpointTally.Support.COVERING) {
-      marks.endInheritance(log);
     }
     if (mark(log).number() >= head.number()) {
       endorsed.put(log, new Extent(head.number(), clock.uptimeMillis()));

@@ -93,11 +93,6 @@ final class Line {
         : List.copyOf(receipted.tailMap(mark.number(), false).values());
   }
 
-  /** The highest page that can have been acknowledged on this node's word. */
-  long lastMarked() {
-    return Math.max(mark.number(), receipted.isEmpty() ? 0 : receipted.lastKey());
-  }
-
   boolean hasReceiptedRivalOf(Head page) {
     SavedMark.Receipted own = page.number() > mark.number() ? receipted.get(page.number()) : null;
     return own != null && !own.equals(SavedMark.Receipted.of(page));
@@ -172,14 +167,6 @@ final class Line {
     Page legacy = finalHead.number() == 0 ? pages.lastLegacy(log) : null;
     long first = legacy == null ? finalHead.number() + 1 : legacy.number();
     return pages.shelf().firstMissing(log, first) > head.number() && heldHeader(head) != null;
-  }
-
-  /** A checkpoint lists that page. Of old ones nothing else may tell, if their author is gone. */
-  void listedAt(long number) {
-    PageHeader last = number > mark.number() ? markHeader() : null;
-    if (last != null && last.isLegacy()) {
-      heardOf(mark.number() + 1);
-    }
   }
 
   void heardOf(long number) {
@@ -301,8 +288,6 @@ final class Line {
       return false;
     }
     moveTo(head, next, uptimeMillis);
-    // An old page was acknowledged without any seat's mark.
-    pledged = next.isLegacy() ? head : pledged;
     return true;
   }
 

@@ -9,19 +9,14 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.host.Clock;
 import repmesh.core.host.Disk;
 import repmesh.core.host.KeyFolder;
 import repmesh.core.host.SideRecord;
-import repmesh.core.legacy.LegacyKeyFiles;
-import repmesh.core.legacy.LegacyMembers;
-import repmesh.core.legacy.LegacyValues;
 import repmesh.core.log.Head;
 import repmesh.core.log.Page;
-import repmesh.core.log.PageHeader;
 import repmesh.core.log.PageStore;
 import repmesh.core.membership.Membership;
 import repmesh.core.roster.Reporter;
@@ -55,12 +50,6 @@ final class Marks {
    */
   private final Set<Integer> unlearnt = new TreeSet<>();
 
-  /**
-   * The logs that may have old pages, of which this node kept no line. They begin where others say.
-   */
-  private final Set<Integer> begunElsewhere = new TreeSet<>();
-
-  private final InheritedLogs inherited = new InheritedLogs();
   private long version;
   private long markVersion;
   private long finalVersion;
@@ -83,38 +72,25 @@ final class Marks {
     hasLostMarks =
         folder.tail().load() == null
             || (saved == null && receipts != null && receipts.length > 0)
-            || (saved != null && saved.length > 0 && InheritedLogs.followsALoss(saved));
+            || (saved != null && saved.length > 0 && MarksFile.followsALoss(saved));
     Reporter own = membership.directory().get(self);
-    boolean isOfThisVersion = saved != null && MarksFile.isOfThisVersion(saved);
-    if (!isOfThisVersion) {
-      byte[] tail = folder.tail().load();
-      if (saved != null || (tail != null && tail.length > 0) || isBeingUpgraded(tail, self)) {
-        membership.directory().reporters().forEach(log -> inherited.add(log.number()));
-      }
+    if (saved == null) {
       savedMillis = clock.uptimeMillis();
       markVersion = ++version;
       finalVersion = version;
     }
     if (saved != null && saved.length > 0) {
       var in = new ByteReader(saved);
-      if (isOfThisVersion) {
-        inherited.read(in);
-      }
-      unlearnt.addAll(in.list(Reporter.LIMIT, Reporter::readNumber));
+      unlearnt.addAll(MarksFile.readUnlearnt(in));
       while (in.remaining() > 0) {
         line(Reporter.readNumber(in)).read(in, clock.uptimeMillis());
       }
-    } else if ((!own.isFounder() || own.seat() != self || hasLostMarks)
-        && !isBeingUpgraded(folder.tail().load(), self)) {
+    } else if (!own.isFounder() || own.seat() != self || hasLostMarks) {
       membership.directory().reporters().forEach(log -> unlearnt.add(log.number()));
       if (folder.tail().load() != null) {
         unlearnt.remove(self);
       }
     }
-    LegacyMembers.in(disk::load)
-        .reporters()
-        .filter(log -> line(log).mark().number() == 0)
-        .forEach(log -> inherit(log, self));
   }
 
   /** To look at. Changes that the file must have go through this class. */
@@ -134,21 +110,9 @@ final class Marks {
     return !unlearnt.contains(log);
   }
 
-  InheritedLogs inherited() {
-    return inherited;
-  }
-
-  /** A checkpoint covers the log. That shows nothing of what an earlier roster acknowledged. */
-  void endInheritance(int log) {
-    if (inherited.contains(log) && membership.pastTerms().isEmpty()) {
-      inherited.remove(log);
-      markVersion = ++version;
-    }
-  }
-
-  boolean mayEndInOldPages(int log) {
-    PageHeader last = line(log).markHeader();
-    return (last == null || last.number() == 0) ? begunElsewhere.contains(log) : last.isLegacy();
+  /** Seats that have lost their marks must not teach each other that a log is empty. */
+  boolean mayEndorse(int log, long page) {
+    return hasLearnt(log) || (page == 0 && !hasLostMarks);
   }
 
   void trust() {
@@ -166,9 +130,6 @@ final class Marks {
   }
 
   void heard(Page page) {
-    if (begunElsewhere.contains(page.reporter()) && line(page.reporter()).mark().number() == 0) {
-      return;
-    }
     int room = Math.clamp(REMEMBERED_PAGES / membership.inForce().seatCount(), 32, 1_024);
     change(page.reporter(), line -> line.heard(page, room, clock.uptimeMillis()));
   }
@@ -255,28 +216,6 @@ final class Marks {
     }
   }
 
-  /** An earlier version kept no marks, and perhaps no last seal, so none have been lost. */
-  private boolean isBeingUpgraded(byte @Nullable [] tail, int self) {
-    LegacyValues values = disk::load;
-    Page last = pages.lastLegacy(self);
-    return tail != null
-        ? LegacyKeyFiles.decode(tail) != null
-        : values.predatesLastSeal(self)
-            && pages.shelf().highest(self) == (last == null ? 0 : last.number());
-  }
-
-  private void inherit(int log, int self) {
-    if (!Finality.holdsWhole(membership.directory(), self, log)) {
-      begunElsewhere.add(log);
-      line(log).heardOf(1);
-      return;
-    }
-    Page last = pages.lastLegacy(log);
-    if (last != null) {
-      resume(log, new SavedMark(last.head()));
-    }
-  }
-
   private void change(int log, Consumer<Line> change) {
     Line line = line(log);
     Head before = line.mark();
@@ -293,8 +232,7 @@ final class Marks {
     savingVersion = version;
     savedMillis = clock.uptimeMillis();
     var out = new ByteWriter();
-    inherited.write(out, hasLostMarks && !unlearnt.isEmpty());
-    out.list(unlearnt, (log, to) -> to.number(log));
+    MarksFile.writeStart(out, hasLostMarks && !unlearnt.isEmpty(), unlearnt);
     for (int log : logsWhere(line -> line.mark().number() > 0)) {
       out.number(log);
       line(log).write(out);

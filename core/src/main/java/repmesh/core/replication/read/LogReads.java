@@ -226,12 +226,7 @@ final class LogReads {
       if (stored == null) {
         return new Anchor(settled, false);
       }
-      // An old page may have been acknowledged though few seats have it now.
-      PageHeader mark = finality.markHeader(log);
-      boolean isEnd =
-          Math.max(poll.end(), mark != null && mark.isLegacy() ? mark.number() : 0)
-              <= stored.number();
-      return new Anchor(stored, isEnd);
+      return new Anchor(stored, poll.end() <= stored.number());
     }
 
     private void noteOwnHead() {

@@ -16,13 +16,10 @@ import repmesh.core.host.Signatures;
 import repmesh.core.host.Timing;
 import repmesh.core.log.Allowance;
 import repmesh.core.log.Head;
-import repmesh.core.log.Page;
 import repmesh.core.log.PageHeader;
-import repmesh.core.log.PageStore;
 import repmesh.core.log.StoredPage;
 import repmesh.core.membership.Membership;
 import repmesh.core.replication.finality.Finality;
-import repmesh.core.replication.finality.SavedMark;
 
 /**
  * Moves a mark over pages that gossip did not bring, when no final head does. It goes page by page,
@@ -51,8 +48,7 @@ final class MarkCatchUp {
   private final Finality finality;
   private final PageSearches searches;
   private final MarkPolls polls;
-  private final PageStore disk;
-  private final FirstMarks firstMarks;
+
   private final Map<Integer, Stall> stalls = new TreeMap<>();
   private final Deque<Integer> unreviewed = new ArrayDeque<>();
   private final IntSet running = new IntOpenHashSet();
@@ -67,11 +63,8 @@ final class MarkCatchUp {
       Membership membership,
       Finality finality,
       PageSearches searches,
-      MarkPolls polls,
-      PageStore disk,
-      FirstMarks firstMarks) {
-    this.firstMarks = firstMarks;
-    this.disk = disk;
+      MarkPolls polls) {
+
     this.clock = clock;
     this.signatures = signatures;
     this.membership = membership;
@@ -138,9 +131,7 @@ final class MarkCatchUp {
     List<Head> refused = stall(log).refused;
     Predicate<List<StoredPage>> accepts =
         pages ->
-            (last == null
-                    || (mark.number() == 0 && pages.getFirst().page().header().isLegacy())
-                    || pages.getFirst().page().header().continues(last, mark.hash()))
+            (last == null || pages.getFirst().page().header().continues(last, mark.hash()))
                 && !refused.contains(pages.getFirst().page().head())
                 && pages.getLast().page().signed().isGenuine(membership.directory(), signatures);
     var query =
@@ -156,30 +147,13 @@ final class MarkCatchUp {
           if (found.pages().isEmpty()) {
             giveUp(log, found.mostAnswered() && refused.isEmpty());
             refused.clear();
-          } else if (last == null || keepsLegacy(log, mark, found.pages())) {
+          } else if (last == null) {
             follow(log, found.pages());
           } else {
             // After a refusal, the run may turn onto a dead branch anywhere.
             offer(log, refused.isEmpty() ? found.pages() : found.pages().subList(0, 1));
           }
         });
-  }
-
-  /** Nobody had marked old pages, so one disk may have the last. A holder stores them first. */
-  private boolean keepsLegacy(int log, Head mark, List<StoredPage> next) {
-    boolean keeps =
-        mark.number() > 0
-            && mark.equals(finality.mark(log))
-            && disk.shelf().highest(log) == mark.number()
-            && next.stream()
-                .map(StoredPage::page)
-                .allMatch(page ->
-                    page.header().isLegacy()
-                        && page.signed().isGenuine(membership.directory(), signatures));
-    if (keeps) {
-      next.forEach(disk::put);
-    }
-    return keeps;
   }
 
   private void offer(int log, List<StoredPage> pages) {
@@ -196,26 +170,11 @@ final class MarkCatchUp {
   private void settle(int log) {
     Offered offered = Objects.requireNonNull(offers.get(log));
     int liars = membership.inForce().liarsAtMost();
-    Page first = offered.pages.getFirst().page();
-    boolean isOldEnd =
-        finality.mark(log).number() == 0
-            && (finality.mayEndInOldPages(log) || first.header().isLegacy());
-    boolean isBorneOut =
-        offered.poll.bearsOutSought(liars)
-            && !(isOldEnd && offered.poll.awaitsAnHonestWitness(liars));
-    boolean isOver = isBorneOut && (!isOldEnd || offered.poll.haveAllWitnessesAnswered());
-    if (isOver || offered.poll.ageMillis() >= Timing.SPREAD_MILLIS - Timing.TICK_MILLIS) {
+    boolean isBorneOut = offered.poll.bearsOutSought(liars);
+    if (isBorneOut || offered.poll.ageMillis() >= Timing.SPREAD_MILLIS - Timing.TICK_MILLIS) {
       offers.remove(log);
       polls.close(offered.poll);
-      if (isBorneOut && isOldEnd) {
-        firstMarks.check(
-            log,
-            offered.pages.getLast().page().head(),
-            offered.poll.otherMarksOfWitnesses(),
-            fits -> followOrRefuse(log, offered.pages, fits));
-      } else {
-        followOrRefuse(log, offered.pages, isBorneOut);
-      }
+      followOrRefuse(log, offered.pages, isBorneOut);
     }
   }
 
@@ -234,9 +193,6 @@ final class MarkCatchUp {
 
   private void follow(int log, List<StoredPage> pages) {
     running.remove(log);
-    if (finality.mark(log).number() == 0) {
-      finality.resume(log, new SavedMark(pages.getFirst().page().head()));
-    }
     pages.forEach(stored -> finality.heard(stored.page()));
     Allowance allowance = Allowance.toWrite(membership.directory().roster(), log);
     int entries = pages.stream().mapToInt(it -> it.page().chargedEntries()).sum();

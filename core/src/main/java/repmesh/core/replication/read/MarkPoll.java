@@ -9,7 +9,6 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -140,10 +139,9 @@ final class MarkPoll {
   void answered(int peer, MarkReport report) {
     waiting.remove(peer);
     MarkReport before = reports.put(peer, report);
-    // What it said before it had taken the log over says nothing of earlier terms or versions.
+    // What it said before it had taken the log over says nothing of earlier terms.
     if (before != null
         && (before.term() < report.term()
-            || before.isInherited() != report.isInherited()
             || before.coversFormerKey() != report.coversFormerKey())) {
       endsBy.remove(peer);
     }
@@ -179,7 +177,8 @@ final class MarkPoll {
    * acknowledged. The author's signature stands for its mark.
    */
   long stored() {
-    int needed = Math.max(Quorums.wide(seats.size()), finality.seatsToEnd(log, seats.size()));
+    int needed =
+        Math.max(Quorums.wide(seats.size()), Quorums.meetingAnyAcknowledging(seats.size()));
     return markedBy(needed, finality.mark(log).number(), MarkReport::remembers);
   }
 
@@ -206,7 +205,7 @@ final class MarkPoll {
     // The forked author fills one of the liars' places, even in a mesh too small to allow for any.
     int needed =
         Math.max(
-            finality.seatsToEnd(log, seats.size()),
+            Quorums.meetingAnyAcknowledging(seats.size()),
             seats.size() - Quorums.acknowledging(seats.size()) + 2);
     return nthLowest(seats.intStream().mapToLong(seat -> seat == log ? 0 : mayHold(seat)), needed);
   }
@@ -240,15 +239,8 @@ final class MarkPoll {
     long next = finality.mark(log).number() + 1;
     endsBy.keySet().removeIf((int peer) -> nextReceipts.get(peer) <= next);
     // An author that is heard gets time to answer, since seats may have been put back unawares.
-    long byAuthor = endsBy.get(log);
-    if (sources.isSilent(log) || ageMillis() >= Timing.SPREAD_MILLIS) {
-      // An old page was acknowledged by its holders alone.
-      long byWitnesses =
-          finality.mayEndInOldPages(log)
-              ? endBy(witnesses.intStream(), Quorums.meetingAnyMajority(witnesses.size()))
-              : 0;
-      byAuthor = Math.min(byAuthor, byWitnesses);
-    }
+    long byAuthor =
+        sources.isSilent(log) || ageMillis() >= Timing.SPREAD_MILLIS ? 0 : endsBy.get(log);
     return Math.max(Math.max(byAuthor, endAmong(seats)), endOfThePast());
   }
 
@@ -298,29 +290,6 @@ final class MarkPoll {
 
   boolean hasEveryAnswer() {
     return seats.intStream().allMatch(reports::containsKey);
-  }
-
-  /**
-   * Whether only liars may have answered for the log's witnesses, though one of those is honest.
-   */
-  boolean awaitsAnHonestWitness(int liars) {
-    return witnesses.size() > liars
-        && witnesses.intStream().filter(reports::containsKey).count() <= liars;
-  }
-
-  boolean haveAllWitnessesAnswered() {
-    return witnesses.intStream().allMatch(reports::containsKey);
-  }
-
-  /** The marks of the witnesses that do not have the sought head on their lines. */
-  List<Head> otherMarksOfWitnesses() {
-    var marks = new TreeSet<>(PageSearches.BY_BYTES);
-    witnesses
-        .intStream()
-        .mapToObj(reports::get)
-        .filter(it -> it != null && !it.hasSought() && it.mark().number() > 0)
-        .forEach(it -> marks.add(it.mark()));
-    return List.copyOf(marks);
   }
 
   /** Those who missed its checkpoint and took a rival can keep a head from turning final again. */
@@ -411,11 +380,7 @@ final class MarkPoll {
     if (endsBy.size() < Quorums.meetingAnyAcknowledging(group.size())) {
       return Long.MAX_VALUE;
     }
-    return Math.min(
-        endBy(
-            group.intStream().filter(seat -> says(seat, it -> !it.isInherited())),
-            Quorums.meetingAnyAcknowledging(group.size())),
-        endBy(group.intStream(), Quorums.meetingAnyMajority(group.size())));
+    return endBy(group.intStream(), Quorums.meetingAnyAcknowledging(group.size()));
   }
 
   private long endBy(IntStream group, int needed) {

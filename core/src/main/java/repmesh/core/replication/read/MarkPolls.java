@@ -150,7 +150,6 @@ final class MarkPolls {
                   hasSought,
                   hasTakenOver ? membership.term() : 0,
                   membership.hasNewDisk(),
-                  finality.isInherited(log),
                   past.coversFormerKey(log, mark)));
     }
   }

@@ -14,7 +14,6 @@ import repmesh.core.wire.MessageType;
  * @param nextReceipt it has given none for a page of its line between the mark and this one
  * @param term its mark has all that was acknowledged before this term of the roster
  * @param hasNewDisk whether its data folder began under its present key
- * @param isInherited a bare majority may have acknowledged a page that is not final there
  * @param coversFormerKey the key before it in its seat gave no receipt beyond the mark, or off its
  *     line
  */
@@ -27,7 +26,6 @@ public record MarkReport(
     boolean hasSought,
     long term,
     boolean hasNewDisk,
-    boolean isInherited,
     boolean coversFormerKey)
     implements Message {
   /** Stands for the term in a report that states none. */
@@ -35,7 +33,7 @@ public record MarkReport(
 
   public MarkReport(
       long id, Head mark, Head finalHead, long lastReceipt, long nextReceipt, boolean hasSought) {
-    this(id, mark, finalHead, lastReceipt, nextReceipt, hasSought, ANY_TERM, false, false, false);
+    this(id, mark, finalHead, lastReceipt, nextReceipt, hasSought, ANY_TERM, false, false);
   }
 
   /**
@@ -63,8 +61,7 @@ public record MarkReport(
             hasSought,
             in.number(),
             in.flag(),
-            in.flag(),
-            in.remaining() > 0 && in.flag());
+            in.flag());
   }
 
   @Override
@@ -83,7 +80,7 @@ public record MarkReport(
     if (term != ANY_TERM) {
       out.number(term);
       out.flag(hasNewDisk);
-      out.flag(isInherited);
+
       out.flag(coversFormerKey);
     }
   }

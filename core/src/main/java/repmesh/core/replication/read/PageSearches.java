@@ -99,7 +99,7 @@ final class PageSearches {
   private final Sources sources;
   private final RandomGenerator random;
   private final Waypoints waypoints;
-  private final UpgradedPages upgraded;
+
   private final Disk disk;
   private final ArchivedElsewhere elsewhere;
   private final Map<Long, Search> searches = new TreeMap<>();
@@ -124,12 +124,11 @@ final class PageSearches {
       Sources sources,
       RandomGenerator random,
       Waypoints waypoints,
-      UpgradedPages upgraded,
       Disk disk,
       ArchivedElsewhere elsewhere) {
     this.disk = disk;
     this.elsewhere = elsewhere;
-    this.upgraded = upgraded;
+
     this.waypoints = waypoints;
     this.peers = peers;
     this.clock = clock;
@@ -202,7 +201,7 @@ final class PageSearches {
             peer != peers.self() && sources.nearestWitness(ask.log()) == peers.self();
         long provedPage = peer == peers.self() ? 0 : provedPages.getOrDefault(ask.log(), 0L);
         long lastOldPage =
-            vouchesForLegacy ? Math.max(provedPage, upgraded.lastPage(ask.log())) : 0;
+            vouchesForLegacy ? Math.max(provedPage, waypoints.lastOwn(ask.log())) : 0;
         proof =
             prover.withWordOnPages(
                 proof,

@@ -13,6 +13,7 @@ import repmesh.core.host.FormerKey;
 import repmesh.core.log.Head;
 import repmesh.core.membership.Membership;
 import repmesh.core.membership.PastTerm;
+import repmesh.core.membership.Quorums;
 import repmesh.core.replication.FormerReceipts;
 import repmesh.core.replication.finality.Finality;
 import repmesh.core.roster.Reporter;
@@ -102,10 +103,10 @@ final class PastRosters {
                 it.seats,
                 it.heirs,
                 it.nextKeys,
-                finality.seatsToEnd(log, it.seats.size()),
+                Quorums.meetingAnyAcknowledging(it.seats.size()),
                 farewells.endsBy(log, finality.mark(log).number())
                     ? 0
-                    : finality.seatsToEnd(log, it.size)))
+                    : Quorums.meetingAnyAcknowledging(it.size)))
         .toList();
   }
 

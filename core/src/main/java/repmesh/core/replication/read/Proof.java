@@ -48,13 +48,7 @@ record Proof(
       }
       down.add(page.header());
     }
-    boolean isLastLegacy =
-        anchor.number() == 0
-            && span.from() == 1
-            && path.isEmpty()
-            && pages.size() == 1
-            && down.getFirst().isLegacy();
-    if (down.isEmpty() || isLastLegacy) {
+    if (down.isEmpty()) {
       return true;
     }
     for (int i = 1; i < down.size(); i++) {

@@ -35,14 +35,7 @@ final class Prover {
 
   Proof prove() {
     if (ask.anchor().number() == 0) {
-      // A first mark need not come up through all the old pages, some of which may be archived.
-      Page legacy = ask.span().from() == 1 ? pages.lastLegacy(ask.log()) : null;
-      return new Proof(
-          ask.id(),
-          List.of(),
-          legacy == null
-              ? runFrom(ask.span().from(), PageHeader.LIMIT - 1)
-              : runFrom(legacy.number(), legacy.number()));
+      return new Proof(ask.id(), List.of(), runFrom(ask.span().from(), PageHeader.LIMIT - 1));
     }
     List<PageHeader> toFirst = descend(ask.anchor(), ask.span());
     if (toFirst.isEmpty() || ask.span().beginsBefore(toFirst.getLast())) {

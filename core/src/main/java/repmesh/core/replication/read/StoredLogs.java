@@ -107,10 +107,6 @@ public final class StoredLogs {
             sources,
             machine.random(),
             new Waypoints(machine.disk()),
-            new UpgradedPages(
-                machine.disk(),
-                pages,
-                log -> Finality.holdsWhole(membership.directory(), self, log)),
             machine.disk(),
             replication.archivedElsewhere());
     farewells = new Farewells(machine, peers, membership, replication);
@@ -134,16 +130,7 @@ public final class StoredLogs {
             new ForkSearch(signatures, membership, searches));
     Predicate<Page> isGenuine = page -> page.signed().isGenuine(membership.directory(), signatures);
     reads = new LogReads(self, machine, pages, finality, replication, searches, polls, isGenuine);
-    catchUp =
-        new MarkCatchUp(
-            machine.clock(),
-            signatures,
-            membership,
-            finality,
-            searches,
-            polls,
-            pages,
-            new FirstMarks(searches, isGenuine, pages.lastLegacy(self)));
+    catchUp = new MarkCatchUp(machine.clock(), signatures, membership, finality, searches, polls);
     missedEnds = new MissedEnds(clock, gossip, finality, polls);
     heardPages = new HeardPages(machine, pages, finality);
     repair =

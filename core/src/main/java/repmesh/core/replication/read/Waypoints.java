@@ -1,5 +1,7 @@
 package repmesh.core.replication.read;
 
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
@@ -17,12 +19,19 @@ import repmesh.core.host.Shelf;
 import repmesh.core.log.Head;
 import repmesh.core.log.PageHeader;
 import repmesh.core.log.SkipLink;
+import repmesh.core.roster.Reporter;
 
 /**
  * Heads that searches have passed on their way down old pages. Those link only to the page before,
  * so without these every search would go all the way again.
  */
-final class Waypoints {
+public final class Waypoints {
+  /**
+   * Names how far this disk held each log when it was converted. A stolen key can still sign in the
+   * old format, so a page's format does not show that it was here then.
+   */
+  public static final String OWN_PAGES = "upgraded-pages";
+
   /** One answer covers the way from a waypoint to any page above the next. */
   static final int SPACING = Proof.MAX_PAGES;
 
@@ -45,6 +54,7 @@ final class Waypoints {
           .thenComparingLong(it -> it.head.number());
 
   private final Disk disk;
+  private final Int2LongMap lastOwn = new Int2LongOpenHashMap();
   private final NavigableSet<Waypoint> all = new TreeSet<>(ORDER);
   private final Deque<Waypoint> lasting = new ArrayDeque<>();
   private final Deque<Waypoint> passing = new ArrayDeque<>();
@@ -58,6 +68,15 @@ final class Waypoints {
       add(new Waypoint(Hash.read(in), Head.read(in), in.number()));
     }
     lastSaved = lasting.peekLast();
+    in = new ByteReader(Objects.requireNonNullElse(disk.load(OWN_PAGES), new byte[0]));
+    while (in.remaining() > 0) {
+      lastOwn.put(Reporter.readNumber(in), in.number());
+    }
+  }
+
+  /** Up to that old page this disk needs no way down to offer a waypoint. 0 for none. */
+  long lastOwn(int log) {
+    return lastOwn.get(log);
   }
 
   void tick(long uptimeMillis) {

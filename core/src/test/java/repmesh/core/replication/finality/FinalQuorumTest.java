@@ -23,18 +23,17 @@ class FinalQuorumTest {
     for (int author = 0; author <= 1; author++) {
       var kind = author == 1 ? FinalQuorum.Author.SEATED : FinalQuorum.Author.UNSEATED;
       int others = seats - author;
-      for (boolean isInherited : List.of(false, true)) {
-        FinalQuorum quorums = FinalQuorum.of(roster, kind, isInherited);
-        int quorum = quorums.toBeFinal();
-        int acknowledged = isInherited ? Quorums.majority(roster) : Quorums.acknowledging(seats);
-        assertThat(2 * quorum - others).isGreaterThan(liars);
-        assertThat(quorum + acknowledged - author - others).isGreaterThan(liars - author);
-        assertThat(quorum + quorums.toLearn() - others).isGreaterThan(liars);
-        assertThat(quorum).isLessThanOrEqualTo(others - liars);
-        assertThat(quorums.toLearn()).isLessThanOrEqualTo(Quorums.wide(roster));
-      }
+
+      FinalQuorum quorums = FinalQuorum.of(roster, kind);
+      int quorum = quorums.toBeFinal();
+      int acknowledged = Quorums.acknowledging(seats);
+      assertThat(2 * quorum - others).isGreaterThan(liars);
+      assertThat(quorum + acknowledged - author - others).isGreaterThan(liars - author);
+      assertThat(quorum + quorums.toLearn() - others).isGreaterThan(liars);
+      assertThat(quorum).isLessThanOrEqualTo(others - liars);
+      assertThat(quorums.toLearn()).isLessThanOrEqualTo(Quorums.wide(roster));
     }
-    int ofForker = FinalQuorum.of(roster, FinalQuorum.Author.SEATED_AND_FORKED, false).toBeFinal();
+    int ofForker = FinalQuorum.of(roster, FinalQuorum.Author.SEATED_AND_FORKED).toBeFinal();
     assertThat(2 * ofForker - (seats - 1)).isGreaterThan(Math.max(0, liars - 1));
   }
 }

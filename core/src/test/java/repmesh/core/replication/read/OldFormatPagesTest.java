@@ -24,15 +24,15 @@ import repmesh.core.roster.SignedRoster;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.wire.Message;
 import repmesh.core.wire.MessageType;
-import repmesh.testing.KnownBug;
 
-/** Pages of the old format have no marks and no links, so seats take each other's word on them. */
+/** Pages of the old format had no marks, so the merged heads say where they end. */
 class OldFormatPagesTest {
   @Test
   void lyingWitnessesPassOffNoPageOfTheirOwnAsAnHonestLogs() {
     var old = new OldMesh(50, 1);
     TestMesh mesh = old.mesh;
     old.store(old.log(0, 3, _ -> true));
+    old.mergeHeads(_ -> true);
     List<Integer> liars =
         IntStream.range(1, 50).filter(seat -> old.holdsWhole(seat, 0)).limit(9).boxed().toList();
     StoredPage foreign = stored(old.log(liars.getFirst(), 4, _ -> true).getLast());
@@ -57,6 +57,7 @@ class OldFormatPagesTest {
   void seatsThatHeldNothingDoNotSayThatAnOldLogIsEmpty() {
     var old = new OldMesh(60, 1);
     old.store(old.log(0, 3, _ -> true));
+    old.mergeHeads(_ -> true);
     old.start(seat -> !old.holdsWhole(seat, 0));
     int reader = old.mesh.running().getFirst().number();
     old.mesh.run(2_000);
@@ -98,6 +99,7 @@ class OldFormatPagesTest {
     var old = new OldMesh(55, 1);
     TestMesh mesh = old.mesh;
     old.store(old.log(0, 3, _ -> true));
+    old.mergeHeads(_ -> true);
     int late = IntStream.range(1, 55).filter(seat -> !old.holdsWhole(seat, 0)).max().orElseThrow();
     old.start(seat -> seat != late);
     old.awaitFinal(0, 3);
@@ -119,7 +121,6 @@ class OldFormatPagesTest {
   }
 
   @Test
-  @KnownBug("forged-old-mark")
   void norWhereAllWitnessesCanBeLiars() {
     readForgedOldLog(81, false);
   }
@@ -127,6 +128,7 @@ class OldFormatPagesTest {
   private static void readForgedOldLog(int seats, boolean honestWitnessesRun) {
     var old = new OldMesh(seats, 1);
     old.store(old.log(0, 3, _ -> true));
+    old.mergeHeads(_ -> true);
     List<Integer> liars = forgeAnOldEnd(old, 0);
     old.start(seat ->
         seat != 0 && (honestWitnessesRun || !old.holdsWhole(seat, 0) || liars.contains(seat)));

@@ -12,19 +12,19 @@ import static repmesh.core.replication.read.Reads.write;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.log.StoredPage;
-import repmesh.core.replication.finality.Checkpoint;
-import repmesh.core.roster.Reporter;
+import repmesh.core.migration.MemoryMigration;
+import repmesh.core.migration.MergedHeads;
 import repmesh.core.testing.MemoryFolder;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
 
 /** Logs whose last pages are not final when a mesh of 11 is upgraded. */
-class InheritedLogsTest {
+class UnfinishedLogsTest {
   private static final List<MessageType> WITH_PAGES =
       List.of(MessageType.REFILL, MessageType.PROOF, MessageType.PULLED);
 
@@ -35,15 +35,16 @@ class InheritedLogsTest {
     upgradeJustAfterABareMajorityHasMarkedAPage();
     for (int starts = 0; starts < 2; starts++) {
       assertThat(readAt(mesh, _ -> true, 0, 100, false)).doesNotContain(entries(1, 1));
-      assertThat(mesh.node(0).core().writeObstacle()).contains("sensor-3, sensor-4, sensor-5");
+
       mesh.nodes().forEach(TestNode::cutPower);
       mesh.nodes().forEach(TestNode::start);
       mesh.run(2 * FINAL_MILLIS);
     }
+    write(mesh, 0, 3, 3);
   }
 
   @Test
-  void checkpointsOfThePageBeforeDoNotMakeTheSmallerCountSuffice() {
+  void norWithoutItsAuthorAndTheSeatsThatHadIt() {
     upgradeJustAfterABareMajorityHasMarkedAPage();
     mesh.node(0).kill();
     mesh.filter((_, _, frame) -> !WITH_PAGES.contains(MessageType.of(frame)));
@@ -52,8 +53,7 @@ class InheritedLogsTest {
     mesh.cut(seat -> seat >= 3 && seat < 6);
     mesh.filter((_, _, _) -> true);
 
-    assertThat(readAt(mesh, seat -> seat >= 6, 0, 100, false))
-        .hasOnlyElementsOfType(Reading.Unavailable.class);
+    assertThat(readAt(mesh, seat -> seat >= 6, 0, 100, false)).doesNotContain(entries(1, 1));
   }
 
   @Test
@@ -61,7 +61,7 @@ class InheritedLogsTest {
     upgradeJustAfterABareMajorityHasMarkedAPage();
     mesh.heal();
     mesh.run(FINAL_MILLIS);
-    passACheckpointWithAnEvenHash();
+
     mesh.nodes().subList(2, 6).forEach(TestNode::kill);
     write(mesh, 0, 3, 3);
 
@@ -81,7 +81,7 @@ class InheritedLogsTest {
     mesh.filter((from, _, frame) -> from != 0 && MessageType.of(frame) != MessageType.CHECKPOINT);
     mesh.run(FINAL_MILLIS);
     mesh.nodes().forEach(TestNode::cutPower);
-    mesh.nodes().forEach(InheritedLogsTest::giveAnEarlierFileOfMarks);
+    migrate(Set.of(0));
     mesh.filter((_, _, _) -> true);
     mesh.nodes().subList(1, 11).forEach(TestNode::start);
 
@@ -103,36 +103,26 @@ class InheritedLogsTest {
     assertThat(mesh.nodes().subList(0, 6)).allMatch(it -> synced(it, 0).equals(verdicts(1, 2)));
     mesh.nodes().forEach(TestNode::cutPower);
     putBack.forEach(Runnable::run);
-    mesh.nodes().forEach(InheritedLogsTest::giveAnEarlierFileOfMarks);
+    migrate(Set.of());
     mesh.run(60_000);
     mesh.cut(seat -> seat >= 3 && seat < 6);
     mesh.nodes().forEach(TestNode::start);
     mesh.run(2 * FINAL_MILLIS);
   }
 
-  /** Only those end the old counts, and chance decides when one comes. The first must do. */
-  private void passACheckpointWithAnEvenHash() {
-    var hasCome = new AtomicBoolean();
-    mesh.filter((_, _, frame) -> {
-      if (MessageType.of(frame) == MessageType.CHECKPOINT) {
-        var in = new ByteReader(frame);
-        in.skip(1);
-        hasCome.compareAndSet(
-            false, new Checkpoint(in.number(), in.bytes(), new byte[0]).hash().a() % 2 == 0);
-      }
-      return true;
-    });
-    mesh.await(12 * FINAL_MILLIS, hasCome::get);
-    mesh.run(3_000);
+  private void migrate(Set<Integer> split) {
+    mesh.nodes().forEach(UnfinishedLogsTest::giveAnEarlierFileOfMarks);
+    MergedHeads heads = MemoryMigration.merge(mesh.nodes(), split);
+    mesh.nodes().forEach(node -> new MemoryMigration(node).run(heads));
   }
 
-  /** It has neither the tag nor the list of inherited logs. */
+  /** It has no tag. */
   private static void giveAnEarlierFileOfMarks(TestNode node) {
     MemoryFolder.Content folder = node.besideKey().backup();
     byte[] marks = Objects.requireNonNull(folder.values().get("marks"));
     var in = new ByteReader(marks);
     in.number();
-    assertThat(in.list(Reporter.LIMIT, Reporter::readNumber)).isEmpty();
+
     folder
         .values()
         .put("marks", Arrays.copyOfRange(marks, marks.length - in.remaining(), marks.length));

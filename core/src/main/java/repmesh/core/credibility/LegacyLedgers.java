@@ -1,45 +1,40 @@
 package repmesh.core.credibility;
 
-import static repmesh.core.host.Timing.NEVER;
-
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
-import org.jspecify.annotations.Nullable;
 import repmesh.core.evidence.Weights;
 import repmesh.core.legacy.LegacyDebts;
 import repmesh.core.roster.Roster;
+import repmesh.core.roster.Rules;
 
-/** The debts that this node's disk had before an upgrade. They stand in for certified ones. */
-public final class InheritedDebts {
+/** Totals the ledgers of disk versions 6 to 8, for their conversion. */
+public final class LegacyLedgers {
   private final Int2IntMap levels = new Int2IntOpenHashMap();
-  private final long savedMillis;
 
-  public InheritedDebts(
-      @Nullable LegacyDebts saved, Roster newest, Weights weights, IntPredicate hasForked) {
-    savedMillis = saved == null ? NEVER : saved.minute() * Minutes.MILLIS;
-    if (saved != null) {
-      var seats = new Seats(newest, weights, levels, hasForked);
-      total(Account.OUTCOMES, saved.verdicts(), seats);
-      total(Account.CONFIRMATIONS, saved.confirmations(), seats);
-      for (int seat = 0; seat < saved.charges().size(); seat++) {
-        note(Account.OPINIONS.of(seat), saved.charges().get(seat));
-      }
+  private LegacyLedgers() {}
+
+  /** The level of each account that has a debt. */
+  public static SortedMap<Integer, Integer> levelsOf(
+      LegacyDebts saved, Roster roster, Rules rules, IntPredicate hasForked) {
+    var ledgers = new LegacyLedgers();
+    Weights weights =
+        DebtWeights.of(
+            new CertifiedDebts(),
+            roster,
+            rules,
+            hasForked,
+            key -> roster.rows().get(key).retired());
+    var seats = new Seats(roster, weights, ledgers.levels, hasForked);
+    ledgers.total(Account.OUTCOMES, saved.verdicts(), seats);
+    ledgers.total(Account.CONFIRMATIONS, saved.confirmations(), seats);
+    for (int seat = 0; seat < saved.charges().size(); seat++) {
+      ledgers.note(Account.OPINIONS.of(seat), saved.charges().get(seat));
     }
-  }
-
-  /** The earlier version had counted and scored all up to this time. NEVER if there was none. */
-  public long savedMillis() {
-    return savedMillis;
-  }
-
-  /** In two minutes, since an estimate goes on only from one that has a later one. */
-  public void stateIn(CertifiedDebts debts) {
-    for (Int2IntMap.Entry debt : levels.int2IntEntrySet()) {
-      debts.add(savedMillis - 2 * Minutes.MILLIS, debt.getIntKey(), debt.getIntValue());
-      debts.add(savedMillis - Minutes.MILLIS, debt.getIntKey(), debt.getIntValue());
-    }
+    return new TreeMap<>(ledgers.levels);
   }
 
   private void total(Account account, List<LegacyDebts.LegacyAccount> saved, Seats seats) {

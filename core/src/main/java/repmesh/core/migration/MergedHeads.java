@@ -1,0 +1,67 @@
+package repmesh.core.migration;
+
+import java.util.List;
+import java.util.stream.Stream;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.Hash;
+import repmesh.core.certification.CarriedFindings;
+import repmesh.core.log.Head;
+import repmesh.core.log.StoredPage;
+import repmesh.core.replication.finality.SavedMark;
+import repmesh.core.roster.Reporter;
+
+/**
+ * Where the logs of a stopped mesh end. An operator puts it beside each key, so it is believed.
+ *
+ * @param findings what over f seats had saved without certificates
+ */
+public record MergedHeads(Hash mesh, List<End> ends, CarriedFindings findings) {
+  private static final String TITLE = "repmesh merged heads 1";
+
+  /**
+   * The end of one log.
+   *
+   * @param isOld whether that page is of disk versions 6 to 8
+   * @param isSplit whether branches go on from there
+   * @param lastPages the head's own first. One disk may have been the last to have them
+   */
+  public record End(
+      int log, Head head, boolean isOld, boolean isSplit, List<StoredPage> lastPages) {
+    /** The head, and those just below it. */
+    List<Head> knownHeads() {
+      return Stream.concat(Stream.of(head), lastPages.stream().skip(1).map(it -> it.page().head()))
+          .toList();
+    }
+
+    static End read(ByteReader in) {
+      return new End(
+          Reporter.readNumber(in),
+          Head.read(in),
+          in.flag(),
+          in.flag(),
+          in.list(SavedMark.MAX_BEFORE, StoredPage::read));
+    }
+
+    void write(ByteWriter out) {
+      out.number(log);
+      head.write(out);
+      out.flag(isOld);
+      out.flag(isSplit);
+      out.list(lastPages, StoredPage::write);
+    }
+  }
+
+  public static MergedHeads read(ByteReader in) {
+    ByteReader.require(in.text().equals(TITLE), "it is no file of merged heads");
+    return new MergedHeads(
+        Hash.read(in), in.list(Reporter.LIMIT, End::read), CarriedFindings.read(in));
+  }
+
+  public void write(ByteWriter out) {
+    out.text(TITLE);
+    mesh.write(out);
+    out.list(ends, End::write);
+    findings.write(out);
+  }
+}

@@ -1,0 +1,181 @@
+package repmesh.core.migration;
+
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.certification.CarriedFindings;
+import repmesh.core.host.Disk;
+import repmesh.core.legacy.LegacyMembers;
+import repmesh.core.legacy.LegacyValues;
+import repmesh.core.log.Page;
+import repmesh.core.log.PageStore;
+import repmesh.core.log.StoredPage;
+import repmesh.core.replication.finality.Finality;
+import repmesh.core.replication.finality.MarksFile;
+import repmesh.core.replication.read.Waypoints;
+import repmesh.core.roster.Directory;
+import repmesh.core.roster.RefusedException;
+import repmesh.core.roster.Rules;
+import repmesh.core.roster.Verifier;
+
+/**
+ * Brings a node's two folders to the present version. Either may come back from a backup, so each
+ * is judged by what it holds, and converted by itself. Old records stay where they are. The value
+ * that shows a folder to be converted is written last, so after a crash all this begins again.
+ *
+ * @param history the store beside the key
+ * @param sync returns once all that was saved on that disk is durable
+ */
+public record Migration(
+    Directory directory,
+    int self,
+    Rules rules,
+    Verifier verifier,
+    Disk data,
+    Disk history,
+    KeyFiles files,
+    Consumer<Disk> sync) {
+  /** Up to so many seats, each is a witness of every log. */
+  private static final int MOST_SEATS_WITHOUT_HEADS = 16;
+
+  /** A data folder's values with the roster and the members in the present format. */
+  public static LegacyValues preview(LegacyValues values, Verifier verifier) {
+    Map<String, byte[]> converted = OldMembers.convert(values, verifier);
+    return name -> converted.containsKey(name) ? converted.get(name) : values.load(name);
+  }
+
+  /** Throws {@code RefusedException} if those folders cannot be converted with those heads. */
+  public static void check(
+      Directory directory,
+      int self,
+      LegacyValues data,
+      KeyFiles files,
+      @Nullable MergedHeads heads) {
+    RefusedException.unless(
+        heads == null || heads.mesh().equals(directory.roster().meshId()),
+        "the merged heads are of another mesh");
+    RefusedException.unless(
+        heads != null
+            || directory.roster().seatCount() <= MOST_SEATS_WITHOUT_HEADS
+            || !OldTail.isIn(files, data, self)
+            || hasPresentMarks(files),
+        "this node's folders are of disk version 8 or earlier, and a mesh of over 16 seats"
+            + " converts those only with its merged heads; see repmesh migrate --help");
+  }
+
+  /** Whether the folder beside the key has been converted, so that no heads are read. */
+  public static boolean hasPresentMarks(KeyFiles files) {
+    byte[] marks = files.load(KeyFiles.Name.MARKS);
+    return marks != null && MarksFile.isOfThisVersion(marks);
+  }
+
+  /** Writes nothing if both folders are of this version, or new. */
+  public void run(@Nullable MergedHeads heads) {
+    check(directory, self, data::load, files, heads);
+    convertData();
+    convertKeyFolder(heads);
+  }
+
+  private void convertData() {
+    Map<String, byte[]> members = OldMembers.convert(data::load, verifier);
+    if (!members.isEmpty()) {
+      if (data.load(Waypoints.OWN_PAGES) == null) {
+        data.save(Waypoints.OWN_PAGES, lastOldPages());
+      }
+      members.forEach(data::save);
+      sync.accept(data);
+    }
+  }
+
+  private void convertKeyFolder(@Nullable MergedHeads heads) {
+    var pages = new PageStore(data.vault());
+    OldTail tail = OldTail.find(files, data::load, pages, directory.get(self));
+    byte[] savedMarks = files.load(KeyFiles.Name.MARKS);
+    if (!hasPresentMarks(files) && (tail != null || savedMarks != null)) {
+      var marks = new OldMarks(savedMarks, pages);
+      if (tail != null) {
+        tail.sealDraft();
+        markOwnDisk(marks, tail, heads != null);
+        if (files.load(KeyFiles.Name.KEPT_PAGES) == null) {
+          files.replace(
+              KeyFiles.Name.KEPT_PAGES, tail.keptPages(logs().filter(log -> !holdsWhole(log))));
+        }
+      }
+      if (heads != null) {
+        heads.ends().forEach(end -> raise(marks, end, pages));
+      }
+      sync.accept(data);
+      if (tail != null || hasOldData()) {
+        carryFindings(heads, tail != null);
+      }
+      files.replace(KeyFiles.Name.MARKS, marks.toBytes());
+    }
+    if (tail != null) {
+      files.replace(KeyFiles.Name.TAIL, tail.toBytes());
+    }
+  }
+
+  /** Those versions kept no marks. A log of which the disk says nothing is unknown, not empty. */
+  private void markOwnDisk(OldMarks marks, OldTail tail, boolean hasHeads) {
+    boolean wasWiped = !hasOldData();
+    logs()
+        .forEach(log -> {
+          if (holdsWhole(log) && !wasWiped) {
+            marks.raiseToDisk(log);
+          } else if (!hasHeads && log != self) {
+            marks.forget(log);
+          }
+        });
+    marks.raise(self, tail.head());
+  }
+
+  private void raise(OldMarks marks, MergedHeads.End end, PageStore pages) {
+    if (directory.find(end.log()) != null && marks.raise(end) && holdsWhole(end.log())) {
+      for (StoredPage stored : end.lastPages()) {
+        long number = stored.page().number();
+        if (pages.get(end.log(), number) == null && !pages.isArchived(end.log(), number)) {
+          pages.put(stored);
+        }
+      }
+    }
+  }
+
+  /** Beside the key, so that they outlast a wipe, and an old data folder brings none back. */
+  private void carryFindings(@Nullable MergedHeads heads, boolean isKeyOld) {
+    var findings = new OldFindings();
+    findings.add(OldFindings.in(data::load, directory.roster(), rules));
+    findings.add(heads == null ? CarriedFindings.NONE : heads.findings());
+    findings.reachedBy(1).saveIn(history);
+    if (isKeyOld) {
+      CarriedFindings.noteIn(history, hasOldData() || heads != null);
+    }
+    sync.accept(history);
+  }
+
+  private boolean hasOldData() {
+    return LegacyMembers.in(data::load).roster() != null;
+  }
+
+  private byte[] lastOldPages() {
+    var pages = new PageStore(data.vault());
+    var out = new ByteWriter();
+    for (int log : logs().filter(this::holdsWhole).toArray()) {
+      Page last = pages.lastLegacy(log);
+      if (last != null) {
+        out.number(log);
+        out.number(last.number());
+      }
+    }
+    return out.toBytes();
+  }
+
+  private IntStream logs() {
+    return directory.reporters().stream().mapToInt(it -> it.number());
+  }
+
+  private boolean holdsWhole(int log) {
+    return Finality.holdsWhole(directory, self, log);
+  }
+}
