@@ -11,7 +11,7 @@ import repmesh.lab.sim.world.World;
 
 /**
  * The suspensions that no node can tell from a step of the clocks: those during which too few
- * honest seats stayed awake with the mesh's time to hand it on. An earlier block may last so much
+ * honest seats stayed awake and in reach with the mesh's time to hand it on. An earlier block may last so much
  * longer, if it is marked.
  */
 final class UnseenSleep {
@@ -47,7 +47,10 @@ final class UnseenSleep {
         keepers.put(seat, seat.startedMillis());
       }
     }
-    long awake = up.stream().filter(seat -> !seat.isSuspended() && keepsTheTime(seat)).count();
+    if (asleepSince.isEmpty()) {
+      return;
+    }
+    long awake = up.stream().filter(this::canTellTheTime).count();
     if (awake <= Promises.mostLiars(world.seats().size())) {
       lastUnkeptMillis = nowMillis;
     }
@@ -61,8 +64,11 @@ final class UnseenSleep {
         .sum();
   }
 
-  private boolean keepsTheTime(SimulatedMachine seat) {
-    return keepers.getOrDefault(seat, -1L) == seat.startedMillis();
+  private boolean canTellTheTime(SimulatedMachine seat) {
+    List<SimulatedMachine> seats = world.seats();
+    return !seat.isSuspended()
+        && keepers.getOrDefault(seat, -1L) == seat.startedMillis()
+        && 2 * seats.stream().filter(it -> world.network().joins(seat, it)).count() > seats.size();
   }
 
   /** No stretch ends later than this one. */

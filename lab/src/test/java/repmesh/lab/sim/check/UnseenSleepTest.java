@@ -48,6 +48,23 @@ class UnseenSleepTest {
   }
 
   @Test
+  void seatsThatAreCutOffTellNobodyTheTime() {
+    var _ = mesh.cut(mesh.seats(4, 6));
+    then(mesh.seats(2, 4), SimulatedMachine::losePower, 1_000);
+    then(sleepers, SimulatedMachine::suspend, 5_000);
+
+    assertThat(sleep.millisSince(0)).isEqualTo(5_000);
+  }
+
+  @Test
+  void aSleeperThatIsCutOffExcusesNothing() {
+    var _ = mesh.cut(sleepers);
+    then(sleepers, SimulatedMachine::suspend, 5_000);
+
+    assertThat(sleep.millisSince(0)).isZero();
+  }
+
+  @Test
   void aSuspensionAfterTheRestartsAreOverExcusesNothing() {
     then(mesh.seats(2, 6), ScriptedMesh::restart, 10_000);
     then(sleepers, SimulatedMachine::suspend, 5_000);
