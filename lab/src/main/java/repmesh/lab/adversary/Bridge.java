@@ -10,8 +10,9 @@ import java.util.stream.Collectors;
  *
  * @param sides the side of each honest seat. One that is left out is on side 0
  * @param isOneWay whether side 0 hears nothing from the liars
+ * @param ring if not 0, so many sides form a ring, and each gets all pages but the next one's
  */
-public record Bridge(Map<Integer, Integer> sides, Load load, boolean isOneWay) {
+public record Bridge(Map<Integer, Integer> sides, Load load, boolean isOneWay, int ring) {
   static final Bridge OPEN = new Bridge(Map.of(), Load.ALL, false);
 
   /** Each includes those before it. */
@@ -21,6 +22,10 @@ public record Bridge(Map<Integer, Integer> sides, Load load, boolean isOneWay) {
     CERTIFICATES,
     CLEARS,
     ALL
+  }
+
+  public Bridge(Map<Integer, Integer> sides, Load load, boolean isOneWay) {
+    this(sides, load, isOneWay, 0);
   }
 
   /** Between an island and the rest. */
@@ -40,7 +45,11 @@ public record Bridge(Map<Integer, Integer> sides, Load load, boolean isOneWay) {
   }
 
   boolean carries(Load needed, int author, int peer) {
-    return speaksTo(peer) && (carries(needed) || !parts(author, peer));
+    return speaksTo(peer) && (carries(needed) || !parts(author, peer) || ringCarries(author, peer));
+  }
+
+  boolean ringCarries(int author, int peer) {
+    return ring > 0 && sideOf(author) != (sideOf(peer) + 1) % ring;
   }
 
   boolean parts(int one, int other) {

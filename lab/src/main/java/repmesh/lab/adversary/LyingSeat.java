@@ -151,6 +151,7 @@ public final class LyingSeat {
       case "begin-again" -> pages.beginAgain();
       case "renumber" ->
           pages.renumber(Long.parseLong(words.get(1)), Integer.parseInt(words.get(2)));
+      case "forget" -> pages.forget(Integer.parseInt(words.get(1)));
       case "branch" -> pages.branch(Integer.parseInt(words.get(1)), numbers(words, 2));
       case "squat" -> pages.squat();
       case "second-heads" -> liar.learn(Move.WITHHOLD);

@@ -161,10 +161,15 @@ final class PageLies {
     }
   }
 
-  /** Has those seats store other pages in place of the last so many, and one more. */
-  void branch(int dropped, List<Integer> seats) {
+  /** Goes on as if it had never signed the last so many pages. */
+  void forget(int dropped) {
     past.subList(Math.max(0, past.size() - dropped), past.size()).clear();
     line = ForgedLine.of(liar.seat(), past);
+  }
+
+  /** Has those seats store other pages in place of the last so many, and one more. */
+  void branch(int dropped, List<Integer> seats) {
+    forget(dropped);
     for (int page = 0; page <= dropped; page++) {
       liar.send(
           seats, new Store(new StoredPage(write(junk(2), liar.nowMillis()), List.of()), null));

@@ -59,6 +59,11 @@ final class Liars {
     corrupt(candidates.subList(0, count), conspiracy.lastsMillis() + random.nextInt(6_000, 30_000));
   }
 
+  /** As many founders as there can be, who only do what a script says. */
+  void recruitToObey() {
+    captureFor(List.of(), candidates.subList(0, Promises.mostLiars(world.seats().size())), 0);
+  }
+
   /** The seats must be down. */
   void corrupt(List<SimulatedMachine> seats, int strikeAfterMillis) {
     Pact pact = pact(strikeAfterMillis);

@@ -1,5 +1,6 @@
 package repmesh.lab.sim;
 
+import java.util.List;
 import java.util.Locale;
 import java.util.random.RandomGenerator;
 import repmesh.lab.adversary.Trick;
@@ -64,7 +65,9 @@ public enum Scenario {
   RENUMBERED_LOG,
   DRIPPED_CERTIFICATES,
   DESERTED_BLOCK,
-  TWO_ROSTERS_LATER;
+  TWO_ROSTERS_LATER,
+  THREE_SIDES,
+  THIEF_IN_A_CHANGE;
 
   /** 0 for a short life, 1 for a short hold too, 4 for a hold of minutes, or else the default. */
   int drawRules(RandomGenerator random) {
@@ -148,6 +151,13 @@ public enum Scenario {
               ::restartAllAfterAWhile;
       case DESERTED_BLOCK -> new TrickScript(run, Trick.DESERT)::blockInABareMajority;
       case TWO_ROSTERS_LATER -> new TrickScript(run, Trick.REPLAY_OLD_VOTES)::growTwice;
+      case THREE_SIDES -> {
+        new Liars(run.world(), run.random().split(), List.of()).recruitToObey();
+        yield new RingScript(run)::splitAQuorum;
+      }
+      case THIEF_IN_A_CHANGE ->
+          new ThiefScript(run, new Liars(run.world(), run.random().split(), List.of()))
+              ::stealAnyKey;
       case ANY_ROSTER -> new RosterScript(run)::changeInTrouble;
       case LONG_SLEEP -> new OutageScript(run)::misleadTheLastClocks;
     };

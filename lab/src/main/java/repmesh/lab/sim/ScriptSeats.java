@@ -3,7 +3,9 @@ package repmesh.lab.sim;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import repmesh.core.log.entry.Category;
 import repmesh.core.log.entry.Entry;
@@ -82,6 +84,15 @@ final class ScriptSeats {
 
   /** Parts the sides, which the liars all still reach, and returns what joins them again. */
   Runnable bridge(List<List<SimulatedMachine>> sides, Bridge.Load load, boolean isOneWay) {
+    return part(run, sides, sideOf -> new Bridge(sideOf, load, isOneWay));
+  }
+
+  /** The same, with any bridge over the side of each seat. */
+  static Runnable part(
+      SeedRun run,
+      List<List<SimulatedMachine>> sides,
+      Function<Map<Integer, Integer>, Bridge> bridge) {
+    World world = run.world();
     var sideOf = new TreeMap<Integer, Integer>();
     var cures = new ArrayList<Runnable>(List.of(world.adversary()::desist));
     for (int side = 0; side < sides.size(); side++) {
@@ -92,7 +103,7 @@ final class ScriptSeats {
         cures.add(world.network().separate(sides.get(side), other));
       }
     }
-    run.inject("part " + sides, () -> world.adversary().bridge(new Bridge(sideOf, load, isOneWay)));
+    run.inject("part " + sides, () -> world.adversary().bridge(bridge.apply(sideOf)));
     return () -> run.inject("join " + sides, () -> cures.forEach(Runnable::run));
   }
 

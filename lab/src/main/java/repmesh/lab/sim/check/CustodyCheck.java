@@ -62,6 +62,9 @@ final class CustodyCheck implements Watcher, Clients.Listener {
   private final Map<SimulatedMachine, Long> archivedUpTo = new HashMap<>();
   private final Set<ClientRequest> logged = new HashSet<>();
 
+  /** An author, and a node that a cut kept from its last true pages. */
+  private final Set<List<SimulatedMachine>> keptFrom = new HashSet<>();
+
   CustodyCheck(World world, Consumer<OpenedPage> onFirstCopy) {
     this.world = world;
     this.onFirstCopy = onFirstCopy;
@@ -125,7 +128,9 @@ final class CustodyCheck implements Watcher, Clients.Listener {
       Sealed page = page(author, number);
       if (Arrays.equals(page.bytes, bytes)) {
         page.holders.put(holder, world.nowMillis());
-      } else if (holder.isHonest() && !OpenedPage.of(bytes).place().equals(page.header)) {
+      } else if (holder.isHonest()
+          && !OpenedPage.of(bytes).place().equals(page.header)
+          && (page.holders.containsKey(holder) || !keptFrom.contains(List.of(author, holder)))) {
         throw ACKNOWLEDGED_IS_NEVER_LOST_OR_ALTERED.broken(
             "%s stored another page %d than %s had sealed before its capture"
                 .formatted(holder, number, author));
@@ -149,6 +154,10 @@ final class CustodyCheck implements Watcher, Clients.Listener {
         throw A_REQUEST_IS_LOGGED_WHOLE_AND_ONCE.broken(request + " was logged, yet refused");
       }
     };
+  }
+
+  void keptFrom(SimulatedMachine author, List<SimulatedMachine> nodes) {
+    nodes.forEach(node -> keptFrom.add(List.of(author, node)));
   }
 
   void checkNobodyIsBranded(SimulatedMachine judge) {

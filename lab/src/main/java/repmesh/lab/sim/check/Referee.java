@@ -104,6 +104,14 @@ public final class Referee {
     holds.atTheMercyOfLiars(machine);
   }
 
+  /**
+   * A cut has kept the author's last true pages from those nodes. They may store a thief's pages
+   * until they meet the true ones, but never give them in a read.
+   */
+  public void keptFrom(SimulatedMachine author, List<SimulatedMachine> nodes) {
+    custody.keptFrom(author, nodes);
+  }
+
   /** Whether every honest node runs, is fresh, can write and has the newest roster. */
   public boolean isSettled() {
     return unsettled().isEmpty();

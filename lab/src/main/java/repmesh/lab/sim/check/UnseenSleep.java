@@ -11,8 +11,8 @@ import repmesh.lab.sim.world.World;
 
 /**
  * The suspensions that no node can tell from a step of the clocks: those during which too few
- * honest seats stayed awake and in reach with the mesh's time to hand it on. An earlier block may last so much
- * longer, if it is marked.
+ * honest seats stayed awake and in reach with the mesh's time to hand it on. An earlier block may
+ * last so much longer, if it is marked.
  */
 final class UnseenSleep {
   private final World world;
