@@ -11,4 +11,12 @@ Reading showed a second race: a writer that opened the file just before a remova
 
 **Test.** `AllowlistFileTest`. Its tests of the two races failed before. The test that found it then passed 308 runs of 308.
 
-**Cost.** Each read of a file that really ends there, with no line break, takes those 250 ms. A writer that stalls for longer within its write, or that holds the file open without writing all through a removal, still meets the race.
+**Cost.** Each read of a file that really ends there, with no line break, takes those 250 ms. A writer that stalls for longer within its write still meets the race.
+
+## allowlist-idle-writer
+
+A writer that held the file open, and wrote nothing during a removal, lost all its later lines, since the removal had replaced the file. Now no change replaces it: a removed line always becomes a note, by one byte. `AllowlistFileTest.soCanOneWhoWasIdleAllThroughIt` failed before.
+
+The other option was never to write the operator's file, and to keep `allow add` in a file of the node's own. Nothing tells the lines of earlier `allow add`s from the operator's, so `allow remove` would have refused them all, and a backup that is put back would have undone them. That option is used only while the file is read-only.
+
+Removed lines stay as notes, and no longer count toward the limit. An editor that rewrites the file in place, in the microseconds between the last look at a line and that byte, can still get a stray `#`.

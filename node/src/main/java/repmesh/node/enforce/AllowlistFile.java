@@ -10,13 +10,15 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -32,13 +34,14 @@ import repmesh.node.config.NetworkList.Line;
 import repmesh.node.config.TextFile;
 
 /**
- * A {@link NetworkList}. People edit it too, at any moment, so a change leaves their lines and
- * their link alone. A missing file has no lines. Every failure is a {@link ConfigException}.
+ * A {@link NetworkList}. Others write it too, and may hold it open for any time. So a change never
+ * replaces it, and moves no line: it appends, or overwrites one byte. A missing file has no lines.
+ * Every failure is a {@link ConfigException}.
  */
 record AllowlistFile(Path path) {
-  static final int MOST_LINES = 100_000;
+  static final int MOST_NETWORKS = 100_000;
 
-  private static final int REWRITE_TRIES = 5;
+  private static final int CHANGE_TRIES = 5;
   private static final int PAGE_BYTES = 4_096;
   private static final int NEXT_PAGE_MILLIS = 250;
 
@@ -95,8 +98,8 @@ record AllowlistFile(Path path) {
   }
 
   /**
-   * Drops the lines of the removed networks, and leaves one line for each added one. Synced, since
-   * the operator is then told that the change will last.
+   * Makes notes of the lines of the removed networks, and leaves one line for each added one.
+   * Synced, since the operator is then told that the change will last.
    */
   void change(List<Prefix> removed, List<Allowed> added) {
     var dropped = new TreeSet<>(removed);
@@ -105,7 +108,7 @@ record AllowlistFile(Path path) {
       if (Files.notExists(path)) {
         Files.write(path, new byte[0], CREATE, APPEND);
       }
-      for (int i = 0; i < REWRITE_TRIES; i++) {
+      for (int i = 0; i < CHANGE_TRIES; i++) {
         Path real = path.toRealPath();
         if (tryChange(real, dropped, added)) {
           sync(real.resolveSibling("."));
@@ -118,6 +121,17 @@ record AllowlistFile(Path path) {
       throw new ConfigException(path + ": " + e.getMessage());
     }
     throw new ConfigException("something else keeps rewriting " + path);
+  }
+
+  /** A file that nobody may write is left alone by root too. */
+  boolean isReadOnly() {
+    try {
+      return !Files.isWritable(path)
+          ? Files.exists(path)
+          : !PosixFilePermissions.toString(Files.getPosixFilePermissions(path)).contains("w");
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   /** Differs whenever the content may. */
@@ -156,84 +170,58 @@ record AllowlistFile(Path path) {
   private boolean tryChange(Path real, Set<Prefix> dropped, List<Allowed> added)
       throws IOException {
     Object inode = inodeOf(real);
-    try (InputStream old = Files.newInputStream(real)) {
-      byte[] before = readWholeWrites(old);
-      String text = decode(before);
+    try (var channel = FileChannel.open(real, READ, WRITE)) {
+      byte[] bytes = readWholeWrites(Channels.newInputStream(channel));
+      String text = decode(bytes);
       List<Line> lines = parse(text);
-      List<String> kept =
-          lines.stream()
-              .filter(line -> line.network() == null || !dropped.contains(line.network()))
-              .map(line -> line.text() + "\n")
-              .toList();
-      if (kept.size() + added.size() > MOST_LINES) {
-        throw new ConfigException("it is full; merge its networks into wider ones");
+      var wanted =
+          new LinkedHashSet<>(
+              added.stream()
+                  .map(it -> new Allowed(it.network(), it.note().strip(), false))
+                  .toList());
+      var lacking = new LinkedHashSet<>(wanted);
+      List<Allowed> listed = entriesOf(lines);
+      listed.forEach(lacking::remove);
+      if (!lacking.isEmpty()) {
+        if (listed.size() + lacking.size() > MOST_NETWORKS) {
+          throw new ConfigException("it is full; merge its networks into wider ones");
+        }
+        appendLines(real, text, List.copyOf(lacking));
       }
-      // Another user's file can still be replaced, if the folder is ours.
-      if (kept.size() == lines.size() && Files.isWritable(real)) {
-        appendLines(real, text, added);
-        return true;
-      }
-      Path next = real.resolveSibling(real.getFileName() + ".new");
-      Files.deleteIfExists(next);
-      Files.writeString(next, String.join("", kept) + format(added));
-      boolean keepsOwner = copyOwner(real, next);
-      Files.setPosixFilePermissions(next, Files.getPosixFilePermissions(real));
-      sync(next);
-      int firstChange = Arrays.mismatch(before, Files.readAllBytes(real));
-      if ((firstChange >= 0 && firstChange < before.length) || !inode.equals(inodeOf(real))) {
-        return false;
-      }
-      // Whoever is appending may have the file open, and would write on into the replaced one.
-      boolean hasGrown = firstChange >= 0;
-      if ((hasGrown || !keepsOwner) && Files.isWritable(real)) {
-        Files.delete(next);
-        changeInPlace(real, text, dropped, added);
-        return true;
-      }
-      Files.move(next, real, StandardCopyOption.ATOMIC_MOVE);
-      sync(real.resolveSibling("."));
-      byte[] appendedMeanwhile = old.readAllBytes();
-      if (appendedMeanwhile.length > 0) {
-        append(real, appendedMeanwhile);
-      }
-      return true;
-    }
-  }
-
-  /** False if only root could do that. */
-  private static boolean copyOwner(Path from, Path to) {
-    try {
-      for (String id : List.of("unix:gid", "unix:uid")) {
-        Files.setAttribute(to, id, Files.getAttribute(from, id));
-      }
-      return true;
-    } catch (IOException _) {
-      return false;
-    }
-  }
-
-  /** Turns each dropped line into a note by overwriting one byte, which no power cut can tear. */
-  static void changeInPlace(Path file, String text, Set<Prefix> dropped, List<Allowed> added)
-      throws IOException {
-    appendLines(file, text, added);
-    byte[] bytes = text.getBytes(UTF_8);
-    try (var channel = FileChannel.open(file, WRITE)) {
       int start = 0;
-      for (Line line : NetworkList.lines(text)) {
+      for (Line line : lines) {
         while (!line.text().isEmpty() && (bytes[start] == '\r' || bytes[start] == '\n')) {
           start++;
         }
-        if (line.network() != null && dropped.contains(line.network())) {
-          int firstAscii = start;
-          while (bytes[firstAscii] < 0) {
-            firstAscii++;
-          }
-          channel.write(ByteBuffer.wrap(new byte[] {'#'}), firstAscii);
+        int end = start + line.text().getBytes(UTF_8).length;
+        if (line.network() != null
+            && dropped.contains(line.network())
+            && !wanted.contains(new Allowed(line.network(), line.note(), false))
+            && !turnIntoNote(channel, bytes, start, end)) {
+          return false;
         }
-        start += line.text().getBytes(UTF_8).length;
+        start = end;
       }
       channel.force(true);
+      return inode.equals(inodeOf(real));
     }
+  }
+
+  /** Overwrites one byte, which no power cut can tear. False if the line is no longer there. */
+  static boolean turnIntoNote(FileChannel file, byte[] read, int start, int end)
+      throws IOException {
+    int from = Math.max(0, start - 1);
+    var now = ByteBuffer.allocate(end - from);
+    if (file.read(now, from) < now.capacity()
+        || !Arrays.equals(now.array(), 0, now.capacity(), read, from, end)) {
+      return false;
+    }
+    int firstAscii = start;
+    while (read[firstAscii] < 0) {
+      firstAscii++;
+    }
+    file.write(ByteBuffer.wrap(new byte[] {'#'}), firstAscii);
+    return true;
   }
 
   private static void appendLines(Path file, String text, List<Allowed> added) throws IOException {
@@ -247,8 +235,8 @@ record AllowlistFile(Path path) {
 
   private List<Line> parse(String content) {
     List<Line> lines = NetworkList.lines(content);
-    if (lines.size() > MOST_LINES) {
-      throw new ConfigException("an allowlist has at most %,d lines".formatted(MOST_LINES));
+    if (lines.stream().filter(line -> line.network() != null).count() > MOST_NETWORKS) {
+      throw new ConfigException("an allowlist has at most %,d networks".formatted(MOST_NETWORKS));
     }
     return lines;
   }

@@ -103,6 +103,11 @@ final class KeptAllowlist {
     lastGood = kept.entries;
   }
 
+  /** For what is allowed while the operator's file is read-only. */
+  AllowlistFile overflow() {
+    return new AllowlistFile(besideKey.resolveSibling(besideKey.getFileName() + "-added"));
+  }
+
   AllowlistFile file() {
     return file;
   }
@@ -135,7 +140,7 @@ final class KeptAllowlist {
     List<Allowed> gone = without(kept.entries, lastGood);
     if (!gone.isEmpty()) {
       Stream<Allowed> earlier = without(Copy.read(everRemoved).entries, gone).stream();
-      new Copy(1, Stream.concat(gone.stream(), earlier).limit(AllowlistFile.MOST_LINES).toList())
+      new Copy(1, Stream.concat(gone.stream(), earlier).limit(AllowlistFile.MOST_NETWORKS).toList())
           .write(everRemoved);
     }
     if (kept.number == 0) {
@@ -184,6 +189,10 @@ final class KeptAllowlist {
     List<Prefix> removed = without(old, kept.entries).stream().map(Allowed::network).toList();
     List<Allowed> added = without(without(kept.entries, known), file.read());
     if (!removed.isEmpty() || !added.isEmpty()) {
+      if (file.isReadOnly()) {
+        // It has just come from a backup, so no writer has it open.
+        TextFile.replace("allowlist", file.path(), AllowlistFile.format(file.read()));
+      }
       file.change(removed, added);
       LOG.info("restored the allowlist from {}", besideKey);
     }

@@ -26,7 +26,8 @@ import repmesh.node.logbook.Logbook;
 /**
  * The networks that this node never blocks: those of the config, and those of a file that the API
  * or anyone else may change at any time. While the file cannot be read, the last good list holds.
- * While it cannot be changed, what is added holds in memory, and is saved as soon as it can be.
+ * What is added while it is read-only goes into a file beside the key. While neither can be
+ * changed, what is added holds in memory, and is saved as soon as it can be.
  */
 public final class LiveAllowlist {
   private static final Logbook LOG = Logbook.of(LiveAllowlist.class);
@@ -56,6 +57,7 @@ public final class LiveAllowlist {
   private final List<Allowed> queued = new ArrayList<>();
 
   private List<Allowed> settled;
+  private List<Allowed> overflow;
   private Consumer<List<Prefix>> apply = _ -> {};
   private String readVersion;
   private String seenVersion;
@@ -71,6 +73,7 @@ public final class LiveAllowlist {
     fixed = configured.stream().map(network -> new Allowed(network, "", true)).toList();
     this.kept = kept;
     check(kept.file().path());
+    overflow = kept.overflow().read();
     readVersion = kept.file().version();
     seenVersion = readVersion;
     read();
@@ -153,7 +156,7 @@ public final class LiveAllowlist {
   }
 
   private synchronized void enqueue(Allowed entry) {
-    if (settled.size() + queued.size() >= fixed.size() + 2 * AllowlistFile.MOST_LINES) {
+    if (settled.size() + queued.size() >= fixed.size() + 2 * AllowlistFile.MOST_NETWORKS) {
       throw new ConfigException(String.valueOf(saveProblem()));
     }
     queued.add(entry);
@@ -179,8 +182,17 @@ public final class LiveAllowlist {
       kept.read();
     }
     boolean listed = kept.lastGood().stream().anyMatch(line -> line.network().equals(network));
+    if (listed && kept.file().isReadOnly()) {
+      throw new ConfigException(
+          "%s is a line of %s, which this node may not write; take it out there"
+              .formatted(network, kept.file().path()));
+    }
     if (listed) {
       kept.change(List.of(network), List.of());
+    }
+    if (overflow.stream().anyMatch(line -> line.network().equals(network))) {
+      changeOverflow(List.of(network), List.of());
+      listed = true;
     }
     if (unsaved.remove(network) == null && !listed) {
       return false;
@@ -193,7 +205,9 @@ public final class LiveAllowlist {
 
   private void save() {
     try {
-      if (!unsaved.isEmpty()) {
+      if (!unsaved.isEmpty() && kept.file().isReadOnly()) {
+        changeOverflow(List.of(), List.copyOf(unsaved.values()));
+      } else if (!unsaved.isEmpty()) {
         mendDeletedFile();
         kept.change(List.of(), List.copyOf(unsaved.values()));
       }
@@ -204,6 +218,11 @@ public final class LiveAllowlist {
       saveProblem = e.getMessage();
     }
     publish();
+  }
+
+  private void changeOverflow(List<Prefix> removed, List<Allowed> added) {
+    kept.overflow().change(removed, added);
+    overflow = kept.overflow().readExisting();
   }
 
   /** A file that went with its volume may yet come back, and would hide one that is written now. */
@@ -264,7 +283,8 @@ public final class LiveAllowlist {
 
   private List<Allowed> all() {
     Stream<Allowed> saved =
-        kept.lastGood().stream().filter(line -> !unsaved.containsKey(line.network()));
+        Stream.concat(kept.lastGood().stream(), overflow.stream())
+            .filter(line -> !unsaved.containsKey(line.network()));
     return Stream.concat(Stream.concat(fixed.stream(), saved), unsaved.values().stream()).toList();
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -15,7 +16,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import repmesh.core.log.entry.Prefix;
-import repmesh.testing.KnownBug;
 
 /** Somebody else appends to the file, at the worst moments. */
 final class AllowlistFileTest {
@@ -72,7 +72,6 @@ final class AllowlistFileTest {
   }
 
   @Test
-  @KnownBug("allowlist-idle-writer")
   void soCanOneWhoWasIdleAllThroughIt() throws IOException {
     Files.writeString(file, "192.0.2.1\n");
     try (var other = appender()) {
@@ -80,6 +79,24 @@ final class AllowlistFileTest {
       other.print("192.0.2.3\n");
     }
     assertThat(networks()).containsOnly("192.0.2.3/32");
+  }
+
+  @Test
+  void aLineThatAnEditorHasMovedMeanwhileIsNotOverwritten() throws IOException {
+    byte[] read = "192.0.2.1\n192.0.2.2\n".getBytes(UTF_8);
+    Files.writeString(file, "10.0.0.0/16\n192.0.2.2\n");
+    try (var channel = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+      assertThat(AllowlistFile.turnIntoNote(channel, read, 10, 19)).isFalse();
+    }
+    assertThat(networks()).containsExactly("10.0.0.0/16", "192.0.2.2/32");
+  }
+
+  @Test
+  void addingALineAgainChangesNothing() throws IOException {
+    Files.writeString(file, "192.0.2.1 # partner\n");
+    var same = new Allowed(Prefix.parse("192.0.2.1/32"), "partner", false);
+    new AllowlistFile(file).change(List.of(), List.of(same));
+    assertThat(file).hasContent("192.0.2.1 # partner");
   }
 
   private PrintStream appender() throws IOException {

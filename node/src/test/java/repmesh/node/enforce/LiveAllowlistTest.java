@@ -15,7 +15,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
@@ -56,7 +55,7 @@ final class LiveAllowlistTest {
     LiveAllowlist allowlist = open();
     assertThat(allowlist.remove(PARTNER).join()).isTrue();
     assertThat(allowlist.remove(OWN).join()).isFalse();
-    assertThat(Files.readString(file())).isEqualTo("# ours\n10.0.0.0/8 # office\n\n");
+    assertThat(Files.readString(file())).isEqualTo("# ours\n10.0.0.0/8 # office\n\n#98.51.100.7\n");
   }
 
   @Test
@@ -88,7 +87,7 @@ final class LiveAllowlistTest {
 
     Files.delete(obstacle);
     soon(() -> assertThat(allowlist.saveProblem()).isNull());
-    assertThat(file()).hasContent("198.51.100.7/32");
+    assertThat(networksIn(file())).containsExactly(PARTNER);
     assertThat(applied.get()).containsExactly(OWN, PARTNER);
   }
 
@@ -283,7 +282,7 @@ final class LiveAllowlistTest {
     assertThat(allowlist.remove(Prefix.parse("10.0.0.0/16")).join()).isTrue();
 
     assertThat(file()).isSymbolicLink();
-    assertThat(deployed).hasContent("198.51.100.7/32");
+    assertThat(networksIn(deployed)).containsExactly(PARTNER);
     assertThat(Files.getPosixFilePermissions(deployed)).isEqualTo(mode);
   }
 
@@ -345,16 +344,36 @@ final class LiveAllowlistTest {
   }
 
   @Test
-  void inAnotherUsersFileARemovedLineBecomesANote() throws IOException {
+  void aRemovedLineBecomesANoteWhateverTheLineBreaksAndMarks() throws IOException {
     String text = "\uFEFF198.51.100.7\r\n\r\n10.0.0.0/8 # Büro\r\n198.51.100.7";
-    AllowlistFile.changeInPlace(
-        Files.writeString(file(), text),
-        text,
-        Set.of(PARTNER),
-        List.of(new Allowed(OWN, "", false)));
+    new AllowlistFile(Files.writeString(file(), text))
+        .change(List.of(PARTNER), List.of(new Allowed(OWN, "", false)));
     assertThat(new AllowlistFile(file()).read())
         .map(Allowed::network)
         .containsExactly(Prefix.parseAnyLength("10.0.0.0/8"), OWN);
+  }
+
+  @Test
+  void aReadOnlyFileIsLeftAloneAndWhatIsAddedLastsAllTheSame() throws IOException {
+    Path deployed = Files.writeString(elsewhere.resolve("partners.txt"), "10.0.0.0/16\n");
+    Files.setPosixFilePermissions(deployed, PosixFilePermissions.fromString("r--r--r--"));
+    Prefix office = Prefix.parse("10.0.0.0/16");
+    LiveAllowlist first = open(deployed);
+    assertThat(first.add(PARTNER, "").join()).isTrue();
+    assertThatThrownBy(() -> first.remove(office).join()).hasMessageContaining("take it out there");
+    first.close();
+
+    LiveAllowlist next = open(deployed);
+    assertThat(applied.get()).containsExactly(OWN, office, PARTNER);
+    assertThat(next.remove(PARTNER).join()).isTrue();
+    next.close();
+    open(deployed);
+    assertThat(applied.get()).containsExactly(OWN, office);
+    assertThat(deployed).hasContent("10.0.0.0/16");
+  }
+
+  private static List<Prefix> networksIn(Path file) {
+    return new AllowlistFile(file).read().stream().map(Allowed::network).toList();
   }
 
   private void wipe() throws IOException {
