@@ -6,8 +6,8 @@
 
 **Cause.** The bouncer cuts off the length, and its requests are the same in every mode.
 
-**Fix.** A firewall bouncer fails the status until its key is in `range_keys` or `address_keys`. It is still served: a refusal would end the bans of those in `iptables` mode at an upgrade. Sending both forms would take 257 places of an ipset for each /24.
+**Fix.** A firewall bouncer is refused until its key is in `range_keys` or `address_keys`, with that line in the answer and the status. For one version it was served and only failed the status, so that no upgrade ended the bans of those in `iptables` mode. Sending both forms would take 257 places of an ipset for each /24.
 
-**Test.** `DeviceDriftTest.aBouncerThatMayBlockOnlyTheFirstAddressGetsNoRangeOrShowsInTheStatus`, `BouncerIT.withAnOrdinaryKeyThatModeFailsTheStatus`
+**Test.** `DeviceDriftTest.aFirewallBouncerWhoseKeyNamesNoModeIsRefusedWithTheLineToAdd`, `BouncerIT.withAKeyThatNamesNoModeItIsRefusedAndTheStatusHasTheLineToAdd`
 
-**Cost.** One edit of the config. With an undeclared or wrongly declared key, that mode still blocks only the first address.
+**Cost.** One edit of the config. With a wrongly declared key, that mode still blocks only the first address.

@@ -13,3 +13,9 @@ The node keeps that, and the count of starts, beside its key. A limit remains wh
 **Test.** `DeviceDriftTest.replicasThatStartOnOneConnectionOfAProxyEachGetABurst`.
 
 **Cost.** A lone bouncer that restarts behind such a proxy gets the repeats of replicas.
+
+## unseen-replicas
+
+What no request shows, the config can now say: with a key in `shared_keys`, no poll is taken for another's, and every answer has two minutes of changes. `DeviceDriftTest.replicasOfASharedKeyEachGetABurstThoughNoneWasSeenToStart` has the old case.
+
+The plan was to demand that of every key, and to delete the counting of starts and the rhythm of polls. Each way of doing so serves some documented setup worse. Taking keys as shared gives a lone firewall bouncer each burst for two minutes, and leaks [21% of packets](proxied-renewals-leak.md) at renewals. Taking them as lone makes replicas that work today miss bans in silence. Refusing every undeclared key stops all firewall bouncers at an upgrade. So the evidence stays, and the undeclared case is [a limit](../../docs/limits.md#at-the-firewall).

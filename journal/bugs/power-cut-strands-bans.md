@@ -6,8 +6,8 @@
 
 **Cause.** The ledger was never synced, and a short one passed for whole.
 
-**Fix.** For a device that cannot be swept, additions are synced before it gets them.
+**Fix.** A device that cannot be swept gets no addition that the ledger beside the key has not synced. At first the wait ended after a second, so a slow or full disk could still strand a ban. Now additions queue behind the number of their write, while lifts and renewals go on.
 
-**Test.** `DeviceLedgerTest`
+**Test.** `DeviceLedgerTest`, `EnforcerTest.aDeviceThatCannotBeSweptGetsLiftsButNoBanWhileTheLedgersDiskHangs`
 
-**Cost.** A ban reaches bouncers two fsyncs later, 1 s at most. A disk that is slower, or full, does not hold up enforcing, so it can still strand a ban.
+**Cost.** A ban reaches bouncers two fsyncs later. While that disk fails they get none, nor the pieces of a block that an allow cuts.

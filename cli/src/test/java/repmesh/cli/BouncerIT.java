@@ -110,16 +110,15 @@ class BouncerIT {
   }
 
   @Test
-  void withAnOrdinaryKeyThatModeFailsTheStatus() throws IOException {
+  void withAKeyThatNamesNoModeItIsRefusedAndTheStatusHasTheLineToAdd() throws IOException {
     String first = "198.51.100.128";
-    String second = "198.51.100.129";
-    try (var outside = new Outside(first, second);
-        var edge = new Edge("enforce.crowdsec.mode=enforce", "enforce.crowdsec.keys=" + KEY);
-        var _ = inNftablesMode(edge)) {
+    try (var outside = new Outside(first);
+        var edge = new Edge("enforce.crowdsec.mode=enforce", "enforce.crowdsec.keys=" + KEY)) {
       edge.block(first + "/25");
-      outside.awaitDropped(first);
-      outside.assertNeverDropped(second);
-      edge.awaitProblem("may block only the first address");
+      try (var _ = inNftablesMode(edge)) {
+        edge.awaitProblem("address_keys = [\"KEY\"]");
+        outside.assertNeverDropped(first);
+      }
     }
   }
 

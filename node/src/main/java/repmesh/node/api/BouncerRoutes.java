@@ -152,6 +152,10 @@ final class BouncerRoutes {
 
   private CompletableFuture<Answer> poll(Request request) {
     Bouncers.Client bouncer = client(request);
+    String refusal = bouncers().refusal(bouncer, Uptime.millis());
+    if (refusal != null) {
+      throw new Problem(403, "No bans: " + refusal + ".");
+    }
     var filter = new DecisionFilter(request);
     boolean startup = "true".equalsIgnoreCase(request.parameter("startup"));
     long connection = connectionOf(request);

@@ -38,7 +38,7 @@ public record Enforcing(
               EarlyTable.KEYS.stream(),
               keys("nftables", "table"),
               keys("bird", "address", "as"),
-              keys("crowdsec", "keys", "range_keys", "address_keys"),
+              keys("crowdsec", "keys", "range_keys", "address_keys", "shared_keys"),
               keys("list", "file", "line", "reload"))
           .flatMap(keys -> keys)
           .toList();
@@ -63,10 +63,16 @@ public record Enforcing(
 
   /**
    * A bouncer with one of {@code addressKeys} is given each range as its addresses. With one of
-   * {@code rangeKeys}, it is known to understand ranges.
+   * {@code rangeKeys}, it is known to understand ranges. Each of {@code sharedKeys} is one of the
+   * others, and is used by replicas that nothing in their requests may tell apart.
    */
-  public record ToBouncers(List<String> keys, List<String> rangeKeys, List<String> addressKeys)
+  public record ToBouncers(
+      List<String> keys, List<String> rangeKeys, List<String> addressKeys, List<String> sharedKeys)
       implements Target {
+    public ToBouncers(List<String> keys, List<String> rangeKeys, List<String> addressKeys) {
+      this(keys, rangeKeys, addressKeys, List.of());
+    }
+
     public List<String> allKeys() {
       return Stream.of(keys, rangeKeys, addressKeys).flatMap(List::stream).toList();
     }
@@ -180,10 +186,17 @@ public record Enforcing(
   }
 
   private static Target bouncers(ConfigFields in, String table) {
-    return new ToBouncers(
-        bouncerKeys(in, table + "keys"),
-        bouncerKeys(in, table + "range_keys"),
-        bouncerKeys(in, table + "address_keys"));
+    var target =
+        new ToBouncers(
+            bouncerKeys(in, table + "keys"),
+            bouncerKeys(in, table + "range_keys"),
+            bouncerKeys(in, table + "address_keys"),
+            bouncerKeys(in, table + "shared_keys"));
+    in.require(
+        target.allKeys().containsAll(target.sharedKeys()),
+        table + "shared_keys",
+        () -> "may name only keys that are also in keys, range_keys or address_keys");
+    return target;
   }
 
   private static List<String> bouncerKeys(ConfigFields in, String key) {

@@ -31,9 +31,9 @@ import repmesh.node.logbook.Logbook;
  * ~PREFIX;} or {@code >PREFIX;} gives its {@link Origin}. {@code shadow;} says that none of it was
  * enforced, and {@code @-1;} that the device may hold more, from before a ledger was lost. It is
  * synced at each change, since the next run would undo at the device whatever a power cut loses. A
- * failure stops no enforcing: without a ledger, the next run leaves the device as it is until it
- * can sweep. A second copy outlasts the data folder, which may be lost or put back. A change is
- * written before the device gets it, unless the disk is slow: then it follows.
+ * failure holds up no device that the next run can sweep. A second copy outlasts the data folder,
+ * which may be lost or put back. A change is written before the device gets it, unless the disk is
+ * slow: then it follows.
  */
 final class DeviceLedger {
   private static final Logbook LOG = Logbook.of(DeviceLedger.class);
@@ -57,6 +57,7 @@ final class DeviceLedger {
   private boolean shadow;
   private boolean isPartial;
   private long vouchedMillis;
+  private long lastWrite;
 
   /**
    * @param origins of what is held and not pooled
@@ -164,6 +165,19 @@ final class DeviceLedger {
     }
   }
 
+  /** The number of the last change that was noted. */
+  long lastWrite() {
+    return lastWrite;
+  }
+
+  /**
+   * Whether the next run will find that change. It reads the second copy, or one that is newer
+   * still.
+   */
+  boolean hasSynced(long write) {
+    return copies.getLast().syncedWrite >= write;
+  }
+
   /** The node has checked all of it against the mesh. */
   void vouch(Collection<Prefix> all, long wallMillis) {
     if (isPartial || Math.abs(wallMillis - vouchedMillis) >= VOUCH_MILLIS) {
@@ -208,6 +222,7 @@ final class DeviceLedger {
     }
     difference.added().forEach(lifts::remove);
     difference.removed().forEach(prefix -> lifts.putAndMoveToLast(prefix, wallMillis));
+    lastWrite++;
     copies.forEach(copy -> copy.write(difference, all));
   }
 
@@ -227,6 +242,7 @@ final class DeviceLedger {
     private volatile boolean hasFailed;
 
     private volatile long retryAtMillis;
+    private volatile long syncedWrite;
 
     Copy(Path file) {
       this.file = file;
@@ -292,17 +308,18 @@ final class DeviceLedger {
     private void handOver() {
       StringBuilder text = unwritten;
       boolean isWhole = replaces;
+      long write = lastWrite;
       unwritten = new StringBuilder();
       replaces = false;
       try {
-        disk.call(() -> store(text, isWhole), PATIENCE_MILLIS);
+        disk.call(() -> store(text, isWhole, write), PATIENCE_MILLIS);
       } catch (IOException e) {
         LOG.warn("{} is behind, and a restart needs it: {}", file, e.getMessage());
       }
     }
 
     /** On the disk's thread. */
-    private boolean store(CharSequence text, boolean isWhole) {
+    private boolean store(CharSequence text, boolean isWhole, long write) {
       boolean syncs = isWhole || text.chars().anyMatch(it -> it == '+' || it == '-');
       try {
         if (isWhole) {
@@ -315,6 +332,7 @@ final class DeviceLedger {
           Files.writeString(file, text, ISO_8859_1, APPEND);
           syncIf(syncs, file);
         }
+        syncedWrite = write;
         return true;
       } catch (IOException e) {
         LOG.warn("{}, which a restart needs", TextFile.failure("write", file, e).getMessage());

@@ -12,6 +12,8 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.entry.Prefix;
+import repmesh.core.table.SaltedMap;
+import repmesh.node.crypto.NodeSalt;
 import repmesh.node.enforce.device.Device;
 import repmesh.node.enforce.device.Uptime;
 import repmesh.node.logbook.Logbook;
@@ -28,6 +30,9 @@ import repmesh.node.logbook.Logbook;
  * <p>Loading is a renewal of every lease, a slice at a time, so new blocks go ahead of it. Until
  * the sweep the device may hold <em>strays</em>, which no ledger names. Those stay, unless they are
  * allowed.
+ *
+ * <p>At a device that cannot be swept, only the ledger can name a ban to the next run. So such a
+ * device gets none that the ledger has not synced.
  */
 final class DeviceReconciler {
   private static final Logbook LOG = Logbook.of(DeviceReconciler.class);
@@ -42,6 +47,11 @@ final class DeviceReconciler {
   private static final long FIRST_RETRY_MILLIS = 250;
   private static final long LONGEST_RETRY_MILLIS = 5_000;
 
+  private static final long LOOK_AT_LEDGER_MILLIS = 50;
+  private static final long SLOW_LEDGER_MILLIS = 5_000;
+
+  private record Noted(long write, long atMillis) {}
+
   private enum Step {
     CLOSED,
     LOADING,
@@ -55,6 +65,9 @@ final class DeviceReconciler {
   private final long leaseMillis;
   private final GuessedLifts guessed = new GuessedLifts();
   private final ArrayDeque<Prefix> renewals = new ArrayDeque<>();
+
+  /** Additions that wait for the ledger, oldest first. */
+  private final SaltedMap<Prefix, Noted> unsynced = new SaltedMap<>(NodeSalt.SALT);
 
   /** Removals that the device may not have made. */
   private Collection<Prefix> doubtful;
@@ -169,6 +182,11 @@ final class DeviceReconciler {
   }
 
   @Nullable String problem(long nowMillis) {
+    if (!unsynced.isEmpty()
+        && nowMillis - unsynced.firstEntry().getValue().atMillis > SLOW_LEDGER_MILLIS) {
+      return "%d bans wait, since the disk does not take the record of them beside the key; see the log"
+          .formatted(unsynced.size());
+    }
     return problem != null ? problem : device.complaint(nowMillis);
   }
 
@@ -207,6 +225,7 @@ final class DeviceReconciler {
     }
     sendDifference(nowMillis);
     ledger.catchUp(selection.pieces());
+    sendSynced(List.of(), nowMillis);
     renew(nowMillis);
     if (!renewals.isEmpty()) {
       device.tend(nowMillis);
@@ -223,6 +242,9 @@ final class DeviceReconciler {
       ledger.vouch(selection.pieces(), System.currentTimeMillis());
     }
     long dueMillis = Math.min(Math.min(renewAtMillis, guessed.dueMillis()), device.tend(nowMillis));
+    if (!unsynced.isEmpty()) {
+      dueMillis = Math.min(dueMillis, nowMillis + LOOK_AT_LEDGER_MILLIS);
+    }
     if (selection.addRoutes(device.takeLongerRoutes())) {
       dueMillis = nowMillis;
     }
@@ -301,10 +323,28 @@ final class DeviceReconciler {
     doubtful = difference.removed();
     if (!difference.isEmpty()) {
       ledger.note(difference, selection.pieces());
-      device.change(difference.added(), difference.removed(), nowMillis);
+      if (device.canSweep()) {
+        device.change(difference.added(), difference.removed(), nowMillis);
+      } else {
+        var noted = new Noted(ledger.lastWrite(), nowMillis);
+        difference.removed().forEach(unsynced::remove);
+        difference.added().forEach(piece -> unsynced.put(piece, noted));
+        sendSynced(difference.removed(), nowMillis);
+      }
     }
     ledger.note(
         new Selection.Difference(selection.takeOfNewOrigin(), List.of()), selection.pieces());
+  }
+
+  /** Sends the additions that the ledger has by now, with these removals. */
+  private void sendSynced(List<Prefix> removed, long nowMillis) throws IOException {
+    var added = new ArrayList<Prefix>();
+    while (!unsynced.isEmpty() && ledger.hasSynced(unsynced.firstEntry().getValue().write)) {
+      added.add(unsynced.pollFirstEntry().getKey());
+    }
+    if (!added.isEmpty() || !removed.isEmpty()) {
+      device.change(added, removed, nowMillis);
+    }
   }
 
   private void renew(long nowMillis) throws IOException {
@@ -318,7 +358,7 @@ final class DeviceReconciler {
     int most = device.endsLeases() ? RENEWALS_PER_STEP : Integer.MAX_VALUE;
     while (slice.size() < most && !renewals.isEmpty()) {
       Prefix piece = renewals.remove();
-      if (wanted.contains(piece)) {
+      if (wanted.contains(piece) && !unsynced.containsKey(piece)) {
         slice.add(piece);
       }
     }

@@ -73,6 +73,10 @@ final class BouncerPosition {
   private final ArrayDeque<Long> lastAnswers = new ArrayDeque<>();
 
   private final Bouncers.Client client;
+
+  /** The config says that it has replicas, so its polls are taken to show nothing. */
+  private final boolean isShared;
+
   private final BouncerStarts starts;
   private final PollRhythm rhythm = new PollRhythm();
   private long shortestGapMillis = Long.MAX_VALUE;
@@ -81,7 +85,8 @@ final class BouncerPosition {
   private long polledMillis;
   private long pollingMillis;
 
-  BouncerPosition(Bouncers.Client client, BouncerStarts starts) {
+  BouncerPosition(Bouncers.Client client, boolean isShared, BouncerStarts starts) {
+    this.isShared = isShared;
     this.starts = starts;
     this.client = client;
   }
@@ -95,7 +100,7 @@ final class BouncerPosition {
     BouncerStarts.Seen seen = starts.of(client);
     long sent =
         connections.polled(
-            seen.isPooled() ? Bouncers.NO_CONNECTION : connection,
+            isShared || seen.isPooled() ? Bouncers.NO_CONNECTION : connection,
             log.lastChange(),
             LEAST_BACKLOG_PER_ANSWER,
             nowMillis);
@@ -105,7 +110,7 @@ final class BouncerPosition {
     }
     long heard = heardChange;
     long answered = lastAnswers.isEmpty() ? Long.MAX_VALUE : lastAnswers.getLast();
-    boolean takeTurns = rhythm.staysEven(startup, nowMillis) || seen.starts() <= 1;
+    boolean takeTurns = !isShared && (rhythm.staysEven(startup, nowMillis) || seen.starts() <= 1);
     long roundAgo = noteAnswer(log.lastChange(), Math.min(seen.starts(), MOST_IN_STEP));
     // Packets pass at each deletion, so there is only one for each bouncer that may be polling.
     long renewed =

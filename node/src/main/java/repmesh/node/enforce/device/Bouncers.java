@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.entry.Prefix;
@@ -39,6 +40,7 @@ public final class Bouncers implements Device {
   private static final int CHANGES_PER_LOCK = 256;
 
   private final List<byte[]> keys;
+  private final List<Integer> sharedKeys;
   private final int firstRangeKey;
   private final int firstAddressKey;
   private final long leaseMillis;
@@ -105,6 +107,11 @@ public final class Bouncers implements Device {
     this.starts = starts;
     this.limits = limits;
     this.keys = target.allKeys().stream().map(key -> key.getBytes(UTF_8)).toList();
+    this.sharedKeys =
+        IntStream.range(0, keys.size())
+            .filter(key -> target.sharedKeys().contains(target.allKeys().get(key)))
+            .boxed()
+            .toList();
     this.firstRangeKey = target.keys().size();
     this.firstAddressKey = firstRangeKey + target.rangeKeys().size();
     this.leaseMillis = leaseMillis;
@@ -128,13 +135,25 @@ public final class Bouncers implements Device {
     return key >= firstAddressKey;
   }
 
+  /**
+   * Why the bouncer cannot be served, or null. In nftables mode a firewall bouncer blocks only the
+   * first address of a range, and its requests are the same in every mode.
+   */
+  public synchronized @Nullable String refusal(Client client, long nowMillis) {
+    if (!client.product().equals(FIREWALL)
+        || !client.takesRanges()
+        || client.key() >= firstRangeKey) {
+      return null;
+    }
+    heardMillis = nowMillis;
+    undeclared = client;
+    undeclaredMillis = nowMillis;
+    return refusalOf(client);
+  }
+
   /** What a bouncer has yet to hear. If it has just started, that is everything. */
   public synchronized Poll poll(Client client, long connection, boolean startup, long nowMillis) {
     heardMillis = nowMillis;
-    if (client.product().equals(FIREWALL) && client.takesRanges() && client.key() < firstRangeKey) {
-      undeclared = client;
-      undeclaredMillis = nowMillis;
-    }
     BanLog log = client.takesRanges() ? ranges : expandFor(client, nowMillis);
     renewSome(nowMillis);
     return positionOf(client).answer(log, connection, startup, nowMillis);
@@ -218,9 +237,7 @@ public final class Bouncers implements Device {
       return "no bouncer has asked for 2 minutes; is one running, with this node's API and a key?";
     }
     if (undeclared != null && nowMillis - undeclaredMillis <= SILENCE_MILLIS) {
-      return ("the firewall bouncer at %s may block only the first address of a range; move its key"
-              + " to enforce.crowdsec.address_keys if its mode is nftables, and else to range_keys")
-          .formatted(undeclared.address());
+      return refusalOf(undeclared);
     }
     if (expanded == null || nowMillis - expanded.askedMillis() > SILENCE_MILLIS) {
       return null;
@@ -240,6 +257,13 @@ public final class Bouncers implements Device {
 
   @Override
   public void close() {}
+
+  private static String refusalOf(Client client) {
+    return ("the firewall bouncer at %s is refused, since its key does not say its mode; under"
+            + " [enforce.crowdsec], move the key to address_keys = [\"KEY\"] for nftables, or else to"
+            + " range_keys = [\"KEY\"]")
+        .formatted(client.address());
+  }
 
   private BanLog expandFor(Client client, long nowMillis) {
     RangeExpansion bans =
@@ -261,7 +285,8 @@ public final class Bouncers implements Device {
 
   private BouncerPosition positionOf(Client client) {
     BouncerPosition position =
-        positions.computeIfAbsent(client, _ -> new BouncerPosition(client, starts));
+        positions.computeIfAbsent(
+            client, _ -> new BouncerPosition(client, sharedKeys.contains(client.key()), starts));
     if (positions.size() > MOST_POSITIONS) {
       positions.pollFirstEntry();
     }

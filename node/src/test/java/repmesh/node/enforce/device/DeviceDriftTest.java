@@ -13,7 +13,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import repmesh.core.log.entry.Prefix;
 import repmesh.node.config.Enforcing;
-import repmesh.testing.KnownBug;
 
 /** Ways in which a bouncer could come to differ from what the node has decided. */
 final class DeviceDriftTest {
@@ -22,13 +21,11 @@ final class DeviceDriftTest {
   private static final Prefix HOST = Prefix.parse("45.1.2.3/32");
   private static final Prefix RANGE = Prefix.parse("45.1.2.0/23");
   private static final Bouncers.Client RANGES =
-      new Bouncers.Client(0, "192.0.2.1", "crowdsec-firewall-bouncer", true);
+      new Bouncers.Client(1, "192.0.2.1", "crowdsec-firewall-bouncer", true);
   private static final Bouncers.Client ADDRESSES =
-      new Bouncers.Client(1, "192.0.2.1", "crowdsec-firewall-bouncer", false);
+      new Bouncers.Client(2, "192.0.2.1", "crowdsec-firewall-bouncer", false);
 
-  private final Bouncers bouncers =
-      new Bouncers(
-          new Enforcing.ToBouncers(List.of("key"), List.of(), List.of("other")), LEASE_MILLIS);
+  private final Bouncers bouncers = new Bouncers(keys(), LEASE_MILLIS);
 
   /** In nftables mode it skips an address that is still in its set. */
   @Test
@@ -50,19 +47,15 @@ final class DeviceDriftTest {
   }
 
   @Test
-  void aBouncerThatMayBlockOnlyTheFirstAddressGetsNoRangeOrShowsInTheStatus() {
-    bouncers.change(List.of(RANGE), List.of(), 0);
-    boolean getsRange =
-        bouncers.poll(RANGES, CONNECTION, true, 0).added().getFirst().prefix().equals(RANGE);
-    assertThat(getsRange && bouncers.complaint(0) == null).as("a range, in silence").isFalse();
-  }
+  void aFirewallBouncerWhoseKeyNamesNoModeIsRefusedWithTheLineToAdd() {
+    var undeclared = new Bouncers.Client(0, "192.0.2.1", "crowdsec-firewall-bouncer", true);
+    assertThat(bouncers.refusal(RANGES, 0)).isNull();
+    assertThat(bouncers.refusal(ADDRESSES, 0)).isNull();
+    assertThat(bouncers.complaint(0)).isNull();
 
-  @Test
-  @KnownBug("bouncer-first-address")
-  void oneWhoseKeyNamesNoModeGetsWhatEveryModeCanBlock() {
-    bouncers.change(List.of(RANGE), List.of(), 0);
-    assertThat(bouncers.poll(RANGES, CONNECTION, true, 0).added())
-        .anyMatch(ban -> ban.prefix().equals(HOST));
+    assertThat(bouncers.refusal(undeclared, 0))
+        .contains("address_keys = [\"KEY\"]", "range_keys = [\"KEY\"]")
+        .isEqualTo(bouncers.complaint(0));
   }
 
   /** In nftables mode its set outlives it. */
@@ -180,7 +173,7 @@ final class DeviceDriftTest {
     Supplier<Bouncers> start =
         () ->
             new Bouncers(
-                new Enforcing.ToBouncers(List.of("key"), List.of(), List.of()),
+                keys(),
                 LEASE_MILLIS,
                 false,
                 new BouncerStarts(String.valueOf(file.get()), Runnable::run, file::set));
@@ -249,8 +242,8 @@ final class DeviceDriftTest {
   }
 
   @Test
-  @KnownBug("unseen-replicas")
-  void replicasBehindAProxyThatWereNeverSeenToStartEachGetABurst() {
+  void replicasOfASharedKeyEachGetABurstThoughNoneWasSeenToStart() {
+    var bouncers = new Bouncers(keys("ranges"), LEASE_MILLIS);
     for (int poll = 0; poll < 18; poll++) {
       if (poll == 12) {
         bouncers.change(networks(5_000), List.of(), 10_000L * poll);
@@ -258,6 +251,26 @@ final class DeviceDriftTest {
       assertThat(bouncers.poll(RANGES, CONNECTION, false, 10_000L * poll).added().size())
           .isEqualTo(poll < 12 ? 0 : 5_000);
     }
+  }
+
+  @Test
+  void andEachGetsTheDeletionOfARenewal() {
+    var bouncers = new Bouncers(keys("addresses"), LEASE_MILLIS);
+    var deletions = new int[6];
+    for (int poll = 0; poll < 600; poll++) {
+      if (poll == 10 || poll == 300) {
+        bouncers.change(List.of(HOST), List.of(), 1_000L * poll);
+      }
+      deletions[poll % 6] +=
+          bouncers.poll(ADDRESSES, Bouncers.FORWARDED, false, 1_000L * poll).deleted().size();
+    }
+
+    assertThat(deletions).doesNotContain(0);
+  }
+
+  private static Enforcing.ToBouncers keys(String... shared) {
+    return new Enforcing.ToBouncers(
+        List.of("key"), List.of("ranges"), List.of("addresses"), List.of(shared));
   }
 
   private static List<Prefix> networks(int count) {
