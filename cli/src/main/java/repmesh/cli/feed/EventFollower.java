@@ -40,6 +40,11 @@ final class EventFollower implements AutoCloseable {
     return response.headers().allValues("Last-Event-ID").contains(FROM_SCRATCH);
   }
 
+  /** So many of the first events are the present state. */
+  int resent() {
+    return (int) response.headers().firstValueAsLong("Resent-Events").orElse(0);
+  }
+
   /** Whether all that had happened when the stream was opened has been taken. */
   boolean hasCaughtUp() {
     return hasReadAll && events.isEmpty();

@@ -11,9 +11,11 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -72,6 +74,7 @@ public final class FeedCommand implements Callable<Integer> {
   private String lastId = EventFollower.FROM_SCRATCH;
   private final AllowedNetworks allowed = new AllowedNetworks();
   private Set<String> toldAllowed = new TreeSet<>();
+  private ToldStates told = new ToldStates(null);
   private String saved = "";
   private long saveAtNanos = System.nanoTime();
   private String complaint = "";
@@ -96,10 +99,12 @@ public final class FeedCommand implements Callable<Integer> {
           command.commandLine(), "--syslog is udp://HOST:PORT or tcp://HOST:PORT.");
     }
     NodeClient client = node.client();
+    told = new ToldStates(stateFile == null ? null : Path.of(stateFile + ".told"));
     if (stateFile != null && Files.isRegularFile(stateFile)) {
       List<String> lines = TextFile.read("position", stateFile, FeedCommand::position);
       lastId = lines.getFirst();
       toldAllowed.addAll(lines.subList(1, lines.size()));
+      told.load();
       // The last run may have stopped before it could learn of one.
       failuresMended = -1;
     }
@@ -125,21 +130,11 @@ public final class FeedCommand implements Callable<Integer> {
 
   private void follow(NodeClient client, @Nullable SyslogSender sender)
       throws IOException, InterruptedException {
-    JsonNode status = client.getJson("/v1/status");
-    String name = status.required("name").asString();
+    String name = client.getJson("/v1/status").required("name").asString();
     String wanted = states.stream().map(Json::word).collect(Collectors.joining(","));
     try (var events = new EventFollower(client, wanted, lastId)) {
       if (events.startsOver()) {
-        status = client.getJson("/v1/status");
-        ObjectNode reset =
-            line("reset", name)
-                .put("time", status.required("mesh_time").asString())
-                .put("stale", !status.required("state").asString().equals("fresh"))
-                .put("reason", "All that is in force follows. Anything else has ended.");
-        emit(List.of(reset), name, sender);
-        toldAllowed = Set.of();
-        lastId = EventFollower.FROM_SCRATCH;
-        failuresMended = sender == null ? 0 : sender.failures();
+        startOver(events, name, client, sender);
       }
       while (!isOutputClosed()) {
         if (System.nanoTime() - saveAtNanos >= 0) {
@@ -152,7 +147,7 @@ public final class FeedCommand implements Callable<Integer> {
         }
         List<EventFollower.Event> some = events.take(BATCH);
         if (!some.isEmpty()) {
-          emit(explained(some, name, client), name, sender);
+          tell(decisions(some, name, client), name, client, sender);
           lastId = some.getLast().id();
         }
         if (sender != null && some.size() < BATCH) {
@@ -167,18 +162,125 @@ public final class FeedCommand implements Callable<Integer> {
     }
   }
 
-  private static List<ObjectNode> explained(
-      List<EventFollower.Event> events, String name, NodeClient client)
+  /** The node sends all that is in force. Only what differs is told, unless lines may be lost. */
+  private void startOver(
+      EventFollower events, String name, NodeClient client, @Nullable SyslogSender sender)
       throws IOException, InterruptedException {
+    lastId = EventFollower.FROM_SCRATCH;
+    JsonNode status = client.getJson("/v1/status");
+    String time = status.required("mesh_time").asString();
+    boolean stale = !status.required("state").asString().equals("fresh");
+    boolean resets = !told.isWhole() || (sender != null && sender.failures() > failuresMended);
+    if (resets) {
+      told.beginReset();
+      savePosition();
+      ObjectNode reset =
+          line("reset", name)
+              .put("time", time)
+              .put("stale", stale)
+              .put("reason", "All that is in force follows. Anything else has ended.");
+      emit(List.of(reset), name, sender);
+      toldAllowed = Set.of();
+      failuresMended = sender == null ? 0 : sender.failures();
+    }
+    tellOfAllows(client, name, sender);
+    var inForce = new TreeSet<String>();
+    String id = lastId;
+    for (int left = events.resent(); left > 0 && !isOutputClosed(); ) {
+      List<EventFollower.Event> some = events.take(Math.min(BATCH, left));
+      left -= some.size();
+      id = some.isEmpty() ? id : some.getLast().id();
+      List<ObjectNode> lines = decisions(some, name, client);
+      for (ObjectNode line : lines) {
+        inForce.add(prefixOf(line));
+        if (told.has(prefixOf(line), toldAs(line))) {
+          line.put("repeated", true);
+        }
+      }
+      lines.removeIf(line -> !resets && line.has("repeated"));
+      tell(lines, name, client, sender);
+    }
+    if (isOutputClosed()) {
+      return;
+    }
+    if (resets) {
+      syncOutput.flush();
+      told.endReset(inForce);
+    }
+    for (List<String> some :
+        told.allBut(inForce).stream().gather(Gatherers.windowFixed(BATCH)).toList()) {
+      List<ObjectNode> ended =
+          some.stream()
+              .map(prefix ->
+                  line("decision", name)
+                      .put("prefix", prefix)
+                      .put("state", "none")
+                      .put("stale", stale)
+                      .put("time", time))
+              .toList();
+      takeMilderStates(ended, client);
+      tell(ended, name, client, sender);
+    }
+    lastId = id;
+  }
+
+  /** An event would have said so of a prefix that is still watched, or is allowed now. */
+  private void takeMilderStates(List<ObjectNode> ended, NodeClient client)
+      throws IOException, InterruptedException {
+    Iterator<JsonNode> reasons = reasonsOf(ended, client).required("reasons").iterator();
+    for (ObjectNode line : ended) {
+      String now = reasons.next().required("state").asString();
+      if (!isWanted(now)) {
+        line.put("state", now);
+      }
+    }
+  }
+
+  private boolean isWanted(String state) {
+    return !state.equals("none") && states.stream().map(Json::word).anyMatch(state::equals);
+  }
+
+  private static JsonNode reasonsOf(List<ObjectNode> lines, NodeClient client)
+      throws IOException, InterruptedException {
+    String prefixes = lines.stream().map(FeedCommand::prefixOf).collect(Collectors.joining(","));
+    return client.getJson("/v1/reasons?prefixes=" + prefixes);
+  }
+
+  private void tell(
+      List<ObjectNode> lines, String name, NodeClient client, @Nullable SyslogSender sender)
+      throws IOException, InterruptedException {
+    if (lines.isEmpty()) {
+      return;
+    }
+    var next = new TreeMap<String, String>();
+    lines.forEach(line -> next.put(prefixOf(line), toldAs(line)));
+    explain(lines, client);
+    told.intend(next);
+    emit(lines, name, sender);
+    told.told(next);
+  }
+
+  private String toldAs(ObjectNode line) {
+    String state = line.required("state").asString();
+    return isWanted(state) ? state + line.path("certified").asString("") : ToldStates.LEFT;
+  }
+
+  private static String prefixOf(ObjectNode line) {
+    return line.required("prefix").asString();
+  }
+
+  private static List<ObjectNode> decisions(
+      List<EventFollower.Event> events, String name, NodeClient client) throws IOException {
     var lines = new ArrayList<ObjectNode>();
     for (EventFollower.Event event : events) {
       lines.add(line("decision", name).setAll((ObjectNode) client.parse(event.data())));
     }
-    String prefixes =
-        lines.stream()
-            .map(line -> line.required("prefix").asString())
-            .collect(Collectors.joining(","));
-    JsonNode answer = client.getJson("/v1/reasons?prefixes=" + prefixes);
+    return lines;
+  }
+
+  private static void explain(List<ObjectNode> lines, NodeClient client)
+      throws IOException, InterruptedException {
+    JsonNode answer = reasonsOf(lines, client);
     Iterator<JsonNode> reasons = answer.required("reasons").iterator();
     for (ObjectNode line : lines) {
       var reason = (ObjectNode) reasons.next();
@@ -193,7 +295,6 @@ public final class FeedCommand implements Callable<Integer> {
         line.put("reason", "Its state has changed again. Run: repmesh why PREFIX --at TIME");
       }
     }
-    return lines;
   }
 
   private static ObjectNode line(String event, String name) {
@@ -248,8 +349,9 @@ public final class FeedCommand implements Callable<Integer> {
 
   private void savePosition() throws IOException {
     String text = (lastId + "\n" + String.join("\n", toldAllowed)).strip() + "\n";
-    if (stateFile != null && !text.equals(saved)) {
+    if (stateFile != null && (!text.equals(saved) || told.hasUncommitted())) {
       syncOutput.flush();
+      told.commit();
       TextFile.replaceOutput("position", stateFile, text);
       saved = text;
     }

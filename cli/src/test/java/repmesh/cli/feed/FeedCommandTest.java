@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpContext;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.BufferedReader;
@@ -23,17 +24,20 @@ import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
+import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.JsonNodeFactory;
 
 /** The feed, against a stand-in for a node that allows one network and decides nothing. */
@@ -252,6 +256,60 @@ final class FeedCommandTest {
     }
   }
 
+  @Test
+  @Timeout(60)
+  void afterTheNodeAndTheFeedHaveRestartedOnlyWhatDiffersIsTold(@TempDir Path folder)
+      throws Exception {
+    Path place = folder.resolve("place");
+    assertThat(runAgainst(place, "a-2", "45.0.1.0/24", "45.0.2.0/24"))
+        .containsExactly("reset", "45.0.1.0/24 block", "45.0.2.0/24 block");
+
+    assertThat(runAgainst(place, "b-2", "45.0.2.0/24", "45.0.3.0/24"))
+        .containsExactly("45.0.3.0/24 block", "45.0.1.0/24 none");
+
+    // As if the feed had died while it told of these two.
+    Files.writeString(
+        folder.resolve("place.told"),
+        "45.0.3.0/24 -\n45.0.4.0/24 block\n45.0.",
+        StandardOpenOption.APPEND);
+    assertThat(runAgainst(place, "c-2", "45.0.2.0/24", "45.0.3.0/24"))
+        .containsExactly("45.0.3.0/24 block", "45.0.4.0/24 none");
+  }
+
+  /** Runs the feed until it has saved its place at a node that has just started with two blocks. */
+  private List<String> runAgainst(Path place, String id, String first, String second)
+      throws InterruptedException {
+    node.removeContext("/v1/events");
+    node.createContext(
+        "/v1/events",
+        exchange -> {
+          exchange.getResponseHeaders().add("Last-Event-ID", "0");
+          exchange.getResponseHeaders().add("Resent-Events", "2");
+          exchange.sendResponseHeaders(200, 0);
+          String event = "id: %s\ndata: {'prefix':'%s','state':'block'}\n\n".replace('\'', '"');
+          new PrintStream(exchange.getResponseBody(), true, UTF_8)
+              .print(event.formatted("0", first) + event.formatted(id, second));
+        });
+    HttpContext reasons = serve("/v1/reasons", "{'reasons':[{'state':'none'},{'state':'none'}]}");
+    var out = new StringWriter();
+    Thread feed = Thread.ofPlatform().start(() -> feed(out, "--state", place.toString()));
+    Awaitility.await()
+        .atMost(PATIENCE_MILLIS, TimeUnit.MILLISECONDS)
+        .untilAsserted(() -> assertThat(place).content().startsWith(id));
+    feed.interrupt();
+    feed.join();
+    node.removeContext(reasons);
+    return out.toString()
+        .lines()
+        .map(JsonMapper.shared()::readTree)
+        .filter(line -> !line.has("allowed"))
+        .map(line ->
+            line.has("prefix")
+                ? line.get("prefix").asString() + " " + line.get("state").asString()
+                : line.get("event").asString())
+        .toList();
+  }
+
   private void resumeSlowly(HttpExchange exchange) throws IOException {
     String id = String.valueOf(exchange.getRequestHeaders().getFirst("Last-Event-ID"));
     exchange.getResponseHeaders().add("Last-Event-ID", id);
@@ -289,8 +347,8 @@ final class FeedCommandTest {
     return new BufferedReader(new InputStreamReader(link.getInputStream(), UTF_8)).lines();
   }
 
-  private void serve(String path, String body) {
-    node.createContext(
+  private HttpContext serve(String path, String body) {
+    return node.createContext(
         path,
         exchange -> {
           exchange.sendResponseHeaders(200, 0);

@@ -72,6 +72,7 @@ final class EventStreams {
     Map<String, String> headers = new LinkedHashMap<>();
     headers.put("Cache-Control", "no-store");
     headers.put("Last-Event-ID", resend == null ? events.idOf(start.position()) : RESEND_ID);
+    headers.put("Resent-Events", Integer.toString(resend == null ? 0 : resend.size()));
     var stream = new Stream(room, states, start.position(), resend == null ? List.of() : resend);
     streams.add(stream);
     room.streams++;
