@@ -428,7 +428,7 @@ public final class MeshCore {
   /** What a rolling restart must wait for, in words for an operator, or null if nothing. */
   public @Nullable String unreadyReason() {
     String reason = pool.unreadyReason();
-    return reason != null ? reason : replication.obstacle();
+    return reason != null ? reason : writeObstacle();
   }
 
   /** Takes an operator's word that the disk is current, and tells whether it waited for that. */

@@ -12,7 +12,10 @@ import repmesh.node.http.Json;
 import repmesh.node.http.Problem;
 import repmesh.node.http.Route;
 
-/** Probes for supervisors and load balancers. They need no token, so they never reach the core. */
+/**
+ * Probes for supervisors and load balancers. They need no token, so their number must not add to
+ * the core's work.
+ */
 final class HealthRoutes {
   /** By then the node may be stale, and unable to say so. */
   private static final long READY_SILENCE_MILLIS = 10_000;
@@ -23,13 +26,13 @@ final class HealthRoutes {
   private final Supplier<Condition> condition;
   private final LongSupplier coreSilenceMillis;
   private final BooleanSupplier hasDiskFailed;
-  private final Supplier<Optional<String>> unreadyReason;
+  private final Supplier<CompletableFuture<Optional<String>>> unreadyReason;
 
   HealthRoutes(
       Supplier<Condition> condition,
       LongSupplier coreSilenceMillis,
       BooleanSupplier hasDiskFailed,
-      Supplier<Optional<String>> unreadyReason) {
+      Supplier<CompletableFuture<Optional<String>>> unreadyReason) {
     this.unreadyReason = unreadyReason;
     this.hasDiskFailed = hasDiskFailed;
     this.condition = condition;
@@ -54,12 +57,15 @@ final class HealthRoutes {
     if (now != Condition.FRESH) {
       throw Problem.unavailable("The node is " + Json.word(now) + ". Ask another node.");
     }
-    Optional<String> reason = unreadyReason.get();
-    if (reason.isPresent()) {
-      throw Problem.unavailable(
-          "The node is not ready: %s. Ask another node.".formatted(reason.get()));
-    }
-    return ok();
+    return unreadyReason
+        .get()
+        .thenCompose(reason -> {
+          if (reason.isPresent()) {
+            throw Problem.unavailable(
+                "The node is not ready: %s. Ask another node.".formatted(reason.get()));
+          }
+          return ok();
+        });
   }
 
   private void requireCoreWithin(long millis, String advice) {

@@ -18,6 +18,10 @@ import repmesh.node.monitor.Survey;
  */
 final class Surveyor {
   private static final Logbook LOG = Logbook.of(Surveyor.class);
+  private static final long PROBE_GAP_MILLIS = 10;
+
+  /** Supervisors commonly give a probe one second. */
+  private static final long PROBE_PATIENCE_MILLIS = 500;
 
   private final CoreCalls core;
   private final Events events;
@@ -27,6 +31,8 @@ final class Surveyor {
   private boolean waiting;
   private boolean hasDiskFailed;
   private Optional<String> unreadyReason = Optional.of("it has only just started");
+  private CompletableFuture<Optional<String>> nextReadiness =
+      CompletableFuture.completedFuture(unreadyReason);
   private long askedNanos = System.nanoTime();
   private long answeredNanos = askedNanos;
 
@@ -85,9 +91,22 @@ final class Surveyor {
     return hasDiskFailed;
   }
 
-  /** As of the last survey. */
-  Optional<String> unreadyReason() {
-    return unreadyReason;
+  /**
+   * As of now, or of the last survey if the core is slow. Probes need no token, so those that come
+   * together share one question, and the next is asked only after a pause.
+   */
+  CompletableFuture<Optional<String>> unreadyReason() {
+    if (nextReadiness.isDone()) {
+      nextReadiness =
+          core.resume(after(PROBE_GAP_MILLIS))
+              .thenCompose(_ -> core.ask(node -> Optional.ofNullable(node.unreadyReason())));
+    }
+    return nextReadiness.applyToEither(
+        core.resume(after(PROBE_PATIENCE_MILLIS)).thenApply(_ -> unreadyReason), reason -> reason);
+  }
+
+  private static CompletableFuture<Boolean> after(long millis) {
+    return new CompletableFuture<Boolean>().completeOnTimeout(true, millis, TimeUnit.MILLISECONDS);
   }
 
   private void take(Glance glance) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import repmesh.core.status.Condition;
@@ -23,7 +24,11 @@ final class HealthRoutesTest {
   void aNodeIsAliveUntilItsCoreHangsAndReadyOnlyWhileFreshAndAnswering(
       Condition condition, long silenceMillis, int health, int readiness) throws IOException {
     var routes =
-        new HealthRoutes(() -> condition, () -> silenceMillis, () -> false, Optional::empty)
+        new HealthRoutes(
+                () -> condition,
+                () -> silenceMillis,
+                () -> false,
+                () -> CompletableFuture.completedFuture(Optional.empty()))
             .routes();
     try (var served = new Served(new Server(Limits.DEFAULT), routes)) {
       assertThat(status(served, "/healthz")).isEqualTo(health);
