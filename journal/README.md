@@ -261,6 +261,7 @@ Those of the third core:
 - [estimates-differ](bugs/estimates-differ.md)
 - [eve-flush-is-a-flood](bugs/eve-flush-is-a-flood.md)
 - [eve-proto-006](bugs/eve-proto-006.md)
+- [events-differ-from-list](bugs/events-differ-from-list.md)
 - [events-miss-end-of-allow](bugs/events-miss-end-of-allow.md)
 - [expanded-lift-never-sent](bugs/expanded-lift-never-sent.md)
 - [expired-ack](bugs/expired-ack.md)
@@ -473,6 +474,7 @@ Those of the third core:
 - [read-error-deletes-journal](bugs/read-error-deletes-journal.md)
 - [readded-key-allows-return](bugs/readded-key-allows-return.md)
 - [readers-stall-core](bugs/readers-stall-core.md)
+- [ready-but-not-writable](bugs/ready-but-not-writable.md)
 - [ready-then-503](bugs/ready-then-503.md)
 - [rebuilt-node-drops-allowed](bugs/rebuilt-node-drops-allowed.md)
 - [rebuilt-node-erases-backups-allows](bugs/rebuilt-node-erases-backups-allows.md)
@@ -504,6 +506,7 @@ Those of the third core:
 - [restart-after-rotation-forgets](bugs/restart-after-rotation-forgets.md)
 - [restart-behind-one-link](bugs/restart-behind-one-link.md)
 - [restart-behind-two-links](bugs/restart-behind-two-links.md)
+- [restart-counts-blocks-again](bugs/restart-counts-blocks-again.md)
 - [restart-drops-neighbours-verdict](bugs/restart-drops-neighbours-verdict.md)
 - [restart-forgets-farewells](bugs/restart-forgets-farewells.md)
 - [restart-forgets-old-votes](bugs/restart-forgets-old-votes.md)

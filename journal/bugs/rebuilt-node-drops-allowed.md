@@ -6,10 +6,10 @@
 
 **Cause.** `syncing` ended after 10 s, when the certificates had come and the policy had not.
 
-**Fix.** A node that has not met the policy goes on syncing while full answers keep bringing changes.
+**First fix.** Such a node went on syncing while full answers kept bringing changes. Cut off before the rest came, it still enforced with what it had. That was called impossible to mend, but the node knows that it has never met the policy.
 
-**What is left.** If the node is cut off before the rest comes, it decides with what it has, and says `stale`. It cannot know an allow that it never got, and the fourth promise has a node that is cut off go on deciding.
+**Fix.** It decides, marks its answers, and adds nothing to a device until it has once been fresh. An empty file beside the key's copy of the policy records that. A roster with no policy keys needs no wait. The longer syncing is deleted.
 
-**Test.** `NewSeatsPolicyTest.aNewSeatBlocksNothingThatIsAllowedWhileALargePolicyArrivesSlowly`, which failed before. `norIfTheRestOfItNeverComes` is expected to fail.
+**Test.** `AfterAStartTest.aNodeThatHasNeverHadThePolicyDecidesButEnforcesNothingAndOneThatHasGoesOn`, `EnforcerTest.whileThePolicyIsUnknownNothingIsAddedOrSweptEvenAfterALease`
 
-**Cost.** Such a node enforces nothing new until it has the policy, which takes up to half a minute.
+**Cost.** A new node that starts in a cut drops no packets, even on its own sensor's word.

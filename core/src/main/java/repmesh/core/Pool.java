@@ -218,7 +218,7 @@ final class Pool implements Certification.Listener {
   }
 
   private boolean maySyncOn() {
-    return runningMillis() < Timing.PROMISE_MILLIS || policy.isArriving();
+    return runningMillis() < Timing.PROMISE_MILLIS;
   }
 
   /** One that holds the mesh's findings may still be syncing, for its own sensor's verdicts. */

@@ -107,7 +107,7 @@ public final class Node implements AutoCloseable {
           new DecisionHistory(
               config.dataDir().resolve("history"), effective.rules(), this::atNextBeat);
       var events = new Events(history::nowMillis);
-      var enforcement = new Enforcement(effective, thread);
+      var enforcement = new Enforcement(effective, own.key().key(), thread);
       stops.push(enforcement::close);
       var announcer = new Announcer(events, enforcement, rosterCopy, history);
       var parts =
@@ -130,6 +130,7 @@ public final class Node implements AutoCloseable {
       onCore(core::warnings).forEach(warning -> LOG.warn("{}", warning));
       history.start(core);
       events.takeDoubtsFrom(core::isInDoubt);
+      events.countAsBegun(core::isBlockOfThisRun);
       stops.push(history::close);
       enforcement.start(core);
       var sensors =

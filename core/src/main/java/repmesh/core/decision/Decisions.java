@@ -507,7 +507,8 @@ public final class Decisions {
     unannounced.takeSome(this::announceFlip);
   }
 
-  private State announcedStateOf(Prefix prefix) {
+  /** The state, after any change of it that has yet to be announced. */
+  public State announcedStateOf(Prefix prefix) {
     if (unannounced.take(prefix)) {
       announceFlip(prefix);
     }

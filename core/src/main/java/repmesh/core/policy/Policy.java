@@ -187,9 +187,9 @@ public final class Policy {
     return !replica.doubts().voided().isEmpty() || !membership.newest().equals(reviewedRoster);
   }
 
-  /** Whether a large policy is still on its way, with allows that this node does not know yet. */
-  public boolean isArriving() {
-    return !hasMet && replica.isArriving();
+  /** Whether the newest roster lets anyone sign a policy. */
+  public boolean hasKeys() {
+    return !keys().keys().isEmpty();
   }
 
   /** Whether operators have vouched for this node's disk since it started. */

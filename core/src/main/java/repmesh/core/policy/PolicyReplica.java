@@ -10,13 +10,11 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.Hash;
-import repmesh.core.host.Clock;
 import repmesh.core.host.Disk;
 import repmesh.core.host.Machine;
 import repmesh.core.host.Peers;
 import repmesh.core.host.SideRecord;
 import repmesh.core.host.Signatures;
-import repmesh.core.host.Timing;
 import repmesh.core.membership.DigestFlood;
 import repmesh.core.membership.Membership;
 import repmesh.core.policy.PolicyMessage.AskPolicy;
@@ -55,7 +53,6 @@ final class PolicyReplica {
   }
 
   private final PolicySet set;
-  private final Clock clock;
   private final Disk disk;
   private final SideRecord file;
   private final Peers peers;
@@ -67,7 +64,6 @@ final class PolicyReplica {
   private final DigestFlood<PolicyDigest> flood;
   private AskPolicy held;
   private long syncedVersion;
-  private long askedOnUptimeMillis = Timing.NEVER;
   private boolean isSyncing;
   private boolean hasNews;
   private Doubts doubts;
@@ -87,7 +83,6 @@ final class PolicyReplica {
       Predicate<SignedChange> isAdmissible,
       Predicate<SignedChange> isVoid) {
     this.set = set;
-    this.clock = machine.clock();
     this.disk = machine.disk();
     file = machine.keyFolder().policy();
     this.peers = peers;
@@ -135,11 +130,6 @@ final class PolicyReplica {
 
   byte[] section() {
     return seats.section(syncedVersion == seats.version(), doubts.isLost);
-  }
-
-  /** Whether a full answer has lately brought changes, so that more are to be expected. */
-  boolean isArriving() {
-    return askedOnUptimeMillis > clock.uptimeMillis() - Timing.PROMISE_MILLIS;
   }
 
   Doubts doubts() {
@@ -295,7 +285,6 @@ final class PolicyReplica {
       }
     }
     if (hasGained && sent.changes().size() >= ANSWER_CHANGES) {
-      askedOnUptimeMillis = clock.uptimeMillis();
       flood.sendAtItsCost(peer, new AskPolicy(set.digests()));
     }
   }

@@ -35,6 +35,7 @@ public final class Events {
   private Set<State> awaited = Set.of();
   private @Nullable Runnable waiting;
   private Predicate<Prefix> isInDoubt = _ -> false;
+  private Predicate<Prefix> isNewBlock = _ -> true;
 
   /** The node's state, and how many prefixes are in each, at one moment. */
   record Census(
@@ -68,7 +69,13 @@ public final class Events {
     ring.add(change);
     prefixesByState[from.ordinal()]--;
     prefixesByState[to.ordinal()]++;
-    blocksBegun += to == State.BLOCK ? 1 : 0;
+    // The end of an allow or a deny only uncovers a block.
+    if (to == State.BLOCK
+        && from != State.ALLOWED
+        && from != State.DENIED
+        && isNewBlock.test(prefix)) {
+      blocksBegun++;
+    }
     Runnable wake = waiting;
     if (wake != null && (change.entersOrLeaves(awaited) || ring.end() % MOST_UNREAD == 0)) {
       waiting = null;
@@ -79,6 +86,11 @@ public final class Events {
   /** A state that may be over is told as stale. The test runs on the core's thread. */
   public synchronized void takeDoubtsFrom(Predicate<Prefix> test) {
     isInDoubt = test;
+  }
+
+  /** A block that a start takes up again has not begun. The test runs on the core's thread. */
+  public synchronized void countAsBegun(Predicate<Prefix> test) {
+    isNewBlock = test;
   }
 
   public synchronized void conditionChanged(Condition condition) {

@@ -60,7 +60,8 @@ final class StateResend implements DecisionWalks.Visitor {
 
   @Override
   public void visit(Core node, Prefix prefix) {
-    State state = formerStates.getOrDefault(prefix, node.stateOf(prefix));
+    // A change that is not announced yet can be undone with no event, so it is announced first.
+    State state = formerStates.getOrDefault(prefix, node.announcedStateOf(prefix));
     if (state != State.NONE && states.contains(state)) {
       Moment then = Objects.requireNonNull(start);
       boolean stale = then.stale || node.isInDoubt(prefix);

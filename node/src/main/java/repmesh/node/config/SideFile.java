@@ -45,6 +45,10 @@ public final class SideFile implements SideStorage {
     return new SideFile(keyFile, id + ".kept", false);
   }
 
+  public static Path ofPolicyMark(Path keyFile, Key id) {
+    return new SideFile(keyFile, id + ".has-policy", false).file;
+  }
+
   /** For the second copy of the certified history. Throws unless this user could make it. */
   public static Path historyFolder(Path keyFile, Key id) {
     var place = new SideFile(keyFile, id + ".history", false);

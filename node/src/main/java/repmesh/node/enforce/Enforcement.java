@@ -14,6 +14,7 @@ import repmesh.core.decision.state.Allowlist;
 import repmesh.core.decision.state.State;
 import repmesh.core.host.Timing;
 import repmesh.core.log.entry.Prefix;
+import repmesh.core.roster.Key;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 import repmesh.node.config.Config;
@@ -41,6 +42,7 @@ public final class Enforcement implements AutoCloseable {
   private final Executor coreThread;
   private final LiveAllowlist allowlist;
   private final MeshAddresses meshAddresses;
+  private final PolicyMark policyMark;
   private final List<Enforcer> enforcers = new ArrayList<>();
   private final List<Enforcer> blockers = new ArrayList<>();
 
@@ -52,7 +54,7 @@ public final class Enforcement implements AutoCloseable {
   private @Nullable Core core;
 
   /** The versions of the roster in force and of the newest. For the core's thread. */
-  private List<Long> sparedVersions = List.of();
+  private List<Long> rosterVersions = List.of();
 
   private volatile List<SparedAddress> spared = List.of();
 
@@ -63,9 +65,10 @@ public final class Enforcement implements AutoCloseable {
   private List<Prefix> allowedByPolicy = List.of();
 
   /** Reads the allowlist and what the last run enforced. Touches no device yet. */
-  public Enforcement(Config config, Executor coreThread) {
+  public Enforcement(Config config, Key id, Executor coreThread) {
     this.coreThread = coreThread;
     this.allowlist = LiveAllowlist.of(config);
+    this.policyMark = new PolicyMark(SideFile.ofPolicyMark(config.keyFile(), id));
     this.meshAddresses = new MeshAddresses(config);
     long leaseMillis = config.enforcing().leaseMillis();
     long limitLeaseMillis = Math.min(leaseMillis, LIMIT_LEASE_MILLIS);
@@ -84,7 +87,7 @@ public final class Enforcement implements AutoCloseable {
   /** Call off the core's thread. Returns once the core has the allowlist. */
   public void start(Core core) {
     this.core = core;
-    CompletableFuture.runAsync(this::findSpared, coreThread).join();
+    CompletableFuture.runAsync(this::followRosters, coreThread).join();
     allowlist.follow(this::allow);
     enforcers.forEach(Enforcer::start);
   }
@@ -105,6 +108,10 @@ public final class Enforcement implements AutoCloseable {
 
   /** On the core's thread. */
   public void turnedFresh() {
+    if (!policyMark.isSet()) {
+      policyMark.set();
+      enforcers.forEach(enforcer -> enforcer.lacksPolicy(false));
+    }
     enforcers.forEach(enforcer -> enforcer.trustPooledBlocksIn(Timing.PROMISE_MILLIS));
   }
 
@@ -122,7 +129,7 @@ public final class Enforcement implements AutoCloseable {
   /** On the core's thread, which is in the middle of that change. */
   public void membershipChanged() {
     coreThread.execute(() -> {
-      if (core != null && findSpared()) {
+      if (core != null && followRosters()) {
         synchronized (this) {
           tellEnforcers(true);
         }
@@ -189,6 +196,7 @@ public final class Enforcement implements AutoCloseable {
   public void close() {
     allowlist.close();
     try {
+      policyMark.close();
       for (Enforcer enforcer : enforcers) {
         enforcer.stop();
       }
@@ -232,14 +240,18 @@ public final class Enforcement implements AutoCloseable {
   }
 
   /** On the core's thread. Tells whether other addresses are spared now. */
-  private boolean findSpared() {
+  private boolean followRosters() {
     Roster inForce = core().rosterInForce();
     Roster newest = core().roster().roster();
     List<Long> versions = List.of(inForce.version(), newest.version());
-    if (versions.equals(sparedVersions)) {
+    if (versions.equals(rosterVersions)) {
       return false;
     }
-    sparedVersions = versions;
+    rosterVersions = versions;
+    if (!policyMark.isSet()) {
+      boolean mayHavePolicy = core().hasPolicyKeys();
+      enforcers.forEach(enforcer -> enforcer.lacksPolicy(mayHavePolicy));
+    }
     List<Reporter> unspared = MeshAddresses.listedByHostName(newest);
     if (!unspared.isEmpty() && !enforcers.isEmpty()) {
       LOG.warn(

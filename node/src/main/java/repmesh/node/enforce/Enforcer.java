@@ -2,13 +2,16 @@ package repmesh.node.enforce;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.decision.state.Allowlist;
 import repmesh.core.decision.state.State;
 import repmesh.core.log.entry.Prefix;
+import repmesh.core.table.SaltedMap;
 import repmesh.node.config.Enforcing;
+import repmesh.node.crypto.NodeSalt;
 import repmesh.node.enforce.device.Device;
 import repmesh.node.enforce.device.Uptime;
 
@@ -17,6 +20,9 @@ import repmesh.node.enforce.device.Uptime;
  * but what is allowed until it is <em>sure</em>: the node has caught up, or has run for a lease.
  * What its ledger names goes sooner, a lease after the node last was fresh. So do the ledger's
  * pooled blocks and denies soon after the node is fresh, since those wait for no evidence.
+ *
+ * <p>A firewall cannot say stale. So while the node has never had the whole policy, and with it the
+ * allows, its decisions wait.
  */
 final class Enforcer {
   /** A burst goes to the device in batches, while a lone block goes at once. */
@@ -27,6 +33,10 @@ final class Enforcer {
 
   /** A block is owed within this time, so one step that takes longer is a fault. */
   static final long HUNG_MILLIS = 10_000;
+
+  private static final String NO_POLICY =
+      "it adds no block until this new node has been fresh, since the policy may allow what it would"
+          + " block; check the node's links";
 
   private static final long IDLE = Long.MAX_VALUE;
 
@@ -42,6 +52,8 @@ final class Enforcer {
   private long lapseAtMillis;
   private long trustPooledAtMillis = Long.MAX_VALUE;
   private final boolean hasLedger;
+  private final Map<Prefix, State> awaitingPolicy = new SaltedMap<>(NodeSalt.SALT);
+  private volatile boolean lacksPolicy;
   private volatile boolean sure;
   private volatile Health health;
   private volatile long busySinceMillis = IDLE;
@@ -131,6 +143,20 @@ final class Enforcer {
   /** The node has caught up, and has told of all that it has decided. */
   void caughtUp() {
     mailbox.send(this::becomeSure);
+  }
+
+  /** Give it the policy's allows before it hears false. */
+  void lacksPolicy(boolean lacks) {
+    if (lacks) {
+      lacksPolicy = true;
+    }
+    mailbox.send(() -> {
+      lacksPolicy = lacks;
+      if (!lacks) {
+        awaitingPolicy.forEach(this::decide);
+        awaitingPolicy.clear();
+      }
+    });
   }
 
   /** The networks of the first allowlist. Call it before {@link #start()}. */
@@ -230,6 +256,13 @@ final class Enforcer {
   }
 
   private void decide(Prefix prefix, State state) {
+    if (lacksPolicy && state != State.NONE) {
+      awaitingPolicy.put(prefix, state);
+      return;
+    }
+    if (lacksPolicy) {
+      awaitingPolicy.remove(prefix);
+    }
     selection.decide(prefix, state);
     if (weigher != null) {
       weigher.decided(prefix, state);
@@ -248,12 +281,13 @@ final class Enforcer {
       trustPooledAtMillis = Long.MAX_VALUE;
       selection.disinheritPooled();
     }
-    if (!sure && nowMillis >= sureAtMillis) {
+    if (!sure && !lacksPolicy && nowMillis >= sureAtMillis) {
       becomeSure();
     }
     long weighAtMillis = weigher == null ? Long.MAX_VALUE : weigher.poll(nowMillis);
     long supplyAtMillis = reconciler.poll(sure, nowMillis);
-    health = measure(reconciler.problem(nowMillis));
+    String problem = reconciler.problem(nowMillis);
+    health = measure(problem == null && !awaitingPolicy.isEmpty() ? NO_POLICY : problem);
     return Math.min(weighAtMillis, supplyAtMillis);
   }
 

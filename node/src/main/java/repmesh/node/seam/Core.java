@@ -223,6 +223,25 @@ public final class Core {
                 .toList());
   }
 
+  /** Without them there can be no policy. */
+  public boolean hasPolicyKeys() {
+    return core.policy().hasKeys();
+  }
+
+  /**
+   * Whether the pooled block of this prefix began since the start, and was not just taken up then.
+   */
+  public boolean isBlockOfThisRun(Prefix prefix) {
+    Block block = pooledBlock(prefix);
+    long runningMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+    return block != null && block.sinceMillis() >= meshMillis() - runningMillis;
+  }
+
+  /** The state, after any event that is owed for it. */
+  public State announcedStateOf(Prefix prefix) {
+    return core.decisions().announcedStateOf(prefix);
+  }
+
   /** Null unless the prefix is one of the spared addresses. */
   public @Nullable SparedAddress sparedAs(Prefix prefix) {
     return spared.stream().filter(it -> it.address().equals(prefix)).findAny().orElse(null);

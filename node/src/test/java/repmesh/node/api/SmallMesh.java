@@ -119,6 +119,10 @@ final class SmallMesh implements AutoCloseable {
 
   /** Publishes a roster with two policy keys, and returns a change that both have signed. */
   PolicyFile signedPolicy(String kind, String prefix, String note) {
+    return signedPolicy(0, kind, prefix, note);
+  }
+
+  PolicyFile signedPolicy(int seat, String kind, String prefix, String note) {
     var keys =
         new PolicyKeys(
             policyKeys.stream()
@@ -127,8 +131,8 @@ final class SmallMesh implements AutoCloseable {
                 .toList(),
             2,
             0);
-    if (client(0).read("/v1/status").get("roster_version").asLong() == roster.version()) {
-      client(0).post("/v1/roster", RosterFile.format(sign(keys.applyTo(roster))));
+    if (client(seat).read("/v1/status").get("roster_version").asLong() == roster.version()) {
+      client(seat).post("/v1/roster", RosterFile.format(sign(keys.applyTo(roster))));
     }
     var change =
         new PolicyChange(

@@ -713,6 +713,49 @@ final class EnforcerTest {
     assertThat(device.held).isEmpty();
   }
 
+  @Test
+  void aDeviceThatCannotBeSweptGetsLiftsButNoBanWhileTheLedgersDiskHangs() throws Exception {
+    device.sweepable = false;
+    leaveEnforced(A);
+    Path pipe = folder.resolve("spare.new");
+    makePipe(pipe);
+    Enforcer enforcer = start();
+    enforcer.changed(B, NONE, BLOCK);
+    enforcer.caughtUp();
+
+    soon(() -> assertThat(enforcer.health().problem()).contains("1 bans wait"));
+    assertThat(device.held).isEmpty();
+
+    Path aside = Files.move(pipe, folder.resolve("aside"));
+    try (var _ = new RandomAccessFile(aside.toFile(), "rw")) {
+      soonHolds(B);
+    }
+    assertThat(folder.resolve("spare")).content().contains("+" + B + ";");
+    soon(() -> assertThat(enforcer.health().problem()).isNull());
+  }
+
+  @Test
+  void whileThePolicyIsUnknownNothingIsAddedOrSweptEvenAfterALease() {
+    device.held.add(C);
+    var plan =
+        new Enforcing.Plan(
+            "test", false, Set.of(BLOCK), Enforcing.NO_CAP, new Enforcing.ToNftables(""));
+    var ledger = new DeviceLedger(folder.resolve("ledger"), folder.resolve("spare"));
+    var enforcer = new Enforcer(plan, device, ledger, 3, new Weigher.Scales(Runnable::run, _ -> 0));
+    started.add(enforcer);
+    enforcer.lacksPolicy(true);
+    List.of(A, B).forEach(prefix -> enforcer.changed(prefix, NONE, BLOCK));
+    enforcer.start();
+    soon(() -> assertThat(enforcer.health().problem()).contains("policy"));
+    enforcer.changed(B, BLOCK, NONE);
+    assertThat(enforcer.pieces().join()).isEmpty();
+    assertThat(enforcer.isPartial()).isTrue();
+    assertThat(device.held).containsOnly(C);
+
+    enforcer.lacksPolicy(false);
+    soonHolds(A);
+  }
+
   /** Whoever opens it to write hangs, until someone opens it to read. */
   private static void makePipe(Path file) throws IOException, InterruptedException {
     assertThat(new ProcessBuilder("mkfifo", file.toString()).start().waitFor()).isZero();

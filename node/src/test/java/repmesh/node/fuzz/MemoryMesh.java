@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.MeshCore;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.certification.ClaimMessage;
+import repmesh.core.decision.Decisions;
 import repmesh.core.decision.state.State;
 import repmesh.core.host.Clock;
 import repmesh.core.host.FormerKey;
@@ -30,7 +31,7 @@ import repmesh.core.status.Condition;
 import repmesh.core.wire.MessageType;
 
 /** The {@link FuzzSeats} as real nodes on one thread. It runs the same way every time. */
-final class MemoryMesh implements Clock, MeshCore.Listener {
+public final class MemoryMesh implements Clock, MeshCore.Listener {
   static final long STEP_MILLIS = Timing.TICK_MILLIS;
 
   /** A frame that the last seat sent. */
@@ -50,6 +51,7 @@ final class MemoryMesh implements Clock, MeshCore.Listener {
 
   private final List<MemoryDisk> disks = new ArrayList<>();
   private final Queue<Runnable> tasks = new ArrayDeque<>();
+  private Decisions.Listener changes = (_, _, _) -> {};
   private long steps;
   private boolean isOverheard = true;
 
@@ -79,6 +81,16 @@ final class MemoryMesh implements Clock, MeshCore.Listener {
         }
       }
     }
+  }
+
+  /** A node that has stopped syncing, and whose time then stands still. */
+  public static MeshCore startedNode(Decisions.Listener changes) {
+    var mesh = new MemoryMesh(true);
+    mesh.changes = changes;
+    while (mesh.nodes.getFirst().condition() == Condition.SYNCING) {
+      mesh.run(1);
+    }
+    return mesh.nodes.getFirst();
   }
 
   /** All that the last seat says in a short, honest life with a few verdicts in it. */
@@ -136,7 +148,9 @@ final class MemoryMesh implements Clock, MeshCore.Listener {
   }
 
   @Override
-  public void changed(Prefix prefix, State from, State to) {}
+  public void changed(Prefix prefix, State from, State to) {
+    changes.changed(prefix, from, to);
+  }
 
   @Override
   public void conditionChanged(Condition condition) {}
