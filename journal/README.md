@@ -92,6 +92,7 @@ The core was written three times, and "the third core" is today's. **Start with 
 - [One thread for the API, and what its clients may cost](api-thread.md)
 - [The package, tokens and TLS](package.md)
 - [Opening the second core's data](opening-old-data.md)
+- [Converting old folders once](converting-once.md)
 - [Versions side by side](later-versions.md)
 - [Rewriting the manual](the-manual.md)
 

@@ -1,5 +1,7 @@
 # Opening the second core's data
 
+The rules that this page puts into the running mesh have since given way to [a conversion](converting-once.md).
+
 ## The problem
 
 The third core refused every older folder, so an upgrade meant a new mesh. Two things do not carry over by decoding alone.

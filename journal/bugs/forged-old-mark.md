@@ -14,4 +14,6 @@
 
 **Second fix.** That left the case in which no honest witness runs. Where a log has over f witnesses, which is up to 80 seats with 16 cells, a first mark now waits until over f have answered. `norIfNoHonestWitnessRuns` shows it. Until then the seats that never held the log neither read it nor mark its new pages: at 55 seats that takes 11 of 16 witnesses, and at 80 all.
 
-**Still open** from 81 seats on, where all witnesses can be liars: `norWhereAllWitnessesCanBeLiars`. The old versions put a page on no other disk, so a mesh in which they lie looks like one in which their log is true. Waiting for every witness there would narrow the case, but not close it, and each dead seat would stop a fifth of the logs at 81 seats. That was not built.
+**That left it open** from 81 seats on, where all witnesses can be liars: `norWhereAllWitnessesCanBeLiars`. The old versions put a page on no other disk, so a mesh in which they lie looks like one in which their log is true. Waiting for every witness there would narrow the case, but not close it, and each dead seat would stop a fifth of the logs at 81 seats. That was not built.
+
+**Third fix.** Those rules are gone. The stopped nodes' heads are [merged offline](../converting-once.md), one honest file stops the merge, and the result is final at every seat. `norWhereAllWitnessesCanBeLiars` passes, and `MigrationTest.oneHonestFileStopsTheMergeOfAnyNumberOfForgedOnes` has the files.

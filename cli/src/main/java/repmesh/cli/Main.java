@@ -26,6 +26,7 @@ import repmesh.cli.operate.ArchiveCommand;
 import repmesh.cli.operate.BlocksCommand;
 import repmesh.cli.operate.ConfirmCommand;
 import repmesh.cli.operate.LogCommand;
+import repmesh.cli.operate.MigrateCommand;
 import repmesh.cli.operate.PolicyCommand;
 import repmesh.cli.operate.RecoverCommand;
 import repmesh.cli.operate.ReportCommand;
@@ -65,6 +66,7 @@ public final class Main {
           RosterCommand.class,
           GuestCommand.class,
           RecoverCommand.class,
+          MigrateCommand.class,
           DemoCommand.class,
           ArchiveCommand.class,
           SimulateCommand.class,

@@ -60,6 +60,11 @@ public final class HeadsMerge {
           chain.isGenuine(seats, verifier),
           "%s has pages of %s that no key of this roster has signed; give the newest roster, or leave the file out"
               .formatted(file, nameOf(chain.log())));
+      Reporter author = seats.find(chain.log());
+      // Version 9 has closed such a log, so only a thief can have added to it.
+      if (author != null && author.retired() && !chain.top().isLegacy()) {
+        continue;
+      }
       Branch branch = branchOf(chain);
       branch.files.add(file);
       for (PageHeader header : chain.headers()) {

@@ -9,6 +9,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.Hash;
 import repmesh.core.log.Head;
 import repmesh.core.log.Page;
 import repmesh.core.log.PageStore;
@@ -98,8 +99,8 @@ final class OldMarks {
         end.isOld()
             && head.number() > row.finalHead.number()
             && (head.number() >= own.number() || pages.get(end.log(), head) != null);
-    var raised =
-        new SavedMark(head, known.stream().skip(1).map(Head::hash).toList(), row.mark.beyond());
+    List<Hash> before = turnsFinal ? List.of() : known.stream().skip(1).map(Head::hash).toList();
+    var raised = new SavedMark(head, before, row.mark.beyond());
     if (isHigher || turnsFinal) {
       rows.put(
           end.log(),

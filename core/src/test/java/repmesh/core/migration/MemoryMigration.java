@@ -5,6 +5,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
+import repmesh.core.host.Disk;
 import repmesh.core.membership.SavedMembership;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Rules;
@@ -13,31 +14,60 @@ import repmesh.core.testing.MemoryFolder;
 import repmesh.core.testing.TestNode;
 
 /** What a real node and its operator do with the folders of a {@link TestNode} that is down. */
-public record MemoryMigration(TestNode node) implements KeyFiles {
-  public void run(@Nullable MergedHeads heads) {
-    new Migration(
-            directory(),
-            node.number(),
-            Rules.DEFAULT,
-            FakeSigner.VERIFIER,
-            node.data(),
-            node.besideKey(),
-            this,
-            disk -> ((MemoryFolder) disk).flush())
-        .run(heads);
+public final class MemoryMigration implements KeyFiles {
+  private static final class CrashException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  private final TestNode node;
+  private final int allowedWrites;
+  private int writes;
+
+  public MemoryMigration(TestNode node) {
+    this(node, Integer.MAX_VALUE);
+  }
+
+  /** It stops before any further write or sync. */
+  public MemoryMigration(TestNode node, int allowedWrites) {
+    this.node = node;
+    this.allowedWrites = allowedWrites;
+  }
+
+  /** Tells how often it has written or synced. */
+  public int run(@Nullable MergedHeads heads) {
+    MemoryFolder data = node.data();
+    MemoryFolder history = node.besideKey();
+    List.of(data, history).forEach(folder -> folder.beforeEachWrite(this::count));
+    try {
+      new Migration(
+              directory(),
+              node.number(),
+              Rules.DEFAULT,
+              FakeSigner.VERIFIER,
+              data,
+              history,
+              this,
+              this::sync)
+          .run(heads);
+    } catch (CrashException _) {
+      // The test decides what that does to the writes that are not synced.
+    } finally {
+      List.of(data, history).forEach(folder -> folder.beforeEachWrite(() -> {}));
+    }
+    return writes;
   }
 
   public static MergedHeads merge(List<TestNode> nodes, Set<Integer> split) {
     var merge = new HeadsMerge(nodes.getFirst().roster().roster(), FakeSigner.VERIFIER);
     for (TestNode node : nodes) {
-      merge.add("file-" + node.number(), new MemoryMigration(node).heads());
+      var files = new MemoryMigration(node);
+      NodeHeads heads =
+          NodeHeads.of(files.directory(), node.number(), Rules.DEFAULT, node.data(), files);
+      merge.add(
+          "file-" + node.number(),
+          ByteReader.decode(ByteWriter.encode(heads::write), NodeHeads::read));
     }
     return ByteReader.decode(ByteWriter.encode(merge.result(split)::write), MergedHeads::read);
-  }
-
-  NodeHeads heads() {
-    NodeHeads heads = NodeHeads.of(directory(), node.number(), Rules.DEFAULT, node.data(), this);
-    return ByteReader.decode(ByteWriter.encode(heads::write), NodeHeads::read);
   }
 
   @Override
@@ -45,11 +75,25 @@ public record MemoryMigration(TestNode node) implements KeyFiles {
     return node.besideKey().load(nameOf(name));
   }
 
+  /** As on a real machine, this syncs nothing else, so what waits in the history may be lost. */
   @Override
   public void replace(Name name, byte @Nullable [] value) {
+    count();
     MemoryFolder.Content files = node.besideKey().backup();
     files.values().compute(nameOf(name), (_, _) -> value);
     node.besideKey().restore(files);
+  }
+
+  private void sync(Disk disk) {
+    count();
+    ((MemoryFolder) disk).flush();
+  }
+
+  private void count() {
+    if (writes == allowedWrites) {
+      throw new CrashException();
+    }
+    writes++;
   }
 
   private Directory directory() {

@@ -63,6 +63,7 @@ public final class MemoryFolder implements Disk, Shelf, SegmentLog {
   private boolean isReplayHung;
   private @Nullable MemorySpool spool;
   private Runnable onReplay = () -> {};
+  private Runnable beforeWrite = () -> {};
 
   public MemoryFolder(Consumer<Runnable> afterSync) {
     this.afterSync = afterSync;
@@ -269,7 +270,12 @@ public final class MemoryFolder implements Disk, Shelf, SegmentLog {
     }
   }
 
+  public void beforeEachWrite(Runnable task) {
+    beforeWrite = task;
+  }
+
   void write(Consumer<Content> change) {
+    beforeWrite.run();
     change.accept(visible);
     unsynced.add(change);
     writes++;
