@@ -26,6 +26,11 @@ public record CarriedFindings(
   /** Those of a prefix's newest quorums, or NEVER. */
   public record Times(Prefix prefix, long attackMillis, long clearMillis) {}
 
+  /** True even if there are none. */
+  static boolean areIn(Disk history) {
+    return history.load(NAME) != null;
+  }
+
   static CarriedFindings in(Disk history) {
     byte[] saved = history.load(NAME);
     return saved == null ? NONE : ByteReader.decode(saved, CarriedFindings::read);

@@ -59,6 +59,7 @@ public final class Certification {
   private final FoundLifts lifts;
   private final InheritedFindings inherited;
   private final long carriedMillis;
+  private final boolean carriesFindings;
   private final OwnFindings findings;
   private final CountedClaims counted;
   private final NamedHistory named;
@@ -101,6 +102,7 @@ public final class Certification {
     evidence.fitIn(machine.heapBytes());
     CarriedFindings carried = CarriedFindings.in(machine.keyFolder().history());
     carriedMillis = carried.countedMillis();
+    carriesFindings = CarriedFindings.areIn(machine.keyFolder().history());
     credibility =
         new Credibility(
             evidence, debts, membership::directory, this::weights, membership::hasForked, salt);
@@ -320,10 +322,10 @@ public final class Certification {
   public void tick() {
     recountIfDue();
     freshness.review(replica.tick(freshness.isFresh(), gossip.isBehind() || !gossip.mayAsk()));
-    // Before the first progress, seats may have findings that no claim names yet.
+    // Until the first progress, the others may carry findings that no claim names yet.
+    boolean areAllNamed = !carriesFindings || certified.progressMillis() != NEVER;
     if (replica.hasForgotten()
-        && (freshness.isFresh()
-            || (freshness.holdsWhatAllName() && certified.progressMillis() != NEVER))) {
+        && (freshness.isFresh() || (areAllNamed && freshness.holdsWhatAllName()))) {
       replica.caughtUp();
     }
     clock.atLeast(history.newestTurnMillis());
