@@ -38,7 +38,7 @@ public final class FolderMigration implements KeyFiles {
   private final Path keyFile;
   private final Key id;
 
-  FolderMigration(Path keyFile, Key id) {
+  public FolderMigration(Path keyFile, Key id) {
     this.keyFile = keyFile;
     this.id = id;
   }

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.regex.Pattern;
@@ -16,14 +17,17 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.jspecify.annotations.Nullable;
 import org.tukaani.xz.XZInputStream;
+import repmesh.core.bytes.ByteWriter;
 import repmesh.core.host.Clock;
 import repmesh.core.host.FormerKey;
 import repmesh.core.host.KeyFolder;
 import repmesh.core.host.Machine;
 import repmesh.core.host.SideRecord;
+import repmesh.core.migration.HeadsMerge;
 import repmesh.core.roster.Key;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.SignedRoster;
+import repmesh.node.FolderMigration;
 import repmesh.node.Node;
 import repmesh.node.StartCheck;
 import repmesh.node.Tap;
@@ -32,7 +36,7 @@ import repmesh.node.config.KeyFile;
 import repmesh.node.config.RosterFile;
 import repmesh.node.config.RosterRules;
 import repmesh.node.config.Settings;
-import repmesh.node.config.ShadowFile;
+import repmesh.node.crypto.Ed25519;
 import repmesh.node.http.RawClient;
 import repmesh.node.store.FileDisk;
 import repmesh.testing.Loopback;
@@ -45,6 +49,9 @@ import tools.jackson.databind.json.JsonMapper;
  */
 final class RecordedMesh implements AutoCloseable, Tap {
   static final int NODES = 8;
+
+  /** The disk version, and the commit where two releases wrote it. */
+  static final List<String> RELEASES = List.of("6", "7", "8", "9-32a8cf83", "9-44783acd");
 
   private static final long DOWN_MILLIS = 300_000;
 
@@ -110,18 +117,29 @@ final class RecordedMesh implements AutoCloseable, Tap {
     Files.move(data(node), data(node).resolveSibling("lost"));
   }
 
-  /** An upgrade is two atomic renames, so a crash leaves either, and perhaps half a new file. */
-  void crashInTheUpgrade(int node, boolean hasStore, boolean hasTail) throws IOException {
-    Path keyFile = configs.get(node).keyFile();
+  /** As an operator does, from those nodes' folders and for all. */
+  void mergeHeads(List<Integer> nodes) throws IOException {
+    var merge =
+        new HeadsMerge(
+            RosterFile.read(configs.getFirst().rosterFile()).roster(), Ed25519.verifier());
+    for (int node : nodes) {
+      merge.add("node " + node, FolderMigration.headsOf(configs.get(node)));
+    }
+    byte[] merged = ByteWriter.encode(merge.result(Set.of())::write);
+    for (Config config : configs) {
+      Path file = FolderMigration.headsFile(config.keyFile());
+      Files.createDirectories(file.getParent());
+      Files.write(file, merged);
+    }
+  }
+
+  /** It may have renamed its store, and left half a new file beside its key. */
+  void crashInTheUpgrade(int node, boolean hasStore) throws IOException {
     if (hasStore) {
       FileDisk.open(data(node), Runnable::run).close();
     }
-    if (hasTail) {
-      ShadowFile.ofTail(keyFile, id(node)).raiseVersion();
-    } else {
-      Path beside = Files.createDirectories(keyFile.resolveSibling("last-seal"));
-      Files.write(beside.resolve(id(node) + ".new"), new byte[100]);
-    }
+    Path beside = Files.createDirectories(configs.get(node).keyFile().resolveSibling("last-seal"));
+    Files.write(beside.resolve(id(node) + ".new"), new byte[100]);
   }
 
   void start(int node) throws IOException {

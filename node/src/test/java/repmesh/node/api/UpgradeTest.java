@@ -14,6 +14,8 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.legacy.LegacyNews;
@@ -32,8 +34,8 @@ import repmesh.node.store.ArchivedLog;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Opens what the commits 237feffb, 651dea09 and 33831a28 wrote, as disk versions 6, 7 and 8. {@code
- * scripts/upgrade} made the folders, and its constants name the prefixes.
+ * Opens what the commits 237feffb, 651dea09, 33831a28, 32a8cf83 and 44783acd wrote, as disk
+ * versions 6 to 9. {@code scripts/upgrade} made the folders, and its constants name the prefixes.
  */
 class UpgradeTest {
   private static final String BLOCKED = "203.0.10.0/24";
@@ -46,15 +48,17 @@ class UpgradeTest {
   @TempDir Path folder;
 
   @ParameterizedTest
-  @ValueSource(ints = {6, 7, 8})
-  void aMeshGoesOnThoughOneNodeIsWipedOneIsGoneAndSomeCrashMeanwhile(int version)
-      throws IOException {
+  @CsvSource({"6, false", "7, true", "8, false", "9-32a8cf83, false", "9-44783acd, true"})
+  void aMeshGoesOnThoughOneNodeIsWipedOneIsGoneAndSomeCrashMeanwhile(
+      String version, boolean mergesHeads) throws IOException {
     JsonNode expected = RecordedMesh.unpack("disk-" + version, folder);
     try (var mesh = new RecordedMesh(folder, expected.get("stopped").asDouble())) {
       mesh.wipe(WIPED);
-      mesh.crashInTheUpgrade(0, true, false);
-      mesh.crashInTheUpgrade(1, false, true);
-      mesh.crashInTheUpgrade(ALLOWING, true, true);
+      if (mergesHeads) {
+        mesh.mergeHeads(List.of(0, 1, 2, 5, 6, 7));
+      }
+      mesh.crashInTheUpgrade(0, true);
+      mesh.crashInTheUpgrade(1, false);
       List<Integer> live =
           IntStream.range(0, RecordedMesh.NODES).filter(it -> it != GONE).boxed().toList();
       for (int node : live) {
@@ -76,8 +80,11 @@ class UpgradeTest {
       }
       for (int author = 0; author < RecordedMesh.NODES; author++) {
 
-        boolean writes = author != GONE && author != expected.get("forker").asInt();
-        if (writes && version == 6) {
+        boolean writes =
+            author != GONE
+                && author
+                    != (expected.get("forker").isNull() ? -1 : expected.get("forker").asInt());
+        if (writes && version.equals("6")) {
           // It had no last seal, so the wiped seat cannot say where a log ends, nor can the absent
           // one.
           mesh.client(author).post("/v1/recovery", "{'disk_is_current':'" + mesh.id(author) + "'}");
@@ -88,13 +95,16 @@ class UpgradeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {6, 7, 8})
-  void proofsVerify(int version) throws IOException {
+  @FieldSource("repmesh.node.api.RecordedMesh#RELEASES")
+  void proofsVerify(String version) throws IOException {
     RecordedMesh.unpack("disk-" + version, folder);
     for (String name : List.of("proof.json", "proof-v6.json")) {
       ProofFile proof = ProofFile.parse(Files.readString(folder.resolve(name)));
       assertThat(new ProofCheck(roster(), Ed25519.verifier(), 60_000).check(proof).quorum())
           .isTrue();
+      if (version.startsWith("9")) {
+        continue;
+      }
       // No verdict of these was held back, so the news tells what the entries do.
       Prefix prefix = Prefix.parse(proof.content().get("prefix").asString());
       assertThat(proof.content().get("verdicts").findValues("page"))
