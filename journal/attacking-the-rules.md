@@ -1,7 +1,7 @@
 # Attacking the rules of the checkpoint on paper
 
 The rules for acknowledging, for the ceiling and for a change of roster were written as one page. A model that had not written them attacked that page twice: as a draft, and after its correction, then with the Java in view.
-**All traces here are reasoning, and none was run.** The overlaps are counted by `model/overlaps.py`, from 3 to 3,000 seats. The mends are the reader's proposals: the protocol says what was built.
+**All traces here but B31 are reasoning, and were not run.** The overlaps are counted by `model/overlaps.py`, from 3 to 3,000 seats. The mends are the reader's proposals: the protocol says what was built.
 
 N, f and W are as in the protocol. A is over N / 2 + f, and D is N − W + f + 1. At 16 seats f is 3, W and D are 10, and A is 12.
 
@@ -58,7 +58,7 @@ T0, T1 and T2 are successive terms.
 | B7 | Sealed seats tell a straggler that a log ends, while the next term writes on | They do not answer |
 | B8 | A seat signs the closing, loses the seal, and gives receipts again | It asks D other seats first |
 | B9 | A certificate forms from votes in flight after all have signed, and is then dropped | Wait for them |
-| B10 | 11 seats add 5 that never start. Two liars make W ready, and fall silent after the seal. No later roster can pass that term | One more ready seat for each absent new one, up to f |
+| B10 | 11 seats add 5 that never start. Two liars make W ready, and fall silent after the seal. No later roster can pass that term | One more ready seat for each absent new one, up to f. **Tried and dropped:** it refused growths that the manual allows |
 | B11 | Liars show their ready words to four seats only. Neither the sealed nor the unsealed are W | A seal carries its words |
 | B12 | Each liar spoils one closing by a new fork: 20 minutes at 3,000 seats | Count the signers of each row |
 | B13 | A machine runs one key, so most keys can never be both ready as new and signing as old | The old key speaks for its seat |
@@ -74,6 +74,9 @@ The second reading found these:
 | B28 | A seat signs only a closing with exactly its own claims. Liars complete one old certificate after another at a few seats | Compare with what it held a second after the seal |
 | B29 | The operator puts off the date of seats that the mesh has sealed for. That term sorts below the seal, and never begins | Refuse that roster |
 | B30 | Limits: a large rotation stops writes until the new keys run. A split log stays disputed if its honest markers are retired out of reach | State them |
+
+The scenario `thief-in-a-change` then found one more, B31, on the first build of the handover, which still acknowledged on W marks. In 2 of 48 seeds the acknowledged page stayed disputed once the retired seats were off, though all its honest markers had been in reach at the seal.
+The likely cause, not traced: W − 1 marks and the author's signature prove a page, but a row of a closing takes W signers.
 
 ## Attacks that failed
 
