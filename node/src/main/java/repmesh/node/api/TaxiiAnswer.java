@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -17,7 +18,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 import repmesh.core.roster.Roster;
 import repmesh.node.feed.Indicator;
 import repmesh.node.feed.IndicatorTable;
@@ -76,17 +77,13 @@ record TaxiiAnswer(Request request, Roster roster, Finder finder) {
     }
     String id = path.group("id");
     Instant addedAfter = Objects.requireNonNullElse(request.time("added_after"), Instant.EPOCH);
-    long afterMicros =
-        Math.max(
-            TimeUnit.MICROSECONDS.convert(Duration.between(Instant.EPOCH, addedAfter)),
-            request.positiveNumber("next", 0));
+    long afterMicros = Math.max(micros(addedAfter), request.positiveNumber("next", 0));
     int limit = (int) Math.min(MAX_LIMIT, request.positiveNumber("limit", MAX_LIMIT));
     Predicate<Indicator> wanted =
         match("id", Stix::idOf)
             .and(match("type", _ -> "indicator"))
             .and(match("spec_version", _ -> "2.1"))
-            // Only the newest version is kept, which is thus also the first.
-            .and(match("version", Indicator::added, "first", "last", "all"))
+            .and(matchVersion())
             .and(it -> id == null || id.equals(Stix.idOf(it)));
     return finder
         .find(all -> all.after(afterMicros).stream().filter(wanted).limit(limit + 1L).toList())
@@ -98,13 +95,32 @@ record TaxiiAnswer(Request request, Roster roster, Finder finder) {
         });
   }
 
-  private Predicate<Indicator> match(
-      String field, Function<Indicator, String> value, String... any) {
+  private Predicate<Indicator> match(String field, Function<Indicator, String> value) {
+    Set<String> words = asked(field);
+    return it -> words.isEmpty() || words.contains(value.apply(it));
+  }
+
+  /** A version is a time, which clients write with more or fewer zeros. */
+  private Predicate<Indicator> matchVersion() {
+    Set<String> words = asked("version");
+    // Only the newest version is kept, which is thus also the first.
+    if (words.isEmpty() || !Collections.disjoint(words, List.of("first", "last", "all"))) {
+      return _ -> true;
+    }
+    Set<Long> times =
+        words.stream()
+            .map(word -> micros(Request.parseTime("match[version]", word)))
+            .collect(Collectors.toCollection(TreeSet::new));
+    return it -> times.contains(it.addedMicros());
+  }
+
+  private Set<String> asked(String field) {
     String list = request.parameter("match[" + field + "]");
-    Set<String> words = list == null ? Set.of() : new TreeSet<>(List.of(list.split(",", -1)));
-    return list == null || Stream.of(any).anyMatch(words::contains)
-        ? _ -> true
-        : it -> words.contains(value.apply(it));
+    return list == null ? Set.of() : new TreeSet<>(List.of(list.split(",", -1)));
+  }
+
+  private static long micros(Instant time) {
+    return TimeUnit.MICROSECONDS.convert(Duration.between(Instant.EPOCH, time));
   }
 
   private static Answer page(Matcher path, List<Indicator> some, boolean hasMore) {

@@ -50,9 +50,11 @@ public record Request(
   /** A time as in RFC 3339. A plus sign that was not escaped arrives as a space. */
   public @Nullable Instant time(String name) {
     String text = parameter(name);
-    if (text == null) {
-      return null;
-    }
+    return text == null ? null : parseTime(name, text);
+  }
+
+  /** For one of several times in the parameter of that name. */
+  public static Instant parseTime(String name, String text) {
     try {
       OffsetDateTime time = OffsetDateTime.parse(text.replace(' ', '+'));
       if (time.getYear() >= 0 && time.getYear() <= 9_999) {

@@ -20,6 +20,9 @@ public final class Router {
   private static final String SCHEME = "Bearer ";
   private static final String BASIC = "Basic ";
 
+  /** The scheme in which OASIS's TAXII client sends a token. */
+  private static final String TOKEN = "Token ";
+
   private final Tokens tokens;
   private final List<Route> routes;
 
@@ -37,6 +40,8 @@ public final class Router {
     boolean takesPassword = head.uri().startsWith("/taxii2/");
     if (takesPassword && given.regionMatches(true, 0, BASIC, 0, BASIC.length())) {
       given = SCHEME + password(given.substring(BASIC.length()).strip());
+    } else if (takesPassword && given.regionMatches(true, 0, TOKEN, 0, TOKEN.length())) {
+      given = SCHEME + given.substring(TOKEN.length());
     }
     if (!given.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
       throw unauthorized(

@@ -66,6 +66,18 @@ final class FeedRoutesTest {
       assertThat(client.read(event).findValuesAsString("to_ids")).containsExactly("true", "false");
       assertThat(reason(client)).startsWith("A quorum cleared it");
 
+      String version = client.read(news).at("/objects/0/modified").asString();
+      for (String zone : List.of("Z", "0Z", "%2B00:00")) {
+        assertThat(
+                client.read(news + "&match[version]=" + version.replace("Z", zone)).path("objects"))
+            .hasSize(1);
+      }
+      assertThat(client.read(news + "&match[version]=2020-01-01T00:00:00Z").has("objects"))
+          .isFalse();
+
+      assertThat(
+              client.send(RawClient.head("GET", "/taxii2/").replace("Bearer ", "Token ")).status())
+          .isEqualTo(200);
       assertThat(withPassword(client, "/taxii2/", "read-token").status()).isEqualTo(200);
       assertThat(withPassword(client, "/taxii2/", "wrong").status()).isEqualTo(401);
       assertThat(withPassword(client, "/v1/status", "read-token").status()).isEqualTo(401);
