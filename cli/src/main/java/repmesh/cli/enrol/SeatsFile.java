@@ -8,18 +8,25 @@ import java.util.Locale;
 import java.util.stream.Stream;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.MalformedException;
-import repmesh.core.roster.Key;
+import repmesh.core.roster.RefusedException;
+import repmesh.core.roster.Roster;
 import repmesh.core.roster.Roster.Applicant;
 import repmesh.node.config.Address;
 import repmesh.node.config.ConfigException;
 import repmesh.node.config.TextFile;
+import repmesh.sensor.read.Csv;
 import tools.jackson.core.JacksonException;
 import tools.jackson.dataformat.csv.CsvMapper;
 import tools.jackson.dataformat.csv.CsvReadFeature;
+import tools.jackson.dataformat.csv.CsvSchema;
 
 /** The founding seats of a mesh, as CSV. */
 final class SeatsFile {
   static final String HEADER = "name,site,address,key";
+
+  private static final List<String> COLUMNS = List.of(HEADER.split(","));
+  private static final String NO_HEADER =
+      "the header must name each of these columns once: " + HEADER;
 
   private SeatsFile() {}
 
@@ -28,44 +35,59 @@ final class SeatsFile {
   }
 
   private static List<Applicant> parse(String csv) {
-    List<String[]> rows =
-        rows(csv).stream().filter(row -> !String.join("", row).isBlank()).toList();
-    List<String> header =
-        rows.stream()
-            .limit(1)
-            .flatMap(Stream::of)
-            .map(name -> name.toLowerCase(Locale.ROOT))
-            .toList();
-    ByteReader.require(
-        Stream.of(HEADER.split(",")).allMatch(name -> Collections.frequency(header, name) == 1),
-        "the first line must name each of these columns once, with commas between: " + HEADER);
+    List<String> header = null;
     var seats = new ArrayList<Applicant>();
-    for (String[] row : rows.subList(1, rows.size())) {
-      String name = row[row.length == header.size() ? header.indexOf("name") : 0];
-      try {
+    int number = 0;
+    for (String[] row : rows(csv)) {
+      number++;
+      if (header == null) {
+        List<String> names = Stream.of(row).map(name -> name.toLowerCase(Locale.ROOT)).toList();
+        // A title may come first.
+        header =
+            COLUMNS.stream().allMatch(name -> Collections.frequency(names, name) == 1)
+                ? names
+                : null;
         ByteReader.require(
-            row.length == header.size(), "a row has as many columns as the first line");
-        String address = row[header.indexOf("address")];
-        Address.parse(address);
-        Key key = KeyConverter.parse(row[header.indexOf("key")]);
-        seats.add(new Applicant(key, name, row[header.indexOf("site")], address));
-      } catch (MalformedException e) {
-        throw new ConfigException(
-            "seat %d (%s): %s".formatted(seats.size() + 1, name, e.getMessage()));
+            header != null || Stream.of(row).filter(cell -> !cell.isBlank()).count() <= 1,
+            NO_HEADER);
+      } else if (!String.join("", row).isBlank()) {
+        seats.add(seat(header, row, number));
       }
     }
+    ByteReader.require(header != null, NO_HEADER);
     return seats;
   }
 
-  private static List<String[]> rows(String csv) {
+  private static Applicant seat(List<String> header, String[] row, int number) {
+    String name = row[row.length == header.size() ? header.indexOf("name") : 0];
     try {
-      return List.of(
-          CsvMapper.builder()
-              .enable(CsvReadFeature.WRAP_AS_ARRAY)
-              .enable(CsvReadFeature.SKIP_EMPTY_LINES)
-              .enable(CsvReadFeature.TRIM_SPACES)
-              .build()
-              .readValue(csv, String[][].class));
+      ByteReader.require(row.length == header.size(), "a row has as many columns as the header");
+      String site = row[header.indexOf("site")];
+      String address = row[header.indexOf("address")];
+      Roster.checkText("a name", name);
+      Roster.checkText("a site", site);
+      Address.parse(address);
+      Roster.checkText("an address", address);
+      return new Applicant(KeyConverter.parse(row[header.indexOf("key")]), name, site, address);
+    } catch (MalformedException | RefusedException e) {
+      throw new ConfigException("row %d (%s): %s".formatted(number, name, e.getMessage()));
+    }
+  }
+
+  /** Empty ones too, so that they have the numbers that a spreadsheet shows. */
+  private static String[][] rows(String csv) {
+    String header =
+        csv.lines()
+            .filter(line -> COLUMNS.stream().allMatch(line.toLowerCase(Locale.ROOT)::contains))
+            .findFirst()
+            .orElse("");
+    try {
+      return CsvMapper.shared()
+          .readerFor(String[][].class)
+          .with(CsvSchema.emptySchema().withColumnSeparator(Csv.like(header).separator()))
+          .with(CsvReadFeature.WRAP_AS_ARRAY)
+          .with(CsvReadFeature.TRIM_SPACES)
+          .readValue(csv);
     } catch (JacksonException e) {
       throw new ConfigException("bad CSV: " + e.getOriginalMessage());
     }

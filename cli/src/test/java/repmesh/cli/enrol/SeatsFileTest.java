@@ -25,7 +25,10 @@ class SeatsFileTest {
         "Name,Site,Address,Key\na,oslo,h:1,KEY\n",
         "site,key,name,address\noslo,KEY,a,h:1\n",
         "rack,name,site,address,key,\n7,a,oslo,h:1,KEY,\n",
-        "name,site,address,key\n,,,\na,oslo,h:1,KEY\n,,,\n"
+        "name,site,address,key\n,,,\na,oslo,h:1,KEY\n,,,\n",
+        "name;site;address;key\na;oslo;h:1;KEY\n",
+        "name\tsite\taddress\tkey\r\n\r\na\toslo\th:1\tKEY\r\n",
+        "sep=;\nOur seats;;;\n\nname;site;address;key;note\na;oslo;h:1;KEY;\"a, b;\nc\"\n"
       })
   void aSpreadsheetsExportIsReadByItsColumnsNames(String csv) throws IOException {
     assertThat(read(csv))
@@ -33,16 +36,22 @@ class SeatsFileTest {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {"", "name,site,key", "name,site,address,key,Site", "name;site;address;key"})
+  @ValueSource(strings = {"", "name,site,key", "name,site,address,key,Site", "name;site;key"})
   void aHeaderThatLacksOrRepeatsAColumnIsRefused(String csv) {
-    assertThatThrownBy(() -> read(csv)).hasMessageContaining("once, with commas between");
+    assertThatThrownBy(() -> read(csv)).hasMessageContaining("each of these columns once");
   }
 
   @Test
   void anUnquotedCommaIsRefusedWithItsSeat() {
     assertThatThrownBy(() -> read("name,address,key,site\na,h:1,KEY,Portland, Maine\n"))
-        .hasMessageContaining("seat 1 (a): a row has as many columns");
+        .hasMessageContaining("row 2 (a): a row has as many columns");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"tromsø-1,oslo", "b,tromsø", ",oslo"})
+  void aBadNameOrSiteIsRefusedWithTheRowThatASpreadsheetShows(String cells) {
+    assertThatThrownBy(() -> read("name,site,address,key\na,oslo,h:1,KEY\n\n" + cells + ",h:2,KEY"))
+        .hasMessageContainingAll("row 4 (", "printable ASCII");
   }
 
   private List<Applicant> read(String csv) throws IOException {

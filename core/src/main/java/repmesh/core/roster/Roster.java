@@ -305,7 +305,7 @@ public final class Roster {
     out.list(rows, Reporter::write);
   }
 
-  static void checkText(String what, String text) {
+  public static void checkText(String what, String text) {
     if (!text.matches("[!-~][ -~]{0,254}")) {
       throw new RefusedException(what + " must be 1 to 255 printable ASCII characters");
     }

@@ -13,7 +13,7 @@ import tools.jackson.dataformat.csv.CsvReadFeature;
 import tools.jackson.dataformat.csv.CsvSchema;
 
 /** Splits records of CSV into cells. */
-final class Csv {
+public final class Csv {
   static final Csv COMMAS = new Csv(',');
   private static final Csv SEMICOLONS = new Csv(';');
   private static final Csv TABS = new Csv('\t');
@@ -31,7 +31,7 @@ final class Csv {
   }
 
   /** With the separator that a header has most of. */
-  static Csv like(String header) {
+  public static Csv like(String header) {
     return Stream.of(COMMAS, SEMICOLONS, TABS, BARS)
         .max(
             Comparator.comparingLong(csv -> header.chars().filter(c -> c == csv.separator).count()))
@@ -42,6 +42,10 @@ final class Csv {
   static boolean isFiller(String line) {
     return (line.isEmpty() || !Character.isDigit(line.charAt(0)))
         && (line.startsWith("sep=") || line.chars().allMatch(c -> ",;|\" \t\r".indexOf(c) >= 0));
+  }
+
+  public char separator() {
+    return separator;
   }
 
   List<String> cells(String record) {
