@@ -44,6 +44,9 @@ final class FileTail implements LineSource {
 
   private boolean isDamaged;
 
+  /** Whether what came before the bookmark was not found, so that no detector has seen it. */
+  private boolean lacksReplay;
+
   private long searchedNanos = System.nanoTime() - SEARCH.toNanos();
   private long caughtUpNanos = searchedNanos;
 
@@ -75,6 +78,7 @@ final class FileTail implements LineSource {
       } else if (!log.resume(from, true)) {
         resumeInCopy(from, true);
       }
+      lacksReplay = spentAt != null;
     }
   }
 
@@ -108,8 +112,11 @@ final class FileTail implements LineSource {
           return lines;
         }
       } else if (successor != null) {
-        successor.carry(lineToCarry());
-        previous.add(spentAt == null ? log.mark() : spentAt);
+        // One that goes on from the middle is the same log, with its start cut off.
+        if (successor.mark().offsetBytes() == 0) {
+          successor.carry(lineToCarry());
+          previous.add(spentAt == null ? log.mark() : spentAt);
+        }
         switchTo(successor);
       } else if (needsBookmark && isLive()) {
         return withEarlierFiles(new Lines(List.of(), 1, false, log.mark(), null));
@@ -244,6 +251,9 @@ final class FileTail implements LineSource {
     }
     searchedNanos = System.nanoTime();
     Bookmark end = spentAt == null ? log.mark() : spentAt;
+    if (live != null && live.resumeTrimmed(end, lacksReplay)) {
+      return live;
+    }
     var isPlaced = new boolean[1];
     var unplaced = new TreeSet<Path>();
     OpenLog between =
@@ -296,6 +306,7 @@ final class FileTail implements LineSource {
     log.close();
     log = next;
     isDamaged = false;
+    lacksReplay = false;
     spentAt = null;
   }
 }

@@ -103,6 +103,36 @@ final class OpenLog implements Closeable {
     return fits;
   }
 
+  /**
+   * Goes on after the bytes that were read last of another file, if this one has them nearer to its
+   * start, and says whether it does. It is then that log with its first lines cut off.
+   */
+  boolean resumeTrimmed(Bookmark end, boolean withReplay) throws IOException {
+    var bytes = ByteBuffer.allocate(CHECKED_BYTES + Splitter.PIECE_BYTES);
+    var sum = new CRC32();
+    long lines = 0;
+    for (long from = 0; from + CHECKED_BYTES < end.offsetBytes(); from += Splitter.PIECE_BYTES) {
+      read(bytes.clear(), from);
+      long limit = Math.min(bytes.position(), end.offsetBytes() - 1 - from);
+      for (int after = from == 0 ? 1 : CHECKED_BYTES + 1; after <= limit; after++) {
+        if (bytes.get(after - 1) != '\n') {
+          continue;
+        }
+        lines++;
+        sum.reset();
+        sum.update(
+            bytes.array(), Math.max(0, after - CHECKED_BYTES), Math.min(after, CHECKED_BYTES));
+        if (after >= CHECKED_BYTES && sum.getValue() == end.checksum()) {
+          return resume(new Bookmark(key(), from + after, lines, end.checksum()), withReplay);
+        }
+      }
+      if (bytes.hasRemaining()) {
+        break;
+      }
+    }
+    return false;
+  }
+
   /** The last bytes that were read of an unfinished line, and where they end. */
   record LooseEnd(String text, long endBytes) {}
 
