@@ -67,6 +67,7 @@ The core was written three times, and "the third core" is today's. **Start with 
 - [Flows that are sampled, have no flags, or show one direction](sensor-sampled-flows.md)
 - [Taking flows straight from routers](sensor-listen.md)
 - [Judging flows by what holds under every reading](sensor-lower-bounds.md)
+- [Real tools' records: versions, counts, relays and tunnels](sensor-real-records.md)
 - [The two ends, tried again](ends-tried-again.md)
 
 ### Enforcers

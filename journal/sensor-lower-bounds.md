@@ -14,7 +14,7 @@ Now each kind has one rule: count only what is true however the records are read
 
 - **Trust the element's number** to tell totals from deltas. nfdump and NetFlow v5 do not carry it. A record's mean rate is a lower bound either way.
 - **Look up the opposite flow** to tell a UDP answer. That fails if the answer is exported first, or only one direction is.
-- **One place for each pair of hosts**, not each connection, would also stop two sampling routers from doubling many short flows. But a flood over four links would then need four times the rate. Not built, so that doubling remains.
+- **One place for each pair of hosts**, not each connection, would also stop two sampling routers from doubling many short flows. But a flood over four links would then need four times the rate. [A form of it](sensor-real-records.md#two-sampling-routers) was built later.
 
 ## What it costs
 

@@ -8,6 +8,6 @@
 
 **Fix.** In part. A rule of a scan or of no known kind that names a user agent gives 0.15, unless it names an attack tool too. A rule whose name hides how broad it is stays open. [The records are the same](../sensor-lower-bounds.md#where-the-records-are-the-same).
 
-**Test.** `IdsQuirksTest.aRuleThatMatchesALibrarysUserAgentCannotBlockItsUser`, `IdsQuirksTest.norCanOneWhoseNameHidesHowBroadItIs`
+**Test.** `IdsQuirksTest.aRuleThatMatchesALibrarysUserAgentCannotBlockItsUser`, `IdsQuirksTest.aRuleWhoseNameHidesHowBroadItIsAccusesItsUsers`
 
 **Cost.** A scanner that is known only by an unlisted user agent is not blocked.

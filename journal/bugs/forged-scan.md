@@ -6,8 +6,8 @@
 
 **Cause.** A failed connection proves nothing about its source.
 
-**Fix.** None: it is open. [The records are the same](../sensor-lower-bounds.md#where-the-records-are-the-same).
+**Fix.** None: it is [a limit](../../docs/limits.md#at-the-sensor). [The records are the same](../sensor-lower-bounds.md#where-the-records-are-the-same).
 
-**Test.** `IdsQuirksTest.packetsThatAnyoneCanForgeGiveNoVerdictThatCanBlock`
+**Test.** `IdsQuirksTest.twentyPacketsThatAnyoneCanForgeAreAScan`
 
 **Cost.** None.

@@ -10,4 +10,4 @@
 
 **Test.** `SensorPipelineTest.aLogThatAPowerCutLeftShorterPostsNothingTwiceAndAllThatIsNew`
 
-**Cost.** If the clock also goes back, as many new lines as the cut lost can pass for old. A log that loses its start is still read as new.
+**Cost.** If the clock also goes back, as many new lines as the cut lost can pass for old. A log that loses its start is [found by its last lines](../sensor-real-records.md#a-log-that-loses-its-start).

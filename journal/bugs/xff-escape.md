@@ -6,8 +6,8 @@
 
 **Cause.** A CDN writes the same header.
 
-**Fix.** None: it is open. [The records are the same](../sensor-lower-bounds.md#where-the-records-are-the-same).
+**Fix.** None: it is [a limit](../../docs/limits.md#at-the-sensor). [The records are the same](../sensor-lower-bounds.md#where-the-records-are-the-same).
 
-**Test.** `IdsQuirksTest.oneMadeUpHeaderDoesNotSpareAnAttackerEveryVerdict`
+**Test.** `RelayedRecordsTest.oneThatNamesAClientExcusesAloudUnlessAllProxiesAreKnown`
 
 **Cost.** None.

@@ -15,6 +15,7 @@ final class DatagramFloods {
   private static final int LEAST_STREAM_PACKET_BYTES = 1_000;
   private static final int LEAST_STREAM_PACKETS_PER_SECOND = 10;
   private static final int QUIC = 443;
+  private static final int NO_COUNT = 0;
 
   /** Some logs give durations in whole seconds, which would make a shorter burst look faster. */
   private static final long LEAST_TIMED_MILLIS = 3_000;
@@ -88,10 +89,11 @@ final class DatagramFloods {
             || flow.isSampled()
             || flow.packets()
                 >= LEAST_STREAM_PACKETS_PER_SECOND * Math.max(1, flow.durationMillis() / 1000);
+    long packetBytes = flow.bytes() / Math.max(1, flow.packets());
     return flow.port() == QUIC
         || (keepsToItsPort
             && !Ports.isPrivileged(flow.port())
-            && flow.bytes() / Math.max(1, flow.packets()) >= LEAST_STREAM_PACKET_BYTES);
+            && (packetBytes >= LEAST_STREAM_PACKET_BYTES || flow.bytes() == NO_COUNT));
   }
 
   private static boolean isFlood(long samples, long packets, long millis) {

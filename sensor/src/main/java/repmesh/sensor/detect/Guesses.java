@@ -55,6 +55,7 @@ final class Guesses {
 
   static boolean looksLikeOne(Flow flow) {
     return !flow.isSampled()
+        && !flow.isEmpty()
         && flow.bytes() <= MOST_BYTES
         && flow.packets() <= MOST_PACKETS
         && flow.durationMillis() <= LONGEST_MILLIS

@@ -41,15 +41,15 @@ final class HoneypotSessions {
     this.honeypots = honeypots;
   }
 
-  /**
-   * The whole connection, if this half completes one. The server is the side with the lower port.
-   */
+  /** The whole connection, if this half completes one. */
   @Nullable Flow join(HalfSession half) {
-    if (half.sourcePort() > half.port() && honeypots.covers(half.destination())) {
+    if (Ports.isClient(half.sourcePort(), half.port()) && honeypots.covers(half.destination())) {
       var ends = new Ends(half.source(), half.sourcePort(), half.destination(), half.port());
       return join(ends, half, visits, answers);
     }
-    if (half.sourcePort() < half.port() && half.wentOn() && honeypots.covers(half.source())) {
+    if (Ports.isClient(half.port(), half.sourcePort())
+        && half.wentOn()
+        && honeypots.covers(half.source())) {
       var ends = new Ends(half.destination(), half.port(), half.source(), half.sourcePort());
       return join(ends, half, answers, visits);
     }

@@ -17,6 +17,8 @@ final class DataRecord {
   /** No count or time is larger, and no sum or product of two here overflows. */
   private static final long MAX_VALUE = 1L << 48;
 
+  private static final int V4_BYTES = 20;
+  private static final int V6_BYTES = 40;
   private static final int HEADER_BYTES = 52;
   private static final int FULL_PACKET_BYTES = 1_500;
   private static final int MOST_PROBES = 2;
@@ -27,20 +29,29 @@ final class DataRecord {
   private @Nullable Prefix source;
   private @Nullable Prefix destination;
   private @Nullable PacketHeader packet;
+  private boolean mayWrap;
+
+  /** The size of a tunnel's IP header, if the record has the inner one's fields after its own. */
+  private int outerBytes;
 
   void clear() {
     present.clear();
     source = null;
     destination = null;
     packet = null;
+    mayWrap = false;
+    outerBytes = 0;
   }
 
-  /** A template can have fields for both families, or both protocols, with zero in those unused. */
+  /**
+   * A template can have fields for both families, or both protocols, with zero in those unused. It
+   * can also have a tunnel's header and then the inner one, which is the flow's.
+   */
   void read(Element element, ByteBuffer in, int length) {
     switch (element) {
       case IGNORED -> Octets.skip(in, length);
-      case SOURCE_V4 -> source = unlessZero(Octets.v4(in), source);
-      case SOURCE_V6 -> source = unlessZero(Octets.v6(in), source);
+      case SOURCE_V4 -> readSource(Octets.v4(in));
+      case SOURCE_V6 -> readSource(Octets.v6(in));
       case DESTINATION_V4 -> destination = unlessZero(Octets.v4(in), destination);
       case DESTINATION_V6 -> destination = unlessZero(Octets.v6(in), destination);
       case FRAME, IP_PACKET -> {
@@ -48,13 +59,33 @@ final class DataRecord {
         PacketHeader header = PacketHeader.parse(Octets.take(in, length), element == Element.FRAME);
         packet = header == null ? packet : header;
       }
+      case PROBABILITY -> {
+        double share = length == Float.BYTES ? in.getFloat() : in.getDouble();
+        put(element, share > 0 ? Math.round(1 / share) : 0, false);
+      }
+      case PROTOCOL, SOURCE_PORT, PORT, FLAGS -> put(element, Octets.unsigned(in, length), true);
       default -> {
-        long value = Octets.unsigned(in, length);
-        if (present.add(element) || values[element.ordinal()] == 0) {
-          values[element.ordinal()] = value;
-        }
+        mayWrap |=
+            length <= Integer.BYTES
+                && (element == Element.BYTES
+                    || element == Element.OTHER_BYTES
+                    || element == Element.PAYLOAD_BYTES);
+        put(element, Octets.unsigned(in, length), false);
       }
     }
+  }
+
+  private void put(Element element, long value, boolean replaces) {
+    if (present.add(element) || (replaces ? value != 0 : values[element.ordinal()] == 0)) {
+      values[element.ordinal()] = value;
+    }
+  }
+
+  private void readSource(Prefix address) {
+    if (source != null && !isZero(source) && !isZero(address) && !address.equals(source)) {
+      outerBytes = source.v6() ? V6_BYTES : V4_BYTES;
+    }
+    source = unlessZero(address, source);
   }
 
   boolean has(Element element) {
@@ -66,15 +97,31 @@ final class DataRecord {
     return has(element) ? Math.clamp(values[element.ordinal()], 0, MAX_VALUE) : 0;
   }
 
-  /** The rate of sampling that the record itself states. */
+  /** The rate of sampling that the record itself states, in any of the forms of RFC 5477. */
   int rate() {
     long taken = get(Element.PACKETS_TAKEN);
-    long among =
-        has(Element.POPULATION) ? get(Element.POPULATION) : taken + get(Element.PACKETS_SKIPPED);
-    // Some routers give the rate as the interval, with nothing to compare it to.
-    boolean isRatio = has(Element.POPULATION) || has(Element.PACKETS_SKIPPED);
-    long rate = Math.max(plainRate(), isRatio && taken > 0 ? among / taken : taken);
-    return (int) Math.min(rate, Sampling.MAX_RATE);
+    long micros = get(Element.MICROS_TAKEN);
+    long rate;
+    if (get(Element.POPULATION) > 0) {
+      // IOS XR may repeat the population as the interval.
+      rate = get(Element.POPULATION) / Math.max(1, get(Element.SAMPLE_SIZE));
+    } else if (taken > 0) {
+      // Some routers give the rate as the interval, with nothing to compare it to.
+      rate = has(Element.PACKETS_SKIPPED) ? (taken + get(Element.PACKETS_SKIPPED)) / taken : taken;
+    } else if (micros > 0) {
+      rate = (micros + get(Element.MICROS_SKIPPED)) / micros;
+    } else {
+      rate = get(Element.PROBABILITY);
+    }
+    return (int) Math.min(Math.max(plainRate(), rate), Sampling.MAX_RATE);
+  }
+
+  /** Whether it speaks of a rate, if only to end one. */
+  boolean hasRate() {
+    return rate() != Sampling.UNSTATED
+        || has(Element.RATE)
+        || has(Element.PACKETS_TAKEN)
+        || has(Element.SAMPLE_SIZE);
   }
 
   /** RouterOS 6 puts the rate in each flow, with its bytes reversed. */
@@ -92,8 +139,13 @@ final class DataRecord {
     return packet;
   }
 
+  boolean isEgress() {
+    return get(Element.DIRECTION) == 1;
+  }
+
+  /** A router that meters both ways sees a packet twice, with the same interfaces. */
   int point() {
-    return (int) get(Element.INTERFACE);
+    return (int) (isEgress() ? ~get(Element.INTERFACE) : get(Element.INTERFACE));
   }
 
   boolean hasAddresses() {
@@ -124,24 +176,30 @@ final class DataRecord {
     int protocol = (int) get(Element.PROTOCOL);
     long packets = firstOf(Element.PACKETS, Element.OTHER_PACKETS);
     long bytes = firstOf(Element.BYTES, Element.OTHER_BYTES);
-    long port = get(Element.PORT);
-    if (protocol == RouterRecord.ICMP || protocol == RouterRecord.ICMP6) {
-      port |= get(Element.ICMP_TYPE_AND_CODE) | get(Element.ICMP_TYPE) << 8;
-    }
+    // Exporters differ in whether they count the outer header.
+    bytes -= bytes >= packets * (outerBytes + V4_BYTES + V4_BYTES) ? packets * outerBytes : 0;
+    long type = get(Element.ICMP_TYPE_AND_CODE) | get(Element.ICMP_TYPE) << 8;
+    // Beside a type, the ports hold a ping's number, if anything.
+    boolean hasType =
+        (protocol == RouterRecord.ICMP || protocol == RouterRecord.ICMP6)
+            && (type != 0 || has(Element.ICMP_TYPE));
+    long port = hasType ? type : get(Element.PORT);
     return new RouterRecord(
         endMillis,
         (int) (endMillis() > 0 ? endMillis() : get(Element.END_UPTIME)),
         durationMillis(),
         protocol,
         requireNonNull(source),
-        (char) get(Element.SOURCE_PORT),
+        hasType ? 0 : (char) get(Element.SOURCE_PORT),
         requireNonNull(destination),
         (char) port,
         (int) get(Element.FLAGS) & 0xff,
         packets,
         bytes > 0 ? bytes : get(Element.PAYLOAD_BYTES) + packets * unstatedBytes(protocol),
         rate,
-        point());
+        point(),
+        mayWrap,
+        outerBytes > 0);
   }
 
   /** The other direction of a biflow. */
@@ -159,7 +217,9 @@ final class DataRecord {
         get(Element.REVERSE_PACKETS),
         get(Element.REVERSE_BYTES),
         flow.sampling(),
-        flow.point());
+        flow.point(),
+        flow.mayWrap(),
+        flow.isTunnelled());
   }
 
   /** For each packet. Datagrams of unknown size may be a stream's or a reflector's. */
@@ -207,6 +267,10 @@ final class DataRecord {
   }
 
   private static Prefix unlessZero(Prefix address, @Nullable Prefix other) {
-    return other != null && address.high() == 0 && address.low() == 0 ? other : address;
+    return other != null && isZero(address) ? other : address;
+  }
+
+  private static boolean isZero(Prefix address) {
+    return address.high() == 0 && address.low() == 0;
   }
 }

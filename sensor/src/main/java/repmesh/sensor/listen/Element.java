@@ -38,6 +38,7 @@ enum Element {
   FRAME,
   IP_PACKET,
   FIREWALL_EVENT,
+  FIREWALL_REASON,
   INTERFACE,
   OUT_INTERFACE,
   DIRECTION,
@@ -50,7 +51,11 @@ enum Element {
   RATE,
   PACKETS_TAKEN,
   PACKETS_SKIPPED,
-  POPULATION;
+  MICROS_TAKEN,
+  MICROS_SKIPPED,
+  SAMPLE_SIZE,
+  POPULATION,
+  PROBABILITY;
 
   private static final int V6_BYTES = 16;
 
@@ -62,6 +67,7 @@ enum Element {
           case SOURCE_V6, DESTINATION_V6 -> length == V6_BYTES;
           case SOURCE_V4, DESTINATION_V4 -> length == Integer.BYTES;
           case FRAME, IP_PACKET -> true;
+          case PROBABILITY -> length == Float.BYTES || length == Double.BYTES;
           default -> length > 0 && length <= Long.BYTES;
         };
     return fits ? element : IGNORED;
@@ -124,17 +130,22 @@ enum Element {
       case 155, 157 -> END_NTP;
       case 160 -> BOOT_MILLIS;
       case 161 -> DURATION_MILLIS;
-      case 233 -> FIREWALL_EVENT;
+      case 233, 40_005 -> FIREWALL_EVENT;
+      case 33_002 -> FIREWALL_REASON;
       case 10 -> INTERFACE;
       case 14 -> OUT_INTERFACE;
       case 61 -> DIRECTION;
       case 48, 302 -> SAMPLER;
       case 34, 50 -> RATE;
-      case 305, 309 -> PACKETS_TAKEN;
+      case 305 -> PACKETS_TAKEN;
       case 306 -> PACKETS_SKIPPED;
       case 313 -> IP_PACKET;
       case 315 -> FRAME;
+      case 307 -> MICROS_TAKEN;
+      case 308 -> MICROS_SKIPPED;
+      case 309 -> SAMPLE_SIZE;
       case 310 -> POPULATION;
+      case 311 -> PROBABILITY;
       default -> IGNORED;
     };
   }

@@ -1,13 +1,21 @@
 package repmesh.sensor.listen;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Tells which run of which process sent a datagram, since templates and rates hold only for that.
- * As in RFC 7011, section 8.4, each source port is a process of its own.
+ *
+ * <p>A source port does not show it. A process may restart at its port, a NAT may move it to
+ * another, and a relay sends for many from one. So a datagram belongs to the run whose sequence
+ * numbers and uptime it continues, and begins a new run if there is none.
  */
 final class ExporterRuns {
   private static final long ANY_PORT = -1;
+  private static final int MOST_SEQUENCES = 256;
 
   /** No datagram is overtaken by one that was sent so much later. */
   private static final int LONGEST_DELAY_MILLIS = 10_000;
@@ -15,54 +23,180 @@ final class ExporterRuns {
   /** Nor by so many of IPFIX's records. */
   private static final int MOST_OVERTAKING = 1 << 10;
 
-  /** A domain's last datagram. */
-  private record Last(
-      Scope sender, long run, int sequence, int next, @Nullable Integer uptimeMillis) {}
+  /** A loss may be this long, and longer once a sequence has shown that it is fast. */
+  private static final int LEAST_LOSS = 1 << 16;
 
-  private final ScopeTable<Long> runs = new ScopeTable<>();
-  private final ScopeTable<Last> lasts = new ScopeTable<>();
+  private static final int MOST_LOSS = 1 << 24;
+  private static final int LOST_PER_HEARD = 8;
+  private static final long LONGEST_SILENCE_MILLIS = 3_600_000;
+  private static final long NO_FIT = Long.MAX_VALUE;
+
+  /**
+   * What a datagram says of its sender.
+   *
+   * @param sender its domain, at its source port
+   * @param uptimeMillis null in IPFIX, which has none
+   */
+  record Header(Scope sender, int number, @Nullable Integer uptimeMillis, long atMillis) {}
+
+  /** The datagrams that one process has numbered in one domain. */
+  private static final class Sequence {
+    Header last;
+    long run;
+    int next;
+    long heard;
+
+    /** How long its datagrams wait to be read, as after a pause of the sensor. */
+    long lagMillis;
+
+    Sequence(Header first, long run) {
+      last = first;
+      this.run = run;
+      next = first.number;
+    }
+
+    /** The lower, the better. Many exporters count otherwise than they should, but all upwards. */
+    long misfit(Header header) {
+      if (header.number == next) {
+        return hasClockOf(header) ? 0 : 1;
+      }
+      int step = header.number - last.number;
+      boolean fits =
+          step >= 0
+              && step <= Math.min(MOST_LOSS, LEAST_LOSS + LOST_PER_HEARD * heard)
+              && hasClockOf(header);
+      return fits ? Math.max(MOST_OVERTAKING, step) : NO_FIT;
+    }
+
+    boolean hasClockOf(Header header) {
+      int step = uptimeSince(header);
+      return step >= -LONGEST_DELAY_MILLIS
+          && step
+              <= Math.max(0, header.atMillis - last.atMillis + lagMillis) + LONGEST_DELAY_MILLIS;
+    }
+
+    void advanceTo(Header header) {
+      heard += Math.max(0, header.number - last.number);
+      lagMillis = Math.max(0, lagMillis + header.atMillis - last.atMillis - uptimeSince(header));
+      last = header;
+    }
+
+    private int uptimeSince(Header header) {
+      return header.uptimeMillis == null || last.uptimeMillis == null
+          ? 0
+          : header.uptimeMillis - last.uptimeMillis;
+    }
+
+    boolean hasOvertaken(Header header) {
+      int lead = last.number - header.number;
+      return header.number != 0 && lead > 0 && lead <= MOST_OVERTAKING && hasClockOf(header);
+    }
+  }
+
+  /** By domain and port, the one that was heard last first. */
+  private final ScopeTable<List<Sequence>> sequences = new ScopeTable<>();
+
+  /** By port, the one that began last. Its other domains are taken to be of the same process. */
+  private final ScopeTable<Sequence> newest = new ScopeTable<>();
+
+  /** By domain, at any port. */
+  private final ScopeTable<Sequence> lasts = new ScopeTable<>();
+
+  private final Consumer<String> caveats;
   private long count;
 
-  /** Takes a domain at its source port, and gives it in its run. */
-  Scope find(Scope sender, int sequence, @Nullable Integer uptimeMillis) {
-    Long known = runs.get(sender.inAllDomains());
-    if (known != null && !hasRestarted(lasts.get(sender), known, sequence, uptimeMillis)) {
-      return sender.inRun(known);
-    }
-    Last elsewhere = known == null ? lasts.get(sender.inRun(ANY_PORT)) : null;
-    long run = ++count;
-    // A NAT may move a process to another port. Its sequence then goes on.
-    if (elsewhere != null && elsewhere.next == sequence) {
-      runs.remove(elsewhere.sender.inAllDomains());
-      run = elsewhere.run;
-    }
-    runs.put(sender.inAllDomains(), run);
-    return sender.inRun(run);
+  /** That of the datagram that is being read, unless it was overtaken. */
+  private @Nullable Sequence current;
+
+  ExporterRuns(Consumer<String> caveats) {
+    this.caveats = caveats;
   }
 
-  /** {@code next} is the sequence number that should follow this datagram's. */
-  void heard(Scope sender, long run, int sequence, int next, @Nullable Integer uptimeMillis) {
-    var last = new Last(sender, run, sequence, next, uptimeMillis);
-    lasts.put(sender, last);
-    // Any process may begin at these.
-    if (next != 0 && next != 1) {
-      lasts.put(sender.inRun(ANY_PORT), last);
+  /** Gives the datagram's domain in its run. */
+  Scope find(Header header, boolean hasTemplates) {
+    List<Sequence> known =
+        Objects.requireNonNullElseGet(sequences.get(header.sender), ArrayList::new);
+    Sequence found = bestFit(known, header);
+    if (found == null) {
+      Sequence ahead =
+          known.stream().filter(it -> it.hasOvertaken(header)).findFirst().orElse(null);
+      if (ahead != null && !hasTemplates) {
+        current = null;
+        return header.sender.inRun(ahead.run);
+      }
+      // Templates that seem late may be another router's, and must not replace any.
+      found = ahead == null ? begin(header, known) : new Sequence(header, ++count);
+    } else if (known.indexOf(found) > 0 && known.getFirst().heard > 0 && found.heard > 0) {
+      caveats.accept(
+          header.sender.exporter()
+              + ": several exporters seem to share its port and domain, and only their sequence numbers"
+              + " tell them apart; if it is a relay, have it keep their addresses");
+    } else if (found.equals(known.getFirst())) {
+      joinNewestRun(found, known);
+    }
+    known.remove(found);
+    known.removeIf(it -> header.atMillis - it.last.atMillis > LONGEST_SILENCE_MILLIS);
+    known.addFirst(found);
+    if (known.size() > MOST_SEQUENCES) {
+      known.removeLast();
+    }
+    sequences.put(header.sender, known);
+    found.advanceTo(header);
+    current = found;
+    return header.sender.inRun(found.run);
+  }
+
+  /** The datagram that was found last should be followed by that sequence number. */
+  void expect(int next) {
+    if (current != null) {
+      current.next = next;
+      // Any process may begin at these.
+      if (next != 0 && next != 1) {
+        lasts.put(current.last.sender.inRun(ANY_PORT), current);
+      }
     }
   }
 
-  private static boolean hasRestarted(
-      @Nullable Last last, long run, int sequence, @Nullable Integer uptimeMillis) {
-    if (last == null || last.run != run) {
-      return false;
+  private static @Nullable Sequence bestFit(List<Sequence> known, Header header) {
+    Sequence best = null;
+    long least = NO_FIT;
+    for (Sequence each : known) {
+      long misfit = each.misfit(header);
+      if (misfit < least) {
+        least = misfit;
+        best = each;
+      }
     }
-    if (uptimeMillis == null || last.uptimeMillis == null) {
-      // IPFIX has no uptime, but its count of records falls back towards zero.
-      return sequence != last.next
-          && 2 * Integer.toUnsignedLong(sequence) < Integer.toUnsignedLong(last.sequence)
-          && (sequence == 0 || Math.abs(last.sequence - sequence) > MOST_OVERTAKING);
+    return best;
+  }
+
+  private Sequence begin(Header header, List<Sequence> known) {
+    Scope port = header.sender.inAllDomains();
+    Sequence sibling = newest.get(port);
+    Sequence elsewhere = sibling == null ? lasts.get(header.sender.inRun(ANY_PORT)) : null;
+    if (elsewhere != null && elsewhere.next == header.number) {
+      sequences.remove(elsewhere.last.sender);
+      newest.remove(elsewhere.last.sender.inAllDomains());
+      newest.put(port, elsewhere);
+      return elsewhere;
     }
-    return Integer.compareUnsigned(uptimeMillis, last.uptimeMillis) < 0
-        && Math.abs(uptimeMillis - last.uptimeMillis) > LONGEST_DELAY_MILLIS
-        && Integer.compareUnsigned(sequence, last.next) < 0;
+    if (sibling != null && mayJoin(sibling, header, known)) {
+      return new Sequence(header, sibling.run);
+    }
+    var first = new Sequence(header, ++count);
+    newest.put(port, first);
+    return first;
+  }
+
+  /** A process may state rates in one domain for all, so a restart in one is a restart in all. */
+  private void joinNewestRun(Sequence sequence, List<Sequence> known) {
+    Sequence sibling = newest.get(sequence.last.sender.inAllDomains());
+    if (sibling != null && sibling.run > sequence.run && mayJoin(sibling, sequence.last, known)) {
+      sequence.run = sibling.run;
+    }
+  }
+
+  private static boolean mayJoin(Sequence sibling, Header header, List<Sequence> known) {
+    return sibling.hasClockOf(header) && known.stream().noneMatch(it -> it.run == sibling.run);
   }
 }

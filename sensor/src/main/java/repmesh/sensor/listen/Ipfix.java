@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Objects;
 import java.util.function.Consumer;
+import repmesh.sensor.read.FirewallEvents;
 import repmesh.sensor.read.RouterRecord;
 
 /** IPFIX (RFC 7011) and its forerunner NetFlow v9 (RFC 3954), whose records follow templates. */
@@ -14,12 +15,17 @@ final class Ipfix {
   static final int NETFLOW_9 = 9;
   static final int VERSION = 10;
 
-  private static final int FLOW_CREATED = 1;
   private static final int FIRST_DATA_SET = 256;
   private static final int ID_AND_LENGTH_BYTES = 4;
 
   private final ScopeTable<Template> templates = new ScopeTable<>();
-  private final ExporterRuns runs = new ExporterRuns();
+  private final ExporterRuns runs;
+
+  /** The layout that each template had before its present one. */
+  private final ScopeTable<Template> formerTemplates = new ScopeTable<>();
+
+  private final ScopeTable<Boolean> contested = new ScopeTable<>();
+
   private final ScopeTable<Long> boots = new ScopeTable<>();
   private final SamplingRates rates;
   private final DataRecord record = new DataRecord();
@@ -27,6 +33,7 @@ final class Ipfix {
 
   Ipfix(Consumer<String> caveats) {
     this.caveats = caveats;
+    runs = new ExporterRuns(caveats);
     rates = new SamplingRates(caveats);
   }
 
@@ -42,7 +49,10 @@ final class Ipfix {
     long exportMillis = datagram.exportMillis(u32(in));
     int sequence = in.getInt();
     Scope sender = Scope.ofDomain(datagram, version, u32(in));
-    Scope domain = runs.find(sender, sequence, uptimeMillis);
+    Scope domain =
+        runs.find(
+            new ExporterRuns.Header(sender, sequence, uptimeMillis, datagram.atMillis()),
+            beginsWithTemplates(in));
     long bootMillis = Objects.requireNonNullElse(boots.get(domain), 0L);
     var flows = new ArrayList<RouterRecord>();
     int records = 0;
@@ -54,7 +64,8 @@ final class Ipfix {
         readTemplates(set, id, domain);
         continue;
       }
-      Template template = templates.get(domain.with(id));
+      Template template =
+          contested.get(domain.with(id)) == null ? templates.get(domain.with(id)) : null;
       lacksTemplate |= template == null;
       for (; template != null && template.readNext(set, record); records++) {
         if (template.isOptions()) {
@@ -71,17 +82,16 @@ final class Ipfix {
                     datagram.atMillis(), rates.of(domain, id, record), record.point()));
           }
         } else if (record.hasAddresses() && record.hasService()) {
-          // A firewall tells of a session at its first packet, and of its outcome later.
-          if (record.get(Element.FIREWALL_EVENT) == FLOW_CREATED
-              && record.get(Element.PACKETS)
-                      + record.get(Element.OTHER_PACKETS)
-                      + record.get(Element.FLAGS)
-                  > 0) {
-            continue;
-          }
           long endMillis =
               datagram.endMillis(record.ageMillis(exportMillis, uptimeMillis, bootMillis));
-          RouterRecord flow = record.toFlow(endMillis, rates.of(domain, id, record));
+          RouterRecord flow =
+              FirewallEvents.apply(
+                  record.toFlow(endMillis, rates.of(domain, id, record)),
+                  record.get(Element.FIREWALL_EVENT),
+                  record.get(Element.FIREWALL_REASON));
+          if (flow == null) {
+            continue;
+          }
           flows.add(flow);
           if (record.get(Element.REVERSE_PACKETS) > 0) {
             flows.add(record.reverseOf(flow));
@@ -97,7 +107,7 @@ final class Ipfix {
       }
     }
     int step = isIpfix ? records : 1;
-    runs.heard(sender, domain.run(), sequence, sequence + step, uptimeMillis);
+    runs.expect(sequence + step);
     return new Export(domain, sequence, step, isIpfix, lacksTemplate, flows);
   }
 
@@ -111,13 +121,34 @@ final class Ipfix {
       // If the new one is damaged, the old one must not be applied to its records.
       Template old = templates.get(scope);
       templates.remove(scope);
+      contested.remove(scope);
       if (firstCount > 0 || (isOptions && !isIpfix)) {
         templates.put(scope, new Template(set, firstCount, isIpfix, isOptions));
       }
       if (old != null && !old.hasLayoutOf(templates.get(scope))) {
         rates.forgetTemplate(scope);
+        noteChange(scope, old);
       }
     }
+  }
+
+  /**
+   * A template that changes back may be of two routers with nothing to tell them apart. Read by the
+   * other's layout, a record would accuse at random. So it waits until it is stated again.
+   */
+  private void noteChange(Scope scope, Template old) {
+    Template present = templates.get(scope);
+    if (present != null && present.hasLayoutOf(formerTemplates.get(scope))) {
+      contested.put(scope, true);
+      caveats.accept(
+          "%s: template %d changes back and forth, so its records are dropped; if it is a relay, have it keep the routers' addresses"
+              .formatted(scope.exporter(), scope.id()));
+    }
+    formerTemplates.put(scope, old);
+  }
+
+  private static boolean beginsWithTemplates(ByteBuffer in) {
+    return hasMoreThanPadding(in) && in.getChar(in.position()) < FIRST_DATA_SET;
   }
 
   private static boolean hasMoreThanPadding(ByteBuffer in) {

@@ -70,6 +70,8 @@ final class Netflow5 {
         packets,
         bytes,
         rate,
-        point);
+        point,
+        true,
+        false);
   }
 }

@@ -8,10 +8,11 @@ import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.entry.Prefix;
+import repmesh.sensor.read.Ports;
 import repmesh.sensor.read.RouterRecord;
 import repmesh.sensor.read.Sampling;
 
-/** The outer IP and transport headers of one packet. */
+/** The IP and transport headers of one packet: the innermost that its sample holds. */
 record PacketHeader(
     int protocol,
     Prefix source,
@@ -19,7 +20,8 @@ record PacketHeader(
     int sourcePort,
     int port,
     int flags,
-    long bytes) {
+    long bytes,
+    boolean isTunnelled) {
   private static final int V4 = 0x0800;
   private static final int V6 = 0x86dd;
   private static final int VLAN = 0x8100;
@@ -30,6 +32,12 @@ record PacketHeader(
   private static final int PPPOE = 0x8864;
   private static final int PPP_V4 = 0x21;
   private static final int PPP_V6 = 0x57;
+  private static final int BRIDGED = 0x6558;
+  private static final int MOST_TUNNELS = 3;
+  private static final int GRE_OPTIONS = 0xb000;
+  private static final int GTP_OPTIONS = 0x07;
+  private static final int GTP_EXTENDED = 0x04;
+  private static final int GTP_PACKET = 0xff;
   private static final int HOP_BY_HOP = 0;
   private static final int ROUTING = 43;
   private static final int FRAGMENT = 44;
@@ -40,14 +48,19 @@ record PacketHeader(
 
   /** Null if it is not IP, is a later fragment, or was cut before its ports. */
   static @Nullable PacketHeader parse(ByteBuffer in, boolean isEthernet) {
+    return parse(in, isEthernet ? BRIDGED : V4, 0);
+  }
+
+  /** {@code type} is Ethernet's number for what comes next, within so many tunnels. */
+  private static @Nullable PacketHeader parse(ByteBuffer in, int type, int tunnels) {
     try {
-      if (isEthernet && !skipToIp(in)) {
+      if (!skipToIp(in, type)) {
         return null;
       }
       int first = u8(in);
       return switch (first >> 4) {
-        case 4 -> ofV4(in, (first & 0xf) * 4);
-        case 6 -> ofV6(in);
+        case 4 -> ofV4(in, (first & 0xf) * 4, tunnels);
+        case 6 -> ofV6(in, tunnels);
         default -> null;
       };
     } catch (BufferUnderflowException _) {
@@ -69,12 +82,17 @@ record PacketHeader(
         1,
         bytes,
         rate == 1 ? Sampling.EACH_PACKET : rate,
-        point);
+        point,
+        false,
+        isTunnelled);
   }
 
-  private static boolean skipToIp(ByteBuffer in) {
-    skip(in, 12); // The hardware addresses.
-    int type = u16(in);
+  private static boolean skipToIp(ByteBuffer in, int first) {
+    int type = first;
+    if (type == BRIDGED) {
+      skip(in, 12); // The hardware addresses.
+      type = u16(in);
+    }
     while (type == VLAN || type == OUTER_VLAN || type == OLD_OUTER_VLAN) {
       skip(in, 2);
       type = u16(in);
@@ -87,10 +105,15 @@ record PacketHeader(
     for (boolean isLabel = type == MPLS; isLabel; ) {
       isLabel = (in.getInt() & LAST_LABEL) == 0;
     }
+    // A pseudowire's control word begins with four zeros, where IP has its version.
+    if (type == MPLS && in.hasRemaining() && (in.get(in.position()) & 0xf0) == 0) {
+      skip(in, 4);
+      return skipToIp(in, BRIDGED);
+    }
     return type == V4 || type == V6 || type == MPLS;
   }
 
-  private static @Nullable PacketHeader ofV4(ByteBuffer in, int headerBytes) {
+  private static @Nullable PacketHeader ofV4(ByteBuffer in, int headerBytes, int tunnels) {
     skip(in, 1);
     int bytes = u16(in);
     boolean isLaterFragment = (in.getInt() & 0x1fff) != 0;
@@ -100,10 +123,10 @@ record PacketHeader(
     Prefix source = Octets.v4(in);
     Prefix destination = Octets.v4(in);
     skip(in, headerBytes - 20L);
-    return isLaterFragment ? null : transport(in, protocol, source, destination, bytes);
+    return isLaterFragment ? null : transport(in, protocol, source, destination, bytes, tunnels);
   }
 
-  private static @Nullable PacketHeader ofV6(ByteBuffer in) {
+  private static @Nullable PacketHeader ofV6(ByteBuffer in, int tunnels) {
     skip(in, 3);
     int bytes = 40 + u16(in);
     int next = u8(in);
@@ -122,11 +145,11 @@ record PacketHeader(
       }
       skip(in, 4 + (isFragment ? 0 : 8L * moreWords));
     }
-    return transport(in, next, source, destination, bytes);
+    return transport(in, next, source, destination, bytes, tunnels);
   }
 
   private static PacketHeader transport(
-      ByteBuffer in, int protocol, Prefix source, Prefix destination, int bytes) {
+      ByteBuffer in, int protocol, Prefix source, Prefix destination, int bytes, int tunnels) {
     boolean hasPorts = protocol == RouterRecord.TCP || protocol == RouterRecord.UDP;
     boolean isIcmp = protocol == RouterRecord.ICMP || protocol == RouterRecord.ICMP6;
     int sourcePort = hasPorts ? u16(in) : 0;
@@ -136,6 +159,65 @@ record PacketHeader(
       skip(in, BYTES_BEFORE_FLAGS);
       flags = u8(in);
     }
-    return new PacketHeader(protocol, source, destination, sourcePort, port, flags, bytes);
+    PacketHeader inner = tunnels < MOST_TUNNELS ? within(in, protocol, port, tunnels + 1) : null;
+    return inner != null
+        ? inner
+        : new PacketHeader(
+            protocol, source, destination, sourcePort, port, flags, bytes, tunnels > 0);
+  }
+
+  private static @Nullable PacketHeader within(ByteBuffer in, int protocol, int port, int tunnels) {
+    try {
+      int type =
+          switch (protocol) {
+            case RouterRecord.IPV4, RouterRecord.IPV6 -> V4;
+            case RouterRecord.MPLS -> MPLS;
+            case RouterRecord.ETHERNET -> BRIDGED;
+            case RouterRecord.GRE -> skipGre(in);
+            case RouterRecord.UDP -> skipUdpTunnel(in, port);
+            default -> 0;
+          };
+      return parse(in, type, tunnels);
+    } catch (BufferUnderflowException _) {
+      return null;
+    }
+  }
+
+  /** Its checksum, its key and its sequence number each take a word, if it has them. */
+  private static int skipGre(ByteBuffer in) {
+    int words = Integer.bitCount(u16(in) & GRE_OPTIONS);
+    int type = u16(in);
+    skip(in, 4L * words);
+    return type;
+  }
+
+  /** Reads on after the ports, and gives the type of what the tunnel carries, or 0. */
+  private static int skipUdpTunnel(ByteBuffer in, int port) {
+    if (!Ports.isTunnel(port)) {
+      return 0;
+    }
+    skip(in, 4);
+    if (port == Ports.MPLS) {
+      return MPLS;
+    }
+    int first = u8(in);
+    int second = u8(in);
+    int type = u16(in);
+    skip(in, 4);
+    return switch (port) {
+      case Ports.VXLAN, Ports.LINUX_VXLAN -> BRIDGED;
+      case Ports.GENEVE -> {
+        skip(in, 4L * (first & 0x3f));
+        yield type;
+      }
+      case Ports.GTP -> {
+        int next = (first & GTP_OPTIONS) == 0 ? 0 : in.getInt() & 0xff;
+        for (; next != 0 && (first & GTP_EXTENDED) != 0; next = u8(in)) {
+          skip(in, 4L * u8(in) - 2);
+        }
+        yield second == GTP_PACKET ? V4 : 0;
+      }
+      default -> 0;
+    };
   }
 }

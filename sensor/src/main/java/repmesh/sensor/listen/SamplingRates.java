@@ -19,7 +19,6 @@ final class SamplingRates {
   private static final long ANY_SCOPE = FIRST_INTERFACE - 2;
   private static final long FIRST_TEMPLATE = 1L << 61;
   private static final long NONE = -1;
-  private static final int EGRESS = 1;
 
   private record Question(Scope domain, int template, long sampler, long port) {}
 
@@ -39,9 +38,7 @@ final class SamplingRates {
   /** A stated rate of 0 ends the earlier one. */
   void learn(Scope sender, DataRecord options) {
     int rate = options.rate();
-    if (rate == Sampling.UNSTATED
-        && !options.has(Element.RATE)
-        && !options.has(Element.PACKETS_TAKEN)) {
+    if (!options.hasRate()) {
       return;
     }
     lastQuestion = null;
@@ -49,8 +46,8 @@ final class SamplingRates {
     boolean isOfOneDomain = options.get(Element.DOMAIN_SCOPE) != 0;
     Scope domain = isOfOneDomain ? sender.inDomain(options.get(Element.DOMAIN_SCOPE)) : sender;
     ObjIntConsumer<Scope> put = isOfOneDomain ? rates::put : this::putInAllDomains;
-    if (rate != Sampling.UNSTATED) {
-      rates.put(sender.with(ANY_SCOPE), rate);
+    if (rate > 1) {
+      rates.put(anywhereAt(sender), rate);
     }
     if (options.has(Element.SAMPLER)) {
       put.accept(domain.with(options.get(Element.SAMPLER)), rate);
@@ -87,17 +84,16 @@ final class SamplingRates {
       return own;
     }
     long sampler = flow.has(Element.SAMPLER) ? flow.get(Element.SAMPLER) : NONE;
-    Element meter =
-        flow.get(Element.DIRECTION) == EGRESS ? Element.OUT_INTERFACE : Element.INTERFACE;
+    Element meter = flow.isEgress() ? Element.OUT_INTERFACE : Element.INTERFACE;
     long port = knowsInterfaces && flow.has(meter) ? flow.get(meter) : NONE;
     var question = new Question(domain, template, sampler, port);
     if (!question.equals(lastQuestion)) {
       lastQuestion = question;
       lastAnswer = lookUp(domain, template, port, flow);
-      if (lastAnswer == Sampling.UNSTATED && rates.get(domain.with(ANY_SCOPE)) != null) {
+      if (lastAnswer == Sampling.UNSTATED && rates.get(anywhereAt(domain)) != null) {
         caveats.accept(
             domain.exporter()
-                + ": some flows lie outside all that it states a rate for; if they are sampled, give --sampling N");
+                + ": some flows lie outside all that it states a rate for, or come from another process; if they are sampled, give --sampling N");
       }
     }
     return lastAnswer;
@@ -117,6 +113,11 @@ final class SamplingRates {
     }
     rate = rate == Sampling.UNSTATED ? find(domain.with(FIRST_TEMPLATE + template)) : rate;
     return rate == Sampling.UNSTATED ? find(domain) : rate;
+  }
+
+  /** In any domain, and from any port of that address. */
+  private static Scope anywhereAt(Scope sender) {
+    return sender.inRun(NONE).inAllDomains().with(ANY_SCOPE);
   }
 
   private void putInAllDomains(Scope scope, int rate) {

@@ -119,6 +119,7 @@ final class Sflow {
         (char) in.getInt(),
         (char) in.getInt(),
         in.getInt() & 0xff,
-        bytes);
+        bytes,
+        false);
   }
 }

@@ -34,15 +34,17 @@ final class Template {
     for (int i = 0; i < count; i++) {
       int number = u16(in);
       lengths[i] = in.getChar();
-      boolean isReverse =
-          isIpfix && (number & ENTERPRISE_BIT) != 0 && in.getInt() == REVERSE_ENTERPRISE;
-
-      elements[i] =
-          isReverse
-              ? Element.of(number - ENTERPRISE_BIT, lengths[i]).reversed()
-              : i < scopes
-                  ? Element.ofScope(number, lengths[i], isIpfix)
-                  : Element.of(number, lengths[i]);
+      boolean isVendors = isIpfix && (number & ENTERPRISE_BIT) != 0;
+      if (isVendors && in.getInt() == REVERSE_ENTERPRISE) {
+        elements[i] = Element.of(number - ENTERPRISE_BIT, lengths[i]).reversed();
+      } else {
+        // Only NetFlow v9 has numbers that high which mean the same for all.
+        int shared = isVendors ? 0 : number;
+        elements[i] =
+            i < scopes
+                ? Element.ofScope(shared, lengths[i], isIpfix)
+                : Element.of(shared, lengths[i]);
+      }
       leastBytes += lengths[i] == VARIABLE ? 1 : lengths[i];
     }
     // So the work for a datagram is bounded by its size.

@@ -11,6 +11,8 @@ final class EveFlows {
   /** Suricata counts whole frames. */
   private static final int ETHERNET_BYTES = 14;
 
+  private static final int VLAN_TAG_BYTES = 4;
+
   private final Sampling sampling;
   private final TapSides tap;
   private final ConnectionCopies copies = new ConnectionCopies();
@@ -41,21 +43,32 @@ final class EveFlows {
       Flow flow =
           sampling.estimate(
               new Flow(
-                  hasOwnTime ? ends.millis(row, "flow.end") : atMillis,
-                  source,
-                  destination,
-                  row.port("dest_port"),
-                  fate,
-                  packets,
-                  bytes(row, packets),
-                  row.millis("flow.age")),
+                      hasOwnTime ? ends.millis(row, "flow.end") : atMillis,
+                      source,
+                      destination,
+                      row.port("dest_port"),
+                      fate,
+                      packets,
+                      bytes(row, packets, fate.isSession() ? row.count("vlan#") : 0),
+                      row.millis("flow.age"))
+                  .withPayload(mayHavePayload(row)),
               row.find("flow.age") != null);
       copies.passOnce(flow, row.port("src_port"), out);
     }
   }
 
-  private static long bytes(Row row, long packets) {
-    return Math.max(0, row.count("flow.bytes_toserver") - packets * ETHERNET_BYTES);
+  /**
+   * A VLAN's tag is logged whether or not the frames still had it. Fewer bytes accuse a session
+   * less, and a SYN or a datagram more.
+   */
+  private static long bytes(Row row, long packets, long tags) {
+    long framing = ETHERNET_BYTES + tags * VLAN_TAG_BYTES;
+    return Math.max(0, row.count("flow.bytes_toserver") - packets * framing);
+  }
+
+  private static boolean mayHavePayload(Row row) {
+    String flags = row.find("tcp.tcp_flags_ts");
+    return flags == null || (Packets.hexFlags(flags) & Packets.PSH) != 0;
   }
 
   private static boolean isQuestion(Row row, long packets) {
@@ -63,7 +76,7 @@ final class EveFlows {
         ? Packets.isPing(row.count("icmp_type"))
         : row.find("dest_port") != null
             && !Ports.isDatagramAnswer(
-                row.port("src_port"), row.port("dest_port"), packets, bytes(row, packets));
+                row.port("src_port"), row.port("dest_port"), packets, bytes(row, packets, 0));
   }
 
   private @Nullable Fate ofTcp(Row row, long packets, long answers) {

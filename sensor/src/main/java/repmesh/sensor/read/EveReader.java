@@ -12,7 +12,7 @@ final class EveReader implements LogReader {
           """
           event_type timestamp src_ip src_port dest_ip dest_port proto app_proto icmp_type direction
           flow.src_ip flow.pkts_toserver flow.pkts_toclient flow.bytes_toserver flow.age
-          flow.bytes_toclient flow.state flow.end tcp.tcp_flags_ts tcp.tcp_flags_tc
+          flow.bytes_toclient flow.state flow.end tcp.tcp_flags_ts tcp.tcp_flags_tc vlan#
           """
               + EveAlerts.FIELDS);
 

@@ -11,6 +11,8 @@ import repmesh.core.log.entry.Prefix;
  * @param packets what the source sent, as are {@code bytes}, which include IP's headers. Both are
  *     estimates if packets were sampled
  * @param sampling one packet in so many was seen
+ * @param isEmpty whether the record shows that the source sent no payload. Bytes alone do not,
+ *     since they may count a link's headers
  */
 public record Flow(
     long atMillis,
@@ -21,12 +23,18 @@ public record Flow(
     long packets,
     long bytes,
     long durationMillis,
-    int sampling)
+    int sampling,
+    boolean isEmpty)
     implements Sighting {
   /** An IDS or a collector may keep one record for as long as a stream lasts. */
   static final long LONGEST_LOGGED_MILLIS = Integer.MAX_VALUE;
 
   private static final int LEAST_STREAM_PACKETS = 20;
+
+  /** The Internet's largest packet, with a tunnel's headers. */
+  private static final int MOST_PACKET_BYTES = 1_600;
+
+  private static final long WRAP_BYTES = 1L << Integer.SIZE;
 
   /** How far it got. Only {@link #COMPLETED} shows that the source is who it says. */
   public enum Fate {
@@ -76,6 +84,20 @@ public record Flow(
     this(atMillis, source, destination, port, fate, packets, bytes, durationMillis, 1);
   }
 
+  public Flow(
+      long atMillis,
+      Prefix source,
+      Prefix destination,
+      int port,
+      Fate fate,
+      long packets,
+      long bytes,
+      long durationMillis,
+      int sampling) {
+    this(
+        atMillis, source, destination, port, fate, packets, bytes, durationMillis, sampling, false);
+  }
+
   public boolean isSampled() {
     return sampling > 1;
   }
@@ -97,9 +119,70 @@ public record Flow(
         && packets < RouterFlows.LEAST_FLOOD_PACKETS;
   }
 
+  /**
+   * Some exporters and collectors give a flow the same start and end. Small ones still add up to
+   * the right rate.
+   */
+  boolean isTooLargeForAnInstant() {
+    return durationMillis == 0
+        && fate == Fate.ONE_WAY
+        && packets >= RouterFlows.LEAST_FLOOD_PACKETS;
+  }
+
   Flow withFate(Fate other) {
     return new Flow(
-        atMillis, source, destination, port, other, packets, bytes, durationMillis, sampling);
+        atMillis,
+        source,
+        destination,
+        port,
+        other,
+        packets,
+        bytes,
+        durationMillis,
+        sampling,
+        isEmpty);
+  }
+
+  /** Takes whether the source's flags or history show any payload. */
+  Flow withPayload(boolean hasPayload) {
+    return hasPayload || !fate.isSession()
+        ? this
+        : new Flow(
+            atMillis,
+            source,
+            destination,
+            port,
+            fate,
+            packets,
+            bytes,
+            durationMillis,
+            sampling,
+            true);
+  }
+
+  /**
+   * For bytes that were counted in 32 bits, and then multiplied by that rate. Large packets accuse
+   * less, so this is the largest count that may have wrapped to it. One that the packets divide is
+   * of equal packets, and has not.
+   */
+  Flow unwrapped(int rate, Consumer<String> caveats) {
+    long counted = bytes / rate;
+    long wraps = (packets / rate * MOST_PACKET_BYTES - counted) / WRAP_BYTES;
+    if (fate != Fate.ONE_WAY || wraps <= 0 || counted >= WRAP_BYTES || bytes % packets == 0) {
+      return this;
+    }
+    caveats.accept(
+        "some counts of bytes may have wrapped at 32 bits, so a flood at a high port can pass for a stream; shorten the active timeout");
+    return new Flow(
+        atMillis,
+        source,
+        destination,
+        port,
+        fate,
+        packets,
+        bytes + wraps * WRAP_BYTES * rate,
+        durationMillis,
+        sampling);
   }
 
   /** Its last {@code millis}, with that share of its counts. */
@@ -113,7 +196,8 @@ public record Flow(
         (long) (packets * share),
         (long) (bytes * share),
         millis,
-        sampling);
+        sampling,
+        isEmpty);
   }
 
   /**

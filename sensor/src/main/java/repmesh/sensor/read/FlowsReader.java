@@ -71,7 +71,11 @@ public final class FlowsReader implements LogReader {
       }
       return false;
     }
-    out.accept(sampling.estimate(flow, isTimed));
+    Flow estimate = sampling.estimate(flow, isTimed);
+    out.accept(
+        estimate.isTooLargeForAnInstant()
+            ? estimate.untimed(Flow.LONGEST_LOGGED_MILLIS, caveats)
+            : estimate);
     return true;
   }
 

@@ -13,8 +13,9 @@ import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Picks some plain values out of a JSON object, and passes over the rest without decoding them. A
- * name with dots, such as {@code flow.age}, is found both as it stands and nested. A list stands
- * for its first text. An object that is named beside its fields shows only that it is there.
+ * name with dots, such as {@code flow.age}, is found as it stands, nested, and with underscores. A
+ * list stands for its first text, and its name with a {@code #} after it for its length. An object
+ * that is named beside its fields shows only that it is there.
  */
 final class JsonFields {
   private static final JsonMapper JSON = JsonMapper.shared();
@@ -37,6 +38,7 @@ final class JsonFields {
   }
 
   private final Wanted root = new Wanted();
+  private final int count;
 
   /** {@code names} are parted by white space. A row can be asked for no others. */
   JsonFields(String names) {
@@ -45,10 +47,13 @@ final class JsonFields {
         .lines()
         .flatMap(Pattern.compile(" ")::splitAsStream)
         .forEach(name -> root.add(name, root.places().size()));
+    count = root.places().size();
+    Map.copyOf(root.places())
+        .forEach((name, place) -> root.places().putIfAbsent(name.replace('.', '_'), place));
   }
 
   Row row(String line) {
-    @Nullable String[] values = new String[root.places().size()];
+    @Nullable String[] values = new String[count];
     try (JsonParser in = JSON.createParser(line)) {
       if (in.nextToken() != JsonToken.START_OBJECT) {
         throw new BadLine("it is no JSON object");
@@ -68,6 +73,8 @@ final class JsonFields {
       JsonToken token = in.nextToken();
       if (token == JsonToken.START_ARRAY && wanted.places().containsKey(name)) {
         values[wanted.places().get(name)] = firstText(in);
+      } else if (token == JsonToken.START_ARRAY && wanted.places().containsKey(name + "#")) {
+        values[requireNonNull(wanted.places().get(name + "#"))] = Integer.toString(length(in));
       } else if (token.isStructStart()) {
         if (token == JsonToken.START_OBJECT
             && wanted.objects().containsKey(name)
@@ -87,6 +94,14 @@ final class JsonFields {
         }
       }
     }
+  }
+
+  private static int length(JsonParser in) {
+    int length = 0;
+    for (; in.nextToken() != JsonToken.END_ARRAY; length++) {
+      in.skipChildren();
+    }
+    return length;
   }
 
   private static @Nullable String firstText(JsonParser in) {

@@ -22,6 +22,7 @@ final class NfdumpLayouts {
           Map.entry("dstaddr", "da"),
           Map.entry("dstport", "dp"),
           Map.entry("flags", "flg"),
+          Map.entry("routerip", "ra"),
           Map.entry("packets", "ipkt"),
           Map.entry("inpackets", "ipkt"),
           Map.entry("bytes", "ibyt"),
@@ -50,6 +51,10 @@ final class NfdumpLayouts {
   /** What {@code -o 'fmt:%tsr,%td,%pr,%sa,%sp,%da,%dp,%flg,%pkt,%byt'} gives in every version. */
   private static final TableHeader PINNED = columns("ts,td,pr,sa,sp,da,dp,flg,ipkt,ibyt");
 
+  /** The same with {@code ,%ra} after it, which names the router. */
+  private static final TableHeader PINNED_WITH_ROUTER =
+      columns(String.join(",", PINNED.names()) + ",ra");
+
   /** What {@code -o csv} begins with up to version 1.7.4. */
   private static final TableHeader CSV = columns("ts,te,td,sa,da,sp,dp,pr,flg,fwd,stos,ipkt,ibyt");
 
@@ -59,24 +64,29 @@ final class NfdumpLayouts {
   private static final Pattern TOTALS = Pattern.compile("\\d+(,\\d+){5}$");
   private static final Pattern FRAME =
       Pattern.compile(
-          "Date |Summary|Time window|Total (flows|records)|Sys:|flows,bytes|No match|[\\[\\], ]*$");
+          "Date |Summary|Time window|Total (flows|records)|Sys:|flows,bytes,packets,avg|No match|[\\[\\], ]*$");
 
   /** The layouts {@code line}, {@code long} and {@code extended}. */
   private static final Pattern TEXT =
       Pattern.compile(
           """
           (?<ts>\\S++\\ \\S++) \\s++
-          (?<td>(?:\\d{1,5}d\\s*+)?(?:\\d\\d:\\d\\d:)?\\d{1,9}\\.\\d++) \\s++ (?<pr>\\S++) \\s++
-          (?<from>\\S++) \\s++ -> \\s++ (?<to>\\S++) \\s++ (?:(?<flg>[.A-Z]{6,8}|0x\\w\\w) \\s++ \\d++ \\s++)?
+          (?<td>(?:-?\\d++d\\s*+)?(?:-?\\d++:-?\\d++:)?-?\\d++\\.\\d++) \\s++ (?<pr>\\S++) \\s++
+          (?<from>\\S++) \\s++ -> \\s++ (?<to>\\S++) \\s++ (?:(?<flg>[.A-Z]{6,8}|0x\\w\\w|\\d{1,5}) \\s++ \\d++ \\s++)?
           (?<ipkt>\\d++(?:\\.\\d++\\ ?[KMGT])?) \\s++ (?<ibyt>\\d++(?:\\.\\d++\\ ?[KMGT])?)
           """,
           Pattern.COMMENTS);
 
-  private static final Pattern ENDPOINT = Pattern.compile("(\\d+(?:\\.\\d+){3}|.+(?=\\.))[:.](.+)");
+  /** A dot follows an IPv6 address, which may end in an IPv4 one. ICMP's "port" has a dot too. */
+  private static final Pattern ENDPOINT =
+      Pattern.compile("(\\d+(?:\\.\\d+){3}(?=:)|[^.]+(?:\\.\\d+){3}(?=\\.)|[^.]+(?=\\.))[:.](.+)");
 
   private static final Map<String, List<String>> IN_JSON =
       Map.ofEntries(
           Map.entry("icmptype", List.of("icmp_type")),
+          Map.entry("event_id", List.of("event_id")),
+          Map.entry("xevent_id", List.of("xevent_id")),
+          Map.entry("ra", List.of("ip4_router", "ip6_router")),
           Map.entry("ts", List.of("first", "t_first")),
           Map.entry("te", List.of("last", "t_last")),
           Map.entry("pr", List.of("proto")),
@@ -145,7 +155,11 @@ final class NfdumpLayouts {
     if (named != null) {
       return named.row(line);
     }
-    return (TWO_DATES.matcher(line).lookingAt() ? CSV : PINNED).row(line);
+    if (TWO_DATES.matcher(line).lookingAt()) {
+      return CSV.row(line);
+    }
+    long commas = line.chars().filter(c -> c == ',').count();
+    return (commas < PINNED.names().size() ? PINNED : PINNED_WITH_ROUTER).row(line);
   }
 
   private static TableHeader columns(String header) {

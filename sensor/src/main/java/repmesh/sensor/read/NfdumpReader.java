@@ -12,7 +12,10 @@ import org.jspecify.annotations.Nullable;
 final class NfdumpReader implements LogReader {
   private static final Pattern CLOCK =
       Pattern.compile("(?:(\\d{1,5})d\\s*)?(\\d\\d):(\\d\\d):(\\d\\d(?:\\.\\d+)?)");
-  private static final Pattern SCALED = Pattern.compile("(\\d{1,9}(?:\\.\\d+)?) ?([KMGT])");
+
+  /** Negative, or longer than 27 years. */
+  private static final Pattern ENDLESS = Pattern.compile("-|\\d{10}|\\d{5,}d");
+
   private static final Pattern TYPE_AND_CODE = Pattern.compile("(\\d{1,3})\\.(\\d{1,3})");
   private static final int OTHER_PROTOCOL = 255;
 
@@ -21,11 +24,13 @@ final class NfdumpReader implements LogReader {
 
   private final NfdumpLayouts layouts = new NfdumpLayouts();
   private final Times times;
+  private final NfdumpCounts counts;
   private final RouterFlows flows;
   private final Consumer<String> caveats;
 
   NfdumpReader(ZoneId localZone, RouterFlows flows, Consumer<String> caveats) {
     this.caveats = caveats;
+    counts = new NfdumpCounts(caveats);
     times = new Times(localZone);
     this.flows = flows;
   }
@@ -52,40 +57,38 @@ final class NfdumpReader implements LogReader {
 
   private void record(Row row, Consumer<Sighting> out) {
     long startMillis = times.millis(row, "ts");
-    long endMillis =
-        row.find("te") != null && row.find("td") == null
-            ? times.millis(row, "te")
-            : startMillis + durationMillis(row);
+    long durationMillis = durationMillis(row, startMillis);
+    long endMillis = startMillis + Math.max(0, durationMillis);
     int protocol = protocol(row.text("pr"));
     boolean hasPorts = protocol == RouterRecord.TCP || protocol == RouterRecord.UDP;
-    long packets = count(row, "ipkt");
-    long bytes = count(row, "ibyt");
-    if (bytes > 0 && bytes < packets) {
-      throw new BadLine("it has more packets than bytes; are its columns in another order?");
-    }
+    NfdumpCounts.Counts counted = counts.read(row, durationMillis == 0);
     if (startMillis < NO_DATE_BEFORE_MILLIS) {
       caveats.accept(
           "records that nfdump dates 1970 are passed over; if most are, use sense --listen");
       return;
     }
-    flows.read(
+    var stated =
         new RouterRecord(
             endMillis,
             (int) endMillis,
-            row.find("te") == null && row.find("td") == null
-                ? RouterRecord.UNKNOWN_DURATION
-                : endMillis - startMillis,
+            durationMillis,
             protocol,
             row.address("sa"),
-            hasPorts ? row.neededPort("sp") : 0,
+            hasPorts ? row.neededPort("sp") : row.port("sp"),
             row.address("da"),
             hasPorts ? row.neededPort("dp") : icmpTypeAndCode(row),
             protocol == RouterRecord.TCP ? Packets.flags(row.textOr("flg", "")) : 0,
-            packets,
-            bytes,
+            counted.packets(),
+            counted.bytes(),
             Sampling.UNSTATED,
-            0),
-        out);
+            row.textOr("ra", "").hashCode(),
+            true,
+            false);
+    RouterRecord record =
+        FirewallEvents.apply(stated, row.count("event_id"), row.count("xevent_id"));
+    if (record != null) {
+      flows.read(record, out);
+    }
   }
 
   private static int protocol(String text) {
@@ -94,6 +97,11 @@ final class NfdumpReader implements LogReader {
       case "UDP", "17" -> RouterRecord.UDP;
       case "ICMP", "1" -> RouterRecord.ICMP;
       case "ICMP6", "58" -> RouterRecord.ICMP6;
+      case "IPIP", "4" -> RouterRecord.IPV4;
+      case "IPV6", "41" -> RouterRecord.IPV6;
+      case "GRE", "47" -> RouterRecord.GRE;
+      case "MPLS", "137" -> RouterRecord.MPLS;
+      case "143" -> RouterRecord.ETHERNET;
       default -> {
         if (text.contains(".") || text.contains(":")) {
           throw BadLine.of("pr", text, "a protocol");
@@ -113,9 +121,20 @@ final class NfdumpReader implements LogReader {
         : row.port("dp");
   }
 
+  /** Where a record has no end, nfdump takes 1970, and some versions subtract without a sign. */
+  private long durationMillis(Row row, long startMillis) {
+    long millis = RouterRecord.UNKNOWN_DURATION;
+    if (row.find("td") != null) {
+      millis = ENDLESS.matcher(row.text("td")).lookingAt() ? millis : statedMillis(row);
+    } else if (row.find("te") != null) {
+      millis = times.millis(row, "te") - startMillis;
+    }
+    return Math.max(millis, RouterRecord.UNKNOWN_DURATION);
+  }
+
   /** Seconds, or days and a clock's time, which some versions print even with {@code -N}. */
-  private static long durationMillis(Row row) {
-    String text = row.textOr("td", "");
+  private static long statedMillis(Row row) {
+    String text = row.text("td");
     Matcher clock = text.contains(":") ? CLOCK.matcher(text) : null;
     if (clock == null || !clock.matches()) {
       return row.millis("td");
@@ -125,19 +144,5 @@ final class NfdumpReader implements LogReader {
             .plusMinutes(Long.parseLong(clock.group(3)))
             .toMillis()
         + Math.round(Double.parseDouble(clock.group(4)) * 1000);
-  }
-
-  /** Without {@code -N}, 1500000 is printed as {@code 1.5 M}. */
-  private static long count(Row row, String name) {
-    String text = row.text(name);
-    Matcher scaled =
-        text.isEmpty() || Character.isDigit(text.charAt(text.length() - 1))
-            ? null
-            : SCALED.matcher(text);
-    if (scaled == null || !scaled.matches()) {
-      return row.count(name);
-    }
-    return (long)
-        (Double.parseDouble(scaled.group(1)) * Math.pow(1000, "KMGT".indexOf(scaled.group(2)) + 1));
   }
 }

@@ -16,16 +16,19 @@ final class Packets {
 
   private Packets() {}
 
-  /** From letters, as in {@code ...AP.SF}, or from {@code 0x1b}. */
+  /** From letters, as in {@code ...AP.SF}, or from {@code 0x1b} or {@code 27}. */
   static int flags(String text) {
     if (text.startsWith("0x")) {
       return hexFlags(text.substring(2));
+    }
+    if (!text.isEmpty() && text.length() <= 5 && text.chars().allMatch(Character::isDigit)) {
+      return Integer.parseInt(text) & 0xff;
     }
     int flags = 0;
     for (int i = 0; i < text.length(); i++) {
       int bit = LETTERS.indexOf(text.charAt(i));
       if (bit < 0 && text.charAt(i) != '.') {
-        throw BadLine.of("the field of TCP flags", text, "like ...AP.SF or 0x1b");
+        throw BadLine.of("the field of TCP flags", text, "like ...AP.SF, 0x1b or 27");
       }
       flags |= bit < 0 ? 0 : 1 << bit;
     }
@@ -75,6 +78,17 @@ final class Packets {
     return sourcePort > 0
         && sourcePort < FIRST_UNPRIVILEGED_PORT
         && destinationPort >= FIRST_UNPRIVILEGED_PORT;
+  }
+
+  /**
+   * ICMP's type, from the ports of a router's record. It belongs in the upper byte of the
+   * destination's, but exporters use either byte of either port. A source port may also be a ping's
+   * number, so elsewhere only a ping's own type counts, with all else zero.
+   */
+  static int icmpType(int sourcePort, int port) {
+    int elsewhere = sourcePort == 0 ? port : port == 0 ? sourcePort : 0;
+    int type = (elsewhere & 0xff) == 0 ? elsewhere >> 8 : elsewhere;
+    return isPing(type) ? type : port >> 8;
   }
 
   /** Other ICMP is answers and errors, which routers send to everyone. */

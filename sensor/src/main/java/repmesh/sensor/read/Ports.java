@@ -3,6 +3,11 @@ package repmesh.sensor.read;
 /** What honest traffic does at which ports. */
 public final class Ports {
   public static final int FTP_DATA = 20;
+  public static final int GTP = 2_152;
+  public static final int VXLAN = 4_789;
+  public static final int GENEVE = 6_081;
+  public static final int MPLS = 6_635;
+  public static final int LINUX_VXLAN = 8_472;
 
   private static final int LEAST_LARGE_ANSWER_BYTES = 400;
 
@@ -29,6 +34,14 @@ public final class Ports {
     };
   }
 
+  /**
+   * Whether the source seems to be the client. That mostly has the higher port, but a carrier's NAT
+   * gives out ports from 1024, below some services.
+   */
+  public static boolean isClient(int sourcePort, int port) {
+    return sourcePort > port || (isUsualForServices(port) && !isUsualForServices(sourcePort));
+  }
+
   public static boolean isEphemeral(int port) {
     return port >= 32_768;
   }
@@ -50,9 +63,14 @@ public final class Ports {
   /** OpenVPN, L2TP, GTP, IPsec, VXLAN, CAPWAP, Geneve, MPLS, Tailscale and WireGuard. */
   public static boolean isTunnel(int port) {
     return switch (port) {
-      case 1_194, 1_701, 2_152, 4_500, 4_789, 5_247, 6_081, 6_635, 8_472, 41_641, 51_820 -> true;
-      default -> false;
+      case 1_194, 1_701, 4_500, 5_247, 41_641, 51_820 -> true;
+      default -> isOpenTunnel(port);
     };
+  }
+
+  /** Those of the tunnels that carry packets in the clear: GTP, VXLAN, Geneve and MPLS. */
+  static boolean isOpenTunnel(int port) {
+    return port == GTP || port == VXLAN || port == LINUX_VXLAN || port == GENEVE || port == MPLS;
   }
 
   /** UDP services that reflect floods, and that nobody honest asks of many hosts of a stranger. */

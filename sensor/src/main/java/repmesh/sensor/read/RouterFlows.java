@@ -23,7 +23,7 @@ public final class RouterFlows {
   /** Bare packets that follow a SYN sooner than this are no retries: it was answered. */
   private static final int LEAST_RETRY_MILLIS = 400;
 
-  private static final int FLAGLESS_BEFORE_CAVEAT = 20;
+  private static final int BLANKS_BEFORE_CAVEAT = 20;
   static final int LEAST_FLOOD_PACKETS = 1_000;
 
   /** From this rate on, hardly any connection has both its first and its last packet sampled. */
@@ -40,6 +40,7 @@ public final class RouterFlows {
   private final int exporter;
   private final Proportion wholeAmongSampled = new Proportion();
   private long flaglessInARow;
+  private long typelessInARow;
   private boolean sendsFirstFlagsOnly;
 
   /** {@code statedRate} is for records that state none. */
@@ -61,11 +62,16 @@ public final class RouterFlows {
       caveats.accept("records that count no packets, such as a firewall's events, say nothing");
       return;
     }
+    if (record.hidesFlows()) {
+      caveats.accept(
+          "attacks within tunnels are missed where a record shows only the outer header; export the inner one too, or sample longer headers");
+    }
     Fate fate = fate(record);
     // A handshake and whatever follows it are never one packet.
     if (record.protocol() == RouterRecord.TCP
         && has(record.flags(), SYN | ACK)
-        && samples(record) > 1) {
+        && samples(record) > 1
+        && !record.isTunnelled()) {
       out.accept(
           new HalfSession(
               record.endMillis(),
@@ -78,33 +84,59 @@ public final class RouterFlows {
               startOf(record)));
     }
     if (fate != null) {
-      var flow =
-          new Flow(
-              record.endMillis(),
-              record.source(),
-              record.destination(),
-              record.protocol() == RouterRecord.TCP || record.protocol() == RouterRecord.UDP
-                  ? record.port()
-                  : 0,
-              fate,
-              record.packets(),
-              record.bytes(),
-              Math.max(0, record.durationMillis()));
-      if (record.durationMillis() < 0) {
-        flow = flow.untimed(LONGEST_ACTIVE_TIMEOUT_MILLIS, caveats);
-      }
-      Flow scaled =
-          switch (record.sampling()) {
-            case Sampling.UNSTATED -> sampling.estimate(flow);
-            case Sampling.EACH_PACKET -> Sampling.scaled(flow, Sampling.UNKNOWN_RATE, 1);
-            default -> Sampling.scaled(flow, record.sampling(), record.sampling());
-          };
+      Flow scaled = estimate(record, fate);
       // A reply accuses nobody, so it takes no room from the flows that could.
       Flow news = fate == Fate.REPLY ? scaled : seen.add(record, exporter, scaled);
       if (news != null && !mayBeASynAck(record, news)) {
         seen.copies().passLoginOnce(markedIfUntimed(record, news), record.sourcePort(), out);
       }
     }
+  }
+
+  /** The flow with its counts as they were on the wire, as far as the record shows them. */
+  private Flow estimate(RouterRecord record, Fate fate) {
+    var flow =
+        new Flow(
+                record.endMillis(),
+                record.source(),
+                record.destination(),
+                record.protocol() == RouterRecord.TCP || record.protocol() == RouterRecord.UDP
+                    ? record.port()
+                    : 0,
+                fate,
+                record.packets(),
+                record.bytes(),
+                Math.max(0, record.durationMillis()))
+            .withPayload(!has(record.flags(), SYN | ACK) || has(record.flags(), PSH));
+    if (record.durationMillis() < 0 || hasLostItsEnd(record, fate)) {
+      flow = flow.untimed(LONGEST_ACTIVE_TIMEOUT_MILLIS, caveats);
+    }
+    Flow scaled =
+        switch (record.sampling()) {
+          case Sampling.UNSTATED -> sampling.estimate(flow);
+          case Sampling.EACH_PACKET -> Sampling.scaled(flow, Sampling.UNKNOWN_RATE, 1);
+          default -> Sampling.scaled(flow, record.sampling(), record.sampling());
+        };
+    if (scaled.isTooLargeForAnInstant()) {
+      scaled = scaled.untimed(LONGEST_ACTIVE_TIMEOUT_MILLIS, caveats);
+    }
+    if (record.mayWrap()) {
+      // A rate that is only guessed from the counts shows nothing if it divides a wrap too.
+      boolean isSure =
+          record.statesRate() || sampling.isStated() || Integer.bitCount(scaled.sampling()) > 1;
+      scaled = scaled.unwrapped(isSure ? scaled.sampling() : 1, caveats);
+    }
+    return scaled;
+  }
+
+  /**
+   * nfcapd 1.8 ends each of a firewall's records at its start, but a session takes a round trip.
+   */
+  private boolean hasLostItsEnd(RouterRecord record, Fate fate) {
+    return exporter == SeenFlows.UNKNOWN_EXPORTER
+        && record.durationMillis() == 0
+        && fate.isSession()
+        && samples(record) > 1;
   }
 
   private static Flow markedIfUntimed(RouterRecord record, Flow flow) {
@@ -164,16 +196,19 @@ public final class RouterFlows {
   }
 
   private @Nullable Fate ofIcmp(RouterRecord record) {
-    if (record.port() == 0 && samples(record) >= LEAST_FLOOD_PACKETS) {
+    int type = Packets.icmpType(record.sourcePort(), record.port());
+    typelessInARow = type == 0 ? typelessInARow + 1 : 0;
+    if (typelessInARow == BLANKS_BEFORE_CAVEAT
+        || (type == 0 && samples(record) >= LEAST_FLOOD_PACKETS)) {
       caveats.accept(
           "ICMP of type 0, or of no type, may be a reflector's answers and accuses nobody; to find ping floods, export the type");
     }
-    return Packets.isPing(record.port() >> 8) ? Fate.ONE_WAY : null;
+    return Packets.isPing(type) ? Fate.ONE_WAY : null;
   }
 
   private @Nullable Fate ofTcp(RouterRecord record) {
     flaglessInARow = record.flags() == 0 ? flaglessInARow + 1 : 0;
-    if (flaglessInARow == FLAGLESS_BEFORE_CAVEAT) {
+    if (flaglessInARow == BLANKS_BEFORE_CAVEAT) {
       caveats.accept("the records have no TCP flags, so tries are told from sessions by size");
     }
     if (Ports.isFtpData(record.sourcePort(), record.port())) {
@@ -237,13 +272,12 @@ public final class RouterFlows {
   }
 
   /**
-   * Only a client sends a SYN and no ACK. Otherwise the client is the side with the higher port.
-   * That is a guess, so unless the lower port is a known service's, its session still speaks for
-   * it.
+   * Only a client sends a SYN and no ACK. Otherwise the ports tell. That is a guess, so unless the
+   * source's port is a known service's, its session still speaks for it.
    */
   private static @Nullable Fate byFlags(RouterRecord record) {
     Fate fate = Packets.fate(record.flags(), 0);
-    if (has(record.flags(), SYN | ACK) && record.sourcePort() <= record.port()) {
+    if (has(record.flags(), SYN | ACK) && !Ports.isClient(record.sourcePort(), record.port())) {
       return fate == Fate.CLAIMED && !Ports.isUsualForServices(record.sourcePort())
           ? Fate.REPLY
           : null;
@@ -252,7 +286,7 @@ public final class RouterFlows {
   }
 
   private @Nullable Fate bySize(RouterRecord record, boolean isSampled) {
-    if (record.sourcePort() <= record.port() || Ports.isEphemeral(record.port())) {
+    if (!Ports.isClient(record.sourcePort(), record.port()) || Ports.isEphemeral(record.port())) {
       // A server whose SYN-ACKs go to all ports looks like a scanner at those below its own.
       return isSampled || Ports.isEphemeral(record.sourcePort()) ? null : Fate.REPLY;
     }

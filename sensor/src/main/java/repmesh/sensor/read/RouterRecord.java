@@ -13,6 +13,8 @@ import repmesh.core.log.entry.Prefix;
  * @param sampling the rate that the router states, by which the counts are yet to be multiplied, or
  *     {@link Sampling#UNSTATED}
  * @param point the interface at which the router saw it, or 0
+ * @param mayWrap whether the count of bytes may have had only 32 bits
+ * @param isTunnelled whether it was unpacked from a tunnel, where both directions can be forged
  */
 public record RouterRecord(
     long endMillis,
@@ -27,18 +29,45 @@ public record RouterRecord(
     long packets,
     long bytes,
     int sampling,
-    int point) {
+    int point,
+    boolean mayWrap,
+    boolean isTunnelled) {
   public static final int ICMP = 1;
   public static final int TCP = 6;
   public static final int UDP = 17;
   public static final int ICMP6 = 58;
+
+  // What tunnels carry.
+  public static final int IPV4 = 4;
+  public static final int IPV6 = 41;
+  public static final int GRE = 47;
+  public static final int MPLS = 137;
+  public static final int ETHERNET = 143;
+
   public static final long UNKNOWN_DURATION = -1;
+
+  /** Whether it is a tunnel's, and says nothing of the flows within. */
+  boolean hidesFlows() {
+    return switch (protocol) {
+      case IPV4, IPV6, GRE, MPLS, ETHERNET -> true;
+      default -> protocol == UDP && Ports.isOpenTunnel(port);
+    };
+  }
 
   boolean statesRate() {
     return sampling != Sampling.UNSTATED;
   }
 
   RouterRecord unsampled() {
+    return with(flags, packets, bytes, 1);
+  }
+
+  /** For a record that counts nothing, and stands for one packet. */
+  RouterRecord withPacket(int itsFlags, int itsBytes) {
+    return with(itsFlags, 1, itsBytes, sampling);
+  }
+
+  private RouterRecord with(int otherFlags, long otherPackets, long otherBytes, int rate) {
     return new RouterRecord(
         endMillis,
         statedEndMillis,
@@ -48,10 +77,12 @@ public record RouterRecord(
         sourcePort,
         destination,
         port,
-        flags,
-        packets,
-        bytes,
-        1,
-        point);
+        otherFlags,
+        otherPackets,
+        otherBytes,
+        rate,
+        point,
+        mayWrap,
+        isTunnelled);
   }
 }

@@ -11,7 +11,7 @@ import repmesh.sensor.read.Flow.Fate;
  * <p>Sampled TCP is nearly all lone packets from the middle of connections, and hardly ever a whole
  * session. If a collector has multiplied the counts, as nfcapd does, a lone packet also shows the
  * rate: it is that many packets of one size at one instant. That is judged for each record, since a
- * file can mix the records of routers with different rates.
+ * file can mix the records of routers with different rates, or with none.
  */
 public final class Sampling {
   /** In place of a rate: nobody has stated one. */
@@ -67,6 +67,10 @@ public final class Sampling {
     return new Sampling(statedRate, false, caveats);
   }
 
+  boolean isStated() {
+    return statedRate != UNSTATED;
+  }
+
   boolean isSampled() {
     return statedRate == UNSTATED
         ? lonePackets.hits() >= LEAST_LONE_PACKETS + LONE_PACKETS_PER_SESSION * lonePackets.misses()
@@ -89,10 +93,8 @@ public final class Sampling {
     }
     // Of the rates that fit, the highest claims the fewest samples.
     int highest = 1;
-    if (isSampled()) {
-      for (int rate : shownRates) {
-        highest = divides(rate, packets, bytes) ? Math.max(highest, rate) : highest;
-      }
+    for (int rate : shownRates) {
+      highest = divides(rate, packets, bytes) ? Math.max(highest, rate) : highest;
     }
     if (highest == 1 && (isSampled() || lonePackets.misses() == 0)) {
       for (int rate : USUAL_RATES) {
@@ -147,7 +149,8 @@ public final class Sampling {
             Math.min(flow.packets(), MAX_COUNT) * factor,
             Math.min(flow.bytes(), MAX_COUNT) * factor,
             flow.durationMillis(),
-            rate);
+            rate,
+            flow.isEmpty());
   }
 
   private void learn(boolean isLonePacket, boolean showsRate) {

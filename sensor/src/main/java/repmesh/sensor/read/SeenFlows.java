@@ -43,6 +43,7 @@ public final class SeenFlows {
 
   private final int[] slots = new int[FIELDS * SLOTS];
   private final ConnectionCopies copies = new ConnectionCopies();
+  private final BusiestPlace busiest = new BusiestPlace();
 
   /** For records that differ in their destination or their clock. */
   ConnectionCopies copies() {
@@ -55,7 +56,8 @@ public final class SeenFlows {
     long hash =
         SALT.mix(SALT.mix(record.source().hash(SALT), ports), record.destination().hash(SALT));
     int at = FIELDS * ((int) hash & (SLOTS - 1));
-    int place = (int) SALT.mix(SALT.mix(exporter, record.point()), record.sampling());
+    long point = SALT.mix(exporter, record.point());
+    int place = (int) SALT.mix(point, record.sampling());
     int end = (int) record.endMillis();
     int start = end - (int) Math.max(0, record.durationMillis());
     Flow news = flow;
@@ -81,7 +83,12 @@ public final class SeenFlows {
       slots[at + END] = end;
       slots[at + PACKETS] = (int) Math.min(record.packets(), Integer.MAX_VALUE);
     }
-    return news;
+    return news == null
+            || !news.isSampled()
+            || news.fate().gotThrough()
+            || busiest.admits(news, (int) point)
+        ? news
+        : null;
   }
 
   /** By how much a record exceeds the last of its connection that counted. */

@@ -40,14 +40,15 @@ final class ZeekConnections {
       Flow flow =
           sampling.estimate(
               new Flow(
-                  startMillis + durationMillis,
-                  source,
-                  destination,
-                  "icmp".equals(row.find("proto")) ? 0 : port,
-                  fate,
-                  packets,
-                  bytes(row),
-                  durationMillis),
+                      startMillis + durationMillis,
+                      source,
+                      destination,
+                      "icmp".equals(row.find("proto")) ? 0 : port,
+                      fate,
+                      packets,
+                      bytes(row),
+                      durationMillis)
+                  .withPayload(row.textOr("history", "D").contains("D")),
               row.find("duration") != null);
       copies.passOnce(flow, row.port("id.orig_p"), out);
     }

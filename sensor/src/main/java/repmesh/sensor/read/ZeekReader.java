@@ -16,6 +16,18 @@ final class ZeekReader implements LogReader {
           orig_bytes orig_ip_bytes orig_pkts resp_pkts note src dst tunnel_parents
           """);
 
+  /** {@code Log::default_scope_sep} is often set so, for stores that allow no dots. */
+  private static final Map<String, String> WITH_UNDERSCORES =
+      Map.of(
+          "id_orig_h",
+          "id.orig_h",
+          "id_orig_p",
+          "id.orig_p",
+          "id_resp_h",
+          "id.resp_h",
+          "id_resp_p",
+          "id.resp_p");
+
   /** Zeek's test tool hides times so. Such a record is as old as can be. */
   private static final String MASKED_TIME = "XXXXXXXXXX.XXXXXX";
 
@@ -39,7 +51,7 @@ final class ZeekReader implements LogReader {
             new TableHeader(
                 line.substring(FIELDS.length()),
                 text -> Arrays.asList(text.split("\t", -1)),
-                Map.of());
+                WITH_UNDERSCORES);
         if (columns.has("conn_state")) {
           BadLine.requireColumns(columns.missingOf(ZeekConnections.NEEDED));
         }

@@ -1,0 +1,267 @@
+package repmesh.sensor.listen;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static repmesh.sensor.listen.Exports.ENDS;
+import static repmesh.sensor.listen.Exports.FIELDS;
+import static repmesh.sensor.listen.Exports.FLOW;
+import static repmesh.sensor.listen.Exports.IP_PACKET;
+import static repmesh.sensor.listen.Exports.set;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.core.decision.state.Allowlist;
+import repmesh.core.log.entry.Prefix;
+import repmesh.sensor.detect.Detectors;
+import repmesh.sensor.detect.Networks;
+import repmesh.sensor.read.Flow;
+import repmesh.sensor.read.Flow.Fate;
+import repmesh.sensor.read.Sampling;
+
+/** Exporters behind a relay, flows within tunnels, and facts that have several places. */
+class RelaysAndTunnelsTest {
+  private static final Prefix VISITOR = Prefix.parse("198.51.100.7/32");
+  private static final String PLAIN = set(2, Exports.TEMPLATE);
+  private static final String SWAPPED = PLAIN.replace("0008 0004 000c 0004", "000c 0004 0008 0004");
+  private static final String RATE =
+      set(3, "0101 0002 0001 0090 0004 0022 0004") + set(257, "00000002 000003e8");
+  private static final String CORE =
+      "20010db8aaaa0000 0000000000000001 20010db8aaaae000 0000000000000000";
+  private static final String FRAME = "000000000000 000000000000 0800" + IP_PACKET;
+  private static final String SRV6 =
+      set(2, "0100 000e 001b 0010 001c 0010 0007 0002 000b 0002 0004 0001 0006 0001" + FIELDS);
+
+  private final List<String> caveats = new ArrayList<>();
+  private final ExportDecoder decoder = new ExportDecoder(Sampling.UNSTATED, caveats::add);
+  private final Allowlist none = new Allowlist(List.of());
+  private final Detectors detectors =
+      new Detectors(
+          new Networks(
+              none, none, new Allowlist(List.of(Prefix.parse("203.0.113.66/32"))), 24, 48));
+  private int port = 50_000;
+  private long nowMillis = 1_800_000_000_000L;
+  private int connections;
+
+  @ParameterizedTest
+  @CsvSource({"9000000,5000", "5000,9000000", "5100,5000", "-5000,5000000"})
+  void twoRoutersAtOnePortEachKeepTheirTemplatesAndRates(int one, int other) {
+    ipfix(one, PLAIN + RATE);
+    ipfix(other, SWAPPED);
+    for (int i = 0; i < 5; i++) {
+      assertThat(ipfix(one + 1 + i, syn()))
+          .singleElement()
+          .returns(VISITOR, Flow::source)
+          .returns(1_000, Flow::sampling);
+      assertThat(ipfix(other + i, syn()))
+          .singleElement()
+          .returns(VISITOR, Flow::destination)
+          .returns(1, Flow::sampling);
+    }
+    assertThat(caveats).anyMatch(caveat -> caveat.contains("relay"));
+  }
+
+  @Test
+  void theirUptimesTellThemApartInNetflow9() {
+    netflow9(1, 86_400_000, 0, set(0, Exports.TEMPLATE));
+    netflow9(1, 500_000, 0, SWAPPED.replaceFirst("0002", "0000"));
+    for (int i = 2; i < 5; i++) {
+      assertThat(netflow9(i, 86_400_000, 0, syn()))
+          .extracting(Flow::source)
+          .containsExactly(VISITOR);
+      assertThat(netflow9(i, 500_000, 0, syn()))
+          .extracting(Flow::destination)
+          .containsExactly(VISITOR);
+    }
+  }
+
+  @Test
+  void aLossAfterAPauseOfTheSensorIsNoOtherRouter() {
+    netflow9(1, 500_000, 0, set(0, Exports.TEMPLATE));
+    nowMillis += 60_000;
+    netflow9(2, 500_010, 0, syn());
+    assertThat(netflow9(900, 560_000, 0, syn())).hasSize(1);
+  }
+
+  @Test
+  void aRateForAllDomainsHoldsAgainOnceOneOfThemHasRestarted() {
+    String rate = set(1, "0101 0004 0004 0001 0004 0022 0004 0000") + set(257, "00000000 000003e8");
+    netflow9(5_000, 500_000, 0, rate);
+    netflow9(5_000, 500_000, 1, set(0, Exports.TEMPLATE));
+    netflow9(0, 500_000, 1, set(0, Exports.TEMPLATE));
+    netflow9(5_001, 500_000, 0, rate);
+    assertThat(netflow9(1, 500_000, 1, syn())).extracting(Flow::sampling).containsExactly(1_000);
+  }
+
+  @Test
+  void aTemplateThatChangesBackIsNotUsedUntilItIsStatedAgain() {
+    ipfix(0, PLAIN);
+    ipfix(0, SWAPPED);
+    assertThat(ipfix(0, PLAIN + syn())).isEmpty();
+    assertThat(caveats).singleElement().asString().contains("back and forth");
+    assertThat(ipfix(0, PLAIN + syn())).hasSize(1);
+  }
+
+  @Test
+  void aRateFromAnotherPortIsNotAppliedAndThatIsSaid() {
+    ipfix(0, RATE);
+    port++;
+    assertThat(ipfix(0, PLAIN + syn())).extracting(Flow::sampling).containsExactly(1);
+    assertThat(caveats).singleElement().asString().contains("--sampling");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0131 0004 0135 0004 0136 0004,000003e8 00000001 000003e8",
+    "0131 0004 0135 0004 0136 0004,00000001 00000002 000007d0",
+    "0131 0004 0135 0004 0136 0004,000003e8 00000000 00000000",
+    "0130 0004 0133 0004 0134 0004,00000002 0000000a 00002706",
+    "0130 0004 00d2 0004 0137 0008,00000004 00000000 3f50624dd2f1a9fc"
+  })
+  void aRateHasManyForms(String fields, String values) {
+    ipfix(0, set(3, "0101 0004 0001 0095 0004" + fields) + set(257, "00000001" + values));
+    assertThat(ipfix(1, PLAIN + syn())).extracting(Flow::sampling).containsExactly(1_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "40000,23,0,1",
+    "40000,23,1001,1",
+    "443,50000,1001,1",
+    "40000,23,1004,0",
+    "443,50000,0,0"
+  })
+  void aDenialWithNoCountIsATryUnlessItMayBeALatePacket(int from, int to, int reason, int tries) {
+    String template =
+        "0100 0007 0008 0004 000c 0004 0007 0002 000b 0002 0004 0001 9c45 0001 80ea 0002";
+    String denial = ENDS + "%04x %04x 06 03 %04x".formatted(from, to, reason);
+    assertThat(netflow9(1, 500_000, 0, set(0, template) + set(256, denial)))
+        .hasSize(tries)
+        .allMatch(flow -> flow.fate() == Fate.REFUSED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4,0", "8,1"})
+  void onlyANarrowCountOfBytesMayHaveWrapped(int width, int verdicts) {
+    String fields = FIELDS.replace("0001 0008", "00a1 0004 0001 %04x".formatted(width));
+    String counts =
+        ("%08x %08x %0" + 2 * width + "x")
+            .formatted(4_800_000, 60_000, (int) (4_800_000L * 1_500) & 0xffff_ffffL);
+    ipfix(0, set(2, "0100 0009" + fields) + set(256, ENDS + "9c40 80e9 11 00" + counts));
+    assertThat(detectors.conclude()).hasSize(verdicts);
+  }
+
+  @Test
+  void theInnerHeaderOfARecordIsTheFlows() {
+    assertThat(ipfix(0, SRV6 + set(256, CORE + "0000 0000 04 00" + FLOW.replace("002c", "0064"))))
+        .singleElement()
+        .returns(VISITOR, Flow::source)
+        .returns(Fate.REFUSED, Flow::fate)
+        .returns(60L, Flow::bytes);
+  }
+
+  @Test
+  void aConversationWithinATunnelProvesNoVisitToAHoneypot() {
+    String outer = CORE + "0000 0000 04 00";
+    String rest = "06 1b 00000017 0000000000007530";
+    ipfix(
+        0,
+        SRV6
+            + set(
+                256,
+                outer
+                    + "c6336407 cb007142 c350 0050"
+                    + rest
+                    + outer
+                    + "cb007142 c6336407 0050 c350"
+                    + rest));
+    assertThat(detectors.conclude()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "04" + IP_PACKET,
+        "2b 0402 0400 00000000 20010db8aaaae000 0000000000000000" + IP_PACKET,
+        "8f" + FRAME,
+        "2f 2000 0800 00000007" + IP_PACKET,
+        "2f 0000 6558" + FRAME,
+        "2f 0000 8847 00020140 00000000" + FRAME,
+        "11 c000 12b5 0000 0000 0800 0000 00000100" + FRAME,
+        "11 c000 17c1 0000 0000 0100 6558 00000100 00000000" + FRAME,
+        "11 c000 19eb 0000 0000 00020140" + IP_PACKET,
+        "11 0868 0868 0000 0000 30ff 002c 00000001" + IP_PACKET,
+        "11 0868 0868 0000 0000 34ff 0034 00000001 000000 85 01 1001 00" + IP_PACKET
+      })
+  void soIsThatOfASampledPacket(String protocolAndPayload) {
+    assertThat(sampled(protocolAndPayload))
+        .singleElement()
+        .returns(VISITOR, Flow::source)
+        .returns(23, Flow::port)
+        .returns(44_000L, Flow::bytes);
+  }
+
+  @Test
+  void aTunnelThatHidesItsFlowsIsReported() {
+    assertThat(sampled("04 4500")).isEmpty();
+    assertThat(caveats).singleElement().asString().contains("within tunnels");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"400,0", "700,1"})
+  void whatARouterSamplesOnItsWayInAndOutIsNotAdded(int samplesEach, int verdicts) {
+    ipfix(0, RATE + set(2, "0100 0009 003d 0001" + FIELDS));
+    for (int i = 0; i < 2 * samplesEach; i++) {
+      ipfix(
+          1 + i,
+          set(
+              256,
+              "%02x".formatted(i % 2)
+                  + ENDS
+                  + "%04x 0035 11 00 00000001 %016x".formatted(40_000 + i, 80)));
+    }
+    assertThat(detectors.conclude()).hasSize(verdicts);
+  }
+
+  private List<Flow> sampled(String protocolAndPayload) {
+    return decode(
+        Exports.sflow(
+            "86dd 60000000 0100"
+                + protocolAndPayload.substring(0, 2)
+                + "40"
+                + CORE
+                + protocolAndPayload.substring(2)));
+  }
+
+  private String syn() {
+    return set(256, FLOW.replace("9c40", "%04x".formatted(40_000 + connections++)));
+  }
+
+  private List<Flow> ipfix(int sequence, String sets) {
+    return decode(
+        Exports.ipfix(1, sets)
+            .replaceFirst("00000064 00000000", "00000064 %08x".formatted(sequence)));
+  }
+
+  private List<Flow> netflow9(int sequence, int uptimeMillis, int domain, String sets) {
+    return decode(
+        "0009 0001 %08x 00000000 %08x %08x".formatted(uptimeMillis, sequence, domain) + sets);
+  }
+
+  private List<Flow> decode(String hex) {
+    var flows = new ArrayList<Flow>();
+    decoder.decode(
+        new Datagram(
+            Prefix.parse("192.0.2.1/32"), port, ByteBuffer.wrap(Exports.bytes(hex)), nowMillis),
+        seen -> {
+          detectors.see(seen);
+          if (seen instanceof Flow flow) {
+            flows.add(flow);
+          }
+        });
+    return flows;
+  }
+}
