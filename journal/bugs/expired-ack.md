@@ -16,3 +16,7 @@ A mark in the 200 was the other choice. It would leave every client to post agai
 Restated clears can thus lift a block that is newer than their first try. So do clears whose first try was never signed, and none do unless they are posted again: `LateWordsTest`.
 
 **Refuted.** One outcome does not score a restated verdict twice. It is a repeat like any other: `ScoredOnceTest.aRestatedVerdictIsARepeat`.
+
+## Since then
+
+Nothing is restated any more: the 200 says `expired`, by the page's stamp alone. The tests are `LateRetriesTest` and `WaitingPagesTest`. See [retries](../retries.md).

@@ -13,3 +13,7 @@
 **Cost.** None.
 
 **Still open: late-signed-503-not-local.** The old date stays if the try that is signed gets a 503 too. Another tester showed that for 15 and 19 of 40 clients. There was no time for an attempt. The node should date its own verdicts as their page is signed.
+
+## Since then
+
+late-signed-503-not-local is fixed: `Author` dates the node's own verdicts as it signs them. `LateRetriesTest.soDoesOneWhoseSignedTryGetsNoAcknowledgementEither`. See [retries](../retries.md).

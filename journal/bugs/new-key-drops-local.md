@@ -15,3 +15,7 @@
 Without the old tail, nothing tells the sensor's pages from a thief's. With it, but without the data folder, the pages would have to be fetched from their holders, which was not tried.
 
 `Decisions.recallIfEvicted` also knows only the running key. By reading, a verdict under 0.95 of the old key that a full table has dropped does not come back.
+
+## Since then
+
+This fix was taken out. No new key recalls an old one's verdicts, and the sensor reports what goes on again. See [retries](../retries.md).

@@ -21,3 +21,7 @@ A new key knows nothing of the old one's requests if those files are lost or dam
 The old log's holders have the keys, so the index could be rebuilt from them. That was not tried: every post would have to wait until the old log is read to its end, and the log of a lost machine may have no known end.
 
 If the data folder is emptied as the key changes, the list of unanswered requests is not taken over. Their retries get their numbers, but are not restated.
+
+## Since then
+
+new-machine-revives-retry is fixed: a new key reads the request keys from the old log's holders, and no longer from files. `RetryAfterNewKeyTest.aRetryIsLoggedOnceThoughTheNewKeyIsOnANewMachine`. See [retries](../retries.md).

@@ -11,3 +11,7 @@
 **Test.** `RestatedVerdictsTest.aSureOneBlocksLocallyAgainAndAfterARestartToo`.
 
 **Cost.** None.
+
+## Since then
+
+Nothing is restated any more: the 200 says `expired`, by the page's stamp alone. The tests are `LateRetriesTest` and `WaitingPagesTest`. See [retries](../retries.md).

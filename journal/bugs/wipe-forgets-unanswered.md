@@ -11,3 +11,7 @@
 **Test.** `RestatedVerdictsTest.aLostDataFolderDoesNotChangeWhetherARetryCountsAnew`, which failed before.
 
 **Cost.** A seat that loses `last-seal` still forgets it. No other node can know what a client was told.
+
+## Since then
+
+Nothing is restated any more: the 200 says `expired`, by the page's stamp alone. The tests are `LateRetriesTest` and `WaitingPagesTest`. See [retries](../retries.md).

@@ -11,3 +11,7 @@
 **Test.** `RestatedVerdictsTest.aLostDataFolderDoesNotChangeWhetherARetryCountsAnew`, which failed before.
 
 **Cost.** The sync after keyed posts moves to the key's disk. To put it off for 2 s failed `WaitingPagesTest`. A request that was answered in the moment before a crash still passes for unanswered if it is sent again a life later.
+
+## Since then
+
+Nothing is restated any more: the 200 says `expired`, by the page's stamp alone. The tests are `LateRetriesTest` and `WaitingPagesTest`. See [retries](../retries.md).

@@ -101,7 +101,7 @@ class Check:
 
     def read_posts(self):
         self.requests, self.tries, self.logs = {e["r"]: e for e in self.by["request"]}, defaultdict(list), defaultdict(list)
-        self.stamps, self.restated = defaultdict(list), set()
+        self.stamps = defaultdict(list)
         for e in self.by["try"]:
             self.tries[e["r"]].append(e)
         for e in self.by["log"]:
@@ -128,13 +128,6 @@ class Check:
             for log, first, stamp in self.stamps[r] if q["said"] else ():
                 acked = min((e["t1"] for e in self.tries[r] if e["code"] == 200 and (self.log_of[e["got"]["log"]], e["got"]["first_seq"]) == (log, first)), default=INF)
                 times.append((stamp, acked))
-                # A retry of what was never acknowledged, with under 10 s of life left, restates its verdicts at some moment of that try.
-                late = [e for e in self.tries[r] if e["t1"] + 60 * (not e["code"]) > stamp + self.life - 10 - SLACK and stamp < e["t0"] < acked]
-                times += [(t, INF) for e in late for t in (e["t0"], e["t1"] + SLACK)]
-                times += {(x["t1"] + 5, INF) for e in late if not e["code"] for x in self.own[q["n"]] if x["kind"] == "pause" and x["t0"] < e["t1"] < x["t1"]}  # read from the socket after a pause
-                self.restated.update(p for p, *_ in q["said"] if late)
-                if late and stamp + self.life < acked < INF and all(e["code"] for e in self.tries[r] if e["t0"] < acked):
-                    times.append((max(stamp + self.life - 10, late[0]["t0"]) - SLACK, acked))
             for prefix, stance, _, hundredths in q["said"]:
                 for stamp, acked in times:
                     self.votes[prefix].append((stamp, acked, q["n"], "attack" if stance == "attack" else "clear", hundredths))
@@ -306,7 +299,7 @@ class Check:
                 rows, before = [(0, 0, None), *self.rows.get((n, prefix), ())], None
                 for (a, _, row), (b, _, _) in zip(rows, [*rows[1:], (len(polls), 0, 0)]):
                     until = when(row[0]) if row else 0
-                    if row and prefix not in self.restated:
+                    if row:
                         self.hold_that("34 until is exactly a life and a hold after an accusation", any(-.003 < until - v[0] - lasts < self.fuzz(polls[a]["t1"]) for v in votes if v[3] == "attack"), polls[a], prefix, row)
                     if row and row[3]:
                         self.hold_that("159,218 since is not in the future, nor before the first accusation", min((v[0] for v in votes), default=0) - SLACK <= when(row[3]) <= polls[a]["t1"] + SLACK or polls[a]["stale"], polls[a], prefix, row)
@@ -534,7 +527,7 @@ class Check:
             may_own = sure_own = 0
             for hundredths, r in self.sensed.get((n, prefix), ()):
                 first, last = min(x["t0"] for x in self.tries[r]), self.place[r][2] if r in self.place else max(x["t1"] + 60 * (x["code"] == 0) for x in self.tries[r])
-                last = max([last, *(v[0] for v in self.votes.get(prefix, ()) if v[2:] == (n, "attack", hundredths) and v[0] <= t1 + SLACK)])  # restated, or logged again
+                last = max([last, *(v[0] for v in self.votes.get(prefix, ()) if v[2:] == (n, "attack", hundredths) and v[0] <= t1 + SLACK)])  # signed late
                 if first <= t1 and (last + self.life + 1 > t0 or self.befell(n, t0 - .5, t1, "pause") and (got["stale"] or last + self.life + DUE > t0)):
                     may_own = max(may_own, hundredths)
                 if first + self.life - 1 > t1 and not self.dead((first, 0, n), t1) and cleared < first - SLACK and any(
@@ -564,7 +557,7 @@ class Check:
                 continue
             got, truth, t = e["got"], self.truth(e["p"]), e["at"]
             real = {(names[n], stance, h, round(stamp, 3)) for stamp, _, n, stance, h in self.votes.get(e["p"], ())}
-            self.hold_that("58 why names only verdicts that were posted", all((v[0], v[1], v[2], round(when(v[3]), 3)) in real or e["p"] in self.restated and any(x[:3] == tuple(v[:3]) and abs(x[3] - when(v[3])) < 5 for x in real) for v in got["verdicts"] if not (self.hostile and v[0] == names[self.liar])), e, e["p"], got["verdicts"])
+            self.hold_that("58 why names only verdicts that were posted", all((v[0], v[1], v[2], round(when(v[3]), 3)) in real for v in got["verdicts"] if not (self.hostile and v[0] == names[self.liar])), e, e["p"], got["verdicts"])
             if got["state"] == "block" and got["search"]["done"] and not got["search"]["unreachable"] and within(self.wide[e["n"]], e["t0"], e["t1"]):
                 self.hold_that("58,148,152 why shows the quorum of a block", sum(v[2] for v in got["verdicts"] if v[1] == "attack") >= 20 * self.N, e, e["p"], t and t - self.zero, got["summary"], got["verdicts"])
             if t and got["state"] != "unknown":

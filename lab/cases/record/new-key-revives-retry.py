@@ -3,8 +3,9 @@
 So old clears that are merely sent again lift a block that is newer than they are (32).
 
 6 seats. Two clear a prefix, and get 200s that their client does not keep. Three others then accuse it. The two get new keys, one after the other, and the clients retry.
+With --new-machine both folders are emptied as the key changes.
 Control: the same two restarts, with the old keys."""
-import json, sys
+import json, shutil, sys
 sys.dont_write_bytecode = True
 from asyncio import gather, sleep
 import rig
@@ -21,12 +22,17 @@ async def story(mesh):
     await gather(*(n.must_post([rig.verdict(PREFIX)]) for n in nodes[2:5]))
     await mesh.state(nodes, PREFIX, "block")
     for node in nodes[:2]:
+        old_files = list((node.folder / "last-seal").iterdir())
         if not CONTROL:
             key = json.loads(await mesh.must("key", "new", node.folder / "new.key", "--json"))["id"]
             await mesh.change_roster(nodes[5], ["rotate", "--name", node.name, "--key", key])
             config = node.folder / "node.toml"
             config.write_text(config.read_text().replace("node.key", "new.key"))
         await mesh.kill(node, 15)
+        if "--new-machine" in sys.argv and not CONTROL:
+            mesh.wipe(node)
+            for file in old_files:
+                shutil.rmtree(file) if file.is_dir() else file.unlink(missing_ok=True)
         mesh.start(node)
         await mesh.ready(nodes)
     again = await gather(*map(clear, nodes[:2]))
@@ -37,6 +43,6 @@ async def story(mesh):
     states = [(await n.get(f"/v1/prefixes/{PREFIX}"))[1] for n in nodes]
     print("expected block; got", [(s["state"], "stale" if s["stale"] else "fresh") for s in states])
     print("not judged: what the first node's own sensor accused at 1.0 before is", (await nodes[0].get(f"/v1/prefixes/{OWN}"))[1])
-    return int(first != again or any(s["state"] != "block" for s in states))
+    return int([(a["log"], a["first_seq"]) for _, a in first] != [(a["log"], a["first_seq"]) for _, a in again] or any(s["state"] != "block" for s in states))
 
 rig.main(story)

@@ -21,7 +21,7 @@ async def story(mesh):
     await asyncio.sleep(2)
     print("before the retry:", (await c.get(f"/v1/prefixes/{P}"))[1])
     code, again = await a.post([verdict(P, .9)], "once")
-    assert (code, again) == (200, first)
+    assert (code, again) == (200, {**first, "expired": True})
     await asyncio.sleep(5)
     got = [(await n.get(f"/v1/prefixes/{P}"))[1] for n in nodes]
     print("after it:", got[2], [g["state"] for g in got], "\nthe log:", (await c.get(f"/v1/logs/{a.id}"))[1], "now", rig.iso(now()))

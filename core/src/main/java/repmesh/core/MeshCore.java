@@ -3,7 +3,6 @@ package repmesh.core;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.Hash;
@@ -182,8 +181,7 @@ public final class MeshCore {
             () -> condition() == Condition.FRESH,
             this::isOverloaded,
             rules::lifeMillis,
-            this::restated,
-            this::readProved);
+            this::signing);
 
     storedLogs =
         new StoredLogs(
@@ -201,18 +199,7 @@ public final class MeshCore {
 
     policy = new Policy(machine, peers, signatures, membership, clock, diagnostics);
 
-    pool =
-        new Pool(
-            machine,
-            rules,
-            peers,
-            signatures,
-            membership,
-            clock,
-            gossip,
-            policy,
-            replication::formerPages,
-            listener);
+    pool = new Pool(machine, rules, peers, signatures, membership, clock, gossip, policy, listener);
     certification = pool.certification();
     lateOutcomes =
         new LateOutcomes(
@@ -309,18 +296,8 @@ public final class MeshCore {
     boolean isLogged = idempotencyKey != null && replication.hasLogged(idempotencyKey);
     var atOnce = new ArrayList<Outcome>(1);
     boolean hasRoom = isAdmitted && credibility().hasRoomFor(peers.self(), entries);
-    List<Entry> copy = List.copyOf(entries);
     Consumer<Outcome> noted = atOnce::add;
-    if (!isLogged && pool.wasTried(entries, idempotencyKey)) {
-      // Its page will have the present time, and not that of the first try.
-      noted =
-          noted.andThen(outcome -> {
-            if (outcome instanceof Outcome.Acknowledged) {
-              restated(copy);
-            }
-          });
-    }
-    replication.post(copy, idempotencyKey, hasRoom, noted.andThen(done));
+    replication.post(List.copyOf(entries), idempotencyKey, hasRoom, noted.andThen(done));
     // What is refused counts for nothing, and a retry that is in the log has been counted.
     if (!isLogged && (atOnce.isEmpty() || atOnce.getFirst() instanceof Outcome.NotDurable)) {
       pool.posted(entries, idempotencyKey);
@@ -596,21 +573,9 @@ public final class MeshCore {
     }
   }
 
-  private void restated(List<Entry> verdicts) {
-    pool.posted(verdicts, null);
-  }
-
-  private void readProved(int log, long fromSeq, int limit, Consumer<Optional<List<Entry>>> done) {
-    read(
-        log,
-        fromSeq,
-        limit,
-        false,
-        reading ->
-            done.accept(
-                reading instanceof Reading.Entries found
-                    ? Optional.of(found.entries())
-                    : Optional.empty()));
+  /** A retry that is signed late counts from then at every node, and so at this one. */
+  private void signing(List<Entry> entries) {
+    pool.posted(entries, null);
   }
 
   private boolean isOverloaded() {

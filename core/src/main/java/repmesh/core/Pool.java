@@ -79,7 +79,6 @@ final class Pool implements Certification.Listener {
       MeshClock clock,
       Gossip gossip,
       Policy policy,
-      Iterable<Page> formerPages,
       MeshCore.Listener listener) {
     this.self = peers.self();
     this.clock = clock;
@@ -97,8 +96,7 @@ final class Pool implements Certification.Listener {
     var pages = new PageStore(machine.disk().vault());
     var formerLife = new FormerLife(machine.disk(), rules.lifeMillis());
     recalled =
-        new RecalledVerdicts(
-            self, rules.lifeMillis(), formerLife, pages, formerPages, clock, gossip, decisions);
+        new RecalledVerdicts(self, rules.lifeMillis(), formerLife, pages, clock, gossip, decisions);
   }
 
   Certification certification() {
@@ -150,10 +148,6 @@ final class Pool implements Certification.Listener {
       long ageMillis = firstTries.ageMillis(idempotencyKey, strong, clock.uptimeMillis());
       strong.forEach(entry -> decisions.sensed(entry, ageMillis));
     }
-  }
-
-  boolean wasTried(List<Entry> entries, @Nullable String idempotencyKey) {
-    return firstTries.has(idempotencyKey, localEvidenceIn(entries));
   }
 
   private List<Entry> localEvidenceIn(List<Entry> entries) {

@@ -46,11 +46,7 @@ final class CoreStart {
             parts.historyBesideKey(),
             parts.historyBesideKey().segments(),
             new BootMarker(BootMarker.folder(), id, parts.thread()),
-            formerKey(keyFile, id, parts.roster()),
-            former ->
-                new KeyFolder.FormerFiles(
-                    formerTail(ShadowFile.ofTail(keyFile, former).read()),
-                    ShadowFile.of(keyFile, former, "request-keys").read()));
+            formerKey(keyFile, id, parts.roster()));
     var machine =
         new Machine(
             parts.clock(),

@@ -119,6 +119,7 @@ public final class SensorPipeline {
         tick();
         if (liveness != null) {
           liveness.tick(input.counts().records());
+          detectors.reportAs(liveness.reporter(), System.currentTimeMillis());
         }
       }
       return input.counts();

@@ -104,6 +104,12 @@ final class Posting {
             ? "Acknowledged as entry %d.".formatted(firstSeq)
             : "Acknowledged %,d entries, from %d to %d."
                 .formatted(prefixes.size(), firstSeq, lastSeq);
+    if (receipts.stream().anyMatch(it -> it.has("expired"))) {
+      fieldsShown.put("expired", true);
+      text +=
+          "%nAn earlier try had logged some, which count no more. Post what still holds anew."
+              .formatted();
+    }
     if (!unmatched.isEmpty()) {
       fieldsShown.put("judged_nothing", unmatched);
       text +=

@@ -33,12 +33,6 @@ public final class FirstTries {
     triedUptimeMillis = new SaltedMap<>(salt);
   }
 
-  public boolean has(@Nullable String idempotencyKey, List<Entry> entries) {
-    return idempotencyKey != null
-        && !entries.isEmpty()
-        && triedUptimeMillis.containsKey(Request.of(idempotencyKey, entries));
-  }
-
   /** Notes a try, and gives the time since the first. */
   public long ageMillis(@Nullable String idempotencyKey, List<Entry> entries, long uptimeMillis) {
     if (idempotencyKey == null) {

@@ -3,9 +3,7 @@ package repmesh.core.decision;
 import static repmesh.core.host.Timing.NEVER;
 
 import java.util.ArrayDeque;
-import java.util.Collections;
 import java.util.Deque;
-import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.gossip.Gossip;
 import repmesh.core.log.PackedEntries;
@@ -16,8 +14,8 @@ import repmesh.core.time.MeshClock;
 
 /**
  * Reads back what this node's own sensor said before the start: from its disk, newest first, and
- * from the refill whatever that lacks. What it said under the seat's earlier keys comes from this
- * machine alone.
+ * from the refill whatever that lacks. An earlier key's verdicts may be a thief's, so none are
+ * read.
  */
 public final class RecalledVerdicts {
   private static final int ENTRIES_PER_STEP = 5_000;
@@ -29,7 +27,6 @@ public final class RecalledVerdicts {
   private final long lifeMillis;
   private final FormerLife formerLife;
   private final PageStore pages;
-  private final Iterable<Page> formerPages;
   private final MeshClock clock;
   private final Gossip gossip;
   private final Decisions decisions;
@@ -40,7 +37,6 @@ public final class RecalledVerdicts {
   /** The disk has given the pages from this one to its last. */
   private long firstRead;
 
-  private Iterator<Page> formerUnread;
   private boolean hasMoreOnDisk = true;
   private boolean hasGap;
   private long lastOnDiskMillis = NEVER;
@@ -50,7 +46,6 @@ public final class RecalledVerdicts {
       long lifeMillis,
       FormerLife formerLife,
       PageStore pages,
-      Iterable<Page> formerPages,
       MeshClock clock,
       Gossip gossip,
       Decisions decisions) {
@@ -58,8 +53,6 @@ public final class RecalledVerdicts {
     this.lifeMillis = lifeMillis;
     this.formerLife = formerLife;
     this.pages = pages;
-    this.formerPages = formerPages;
-    formerUnread = formerPages.iterator();
     this.clock = clock;
     this.gossip = gossip;
     this.decisions = decisions;
@@ -83,14 +76,12 @@ public final class RecalledVerdicts {
     firstRead = lastOnDisk + 1;
     hasMoreOnDisk = true;
     hasGap = false;
-    formerUnread = formerPages.iterator();
   }
 
   /** Does a few milliseconds of work. */
   public void step() {
     for (long left = ENTRIES_PER_STEP; left > 0 && hasMore(); left -= ENTRIES_PER_PAGE) {
-      Page page =
-          hasMoreOnDisk ? readNext() : refilled.isEmpty() ? readFormer() : refilled.remove();
+      Page page = hasMoreOnDisk ? readNext() : refilled.remove();
       if (page != null && isLive(page.stampMillis())) {
         decisions.recallPage(PackedEntries.of(page.stated()), page.stampMillis());
         left -= page.header().statedCount();
@@ -99,7 +90,7 @@ public final class RecalledVerdicts {
   }
 
   public boolean hasMore() {
-    return hasMoreOnDisk || !refilled.isEmpty() || formerUnread.hasNext();
+    return hasMoreOnDisk || !refilled.isEmpty();
   }
 
   /** Whether the log has live pages that neither the disk nor the refill has brought yet. */
@@ -120,14 +111,6 @@ public final class RecalledVerdicts {
     lastOnDiskMillis = Math.max(lastOnDiskMillis, stored.page().stampMillis());
     hasMoreOnDisk = isLive(stored.page().stampMillis());
     return stored.page();
-  }
-
-  private Page readFormer() {
-    Page page = formerUnread.next();
-    if (!isLive(page.stampMillis())) {
-      formerUnread = Collections.emptyIterator();
-    }
-    return page;
   }
 
   private boolean isLive(long signedMillis) {

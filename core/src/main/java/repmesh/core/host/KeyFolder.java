@@ -1,9 +1,5 @@
 package repmesh.core.host;
 
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
-import repmesh.core.roster.Key;
-
 /**
  * What a node keeps beside its key, and so does not forget when its data is wiped or rolled back.
  *
@@ -18,7 +14,6 @@ import repmesh.core.roster.Key;
  * @param claims and of the certified claims
  * @param bootMarker is not with the others, and lasts only until the machine boots or is put back
  * @param formerKey what the seat's key before this one has left here
- * @param leftBy reads what an earlier key of the seat has left in the same folder
  */
 public record KeyFolder(
     SideRecord tail,
@@ -31,38 +26,4 @@ public record KeyFolder(
     Disk history,
     SegmentLog claims,
     SideRecord bootMarker,
-    FormerKey formerKey,
-    Function<Key, FormerFiles> leftBy) {
-  /** The values of an earlier key's files. One that is missing or damaged is null. */
-  public record FormerFiles(byte @Nullable [] tail, byte @Nullable [] requestKeys) {
-    public static final FormerFiles NONE = new FormerFiles(null, null);
-  }
-
-  /** A folder with no earlier key's requests. */
-  public KeyFolder(
-      SideRecord tail,
-      SideRecord marks,
-      SideRecord keptPages,
-      SideRecord requestKeys,
-      SideRecord rosterInForce,
-      SideRecord certifiedTime,
-      SideRecord policy,
-      Disk history,
-      SegmentLog claims,
-      SideRecord bootMarker,
-      FormerKey formerKey) {
-    this(
-        tail,
-        marks,
-        keptPages,
-        requestKeys,
-        rosterInForce,
-        certifiedTime,
-        policy,
-        history,
-        claims,
-        bootMarker,
-        formerKey,
-        _ -> FormerFiles.NONE);
-  }
-}
+    FormerKey formerKey) {}

@@ -89,12 +89,10 @@ public record PageHeader(
     return entriesHash.equals(LEGACY);
   }
 
-  /** The extension of a page that restates so many verdicts. */
-  public static byte[] restating(int count) {
-    return count == 0 ? new byte[0] : new byte[] {RESTATED_TAG, (byte) (count >> 8), (byte) count};
-  }
-
-  /** How many verdicts of earlier pages follow the entries. They count anew, but get no numbers. */
+  /**
+   * How many verdicts of earlier pages follow the entries. They count anew, but get no numbers.
+   * Only disk version 9 wrote any.
+   */
   public int restatedCount() {
     return extension.length < 3 || extension[0] != RESTATED_TAG || isLegacy()
         ? 0

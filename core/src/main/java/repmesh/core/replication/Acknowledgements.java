@@ -17,7 +17,7 @@ import repmesh.core.log.entry.RequestKey;
 final class Acknowledgements {
   private static final int MAX_ENTRIES = 2 * Tail.MAX_UNSTORED * PageHeader.MAX_ENTRIES;
 
-  private record Signed(Post post, long page, long firstSeq, long stampMillis, boolean isRetry) {}
+  private record Signed(Post post, long page, long firstSeq, long stampMillis) {}
 
   private record Retry(Post post, long page) {}
 
@@ -26,7 +26,7 @@ final class Acknowledgements {
   private final TailFile file;
   private final Rounds rounds;
   private final WantedPages wanted;
-  private final UnansweredRequests unanswered;
+  private final LongPredicate hasExpired;
   private final LongPredicate isArchived;
   private final BooleanSupplier isFresh;
   private final Deque<Signed> signed = new ArrayDeque<>();
@@ -43,7 +43,7 @@ final class Acknowledgements {
       TailFile file,
       Rounds rounds,
       WantedPages wanted,
-      UnansweredRequests unanswered,
+      LongPredicate hasExpired,
       LongPredicate isArchived,
       BooleanSupplier isFresh) {
     this.self = self;
@@ -51,7 +51,7 @@ final class Acknowledgements {
     this.file = file;
     this.rounds = rounds;
     this.wanted = wanted;
-    this.unanswered = unanswered;
+    this.hasExpired = hasExpired;
     this.isArchived = isArchived;
     this.isFresh = isFresh;
   }
@@ -66,7 +66,7 @@ final class Acknowledgements {
 
   void await(Post post, long page, long firstSeq, long stampMillis) {
     entries += post.entries().size();
-    signed.add(new Signed(post, page, firstSeq, stampMillis, false));
+    signed.add(new Signed(post, page, firstSeq, stampMillis));
   }
 
   /** An earlier try is in that page. Disks may have been lost since, so it is stored again. */
@@ -98,7 +98,6 @@ final class Acknowledgements {
           }
           return isStored;
         });
-    unanswered.save(rounds.storedThrough());
   }
 
   private void answerStored(Signed request) {
@@ -107,14 +106,10 @@ final class Acknowledgements {
       answer(
           post,
           new Outcome.NotDurable("this node turned stale after it had signed the confirmation"));
-    } else if (!request.isRetry && unanswered.hasExpired(request.stampMillis)) {
-      unanswered.add(post.key());
-      answer(post, new Outcome.NotDurable("it expired while this node was paused"));
     } else {
-      entries -= post.entries().size();
       long lastSeq = request.firstSeq + post.entries().size() - 1;
-      unanswered.acknowledge(
-          post, request.stampMillis, new Outcome.Acknowledged(request.firstSeq, lastSeq));
+      boolean isExpired = hasExpired.test(request.stampMillis);
+      answer(post, new Outcome.Acknowledged(request.firstSeq, lastSeq, isExpired));
     }
   }
 
@@ -128,10 +123,6 @@ final class Acknowledgements {
         .forEach(this::fetch);
     List<Post> late =
         signed.stream().map(Signed::post).filter(it -> it.hasTimedOut(uptimeMillis)).toList();
-    signed.stream()
-        .filter(it -> !it.isRetry && it.post.hasTimedOut(uptimeMillis))
-        .forEach(it -> unanswered.add(it.post.key()));
-    unanswered.save(rounds.storedThrough());
     signed.removeIf(it -> it.post.hasTimedOut(uptimeMillis));
     late.forEach(post -> entries -= post.entries().size());
     return late;
@@ -157,8 +148,7 @@ final class Acknowledgements {
               .subList(offset, offset + request.count())
               .equals(post.entries())) {
         PageHeader header = stored.page().header();
-        signed.add(
-            new Signed(post, retry.page, header.firstSeq() + offset, header.stampMillis(), true));
+        signed.add(new Signed(post, retry.page, header.firstSeq() + offset, header.stampMillis()));
         rounds.begin(stored, null);
         return true;
       }
@@ -176,7 +166,7 @@ final class Acknowledgements {
       return false;
     }
     if (logged.digest() == RequestIndex.digestOf(key, post.entries())) {
-      answerStored(new Signed(post, retry.page, logged.firstSeq(), 0, true));
+      answerStored(new Signed(post, retry.page, logged.firstSeq(), 0));
     } else {
       answer(post, new Outcome.KeyReused());
     }

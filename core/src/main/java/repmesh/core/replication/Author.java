@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.Hash;
 import repmesh.core.host.Signatures;
 import repmesh.core.host.Timing;
@@ -40,6 +42,8 @@ final class Author {
   private final BooleanSupplier isFresh;
   private final PostQueue queue;
   private final Backpressure backpressure;
+  private final FormerRequests formerRequests;
+  private final Consumer<List<Entry>> signing;
   private long pageMillis = Long.MIN_VALUE;
 
   /** The last page that another run has signed, as of this run's latest. */
@@ -57,6 +61,8 @@ final class Author {
       Acknowledgements acknowledgements,
       PostQueue queue,
       Backpressure backpressure,
+      FormerRequests formerRequests,
+      Consumer<List<Entry>> signing,
       Supplier<Sections> sections,
       BooleanSupplier isFresh) {
     this.self = self;
@@ -68,6 +74,8 @@ final class Author {
     this.acknowledgements = acknowledgements;
     this.queue = queue;
     this.backpressure = backpressure;
+    this.formerRequests = formerRequests;
+    this.signing = signing;
     this.sections = sections;
     this.isFresh = isFresh;
   }
@@ -95,6 +103,11 @@ final class Author {
     } else {
       post.answer(new Outcome.Overloaded(PostQueue.BACKLOG_MILLIS));
     }
+  }
+
+  /** Whether a request with that key has been signed, by this seat's key or an earlier one. */
+  boolean hasLogged(@Nullable RequestKey key) {
+    return (key != null && file.requests().pageOf(key) > 0) || formerRequests.has(key);
   }
 
   /** For how long the last page's stamp keeps this node from signing another. */
@@ -159,33 +172,34 @@ final class Author {
     PageHeader last = file.tail().last();
     long stampMillis = nextStampMillis();
     var entries = new ArrayList<Entry>();
-    var restated = new ArrayList<Entry>();
     var requests = new TreeMap<Long, StoredPage.Request>();
     var repeats = new ArrayList<Post>();
     for (Post post = queue.peek(); post != null; post = queue.peek()) {
-      int size = entries.size() + restated.size() + post.entries().size();
+      int size = entries.size() + post.entries().size();
       if (size > PageHeader.MAX_ENTRIES || allowanceWaitMillis(stampMillis, size) > 0) {
         break;
       }
-      queue.removeFirst();
       RequestKey key = post.key();
-      if (key != null && (requests.containsKey(key.high()) || file.requests().pageOf(key) > 0)) {
+      if (key != null && !formerRequests.isComplete()) {
+        break;
+      }
+      queue.removeFirst();
+      if (key != null && (requests.containsKey(key.high()) || hasLogged(key))) {
         repeats.add(post);
         continue;
       }
       if (key != null) {
         requests.put(
             key.high(), new StoredPage.Request(key, entries.size(), post.entries().size()));
+        signing.accept(post.entries());
       }
       acknowledgements.await(post, last.number() + 1, last.nextSeq() + entries.size(), stampMillis);
-      (post.restates() ? restated : entries).addAll(post.entries());
+      entries.addAll(post.entries());
     }
-    entries.addAll(restated);
     if (!entries.isEmpty()) {
       sign(
           stampMillis,
           entries,
-          restated.size(),
           requests.values().stream()
               .sorted(Comparator.comparingInt(StoredPage.Request::offset))
               .toList());
@@ -193,26 +207,25 @@ final class Author {
     repeats.forEach(this::joinsEarlierTry);
   }
 
-  private void sign(
-      long stampMillis, List<Entry> stated, int restated, List<StoredPage.Request> requests) {
+  private void sign(long stampMillis, List<Entry> entries, List<StoredPage.Request> requests) {
     Tail tail = file.tail();
     inheritedPage = tail.head().number() == signedPage ? inheritedPage : tail.head().number();
     signedPage = tail.head().number() + 1;
-    byte[] content = Page.encode(stated);
+    byte[] content = Page.encode(entries);
     var header =
         new PageHeader(
             self,
             tail.head().number() + 1,
             tail.last().stampMillis(),
             stampMillis,
-            allowance().after(tail.last().usage(), stampMillis, stated.size()),
+            allowance().after(tail.last().usage(), stampMillis, entries.size()),
             tail.last().nextSeq(),
-            stated.size() - restated,
+            entries.size(),
             tail.head().hash(),
             tail.ancestry().next(),
             Hash.of(content),
             StoredPage.hashOf(requests),
-            PageHeader.restating(restated));
+            new byte[0]);
     var heartbeat = Heartbeat.sign(signatures, self, stampMillis, header.head(), sections.get());
     var stored = new StoredPage(new Page(header, content, heartbeat.signed()), requests);
     file.append(stored, rounds.storedThrough());
@@ -225,7 +238,7 @@ final class Author {
     if (page > 0) {
       acknowledgements.awaitRetry(post, page);
     }
-    return page > 0;
+    return page > 0 || formerRequests.answers(post, isFresh);
   }
 
   private long nextStampMillis() {

@@ -1,144 +1,127 @@
 package repmesh.core.replication;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.log.PageStore;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.host.Disk;
 import repmesh.core.log.StoredPage;
 import repmesh.core.log.entry.RequestKey;
+import repmesh.core.membership.Membership;
+import repmesh.core.roster.Reporter;
+import repmesh.core.table.Salt;
 
 /**
- * Answers the retries of requests that an earlier key of this seat has signed. Nobody takes a page
- * from a retired key, so for one that was still under way only a read of that log tells.
+ * The last requests that this seat's earlier keys have logged. A client does not know that its node
+ * has a new key, so its retry must be found in those logs. They are read once, from their holders,
+ * and the result is kept beside the key.
  */
-final class FormerRequests {
-  private record Found(FormerLog log, RequestIndex.Logged request) {}
+public final class FormerRequests {
+  private static final String NAME = "former-requests";
 
-  private static final Outcome UNKNOWN =
-      new Outcome.NotDurable("an earlier try may be in the log of this seat's earlier key");
+  private record Logged(int log, long key, long firstSeq, long digest) {}
 
-  private final List<FormerLog> logs;
-  private final PageStore pages;
-  private final UnansweredRequests unanswered;
-  private final Replication.ProvedEntries proved;
-  private final BooleanSupplier isFresh;
+  private final int self;
+  private final Disk disk;
+  private final Membership membership;
+  private final Salt salt;
+  private final Long2ObjectLinkedOpenHashMap<Logged> byKey = new Long2ObjectLinkedOpenHashMap<>();
+  private boolean isComplete;
 
-  /** By log, the first page that has proved to be no part of it. */
-  private final Map<Integer, Long> firstVoidPages = new TreeMap<>();
-
-  /** By the number of their read. There are no more than reads may run. */
-  private final Map<Long, Post> waiting = new TreeMap<>();
-
-  private long reads;
-
-  FormerRequests(
-      List<FormerLog> logs,
-      PageStore pages,
-      UnansweredRequests unanswered,
-      Replication.ProvedEntries proved,
-      BooleanSupplier isFresh) {
-    this.logs = logs;
-    this.pages = pages;
-    this.unanswered = unanswered;
-    this.proved = proved;
-    this.isFresh = isFresh;
+  FormerRequests(int self, Disk disk, Membership membership, Salt salt) {
+    this.self = self;
+    this.disk = disk;
+    this.membership = membership;
+    this.salt = salt;
+    isComplete = logs().isEmpty();
+    byte[] saved = disk.load(NAME);
+    ByteReader in = saved == null ? null : new ByteReader(saved);
+    // The next key takes that folder over, and has one more log to read.
+    if (in != null && in.number() == self) {
+      in.list(RequestIndex.MAX_KEYS, FormerRequests::read).forEach(this::put);
+      isComplete = true;
+    }
   }
 
-  boolean has(RequestKey key) {
-    return find(key) != null;
+  /** The logs of the seat's earlier keys, newest first. */
+  public List<Integer> logs() {
+    int seat = membership.directory().get(self).seat();
+    return Reporter.isGuest(self)
+        ? List.of()
+        : membership.directory().roster().rows().reversed().stream()
+            .filter(row -> row.seat() == seat && row.number() < self)
+            .map(Reporter::number)
+            .toList();
   }
 
-  /**
-   * Tells whether the post is such a retry. If so it gets its answer, or else {@code logAnew} runs,
-   * once the old log has proved to lack it.
-   */
-  boolean takes(Post post, Runnable logAnew) {
+  /** Until then nothing tells a new request from a retry. */
+  public boolean isComplete() {
+    return isComplete;
+  }
+
+  public boolean isFull() {
+    return byKey.size() >= RequestIndex.MAX_KEYS;
+  }
+
+  /** Takes a page that is proved to be in its log. Newer pages come first. */
+  public void add(StoredPage stored) {
+    int log = stored.page().reporter();
+    for (RequestIndex.Logged request : RequestIndex.requestsIn(stored).reversed()) {
+      put(new Logged(log, request.key(), request.firstSeq(), request.digest()));
+    }
+  }
+
+  public void complete() {
+    isComplete = true;
+    var out = new ByteWriter();
+    out.number(self);
+    out.list(byKey.values(), FormerRequests::write);
+    disk.save(NAME, out.toBytes());
+    disk.syncSoon(() -> {});
+  }
+
+  boolean has(@Nullable RequestKey key) {
+    return key != null && byKey.containsKey(salt.mix(key.high()));
+  }
+
+  /** Answers the post if it is a retry of one of these, and tells whether it was. */
+  boolean answers(Post post, BooleanSupplier isFresh) {
     RequestKey key = post.key();
-    Found found = key == null ? null : find(key);
-    if (key == null || found == null) {
+    Logged logged = key == null ? null : byKey.get(salt.mix(key.high()));
+    if (key == null || logged == null) {
       return false;
     }
-    if (found.request.firstSeq() == 0) {
-      post.answer(UNKNOWN);
-    } else if (found.request.digest() != RequestIndex.digestOf(key, post.entries())) {
+    if (logged.digest != RequestIndex.digestOf(key, post.entries())) {
       post.answer(new Outcome.KeyReused());
-    } else if (wasStored(found)) {
-      acknowledge(post, found);
+    } else if (post.confirms() && !isFresh.getAsBoolean()) {
+      post.answer(new Outcome.NotFresh(true));
     } else {
-      read(post, found, logAnew);
+      // A retired key's entries count for nothing, whatever their time.
+      long lastSeq = logged.firstSeq + post.entries().size() - 1;
+      post.answer(
+          new Outcome.InFormerLog(
+              membership.directory().get(logged.log),
+              new Outcome.Acknowledged(logged.firstSeq, lastSeq, true)));
     }
     return true;
   }
 
-  void expire(long uptimeMillis) {
-    List<Post> late = waiting.values().stream().filter(it -> it.hasTimedOut(uptimeMillis)).toList();
-    waiting.values().removeIf(it -> it.hasTimedOut(uptimeMillis));
-    late.forEach(post -> post.answer(UNKNOWN));
-  }
-
-  private @Nullable Found find(RequestKey key) {
-    for (FormerLog log : logs) {
-      RequestIndex.Logged request = log.requests().find(key);
-      if (request != null
-          && request.page() < firstVoidPages.getOrDefault(log.number(), Long.MAX_VALUE)) {
-        return new Found(log, request.firstSeq() == 0 ? fromPage(log, request) : request);
-      }
+  private void put(Logged request) {
+    if (!isFull()) {
+      byKey.putIfAbsent(salt.mix(request.key), request);
     }
-    return null;
   }
 
-  /** An old file has only the page's number. */
-  private RequestIndex.Logged fromPage(FormerLog log, RequestIndex.Logged bare) {
-    StoredPage stored = pages.getWhole(log.number(), bare.page());
-    return stored == null
-        ? bare
-        : RequestIndex.requestsIn(stored).stream()
-            .filter(it -> it.key() == bare.key())
-            .findFirst()
-            .orElse(bare);
+  private static Logged read(ByteReader in) {
+    return new Logged(Reporter.readNumber(in), in.fixed64(), in.number(), in.fixed64());
   }
 
-  private boolean wasStored(Found found) {
-    long page = found.request.page();
-    return page <= unanswered.answeredThrough(found.log)
-        || found.log.tail().unstored().stream().noneMatch(it -> it.page().number() == page);
-  }
-
-  private void read(Post post, Found found, Runnable logAnew) {
-    long read = reads++;
-    waiting.put(read, post);
-    proved.read(
-        found.log.number(),
-        found.request.firstSeq(),
-        post.entries().size(),
-        entries -> {
-          boolean isVoid = entries.isPresent() && !post.entries().equals(entries.get());
-          if (isVoid) {
-            firstVoidPages.merge(found.log.number(), found.request.page(), Math::min);
-          }
-          if (waiting.remove(read) == null) {
-            return;
-          }
-          if (isVoid) {
-            logAnew.run();
-          } else if (entries.isPresent()) {
-            acknowledge(post, found);
-          } else {
-            post.answer(UNKNOWN);
-          }
-        });
-  }
-
-  private void acknowledge(Post post, Found found) {
-    if (post.confirms() && !isFresh.getAsBoolean()) {
-      post.answer(new Outcome.NotFresh(true));
-      return;
-    }
-    long firstSeq = found.request.firstSeq();
-    var numbers = new Outcome.Acknowledged(firstSeq, firstSeq + post.entries().size() - 1);
-    // A retired key's verdicts have no life left, whatever their time.
-    unanswered.acknowledge(post.inLogOf(found.log.author()), 0, numbers);
+  private static void write(Logged request, ByteWriter out) {
+    out.number(request.log);
+    out.fixed64(request.key);
+    out.number(request.firstSeq);
+    out.fixed64(request.digest);
   }
 }

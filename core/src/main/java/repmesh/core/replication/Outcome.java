@@ -4,8 +4,17 @@ import repmesh.core.roster.Reporter;
 
 /** How a request to log entries ended. */
 public sealed interface Outcome {
-  /** The entries are signed, and on disk at enough nodes. */
-  record Acknowledged(long firstSeq, long lastSeq) implements Outcome {}
+  /**
+   * The entries are signed, and on disk at enough nodes.
+   *
+   * @param isExpired whether they have too little life left to make a block. A page keeps its time,
+   *     so only a new request makes them count again
+   */
+  record Acknowledged(long firstSeq, long lastSeq, boolean isExpired) implements Outcome {
+    public Acknowledged(long firstSeq, long lastSeq) {
+      this(firstSeq, lastSeq, false);
+    }
+  }
 
   /** Acknowledges a retry whose first try an earlier key of this seat has logged. */
   record InFormerLog(Reporter author, Acknowledged numbers) implements Outcome {}

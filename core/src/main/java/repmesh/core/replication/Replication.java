@@ -2,10 +2,8 @@ package repmesh.core.replication;
 
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -19,6 +17,7 @@ import repmesh.core.host.Machine;
 import repmesh.core.host.Peers;
 import repmesh.core.host.SideRecord;
 import repmesh.core.host.Signatures;
+import repmesh.core.host.Timing;
 import repmesh.core.log.Head;
 import repmesh.core.log.Page;
 import repmesh.core.log.PageHeader;
@@ -43,12 +42,6 @@ public final class Replication {
   /** So that the node is not ready by the time that a post gets its 503. */
   private static final long LATE_MILLIS = Post.TIMEOUT_MILLIS * 2 / 3;
 
-  /** A client's plain read of a log. */
-  public interface ProvedEntries {
-    /** Answers once: with fewer entries if the log ends, and empty if the mesh cannot tell. */
-    void read(int log, long fromSeq, int limit, Consumer<Optional<List<Entry>>> done);
-  }
-
   private final Machine machine;
   private final int self;
   private final Membership membership;
@@ -70,9 +63,7 @@ public final class Replication {
   private final Recovery recovery;
   private final Acknowledgements acknowledgements;
   private final Author author;
-  private final List<FormerLog> formerLogs;
   private final FormerRequests formerRequests;
-  private final Consumer<List<Entry>> restated;
 
   /**
    * The last page of an earlier run. Until it is stored again, nothing shows that a new one can be.
@@ -83,6 +74,7 @@ public final class Replication {
 
   /**
    * @param sections what the heartbeat that goes with a page is to say
+   * @param signing hears the entries of each request with an idempotency key as they get their time
    */
   public Replication(
       Machine machine,
@@ -98,9 +90,7 @@ public final class Replication {
       BooleanSupplier isFresh,
       BooleanSupplier isOverloaded,
       LongSupplier lifeMillis,
-      Consumer<List<Entry>> restated,
-      ProvedEntries proved) {
-    this.restated = restated;
+      Consumer<List<Entry>> signing) {
     this.machine = machine;
     this.self = peers.self();
     this.membership = membership;
@@ -162,23 +152,17 @@ public final class Replication {
             diagnostics);
     archivedElsewhere = new ArchivedElsewhere(machine.disk());
     Salt salt = Salt.draw(machine.random());
-    formerLogs =
-        FormerLog.loadAll(
-            machine, directory, self, salt, it -> it.isGenuine(directory, signatures));
-    var unanswered =
-        new UnansweredRequests(
-            self,
-            machine,
-            salt,
-            file.tail(),
-            formerLogs,
-            clock,
-            lifeMillis,
-            post -> countAnew(post, true));
-    formerRequests = new FormerRequests(formerLogs, pages, unanswered, proved, isFresh);
+    formerRequests = new FormerRequests(self, machine.keyFolder().history(), membership, salt);
     acknowledgements =
         new Acknowledgements(
-            self, pages, file, rounds, wanted, unanswered, this::isArchived, isFresh);
+            self,
+            pages,
+            file,
+            rounds,
+            wanted,
+            stampMillis -> hasExpired(stampMillis, lifeMillis.getAsLong()),
+            this::isArchived,
+            isFresh);
     var queue = new PostQueue(salt);
     author =
         new Author(
@@ -191,6 +175,8 @@ public final class Replication {
             acknowledgements,
             queue,
             new Backpressure(isOverloaded),
+            formerRequests,
+            signing,
             sections,
             isFresh);
   }
@@ -205,21 +191,18 @@ public final class Replication {
     Post post = Post.of(entries, idempotencyKey, clock.uptimeMillis(), done);
     if (barred != null) {
       done.accept(new Outcome.NotDurable(barred));
-    } else if (isInOwnLog(post.key())
-        || !formerRequests.takes(post, () -> countAnew(post, canBeScored))) {
+    } else {
       author.post(post, knowsLog(), canBeScored);
     }
   }
 
   /** Whether a request with that key has been signed, so that another would be a retry. */
   public boolean hasLogged(@Nullable String idempotencyKey) {
-    RequestKey key = idempotencyKey == null ? null : RequestKey.of(idempotencyKey);
-    return key != null && (isInOwnLog(key) || formerRequests.has(key));
+    return idempotencyKey != null && author.hasLogged(RequestKey.of(idempotencyKey));
   }
 
-  /** What this seat's earlier keys have signed on this machine, newest first. */
-  public Iterator<Page> formerPages() {
-    return new FormerPages(formerLogs, pages);
+  public FormerRequests formerRequests() {
+    return formerRequests;
   }
 
   /** What a heartbeat may name: the last page that is synced in the tail. */
@@ -297,6 +280,7 @@ public final class Replication {
             clock::obstacle,
             recovery::obstacle,
             this::delay,
+            this::unreadFormerLogs,
             this::unstoredPage)
         .map(Supplier::get)
         .filter(Objects::nonNull)
@@ -368,7 +352,6 @@ public final class Replication {
     archivedElsewhere.save();
     file.requests()
         .rebuild(pages, this::isArchived, file.tail().last(), file.synced().number(), isRestLost);
-    formerRequests.expire(clock.uptimeMillis());
     List<Post> late = new ArrayList<>(author.expire());
     late.addAll(acknowledgements.expire(clock.uptimeMillis()));
     if (!late.isEmpty()) {
@@ -388,13 +371,10 @@ public final class Replication {
     return Math.min(maySign ? author.poll() : Long.MAX_VALUE, receipts.poll());
   }
 
-  private boolean isInOwnLog(@Nullable RequestKey key) {
-    return key != null && file.requests().pageOf(key) > 0;
-  }
-
-  private void countAnew(Post post, boolean canBeScored) {
-    restated.accept(post.entries());
-    author.post(post, knowsLog(), canBeScored);
+  /** Whether a verdict of that time has too little life left to make a block everywhere. */
+  private boolean hasExpired(long stampMillis, long lifeMillis) {
+    return clock.nowMillis() - stampMillis
+        >= Math.max(lifeMillis / 2, lifeMillis - Timing.PROMISE_MILLIS);
   }
 
   private boolean isArchived(long ownPage) {
@@ -406,7 +386,7 @@ public final class Replication {
   }
 
   private boolean knowsLog() {
-    return recovery.isSettled() && knowsKeys();
+    return recovery.isSettled() && knowsKeys() && formerRequests.isComplete();
   }
 
   private boolean knowsKeys() {
@@ -441,6 +421,12 @@ public final class Replication {
       return "it has long been cut off from most seats, and may not know the newest roster";
     }
     return knowsKeys() ? null : "it is reading its idempotency keys back from its log";
+  }
+
+  private @Nullable String unreadFormerLogs() {
+    return formerRequests.isComplete()
+        ? null
+        : "it is reading the idempotency keys of its seat's earlier key from that log's holders";
   }
 
   private @Nullable String unstoredPage() {

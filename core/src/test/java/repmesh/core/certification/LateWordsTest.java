@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.core.certification.Story.TARGET;
 
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -62,17 +63,18 @@ class LateWordsTest {
     return story;
   }
 
-  /** A verdict has no time of its own, so whether a first try was signed must not matter. */
+  /** A page keeps its time, so the retry of clears that were signed changes nothing. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void clearsThatExpiredUnacknowledgedLiftALaterBlockOnlyOnceTheyArePostedAgain(
       boolean wereSigned) {
     var story = new Story(7, 1, new Rules(0.21, 20_000, 600_000));
     List<TestNode> island = story.mesh.nodes().subList(5, 7);
-    Runnable clear = () -> island.forEach(it -> it.post("key", Story.verdict(Kind.CLEAR, TARGET)));
+    Consumer<String> clear =
+        key -> island.forEach(it -> it.post(key, Story.verdict(Kind.CLEAR, TARGET)));
     story.mesh.cut(seat -> seat >= 5);
     if (wereSigned) {
-      clear.run();
+      clear.accept("key");
     }
     story.mesh.run(30_000);
     story.say(Kind.ATTACK, TARGET, 0, 2);
@@ -80,7 +82,11 @@ class LateWordsTest {
     story.mesh.heal();
     story.always(20_000, Story::blocksIfFresh);
 
-    clear.run();
+    if (wereSigned) {
+      clear.accept("key");
+      story.always(Timing.PROMISE_MILLIS, Story::blocks);
+    }
+    clear.accept("new key");
 
     story.await(node -> !Story.blocks(node));
   }

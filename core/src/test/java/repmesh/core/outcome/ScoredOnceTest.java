@@ -26,15 +26,15 @@ class ScoredOnceTest {
   /** The first page is still in the evidence, or is found by the search. */
   @ParameterizedTest
   @ValueSource(ints = {2, 13})
-  void aRestatedVerdictIsARepeat(int minutesAway) {
+  void anExpiredVerdictThatIsPostedAnewIsARepeat(int minutesAway) {
     mesh.cut(seat -> seat == 0);
     var _ = mesh.node(0).post("key", entries(Kind.ATTACK, 0, 17));
     mesh.run(minutesAway * MINUTE);
     mesh.heal();
     mesh.run(20_000);
-    List<?> answers = mesh.node(0).post("key", entries(Kind.ATTACK, 0, 17));
+    List<?> answers = mesh.node(0).post("new key", entries(Kind.ATTACK, 0, 17));
     mesh.await(5_000, () -> !answers.isEmpty());
-    assertThat(mesh.node(0).core().lastPage(0).restatedCount()).isEqualTo(17);
+    assertThat(mesh.node(0).core().lastPage(0).nextSeq()).isEqualTo(35);
 
     IntStream.of(1, 2).forEach(seat -> post(seat, Kind.CONFIRM_BENIGN, 0, 17));
     mesh.run(11 * MINUTE);

@@ -88,7 +88,7 @@ public final class HttpApi implements AutoCloseable {
     surveyor = new Surveyor(core, backing.events());
     streams = new EventStreams(backing.events(), server, answers);
     enforcers = new EnforcerRoutes(backing.enforcement(), server, answers);
-    sensors = new SensorRoutes(backing.sensors());
+    sensors = new SensorRoutes(backing.sensors(), core.ask(node -> node.status().self().key()));
     fleet =
         new FleetRoutes(core, backing.events(), backing.enforcement(), backing.sensors(), answers);
     List<Route> routes = routes(backing, settings.threshold());

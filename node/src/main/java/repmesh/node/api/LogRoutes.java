@@ -100,13 +100,16 @@ final class LogRoutes {
 
   private Answer answer(Outcome outcome, LogId id, long startNanos, List<Entry> unmatched) {
     return switch (outcome) {
-      case Outcome.Acknowledged(long firstSeq, long lastSeq) -> {
+      case Outcome.Acknowledged(long firstSeq, long lastSeq, boolean isExpired) -> {
         acknowledgedInNanos.accept(System.nanoTime() - startNanos);
         yield Answer.object(out -> {
           out.writeStringProperty("reporter", id.key().toString());
           out.writeStringProperty("log", id.toString());
           out.writeNumberProperty("first_seq", firstSeq);
           out.writeNumberProperty("last_seq", lastSeq);
+          if (isExpired) {
+            out.writeBooleanProperty("expired", true);
+          }
           writeUnmatched(unmatched, out);
         });
       }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.roster.Key;
 import repmesh.core.status.HostHealth;
 import repmesh.node.http.Answer;
 import repmesh.node.http.Fields;
@@ -16,7 +17,7 @@ import repmesh.node.monitor.SensorTable;
 import tools.jackson.core.JsonGenerator;
 
 /** Hears that this node's sensors are alive, and tells the status and the metrics of them. */
-record SensorRoutes(SensorTable sensors) {
+record SensorRoutes(SensorTable sensors, CompletableFuture<Key> reporter) {
   List<Route> routes() {
     return List.of(
         Route.post("/v1/sensors", this::called), Route.delete("/v1/sensors/{name}", this::forget));
@@ -63,7 +64,11 @@ record SensorRoutes(SensorTable sensors) {
       throw new Problem(
           409, "This node knows too many sensors. Run: repmesh status --forget-sensor NAME");
     }
-    return CompletableFuture.completedFuture(Answer.object(this::writeStatus));
+    return reporter.thenApply(key ->
+        Answer.object(out -> {
+          out.writeStringProperty("reporter", key.toString());
+          writeStatus(out);
+        }));
   }
 
   private CompletableFuture<Answer> forget(Request request) {

@@ -91,6 +91,11 @@ public final class Detectors {
     told.forget(partners);
   }
 
+  /** Names the key of the node, or is empty. Under a new one, each attack that goes on is news. */
+  public void reportAs(String reporter, long nowMillis) {
+    told.reportAs(reporter, nowMillis);
+  }
+
   /** Call it after {@link #recall}, and before the first record. */
   public void begin(int sampling, long nowMillis) {
     told.runWith(configured.describe() + sampling, nowMillis);

@@ -30,6 +30,7 @@ final class RecentReports {
 
   private static final long NEVER = Long.MIN_VALUE;
   private static final String OPTIONS = "options ";
+  private static final String REPORTER = "reporter ";
 
   /**
    * {@code earlierMillis} is when an earlier run said it. That can only bring a renewal forward.
@@ -44,6 +45,9 @@ final class RecentReports {
 
   /** Their name, and since when they hold. It is saved among the times. */
   private Map.@Nullable Entry<String, Long> options;
+
+  /** The node's key, and since when it has had it. It is saved among the times too. */
+  private Map.@Nullable Entry<String, Long> reporter;
 
   /** Of the newest finding in the replay that other options may have kept from being told. */
   private long untoldMillis;
@@ -61,6 +65,9 @@ final class RecentReports {
     return before == null
         || finding.entry().confidence() >= before.confidence() + LEAST_RISE
         || finding.atMillis() - before.atMillis() >= RENEWAL_MILLIS
+        || (reporter != null
+            && before.atMillis() < reporter.getValue()
+            && reporter.getValue() <= finding.atMillis())
         // A record that is merely late is not as old as this, so a clock has been set back.
         || before.atMillis() - finding.atMillis() >= Tries.WINDOW_MILLIS;
   }
@@ -74,6 +81,13 @@ final class RecentReports {
     String name = OPTIONS + Integer.toHexString(present.hashCode());
     if (options == null || !options.getKey().equals(name)) {
       options = Map.entry(name, options == null ? 0 : nowMillis);
+    }
+  }
+
+  /** What the node has signed with a key that it no longer has counts nowhere. */
+  void reportAs(String id, long nowMillis) {
+    if (!id.isEmpty() && (reporter == null || !reporter.getKey().endsWith(id))) {
+      reporter = Map.entry(REPORTER + id, reporter == null ? 0 : nowMillis);
     }
   }
 
@@ -144,6 +158,8 @@ final class RecentReports {
             put(subject, new Said(UNKNOWN, time.getValue(), time.getValue()));
           } else if (time.getKey().startsWith(OPTIONS)) {
             options = Map.Entry.copyOf(time);
+          } else if (time.getKey().startsWith(REPORTER)) {
+            reporter = Map.Entry.copyOf(time);
           }
         });
   }
@@ -152,8 +168,12 @@ final class RecentReports {
   Stream<Map.Entry<String, Long>> times(long nowMillis) {
     long oldestMillis = nowMillis - Tries.WINDOW_MILLIS - RENEWAL_MILLIS;
     return Stream.concat(
-        Stream.ofNullable(
-            options != null && hasReplayed ? Map.entry(options.getKey(), untoldMillis) : options),
+        Stream.concat(
+            Stream.ofNullable(reporter),
+            Stream.ofNullable(
+                options != null && hasReplayed
+                    ? Map.entry(options.getKey(), untoldMillis)
+                    : options)),
         said.entrySet().stream()
             .filter(one -> one.getValue().atMillis() >= oldestMillis)
             .map(one -> Map.entry(name(one.getKey()), one.getValue().atMillis())));

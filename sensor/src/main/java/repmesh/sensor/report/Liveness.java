@@ -2,6 +2,7 @@ package repmesh.sensor.report;
 
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import tools.jackson.databind.json.JsonMapper;
@@ -14,6 +15,7 @@ public final class Liveness {
   private final NodeApi node;
   private final String name;
   private CompletableFuture<?> sent = CompletableFuture.completedFuture(null);
+  private volatile String reporter = "";
   private long dueNanos = System.nanoTime();
 
   public Liveness(NodeApi node, String source) {
@@ -22,7 +24,12 @@ public final class Liveness {
     name = ascii.substring(Math.max(0, ascii.length() - MAX_NAME_CHARS));
   }
 
-  /** Never waits, and ignores the answer: the outbox tells of a node that is down. */
+  /** The id of the node's key, as of its last answer. Empty until then. */
+  public String reporter() {
+    return reporter;
+  }
+
+  /** Never waits, and ignores a failure: the outbox tells of a node that is down. */
   public void tick(long records) {
     if (System.nanoTime() - dueNanos >= 0 && sent.isDone()) {
       dueNanos = System.nanoTime() + PACE_NANOS;
@@ -37,7 +44,13 @@ public final class Liveness {
               .header("Content-Type", "application/json")
               .POST(BodyPublishers.ofString(body))
               .build();
-      sent = node.sendAsync(request);
+      sent = node.sendAsync(request).thenAccept(this::answered);
+    }
+  }
+
+  private void answered(HttpResponse<String> answer) {
+    if (answer.statusCode() == 200) {
+      reporter = NodeApi.field(answer.body(), "reporter");
     }
   }
 }

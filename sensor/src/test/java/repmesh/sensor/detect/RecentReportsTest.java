@@ -21,6 +21,40 @@ class RecentReportsTest {
   }
 
   @Test
+  void anAttackThatGoesOnIsToldOnceMoreWhenTheNodeHasANewKey() {
+    var told = new RecentReports(10, () -> {});
+    told.reportAs("old", NOW);
+    assertThat(told.tell(scanAt(NOW))).isTrue();
+    told.reportAs("", NOW + 1_000);
+    told.reportAs("old", NOW + 1_000);
+    assertThat(told.tell(scanAt(NOW + 2_000))).isFalse();
+
+    told.reportAs("new", NOW + 3_000);
+
+    assertThat(told.tell(scanAt(NOW + 2_500))).as("a late record").isFalse();
+    assertThat(told.tell(scanAt(NOW + 4_000))).isTrue();
+    assertThat(told.tell(scanAt(NOW + 5_000))).isFalse();
+  }
+
+  @Test
+  void alsoIfTheKeyChangedWhileTheSensorWasDown() {
+    var first = new RecentReports(10, () -> {});
+    first.reportAs("old", NOW);
+    first.tell(scanAt(NOW));
+    var second = new RecentReports(10, () -> {});
+    second.recall(first.times(NOW));
+
+    second.reportAs("new", NOW + 3_000);
+    second.assume(scanAt(NOW));
+
+    assertThat(second.tell(scanAt(NOW + 4_000))).isTrue();
+  }
+
+  private static Detection scanAt(long atMillis) {
+    return Detection.attack(Prefix.v4(0, 24), Category.SCAN, 70, Strength.ALARM, atMillis);
+  }
+
+  @Test
   void whatEarlierRunsSaidAndWhatThisOneSaysShareOneBound() {
     var last = new RecentReports(100_000, () -> {});
     for (int run = 0; run < 3; run++) {

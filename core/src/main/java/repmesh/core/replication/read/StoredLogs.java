@@ -61,6 +61,7 @@ public final class StoredLogs {
   private final LogTakeover takeover;
   private final Repair repair;
   private final WitnessAudit audit;
+  private final FormerRequestSearch formerRequests;
   private final long startedMillis;
   private final Every reviews = new Every(REVIEW_MILLIS);
 
@@ -160,6 +161,8 @@ public final class StoredLogs {
     audit =
         new WitnessAudit(
             self, membership, pages, replication, sources, searches, machine.random(), diagnostics);
+    formerRequests =
+        new FormerRequestSearch(replication.formerRequests(), membership, reads, searches);
     startedMillis = machine.clock().uptimeMillis();
     unfreshMillis = startedMillis;
   }
@@ -408,6 +411,7 @@ public final class StoredLogs {
     heldLogs.clear();
     stretches.forEach(stretch -> heldLogs.add(stretch.log()));
     repair.keep(stretches);
+    formerRequests.review(machine.clock().uptimeMillis() - unfreshMillis);
     // A log that is only being checked, or whose newest pages are on their way, is held.
     isFetching =
         !finality.isReady()

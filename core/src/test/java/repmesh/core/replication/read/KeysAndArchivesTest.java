@@ -39,7 +39,7 @@ class KeysAndArchivesTest {
     TestMesh mesh = withTwentyPages();
     mesh.node(0).data().archive(0, 8);
 
-    write(mesh, 0, 1, 1);
+    retryArchived(mesh, 1);
   }
 
   @Test
@@ -52,7 +52,7 @@ class KeysAndArchivesTest {
     Reads.wipe(mesh.node(0));
     mesh.await(30_000, () -> isRepaired(mesh.node(0)));
 
-    write(mesh, 0, 1, 1);
+    retryArchived(mesh, 1);
   }
 
   @Test
@@ -95,8 +95,8 @@ class KeysAndArchivesTest {
     author.start();
     mesh.awaitAll(30_000, Reads::isRepaired);
 
-    write(mesh, 0, 2, 2);
-    write(mesh, 0, 70, 70);
+    retryArchived(mesh, 2);
+    retryArchived(mesh, 70);
     List<Outcome> reuse = author.post("key-2", Reads.verdict(3));
     mesh.run(1_000);
     assertThat(reuse).containsExactly(new Outcome.KeyReused());
@@ -115,6 +115,12 @@ class KeysAndArchivesTest {
       mesh.awaitAll(60_000, Reads::isRepaired);
       assertThat(Reads.synced(mesh.node(seat), 0)).containsSequence(Reads.verdicts(7, 20));
     }
+  }
+
+  private static void retryArchived(TestMesh mesh, int seq) {
+    List<Outcome> outcome = mesh.node(0).post("key-" + seq, Reads.verdict(seq));
+    mesh.await(5_000, () -> !outcome.isEmpty());
+    assertThat(outcome).containsExactly(new Outcome.Acknowledged(seq, seq, true));
   }
 
   private static TestMesh withTwentyPages() {

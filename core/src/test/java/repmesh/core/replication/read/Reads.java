@@ -41,8 +41,10 @@ final class Reads {
 
   /** Has those entries acknowledged, as one page. */
   static void writePage(TestMesh mesh, int node, int first, int last) {
-    List<Outcome> outcome =
-        mesh.node(node).post("key-" + first, verdicts(first, last).toArray(Entry[]::new));
+    // A seat's later key would take the same idempotency key for a retry.
+    boolean isFirstKey = mesh.node(node).core().directory().get(node).seat() == node;
+    String key = "key-" + first + (isFirstKey ? "" : "-of-" + node);
+    List<Outcome> outcome = mesh.node(node).post(key, verdicts(first, last).toArray(Entry[]::new));
     mesh.await(5_000, () -> !outcome.isEmpty());
     assertThat(outcome).containsExactly(new Outcome.Acknowledged(first, last));
   }

@@ -40,15 +40,8 @@ final class LocalBlockCheck implements Watcher, Clients.Listener {
   public void blockedLocally(SimulatedMachine machine, Prefix prefix) {
     // A request can wait for some seconds before its page is stamped.
     long oldestMillis = world.nowMillis() - world.rules().lifeMillis() - BlockCheck.PROMISED_MILLIS;
-    if (lastAccusedMillis(machine, prefix) < oldestMillis) {
+    if (lastMillis.getOrDefault(new Accusation(machine, prefix), Long.MIN_VALUE) < oldestMillis) {
       holds.checkLocalReason(machine, prefix);
     }
-  }
-
-  /** A new key on the same machine has the same sensor. */
-  private long lastAccusedMillis(SimulatedMachine machine, Prefix prefix) {
-    long millis = lastMillis.getOrDefault(new Accusation(machine, prefix), Long.MIN_VALUE);
-    SimulatedMachine former = machine.keyFolder().formerNode();
-    return former == null ? millis : Math.max(millis, lastAccusedMillis(former, prefix));
   }
 }

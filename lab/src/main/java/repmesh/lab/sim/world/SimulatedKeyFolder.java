@@ -4,10 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 import repmesh.core.host.FormerKey;
 import repmesh.core.host.KeyFolder;
-import repmesh.core.roster.Key;
 
 /** What a node keeps beside its key, and its boot marker. A new key has only an empty tail. */
 public final class SimulatedKeyFolder {
@@ -17,11 +15,8 @@ public final class SimulatedKeyFolder {
   private final Runnable emptyHistory;
   private final KeyFolder folder;
   private FormerKey formerKey = FormerKey.NONE;
-  private final SimulatedMachine machine;
-  private @Nullable SimulatedKeyFolder former;
 
   SimulatedKeyFolder(World world, SimulatedMachine machine, RandomGenerator random) {
-    this.machine = machine;
     Supplier<SimulatedSideRecord> missing =
         () -> {
           records.add(new SimulatedSideRecord(world, machine, random));
@@ -49,8 +44,7 @@ public final class SimulatedKeyFolder {
                 () -> formerKey.tail().get(),
                 () -> formerKey.marks().get(),
                 () -> formerKey.keptPages().get(),
-                () -> formerKey.rosterInForce().get()),
-            this::leftBy);
+                () -> formerKey.rosterInForce().get()));
   }
 
   /** As when the key alone is put on a new machine. */
@@ -64,12 +58,6 @@ public final class SimulatedKeyFolder {
   public void takeHistoryFrom(SimulatedKeyFolder former) {
     history.takeFrom(former.history);
     formerKey = FormerKey.of(former.folder);
-    this.former = former;
-  }
-
-  /** The node that ran on this machine under the seat's last key, or null. */
-  public @Nullable SimulatedMachine formerNode() {
-    return former == null ? null : former.machine;
   }
 
   public void loseHistory() {
@@ -92,13 +80,6 @@ public final class SimulatedKeyFolder {
 
   public KeyFolder folder() {
     return folder;
-  }
-
-  private KeyFolder.FormerFiles leftBy(Key key) {
-    if (machine.signer().key().equals(key)) {
-      return new KeyFolder.FormerFiles(folder.tail().load(), folder.requestKeys().load());
-    }
-    return former == null ? KeyFolder.FormerFiles.NONE : former.leftBy(key);
   }
 
   void crash(boolean powerLost) {

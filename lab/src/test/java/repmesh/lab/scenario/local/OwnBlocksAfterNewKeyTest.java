@@ -9,15 +9,14 @@ import static repmesh.lab.scenario.ScriptedMesh.isFresh;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.decision.state.State;
-import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.sim.world.SimulatedMachine;
-import repmesh.testing.KnownBug;
 
-/** A seat that gets a new key still has the same sensor. */
+/** A key may be replaced because it has leaked, so nothing in its log makes a local block. */
 class OwnBlocksAfterNewKeyTest {
   /** A page each, and more than the tail holds. */
   private static final List<Prefix> ACCUSED =
@@ -34,30 +33,14 @@ class OwnBlocksAfterNewKeyTest {
     }
   }
 
-  @Test
-  void itsOwnBlocksLastUntilTheirLifeEnds() {
-    SimulatedMachine next = rotate(true);
-
-    assertThat(states(next)).containsOnly(State.LOCAL);
-    mesh.pass(600_000);
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void itsOwnBlocksAreThoseThatItsSensorPostsAnew(boolean keepsFolders) {
+    SimulatedMachine next = rotate(keepsFolders);
     assertThat(states(next)).containsOnly(State.NONE);
-  }
 
-  @Test
-  void oneThatAQuorumHasClearedStaysAway() {
-    ScriptedMesh.post(mesh.seats(1, 4), Kind.CLEAR, ACCUSED.getFirst(), 100);
+    ACCUSED.forEach(prefix -> accuse(List.of(next), prefix));
     mesh.pass(PROMISED_MILLIS);
-    List<State> before = states(old);
-
-    assertThat(states(rotate(true))).isEqualTo(before).startsWith(State.NONE, State.LOCAL);
-  }
-
-  @Test
-  @KnownBug("new-key-and-wipe-drop-local")
-  void theyComeBackOnANewMachine() {
-    SimulatedMachine next = rotate(false);
-    mesh.pass(PROMISED_MILLIS);
-
     assertThat(states(next)).containsOnly(State.LOCAL);
   }
 

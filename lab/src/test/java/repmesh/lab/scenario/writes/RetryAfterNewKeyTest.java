@@ -12,7 +12,6 @@ import repmesh.core.replication.Outcome;
 import repmesh.core.replication.read.Reading;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.sim.world.SimulatedMachine;
-import repmesh.testing.KnownBug;
 
 /** Idempotency keys belong to the seat, and not to its key. */
 class RetryAfterNewKeyTest {
@@ -57,13 +56,14 @@ class RetryAfterNewKeyTest {
   void itsOutcomeIsUnknownWhileTheOldLogCannotBeRead() {
     mesh.cut(List.of(old));
     mesh.post(old, SAID, "key");
-    SimulatedMachine next = rotate(old);
+    SimulatedMachine next = moveToANewMachine();
     Runnable heal = mesh.cut(List.of(next));
+    mesh.pass(PROMISED_MILLIS);
 
     assertThat(mesh.post(next, SAID, "key")).isInstanceOf(Outcome.NotDurable.class);
     assertThat(pagesAt(next, next)).isEmpty();
     heal.run();
-    mesh.pass(PROMISED_MILLIS);
+    mesh.pass(2 * PROMISED_MILLIS);
     assertThatTheRetryIsLoggedOnce(next);
   }
 
@@ -78,7 +78,7 @@ class RetryAfterNewKeyTest {
   }
 
   @Test
-  void oneThatWasStoredButNeverAnsweredIsRestatedOnce() {
+  void oneThatWasStoredButNeverAnsweredGetsItsNumbers() {
     mesh.post(old, SAID, "answered");
     mesh.pass(1_000);
     mesh.world().network().setSlower(200);
@@ -94,25 +94,44 @@ class RetryAfterNewKeyTest {
     ScriptedMesh.restart(next);
     mesh.pass(PROMISED_MILLIS);
     assertInLogOf(old, 2, mesh.post(next, SAID, "key"));
-    assertThat(pagesAt(next, next))
-        .singleElement()
-        .satisfies(page -> {
-          assertThat(page.entries()).isEmpty();
-          assertThat(page.stated()).containsExactly(SAID);
-        });
+    assertThat(pagesAt(next, next)).isEmpty();
   }
 
   @Test
-  @KnownBug("new-machine-revives-retry")
   void aRetryIsLoggedOnceThoughTheNewKeyIsOnANewMachine() {
+    // Over two stretches of the search.
+    for (int seq = 1; seq <= 600; seq++) {
+      assertThat(mesh.post(old, SAID, "key-" + seq)).isEqualTo(entry(seq));
+    }
+    SimulatedMachine next = moveToANewMachine();
+    mesh.pass(2 * PROMISED_MILLIS);
+
+    for (int seq = 1; seq <= 600; seq++) {
+      assertInLogOf(old, seq, mesh.post(next, SAID, "key-" + seq));
+    }
+    assertThat(mesh.post(next, SAID, "new")).isEqualTo(entry(1));
+  }
+
+  @Test
+  void soIsOneThatComesAsThatMachineStarts() {
     mesh.post(old, SAID, "key");
+    SimulatedMachine next = moveToANewMachine();
+
+    Outcome outcome = mesh.post(next, SAID, "key");
+    for (int tries = 0; tries < 5 && outcome instanceof Outcome.NotDurable; tries++) {
+      outcome = mesh.post(next, SAID, "key");
+    }
+
+    assertInLogOf(old, 1, outcome);
+    assertThat(pagesAt(next, next)).isEmpty();
+  }
+
+  private SimulatedMachine moveToANewMachine() {
     SimulatedMachine next = mesh.world().rotateKey(old);
     mesh.publishRosterAt(mesh.seat(6));
     old.kill();
     next.start();
-    mesh.pass(2 * PROMISED_MILLIS);
-
-    assertThat(mesh.post(next, SAID, "key")).isNotEqualTo(entry(1));
+    return next;
   }
 
   private SimulatedMachine rotate(SimulatedMachine seat) {
@@ -145,7 +164,7 @@ class RetryAfterNewKeyTest {
             Outcome.InFormerLog.class,
             it -> {
               assertThat(it.author().number()).isEqualTo(author.number());
-              assertThat(it.numbers()).isEqualTo(entry(seq));
+              assertThat(it.numbers()).isEqualTo(new Outcome.Acknowledged(seq, seq, true));
             });
   }
 

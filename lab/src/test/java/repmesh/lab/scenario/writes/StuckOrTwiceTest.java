@@ -27,7 +27,7 @@ class StuckOrTwiceTest {
     author.start();
     mesh.pass(10_000);
 
-    assertThat(mesh.post(author, SAID, "key")).isEqualTo(new Outcome.Acknowledged(1, 1));
+    assertThat(mesh.post(author, SAID, "key")).isEqualTo(new Outcome.Acknowledged(1, 1, true));
   }
 
   @Test
@@ -42,7 +42,7 @@ class StuckOrTwiceTest {
     wipe(author);
     mesh.pass(10_000);
 
-    assertThat(mesh.post(author, SAID, "key")).isEqualTo(new Outcome.Acknowledged(1, 1));
+    assertThat(mesh.post(author, SAID, "key")).isEqualTo(new Outcome.Acknowledged(1, 1, true));
   }
 
   @Test

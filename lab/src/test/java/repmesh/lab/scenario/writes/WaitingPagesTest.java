@@ -26,29 +26,30 @@ class WaitingPagesTest {
   private static final Entry VERDICT = new Entry(Kind.ATTACK, PREFIX, Category.SCAN, 100);
   private static final Entry CONFIRMATION = Entry.confirmation(PREFIX, true);
   private static final Outcome FIRST = new Outcome.Acknowledged(1, 1);
+  private static final Outcome EXPIRED = new Outcome.Acknowledged(1, 1, true);
   private static final long OVER_A_LIFE_MILLIS = 690_000;
 
   private final ScriptedMesh mesh = ScriptedMesh.started(7);
   private final SimulatedMachine author = mesh.seat(0);
 
   @Test
-  void aVerdictThatWasSignedAsALongCutBeganCountsOnceItIsAcknowledged() {
+  void aVerdictThatWasSignedAsALongCutBeganIsAcknowledgedAsExpired() {
     Runnable heal = cutWithASignedPage(2, VERDICT);
     mesh.pass(OVER_A_LIFE_MILLIS);
     heal.run();
 
-    assertThatTheRetryCounts();
+    assertThatOnlyANewRequestCounts();
   }
 
   @Test
-  void soDoesOneWhoseAuthorWasDownForThatTime() {
+  void soIsOneWhoseAuthorWasDownForThatTime() {
     Runnable heal = cutWithASignedPage(2, VERDICT);
     mesh.seats(0, 2).forEach(SimulatedMachine::kill);
     heal.run();
     mesh.pass(OVER_A_LIFE_MILLIS);
     mesh.start(mesh.seats(0, 2));
 
-    assertThatTheRetryCounts();
+    assertThatOnlyANewRequestCounts();
   }
 
   @Test
@@ -60,7 +61,7 @@ class WaitingPagesTest {
     mesh.pass(OVER_A_LIFE_MILLIS);
     author.resume();
 
-    assertThatTheRetryCounts();
+    assertThatOnlyANewRequestCounts();
   }
 
   @Test
@@ -71,14 +72,14 @@ class WaitingPagesTest {
   }
 
   @Test
-  void aVerdictInSuchAPageCountsToo() {
+  void aVerdictInSuchAPageHasExpiredToo() {
     crashWithAPageAtAll();
 
-    assertThatTheRetryCounts();
+    assertThatOnlyANewRequestCounts();
   }
 
   @Test
-  void soDoesOneThatWasOnItsWayAsTheCutBegan() {
+  void soHasOneThatWasOnItsWayAsTheCutBegan() {
     long seals = author.seals();
     author.ask(node -> node.post(List.of(VERDICT), "key", _ -> {}));
     mesh.world().network().setSlower(200);
@@ -89,7 +90,7 @@ class WaitingPagesTest {
     mesh.pass(OVER_A_LIFE_MILLIS);
     heal.run();
 
-    assertThatTheRetryCounts();
+    assertThatOnlyANewRequestCounts();
   }
 
   @Test
@@ -106,7 +107,7 @@ class WaitingPagesTest {
     mesh.pass(OVER_A_LIFE_MILLIS);
     mesh.start(List.of(author));
 
-    assertThatTheRetryCounts();
+    assertThatOnlyANewRequestCounts();
   }
 
   @Test
@@ -116,7 +117,7 @@ class WaitingPagesTest {
     author.kill();
     mesh.start(List.of(author));
 
-    assertThatTheRetryCounts();
+    assertThatOnlyANewRequestCounts();
   }
 
   @Test
@@ -128,24 +129,14 @@ class WaitingPagesTest {
     mesh.pass(OVER_A_LIFE_MILLIS);
     mesh.start(List.of(author));
 
-    assertThatTheRetryCounts();
-  }
-
-  @Test
-  void aNewVerdictCountsAfterTheRetryOfAnExpiredOne() {
-    crashWithAPageAtAll();
-    retryAndCompleteTheQuorum();
-
-    assertThat(mesh.post(author, VERDICT, "new")).isInstanceOf(Outcome.Acknowledged.class);
-    mesh.pass(PROMISED_MILLIS);
-    assertThat(blocking(mesh.seats(0, 7), PREFIX)).hasSize(7);
+    assertThatOnlyANewRequestCounts();
   }
 
   @Test
   void aSecondRetryDoesNotCount() {
     crashWithAPageAtAll();
     mesh.pass(PROMISED_MILLIS);
-    assertThat(mesh.post(author, VERDICT, "key")).isEqualTo(FIRST);
+    assertThat(mesh.post(author, VERDICT, "key")).isEqualTo(EXPIRED);
 
     assertThatARetryAfterALifeDownCountsForNothing();
   }
@@ -163,7 +154,7 @@ class WaitingPagesTest {
     mesh.pass(OVER_A_LIFE_MILLIS);
     mesh.start(List.of(author));
 
-    assertThat(mesh.post(author, VERDICT, "key")).isEqualTo(FIRST);
+    assertThat(mesh.post(author, VERDICT, "key")).isEqualTo(EXPIRED);
     assertThat(mesh.post(mesh.seat(6), VERDICT, "key")).isEqualTo(FIRST);
     mesh.pass(PROMISED_MILLIS);
     assertThat(blocking(mesh.seats(1, 6), PREFIX)).isEmpty();
@@ -217,21 +208,15 @@ class WaitingPagesTest {
     return heal;
   }
 
-  private void assertThatTheRetryCounts() {
-    retryAndCompleteTheQuorum();
+  private void assertThatOnlyANewRequestCounts() {
+    mesh.pass(PROMISED_MILLIS);
+    assertThat(mesh.post(author, VERDICT, "key")).isEqualTo(EXPIRED);
+    assertThat(mesh.post(mesh.seat(6), VERDICT, "key")).isEqualTo(FIRST);
+    mesh.pass(PROMISED_MILLIS);
+    assertThat(blocking(mesh.seats(1, 6), PREFIX)).isEmpty();
 
+    assertThat(mesh.post(author, VERDICT, "new")).isEqualTo(new Outcome.Acknowledged(2, 2));
+    mesh.pass(PROMISED_MILLIS);
     assertThat(blocking(mesh.seats(0, 7), PREFIX)).hasSize(7);
-  }
-
-  /** It throws, since a failed assertion would pass for the known bug. */
-  private void retryAndCompleteTheQuorum() {
-    mesh.pass(PROMISED_MILLIS);
-    for (SimulatedMachine sensor : List.of(author, mesh.seat(6))) {
-      Outcome outcome = mesh.post(sensor, VERDICT, "key");
-      if (!FIRST.equals(outcome)) {
-        throw new IllegalStateException("not acknowledged as the first entry: " + outcome);
-      }
-    }
-    mesh.pass(PROMISED_MILLIS);
   }
 }

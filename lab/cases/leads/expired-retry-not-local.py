@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""A verdict that a late retry restates makes no `local` block at its own node, before a restart or after. No liar.
+"""A verdict that is acknowledged to a late retry makes no `local` block at its own node, before a restart or after. No liar.
 
 Of 5 seats one is cut off for longer than a life, while its sensor retries a verdict of 0.99 under one Idempotency-Key.
-After the 200 the node is asked, restarted with SIGTERM, and asked again. The life is 60 s, or life=N.
+If the 200 says `expired`, it posts the verdict anew. Then the node is asked, restarted with SIGTERM, and asked again. The life is 60 s, or life=N.
 wipe: its data folder is wiped too.
 control: the same cut, but the last try has a new key.
 Right: no fresh answer lacks the `local` block while the verdict lives.
@@ -27,6 +27,9 @@ def main():
     say("before the retry:", author.decision(TARGET))
     key = str(uuid.uuid4()) if CONTROL else key
     within(90, lambda: author.call("/v1/verdicts", BODY, key)[0] == 200, "no answer after the heal")
+    if author.call("/v1/verdicts", BODY, key)[1].get("expired"):
+        key = str(uuid.uuid4())
+        within(20, lambda: author.call("/v1/verdicts", BODY, key)[0] == 200, "no answer to the new request")
     answered = now()
     time.sleep(11)
     within(20, lambda: author.shows(TARGET)[1], "not fresh after the 200")
