@@ -21,7 +21,8 @@ A counter of the times that a node *turned* fresh would not do: the node can be 
 Seeds 960568, 960673 and 960674 had a block outlast its end, marked `stale`, by the length of a suspension. [That is a limit](../docs/limits.md), which the judge excused only while every seat that was up slept.
 A seat that has restarted does not know the time either. A suspension now counts if at some moment of it no more than f honest seats were awake with the time. An unmarked block gets no excuse, as before.
 
-The first try still failed seed 960673. The triage had called its third seat "away", which was read as down. It was cut off, and so knew the time but could tell nobody. A seat now counts only in reach of most.
+The first try still failed seed 960673. The triage had called its third seat "away", which was read as down. The second try took it to be cut off, and failed too. It was paused, and so knew the time but could tell nobody. A seat now counts only while it runs, in reach of most.
+That seat then ended the block, took the doubt, and began it again, marked. So the excuse now also covers the beginning of a block.
 
 ## WriteCheck
 

@@ -78,7 +78,7 @@ final class HoldCheck implements Watcher {
         && !machine.saysFresh()
         && !isUpToDate(machine)
         && !isStarting(machine)
-        && !reference.mayBlock(prefix, 0)) {
+        && !reference.mayBlock(machine, prefix, 0)) {
       reference.weighAs(machine, true);
     }
     checkReason(machine, prefix);
@@ -94,7 +94,8 @@ final class HoldCheck implements Watcher {
     }
     rosters.decidesNow(machine);
     if (!mayBeFromItsDisk(machine, prefix)
-        && evenAsWeighedBy(machine, () -> !reference.mayBlock(prefix, rostersSince(prefix)))) {
+        && evenAsWeighedBy(
+            machine, () -> !reference.mayBlock(machine, prefix, rostersSince(prefix)))) {
       throw ONLY_A_QUORUM_BLOCKS.broken(
           "%s blocks %s with %d seats".formatted(machine, prefix, rosters.at(machine).count()));
     }
@@ -123,7 +124,7 @@ final class HoldCheck implements Watcher {
    */
   void caughtUp(SimulatedMachine machine, Set<Prefix> blocks) {
     for (Prefix prefix : blocks) {
-      if (!reference.mayStillBlock(machine, prefix)) {
+      if (!reference.mayBlock(machine, prefix, 0)) {
         throw ONLY_A_QUORUM_BLOCKS.broken(machine + " turns fresh with a block of " + prefix);
       }
     }

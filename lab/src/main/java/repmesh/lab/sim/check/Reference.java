@@ -245,13 +245,8 @@ final class Reference implements Clients.Listener {
   }
 
   /** Whether a block can still rest on a quorum of some roster that was in force since then. */
-  boolean mayBlock(Prefix prefix, long sinceMillis) {
-    return latestQuorumMillis(prefix, true, sinceMillis) > expiredMillis();
-  }
-
-  /** The same under any roster, for a block that the node shows already. */
-  boolean mayStillBlock(SimulatedMachine machine, Prefix prefix) {
-    return latestQuorumMillis(prefix, true, 0) > expiredMillis(machine, prefix);
+  boolean mayBlock(SimulatedMachine machine, Prefix prefix, long sinceMillis) {
+    return latestQuorumMillis(prefix, true, sinceMillis) > expiredMillis(machine, prefix);
   }
 
   /** A quorum from before this time holds no block any more. */

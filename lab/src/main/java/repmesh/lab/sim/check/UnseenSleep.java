@@ -66,7 +66,7 @@ final class UnseenSleep {
 
   private boolean canTellTheTime(SimulatedMachine seat) {
     List<SimulatedMachine> seats = world.seats();
-    return !seat.isSuspended()
+    return seat.isRunning()
         && keepers.getOrDefault(seat, -1L) == seat.startedMillis()
         && 2 * seats.stream().filter(it -> world.network().joins(seat, it)).count() > seats.size();
   }

@@ -57,6 +57,14 @@ class UnseenSleepTest {
   }
 
   @Test
+  void seatsThatArePausedTellNobodyTheTime() {
+    then(mesh.seats(3, 6), SimulatedMachine::pause, 1_000);
+    then(sleepers, SimulatedMachine::suspend, 5_000);
+
+    assertThat(sleep.millisSince(0)).isEqualTo(5_000);
+  }
+
+  @Test
   void aSleeperThatIsCutOffExcusesNothing() {
     var _ = mesh.cut(sleepers);
     then(sleepers, SimulatedMachine::suspend, 5_000);
