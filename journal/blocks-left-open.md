@@ -1,6 +1,6 @@
 # Bugs of blocks that are left open
 
-Each has a test that shows it. The arguments are by reasoning, unless they name a run.
+Each has a test that shows it. The arguments are by reasoning, unless they name a run. lifted-blocks-return, retired-block-stays and stale-publishes are now [limits](../docs/limits.md).
 
 | bug | the cure that suggests itself | what speaks against it |
 |---|---|---|
@@ -28,6 +28,8 @@ One node has shown a block without a certificate, and its deciding vote has sinc
 - It could have kept the state `local`. But then no bare majority would ever show `block`, though all its accusers were honest.
 
 Each breaks one of the four promises, and to differ while `stale` only item 35 of the list.
+
+The third was taken in the end: [only a certificate makes `block`](only-certificates-block.md), and a bare majority lists its quorums as `local`.
 
 ## retired-block-stays
 

@@ -12,3 +12,5 @@ That left 424 of the 5,000, which lapsed behind the burst, 4 s after the fork. S
 **Test.** `LateForksTest.clearsThatAreOlderThanAWaitingRenewalLiftNothingWhenItsAccuserForks`
 
 **Cost.** None seen. Such a renewal still lapses if it gets no certificate in those 4 s. The clears are then the newer quorum.
+
+**Later.** Nothing stands by a forker's vote now, since [only a certificate makes `block`](../only-certificates-block.md). The lift still waits for a renewal that the other accusers bear out: `LateForksTest.aForkLetsOlderClearsLiftOnlyWhatTheyWouldHaveWithoutTheForker`.

@@ -11,3 +11,5 @@
 **Test.** `OwedWorkTest.aQueuedRenewalShowsItsNewestEndInTime`
 
 **Cost.** Up to 8,192 tallies a second, and 512 at 3,000 seats, which was not measured. By arithmetic, an `until` can still lag by over 10 s with some 60,000 queued renewals, or 4,000 at that size. In `QueuedRenewalsTest` a third do, with 128,000. They are [now marked](until-lags-at-size.md).
+
+**Later.** The second tally is gone, since [only a certificate makes `block`](../only-certificates-block.md) and its `until`.

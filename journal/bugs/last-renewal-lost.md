@@ -13,3 +13,5 @@ The record holds no watermark back, so one that few seats share makes nobody `st
 
 **Cost.** Up to 16 KB/s of writes while renewals wait, and 140 KB/s if hundreds of thousands do. A power cut can take the last 2 s of the record, or 30 s of a long one.
 A renewal that under W − f of the remaining seats had shown is still lost. To the others it looks like one that liars and misled seats have made up.
+
+**Later.** The record is gone, since [only a certificate makes `block`](../only-certificates-block.md). No answer has such a renewal's end, and it counts by the accusers that are left.

@@ -11,3 +11,5 @@
 **Test.** Only `lab/cases/record/restart-gives-old-until.py`, which is a race.
 
 **Cost.** None.
+
+**Later.** Fixed, since [only a certificate makes `block`](../only-certificates-block.md) and its `until`. `QueuedRenewalsTest` plays the restart.

@@ -12,3 +12,5 @@ Two cures for that were not built. To tally at each verdict is the cost that the
 **Test.** `QueuedRenewalsTest`. It demanded the newer end within 10 s at any length. For the long queue it now takes the mark instead, and demands the newer end, unmarked, a minute later.
 
 **Cost.** With over 22,000 renewals queued, or by arithmetic 1,400 among 3,000 seats, all that have waited 8 s are marked, also those whose end is right.
+
+**Later.** The second tally and its mark are gone, since [only a certificate makes `block`](../only-certificates-block.md) and its `until`.

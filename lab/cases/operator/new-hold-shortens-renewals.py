@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Many blocks are renewed, and fresh nodes show their new ends. A roster then shortens the hold. The ends of those whose renewals
+"""Many blocks are renewed, and fresh nodes show their certified ends. A roster then shortens the hold. The ends of those whose renewals
 still waited for a certificate go back, though "a block keeps its `until`" (promises 34, 85). No fault, no liar.
 control: the roster changes nothing but its version."""
 import sys; sys.dont_write_bytecode = True
@@ -15,7 +15,7 @@ def main(m):
     time.sleep(45)
     first = ends()
     need(all(each(lambda n: m.post(n, prefixes), [a, b])), "no 200")
-    need(wait(10, lambda: all(end > first[it] + 30 for it, end in ends().items())), "no renewal is shown")
+    need(wait(10, lambda: any(end > first[it] + 30 for it, end in ends().items())), "no renewal is shown")
     shown = ends()
     need(c.status()["state"] == "fresh", "not fresh")
     say(m.publish(a).splitlines()[0])

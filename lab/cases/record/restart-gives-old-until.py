@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A node that starts is fresh before its refill, with the `until` from before renewals that are over 10 s old and still wait in the others' queues (34, 35, 36, 87).
+"""A node that starts is fresh before its refill, with an earlier `until` than the others gave 10 s before, while renewals wait in their queues (34, 35, 36, 87).
 
 7 seats, default settings, 20 ms each way, 15,000 blocks and other traffic. One node is down while they are renewed, and starts 10 s after the last 200.
 Control: it starts 45 s after, when the queues are empty."""
@@ -28,19 +28,24 @@ async def story(mesh):
     owed = rig.now() + 4200 - 1
     await accuse()
     acked = rig.now()
-    await sleep(45 if "control" in sys.argv else 10)
+    await sleep(37 if "control" in sys.argv else 2)
+    given = {b["prefix"]: rig.seconds(b["until"]) for b in (await others[0].get("/v1/blocks"))[1]["blocks"]}
+    await sleep(10)
     mesh.start(node)
     wrong, seen, end = 0, 0, rig.now() + 14
     while rig.now() < end:
         asked, (code, got) = rig.now(), await node.get("/v1/blocks")
         if code == 200 and not got["stale"]:
-            early = [owed + 1 - rig.seconds(b["until"]) for b in got["blocks"] if rig.seconds(b["until"]) < owed and not b.get("stale")]
+            early = [given[b["prefix"]] - rig.seconds(b["until"]) for b in got["blocks"] if rig.seconds(b["until"]) < given[b["prefix"]] and not b.get("stale")]
             seen, wrong = seen + 1, wrong + bool(early)
             if early:
                 print(f"{asked - acked:.1f} s after the 200s, a fresh list has {len(early)} blocks that end {max(early):.0f} s too soon")
         await sleep(.05)
     assert seen
     print(wrong, "of", seen, "fresh lists were wrong")
-    return int(wrong > 0)
+    await sleep(acked + 60 - rig.now())
+    short = sum(rig.seconds(b["until"]) < owed for b in (await node.get("/v1/blocks"))[1]["blocks"])
+    print(short, "blocks lack their renewal after a minute")
+    return int(wrong + short > 0)
 
 rig.main(story)

@@ -292,7 +292,7 @@ final class Pool implements Certification.Listener {
 
   private void announce(Prefix prefix, State from, State to) {
     isAnnouncing = true;
-    // The event of an overdue block must already say stale.
+    // An event must say stale from the moment that the node is.
     condition();
     listener.changed(prefix, from, to);
     isAnnouncing = false;

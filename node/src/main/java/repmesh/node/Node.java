@@ -131,6 +131,7 @@ public final class Node implements AutoCloseable {
       history.start(core);
       events.takeDoubtsFrom(core::isInDoubt);
       events.countAsBegun(core::isBlockOfThisRun);
+      events.takeQuorumsFrom(core::awaitsCertificate);
       stops.push(history::close);
       enforcement.start(core);
       var sensors =

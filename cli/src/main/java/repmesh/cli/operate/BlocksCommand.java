@@ -143,7 +143,7 @@ public final class BlocksCommand implements Callable<Integer> {
     String pooled = localTotal == 0 ? "block" : "pooled block";
     lines.add(list(answer.required("blocks"), total, pooled));
     if (localTotal > 0) {
-      lines.add("").add("Blocked at this node alone, on the word of its own sensor:");
+      lines.add("").add("Blocked at this node, and not by the mesh:");
       lines.add(list(answer.required("local"), localTotal, "local block"));
     }
     for (Section section : SECTIONS) {
@@ -159,14 +159,15 @@ public final class BlocksCommand implements Callable<Integer> {
   private static String list(JsonNode blocks, long total, String noun) {
     var lines = new StringJoiner(System.lineSeparator());
     Instant now = Instant.now();
-    var table = new Table("PREFIX", "SINCE", "UNTIL", "");
+    var table = new Table("PREFIX", "SINCE", "UNTIL", "", "");
     for (JsonNode block : blocks) {
       JsonNode until = block.required("until");
       table.row(
           block.required("prefix").asString(),
           Show.time(block.required("since")),
           Show.until(block),
-          until.isNull() ? "" : Show.fromNow(until, now));
+          until.isNull() ? "" : Show.fromNow(until, now),
+          block.path("certified").asBoolean(true) ? "" : "a quorum, not yet certified");
     }
     if (!blocks.isEmpty()) {
       lines.add(table.toString());

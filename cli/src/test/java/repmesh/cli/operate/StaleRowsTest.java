@@ -19,7 +19,21 @@ final class StaleRowsTest {
   }
 
   @Test
-  void soIsAnEntryOfThePolicy() {
+  void aQuorumWithoutACertificateIsNotPutDownToTheNodesOwnSensor() {
+    String rows = ROWS.replace("'stale':true", "'certified':false");
+
+    String text =
+        BlocksCommand.text(answer("'total':0,'blocks':[],'local_total':2,'local':" + rows));
+
+    assertThat(text).doesNotContain("own sensor");
+    assertThat(text.lines().filter(line -> line.contains("a quorum, not yet certified")))
+        .singleElement()
+        .asString()
+        .startsWith("45.0.2.0/24");
+  }
+
+  @Test
+  void anEntryOfThePolicyThatMayBeOverIsMarked() {
     onlyTheSecondIsMarked(PolicyReport.entries(answer("'entries':" + ROWS)));
   }
 

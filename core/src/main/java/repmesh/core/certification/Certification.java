@@ -55,7 +55,6 @@ public final class Certification {
   private final Freshness freshness;
   private final Tallies tallies;
   private final FoundAttacks attacks;
-  private final RecordedAttacks recorded;
   private final FoundLifts lifts;
   private final InheritedFindings inherited;
   private final long carriedMillis;
@@ -69,14 +68,6 @@ public final class Certification {
   private final Alerts alerts = new Alerts();
 
   private long weighedVersion = -1;
-
-  /**
-   * Until then the roster that this node last left was the mesh's. Later it may have been misled.
-   */
-  private long inStepUntilMillis = NEVER;
-
-  /** Since when the mesh has known a debt that is not in this node's weights yet. */
-  private long unweighedSinceMillis = Long.MAX_VALUE;
 
   /** New seats need time to vouch for the last claims, or all would empty their histories. */
   private long recountDueMillis = NEVER;
@@ -119,28 +110,19 @@ public final class Certification {
             history,
             votes,
             () -> certified.progressMillis() != NEVER);
-    freshness = new Freshness(peers, votes, gossip, membership, clock, evidence::lacksLiveVerdicts);
+    freshness = new Freshness(votes, gossip, membership, clock, evidence::lacksLiveVerdicts);
     tallies = new Tallies(rules, evidence, first, freshness, certified);
 
     inherited = new InheritedFindings(rules, certified, history, clock, salt, listener::changed);
     inherited.load(carried.quorums());
     var span = new BlockSpan(rules, membership);
     attacks = new FoundAttacks(span, tallies, certified, inherited, clock, salt, listener::changed);
-    recorded = new RecordedAttacks(machine.disk(), attacks, freshness, clock, salt);
     lifts =
         new FoundLifts(
             machine.keyFolder().history(), attacks, tallies, certified, gossip, clock, salt);
     findings =
         new OwnFindings(
-            attacks,
-            recorded,
-            lifts,
-            inherited,
-            credibility,
-            certified,
-            history,
-            freshness,
-            membership);
+            attacks, lifts, inherited, credibility, certified, history, freshness, membership);
     counted = new CountedClaims(replica.ballots(), history, this::weights);
     named = new NamedHistory(history);
     endorsements = new Endorsements(history, counted, findings);
@@ -165,10 +147,6 @@ public final class Certification {
     isNew = history.newestTurnMillis() == NEVER;
     clock.atLeast(history.newestTurnMillis());
     weigh();
-    // Otherwise it cannot tell under which weights the record was made.
-    if (membership.term() > 0 && !mayHaveForgotten()) {
-      recorded.load();
-    }
     lifts.load();
   }
 
@@ -198,11 +176,6 @@ public final class Certification {
 
   public Set<Prefix> certifiedPrefixes() {
     return certified.prefixes();
-  }
-
-  /** Whether an earlier version listed it as a block, and the mesh has yet to speak on that. */
-  public boolean isDueSinceTheUpgrade(Prefix prefix) {
-    return inherited.isDueSinceTheUpgrade(prefix);
   }
 
   /**
@@ -277,7 +250,7 @@ public final class Certification {
     replica.followForks();
     Roster next = membership.inForce();
     if (!next.hasTheSeatsOf(weights().roster())) {
-      inStepUntilMillis =
+      long inStepUntilMillis =
           freshness.hasMet(next) ? membership.changedMillis() + Timing.SPREAD_MILLIS : NEVER;
       recountDueMillis =
           clock.nowMillis() < inStepUntilMillis ? inStepUntilMillis + Timing.SPREAD_MILLIS : NEVER;
@@ -314,7 +287,6 @@ public final class Certification {
 
   public void save() {
     replica.save();
-    recorded.save();
     lifts.save();
   }
 
@@ -332,8 +304,7 @@ public final class Certification {
     clock.forgetBefore(history.floorMillis());
     weigh();
     evidence.expire(certified.countedMillis() - rules.memoryMillis(), horizonMillis());
-    attacks.tick(freshness.isWhole());
-    recorded.tick();
+    attacks.tick();
     lifts.tick();
     certified.outcomes().review(history.floorMillis(), clock.nowMillis());
     certified.rights().review(history.floorMillis(), clock.nowMillis());
@@ -366,21 +337,10 @@ public final class Certification {
     weighedVersion = debts.version();
     clock.weigh(weightsOf(membership.directory().roster()));
     Weights next = weightsOf(membership.inForce());
-    long outdatedMillis =
-        next.roster().hasTheSeatsOf(weights().roster())
-            ? unweighedSinceMillis
-            : Math.min(unweighedSinceMillis, inStepUntilMillis);
-    attacks.weightsWereOutdated(outdatedMillis, this::withTheKeysOf);
     if (!next.tallyAs(weights())) {
-      boolean isCurrent = freshness.isWhole() && freshness.isFresh();
-      if (!isCurrent) {
-        recorded.keepWhatIsShown();
-      }
-      attacks.weightsWillBe(next, isCurrent);
       tallies.weigh(next, clock.nowMillis());
+      attacks.weighed();
     }
-    recorded.forgetSince(outdatedMillis);
-    unweighedSinceMillis = Long.MAX_VALUE;
   }
 
   private Weights weightsOf(Roster roster) {
@@ -390,16 +350,6 @@ public final class Certification {
         rules,
         membership::hasForked,
         key -> membership.directory().get(key).retired());
-  }
-
-  /** The present weights, but as if no key had forked or been retired since those. */
-  private Weights withTheKeysOf(Weights former) {
-    return DebtWeights.of(
-        debts,
-        membership.inForce(),
-        rules,
-        key -> former.of(key) == 0 && membership.hasForked(key),
-        key -> former.of(key) == 0 && membership.directory().get(key).retired());
   }
 
   private void recountIfDue() {
@@ -430,9 +380,6 @@ public final class Certification {
   private void onCertified(Finding finding, long turnMillis) {
     boolean isNew = certified.isNew(finding, turnMillis);
     certified.merge(finding, turnMillis);
-    if (isNew && finding instanceof Finding.Debt) {
-      unweighedSinceMillis = Math.min(unweighedSinceMillis, turnMillis + Timing.SPREAD_MILLIS);
-    }
     if (isNew && finding instanceof Finding.Quorum quorum) {
       attacks.certified(quorum.prefix(), quorum.stance());
       lifts.certified(quorum.prefix());

@@ -7,7 +7,6 @@ import java.util.function.IntToLongFunction;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.Hash;
 import repmesh.core.gossip.Gossip;
-import repmesh.core.host.Peers;
 import repmesh.core.host.Timing;
 import repmesh.core.membership.Membership;
 import repmesh.core.membership.Quorums;
@@ -19,7 +18,6 @@ public final class Freshness {
   /** An answer takes a moment to reach its client. */
   public static final long FRESH_MILLIS = Timing.PROMISE_MILLIS - 500;
 
-  private final Peers peers;
   private final SeatVotes votes;
   private final Gossip gossip;
   private final Membership membership;
@@ -39,8 +37,6 @@ public final class Freshness {
   private long touchedMostMillis = NEVER;
   private long sweptMillis = NEVER;
   private long heardMillis = NEVER;
-  private long heardMostMillis = NEVER;
-  private long minorityMillis = NEVER;
 
   /** The last moment at which it lacked claims or pages that most seats had lately named. */
   private long lackedMostMillis = Long.MAX_VALUE;
@@ -52,14 +48,12 @@ public final class Freshness {
   private boolean lacksHistory;
 
   Freshness(
-      Peers peers,
       SeatVotes votes,
       Gossip gossip,
       Membership membership,
       MeshClock clock,
       BooleanSupplier lacksVerdicts) {
     this.lacksVerdicts = lacksVerdicts;
-    this.peers = peers;
     this.votes = votes;
     this.gossip = gossip;
     this.membership = membership;
@@ -109,16 +103,6 @@ public final class Freshness {
     return !isWhole()
         || lacksVerdicts.getAsBoolean()
         || clock.nowMillis() - sweptMillis >= FRESH_MILLIS;
-  }
-
-  /** The last moment at which it had not heard most seats for 10 s, and had no links to them. */
-  public long minorityMillis() {
-    return minorityMillis;
-  }
-
-  /** This node has heartbeats of most seats that are as new as this. */
-  public long heardMostMillis() {
-    return Math.max(heardMillis, heardMostMillis);
   }
 
   /** Whether an honest seat in reach holds far newer claims, which may have other weights. */
@@ -192,9 +176,6 @@ public final class Freshness {
   }
 
   void review(long claimsSweptMillis) {
-    if (!isRecent(heardMostMillis()) && !isLinkedToMost()) {
-      minorityMillis = clock.nowMillis();
-    }
     if (!isRecent(touchMillis)) {
       joinedMillis = clock.nowMillis();
     }
@@ -209,7 +190,6 @@ public final class Freshness {
     heardMillis = reachedByWide(votes::stampMillis);
     if (clock.nowMillis() - heardMillis > Timing.SPREAD_MILLIS) {
       Roster roster = membership.inForce();
-      heardMostMillis = Quorums.reachedBy(Quorums.majority(roster), roster, votes::stampMillis);
       touchedMostMillis = Quorums.reachedBy(Quorums.majority(roster), roster, this::heldMillis);
     }
     sweptMillis = Math.max(sweptMillis, Math.min(gossip.sweptMillis(), claimsSweptMillis));
@@ -293,14 +273,5 @@ public final class Freshness {
   private long reachedByWide(IntToLongFunction figure) {
     Roster roster = membership.inForce();
     return Math.min(clock.nowMillis(), Quorums.reachedBy(Quorums.wide(roster), roster, figure));
-  }
-
-  /** Seats that wait for the time sign nothing, but they do pass on rosters. */
-  private boolean isLinkedToMost() {
-    Roster roster = membership.inForce();
-    return roster.seats().stream()
-            .filter(seat -> seat.number() == peers.self() || peers.isUp(seat.number()))
-            .count()
-        >= Quorums.majority(roster);
   }
 }

@@ -124,13 +124,8 @@ final class InheritedFindings {
 
   FoundAttacks.@Nullable Found dueBlock(Prefix prefix) {
     return due.contains(prefix)
-        ? new FoundAttacks.Found(
-            millisOf(prefix, Stance.ATTACK), clock.nowMillis(), NEVER, Long.MAX_VALUE)
+        ? new FoundAttacks.Found(millisOf(prefix, Stance.ATTACK), clock.nowMillis(), NEVER)
         : null;
-  }
-
-  boolean isDueSinceTheUpgrade(Prefix prefix) {
-    return !mayBeMisled && due.contains(prefix);
   }
 
   /** Since when a block has been due, or {@link Long#MAX_VALUE}. */

@@ -17,7 +17,6 @@ final class OwnFindings {
   private static final List<Finding> JOIN = List.of(Finding.Progress.NONE);
 
   private final FoundAttacks attacks;
-  private final RecordedAttacks recorded;
   private final FoundLifts lifts;
   private final InheritedFindings inherited;
   private final Credibility credibility;
@@ -28,7 +27,6 @@ final class OwnFindings {
 
   OwnFindings(
       FoundAttacks attacks,
-      RecordedAttacks recorded,
       FoundLifts lifts,
       InheritedFindings inherited,
       Credibility credibility,
@@ -37,7 +35,6 @@ final class OwnFindings {
       Freshness freshness,
       Membership membership) {
     this.attacks = attacks;
-    this.recorded = recorded;
     this.lifts = lifts;
     this.inherited = inherited;
     this.credibility = credibility;
@@ -89,9 +86,7 @@ final class OwnFindings {
     boolean awaitsWeights = awaitsWeights(turnMillis);
     return Stream.concat(
             Stream.concat(few, attacks.toClaim()),
-            Stream.concat(
-                Stream.concat(inherited.toClaim(turnMillis), recorded.toClaim()),
-                lifts.waitsToClaim()))
+            Stream.concat(inherited.toClaim(turnMillis), lifts.waitsToClaim()))
         .filter(finding -> !(awaitsWeights && finding instanceof Finding.Quorum))
         .limit(Claim.MAX_FINDINGS)
         .toList();
@@ -126,7 +121,7 @@ final class OwnFindings {
           millis <= inherited.millisOf(prefix, stance)
               || (!awaitsWeights(turnMillis)
                   && (stance == Stance.ATTACK
-                      ? attacks.bearsOut(prefix, millis) || recorded.bearsOut(prefix, millis)
+                      ? attacks.bearsOut(prefix, millis)
                       : lifts.bearsOut(prefix, millis)));
       case Finding.Debt(int account, int level) -> level <= credibility.estimates().get(account);
       case Finding.Progress(long millis) ->

@@ -90,17 +90,9 @@ final class Tallies {
     return evidence.quorumMillis(prefix, stance, weights(), weights().findBar());
   }
 
-  long attackMillis(Prefix prefix, Weights other) {
-    return evidence.quorumMillis(prefix, Stance.ATTACK, other, other.findBar());
-  }
-
-  long attackMillisBetween(Prefix prefix, long fromMillis, long untilMillis, Weights other) {
-    return evidence.attackMillisBetween(prefix, fromMillis, untilMillis, other, other.findBar());
-  }
-
-  /** Under how many former weights one prefix may be tallied. */
-  int mostPerPrefix() {
-    return reviewsPerTick() / LEAST_REVIEWS_PER_TICK;
+  long attackMillisBetween(Prefix prefix, long fromMillis, long untilMillis) {
+    return evidence.attackMillisBetween(
+        prefix, fromMillis, untilMillis, weights, weights.findBar());
   }
 
   /** A later quorum would not do: under 21% nobody renews it, so its block would end early. */

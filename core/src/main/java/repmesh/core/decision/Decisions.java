@@ -35,7 +35,10 @@ import repmesh.core.time.MeshClock;
 
 /** Ranks what is known of a prefix into its state, and announces each change. */
 public final class Decisions {
-  /** Hears each change of a prefix's state. */
+  /**
+   * Hears each change of a prefix's state. From LOCAL to LOCAL, only {@link #awaitsCertificate} has
+   * changed.
+   */
   public interface Listener {
     void changed(Prefix prefix, State from, State to);
   }
@@ -161,9 +164,12 @@ public final class Decisions {
     return false;
   }
 
-  /** Whether an answer that gives the end of the prefix's block is stale, even at a fresh node. */
-  public boolean isEndInDoubt(Prefix prefix) {
-    return isInDoubt(prefix) || certification.attacks().mayEndLater(prefix);
+  /**
+   * Whether this node's evidence shows a quorum that blocks the prefix, and no certificate does.
+   */
+  public boolean awaitsCertificate(Prefix prefix) {
+    PooledBlocks.Shown shown = pooled.get(prefix);
+    return shown != null && shown.isLocal();
   }
 
   /**
@@ -174,7 +180,8 @@ public final class Decisions {
     PooledBlocks.Shown shown = pooled.get(prefix);
     Accusation own = shown == null ? accusationOf(prefix) : null;
     return (shown != null
-            && (certification.lifts().awaitsSeats(prefix)
+            && (pooled.isDoubted(prefix)
+                || certification.lifts().awaitsSeats(prefix)
                 || clock
                     .doubt()
                     .mayHaveEnded(shown.quorumMillis(), shown.endMillis(), clock.nowMillis())))
@@ -209,12 +216,12 @@ public final class Decisions {
     return shown == null ? null : pooled.blockOf(shown);
   }
 
-  /** The pooled blocks, less what is allowed. */
+  /** The pooled blocks that have been certified, less what is allowed. */
   public List<Block> blocks() {
     return lessAllowed(pooledAmong(pooled.after(null)));
   }
 
-  /** All pooled blocks, with what this node's allowlist overrides. */
+  /** The same, with what this node's allowlist overrides. */
   public List<Block> blocksAllowedOrNot() {
     return pooledAmong(pooled.after(null)).filter(this::holds).toList();
   }
@@ -244,14 +251,12 @@ public final class Decisions {
    * pooled block and a deny are visited even if something overrides them.
    */
   public void forEachBlockOf(Prefix prefix, BiConsumer<State, Block> visitor) {
-    if (isPooledBlock(prefix)) {
-      visitIfHolds(State.BLOCK, pooledBlock(prefix), visitor);
-    }
+    visitIfHolds(isPooledBlock(prefix) ? State.BLOCK : State.LOCAL, pooledBlock(prefix), visitor);
     visitIfHolds(State.DENIED, denied.get(prefix), visitor);
     State state = stateOf(prefix);
     Block own =
         switch (state) {
-          case LOCAL -> localBlockOf(prefix);
+          case LOCAL -> awaitsCertificate(prefix) ? null : localBlockOf(prefix);
           case EARLY -> Objects.requireNonNull(early).get(prefix);
           case LIMIT -> limitOf(prefix);
           default -> null;
@@ -288,8 +293,7 @@ public final class Decisions {
   }
 
   /**
-   * Whether it shows a block that has never had a certificate, or has lost it to a change of
-   * roster. A fresh answer is a certified one.
+   * Whether it shows a block that has lost its certificate, and cannot tell yet if that is over.
    */
   public boolean hasUnsureBlock() {
     return pooled.hasUnsure();
@@ -418,7 +422,7 @@ public final class Decisions {
           boolean wasBlocked = isPooledBlock(prefix);
           PooledBlocks.Shown before = pooled.get(prefix);
           pooled.review(prefix, nowMillis, isTallied);
-          if (wasBlocked && before != null && pooled.get(prefix) == null) {
+          if (before != null && pooled.get(prefix) == null) {
             noteEnd(before, nowMillis);
           }
           repeats.cleared(prefix, certification.certified(prefix).clearMillis());
@@ -588,7 +592,7 @@ public final class Decisions {
   }
 
   private Block localBlockOf(Prefix prefix) {
-    Block block = pooled.get(prefix) != null ? pooledBlock(prefix) : repeatHold(prefix);
+    Block block = repeatHold(prefix);
     if (block != null) {
       return block;
     }
@@ -651,7 +655,13 @@ public final class Decisions {
     State before = announcedStateOf(prefix);
     State beneath = lessLocal(prefix, before);
     boolean wasListed = before == State.ALLOWED && isListed(prefix);
+    boolean didAwait = before == State.LOCAL && awaitsCertificate(prefix);
     change.run();
+    if (before == State.LOCAL
+        && stateOf(prefix) == State.LOCAL
+        && awaitsCertificate(prefix) != didAwait) {
+      listener.changed(prefix, State.LOCAL, State.LOCAL);
+    }
     announce(prefix, before, beneath, wasListed);
   }
 

@@ -1,7 +1,5 @@
 package repmesh.core.decision;
 
-import static repmesh.core.host.Timing.NEVER;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -16,50 +14,30 @@ import repmesh.core.host.Timing;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.table.Salt;
 import repmesh.core.table.SaltedSet;
-import repmesh.core.time.Doubt;
 import repmesh.core.time.MeshClock;
 
 /**
- * The blocks that rest on a quorum, certified or found here. Only a node that has caught up ends
- * one early.
+ * The blocks that rest on a quorum. Each is enforced, but only a certificate makes its state {@code
+ * block}:
+ *
+ * <pre>
+ * none          --this node finds a quorum-->                         local
+ * none, local   --a certificate-->                                    block
+ * local         --its end, a certified clear, or other weights-->     none
+ * block         --its end or a certified clear-->                     none
+ * block         --the same, while a newer quorum awaits its own-->    local
+ * </pre>
+ *
+ * Only a node that has caught up ends a {@code block} early.
  */
 final class PooledBlocks {
-  /** As long as promise 2 leaves, after the verdicts have spread and before a client has asked. */
-  private static final long PATIENCE_MILLIS = Timing.PROMISE_MILLIS - Timing.SPREAD_MILLIS - 1_000;
-
-  /**
-   * What a block rests on. Each is enforced.
-   *
-   * <pre>
-   * FOUND --a certificate--> CERTIFIED
-   * FOUND --7 s without----> OVERDUE   --a certificate--> CERTIFIED
-   * </pre>
-   */
-  enum Basis {
-    /** Its state is local, since a liar can still take a vote away that it needs. */
-    FOUND,
-
-    /** Its state is block, and the node is stale. */
-    OVERDUE,
-
-    /** It stays so while a newer quorum that outdoes a clear awaits its own certificate. */
-    CERTIFIED
-  }
-
-  record Shown(Prefix prefix, long quorumMillis, long endMillis, long sinceMillis, Basis basis) {
-    boolean isLocal() {
-      return basis == Basis.FOUND;
-    }
-  }
+  /** Unless it is local, its times are a certificate's. */
+  record Shown(
+      Prefix prefix, long quorumMillis, long endMillis, long sinceMillis, boolean isLocal) {}
 
   private final Certification certification;
   private final MeshClock clock;
   private final ShownBlocks blocks;
-
-  /** Oldest first. */
-  private final Set<Prefix> found;
-
-  private final Set<Prefix> overdue;
 
   /** Shown for longer than anything bears out now, until the node can be sure of that. */
   private final Set<Prefix> doubted;
@@ -71,8 +49,6 @@ final class PooledBlocks {
     this.clock = clock;
     this.certification = certification;
     this.blocks = new ShownBlocks(salt);
-    this.found = new SaltedSet<>(salt);
-    this.overdue = new SaltedSet<>(salt);
     this.withheld = new SaltedSet<>(salt);
     this.doubted = new SaltedSet<>(salt);
   }
@@ -90,7 +66,11 @@ final class PooledBlocks {
   }
 
   boolean hasUnsure() {
-    return !overdue.isEmpty() || (!doubted.isEmpty() && !certification.freshness().isWhole());
+    return !doubted.isEmpty() && !certification.freshness().isWhole();
+  }
+
+  boolean isDoubted(Prefix prefix) {
+    return doubted.contains(prefix);
   }
 
   Block blockOf(Shown shown) {
@@ -110,8 +90,7 @@ final class PooledBlocks {
         .filter(shown ->
             shown.endMillis <= nowMillis || certification.attacks().of(shown.prefix) != null)
         .forEach(shown -> due.add(shown.prefix));
-    found.stream().takeWhile(prefix -> isOverdue(blocks.get(prefix), nowMillis)).forEach(due::add);
-    if (!lacksWeights()) {
+    if (!certification.lacksWeights()) {
       due.addAll(withheld);
     }
     return due;
@@ -123,120 +102,62 @@ final class PooledBlocks {
     Shown after = borneOut(prefix, before, nowMillis);
     note(withheld, prefix, before == null && after != null && mustWait(after));
     after = withheld.contains(prefix) ? null : after;
-    boolean isDoubted = false;
-    if (before != null
-        && (after == null || after.quorumMillis < before.quorumMillis)
-        && !mayEnd(before, nowMillis, isTallied)) {
-      isDoubted = true;
-      after =
-          after == null
-              ? before
-              : new Shown(
-                  prefix, before.quorumMillis, before.endMillis, before.sinceMillis, after.basis);
+    boolean isDoubted =
+        before != null && fallsShortOf(before, after) && !mayEnd(before, nowMillis, isTallied);
+    note(doubted, prefix, isDoubted);
+    if (isDoubted) {
+      return;
     }
     if (after != null) {
       blocks.put(after);
     } else {
       blocks.remove(prefix);
     }
-    note(doubted, prefix, isDoubted);
-    note(found, prefix, after != null && after.basis == Basis.FOUND);
-    note(overdue, prefix, after != null && after.basis == Basis.OVERDUE);
+  }
+
+  private static boolean fallsShortOf(Shown before, @Nullable Shown after) {
+    return !before.isLocal
+        && (after == null || after.isLocal || after.quorumMillis < before.quorumMillis);
   }
 
   private @Nullable Shown borneOut(Prefix prefix, @Nullable Shown before, long nowMillis) {
     QuorumTimes times = certification.certified(prefix);
-    FoundAttacks.Found own = certification.attacks().of(prefix);
-    long ownMillis = own == null ? NEVER : own.quorumMillis();
-    Doubt doubt = clock.doubt();
-    long endMillis = doubt.latestEndMillis(times.attackMillis(), times.endMillis());
-    long ownEndMillis =
-        own == null ? NEVER : certification.attacks().latestEndMillis(prefix, ownMillis);
+    long endMillis = clock.doubt().latestEndMillis(times.attackMillis(), times.endMillis());
     if (times.blocksWith(times.attackMillis(), endMillis, nowMillis)) {
       long sinceMillis =
           before != null ? before.sinceMillis : Math.min(nowMillis, times.sinceMillis());
-      return new Shown(
-          prefix,
-          Math.max(times.attackMillis(), ownMillis),
-          Math.max(endMillis, ownEndMillis),
-          sinceMillis,
-          Basis.CERTIFIED);
+      return new Shown(prefix, times.attackMillis(), endMillis, sinceMillis, false);
     }
-    if (own == null || !times.blocksWith(ownMillis, ownEndMillis, nowMillis)) {
+    FoundAttacks.Found own = certification.attacks().of(prefix);
+    if (own == null) {
       return null;
     }
-    Shown shown =
-        before != null
-            ? before
-            : new Shown(prefix, ownMillis, ownEndMillis, own.foundMillis(), Basis.FOUND);
-    Basis basis =
-        shown.isLocal() && isOverdue(shown, nowMillis) && !certification.attacks().isLapsing(prefix)
-            ? Basis.OVERDUE
-            : shown.basis;
-    if (basis == Basis.OVERDUE && !certification.mayHaveForgotten()) {
-      certification.attacks().announced(prefix);
-    }
-    return new Shown(prefix, ownMillis, ownEndMillis, shown.sinceMillis, basis);
+    long ownEndMillis = certification.attacks().latestEndMillis(prefix, own.quorumMillis());
+    long sinceMillis = before != null ? before.sinceMillis : own.foundMillis();
+    return times.blocksWith(own.quorumMillis(), ownEndMillis, nowMillis)
+        ? new Shown(prefix, own.quorumMillis(), ownEndMillis, sinceMillis, true)
+        : null;
   }
 
   private boolean mustWait(Shown next) {
-    return (next.isLocal() && lacksWeights())
+    return (next.isLocal && certification.lacksWeights())
         || certification.mayLackTheLift(next.prefix, next.quorumMillis);
   }
 
-  /**
-   * Without a clear, the node must have looked for the quorum in whole evidence, unless no seat
-   * would endorse it any more.
-   */
+  /** Without a clear, the node must have looked for the quorum in whole evidence. */
   private boolean mayEnd(Shown shown, long nowMillis, boolean isTallied) {
     Freshness freshness = certification.freshness();
-    boolean isCleared = isCleared(shown);
-    boolean isTooLate =
-        shown.basis == Basis.OVERDUE
-            && certification.attacks().isTooLateToEndorse(shown.quorumMillis);
-    return shown.isLocal()
-        || nowMillis >= shown.endMillis
-        || (isCleared && isTallied && freshness.hasWhatMostHave())
-        || (freshness.isFresh()
-            && (isCleared || ((freshness.isWhole() || isTooLate) && isTallied)));
+    if (nowMillis >= shown.endMillis) {
+      return true;
+    }
+    return isCleared(shown)
+        ? freshness.isFresh() || (isTallied && freshness.hasWhatMostHave())
+        : freshness.isFresh() && freshness.isWhole() && isTallied;
   }
 
   private boolean isCleared(@Nullable Shown shown) {
     return shown != null
         && shown.quorumMillis < certification.certified(shown.prefix).clearMillis();
-  }
-
-  private boolean lacksWeights() {
-    return certification.lacksWeights();
-  }
-
-  private boolean isOverdue(@Nullable Shown shown, long nowMillis) {
-    return shown != null
-        && (certification.isDueSinceTheUpgrade(shown.prefix)
-            || (!certification.freshness().lacksHistory()
-                && (isFromBeforeTheStart(shown, nowMillis) || hasWaited(shown, nowMillis))));
-  }
-
-  /** What a node finds as it starts has been in its reach all the while that it was syncing. */
-  private boolean isFromBeforeTheStart(Shown shown, long nowMillis) {
-    FoundAttacks.Found own = certification.attacks().of(shown.prefix);
-    return own != null
-        && own.sinceMillis() == NEVER
-        && nowMillis - certification.freshness().heardMostMillis() < Timing.PROMISE_MILLIS
-        && certification.freshness().meshWatermarkMillis() == NEVER;
-  }
-
-  /**
-   * A node that is not fresh may have got the verdicts late, as a cut healed. One in a minority may
-   * have missed a roster, so what it finds stays its own decision.
-   */
-  private boolean hasWaited(Shown shown, long nowMillis) {
-    long patienceMillis =
-        certification.freshness().isFresh() ? PATIENCE_MILLIS : 2 * Timing.SPREAD_MILLIS;
-    return nowMillis - Math.max(shown.sinceMillis, certification.freshness().minorityMillis())
-            >= patienceMillis
-        && certification.freshness().heardMostMillis()
-            > Math.max(shown.sinceMillis, nowMillis - Timing.PROMISE_MILLIS);
   }
 
   private static void note(Set<Prefix> prefixes, Prefix prefix, boolean isMember) {

@@ -13,7 +13,6 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.decision.PooledBlocks.Basis;
 import repmesh.core.decision.PooledBlocks.Shown;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.table.Salt;
@@ -29,7 +28,7 @@ final class ShownBlocks {
     long quorumMillis;
     long endMillis;
     long sinceMillis;
-    Basis basis = Basis.FOUND;
+    boolean isLocal;
 
     /** Its place by time. It is never after its end, and catches up when it is reached. */
     long filedMillis = Long.MAX_VALUE;
@@ -39,7 +38,7 @@ final class ShownBlocks {
     }
 
     Shown shown() {
-      return new Shown(prefix, quorumMillis, endMillis, sinceMillis, basis);
+      return new Shown(prefix, quorumMillis, endMillis, sinceMillis, isLocal);
     }
 
     @Override
@@ -74,7 +73,7 @@ final class ShownBlocks {
     row.quorumMillis = shown.quorumMillis();
     row.endMillis = shown.endMillis();
     row.sinceMillis = shown.sinceMillis();
-    row.basis = shown.basis();
+    row.isLocal = shown.isLocal();
     if (row.endMillis < row.filedMillis) {
       file(row);
     }

@@ -148,9 +148,7 @@ public final class Inquiries {
       open.add(asked);
     }
     asked.stale |=
-        stale
-            || decisions.isEndInDoubt(question.asked())
-            || decisions.isEndInDoubt(asked.first.prefix());
+        stale || decisions.isInDoubt(question.asked()) || decisions.isInDoubt(asked.first.prefix());
     if (asked.askers.isEmpty()) {
       asked.dueMillis = clock.uptimeMillis() + ANSWER_MILLIS;
     }

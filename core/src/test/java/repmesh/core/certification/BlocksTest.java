@@ -46,15 +46,14 @@ class BlocksTest {
   }
 
   @Test
-  void theSurvivorsOfAnOutageBlockWithoutACertificateAndSayStale() {
+  void theSurvivorsOfAnOutageListAQuorumAtOnceAsLocalAndSayStale() {
     var story = new Story(11, 3);
     IntStream.range(6, 11).forEach(seat -> story.mesh.node(seat).kill());
     story.await(node -> !Story.isFresh(node));
 
     story.say(Kind.ATTACK, TARGET, 0, 3);
-    assertThat(story.honest()).allMatch(Story::enforces);
-    story.await(Story::blocks);
-    story.always(15_000, node -> Story.blocks(node) && !Story.isFresh(node));
+    assertThat(story.honest()).allMatch(Story::awaitsCertificate);
+    story.always(25_000, node -> Story.awaitsCertificate(node) && !Story.isFresh(node));
 
     IntStream.range(6, 11).forEach(seat -> story.mesh.node(seat).start());
     story.always(8_000, Story::blocksIfFresh);

@@ -74,7 +74,7 @@ class DisputedOutagesTest {
     story.mesh.run(5_000);
     nodes(4, 7).forEach(TestNode::kill);
     story.say(Kind.ATTACK, TARGET, 0, 3);
-    story.await(Story::blocks);
+    story.await(Story::awaitsCertificate);
     nodes(0, 4).forEach(TestNode::kill);
 
     startFourFastClocksAndThenTheRest();

@@ -139,7 +139,7 @@ class LapsesTest {
     for (int millis = 0; millis < 20_000; millis += 10) {
       story.mesh.run(10);
       assertThat(story.honest())
-          .noneMatch(node -> node.core().decisions().blocksAllowedOrNot().isEmpty());
+          .allMatch(node -> Story.lists(node) && !node.core().decisions().localBlocks().isEmpty());
     }
   }
 

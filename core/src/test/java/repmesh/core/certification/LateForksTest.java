@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.core.certification.Story.TARGET;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.decision.state.State;
 import repmesh.core.host.Timing;
@@ -17,20 +19,26 @@ import repmesh.core.wire.MessageType;
 
 /** A liar's vote is needed, and it takes that away at the worst moment. */
 class LateForksTest {
+  /** Without a third honest accuser there is no renewal, as if the forker had never voted. */
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
-  void clearsThatAreOlderThanAWaitingRenewalLiftNothingWhenItsAccuserForks(int seed) {
+  @CsvSource({"1, 3, true", "2, 3, true", "3, 3, true", "1, 2, true", "1, 2, false"})
+  void aForkLetsOlderClearsLiftOnlyWhatTheyWouldHaveWithoutTheForker(
+      int seed, int accusers, boolean forkerVotes) {
     var story = new Story(11, seed);
     Liar forker = story.capture(10);
     List<Prefix> prefixes = Bursts.prefixes(0, 5_000);
     Bursts.post(story.mesh, Kind.ATTACK, Entry.CERTAIN, prefixes, 0, 1, 2);
     story.mesh.run(5_000);
     Bursts.post(story.mesh, Kind.CLEAR, Entry.CERTAIN, prefixes, 3, 4);
-    Bursts.post(story.mesh, Kind.ATTACK, Entry.CERTAIN, prefixes, 0, 1);
+    Bursts.post(
+        story.mesh, Kind.ATTACK, Entry.CERTAIN, prefixes, IntStream.range(0, accusers).toArray());
     forker.show(
         _ -> true,
         story.mesh.nowMillis(),
-        prefixes.stream().map(it -> Story.verdict(Kind.ATTACK, it)).toArray(Entry[]::new));
+        prefixes.stream()
+            .limit(forkerVotes ? prefixes.size() : 1)
+            .map(it -> Story.verdict(Kind.ATTACK, it))
+            .toArray(Entry[]::new));
     // Claims stall for a moment. Then new blocks go before the renewals, and lifts before both.
     story.mesh.filter((from, _, frame) -> from != 10 && MessageType.of(frame) != MessageType.CLAIM);
     List<Prefix> burst = Bursts.prefixes(5_000, 20_000);
@@ -44,27 +52,31 @@ class LateForksTest {
 
     for (TestNode node : story.honest()) {
       assertThat(node.core().credibility().standings().getLast().share()).isZero();
-      assertThat(node.changes().stream().filter(it -> it.from() == State.BLOCK).count()).isZero();
+      assertThat(node.changes().stream().filter(it -> it.from() == State.BLOCK).count())
+          .isEqualTo(accusers == 3 ? 0 : prefixes.size());
     }
   }
 
   /** The gap is from the fork to the debt, which comes first if it is negative. */
   @ParameterizedTest
   @ValueSource(ints = {-1_000, 0, 1_000})
-  void aSavedUpDebtOfAnotherLiarDoesNotLetAForkEndAShownBlock(int gapMillis) {
-    Story story = blockForkAndCompleteADebt(14, gapMillis);
+  void aForkAndASavedUpDebtOfAnotherLiarEndNoQuorumOfHonestSeats(int gapMillis) {
+    Story story = findForkAndCompleteADebt(4, 14, gapMillis);
 
-    assertThat(story.unblocked()).isEmpty();
+    assertThat(story.unlisted()).isEmpty();
     assertThat(story.honest()).allMatch(Story::blocks);
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {-1_000, 0, 1_000})
-  void norDoesAForkSaveABlockThatItsOwnDebtShouldHavePrevented(int gapMillis) {
-    assertThat(blockForkAndCompleteADebt(15, gapMillis).honest()).noneMatch(Story::blocks);
+  @CsvSource({"14, -1000", "14, 0", "14, 1000", "15, -1000", "15, 0", "15, 1000"})
+  void aQuorumThatNeedsTheForkerIsNeverABlock(int debtor, int gapMillis) {
+    Story story = findForkAndCompleteADebt(3, debtor, gapMillis);
+
+    assertThat(story.unblocked()).isEmpty();
+    assertThat(story.honest()).noneMatch(Story::lists);
   }
 
-  private static Story blockForkAndCompleteADebt(int debtor, int gapMillis) {
+  private static Story findForkAndCompleteADebt(int accusers, int debtor, int gapMillis) {
     var story = new Story(16, 1);
     var ring = new Ring(story, 3);
     ring.runToSecond(5);
@@ -73,9 +85,9 @@ class LateForksTest {
     story.mesh.filter((from, _, _) -> from != 13 && from != 14);
     story.mesh.run(15_000);
     var forker = new Liar(story.mesh, 15);
-    story.say(Kind.ATTACK, TARGET, 0, 3);
+    story.say(Kind.ATTACK, TARGET, 0, accusers);
     story.say(Kind.ATTACK, TARGET, 15, 16);
-    story.await(Story::blocks);
+    story.await(Story::awaitsCertificate);
     story.mesh.run(10_000);
 
     Runnable fork =
@@ -124,6 +136,6 @@ class LateForksTest {
     liar.show(_ -> true, story.mesh.nowMillis(), Story.verdict(Kind.ATTACK, Story.prefix(1)));
     story.mesh.run(1_500);
 
-    story.always(10_000, node -> Story.blocks(node) == anOlderOneStays);
+    story.always(10_000, node -> !Story.blocks(node) && Story.lists(node) == anOlderOneStays);
   }
 }

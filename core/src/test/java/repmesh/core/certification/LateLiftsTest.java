@@ -15,7 +15,6 @@ import repmesh.core.log.entry.Kind;
 import repmesh.core.testing.Bursts;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
-import repmesh.testing.KnownBug;
 
 /** Lifts that wait for silent seats, or that a node hears of late. */
 class LateLiftsTest {
@@ -165,8 +164,8 @@ class LateLiftsTest {
     story.mesh.heal();
     story.mesh.run(20_000);
 
-    assertThat(story.honest()).allMatch(Story::blocks);
-    assertThat(story.unblocked()).doesNotContain(10);
+    assertThat(story.honest()).allMatch(isCertified ? Story::blocks : Story::awaitsCertificate);
+    assertThat(isCertified ? story.unblocked() : story.unlisted()).doesNotContain(10);
   }
 
   @Test
@@ -183,7 +182,8 @@ class LateLiftsTest {
     story.mesh.heal();
     story.mesh.run(30_000);
 
-    assertThat(story.unblocked()).contains(3).doesNotContain(10);
+    assertThat(story.unlisted()).contains(3).doesNotContain(10);
+    assertThat(story.mesh.node(10)).matches(Story::lists);
   }
 
   @Test
@@ -209,24 +209,46 @@ class LateLiftsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {20, 30, 50, 100})
-  @KnownBug(value = "lifted-blocks-return", cases = "100")
+  @ValueSource(ints = {20, 30, 50})
   void aNodeThatIsBehindBeginsNoBlockLongAfterItsLift(int frameMillis) {
-    var story = new Story(10, frameMillis);
+    Story story = blockAndLiftWithNineBehind(frameMillis);
     TestNode late = story.mesh.node(9);
-    late.takeForEachFrame(frameMillis);
-    story.mesh.run(20_000);
-    story.say(Kind.ATTACK, TARGET, 0, 4);
-    story.mesh.run(15_000);
-    story.say(Kind.CLEAR, TARGET, 0, 6);
-    story.mesh.run(Timing.PROMISE_MILLIS);
-    late.changes().clear();
 
     late.takeForEachFrame(0);
     story.mesh.await(
         600_000, () -> late.backlogMillis() == 0 && late.core().unreadyReason() == null);
 
     assertThat(late.changes()).map(TestNode.Change::to).doesNotContain(State.BLOCK, State.LOCAL);
+  }
+
+  /** Until it reads the clears, it has read the same frames as if nobody had cleared. */
+  @Test
+  void oneThatIsFarBehindCanButSaysStaleUntilItHasLiftedIt() {
+    Story story = blockAndLiftWithNineBehind(100);
+    TestNode late = story.mesh.node(9);
+
+    late.takeForEachFrame(0);
+    story.mesh.await(
+        600_000,
+        () -> {
+          assertThat(Story.enforces(late) && Story.isFresh(late)).isFalse();
+          return late.backlogMillis() == 0 && late.core().unreadyReason() == null;
+        });
+
+    assertThat(late.changes()).map(TestNode.Change::to).containsAnyOf(State.BLOCK, State.LOCAL);
+    assertThat(Story.enforces(late)).isFalse();
+  }
+
+  private static Story blockAndLiftWithNineBehind(int frameMillis) {
+    var story = new Story(10, frameMillis);
+    story.mesh.node(9).takeForEachFrame(frameMillis);
+    story.mesh.run(20_000);
+    story.say(Kind.ATTACK, TARGET, 0, 4);
+    story.mesh.run(15_000);
+    story.say(Kind.CLEAR, TARGET, 0, 6);
+    story.mesh.run(Timing.PROMISE_MILLIS);
+    story.mesh.node(9).changes().clear();
+    return story;
   }
 
   @ParameterizedTest

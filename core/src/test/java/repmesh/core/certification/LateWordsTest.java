@@ -14,24 +14,26 @@ import repmesh.core.log.entry.Kind;
 import repmesh.core.replication.Outcome;
 import repmesh.core.roster.Rules;
 import repmesh.core.testing.TestNode;
-import repmesh.testing.KnownBug;
 
 /** What a node says or reads reaches the tallies late. */
 class LateWordsTest {
   @Test
-  @KnownBug("stale-publishes")
-  void aConfirmationThatWasSignedAsACutBeganStaysAtItsNodeWhileThatIsStale() {
+  void aStaleNodePassesOnTheConfirmationThatItSignedWhileFreshAndSignsNoOther() {
     var story = new Story(7, 1);
     story.block(0, 2);
     story.mesh.cut(seat -> seat == 6);
     story.say(Kind.CONFIRM_ATTACK, TARGET, 6, 7);
     story.mesh.run(40_000);
+    List<Outcome> refused =
+        story.mesh.node(6).post(null, Story.verdict(Kind.CONFIRM_BENIGN, TARGET));
 
     story.mesh.cut(seat -> seat >= 5);
     story.mesh.run(10_000);
 
     Ring.require(!Story.isFresh(story.mesh.node(6)), "it is still stale");
-    assertThat(story.mesh.node(5).core().lastPage(6).number()).isZero();
+    assertThat(refused).singleElement().isInstanceOf(Outcome.NotFresh.class);
+    assertThat(story.mesh.node(5).core().lastPage(6).number()).isOne();
+    assertThat(story.mesh.node(6).core().lastPage(6).number()).isOne();
   }
 
   @Test

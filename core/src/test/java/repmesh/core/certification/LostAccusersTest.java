@@ -6,24 +6,23 @@ import static repmesh.core.certification.Story.TARGET;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.roster.Rules;
 import repmesh.core.testing.TestNode;
-import repmesh.testing.KnownBug;
 
 /** An accuser loses its weight while only a part of the mesh has its block. */
 class LostAccusersTest {
   /** Simulator seed 920490 at 32a8cf83, where the accuser forked. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @KnownBug(value = "stale-nodes-differ", cases = "true")
   void aBareMajorityAgreesOnABlockThatOneOfItBroughtAlong(boolean isRetired) {
     var story = new Story(13, 1);
     story.mesh.cut(seat -> seat < 7);
     story.mesh.run(15_000);
     story.say(Kind.ATTACK, TARGET, 0, 3);
-    story.mesh.await(10_000, () -> Story.blocks(story.mesh.node(6)));
+    story.mesh.await(10_000, () -> Story.lists(story.mesh.node(6)));
     if (isRetired) {
       story.mesh.node(1).kill();
       story.publish(story.mesh.founders().roster().retire("sensor-1"));
@@ -33,12 +32,13 @@ class LostAccusersTest {
     story.mesh.cut(seat -> seat < 6);
     story.mesh.run(15_000);
 
-    assertThat(story.mesh.nodes().subList(6, 13).stream().map(Story::blocks).distinct()).hasSize(1);
+    assertThat(story.mesh.nodes().subList(6, 13)).allMatch(node -> Story.lists(node) != isRetired);
+    assertThat(story.unblocked()).isEmpty();
   }
 
+  /** Its side has got the same messages as if the roster were published after the block. */
   @Test
-  @KnownBug("retired-block-stays")
-  void aBlockThatSeatsMadeAfterTheirRetirementEndsWithTheCut() {
+  void aBlockThatWasCertifiedBeforeARetirementReachedItsSeatsStaysEverywhere() {
     var story = new Story(7, 12);
     story.mesh.cut(seat -> seat < 2);
     story.publish(story.mesh.founders().roster().retire("sensor-5").retire("sensor-6"));
@@ -49,7 +49,7 @@ class LostAccusersTest {
     story.mesh.heal();
     story.mesh.run(30_000);
 
-    assertThat(story.honest()).noneMatch(Story::blocks);
+    assertThat(story.honest()).allMatch(node -> Story.isFresh(node) && Story.blocks(node));
   }
 
   @ParameterizedTest
@@ -60,7 +60,7 @@ class LostAccusersTest {
     story.mesh.nodes().subList(4, 7).forEach(TestNode::kill);
     story.mesh.run(30_000);
     long renewedMillis = story.mesh.nowMillis() - 1_000;
-    story.say(Kind.ATTACK, TARGET, 2, 4);
+    story.say(Kind.ATTACK, TARGET, isRetired ? 1 : 2, 4);
     story.mesh.run(1_000);
     story.mesh.running().forEach(TestNode::kill);
 
@@ -74,15 +74,17 @@ class LostAccusersTest {
         .isGreaterThan(renewedMillis + Rules.DEFAULT.spanMillis());
   }
 
+  /** No answer had the renewal's end, so none goes back when that is lost with its accuser. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void soDoesABareMajoritysRenewalOutlastItsAccuser(boolean losesPower) {
+  @CsvSource({"1, false", "1, true", "2, false", "2, true"})
+  void aBareMajoritysRenewalGoesByTheAccusersThatAreLeft(int firstAccuser, boolean losesPower) {
     var story = new Story(7, 1, new Rules(0.21, 60_000, 60_000));
     story.block(0, 2);
+    long untilMillis = untilMillis(story.mesh.node(0));
     story.mesh.nodes().subList(4, 7).forEach(TestNode::kill);
     story.mesh.run(60_000);
-    story.say(Kind.ATTACK, TARGET, 2, 4);
-    story.mesh.run(3_000);
+    story.say(Kind.ATTACK, TARGET, firstAccuser, 4);
+    story.always(3_000, node -> untilMillis(node) == untilMillis);
 
     story.mesh.node(3).kill();
     story.publish(story.mesh.founders().roster().retire("sensor-3"));
@@ -92,17 +94,22 @@ class LostAccusersTest {
     }
     story.mesh.nodes().subList(4, 7).forEach(TestNode::start);
 
-    story.always(100_000, Story::blocksIfFresh);
-    assertThat(story.honest()).allMatch(Story::isFresh);
+    story.always(untilMillis - story.mesh.nowMillis() - 1_000, Story::blocksIfFresh);
+    story.mesh.run(2_000);
+    story.always(45_000, node -> Story.isFresh(node) && Story.blocks(node) == (firstAccuser == 1));
+  }
+
+  private static long untilMillis(TestNode node) {
+    return node.core().decisions().blocks().getFirst().untilMillis();
   }
 
   @Test
-  void aRecordThatFewSeatsShareBlocksNothingAndKeepsNobodyStale() {
+  void aQuorumThatLosesItsAccuserInAnOutageBlocksNothingAndKeepsNobodyStale() {
     var story = new Story(13, 1);
     story.mesh.nodes().subList(7, 13).forEach(TestNode::kill);
     story.mesh.run(15_000);
     story.say(Kind.ATTACK, TARGET, 0, 3);
-    story.await(Story::blocks);
+    story.await(Story::lists);
     story.mesh.run(1_000);
     story.mesh.running().forEach(TestNode::kill);
 

@@ -23,14 +23,14 @@ class OneWayCutTest {
 
     story.await(node -> Story.isFresh(node) && Story.blocks(node));
 
-    assertThat(story.unblocked()).isEmpty();
+    assertThat(story.unlisted()).isEmpty();
   }
 
   @Test
   void afterALongerCutNoFreshNodeHasABlockThatNobodyAcknowledged() {
     blockAloneFor(LIFE_MILLIS + 13_000);
 
-    story.always(10_000, node -> !Story.isFresh(node) || !Story.blocks(node));
+    story.always(10_000, node -> !Story.isFresh(node) || !Story.lists(node));
 
     assertThat(story.honest()).allMatch(Story::isFresh);
   }
@@ -44,7 +44,7 @@ class OneWayCutTest {
     story.mesh.cut(seat -> seat == unheard.number());
     story.mesh.run(millis - 10_000);
     assertThat(answer).singleElement().isInstanceOf(Outcome.NotDurable.class);
-    assertThat(story.honest()).filteredOn(Story::blocks).containsExactly(unheard);
+    assertThat(story.honest()).filteredOn(Story::lists).containsExactly(unheard);
     assertThat(Story.isFresh(unheard)).isFalse();
     story.mesh.filter((_, _, _) -> true);
     story.mesh.heal();

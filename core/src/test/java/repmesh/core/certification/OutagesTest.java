@@ -104,21 +104,21 @@ class OutagesTest {
   }
 
   @Test
-  void aQuorumThatANodeFindsOnItsDiskIsABlockAsSoonAsItHearsMostSeats() {
+  void aQuorumThatANodeFindsOnItsDiskIsListedEvenBeforeItHearsMostSeats() {
     var story = new Story(9, 1);
     IntStream.range(5, 9).forEach(seat -> story.mesh.node(seat).kill());
     story.mesh.run(15_000);
     story.say(Kind.ATTACK, Story.TARGET, 0, 3);
-    story.await(Story::blocks);
+    story.await(Story::lists);
     story.mesh.node(0).kill();
     story.mesh.filter((_, to, frame) -> to != 0 || MessageType.of(frame) == MessageType.ECHO);
     story.mesh.node(0).start();
     story.mesh.run(10_500);
-    assertThat(story.mesh.node(0).stateOf(Story.TARGET)).isEqualTo(State.LOCAL);
+    assertThat(story.mesh.node(0)).matches(Story::awaitsCertificate);
 
     story.mesh.filter((_, _, _) -> true);
 
-    assertThat(story.await(Story::blocks)).isLessThan(Timing.SPREAD_MILLIS);
+    story.always(Timing.PROMISE_MILLIS, Story::awaitsCertificate);
   }
 
   @Test
@@ -133,6 +133,6 @@ class OutagesTest {
     IntStream.range(2, 6).forEach(seat -> story.mesh.node(seat).start());
     story.mesh.run(Timing.SPREAD_MILLIS);
 
-    story.await(Story::blocks);
+    story.await(Story::lists);
   }
 }

@@ -45,14 +45,14 @@ class OwedWorkTest {
   }
 
   @Test
-  void aQueuedRenewalShowsItsNewestEndInTime() {
+  void aQueuedRenewalIsCertifiedWithItsNewestEnd() {
     block(RENEWED);
     post(Kind.ATTACK, RENEWED, 2);
     story.mesh.run(3_000);
     long untilMillis = story.mesh.nowMillis() + Rules.DEFAULT.spanMillis();
 
     post(Kind.ATTACK, RENEWED, 2);
-    story.mesh.run(10_000);
+    story.mesh.run(RenewalPace.of(7).certifiedWithinMillis());
 
     assertThat(story.honest())
         .map(node -> lastingUntil(untilMillis, node))

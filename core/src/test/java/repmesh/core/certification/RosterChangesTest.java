@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.decision.state.Block;
 import repmesh.core.decision.state.State;
+import repmesh.core.host.Timing;
 import repmesh.core.log.entry.Category;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
@@ -47,17 +48,28 @@ class RosterChangesTest {
     story.await(Story::isFresh);
   }
 
-  /** N7-undated. */
-  @Test
-  void aBlockStaysIfAnAccuserIsRetiredTheMomentAfter() {
+  /** N7-undated. Four of fifteen are still a quorum, and three are not. */
+  @ParameterizedTest
+  @ValueSource(ints = {11, 12})
+  void aQuorumWhoseAccuserIsRetiredBeforeItsCertificateGoesByTheOthers(int firstAccuser) {
     var story = new Story(16, 2);
-    story.say(Kind.ATTACK, TARGET, 12, 16);
+    story.losePullsOfClaims();
+    story.mesh.filter((_, _, frame) -> MessageType.of(frame) != MessageType.CLAIM);
+    story
+        .mesh
+        .nodes()
+        .subList(firstAccuser, 16)
+        .forEach(node -> node.post(null, new Entry(Kind.ATTACK, TARGET, Category.OTHER, 90)));
+    story.await(Story::awaitsCertificate);
     story.mesh.node(15).kill();
 
     story.publish(story.mesh.founders().roster().retire("sensor-15"));
+    story.mesh.run(Timing.SPREAD_MILLIS);
+    story.mesh.filter((_, _, _) -> true);
 
-    story.always(4_000, node -> Story.isFresh(node) && Story.enforces(node));
-    story.always(30_000, node -> Story.isFresh(node) && Story.blocks(node));
+    story.always(4_000, node -> Story.isFresh(node) && Story.lists(node) == (firstAccuser == 11));
+    story.always(30_000, node -> Story.isFresh(node) && Story.blocks(node) == (firstAccuser == 11));
+    assertThat(story.unblocked()).isEmpty();
   }
 
   /** DA3 and N6-quiet. */
@@ -75,7 +87,7 @@ class RosterChangesTest {
   }
 
   @Test
-  void thousandsOfRenewalsAreKeptIfAnAccuserIsRetiredTheMomentAfter() {
+  void thousandsOfRenewalsThatTheOthersBearOutAreKeptIfAnAccuserIsRetired() {
     var story = new Story(7, 3);
     Entry[] verdicts =
         IntStream.range(0, 3_000)
@@ -84,7 +96,7 @@ class RosterChangesTest {
     IntStream.of(0, 1).forEach(seat -> story.mesh.node(seat).post(null, verdicts));
     story.mesh.run(30_000);
     long untilMillis = story.mesh.nowMillis() + Rules.DEFAULT.spanMillis();
-    IntStream.of(5, 6).forEach(seat -> story.mesh.node(seat).post(null, verdicts));
+    IntStream.of(4, 5, 6).forEach(seat -> story.mesh.node(seat).post(null, verdicts));
     story.mesh.run(200);
     story.mesh.node(6).kill();
 
@@ -215,7 +227,7 @@ class RosterChangesTest {
 
   @ParameterizedTest
   @ValueSource(ints = {20_000, 600_000})
-  void aBlockOfABareMajorityStaysWhenItsAccuserIsRetired(int lifeMillis) {
+  void aQuorumOfABareMajorityThatTheOthersBearOutStaysWhenAnAccuserIsRetired(int lifeMillis) {
     var story = new Story(11, 9, new Rules(0.21, lifeMillis, 600_000));
     IntStream.range(6, 11).forEach(seat -> story.mesh.node(seat).kill());
     blockAndRetireAnAccuser(story);
@@ -253,15 +265,15 @@ class RosterChangesTest {
 
   private static void blockAndRetireAnAccuser(Story story) {
     story.mesh.run(15_000);
-    story.say(Kind.ATTACK, TARGET, 3, 6);
-    story.await(Story::blocks);
+    story.say(Kind.ATTACK, TARGET, 2, 6);
+    story.await(Story::awaitsCertificate);
 
     story.mesh.node(5).kill();
     story.publish(story.mesh.founders().roster().retire("sensor-5"));
     story.mesh.run(25_000);
     story.mesh.node(6).start();
 
-    story.always(20_000, node -> node.number() > 5 || Story.blocks(node));
+    story.always(20_000, node -> node.number() > 5 || Story.lists(node));
     story.await(node -> Story.isFresh(node) && Story.blocks(node));
   }
 
@@ -281,7 +293,7 @@ class RosterChangesTest {
     story.mesh.add(7, TestMesh.sign(next), null).start();
     story.mesh.run(5_000);
 
-    story.await(Story::blocks);
+    story.await(Story::lists);
   }
 
   /** PA1-turns. */

@@ -1,13 +1,16 @@
 package repmesh.core.certification;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.core.certification.Story.TARGET;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.core.decision.state.Block;
 import repmesh.core.decision.state.State;
 import repmesh.core.evidence.Stance;
 import repmesh.core.host.Timing;
@@ -87,6 +90,11 @@ class RuleChangesTest {
         List.of(),
         new Finding.Quorum(Stance.ATTACK, TARGET, renewedMillis, 86_400_000));
     story.mesh.run(5_000);
+    assertThat(story.honest())
+        .map(node -> node.core().decisions().blocks().getFirst().untilMillis())
+        .allMatch(millis -> millis < renewedMillis + Rules.DEFAULT.spanMillis());
+    story.mesh.filter((from, _, _) -> from != 6);
+    story.mesh.run(5_000);
 
     assertThat(story.honest())
         .map(node -> node.core().decisions().blocks().getFirst().untilMillis() - renewedMillis)
@@ -154,33 +162,6 @@ class RuleChangesTest {
     assertThat(story.mesh.node(0).stateOf(TARGET)).isEqualTo(State.NONE);
   }
 
-  @Test
-  void aShorterLifeLosesNoRenewalThatWaits() {
-    var story = new Story(3, 1);
-    List<Prefix> prefixes = Bursts.prefixes(0, 4_000);
-    Bursts.post(story.mesh, Kind.ATTACK, 50, prefixes, 0, 1);
-    story.mesh.run(20_000);
-    long endMillis = story.mesh.nowMillis() + Rules.DEFAULT.spanMillis();
-    Bursts.post(story.mesh, Kind.ATTACK, 50, prefixes, 0);
-    story.mesh.run(200_000);
-    Bursts.post(story.mesh, Kind.ATTACK, 50, prefixes, 1);
-
-    change(story, new Rules(0.21, 60_000, 3_600_000), 0);
-    for (TestNode node : story.honest()) {
-      node.core().checkpoint();
-      node.kill();
-      node.start();
-      story.awaitReady();
-    }
-
-    story.always(45_000, Story::isFresh);
-    assertThat(
-            story.mesh.node(0).core().decisions().blocks().stream()
-                .filter(block -> block.untilMillis() > endMillis - 2_000)
-                .count())
-        .isEqualTo(prefixes.size());
-  }
-
   @ParameterizedTest
   @ValueSource(strings = {"nothing", "clears far apart", "newer accusers"})
   void aShorterLifeLosesNoLiftThatWaits(String twist) {
@@ -224,7 +205,7 @@ class RuleChangesTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aHigherThresholdLosesNoRenewalThatWaits(boolean allAtOnce) {
+  void aHigherThresholdMovesNoEndThatWasShownAndLosesNoRenewalThatMeetsIt(boolean allAtOnce) {
     var story = new Story(5, 1);
     List<Prefix> prefixes = Bursts.prefixes(0, 4_000);
     Bursts.post(story.mesh, Kind.ATTACK, 60, prefixes, 0, 1);
@@ -234,6 +215,8 @@ class RuleChangesTest {
     story.mesh.run(20_000);
     long endMillis = story.mesh.nowMillis() + Rules.DEFAULT.spanMillis();
     Bursts.post(story.mesh, Kind.ATTACK, 60, prefixes, 0, 1);
+    Bursts.post(story.mesh, Kind.ATTACK, 60, prefixes.subList(2_000, 4_000), 2);
+    Map<Prefix, Long> shown = endsAt(story.mesh.node(0));
 
     for (TestNode node : story.honest()) {
       node.core().checkpoint();
@@ -247,11 +230,13 @@ class RuleChangesTest {
 
     assertThat(story.honest())
         .allMatch(Story::isFresh)
-        .map(node ->
-            node.core().decisions().blocks().stream()
-                .filter(block -> block.untilMillis() > endMillis - 2_000)
-                .count())
-        .containsOnly(4_000L);
+        .map(RuleChangesTest::endsAt)
+        .allSatisfy(ends -> {
+          assertThat(prefixes)
+              .allMatch(it -> requireNonNull(ends.get(it)) >= requireNonNull(shown.get(it)));
+          assertThat(prefixes.subList(2_000, 4_000))
+              .allMatch(it -> requireNonNull(ends.get(it)) > endMillis - 2_000);
+        });
   }
 
   private static Story blockAndChange(Rules before, Rules after, int restarts) {
@@ -260,6 +245,36 @@ class RuleChangesTest {
     story.mesh.run(60_000);
     change(story, after, restarts);
     return story;
+  }
+
+  @Test
+  void aShorterLifeMovesNoEndThatWasShownWhileRenewalsWaited() {
+    var story = new Story(3, 1);
+    List<Prefix> prefixes = Bursts.prefixes(0, 4_000);
+    Bursts.post(story.mesh, Kind.ATTACK, 50, prefixes, 0, 1);
+    story.mesh.run(20_000);
+    Bursts.post(story.mesh, Kind.ATTACK, 50, prefixes, 0);
+    story.mesh.run(200_000);
+    Bursts.post(story.mesh, Kind.ATTACK, 50, prefixes, 1);
+    Map<Prefix, Long> shown = endsAt(story.mesh.node(0));
+
+    change(story, new Rules(0.21, 60_000, 3_600_000), 0);
+    for (TestNode node : story.honest()) {
+      node.core().checkpoint();
+      node.kill();
+      node.start();
+      story.awaitReady();
+    }
+
+    story.always(45_000, Story::isFresh);
+    Map<Prefix, Long> ends = endsAt(story.mesh.node(0));
+    assertThat(prefixes)
+        .allMatch(it -> requireNonNull(ends.get(it)) >= requireNonNull(shown.get(it)));
+  }
+
+  private static Map<Prefix, Long> endsAt(TestNode node) {
+    return node.core().decisions().blocks().stream()
+        .collect(Collectors.toMap(Block::prefix, Block::untilMillis));
   }
 
   private static void change(Story story, Rules after, int restarts) {

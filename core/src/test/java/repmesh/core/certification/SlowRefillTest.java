@@ -20,7 +20,7 @@ class SlowRefillTest {
     story.mesh.nodes().subList(4, 7).forEach(TestNode::kill);
     story.mesh.run(15_000);
     story.say(Kind.ATTACK, TARGET, 0, 2);
-    story.await(Story::blocks);
+    story.await(Story::awaitsCertificate);
     for (int page = 0; page < 16; page++) {
       story.say(Kind.ATTACK, Story.prefix(page), page % 2, page % 2 + 1);
     }

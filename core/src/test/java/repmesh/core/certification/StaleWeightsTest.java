@@ -36,7 +36,7 @@ class StaleWeightsTest {
     sinkTheLiars();
     getTheHistoryLate(6);
 
-    story.always(1_000, node -> Story.isFresh(node) && !Story.blocks(node));
+    story.always(1_000, node -> Story.isFresh(node) && !Story.lists(node));
   }
 
   @Test
@@ -69,12 +69,12 @@ class StaleWeightsTest {
     story.mesh.run(30_000);
     story.say(Kind.ATTACK, TARGET, 8, 11);
     story.mesh.run(15_000);
-    assertThat(Story.blocks(story.mesh.node(5))).as("the island cannot know").isTrue();
+    assertThat(Story.awaitsCertificate(story.mesh.node(5))).as("the island cannot know").isTrue();
 
     story.mesh.heal();
     story.mesh.run(20_000);
 
-    story.always(1_000, node -> Story.isFresh(node) && !Story.blocks(node));
+    story.always(1_000, node -> Story.isFresh(node) && !Story.lists(node));
   }
 
   @Test
@@ -94,24 +94,24 @@ class StaleWeightsTest {
     story.mesh.run(30_000);
     story.say(Kind.ATTACK, TARGET, 8, 11);
     story.mesh.run(15_000);
-    assertThat(Story.blocks(story.mesh.node(5))).as("the island cannot know").isTrue();
+    assertThat(Story.awaitsCertificate(story.mesh.node(5))).as("the island cannot know").isTrue();
 
     story.mesh.heal();
     story.mesh.run(20_000);
 
-    story.always(1_000, node -> Story.isFresh(node) && !Story.blocks(node));
+    story.always(1_000, node -> Story.isFresh(node) && !Story.lists(node));
   }
 
   @Test
   void norIfTheLiarsHaveLostTheirWeightByAFork() {
     forkAndWipeInACut();
     accuseWithTheForkers();
-    assertThat(Story.blocks(story.mesh.node(5))).as("the island cannot know").isTrue();
+    assertThat(Story.awaitsCertificate(story.mesh.node(5))).as("the island cannot know").isTrue();
 
     story.mesh.heal();
     story.mesh.run(20_000);
 
-    story.always(1_000, node -> Story.isFresh(node) && !Story.blocks(node));
+    story.always(1_000, node -> Story.isFresh(node) && !Story.lists(node));
   }
 
   @Test
@@ -128,7 +128,7 @@ class StaleWeightsTest {
     assertThat(story.mesh.nodes().subList(0, 5)).noneMatch(Story::blocks);
     story.mesh.filter((_, _, _) -> true);
     story.mesh.heal();
-    story.await(node -> Story.isFresh(node) && !Story.blocks(node));
+    story.await(node -> Story.isFresh(node) && !Story.lists(node));
   }
 
   @Test
@@ -222,7 +222,7 @@ class StaleWeightsTest {
     story.mesh.heal();
 
     story.mesh.run(20_000);
-    story.always(1_000, node -> Story.isFresh(node) && !Story.blocks(node));
+    story.always(1_000, node -> Story.isFresh(node) && !Story.lists(node));
   }
 
   @Test

@@ -120,6 +120,30 @@ final class Story {
         .toList();
   }
 
+  /** The honest nodes that have stopped enforcing the target, if only for a moment. */
+  List<Integer> unlisted() {
+    Set<State> enforced = Set.of(State.BLOCK, State.LOCAL);
+    return honest().stream()
+        .filter(node ->
+            node.changes().stream()
+                .anyMatch(change ->
+                    change.prefix().equals(TARGET)
+                        && enforced.contains(change.from())
+                        && !enforced.contains(change.to())))
+        .map(TestNode::number)
+        .toList();
+  }
+
+  /** Whether it is local on a quorum, and not only on the word of the node's own sensor. */
+  static boolean awaitsCertificate(TestNode node) {
+    return node.stateOf(TARGET) == State.LOCAL && node.core().decisions().awaitsCertificate(TARGET);
+  }
+
+  /** Whether the list of pooled blocks has it, certified or not. */
+  static boolean lists(TestNode node) {
+    return blocks(node) || awaitsCertificate(node);
+  }
+
   static boolean blocks(TestNode node) {
     return node.stateOf(TARGET) == State.BLOCK;
   }

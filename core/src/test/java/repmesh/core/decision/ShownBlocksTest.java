@@ -6,7 +6,6 @@ import java.util.Comparator;
 import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
-import repmesh.core.decision.PooledBlocks.Basis;
 import repmesh.core.decision.PooledBlocks.Shown;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.table.Salt;
@@ -23,8 +22,8 @@ class ShownBlocksTest {
         blocks.remove(prefix);
         plain.remove(prefix);
       } else {
-        Basis basis = random.nextBoolean() ? Basis.FOUND : Basis.CERTIFIED;
-        var shown = new Shown(prefix, -step, random.nextInt(40), step, basis);
+        boolean isLocal = random.nextBoolean();
+        var shown = new Shown(prefix, -step, random.nextInt(40), step, isLocal);
         blocks.put(shown);
         plain.put(prefix, shown);
       }

@@ -49,7 +49,7 @@ class UpgradedFindingsTest {
     old.start(node -> node != 3);
     old.mesh.run(MINUTE_MILLIS);
     assertThat(old.mesh.running()).noneMatch(Attacks::isFresh);
-    assertThat(old.mesh.node(0).stateOf(TARGET)).isEqualTo(State.BLOCK);
+    assertThat(old.mesh.node(0).stateOf(TARGET)).isEqualTo(State.LOCAL);
     old.mesh.node(0).cutPower();
     old.start(node -> node == 0 || node == 3);
     Attacks.awaitReadyWith(old.mesh, TARGET);
@@ -63,7 +63,7 @@ class UpgradedFindingsTest {
     old.mesh.run(MINUTE_MILLIS);
     assertThat(old.mesh.running())
         .hasSize(3)
-        .allMatch(node -> node.stateOf(TARGET) == State.BLOCK && !Attacks.isFresh(node));
+        .allMatch(node -> node.stateOf(TARGET) == State.LOCAL && !Attacks.isFresh(node));
     old.start(node -> node >= 3);
     Attacks.awaitReadyWith(old.mesh, TARGET);
   }
@@ -88,7 +88,7 @@ class UpgradedFindingsTest {
     old.start(node -> node < 2);
     old.mesh.run(MINUTE_MILLIS);
     assertThat(old.mesh.running()).noneMatch(Attacks::isFresh);
-    assertThat(old.mesh.node(0).stateOf(TARGET)).isEqualTo(State.BLOCK);
+    assertThat(old.mesh.node(0).stateOf(TARGET)).isEqualTo(State.LOCAL);
   }
 
   @Test
@@ -117,7 +117,7 @@ class UpgradedFindingsTest {
     old.start(node -> node > 0);
     old.mesh.run(30_000);
     assertThat(old.mesh.running()).noneMatch(Attacks::isFresh);
-    assertThat(old.mesh.node(1).stateOf(TARGET)).isEqualTo(State.BLOCK);
+    assertThat(old.mesh.node(1).stateOf(TARGET)).isEqualTo(State.LOCAL);
   }
 
   @Test

@@ -147,9 +147,12 @@ public final class Api {
     return list.required("stale").asBoolean() ? Optional.empty() : Optional.of(prefixesOf(list));
   }
 
+  /** A fresh node owes the certificate of each block, and a stale one may have to do without. */
   private static Set<String> prefixesOf(JsonNode list) {
     return list.required("blocks")
         .valueStream()
+        .filter(
+            block -> block.path("certified").asBoolean(true) || list.required("stale").asBoolean())
         .map(block -> block.required("prefix").asString())
         .collect(Collectors.toSet());
   }

@@ -272,6 +272,16 @@ public record ScriptedMesh(World world) {
     return machines.stream().filter(it -> blocks(it, prefix)).toList();
   }
 
+  /** A fresh node owes the certificate of a block, and a stale one may have to do without. */
+  public static boolean lists(SimulatedMachine machine, Prefix prefix) {
+    return blocks(machine, prefix)
+        || (!isFresh(machine) && machine.core().awaitsCertificate(prefix));
+  }
+
+  public static List<SimulatedMachine> listing(List<SimulatedMachine> machines, Prefix prefix) {
+    return machines.stream().filter(it -> lists(it, prefix)).toList();
+  }
+
   public static List<SimulatedMachine> freshWithout(
       List<SimulatedMachine> machines, Prefix prefix) {
     return machines.stream().filter(it -> isFresh(it) && !blocks(it, prefix)).toList();

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import repmesh.core.decision.state.Allowlist;
 import repmesh.core.decision.state.State;
+import repmesh.core.host.Timing;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.status.Condition;
 import repmesh.node.seam.Core;
@@ -20,17 +21,31 @@ import repmesh.node.seam.Core;
  * from list to list during the walk is neither missed nor listed twice.
  */
 final class BlockLists implements DecisionWalks.Visitor {
+  /** Clients compare the pooled list between nodes, and a certificate mostly comes within this. */
+  private static final long UNLISTED_MILLIS = 2 * Timing.SPREAD_MILLIS;
+
   private final Map<State, List<BlockRow>> whole = new EnumMap<>(State.class);
+  private final boolean takesLocalQuorums;
   private Allowlist allowlist = new Allowlist(List.of());
   private boolean stale;
 
-  private BlockLists(Set<State> states) {
+  private BlockLists(Set<State> states, boolean takesLocalQuorums) {
+    this.takesLocalQuorums = takesLocalQuorums;
     states.forEach(state -> whole.put(state, new ArrayList<>()));
   }
 
+  /** A quorum whose certificate is late is local, but is listed with the pooled blocks. */
   static CompletableFuture<BlockLists> gather(DecisionWalks walks, Set<State> states) {
-    var lists = new BlockLists(states);
-    return walks.walk(states, lists).thenApply(_ -> lists);
+    return new BlockLists(states, true).walk(walks);
+  }
+
+  /** Only the state {@code block}, for formats that cannot say that a certificate is missing. */
+  static CompletableFuture<BlockLists> gatherCertified(DecisionWalks walks) {
+    return new BlockLists(Set.of(State.BLOCK), false).walk(walks);
+  }
+
+  private CompletableFuture<BlockLists> walk(DecisionWalks walks) {
+    return walks.walk(whole.keySet(), this).thenApply(_ -> this);
   }
 
   @Override
@@ -44,15 +59,19 @@ final class BlockLists implements DecisionWalks.Visitor {
     node.forEachBlockOf(
         prefix,
         (state, block) -> {
-          List<BlockRow> rows = whole.get(state);
+          boolean isQuorum = state == State.LOCAL && node.awaitsCertificate(prefix);
+          boolean isLate = isQuorum && node.meshMillis() - block.sinceMillis() >= UNLISTED_MILLIS;
+          List<BlockRow> rows = whole.get(isLate && takesLocalQuorums ? State.BLOCK : state);
           if (rows != null) {
             rows.add(
                 new BlockRow(
                     prefix,
                     block.sinceMillis(),
                     block.untilMillis(),
-                    state == State.BLOCK ? Optional.of(node.isCertified(prefix)) : Optional.empty(),
-                    node.isEndInDoubt(prefix)));
+                    state == State.BLOCK || isQuorum
+                        ? Optional.of(!isQuorum && node.isCertified(prefix))
+                        : Optional.empty(),
+                    node.isInDoubt(prefix)));
           }
         });
   }

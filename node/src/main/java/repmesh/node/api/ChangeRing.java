@@ -12,7 +12,11 @@ import repmesh.core.log.entry.Prefix;
 final class ChangeRing {
   private static final int SEGMENT = 1_024;
   private static final State[] STATES = State.values();
-  private static final int V6_BIT = 1 << 8;
+
+  /** Added to an IPv6 prefix's length, so that one byte also tells the family. */
+  private static final int V6_OFFSET = 64;
+
+  private static final int AWAITS_BIT = 1 << 8;
   private static final int STALE_BIT = 1 << 9;
   private static final int FROM_SHIFT = 10;
   private static final int TO_SHIFT = 13;
@@ -61,8 +65,8 @@ final class ChangeRing {
     segment.atMillis[slot % SEGMENT] = change.atMillis();
     segment.shape[slot % SEGMENT] =
         (char)
-            (prefix.length()
-                | (prefix.v6() ? V6_BIT : 0)
+            ((prefix.length() + (prefix.v6() ? V6_OFFSET : 0))
+                | (change.awaitsCertificate() ? AWAITS_BIT : 0)
                 | (change.stale() ? STALE_BIT : 0)
                 | change.from().ordinal() << FROM_SHIFT
                 | change.to().ordinal() << TO_SHIFT);
@@ -73,10 +77,13 @@ final class ChangeRing {
     Segment segment = Objects.requireNonNull(segments[slot / SEGMENT]);
     int shape = segment.shape[slot % SEGMENT];
     long low = segment.low == null ? 0 : segment.low[slot % SEGMENT];
+    int length = shape & 0xff;
+    boolean isV6 = length >= V6_OFFSET;
     return new Change(
-        new Prefix((shape & V6_BIT) != 0, segment.high[slot % SEGMENT], low, shape & 0xff),
+        new Prefix(isV6, segment.high[slot % SEGMENT], low, isV6 ? length - V6_OFFSET : length),
         STATES[(shape >> FROM_SHIFT) & 7],
         STATES[shape >> TO_SHIFT],
+        (shape & AWAITS_BIT) != 0,
         (shape & STALE_BIT) != 0,
         segment.atMillis[slot % SEGMENT]);
   }

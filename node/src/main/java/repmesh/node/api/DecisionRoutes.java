@@ -53,12 +53,14 @@ final class DecisionRoutes {
       Decision decision, boolean partial, boolean inDoubt, Optional<Boolean> certified) {
     static Tallied of(Prefix prefix, Core node) {
       Decision decision = node.decide(prefix);
+      boolean isBlock = decision.state() == State.BLOCK;
+      boolean isQuorum = decision.state() == State.LOCAL && node.awaitsCertificate(prefix);
       return new Tallied(
           decision,
           node.isPartial(),
           node.isInDoubt(prefix),
-          decision.state() == State.BLOCK
-              ? Optional.of(node.isCertified(prefix))
+          isBlock || isQuorum
+              ? Optional.of(isBlock && node.isCertified(prefix))
               : Optional.empty());
     }
   }

@@ -229,6 +229,7 @@ final class EventStreams {
     text.append("\ndata: {\"prefix\":\"").append(change.prefix());
     text.append("\",\"state\":\"").append(Json.word(change.to()));
     text.append("\",\"stale\":").append(change.stale() || staleNow);
+    text.append(change.awaitsCertificate() ? ",\"certified\":false" : "");
     text.append(",\"time\":\"").append(Json.time(change.atMillis())).append("\"}\n\n");
   }
 }

@@ -36,6 +36,7 @@ public final class Events {
   private @Nullable Runnable waiting;
   private Predicate<Prefix> isInDoubt = _ -> false;
   private Predicate<Prefix> isNewBlock = _ -> true;
+  private Predicate<Prefix> awaitsCertificate = _ -> false;
 
   /** The node's state, and how many prefixes are in each, at one moment. */
   record Census(
@@ -65,7 +66,8 @@ public final class Events {
 
   public synchronized void changed(Prefix prefix, State from, State to) {
     boolean stale = isStale() || isInDoubt.test(prefix);
-    var change = new Change(prefix, from, to, stale, clock.getAsLong());
+    boolean isQuorum = to == State.LOCAL && awaitsCertificate.test(prefix);
+    var change = new Change(prefix, from, to, isQuorum, stale, clock.getAsLong());
     ring.add(change);
     prefixesByState[from.ordinal()]--;
     prefixesByState[to.ordinal()]++;
@@ -91,6 +93,11 @@ public final class Events {
   /** A block that a start takes up again has not begun. The test runs on the core's thread. */
   public synchronized void countAsBegun(Predicate<Prefix> test) {
     isNewBlock = test;
+  }
+
+  /** A local state that rests on a quorum is told as such. The test runs on the core's thread. */
+  public synchronized void takeQuorumsFrom(Predicate<Prefix> test) {
+    awaitsCertificate = test;
   }
 
   public synchronized void conditionChanged(Condition condition) {

@@ -5,7 +5,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -129,7 +128,7 @@ final class FeedRoutes {
         node.repeatHold(decision.prefix()),
         isListed ? node.policy().around(decision.prefix()) : List.of(),
         isListed ? node.sparedAs(decision.prefix()) : null,
-        node.isEndInDoubt(decision.prefix()));
+        node.isInDoubt(decision.prefix()));
   }
 
   private static void write(Reason reason, double threshold, JsonGenerator out) {
@@ -179,9 +178,10 @@ final class FeedRoutes {
                 Reasons.count(decision.sites(), "site"),
                 Reasons.percent(threshold));
     if (reason.block != null || decision.state() == State.BLOCK) {
-      return rules.isQuorum(decision.support())
-          ? "A quorum accused it: " + tally
-          : "A quorum accused it earlier, and the block is being held.";
+      return (rules.isQuorum(decision.support())
+              ? "A quorum accused it: " + tally
+              : "A quorum accused it earlier, and the block is being held.")
+          + (decision.state() == State.LOCAL ? " " + Reasons.AWAITS_CERTIFICATE : "");
     }
     if (decision.state() != State.NONE && decision.state() != State.WATCH) {
       return reason.repeatHold != null
@@ -256,7 +256,7 @@ final class FeedRoutes {
   }
 
   private CompletableFuture<IndicatorTable> update(Hash mesh, long nowMillis) {
-    return BlockLists.gather(walks, Set.of(State.BLOCK))
+    return BlockLists.gatherCertified(walks)
         .thenCompose(found ->
             offload.run(() -> {
               refuseIf(found.isStale());

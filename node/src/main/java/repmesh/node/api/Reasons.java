@@ -19,6 +19,8 @@ import repmesh.node.seam.SparedAddress;
 
 /** Puts a decision or a credibility into words, the same for the console and the command line. */
 final class Reasons {
+  static final String AWAITS_CERTIFICATE = "The block awaits its certificate.";
+
   private Reasons() {}
 
   /** {@code policy} has the entries that hold for what was asked about. */
@@ -38,8 +40,7 @@ final class Reasons {
     }
     policy.forEach(entry -> sentences.add(entry.sentence()));
     if (subject.certified() != null) {
-      sentences.add(
-          subject.certified() ? "The block is certified." : "The block awaits its certificate.");
+      sentences.add(subject.certified() ? "The block is certified." : AWAITS_CERTIFICATE);
     }
     if (subject.lift() != null) {
       sentences.add(waiting(subject.lift(), why.rules().threshold()));

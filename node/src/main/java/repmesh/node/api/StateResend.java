@@ -65,7 +65,8 @@ final class StateResend implements DecisionWalks.Visitor {
     if (state != State.NONE && states.contains(state)) {
       Moment then = Objects.requireNonNull(start);
       boolean stale = then.stale || node.isInDoubt(prefix);
-      resend.add(new Change(prefix, State.NONE, state, stale, then.meshMillis));
+      boolean isQuorum = state == State.LOCAL && node.awaitsCertificate(prefix);
+      resend.add(new Change(prefix, State.NONE, state, isQuorum, stale, then.meshMillis));
     }
   }
 }

@@ -194,8 +194,9 @@ public final class Core {
     return core.decisions().isInDoubt(blocked);
   }
 
-  public boolean isEndInDoubt(Prefix blocked) {
-    return core.decisions().isEndInDoubt(blocked);
+  /** Whether the node has found a quorum on the prefix that no certificate bears out. */
+  public boolean awaitsCertificate(Prefix prefix) {
+    return core.decisions().awaitsCertificate(prefix);
   }
 
   /** Whether a pooled block has a certificate yet. */

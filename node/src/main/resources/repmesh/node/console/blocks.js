@@ -64,7 +64,7 @@ async function refresh() {
     const tookMs = performance.now() - startMs;
     const total = list.total + list.local_total + (list.early_total ?? 0) + (list.limited_total ?? 0) + (list.denied_total ?? 0);
     const listed = Object.entries({ block: list.blocks, local: list.local, early: list.early ?? [], limit: list.limited ?? [], denied: list.denied ?? [] });
-    const live = listed.flatMap(([state, some]) => some.map(({ prefix, since, stale }) => ({ prefix, since, state, stale }))).reverse();
+    const live = listed.flatMap(([state, some]) => some.map(({ prefix, since, stale, certified }) => ({ prefix, since, state: certified === false ? "local" : state, stale }))).reverse();
     const all = [...(await ended(live, ROWS - total)), ...live];
     if (read !== reads) return;
     all.sort((a, b) => Date.parse(a.since) - Date.parse(b.since));

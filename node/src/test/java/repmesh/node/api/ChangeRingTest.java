@@ -23,6 +23,7 @@ final class ChangeRingTest {
                 state(random),
                 state(random),
                 random.nextBoolean(),
+                random.nextBoolean(),
                 random.nextLong()));
         ring.add(plain.getLast());
       }

@@ -55,11 +55,19 @@ final class NodePoller {
       long from = mesh.nowMillis();
       Api.Reply reply = mesh.get(node, "/v1/blocks");
       Set<String> before = blocks;
+      Condition marked = markOf(reply);
       if (reply.status() == 200) {
         blocks = new HashSet<>();
-        reply.body().path("blocks").forEach(block -> blocks.add(block.path("prefix").asString()));
+        for (JsonNode block : reply.body().path("blocks")) {
+          String prefix = block.path("prefix").asString();
+          // A fresh node owes the certificate of a block that is due.
+          if (block.path("certified").asBoolean()
+              || marked == Condition.STALE
+              || before.contains(prefix)) {
+            blocks.add(prefix);
+          }
+        }
       }
-      Condition marked = markOf(reply);
       Condition status =
           mesh.read(node, "/v1/status")
               .map(

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import repmesh.core.decision.state.Block;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.status.Condition;
@@ -199,7 +200,7 @@ final class BlockCheck implements Watcher {
       if (world.nowMillis() - shownBy(machine).sinceMillis(prefix) >= PROMISED_MILLIS) {
         blocker = blocks ? machine : blocker;
         other = blocks ? other : machine;
-        if (blocks) {
+        if (blocks && !machine.core().awaitsCertificate(prefix)) {
           holds.holds(machine, prefix);
         }
         if (blocks && reference.hasRunOut(machine, prefix)) {
@@ -244,11 +245,19 @@ final class BlockCheck implements Watcher {
     return among.stream().filter(holds::mustStay).toList();
   }
 
+  /** A fresh node owes the certificate of each block, and a stale one may have to do without. */
   private Set<Prefix> blocksOf(SimulatedMachine machine) {
     if (listed.size() > LISTS_REMEMBERED) {
       listed.clear();
     }
+    Stream<Prefix> quorums =
+        machine.core().condition() == Condition.FRESH
+            ? Stream.empty()
+            : machine.core().localBlocks().stream()
+                .map(Block::prefix)
+                .filter(machine.core()::awaitsCertificate);
     return listed.computeIfAbsent(
-        machine.core().blocks().stream().map(Block::prefix).toList(), all -> new HashSet<>(all));
+        Stream.concat(machine.core().blocks().stream().map(Block::prefix), quorums).toList(),
+        all -> new HashSet<>(all));
   }
 }

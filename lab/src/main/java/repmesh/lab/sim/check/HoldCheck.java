@@ -72,6 +72,11 @@ final class HoldCheck implements Watcher {
     }
   }
 
+  @Override
+  public void foundAQuorum(SimulatedMachine machine, Prefix prefix) {
+    checkLocalReason(machine, prefix);
+  }
+
   /** By promise 4, a node that has been cut off decides locally, by the weights that it has. */
   void checkLocalReason(SimulatedMachine machine, Prefix prefix) {
     if (machine.isHonest()
@@ -108,15 +113,32 @@ final class HoldCheck implements Watcher {
 
   @Override
   public void unblocked(SimulatedMachine machine, Prefix prefix) {
+    leftToAQuorum(machine, prefix);
+    quorumEnded(machine, prefix);
+  }
+
+  @Override
+  public void leftToAQuorum(SimulatedMachine machine, Prefix prefix) {
     if (!machine.isHonest() || isMisled(machine, prefix)) {
       return;
     }
     rosters.decidesNow(machine);
-    if ((!mayWithdraw(machine, prefix) && !reference.mayHaveEnded(prefix))
-        || reference.mustBlock(prefix, lastUpToDateMillis(machine) - BlockCheck.PROMISED_MILLIS)) {
-      throw ONLY_EXPIRY_OR_A_QUORUM_LIFTS.broken(machine + " no longer blocks " + prefix);
+    if (!mayWithdraw(machine, prefix) && !reference.mayHaveEnded(prefix)) {
+      throw ONLY_EXPIRY_OR_A_QUORUM_LIFTS.broken(machine + " no longer says block of " + prefix);
     }
     noteDropped(machine, prefix);
+  }
+
+  /** Without a certificate it may go with a liar's weight, but not if honest seats make it due. */
+  @Override
+  public void quorumEnded(SimulatedMachine machine, Prefix prefix) {
+    if (!machine.isHonest() || isMisled(machine, prefix)) {
+      return;
+    }
+    rosters.decidesNow(machine);
+    if (reference.mustBlock(prefix, lastUpToDateMillis(machine) - BlockCheck.PROMISED_MILLIS)) {
+      throw ONLY_EXPIRY_OR_A_QUORUM_LIFTS.broken(machine + " no longer blocks " + prefix);
+    }
   }
 
   /**
@@ -138,7 +160,7 @@ final class HoldCheck implements Watcher {
   /** A block that a node lists is checked even if the node has told nobody of it. */
   void lists(SimulatedMachine machine, Set<Prefix> blocks) {
     for (Prefix prefix : blocks) {
-      if (!of(showing, prefix).containsKey(machine)) {
+      if (!of(showing, prefix).containsKey(machine) && !machine.core().awaitsCertificate(prefix)) {
         blocked(machine, prefix);
       }
     }

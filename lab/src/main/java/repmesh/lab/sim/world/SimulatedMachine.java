@@ -1,9 +1,11 @@
 package repmesh.lab.sim.world;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -428,6 +430,8 @@ public final class SimulatedMachine {
   }
 
   private final class Onlooker implements MeshCore.Listener {
+    private final Set<Prefix> quorums = new HashSet<>();
+
     @Override
     public void caughtUp() {}
 
@@ -436,12 +440,20 @@ public final class SimulatedMachine {
       if (from == State.BLOCK || to == State.BLOCK) {
         world.note(SimulatedMachine.this + ": " + prefix + " is " + to);
       }
+      boolean isQuorum = to == State.LOCAL && meshCore().decisions().awaitsCertificate(prefix);
+      boolean wasQuorum = isQuorum ? !quorums.add(prefix) : quorums.remove(prefix);
       if (to == State.BLOCK) {
         world.tell(watcher -> watcher.blocked(SimulatedMachine.this, prefix));
+      } else if (from == State.BLOCK && isQuorum) {
+        world.tell(watcher -> watcher.leftToAQuorum(SimulatedMachine.this, prefix));
       } else if (from == State.BLOCK) {
         world.tell(watcher -> watcher.unblocked(SimulatedMachine.this, prefix));
+      } else if (wasQuorum && !isQuorum) {
+        world.tell(watcher -> watcher.quorumEnded(SimulatedMachine.this, prefix));
       }
-      if (to == State.LOCAL) {
+      if (isQuorum) {
+        world.tell(watcher -> watcher.foundAQuorum(SimulatedMachine.this, prefix));
+      } else if (to == State.LOCAL) {
         world.tell(watcher -> watcher.blockedLocally(SimulatedMachine.this, prefix));
       }
     }

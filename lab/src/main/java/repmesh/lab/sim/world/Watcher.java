@@ -19,6 +19,15 @@ public interface Watcher {
 
   default void unblocked(SimulatedMachine machine, Prefix prefix) {}
 
+  /** It is local, on a quorum that has no certificate. */
+  default void foundAQuorum(SimulatedMachine machine, Prefix prefix) {}
+
+  /** The block's certificate has ended, but it is local on a newer quorum. */
+  default void leftToAQuorum(SimulatedMachine machine, Prefix prefix) {}
+
+  /** A quorum that had no certificate blocks no more. */
+  default void quorumEnded(SimulatedMachine machine, Prefix prefix) {}
+
   default void conditionChanged(SimulatedMachine machine, Condition condition) {}
 
   /** The key signed a page , and whether its node said fresh as it signed. */
@@ -27,6 +36,6 @@ public interface Watcher {
   /** The node has started with that version of the roster, or has just taken it. */
   default void holdsRoster(SimulatedMachine machine, long version) {}
 
-  /** The prefix's state has become local. */
+  /** The prefix's state has become local, on no quorum. */
   default void blockedLocally(SimulatedMachine machine, Prefix prefix) {}
 }

@@ -5,6 +5,7 @@ import static repmesh.lab.scenario.ScriptedMesh.PROMISED_MILLIS;
 import static repmesh.lab.scenario.ScriptedMesh.blocking;
 import static repmesh.lab.scenario.ScriptedMesh.freshWithout;
 import static repmesh.lab.scenario.ScriptedMesh.isFresh;
+import static repmesh.lab.scenario.ScriptedMesh.listing;
 import static repmesh.lab.scenario.ScriptedMesh.post;
 import static repmesh.lab.scenario.Tampering.tamper;
 
@@ -39,7 +40,7 @@ class FreshButWrongTest {
     first.forEach(SimulatedMachine::kill);
     post(mesh.seats(7, 16), Kind.ATTACK, ATTACKER, 100);
     mesh.pass(720_000);
-    assertThat(blocking(mesh.seats(7, 16), ATTACKER)).hasSize(9);
+    assertThat(listing(mesh.seats(7, 16), ATTACKER)).hasSize(9);
 
     second.forEach(SimulatedMachine::kill);
     first.forEach(SimulatedMachine::start);
@@ -94,7 +95,7 @@ class FreshButWrongTest {
     post(east, Kind.ATTACK, ATTACKER, 100);
     mesh.pass(60_000);
 
-    assertThat(blocking(east, ATTACKER)).isEqualTo(east).noneMatch(ScriptedMesh::isFresh);
+    assertThat(listing(east, ATTACKER)).isEqualTo(east).noneMatch(ScriptedMesh::isFresh);
     assertThat(west).allMatch(ScriptedMesh::isFresh);
 
     heal.run();
@@ -139,7 +140,7 @@ class FreshButWrongTest {
     mesh.pass(PROMISED_MILLIS);
     assertThat(rest).allMatch(it -> it.core().condition() == Condition.STALE);
     assertThat(confirmed).hasSize(9).allMatch(Outcome.NotFresh.class::isInstance);
-    assertThat(blocking(rest, ATTACKER)).isEqualTo(rest);
+    assertThat(listing(rest, ATTACKER)).isEqualTo(rest);
 
     mesh.seat(0).start();
     mesh.pass(PROMISED_MILLIS);

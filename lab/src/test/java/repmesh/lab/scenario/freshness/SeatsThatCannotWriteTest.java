@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.lab.scenario.ScriptedMesh.accuse;
 import static repmesh.lab.scenario.ScriptedMesh.blocks;
 import static repmesh.lab.scenario.ScriptedMesh.isStale;
+import static repmesh.lab.scenario.ScriptedMesh.lists;
 import static repmesh.lab.scenario.StolenLog.show;
 
 import java.util.List;
@@ -49,7 +50,7 @@ class SeatsThatCannotWriteTest {
     mesh.pass(10_000);
 
     assertThat(up)
-        .allMatch(it -> it.core().condition() == said && blocks(it, OLD) && blocks(it, NEW));
+        .allMatch(it -> it.core().condition() == said && blocks(it, OLD) && lists(it, NEW));
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.lab.scenario.ScriptedMesh.PROMISED_MILLIS;
 import static repmesh.lab.scenario.ScriptedMesh.blocking;
 import static repmesh.lab.scenario.ScriptedMesh.isFresh;
+import static repmesh.lab.scenario.ScriptedMesh.listing;
 import static repmesh.lab.scenario.ScriptedMesh.post;
 import static repmesh.lab.scenario.Tampering.tamper;
 
@@ -128,7 +129,7 @@ class InheritedBlocksTest {
     mesh.pass(15_000);
     post(mesh.seats(0, 4), Kind.ATTACK, ATTACKER, 100);
     mesh.pass(Rules.DEFAULT.memoryMillis() + PROMISED_MILLIS);
-    assertThat(blocking(misled, ATTACKER)).as("set-up").isEqualTo(misled);
+    assertThat(listing(misled, ATTACKER)).as("set-up").isEqualTo(misled);
 
     heal.run();
     mesh.pass(40_000);

@@ -8,6 +8,7 @@ import static repmesh.lab.scenario.ScriptedMesh.blocks;
 import static repmesh.lab.scenario.ScriptedMesh.decide;
 import static repmesh.lab.scenario.ScriptedMesh.freshWithout;
 import static repmesh.lab.scenario.ScriptedMesh.isFresh;
+import static repmesh.lab.scenario.ScriptedMesh.listing;
 import static repmesh.lab.scenario.ScriptedMesh.post;
 import static repmesh.lab.scenario.StolenLog.show;
 import static repmesh.lab.scenario.Tampering.sendOnly;
@@ -349,7 +350,7 @@ class OneMisledNodeTest {
     mesh.pass(PROMISED_MILLIS + 1_000);
 
     for (int second = 0; second < 60; second++) {
-      assertThat(blocking(honest, ATTACKER)).isEqualTo(honest);
+      assertThat(listing(honest, ATTACKER)).isEqualTo(honest);
       mesh.pass(1_000);
     }
   }
