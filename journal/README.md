@@ -298,6 +298,7 @@ Those of the third core:
 - [forgotten-syncs](bugs/forgotten-syncs.md)
 - [fork-alert-waits-an-hour](bugs/fork-alert-waits-an-hour.md)
 - [fork-lifts-waiting-renewal](bugs/fork-lifts-waiting-renewal.md)
+- [heard-liar-holds-lift](bugs/heard-liar-holds-lift.md)
 - [fork-loses-a-lift](bugs/fork-loses-a-lift.md)
 - [fresh-before-refill](bugs/fresh-before-refill.md)
 - [fresh-mesh-cannot-read](bugs/fresh-mesh-cannot-read.md)

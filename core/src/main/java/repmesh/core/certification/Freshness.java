@@ -188,7 +188,7 @@ public final class Freshness {
     }
     touchMillis = reachedByWide(this::heldMillis);
     heardMillis = reachedByWide(votes::stampMillis);
-    if (clock.nowMillis() - heardMillis > Timing.SPREAD_MILLIS) {
+    if (clock.nowMillis() - touchMillis > Timing.SPREAD_MILLIS) {
       Roster roster = membership.inForce();
       touchedMostMillis = Quorums.reachedBy(Quorums.majority(roster), roster, this::heldMillis);
     }

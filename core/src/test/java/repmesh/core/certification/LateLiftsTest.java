@@ -8,8 +8,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.core.bytes.Hash;
 import repmesh.core.decision.state.State;
+import repmesh.core.gossip.RelayFrames;
 import repmesh.core.host.Timing;
+import repmesh.core.log.Head;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.testing.Bursts;
@@ -148,6 +151,25 @@ class LateLiftsTest {
     story.mesh.heal();
 
     story.await(node -> !Story.blocks(node));
+  }
+
+  /** The liar's heartbeats make W, and name a page that it keeps back. */
+  @Test
+  void alsoIfALiarIsHeardBesideThatMajority() {
+    Story story = liftWithoutTheLastSeat();
+    story.mesh.nodes().subList(0, 4).forEach(TestNode::kill);
+    Liar liar = story.capture(6);
+    var withheld = new Head(1, Hash.of(new byte[1]));
+
+    for (int second = 0; second < 22; second++) {
+      if (second == 12) {
+        story.mesh.heal();
+      }
+      liar.send(_ -> true, RelayFrames.of(liar.heartbeat(Vote.NONE, withheld)));
+      story.mesh.run(1_000);
+    }
+
+    assertThat(story.honest()).noneMatch(Story::blocks);
   }
 
   @ParameterizedTest

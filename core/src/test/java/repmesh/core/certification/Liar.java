@@ -51,6 +51,10 @@ record Liar(TestMesh mesh, int seat) {
   }
 
   Heartbeat heartbeat(Vote vote) {
+    return heartbeat(vote, Head.NONE);
+  }
+
+  Heartbeat heartbeat(Vote vote, Head head) {
     byte[] term =
         mesh.node(seat)
             .core()
@@ -60,7 +64,7 @@ record Liar(TestMesh mesh, int seat) {
         Sections.NONE
             .with(Sections.Tag.MEMBERSHIP, Objects.requireNonNull(term))
             .with(Sections.Tag.CERTIFICATION, ByteWriter.encode(vote::write));
-    return Heartbeat.sign(signatures(), seat, mesh.nowMillis(), Head.NONE, sections);
+    return Heartbeat.sign(signatures(), seat, mesh.nowMillis(), head, sections);
   }
 
   void vote(IntPredicate to, Vote vote) {
