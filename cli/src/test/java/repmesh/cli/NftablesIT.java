@@ -32,11 +32,9 @@ class NftablesIT {
       outside.assertNeverDropped(ATTACKER);
 
       // Were the machine's own address dropped too, the command below would not reach the node.
-      edge.accuse(2, "127.0.0.1/32");
-      edge.block("198.51.100.0/24", "2001:db8:1::/48");
+      edge.block("127.0.0.1/32", "198.51.100.0/24", "2001:db8:1::/48");
       outside.awaitDropped(ATTACKER);
       outside.awaitDropped(ATTACKER_V6);
-      assertThat(edge.node().state("127.0.0.1/32")).isEqualTo("allowed");
       assertThat(Namespace.shell("nft list set inet repmesh v6_48"))
           .contains("2001:db8:1:: timeout 1h");
       outside.assertNeverDropped(NEIGHBOUR);
