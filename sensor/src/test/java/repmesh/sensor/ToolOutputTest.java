@@ -185,6 +185,20 @@ class ToolOutputTest {
   }
 
   @Test
+  void aProtocolThatZeekNeverWritesIsABadLine() throws Exception {
+    String log =
+        """
+        #fields ts id.orig_h id.orig_p id.resp_h id.resp_p proto conn_state
+        1799527264.0 198.51.100.7 0 203.0.113.5 0 unknown_transport OTH
+        1799527264.0 198.51.100.7 40000 203.0.113.5 23 TCP S0
+        """;
+    assertThat(DryRun.of(Format.ZEEK, log.replace(' ', '\t')).notes())
+        .singleElement()
+        .asString()
+        .startsWith("line 3 is skipped: proto");
+  }
+
+  @Test
   void zeeksNamesMayHaveUnderscores() throws Exception {
     String json =
         """

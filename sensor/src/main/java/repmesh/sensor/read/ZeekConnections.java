@@ -78,7 +78,8 @@ final class ZeekConnections {
       // ICMP's type stands in for the source's port.
       case "icmp" ->
           Packets.isPing(sourcePort) ? tap.ofDatagrams(packets, row.count("resp_pkts") > 0) : null;
-      default -> null;
+      case "unknown_transport" -> null;
+      default -> throw BadLine.of("proto", protocol, "tcp, udp, icmp or unknown_transport");
     };
   }
 
