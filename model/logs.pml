@@ -1,11 +1,15 @@
 /*
- * One author's log: the tail, witnesses and keepers, marks and final heads, a thief, and
+ * One author's log: the tail, witnesses and keepers, marks, final heads and reads, a thief, and
  * machines that are put back. docs/testing.md says what it shows, and logs.checks what is run.
  *
  * Pages are numbered in the order in which they are signed, and 0 is the empty log. Sets of
  * pages are bit masks. There are no channels: a page that was ever sent can reach any seat at
- * any time, and a receipt or endorsement that was ever given can be counted at any time. Liars
- * have no state. They give every receipt and endorsement, and know of no page when asked.
+ * any time, and a receipt or endorsement that was ever given can be counted at any time. So every
+ * cut is covered, into any number of sides. Liars have no state. They give every receipt and
+ * endorsement, and know of no page when asked.
+ *
+ * An answer to a reader's poll says what an endorsement says, and is counted alike. So `final` is
+ * also all that a read can give, local or not.
  */
 
 /* The mesh. The defaults are 7 seats that all witness the log: the author, a liar and five more. */
@@ -33,15 +37,22 @@
 #ifndef TO_PROVE
 #define TO_PROVE (F + 2)
 #endif
-#define ACKNOWLEDGING ((N + F + (F == 0) + 1) / 2) /* most, and at least N - W + F + 1 */
+#define W ((N + F) / 2 + 1)
 #ifndef TO_MARK
-#define TO_MARK ACKNOWLEDGING /* seats, with the author */
+#define TO_MARK W /* seats, with the author, for a page to be stored */
+#endif
+#ifndef TO_ACKNOWLEDGE
+#define TO_ACKNOWLEDGE (W + F) /* the same, for the fast path */
+#endif
+#define TO_VOUCH (MAX(F, 1) + 1) /* seats besides the author, as are the next three */
+#ifndef TO_HOLD_FINAL
+#define TO_HOLD_FINAL TO_FINAL /* for the second path */
 #endif
 #ifndef TO_ANSWER
-#define TO_ANSWER (N - ACKNOWLEDGING + F + 1)
+#define TO_ANSWER (W - (F == 0 && N % 2 == 0))
 #endif
 #ifndef TO_FINAL
-#define TO_FINAL MAX((N - 1 + F) / 2 + 1, N - MAX(ACKNOWLEDGING, F + 3) + F)
+#define TO_FINAL MAX(W - 1, (N - 1) / 2 + 1)
 #endif
 
 /* The world. Power cuts and restarts come at any time. */
@@ -69,8 +80,14 @@
 #ifndef READS
 #define READS false /* checks that too few seats could say that the log ends before an acknowledged page */
 #endif
-#ifndef THEFT_AFTER_SPREAD
-#define THEFT_AFTER_SPREAD false /* the key is stolen only once every seat has synced a mark of the acknowledged pages */
+#ifndef SECOND_PATH
+#define SECOND_PATH false /* seats keep their final heads, vouch for them, and give receipts for them */
+#endif
+#ifndef MARKS_ONLY
+#define MARKS_ONLY false /* leaves copies out, and a seat syncs, pledges and endorses a page as it hears it */
+#endif
+#ifndef MAY_HIDE
+#define MAY_HIDE false /* lets the search go on past an acknowledged page that honest seats cannot prove */
 #endif
 #ifndef MAY_DISPLACE
 #define MAY_DISPLACE false /* lets the search go on past a final rival of an acknowledged page */
@@ -101,6 +118,12 @@
 #ifndef CHECKPOINT_SYNCS_MARK
 #define CHECKPOINT_SYNCS_MARK true
 #endif
+#ifndef RECEIPT_SYNCS_FINAL
+#define RECEIPT_SYNCS_FINAL true
+#endif
+#ifndef COUNTS_LATER_FINALS
+#define COUNTS_LATER_FINALS true
+#endif
 #ifndef REFUSES_RIVALS
 #define REFUSES_RIVALS true
 #endif
@@ -129,10 +152,11 @@ bool settled = true;
 
 /* Each honest seat: its data folder, its mark in memory and beside its key, and what it has said. */
 byte disk[HONEST], mark[HONEST], saved_mark[HONEST], receipts[HONEST], endorsed[HONEST];
+byte final_head[HONEST], final_receipt[HONEST];
 bool answered[HONEST], lost_disk[HONEST];
 
-/* What only the checks know. Pages are owed if they were acknowledged before any theft. */
-byte acknowledged, owed, final, wipes, author_snapshots, holder_snapshots;
+/* What only the checks know. The owner goes on acknowledging after a theft. */
+byte acknowledged, final, wipes, author_snapshots, holder_snapshots;
 bool stolen;
 
 /* Scratch, which is zero between steps. */
@@ -141,7 +165,7 @@ bool stepped;
 
 /* These only give a name to each failed assertion. */
 bool no_fork = true, no_loss = true, no_gap = true, no_repeat = true;
-bool one_final_line = true, no_final_rival = true, no_early_end = true;
+bool one_final_line = true, no_final_rival = true, no_early_end = true, readable = true;
 
 inline demand(name, condition) {
   name = (condition);
@@ -188,23 +212,84 @@ inline hold() {
 
 inline give_mark() {
   saved_mark[seat] = (RECEIPT_SYNCS_MARK -> mark[seat] : saved_mark[seat]);
-  receipts[seat] = receipts[seat] | BIT(page)
+  receipts[seat] = receipts[seat] | line[page]
 }
 
-inline acknowledge() {
+/* A receipt for a page says that the mark has reached it, and so covers all pages before. */
+inline count_marks() {
   j = 1 + LIARS;
+  for (i : 0 .. HONEST - 1) {
+    more = 0;
+    for (count : 1 .. signed_pages) { more = more || (HAS(receipts[i], count) && FOLLOWS(count, page)) }
+    j = j + more
+  }
+}
+
+inline store() {
+  count_marks();
   count = LYING_WITNESSES;
   more = LYING_KEEPERS;
   for (i : 0 .. HONEST - 1) {
-    j = j + HAS(receipts[i], page);
     count = count + (ROLE(i) == 0 && HAS(receipts[i], page));
     more = more + (ROLE(i) == 1 && HAS(receipts[i], page))
   }
   if
-  :: j >= TO_MARK && 1 + count >= TO_COVER && (count + more >= TO_PROVE || more >= LYING_KEEPERS + 2) ->
-    stored = page;
-    acknowledged = acknowledged | BIT(page);
-    owed = (stolen -> owed : acknowledged)
+  :: j >= TO_MARK && (MARKS_ONLY
+      || (1 + count >= TO_COVER && (count + more >= TO_PROVE || more >= LYING_KEEPERS + 2))) ->
+    stored = page
+  :: else
+  fi
+}
+
+inline acknowledge() {
+  count_marks();
+  count = LIARS;
+  for (i : 0 .. HONEST - 1) { count = count + FOLLOWS(final_receipt[i], page) }
+  acknowledged =
+    (j >= TO_ACKNOWLEDGE || (SECOND_PATH && count >= TO_HOLD_FINAL) -> acknowledged | BIT(page) : acknowledged)
+}
+
+inline take_final() {
+  mark[seat] = (FOLLOWS(mark[seat], page) -> mark[seat] : page);
+  if
+  :: SECOND_PATH ->
+    final_head[seat] = page;
+    final_receipt[seat] = page;
+    saved_mark[seat] = (RECEIPT_SYNCS_FINAL -> mark[seat] : saved_mark[seat])
+  :: else
+  fi
+}
+
+/* The honest seats that a reader sees vouch for a head. It can place a later one only on its own line. */
+inline count_vouchers(reader, head) {
+  count = 0;
+  for (i : 0 .. HONEST - 1) {
+    count = count + (final_head[i] == head
+      || (COUNTS_LATER_FINALS && FOLLOWS(final_head[i], head) && FOLLOWS(mark[reader], final_head[i])))
+  }
+}
+
+/*
+ * With all honest seats in reach and every liar silent, W marks prove the page. Or else every
+ * honest seat has it as final, once none can learn more from the others' word.
+ */
+inline check_readable() {
+  count = 1;
+  more = 0;
+  for (i : 0 .. HONEST - 1) {
+    count = count + FOLLOWS(saved_mark[i], page);
+    more = more + FOLLOWS(final_head[i], page)
+  }
+  if
+  :: count < W && more < HONEST ->
+    more = 0;
+    for (seat : 0 .. HONEST - 1) {
+      for (j : 1 .. signed_pages) {
+        count_vouchers(seat, j);
+        more = more || (count >= TO_VOUCH && number[j] > number[final_head[seat]])
+      }
+    }
+    demand(readable, more)
   :: else
   fi
 }
@@ -242,40 +327,36 @@ inline start_author() {
   forget_answers()
 }
 
-inline steal() {
-  for (i : 0 .. HONEST - 1) { count = count + ((owed & ~line[saved_mark[i]]) != 0) }
-  if
-  :: count == 0 || !THEFT_AFTER_SPREAD -> stolen = true; new_page(page)
-  :: else
-  fi
-}
-
 inline check() {
   for (page : 1 .. signed_pages) {
     count = LIARS;
     for (i : 0 .. HONEST - 1) { count = count + !FOLLOWS(saved_mark[i], page) }
-    demand(no_early_end, count < TO_ANSWER || !HAS(owed, page) || !READS);
+    demand(no_early_end, count < TO_ANSWER || !HAS(acknowledged, page) || !READS);
     count = 0;
     for (i : 0 .. HONEST - 1) {
       count = count + (HAS(disk[i], page) || (ROLE(i) < 2 && lost_disk[i] && HAS(receipts[i], page)))
     }
     /* Two honest copies besides the author's, of each page that is acknowledged or has left the tail. */
-    demand(no_loss, count >= 2 || !HAS(owed, page));
-    demand(no_gap, count >= 2 || !HAS(line[saved_stored], page) || stolen);
+    demand(no_loss, count >= 2 || !HAS(acknowledged, page) || MARKS_ONLY);
+    demand(no_gap, count >= 2 || !HAS(line[saved_stored], page) || stolen || MARKS_ONLY);
     for (j : 1 .. signed_pages) {
       if
       :: RIVALS(page, j) ->
-        demand(no_repeat, !(HAS(owed, page) && HAS(owed, j)));
+        demand(no_repeat, !(HAS(acknowledged, page) && HAS(acknowledged, j)));
         demand(one_final_line, !(HAS(final, page) && HAS(final, j)));
-        demand(no_final_rival, !(HAS(owed, page) && HAS(final, j)) || MAY_DISPLACE)
+        demand(no_final_rival, !(HAS(acknowledged, page) && HAS(final, j)) || MAY_DISPLACE)
       :: else
       fi
     }
+    if
+    :: HAS(acknowledged, page) && !MAY_HIDE -> check_readable()
+    :: else
+    fi
   }
 }
 
 #define RANK(s) (disk[s] | receipts[s] << 5 | endorsed[s] << 10 | mark[s] << 15 | saved_mark[s] << 18 \
-  | answered[s] << 21 | lost_disk[s] << 22)
+  | answered[s] << 21 | lost_disk[s] << 22 | final_head[s] << 23 | final_receipt[s] << 26)
 #define SWAP(of) count = of[j]; of[j] = of[j - 1]; of[j - 1] = count
 
 /* Seats of one role are alike, so they are kept sorted, which saves most states. */
@@ -285,7 +366,7 @@ inline sort_seats() {
       if
       :: ROLE(j) == ROLE(j - 1) && RANK(j) > RANK(j - 1) ->
         SWAP(disk); SWAP(receipts); SWAP(endorsed); SWAP(mark); SWAP(saved_mark);
-        SWAP(answered); SWAP(lost_disk)
+        SWAP(answered); SWAP(lost_disk); SWAP(final_head); SWAP(final_receipt)
       :: else
       fi
     }
@@ -303,20 +384,24 @@ active proctype mesh() {
     STEP(seat == 0 && page == tail && settled && signed_pages < PAGES
         && number[tail] - number[stored] < WINDOW,
       sign())
-    STEP(seat == 0 && page > 0 && FOLLOWS(tail, page) && (settled || !ACKNOWLEDGES_ONCE_SETTLED)
+    STEP(seat == 0 && page > 0 && FOLLOWS(tail, page)
         && (IN_ORDER -> parent[page] == stored : number[page] > number[stored]),
+      store())
+    STEP(seat == 0 && page > 0 && FOLLOWS(stored, page) && (settled || !ACKNOWLEDGES_ONCE_SETTLED),
       acknowledge())
     STEP(seat == 0 && page > 0 && !settled && parent[page] == tail, tail = page)
     STEP(page == 0 && !settled && !answered[seat], answer())
-    STEP(page > 0 && !FOLLOWS(mark[seat], page), hear())
+    STEP(page > 0 && !FOLLOWS(mark[seat], page) && !MARKS_ONLY, hear())
+    STEP(page > 0 && FOLLOWS(page, mark[seat]) && MARKS_ONLY, hear(); give_mark(); endorse())
     STEP(page > 0 && ROLE(seat) < 2 && !HAS(disk[seat], page), hold())
-    STEP(page > 0 && ROLE(seat) == 2 && TO_MARK > 0 && FOLLOWS(mark[seat], page) && !HAS(receipts[seat], page),
+    STEP(page > 0 && ROLE(seat) == 2 && !MARKS_ONLY && TO_MARK > 0 && FOLLOWS(mark[seat], page) && !HAS(receipts[seat], page),
       give_mark())
-    STEP(page == 0 && CHECKPOINTS && (line[mark[seat]] & ~endorsed[seat]) != 0, endorse())
-    STEP(HAS(final, page) && !FOLLOWS(mark[seat], page), mark[seat] = page)
+    STEP(page == 0 && CHECKPOINTS && !MARKS_ONLY && (line[mark[seat]] & ~endorsed[seat]) != 0, endorse())
+    STEP(HAS(final, page) && number[page] > number[final_head[seat]], take_final())
 
     STEP(seat == 0 && page == 0, start_author())
     STEP(page == 0 && mark[seat] != saved_mark[seat], mark[seat] = saved_mark[seat])
+    STEP(page == 0 && !RECEIPT_SYNCS_FINAL, final_head[seat] = 0; mark[seat] = saved_mark[seat])
     STEP(page == 0 && wipes < WIPES && disk[seat] != 0,
       wipes++; disk[seat] = 0; lost_disk[seat] = true; mark[seat] = saved_mark[seat])
     STEP(holder_snapshots < HOLDER_SNAPSHOTS && FOLLOWS(saved_mark[seat], page) && page != saved_mark[seat],
@@ -325,7 +410,7 @@ active proctype mesh() {
     STEP(seat == 0 && author_snapshots < AUTHOR_SNAPSHOTS && FOLLOWS(saved_tail, page),
       author_snapshots++; saved_tail = page; saved_stored = 0; settled = !ASKS_AFTER_REBOOT;
       start_author())
-    STEP(seat == 0 && THIEF && signed_pages < PAGES, steal())
+    STEP(seat == 0 && THIEF && signed_pages < PAGES, stolen = true; new_page(page))
     :: else
     fi;
     d_step {
