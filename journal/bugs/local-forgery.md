@@ -13,3 +13,5 @@
 **Cost.** With over 40% of the seats away, a local read of pages that are not final is a 503.
 
 **Second attempt.** [Letting the older branch win](../older-branch.md) cured this, and lost an acknowledged page in the mirror case. That page also has the proof that no rule serves both.
+
+**Cure.** [An acknowledged page can now be proved by the honest seats alone](../two-ways-to-acknowledge.md), so a local read needs no exception, and `provisional_from` is gone. `SplitLogTest` and `lab/cases/logs/split-log.py` show it.

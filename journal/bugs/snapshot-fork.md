@@ -32,3 +32,7 @@ A holder that has noticed its own restore [is not counted](old-backup-ends-reads
 A generation id is a sign from outside, and so escapes this. But it changes only if a hypervisor restores the machine, and these tests copy folders back. It was not built.
 
 **rollback-brands-forker** is the same bug with every machine restored: `UpgradedLogsTest.aPageFromBeforeTheWholeMeshWentBackBrandsNobody`. The older version signs the second page, so no rule of this one can stop it. To ignore such a proof would let any liar have two logs.
+
+## A limit
+
+It is now in [the limits](../../docs/limits.md#logs), and its tests assert what happens. Since a page takes W marks, a second 200 for one number needs over f seats that were restored or lie.

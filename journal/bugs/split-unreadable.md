@@ -15,3 +15,7 @@ A 200 is impossible there. Of 7 seats, three honest ones have each page, and eit
 **Cost.** Such a 503 takes up to four more searches. It shows the four most common branches, so a rare one can be left out.
 
 **Second attempt.** [Letting the older branch win](../older-branch.md) cured this, and lost an acknowledged page in the mirror case. That page also has the proof that no rule serves both.
+
+**Cure.** The readers could not be mended, so [the 200 waits for more](../two-ways-to-acknowledge.md): W + f marks, or W seats that have the page as final. `SplitLogTest` and `lab/cases/logs/split-log.py` show it.
+
+**no-known-end stays, as a limit.** Where the honest seats are split evenly, nothing was acknowledged. To say so, a reader would have to count denials of every branch, and each seat would have to promise never to take one as final. The read is a 503 with every acknowledged entry in `proved`.

@@ -5,7 +5,7 @@ import itertools
 import json
 from pathlib import Path
 
-from reference import DUE, INF, Reference, Vote, acknowledging, wide_majority
+from reference import DUE, INF, Reference, Vote, wide_majority
 
 STALE_AFTER = 30
 MILD_DELAY = 0.6  # each way. With more, or short of CPU, a node is held only to what it says when fresh
@@ -145,7 +145,7 @@ class History:
                 no_majority.append((start, end))
             if 2 * in_touch <= len(seats) + (len(seats) - 1) // 5:
                 too_few.append((start, end))
-            if in_touch < acknowledging(seats):
+            if in_touch < wide_majority(seats):
                 no_writes.append((start, end))
         self.too_few_to_write = merged(no_writes)
         self.too_few_for_fresh = merged(too_few)

@@ -19,8 +19,6 @@ class LogRules(History):
                     if promised[request["node"]].setdefault(seq, (entry, request["acked"]))[0] != entry:
                         self.fail("nothing_lost", ack["t1"], f"{self.where(request['node'], ack['t1'])} acknowledged entry {seq} twice, for different requests")
         for read in self.of["read"]:
-            if read["local"] and read["node"] in read.get("misled", []) and read["provisional_from"]:
-                read["entries"] = [entry for entry in read["entries"] if entry[0] < read["provisional_from"]]
             if read.get("final") and not read["local"]:
                 logs[read["author"]] = log = {seq: entry for seq, *entry in read["entries"]}
                 lost = [seq for seq in promised[read["author"]] if seq not in log]
@@ -71,8 +69,7 @@ class LogRules(History):
                 self.fail("read_is_complete", read["t0"], f"{name} ends before entry {beyond}, acknowledged at {promised[beyond][1]:.1f} s")
         if read.get("owed"):
             self.found.tested["nothing_lost"] += 1
-            is_disputed = read.get("misled") and [[seq, *promised[seq][0]] for seq in sorted(promised)] in read["branches"]
-            if read["code"] != 200 and not is_disputed:
+            if read["code"] != 200:
                 self.fail("nothing_lost", read["t0"], f"{name} gives {read['code']} from entry {beyond}, with every fault over")
 
     def judge_request(self, request, places):

@@ -40,11 +40,6 @@ def wide_majority(seats):
     return (len(seats) + most_liars(seats)) // 2 + 1
 
 
-def acknowledging(seats):
-    """The fewest that acknowledge a post: most, with an honest one of any wide majority."""
-    return max(len(seats) // 2, len(seats) - wide_majority(seats) + most_liars(seats)) + 1
-
-
 def tenth_up(t):
     return t if t == INF else math.ceil(t * 10) / 10
 

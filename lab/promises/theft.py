@@ -5,7 +5,7 @@ import shutil
 from asyncio import gather, sleep
 
 from directed import Directed, directed
-from reference import acknowledging, wide_majority
+from reference import wide_majority
 from scenarios import lasting
 from wire import verdict
 
@@ -19,7 +19,7 @@ class Theft(Directed):
     """Nothing is posted but by the scenario, so that it knows which seats hold which pages."""
 
     async def run(self, play):
-        self.last, self.told, self.misled = {}, [], {}
+        self.last, self.told = {}, []
         try:
             await self.begin()
             await asyncio.wait([node.ready for node in self.nodes if not node.tricks], timeout=self.plan.start_patience)  # each posts, which `last` must cover
@@ -41,7 +41,7 @@ class Theft(Directed):
         for author in self.nodes:
             await self.read(author, self.honest() if author.gone else self.random.sample(self.honest(), 3), owed=True)
             for read in await gather(*(node.api.read_log(author.fields, 1, self.last[author] if author.gone else None, local=True) for node in self.honest())):
-                self.record.write("read", **read, final=True, misled=self.misled.get(author, []))
+                self.record.write("read", **read, final=True)
 
     async def write(self, author, pages):
         for _ in range(pages):
@@ -56,7 +56,7 @@ class Theft(Directed):
         """Asks for all that was acknowledged. A short 200 is wrong, and so is a 503 if the entries are `owed`."""
         reads = await gather(*(node.api.read_log(author.fields, 1, self.last[author], local) for node in nodes))
         for read in reads:
-            self.record.write("read", **read, owed=owed, misled=self.misled.get(author, []))
+            self.record.write("read", **read, owed=owed)
         self.say(f"log {author.i} has {self.last[author]} entries; read:", sorted({(read["code"], len(read["entries"])) for read in reads}))
 
     async def holders(self, author):
@@ -152,13 +152,11 @@ async def stolen_after_a_cut(m):
     await split_log(m, m.nodes[:wide_majority(m.nodes)])
 
 
-@theft(captives=1)
-async def stolen_after_a_tie(m):
-    """The same with the fewest that acknowledge, where no rule can tell the branches apart (journal/older-branch.md).
-    The true pages must be at their holders and in each 503. Only the misled may give a forgery, locally and marked."""
-    island = m.nodes[:acknowledging(m.nodes)]
-    m.misled[m.captives[0]] = [node.i for node in m.others(island)]
-    await split_log(m, island)
+@theft(**LYING_HOLDERS, liars=1, captives=1)
+async def stolen_with_a_liar(m):
+    """The same among eleven, where a liar is one of the fewest that acknowledge, and then denies it."""
+    captured = m.captives + m.liars
+    await split_log(m, (captured + m.others(captured))[:wide_majority(m.nodes)])
 
 
 async def split_log(m, island):
@@ -167,8 +165,7 @@ async def split_log(m, island):
     await sleep(FINAL)
     async with m.cut(m.others(rest + [thief]), bridge=[thief]):
         async with m.hidden_pages(thief, island):
-            if thief not in m.misled:
-                await m.write(thief, 1)  # a node that turns fresh is posted to, so its last entry is not known
+            await m.write(thief, 1)  # a node that turns fresh is posted to, so its last entry is not known
             await m.capture([thief])
             m.command_all([thief], "second-heads")
         await sleep(8)
@@ -224,8 +221,8 @@ async def put_back(m):
 
 @theft()
 async def lost_marks(m):
-    """A bare majority stores pages. All of it but the author and one holder loses both its folders, and joins the seats that missed them."""
-    island = m.nodes[:acknowledging(m.nodes)]
+    """The fewest seats store pages. All of them but the author and one holder lose both their folders, and join the seats that missed them."""
+    island = m.nodes[:wide_majority(m.nodes)]
     author, lost = island[0], island[2:]
     async with contextlib.AsyncExitStack() as later:
         async with m.hidden_pages(author, island):
@@ -335,7 +332,7 @@ async def island_of_witnesses(m):
         request = author.api.draft([verdict(m.record.unique(), hundredths=1)])
         m.require(await author.api.attempt(request) == 503, "a third of the seats acknowledged")
     await m.write(author, 1)
-    island = [author] + (witnesses + m.others([author] + witnesses))[:acknowledging(m.nodes) - 1]
+    island = [author] + (witnesses + m.others([author] + witnesses))[:wide_majority(m.nodes) - 1]
     async with m.cut(island):
         await m.write(author, 2)
         await sleep(FINAL)
@@ -348,7 +345,7 @@ async def island_of_stand_ins(m):
     """The fewest seats that can, with the fewest witnesses, store pages behind a cut. Their author is put back whole among the others."""
     author = m.nodes[0]
     witnesses = await m.holders(author)
-    stand_ins = (m.others([author] + witnesses) + witnesses)[:acknowledging(m.nodes) - 1]
+    stand_ins = (m.others([author] + witnesses) + witnesses)[:wide_majority(m.nodes) - 1]
     await m.snapshot(author)
     async with m.cut(stand_ins, bridge=[author]), contextlib.AsyncExitStack() as later:
         async with m.cut(m.others([author] + stand_ins)):

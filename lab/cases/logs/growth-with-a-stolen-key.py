@@ -34,7 +34,7 @@ def main(m):
         for n, (code, got) in zip(honest, each(honest, lambda n: n.read(a.id, "from=4&limit=2"))):
             names = [it["prefix"] for it in got.get("entries", [])]
             say(label, n, n.status().get("state"), code, "true" if names == TRUE else "FORGED" if names == FORGED else names, str({k: v for k, v in got.items() if k not in ("entries", "reporter")})[:170])
-            if code == 200 and names != TRUE and "provisional_from" not in got:
+            if code == 200 and names != TRUE:
                 faults.append(f"{label} {n} answers 200 with {names} at numbers 4 and 5, which were acknowledged as {TRUE}")
 
     with m.cut([a, h1, h2, h3]):
@@ -63,7 +63,7 @@ def main(m):
     look("30 s after the heal")
     for n in (a, h1, h2, h3):
         code, got = n.read(a.id, "from=4&limit=2&local=true")
-        say("on the disk of", n, code, [it["prefix"] for it in got.get("entries", [])], got.get("provisional_from"))
+        say("on the disk of", n, code, [it["prefix"] for it in got.get("entries", [])])
     return faults
 
 

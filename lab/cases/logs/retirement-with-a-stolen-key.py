@@ -26,8 +26,8 @@ def main(m):
     def look(label, readers, more=""):
         for n, (code, got) in zip(readers, each(readers, lambda n: n.read(a.id, "from=4&limit=2" + more))):
             names = [it["prefix"] for it in got.get("entries", [])]
-            say(label, n, n.status().get("state"), code, "true" if names == TRUE else "FORGED" if names == FORGED else names, got.get("provisional_from"))
-            if code == 200 and names == FORGED and "provisional_from" not in got:
+            say(label, n, n.status().get("state"), code, "true" if names == TRUE else "FORGED" if names == FORGED else names)
+            if code == 200 and names == FORGED:
                 faults.append(f"{label} {n} answers 200 with {names} at numbers 4 and 5, which were acknowledged as {TRUE}")
 
     with m.cut(near):

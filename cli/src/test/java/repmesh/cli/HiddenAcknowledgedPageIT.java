@@ -36,7 +36,7 @@ class HiddenAcknowledgedPageIT {
   void itIsNotLostAndItsNumberIsNotGivenOutAgain() {
     assumeTrue(Faults.canCut(), "a cut needs nftables and root; see docs/testing.md");
     Api author = MESH.node(0);
-    List<Api> island = MESH.nodes().subList(0, Promises.acknowledging(SEATS));
+    List<Api> island = MESH.nodes().subList(0, Promises.wideMajority(SEATS));
     List<Api> mainland = MESH.nodesBut(island);
     List<Api> wiped = island.subList(0, Promises.wideMajority(SEATS) - mainland.size());
     within(PATIENCE)

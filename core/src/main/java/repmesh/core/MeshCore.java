@@ -540,8 +540,11 @@ public final class MeshCore {
     pageIndex.tick();
     lateOutcomes.tick(condition() == Condition.FRESH, gossip.isBehind());
     inquiries.tick();
-    if (clock.isKnown()
-        && silenceMillis(peers.self()) > Timing.HEARTBEAT_MILLIS - Timing.TICK_MILLIS / 2) {
+    long gapMillis =
+        finality.hasUrgentEndorsement()
+            ? Timing.pageMillis(membership.inForce().seatCount())
+            : Timing.HEARTBEAT_MILLIS - Timing.TICK_MILLIS / 2;
+    if (clock.isKnown() && silenceMillis(peers.self()) > gapMillis) {
       gossip.publish(
           Heartbeat.sign(
               signatures, peers.self(), clock.nowMillis(), replication.head(), sections()));

@@ -91,8 +91,6 @@ public final class LogCommand implements Callable<Integer> {
   /** Whether the last batch ended before an entry that the node could not give. */
   private boolean isCutShort;
 
-  private long provisionalFrom = Long.MAX_VALUE;
-
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (limit < 1 || (fromSeq != null && fromSeq < 1)) {
@@ -247,22 +245,10 @@ public final class LogCommand implements Callable<Integer> {
   }
 
   private void end(boolean isComplete, PrintWriter out) {
-    boolean isProvisional = provisionalFrom != Long.MAX_VALUE;
     if (result.isJson()) {
-      out.println(
-          "]"
-              + (isProvisional ? ",\"provisional_from\":" + provisionalFrom : "")
-              + (isComplete ? "}" : ",\"incomplete\":true}"));
+      out.println(isComplete ? "]}" : "],\"incomplete\":true}");
     }
     out.flush();
-    if (isProvisional) {
-      command
-          .commandLine()
-          .getErr()
-          .printf(
-              "PROVISIONAL from entry %d: too few seats are in reach to rule out a stolen key.%n",
-              provisionalFrom);
-    }
   }
 
   /** A liar can seal entries that nobody stores. Those before them are still shown. */
@@ -287,8 +273,6 @@ public final class LogCommand implements Callable<Integer> {
         node.getJson(
             "/v1/logs/%s?from=%d&limit=%d&local=%s"
                 .formatted(id, from, Math.min(most, BATCH), local));
-    provisionalFrom =
-        Math.min(provisionalFrom, answer.path("provisional_from").asLong(Long.MAX_VALUE));
     return answer.required("entries");
   }
 

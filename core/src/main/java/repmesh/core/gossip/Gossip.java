@@ -196,6 +196,17 @@ public final class Gossip {
     return logs.backlog().mayAsk();
   }
 
+  /** Whether its heartbeats have stopped, as far as this node has read. */
+  public boolean isSilent(int reporter) {
+    return logs.isSilent(reporter);
+  }
+
+  /** A page that this node has heard, unless it has expired. */
+  public @Nullable Page heardPage(int reporter, long number) {
+    Page cached = holdings.cache().get(reporter, number);
+    return cached != null ? cached : holdings.saved().get(reporter, number);
+  }
+
   /** The header of the last page of a log that this node has heard. */
   public PageHeader last(int reporter) {
     return logs.of(reporter).runs().last();

@@ -36,21 +36,4 @@ public final class Quorums {
     Arrays.sort(figures);
     return figures[figures.length - count];
   }
-
-  /**
-   * A: a page is acknowledged on the marks of so many seats. They are most, and share an honest
-   * seat with any W. It is W or W - 1.
-   */
-  public static int acknowledging(int seats) {
-    return Math.max(seats / 2 + 1, meetingAny(wide(seats), seats));
-  }
-
-  /** So many seats, W at most, include an honest one of any that have acknowledged a page. */
-  public static int meetingAnyAcknowledging(int seats) {
-    return meetingAny(acknowledging(seats), seats);
-  }
-
-  private static int meetingAny(int group, int seats) {
-    return seats - group + Roster.liarsAmong(seats) + 1;
-  }
 }

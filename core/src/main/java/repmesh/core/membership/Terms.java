@@ -276,14 +276,13 @@ final class Terms {
   }
 
   private List<Reporter> hiding() {
-    int spare = inForce.seatCount() - Quorums.acknowledging(inForce.seatCount());
+    int spare = inForce.seatCount() - Quorums.wide(inForce.seatCount());
     for (PastTerm ended : past) {
       if (ended.endedBy() > heardThrough && !ended.isGuessed()) {
         int seats = ended.seats().cardinality();
         List<Reporter> unheard = unheardSince(ended);
         if (inForce.seatCount() > seats
-            && Math.min(unheard.size(), spare)
-                >= Quorums.acknowledging(seats) - Roster.liarsAmong(seats)) {
+            && Math.min(unheard.size(), spare) >= Quorums.wide(seats) - Roster.liarsAmong(seats)) {
           return unheard;
         }
         heardThrough = ended.endedBy();

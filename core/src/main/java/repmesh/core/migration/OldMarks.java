@@ -100,7 +100,7 @@ final class OldMarks {
             && head.number() > row.finalHead.number()
             && (head.number() >= own.number() || pages.get(end.log(), head) != null);
     List<Hash> before = turnsFinal ? List.of() : known.stream().skip(1).map(Head::hash).toList();
-    var raised = new SavedMark(head, before, row.mark.beyond());
+    var raised = new SavedMark(head, before);
     if (isHigher || turnsFinal) {
       rows.put(
           end.log(),

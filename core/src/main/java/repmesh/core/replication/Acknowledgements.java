@@ -56,12 +56,18 @@ final class Acknowledgements {
     this.isFresh = isFresh;
   }
 
-  int entries() {
-    return entries;
+  /** Of the requests whose pages are not stored. The wait for a final head is no backlog. */
+  int unstoredEntries() {
+    return entries
+        - signed.stream().takeWhile(this::isStored).mapToInt(it -> it.post.entries().size()).sum();
   }
 
-  @Nullable Post oldest() {
-    return signed.isEmpty() ? null : signed.element().post;
+  @Nullable Post oldestUnstored() {
+    return signed.stream().dropWhile(this::isStored).map(Signed::post).findFirst().orElse(null);
+  }
+
+  private boolean isStored(Signed request) {
+    return rounds.isStored(request.page);
   }
 
   void await(Post post, long page, long firstSeq, long stampMillis) {
@@ -92,7 +98,7 @@ final class Acknowledgements {
     sweep(
         signed,
         it -> {
-          boolean isStored = rounds.isStored(it.page);
+          boolean isStored = isStored(it) && it.page <= rounds.provable().number();
           if (isStored) {
             answerStored(it);
           }

@@ -148,11 +148,11 @@ final class Author {
   }
 
   private boolean keepsUpWith(Post post) {
-    Post signed = acknowledgements.oldest();
+    Post signed = acknowledgements.oldestUnstored();
     Post oldest = signed != null ? signed : Objects.requireNonNullElse(queue.peek(), post);
     return backpressure.admits(
         post.entries().size(),
-        queue.entries() + acknowledgements.entries(),
+        queue.entries() + acknowledgements.unstoredEntries(),
         clock.uptimeMillis() - oldest.arrivedMillis(),
         gapMillis(),
         clock.uptimeMillis());

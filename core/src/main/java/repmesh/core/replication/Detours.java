@@ -31,7 +31,7 @@ public final class Detours {
   static final long GAP_MILLIS = Post.TIMEOUT_MILLIS / 3;
 
   private static final List<MessageType> QUESTIONS =
-      List.of(MessageType.STORE, MessageType.ASK_MARK, MessageType.ASK_END);
+      List.of(MessageType.STORE, MessageType.ASK_FINAL, MessageType.ASK_MARK, MessageType.ASK_END);
   private static final List<MessageType> ANSWERS =
       List.of(MessageType.RECEIPT, MessageType.MARK, MessageType.LOG_END);
 
@@ -171,7 +171,8 @@ public final class Detours {
       return;
     }
     if (forward.origin() == peer) {
-      boolean isWrite = type == MessageType.STORE || type == MessageType.RECEIPT;
+      boolean isWrite =
+          type == MessageType.STORE || type == MessageType.ASK_FINAL || type == MessageType.RECEIPT;
       passOn(forward, isWrite ? writesSpentUntilMillis : pollsSpentUntilMillis);
     } else {
       lastArrivals.put(forward.origin(), new Arrival(peer, forward.stampMillis(), isAnswer));

@@ -82,6 +82,5 @@ public final class FormerReceipts {
 
   private void add(int log, SavedMark mark) {
     marks.computeIfAbsent(log, _ -> new ArrayList<>()).add(mark.head());
-    mark.beyond().forEach(page -> lastReceipts.merge(log, page.number(), Math::max));
   }
 }

@@ -14,10 +14,8 @@ import repmesh.core.host.Diagnostics;
 import repmesh.core.host.Peers;
 import repmesh.core.host.Shelf;
 import repmesh.core.host.Signatures;
-import repmesh.core.host.Timing;
 import repmesh.core.log.Allowance;
 import repmesh.core.log.ForkProof;
-import repmesh.core.log.Head;
 import repmesh.core.log.Page;
 import repmesh.core.log.PageStore;
 import repmesh.core.log.Sections;
@@ -26,12 +24,11 @@ import repmesh.core.log.StoredPage;
 import repmesh.core.membership.Membership;
 import repmesh.core.replication.finality.Finality;
 import repmesh.core.roster.Directory;
-import repmesh.core.roster.Roster;
 import repmesh.core.wire.MessageType;
 
 /**
  * Stores the pages that their authors send, this node's own too. A receipt says that the page is
- * synced, and that the list beside the key has it, with the mark of its log.
+ * synced, and that the list beside the key has it. It is for the mark too once that has reached it.
  */
 final class Holder {
   /** By how much pages that were held up together may overdraw their author's allowance. */
@@ -42,9 +39,6 @@ final class Holder {
 
   /** Each volume is a file. An author may begin so many more than it could have filled. */
   private static final int VOLUMES_AT_ONCE = 4;
-
-  /** Beyond a gap each receipt takes room beside the key, so it gives those of so long at most. */
-  private static final long BEYOND_GAP_MILLIS = 15_000;
 
   private static final int PAGES_TOGETHER = 96;
 
@@ -57,7 +51,7 @@ final class Holder {
   private final PageStore pages;
   private final Gossip gossip;
   private final Finality finality;
-  private final KeptPages kept;
+  private final MarkReceipts marks;
   private final ReceiptQueue receipts;
   private final WantedPages wanted;
   private final Diagnostics diagnostics;
@@ -76,7 +70,7 @@ final class Holder {
       PageStore pages,
       Gossip gossip,
       Finality finality,
-      KeptPages kept,
+      MarkReceipts marks,
       ReceiptQueue receipts,
       WantedPages wanted,
       Diagnostics diagnostics) {
@@ -87,7 +81,7 @@ final class Holder {
     this.pages = pages;
     this.gossip = gossip;
     this.finality = finality;
-    this.kept = kept;
+    this.marks = marks;
     this.receipts = receipts;
     this.wanted = wanted;
     this.diagnostics = diagnostics;
@@ -108,10 +102,6 @@ final class Holder {
       return;
     }
     if (pages.getWhole(log, page.number()) == null && !pages.isArchived(log, page.number())) {
-      if (hidesTheEnd(page)) {
-        diagnostics.count("pages_refused_beyond_gaps");
-        return;
-      }
       if (!spend(page)) {
         diagnostics.count("pages_over_allowance");
         return;
@@ -125,14 +115,13 @@ final class Holder {
       peers.refund(log, page.content().length);
     }
     finality.heard(page);
-    receipts.add(log, receipt);
-  }
-
-  /** The lowest page beyond that mark that has a receipt, unless it is off the final line. */
-  long nextReceipt(int log, Head mark) {
-    long next = kept.ceiling(log, mark.number() + 1);
-    StoredPage held = next == finality.finalHead(log).number() + 1 ? pages.get(log, next) : null;
-    return held != null && finality.isRival(held.page()) ? kept.ceiling(log, next + 1) : next;
+    if (page.head().equals(finality.inMemory(log, page.number()))) {
+      receipts.add(log, receipt);
+    } else {
+      receipts.add(log, new Receipt(page.head(), Receipt.Synced.COPY));
+      marks.await(log, page.head());
+    }
+    marks.review(log);
   }
 
   /** A thief's page looks like the retry of an old one, to a node that lacks the way down to it. */
@@ -148,22 +137,6 @@ final class Holder {
       pages.put(message.stored());
       hold(message);
     }
-  }
-
-  /** Beyond a gap the list must stay exact, and the disk have no page but that of the receipt. */
-  private boolean hidesTheEnd(Page page) {
-    long mark = finality.mark(page.reporter()).number();
-    return page.number() > mark + 1
-        && (kept.ceiling(page.reporter(), page.number()) == page.number()
-            || !kept.hasRoomFor(page.reporter(), page.number(), mark)
-            || finality.receiptsBeyondMark(page.reporter()) >= mostBeyondMark(page.reporter()));
-  }
-
-  private long mostBeyondMark(int log) {
-    Roster roster = membership.directory().roster();
-    return Math.ceilDiv(
-        BEYOND_GAP_MILLIS,
-        Timing.pageMillis(roster.seatCount()) * Allowance.toWrite(roster, log).divisor());
   }
 
   /** Under a backlog pages are taken together, so that their signatures are checked ahead. */

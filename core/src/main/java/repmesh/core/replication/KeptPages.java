@@ -13,7 +13,6 @@ import java.util.stream.IntStream;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.host.SideRecord;
-import repmesh.core.log.PageHeader;
 import repmesh.core.replication.finality.SavedMark;
 import repmesh.core.roster.Reporter;
 
@@ -27,9 +26,6 @@ public final class KeptPages {
 
   /** Past this, the shortest gap of a log is filled too. */
   private static final int MAX_STRETCHES = 4;
-
-  /** Gaps beyond the mark show where a log ends, so they are never filled, only limited. */
-  private static final int MAX_BEYOND_MARK = 32;
 
   /** The pages of a log from {@code first} to {@code last}. */
   public record Stretch(int log, long first, long last) {}
@@ -67,20 +63,9 @@ public final class KeptPages {
     return stretches.isEmpty() ? 0 : stretches.getLast().last;
   }
 
-  /** The lowest page from that one on that may have a receipt, or {@link PageHeader#LIMIT}. */
-  long ceiling(int log, long from) {
-    for (Stretch stretch : byLog.getOrDefault(log, List.of())) {
-      if (stretch.last >= from) {
-        return Math.max(from, stretch.first);
-      }
-    }
-    return PageHeader.LIMIT;
-  }
-
-  boolean hasRoomFor(int log, long page, long mark) {
-    return ceiling(log, page - 1) <= page + 1
-        || byLog.getOrDefault(log, List.of()).stream().filter(it -> it.first > mark + 1).count()
-            < MAX_BEYOND_MARK;
+  private boolean has(int log, long page) {
+    return byLog.getOrDefault(log, List.of()).stream()
+        .anyMatch(it -> it.first <= page && page <= it.last);
   }
 
   /** Has the log's mark saved with the list, until it is final. */
@@ -88,8 +73,8 @@ public final class KeptPages {
     byLog.computeIfAbsent(log, _ -> new ArrayList<>());
   }
 
-  void add(int log, long page, long mark) {
-    if (ceiling(log, page) == page) {
+  void add(int log, long page) {
+    if (has(log, page)) {
       return;
     }
     List<Stretch> stretches = byLog.computeIfAbsent(log, _ -> new ArrayList<>());
@@ -104,7 +89,6 @@ public final class KeptPages {
       List<Integer> gaps =
           IntStream.range(1, stretches.size())
               .boxed()
-              .filter(i -> stretches.get(i).first <= mark + 1 || gapBefore.applyAsLong(i) == 1)
               .sorted(Comparator.comparingLong(gapBefore))
               .toList();
       if (gaps.isEmpty()

@@ -9,7 +9,7 @@ import repmesh.core.log.Head;
 import repmesh.core.replication.finality.Finality;
 import repmesh.core.wire.MessageType;
 
-/** Gives receipts for pages that this node only hears, once they are on its line. */
+/** Gives receipts for marks, once the pages that were asked about are on this node's line. */
 final class MarkReceipts {
   private static final int MAX_AWAITED = 2 * Tail.MAX_UNSTORED;
 
@@ -61,10 +61,25 @@ final class MarkReceipts {
     }
   }
 
+  /** Gives one receipt, as soon as the mark has reached the page. */
+  void await(int log, Head page) {
+    if (!settle(log, page)) {
+      remember(log, page);
+    }
+  }
+
   private void onAsk(int log, AskReceipt ask) {
     Standing owed = standing.computeIfAbsent(log, _ -> new Standing());
     long number = ask.page().number();
-    await(log, ask.page(), owed.has(number));
+    if (!settle(log, ask.page())) {
+      List<Head> pages = awaited.getOrDefault(log, List.of());
+      if (pages.contains(ask.page()) || owed.has(number)) {
+        peers.send(log, new Receipt(ask.page(), Receipt.Synced.NOTHING));
+      } else if (pages.size() == MAX_AWAITED) {
+        peers.send(log, new Receipt(pages.getFirst(), Receipt.Synced.NOTHING));
+      }
+      remember(log, ask.page());
+    }
     if (ask.stands()) {
       owed.first = owed.has(number - 1) ? owed.first : number + 1;
       owed.last = ask.lastPage();
@@ -72,17 +87,10 @@ final class MarkReceipts {
     }
   }
 
-  private void await(int log, Head page, boolean wasOwed) {
+  private void remember(int log, Head page) {
     List<Head> pages = awaited.computeIfAbsent(log, _ -> new ArrayList<>());
-    boolean isRepeat = pages.remove(page) || wasOwed;
-    if (settle(log, page)) {
-      return;
-    }
-    if (isRepeat) {
-      peers.send(log, new Receipt(page, Receipt.Synced.NOTHING));
-    }
-    if (pages.size() == MAX_AWAITED) {
-      peers.send(log, new Receipt(pages.removeFirst(), Receipt.Synced.NOTHING));
+    if (!pages.remove(page) && pages.size() == MAX_AWAITED) {
+      pages.removeFirst();
     }
     pages.add(page);
   }
@@ -92,14 +100,10 @@ final class MarkReceipts {
     if (page.number() > finality.mark(log).number()) {
       return false;
     }
-    // Below the final head no rival can win, whatever this node says of it.
-    Head own =
-        page.number() < finality.finalHead(log).number()
-            ? page
-            : finality.inMemory(log, page.number());
-
+    Head own = finality.inMemory(log, page.number());
     if (own == null) {
-      peers.send(log, new Receipt(page, Receipt.Synced.NOTHING));
+      // Only its author can tell whether so old a page is on the line that leads to the mark.
+      give(log, finality.mark(log));
     } else if (own.equals(page)) {
       give(log, page);
     }

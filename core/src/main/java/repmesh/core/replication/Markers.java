@@ -9,7 +9,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
-import repmesh.core.membership.Quorums;
+import repmesh.core.membership.LogQuorums;
 import repmesh.core.roster.Holders;
 
 /** Whom this node asks to mark its pages, and whose marks are enough. Every seat counts. */
@@ -18,7 +18,7 @@ final class Markers {
   private static final int COSTS = 16;
 
   private final IntList order;
-  private final int needed;
+  private final LogQuorums quorums;
 
   /** Seats that have let a page wait, and have given no receipt since. */
   private final IntSet slow = new IntOpenHashSet();
@@ -29,20 +29,23 @@ final class Markers {
   /** {@code order} has every seat. */
   Markers(IntList order) {
     this.order = order;
-    needed = Quorums.acknowledging(order.size());
+    quorums = new LogQuorums(order.size());
   }
 
-  /** Whether those marks acknowledge a page. */
+  /** Whether those marks are enough for a page to be stored. */
   boolean isEnough(IntSet marked) {
+    int needed = quorums.toProve();
     return marked.size() >= needed && order.intStream().filter(marked::contains).count() >= needed;
   }
 
-  /** Those whose marks are likely to be enough, and cost least. */
+  /** Those whose marks are likely to acknowledge a page, and cost least. */
   IntList likeliest(IntSet holders, long page, IntPredicate isLinked) {
     List<IntArrayList> byCost = Stream.generate(IntArrayList::new).limit(COSTS).toList();
     order.forEach((int seat) -> byCost.get(costOf(seat, holders, page, isLinked)).add(seat));
     return IntArrayList.toList(
-        byCost.stream().flatMapToInt(IntList::intStream).limit(Holders.withSpares(needed)));
+        byCost.stream()
+            .flatMapToInt(IntList::intStream)
+            .limit(Holders.withSpares(quorums.toAcknowledge())));
   }
 
   /** Whether the seat has let a page wait, and has given no receipt since. */

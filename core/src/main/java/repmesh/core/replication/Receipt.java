@@ -12,10 +12,22 @@ public record Receipt(Head page, Synced synced) implements Message {
   /** The ordinal is sent. */
   public enum Synced {
     COPY_AND_MARK,
+    /** The mark has reached the page, so this covers all pages before it too. */
     MARK,
-
     /** Gossip has not brought the mark to the page, so only a copy can get a receipt. */
-    NOTHING
+    NOTHING,
+    /** The mark is not known to be at the page. Nothing is pledged. */
+    COPY,
+    /** The page is the seat's final head. */
+    FINAL;
+
+    boolean hasCopy() {
+      return this == COPY_AND_MARK || this == COPY;
+    }
+
+    boolean hasMark() {
+      return this == COPY_AND_MARK || this == MARK || this == FINAL;
+    }
   }
 
   static Receipt read(ByteReader in) {

@@ -56,12 +56,15 @@ final class ReceiptQueue {
   }
 
   void add(int log, Receipt receipt) {
-    if (receipt.synced() == Receipt.Synced.MARK) {
-      kept.addMarkOf(log);
+    if (receipt.synced().hasCopy()) {
+      kept.add(log, receipt.page().number());
     } else {
-      kept.add(log, receipt.page().number(), finality.mark(log).number());
+      kept.addMarkOf(log);
     }
-    unsynced.computeIfAbsent(log, _ -> new ArrayList<>()).add(receipt);
+    List<Receipt> waiting = unsynced.computeIfAbsent(log, _ -> new ArrayList<>());
+    if (!waiting.contains(receipt)) {
+      waiting.add(receipt);
+    }
   }
 
   /** Begins one sync for all that waits, and returns the uptime at which to call again. */
@@ -78,8 +81,7 @@ final class ReceiptQueue {
     syncDueMillis =
         clock.uptimeMillis()
             + Math.min(MOST_GAP_MILLIS, Timing.pageMillis(membership.inForce().seatCount()) / 2);
-    unsynced.forEach(
-        (log, receipts) -> receipts.removeIf(it -> !finality.pledgeReceipt(log, it.page())));
+    unsynced.forEach((log, receipts) -> receipts.removeIf(it -> !pledge(log, it)));
     syncing.add(unsynced);
     unsynced = new TreeMap<>();
     disk.sync(() -> {
@@ -108,13 +110,26 @@ final class ReceiptQueue {
 
   private void send() {
     for (; batchesAnswered < Math.min(batchesSynced, batchesListed); batchesAnswered++) {
-      syncing.remove().forEach((log, receipts) -> receipts.forEach(it -> detours.answer(log, it)));
+      syncing.remove().forEach((log, receipts) -> receipts.forEach(it -> send(log, it)));
     }
   }
 
+  private void send(int log, Receipt receipt) {
+    if (receipt.synced().hasMark()) {
+      finality.markSaved(log, receipt.page());
+    }
+    detours.answer(log, receipt);
+  }
+
+  /** False if the key has forked, and so gets no receipt. */
+  private boolean pledge(int log, Receipt receipt) {
+    return receipt.synced().hasMark()
+        ? finality.pledgeReceipt(log, receipt.page())
+        : !membership.hasForked(log);
+  }
+
   private SavedMark markBeyondFinal(int log) {
-    return Math.max(finality.mark(log).number(), kept.lastPage(log))
-            > finality.finalHead(log).number()
+    return finality.mark(log).number() > finality.savedFinalHead(log).number()
         ? finality.markToSave(log)
         : SavedMark.NONE;
   }

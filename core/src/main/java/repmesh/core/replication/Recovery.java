@@ -20,6 +20,7 @@ import repmesh.core.log.Head;
 import repmesh.core.log.PageStore;
 import repmesh.core.log.SignedHead;
 import repmesh.core.log.StoredPage;
+import repmesh.core.membership.LogQuorums;
 import repmesh.core.membership.Membership;
 import repmesh.core.membership.Quorums;
 import repmesh.core.roster.Directory;
@@ -181,7 +182,7 @@ final class Recovery {
 
   private boolean couldAcknowledge(IntPredicate test) {
     IntList seats = placement.order();
-    return seats.intStream().filter(test).count() >= Quorums.acknowledging(seats.size());
+    return seats.intStream().filter(test).count() >= Quorums.wide(seats.size());
   }
 
   /** A word for many nodes is taken only by those that know of nothing against their disks. */
@@ -278,7 +279,7 @@ final class Recovery {
             ? RosterAge.asOfKey(membership.inForce(), peers.self()).notBefore(since)
             : since,
         placement.order(),
-        Quorums::meetingAnyAcknowledging,
+        count -> new LogQuorums(count).toEnd(),
         newKeysCount ? remembers : remembersAll);
   }
 

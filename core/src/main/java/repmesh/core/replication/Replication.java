@@ -25,8 +25,8 @@ import repmesh.core.log.PageStore;
 import repmesh.core.log.Sections;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.RequestKey;
+import repmesh.core.membership.LogQuorums;
 import repmesh.core.membership.Membership;
-import repmesh.core.membership.Quorums;
 import repmesh.core.replication.finality.Finality;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Holders;
@@ -55,6 +55,7 @@ public final class Replication {
   private final Detours detours;
   private final ReceiptQueue receipts;
   private final MarkReceipts markReceipts;
+  private final FinalReceipts finalReceipts;
   private final WantedPages wanted;
   private final ArchivedElsewhere archivedElsewhere;
   private final Holder holder;
@@ -110,6 +111,8 @@ public final class Replication {
     detours = new Detours(peers, signatures, membership, clock, gossip, machine.random());
     receipts = new ReceiptQueue(machine, detours, membership, finality, kept);
     markReceipts = new MarkReceipts(peers, finality, receipts);
+    finalReceipts =
+        new FinalReceipts(machine, peers, pages, gossip, finality, markReceipts, receipts);
     wanted = new WantedPages(self);
     holder =
         new Holder(
@@ -120,7 +123,7 @@ public final class Replication {
             pages,
             gossip,
             finality,
-            kept,
+            markReceipts,
             receipts,
             wanted,
             diagnostics);
@@ -232,18 +235,9 @@ public final class Replication {
     return kept.stretches();
   }
 
-  /**
-   * The highest page of a log that this node may have given a receipt for: any, if it has lost the
-   * folder beside its key, is new and has yet to learn the log, or is its author and may have been
-   * put back.
-   */
-  public long lastReceipt(int log) {
-    return remembers(log) ? kept.lastPage(log) : PageHeader.LIMIT - 1;
-  }
-
-  /** The lowest page beyond that mark that may have been acknowledged on its receipt, or 0. */
-  public long nextReceipt(int log, Head mark) {
-    return remembers(log) && log != self ? holder.nextReceipt(log, mark) : 0;
+  /** The last page of this node's own log that the honest seats can prove without it. */
+  public Head provable() {
+    return rounds.provable();
   }
 
   /** Whether storing takes so long that pages are signed further apart. */
@@ -349,6 +343,7 @@ public final class Replication {
     }
     recovery.tick();
     rounds.tick();
+    finalReceipts.tick();
     archivedElsewhere.save();
     file.requests()
         .rebuild(pages, this::isArchived, file.tail().last(), file.synced().number(), isRestLost);
@@ -363,6 +358,7 @@ public final class Replication {
   /** Makes a page if one is due, and returns the uptime at which to call again at the latest. */
   public long poll() {
     holder.takeReceived();
+    rounds.poll();
     // A retired key has told the others of its last acknowledgement.
     if (recovery.isSettled() && !isRetired()) {
       acknowledgements.poll();
@@ -381,7 +377,12 @@ public final class Replication {
     return pages.isArchived(self, ownPage) || archivedElsewhere.through(self, ownPage) > 0;
   }
 
-  private boolean remembers(int log) {
+  /**
+   * False if this seat may have given its word on another line of that log: it has lost the folder
+   * beside its key, is new and has yet to learn the log, or is its author and may have been put
+   * back.
+   */
+  public boolean remembers(int log) {
     return !lostReceipts.of(log) && (log == self ? recovery.isSettled() : finality.hasLearnt(log));
   }
 
@@ -433,12 +434,12 @@ public final class Replication {
     if (file.savingMillis() >= LATE_MILLIS) {
       return "its disk has not synced its last page yet";
     }
-    IntList awaited = rounds.awaited(rounds.storedThrough() < startPage ? 0 : LATE_MILLIS);
+    IntList awaited = rounds.awaited(rounds.provable().number() < startPage ? 0 : LATE_MILLIS);
     int seats = membership.inForce().seatCount();
     return awaited.isEmpty()
         ? null
         : "too few seats have stored its last page, which takes %d of the %d; it waits for "
-                .formatted(Quorums.acknowledging(seats), seats)
+                .formatted(new LogQuorums(seats).toProve(), seats)
             + RecoveryQuorum.names(
                 awaited.intStream().mapToObj(membership.directory()::get).toList());
   }

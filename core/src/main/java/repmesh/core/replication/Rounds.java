@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -22,7 +23,10 @@ import repmesh.core.log.Sections;
 import repmesh.core.log.StoredPage;
 import repmesh.core.wire.MessageType;
 
-/** Sends this node's synced pages to their holders, again and again, until they are stored. */
+/**
+ * Sends this node's synced pages to their holders, again and again, until they are stored. A stored
+ * page leaves the tail. It may be acknowledged once {@link ReceiptTally} also calls it provable.
+ */
 final class Rounds {
   static final long PATIENCE_MILLIS = 400;
   private static final long MAX_LATENCY_MILLIS = Post.TIMEOUT_MILLIS / 3;
@@ -86,6 +90,8 @@ final class Rounds {
   private final Placement placement;
   private final Holder holder;
   private final Diagnostics diagnostics;
+  private final ReceiptTally tally;
+  private final FinalRequests finalRequests;
   private final NavigableMap<Long, Round> rounds = new TreeMap<>();
 
   /** A stored page whose late receipts still show who is silent. */
@@ -123,6 +129,8 @@ final class Rounds {
     this.placement = placement;
     this.holder = holder;
     this.diagnostics = diagnostics;
+    tally = new ReceiptTally(peers.self());
+    finalRequests = new FinalRequests(peers, detours, clock, gossip, placement, tally);
     peers.on(MessageType.RECEIPT, Receipt::read, this::onReceipt);
   }
 
@@ -135,6 +143,7 @@ final class Rounds {
       return;
     }
     resumed = pages;
+    tally.signed(tail.head());
     lastPage = tail.head().number();
     storedThrough = lastPage - tail.unstored().size();
     tail.unstored().forEach(stored -> begin(stored, null));
@@ -144,6 +153,7 @@ final class Rounds {
   void begin(StoredPage stored, @Nullable Sections sections) {
     long number = stored.page().number();
     lastPage = Math.max(lastPage, number);
+    tally.signed(stored.page().head());
     var round = new Round(new Store(stored, sections), clock.uptimeMillis());
     if (rounds.putIfAbsent(number, round) == null) {
       send(round);
@@ -159,8 +169,23 @@ final class Rounds {
     return storedThrough;
   }
 
+  /** The last page that the honest seats can prove by themselves. */
+  Head provable() {
+    return tally.provable();
+  }
+
   boolean isStored(long page) {
     return page <= storedThrough && !rounds.containsKey(page);
+  }
+
+  /** Comes after each batch of frames. */
+  void poll() {
+    if (tally.count(placement.order())) {
+      completed++;
+      if (tally.tookFinalHeads()) {
+        diagnostics.count("acknowledgements_by_final_heads");
+      }
+    }
   }
 
   /**
@@ -183,16 +208,16 @@ final class Rounds {
     return storedEntries;
   }
 
-  /** Grows whenever a page has been stored. */
+  /** Grows whenever a page has been stored, or has become provable. */
   long completed() {
     return completed;
   }
 
-  /** Who was asked for the oldest page that is not stored, at least so long ago, in vain. */
+  /** Who was asked in vain, at least so long ago, for the oldest page that still waits. */
   IntList awaited(long forMillis) {
     Round oldest = rounds.get(storedThrough + 1);
     return oldest == null || clock.uptimeMillis() - oldest.beganMillis < forMillis
-        ? IntList.of()
+        ? finalRequests.awaited(forMillis)
         : IntArrayList.toList(
             IntStream.concat(oldest.copies.silent(), oldest.marks.silent()).sorted().distinct());
   }
@@ -200,6 +225,7 @@ final class Rounds {
   /** What was sent before the link came up may have been dropped. */
   void linkUp(int peer) {
     placement.markers().askAgain(peer);
+    finalRequests.linkUp(peer);
     for (Round round : rounds.values()) {
       if (round.timeouts > 0 && round.copies.awaits(peer)) {
         peers.send(peer, new Store(round.message.stored(), null));
@@ -216,6 +242,7 @@ final class Rounds {
    * The seat may have gone with its disk, so its receipts count toward no page that still waits.
    */
   void linkDown(int peer) {
+    tally.forget(peer);
     for (Round round : rounds.values()) {
       round.copies.receipts.remove(peer);
       round.marks.receipts.remove(peer);
@@ -236,6 +263,12 @@ final class Rounds {
         send(round);
       }
     }
+    Round oldest = rounds.get(storedThrough + 1);
+    boolean isMarked = oldest != null && placement.markers().isEnough(oldest.marks.receipts);
+    finalRequests.review(
+        lastPage,
+        storedThrough + (isMarked ? 1 : 0),
+        PATIENCE_MILLIS + Math.round(2 * latencyMillis));
   }
 
   /**
@@ -269,12 +302,26 @@ final class Rounds {
   }
 
   private void onReceipt(int peer, Receipt receipt) {
-    Round pending = rounds.get(receipt.page().number());
-    Round round = pending == null ? watched : pending;
-    if (round == null || !round.page().equals(receipt.page())) {
-      return;
+    boolean hasMark = tally.add(peer, receipt);
+    if (hasMark) {
+      placement.markers().answered(peer);
     }
-    if (receipt.synced() == Receipt.Synced.NOTHING) {
+    long number = receipt.page().number();
+    var open = new ArrayList<>(rounds.headMap(number, true).values());
+    if (watched != null && watched.page().number() <= number) {
+      open.addFirst(watched);
+    }
+    for (Round round : open) {
+      if (round.page().equals(receipt.page())) {
+        take(round, peer, receipt.synced());
+      } else if (hasMark) {
+        take(round, peer, Receipt.Synced.MARK);
+      }
+    }
+  }
+
+  private void take(Round round, int peer, Receipt.Synced synced) {
+    if (synced == Receipt.Synced.NOTHING) {
       if (round.marks.awaits(peer) && !round.lagging.contains(peer)) {
         round.lagging.add(peer);
       }
@@ -283,23 +330,21 @@ final class Rounds {
     if (placement.markers().mayOwe(peer)) {
       round.marks.atMillis.putIfAbsent(peer, round.beganMillis);
     }
-    boolean isNewMark = round.marks.takeReceipt(peer);
-    boolean isNewCopy =
-        receipt.synced() == Receipt.Synced.COPY_AND_MARK && round.copies.takeReceipt(peer);
+    boolean isNewMark = synced.hasMark() && round.marks.takeReceipt(peer);
+    boolean isNewCopy = synced.hasCopy() && round.copies.takeReceipt(peer);
     if (isNewCopy) {
       placement.answered(peer);
     } else if (!isNewMark) {
       return;
     }
-    placement.markers().answered(peer);
     long tookMillis =
         clock.uptimeMillis() - (isNewCopy ? round.copies : round.marks).atMillis.get(peer);
     // A detour begins late, and must not make the next one later.
     if (peers.isUp(peer)) {
       latencyMillis += (Math.min(tookMillis, MAX_LATENCY_MILLIS) - latencyMillis) / 8;
     }
-    if (pending != null) {
-      endIfStored(pending);
+    if (round.equals(rounds.get(round.page().number()))) {
+      endIfStored(round);
     }
   }
 
@@ -332,6 +377,8 @@ final class Rounds {
     long patienceMillis = PATIENCE_MILLIS << Math.clamp(round.timeouts - 2L, 0, MAX_DOUBLINGS);
     round.dueMillis = clock.uptimeMillis() + patienceMillis + Math.round(2 * latencyMillis);
     var sent = new IntOpenHashSet(round.copies.receipts);
+    IntList unmarked = IntArrayList.toList(round.marks.silent().filter(sent::contains).sorted());
+    peers.send(unmarked, new AskReceipt(round.page(), false));
     if (!ask(round, IntList.of(peers.self()), sent).isEmpty()) {
       holder.hold(round.message);
     }

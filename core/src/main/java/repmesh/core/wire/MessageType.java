@@ -34,6 +34,7 @@ public enum MessageType {
   LOG_END(43, Urgency.PROMPT),
   FAREWELL(45, Urgency.URGENT),
   FORWARD(46, Urgency.PROMPT),
+  ASK_FINAL(49, Urgency.PROMPT),
 
   // Final heads, reads and repair: 50 to 69.
   CHECKPOINT(50, Urgency.PROMPT),

@@ -44,8 +44,8 @@ class LateWordsTest {
   }
 
   @Test
-  void andStillTakesVerdictsInABareOne() {
-    Story story = confirmAsACutBeginsAndReturnTo(4);
+  void andStillTakesVerdictsThere() {
+    Story story = confirmAsACutBeginsAndReturnTo(5);
     story.mesh.run(Timing.PROMISE_MILLIS);
 
     List<Outcome> answer = story.mesh.node(6).post(null, Story.verdict(Kind.ATTACK, TARGET));

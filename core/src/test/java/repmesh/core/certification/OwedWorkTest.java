@@ -12,6 +12,7 @@ import repmesh.core.log.entry.Kind;
 import repmesh.core.replication.Outcome;
 import repmesh.core.roster.Rules;
 import repmesh.core.testing.TestNode;
+import repmesh.core.wire.MessageType;
 
 /** The watermark passes no renewal and no lift that only waits for its turn. Default rules. */
 class OwedWorkTest {
@@ -32,11 +33,14 @@ class OwedWorkTest {
   }
 
   @Test
-  void renewalsThatABareMajorityTookOutlastItsWait() {
+  void renewalsThatAreNotCertifiedOutlastTheWaitOfABareMajority() {
     block(RENEWED);
     List<TestNode> away = story.mesh.nodes().subList(4, 7);
-    away.forEach(TestNode::kill);
+    away.subList(1, 3).forEach(TestNode::kill);
+    loseClaims();
     long untilMillis = renew();
+    away.getFirst().kill();
+    story.mesh.filter((_, _, _) -> true);
 
     story.mesh.run(OVER_A_LIFE_MILLIS);
     away.forEach(TestNode::start);
@@ -66,14 +70,22 @@ class OwedWorkTest {
     int count = 30_000;
     block(count);
 
-    story.mesh.cut(seat -> seat >= 4);
+    story.mesh.cut(seat -> seat >= 5);
+    loseClaims();
     post(Kind.CLEAR, count, clearers);
+    story.mesh.cut(seat -> seat >= 4);
+    story.mesh.filter((_, _, _) -> true);
     story.mesh.run(15_000);
 
     story.mesh.heal();
 
     story.always(20_000, node -> !Story.isFresh(node) || lastingUntil(0, node) == 0);
     story.await(Story::isFresh);
+  }
+
+  private void loseClaims() {
+    var claims = List.of(MessageType.CLAIM, MessageType.ASK_SIGNED_CLAIM);
+    story.mesh.filter((_, _, frame) -> !claims.contains(MessageType.of(frame)));
   }
 
   private void block(int count) {

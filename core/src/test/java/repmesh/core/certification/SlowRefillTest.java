@@ -9,7 +9,10 @@ import repmesh.core.log.entry.Kind;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
 
-/** Four of seven have acknowledged a quorum, and all were then down for over its life. */
+/**
+ * Four of seven have an acknowledged quorum that is not certified, and all were then down for over
+ * its life.
+ */
 class SlowRefillTest {
   private final Story story = new Story(7, 1);
   private final List<TestNode> holders = story.mesh.nodes().subList(0, 4);
@@ -17,14 +20,19 @@ class SlowRefillTest {
   @BeforeEach
   void acknowledgeAndStop() {
     story.mesh.run(5_000);
-    story.mesh.nodes().subList(4, 7).forEach(TestNode::kill);
+    story.mesh.nodes().subList(5, 7).forEach(TestNode::kill);
     story.mesh.run(15_000);
+    var claims = List.of(MessageType.CLAIM, MessageType.ASK_SIGNED_CLAIM);
+    story.mesh.filter((_, _, frame) -> !claims.contains(MessageType.of(frame)));
     story.say(Kind.ATTACK, TARGET, 0, 2);
     story.await(Story::awaitsCertificate);
     for (int page = 0; page < 16; page++) {
       story.say(Kind.ATTACK, Story.prefix(page), page % 2, page % 2 + 1);
     }
-    holders.forEach(TestNode::kill);
+    story.mesh.run(3_000);
+    story.mesh.running().forEach(TestNode::kill);
+    story.mesh.node(4).data().wipe();
+    story.mesh.filter((_, _, _) -> true);
     story.mesh.run(900_000);
   }
 

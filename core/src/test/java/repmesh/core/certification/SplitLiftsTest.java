@@ -18,6 +18,7 @@ import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.testing.Bursts;
+import repmesh.core.wire.MessageType;
 
 /** Those who can prove a lift are too few to certify it, and too many to do without. */
 class SplitLiftsTest {
@@ -110,9 +111,11 @@ class SplitLiftsTest {
   void liftsThatWaitDelayNoOther() {
     var story = new Story(7, 1);
     story.block(0, 2);
+    // Their receipts keep the burst quick.
+    story.mesh.filter((from, _, frame) -> from < 5 || MessageType.of(frame) == MessageType.RECEIPT);
+    Bursts.post(story.mesh, Kind.CLEAR, Entry.CERTAIN, Bursts.prefixes(0, 50_000), 2, 3);
     story.mesh.node(5).kill();
     story.mesh.node(6).kill();
-    Bursts.post(story.mesh, Kind.CLEAR, Entry.CERTAIN, Bursts.prefixes(0, 50_000), 2, 3);
     story.mesh.run(2_000);
     story.say(Kind.CLEAR, TARGET, 0, 2);
     story.mesh.run(19_000);

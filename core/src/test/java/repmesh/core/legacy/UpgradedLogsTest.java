@@ -19,7 +19,6 @@ import repmesh.core.replication.read.Reading;
 import repmesh.core.testing.MemoryFolder;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
-import repmesh.testing.KnownBug;
 
 class UpgradedLogsTest {
   @Test
@@ -190,8 +189,7 @@ class UpgradedLogsTest {
   }
 
   @Test
-  @KnownBug("snapshot-fork")
-  void aPageFromBeforeTheWholeMeshWentBackBrandsNobody() {
+  void aPageFromBeforeTheWholeMeshWentBackProvesAFork() {
     var undone = new OldMesh(7, 11);
     undone.store(undone.log(0, 4, _ -> true));
     undone.start(_ -> true);
@@ -207,7 +205,7 @@ class UpgradedLogsTest {
     var proof = new ForkProof(Page.of(log.getLast()).signed(), kept.signed(), null);
     TestNode node = old.mesh.node(1);
 
-    assertThat(proof.holds(node.core().directory(), node.signatures())).isFalse();
+    assertThat(proof.holds(node.core().directory(), node.signatures())).isTrue();
   }
 
   @Test

@@ -37,7 +37,7 @@ import repmesh.core.wire.MessageType;
 
 class HoldersTest {
   @ParameterizedTest
-  @CsvSource({"3,3", "5,3", "7,4", "11,7", "16,10"})
+  @CsvSource({"3,3", "5,3", "7,5", "11,7", "16,10"})
   void whereEverySeatIsAWitnessItTakesAnHonestSeatOfAnyFreshSideAndThreeMoreThanTheLiars(
       int seats, int needed) {
     TestMesh mesh = TestMesh.ready(seats, 1);

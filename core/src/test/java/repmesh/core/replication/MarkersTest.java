@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class MarkersTest {
   /** The first of the order are those whom an author asks, and so those whom liars would take. */
   @ParameterizedTest
-  @CsvSource({"7,4", "9,5", "11,7", "17,10", "33,20", "100,60", "256,154", "300,180", "3000,1800"})
+  @CsvSource({"7,5", "9,6", "11,7", "17,11", "33,20", "100,60", "256,154", "300,180", "3000,1800"})
   void marksAreCountedExactlyWhoeverGivesThem(int seats, int needed) {
     Markers markers = among(seats);
 

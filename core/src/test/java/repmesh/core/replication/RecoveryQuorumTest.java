@@ -9,7 +9,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import repmesh.core.membership.Quorums;
+import repmesh.core.membership.LogQuorums;
 import repmesh.core.roster.Charter;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
@@ -74,7 +74,7 @@ class RecoveryQuorumTest {
   private static @Nullable String shortfall(Roster now, Roster then, IntPredicate answered) {
     IntList order = IntArrayList.toList(now.seats().stream().mapToInt(Reporter::number));
     return RecoveryQuorum.shortfall(
-        now, 0, RosterAge.of(then), order, Quorums::meetingAnyAcknowledging, answered);
+        now, 0, RosterAge.of(then), order, count -> new LogQuorums(count).toEnd(), answered);
   }
 
   private static Roster roster(int seats) {

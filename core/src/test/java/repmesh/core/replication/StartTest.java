@@ -37,7 +37,6 @@ import repmesh.core.testing.FakeSigner;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
-import repmesh.testing.KnownBug;
 
 class StartTest {
   @Test
@@ -128,9 +127,11 @@ class StartTest {
     mesh.node(0).post(null, confirmation(1));
     mesh.run(200);
     mesh.nodes().forEach(TestNode::kill);
-    mesh.filter((_, _, _) -> true);
+    // It hears no heartbeat, and so stays stale.
+    var gossip = List.of(MessageType.RELAY, MessageType.PULLED);
+    mesh.filter((_, to, frame) -> to != 0 || !gossip.contains(MessageType.of(frame)));
 
-    startAndWrite(mesh, 4, 1);
+    startAndWrite(mesh, 7, 1);
     assertThat(mesh.node(0).core().condition()).isNotEqualTo(Condition.FRESH);
     assertThat(entriesAt(mesh.node(1), 0)).containsExactly(confirmation(1), verdict(2));
   }
@@ -240,18 +241,9 @@ class StartTest {
     write(mesh, 0, 3);
   }
 
+  /** No node in reach can tell this from the case below, and here any other number leaves a gap. */
   @Test
-  @KnownBug("snapshot-fork")
-  void anAuthorThatIsPutBackWithItsOnlyHolderInReachRepeatsNoNumber() {
-    TestMesh mesh = putBackBehindACut(Writes.Snapshot::putBack);
-    mesh.run(20_000);
-
-    assertThat(post(mesh, 0, null, verdict(99))).isNotEqualTo(numbers(2, 2));
-  }
-
-  /** No node in reach can tell this from the case above, and here any other number leaves a gap. */
-  @Test
-  void butOneThatHadWrittenNothingSinceMustUseThatNumber() {
+  void anAuthorThatHadWrittenNothingSinceItsSnapshotMustUseTheNextNumber() {
     TestMesh mesh = written(5);
     List<Writes.Snapshot> snapshots =
         List.of(Writes.Snapshot.of(mesh.node(0)), Writes.Snapshot.of(mesh.node(1)));

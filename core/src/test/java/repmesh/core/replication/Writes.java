@@ -102,6 +102,8 @@ final class Writes {
             MessageType.RELAY,
             MessageType.ASK_RECEIPT,
             MessageType.RECEIPT,
+            MessageType.ASK_FINAL,
+            MessageType.CHECKPOINT,
             MessageType.ASK_END,
             MessageType.LOG_END)
         .anyMatch(type -> is(type, frame));

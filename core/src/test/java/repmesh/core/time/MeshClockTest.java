@@ -220,13 +220,13 @@ class MeshClockTest {
   }
 
   @Test
-  void aBareMajorityThatStartsWritesWithinTwentySecondsThoughOneClockIsAhead() {
+  void aBareMajorityThatStartsSignsWithinTwentySecondsThoughOneClockIsAhead() {
     block(mesh, 1);
     stopAll();
     mesh.node(0).stepClock(YEAR);
     mesh.node(1).stepClock(-3_000);
     nodes(0, 4).forEach(TestNode::start);
-    mesh.awaitAll(20_000, node -> node.core().status().writable());
+    mesh.awaitAll(20_000, MeshClockTest::lacksOnlyReceipts);
     assertTheTimeIsOffBy(0);
   }
 
@@ -238,8 +238,14 @@ class MeshClockTest {
     nodes(0, 4).forEach(TestNode::start);
     mesh.run(20_000);
     mesh.heal();
-    mesh.awaitAll(8_000, node -> node.core().status().writable());
+    mesh.awaitAll(8_000, MeshClockTest::lacksOnlyReceipts);
     assertTheTimeIsOffBy(0);
+  }
+
+  /** That obstacle is named last, so the time is none. */
+  private static boolean lacksOnlyReceipts(TestNode node) {
+    String obstacle = node.core().writeObstacle();
+    return obstacle == null || obstacle.startsWith("too few seats have stored");
   }
 
   @ParameterizedTest

@@ -170,7 +170,7 @@ final class WitnessLies {
 
   private MarkReport falsified(MarkReport report) {
     Head mark = falseEnd(report.mark());
-    return new MarkReport(report.id(), mark, mark, mark.number(), 0, true);
+    return new MarkReport(report.id(), mark, mark, mark.number(), true, true);
   }
 
   private Head falseEnd(Head real) {

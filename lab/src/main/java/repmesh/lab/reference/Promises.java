@@ -31,9 +31,4 @@ public final class Promises {
   public static int wideMajority(int seats) {
     return (seats + mostLiars(seats)) / 2 + 1;
   }
-
-  /** The fewest seats that acknowledge: most, with an honest one of any wide majority. */
-  public static int acknowledging(int seats) {
-    return Math.max(seats / 2, seats - wideMajority(seats) + mostLiars(seats)) + 1;
-  }
 }

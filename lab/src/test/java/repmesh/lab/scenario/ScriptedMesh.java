@@ -184,12 +184,13 @@ public record ScriptedMesh(World world) {
 
   /**
    * Posts at each. After that time the verdict is acknowledged, or else most seats have it, three
-   * of them on their disks, and are only too few for that.
+   * of them on their disks, and are too few to acknowledge it at once.
    */
   public void giveToMost(List<SimulatedMachine> reporters, Kind kind, Prefix prefix, long millis) {
     List<List<Outcome>> outcomes =
         reporters.stream().map(it -> post(List.of(it), kind, prefix, 100)).toList();
     long postedMillis = meshMillis();
+    int seats = world.seats().size();
     pass(millis);
     for (int i = 0; i < reporters.size(); i++) {
       if (outcomes.get(i).stream().noneMatch(Outcome.Acknowledged.class::isInstance)) {
@@ -197,7 +198,7 @@ public record ScriptedMesh(World world) {
         assertThat(world.seats())
             .as("the seats in reach of a post that was not acknowledged")
             .filteredOn(it -> it.isUp() && world.network().joins(author, it))
-            .hasSizeLessThan(Promises.acknowledging(world.seats().size()));
+            .hasSizeLessThan(Promises.wideMajority(seats) + Promises.mostLiars(seats));
         Page page = pagesAt(author, author).getLast();
         assertThat(page.stampMillis()).as("set-up").isGreaterThan(postedMillis - 1_000);
         assertThat(page.entries()).contains(new Entry(kind, prefix, Category.OTHER, 100));

@@ -310,7 +310,7 @@ final class LogRoutes {
     return switch (reading) {
       case Reading.Unavailable it ->
           unavailable(it.reason()).toAnswer(out -> writeWhatIsKnown(it, out));
-      case Reading.Entries(long firstSeq, List<Entry> entries, long provisionalFrom) -> {
+      case Reading.Entries(long firstSeq, List<Entry> entries) -> {
         if (entries.size() > MAX_LIMIT) {
           throw Problem.badField(
               "limit",
@@ -319,11 +319,7 @@ final class LogRoutes {
         var index = new AtomicInteger();
         yield Listing.answer(
             answers,
-            out -> {
-              if (provisionalFrom > 0) {
-                out.writeNumberProperty("provisional_from", provisionalFrom);
-              }
-            },
+            _ -> {},
             "entries",
             entries,
             (_, out) -> writeEntry(firstSeq, entries, index.getAndIncrement(), out));

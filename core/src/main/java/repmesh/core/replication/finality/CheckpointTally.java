@@ -6,11 +6,11 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.Hash;
 import repmesh.core.log.Head;
+import repmesh.core.membership.LogQuorums;
 import repmesh.core.membership.Quorums;
 import repmesh.core.roster.Cells;
 import repmesh.core.roster.Directory;
@@ -26,19 +26,20 @@ final class CheckpointTally {
   private final BitSet finalRows = new BitSet();
   private int counted;
 
-  /** What the endorsements of a head show. Each includes those before. */
+  /** What the endorsements of a head show to a seat that has yet to learn the log. */
   enum Support {
     /** An honest seat has it. */
     MARKED,
     /** As many have it as were surely honest among those that were ready for the roster. */
     COMMON,
-
     /** No later head has long been final. */
-    CURRENT,
-    FINAL
+    CURRENT
   }
 
   interface Result {
+    /** W seats have it. If {@code isOnDisks}, its witnesses vouch for the way down from it. */
+    void proved(int log, Head head, boolean isOnDisks);
+
     void endorsed(int log, Head head, Support support);
   }
 
@@ -72,13 +73,12 @@ final class CheckpointTally {
   }
 
   /** Counts if there is anything new, and tells whether W seats have then taken part. */
-  boolean count(
-      Roster roster, Directory directory, IntFunction<FinalQuorum> quorums, Result result) {
-
+  boolean count(Roster roster, Directory directory, Result result) {
+    var quorums = LogQuorums.of(roster);
     if (checkpoint == null
         || counted == exceptBySeat.size()
         || finalRows.cardinality() == rows.size()
-        || exceptBySeat.size() < FinalQuorum.leastToLearn(roster)) {
+        || exceptBySeat.size() < Math.min(quorums.toLearn(true), quorums.toBeFinal(true))) {
       return false;
     }
     counted = exceptBySeat.size();
@@ -99,17 +99,20 @@ final class CheckpointTally {
       int votes = voted - objections[i];
       BitSet authors = voters.get(log) ? exceptBySeat.get(log) : null;
       int others = votes - (authors != null && !authors.get(i) ? 1 : 0);
-      FinalQuorum quorum = quorums.apply(log);
-      boolean isFinal =
-          others >= quorum.toBeFinal() && isWitnessed(i, voters, roster, directory.cells());
-      if (votes > roster.liarsAtMost() && directory.find(log) != null) {
-        finalRows.set(i, isFinal);
-        Support unlessFinal =
-            votes >= quorum.toLearn()
-                ? Support.CURRENT
-                : votes >= Quorums.certificate(roster) ? Support.COMMON : Support.MARKED;
-        result.endorsed(log, rows.get(i).head(), isFinal ? Support.FINAL : unlessFinal);
+      if (votes <= roster.liarsAtMost() || directory.find(log) == null) {
+        continue;
       }
+      boolean isSeated = log < roster.rows().size() && roster.rows().get(log).isSeated();
+      boolean isCurrent = votes >= quorums.toLearn(isSeated);
+      Head head = rows.get(i).head();
+      if (others >= quorums.toBeFinal(isSeated)) {
+        boolean isOnDisks = isWitnessed(i, voters, roster, directory.cells());
+        finalRows.set(i, isOnDisks && isCurrent);
+        result.proved(log, head, isOnDisks);
+      }
+      Support unlessCurrent =
+          votes >= Quorums.certificate(roster) ? Support.COMMON : Support.MARKED;
+      result.endorsed(log, head, isCurrent ? Support.CURRENT : unlessCurrent);
     }
     return voted >= Quorums.wide(roster);
   }

@@ -6,10 +6,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
@@ -22,6 +25,7 @@ import repmesh.core.host.Timing;
 import repmesh.core.log.Head;
 import repmesh.core.log.Heartbeat;
 import repmesh.core.log.Sections;
+import repmesh.core.membership.LogQuorums;
 import repmesh.core.membership.Membership;
 import repmesh.core.membership.Quorums;
 import repmesh.core.membership.TurnOrder;
@@ -32,15 +36,18 @@ import repmesh.core.time.MeshClock;
 import repmesh.core.wire.MessageType;
 
 /**
- * Makes, spreads, endorses and counts checkpoints. Each second is one seat's turn. A maker that is
- * dead, lies or shows two faces wastes its own second and no more, since the next goes only by what
- * is final.
+ * Makes, spreads, endorses and counts checkpoints. Each half second is one seat's turn. A maker
+ * that is dead, lies or shows two faces wastes its own turn and no more, since the next goes only
+ * by what is final.
+ *
+ * <p>While an author waits for a final head, every turn has a checkpoint of such logs, and the next
+ * maker that is heard stands in for a silent one.
  */
 public final class Checkpoints {
-  public static final long TURN_MILLIS = 1_000;
+  public static final long TURN_MILLIS = 500;
 
   /** Older turns are forgotten. */
-  static final int OPEN_TURNS = 8;
+  static final int OPEN_TURNS = 16;
 
   /** So many turns share one shuffle, so that a few bad seats cannot have many in a row. */
   private static final int TURNS_PER_SHUFFLE = 64;
@@ -56,6 +63,9 @@ public final class Checkpoints {
 
   /** An endorsement goes in a few heartbeats, since only the newest of them spreads. */
   private static final long SAID_MILLIS = 4 * Timing.HEARTBEAT_MILLIS;
+
+  /** For pages that are on their way to a seat that is to endorse them. */
+  private static final long GRACE_MILLIS = Timing.SPREAD_MILLIS / 2;
 
   private static final long ASK_MILLIS = 2 * Timing.TICK_MILLIS;
 
@@ -90,6 +100,14 @@ public final class Checkpoints {
   private final List<Unjudged> unjudged = new ArrayList<>();
   private final List<Said> said = new ArrayList<>();
   private final Every asks = new Every(ASK_MILLIS);
+
+  /** The logs whose authors wait for a final head, and until what uptime. */
+  private final Map<Integer, Long> hurried = new TreeMap<>();
+
+  /** Whether an endorsement that an author waits for has yet to go into a heartbeat. */
+  private boolean hasUrgentEndorsement;
+
+  private long firstTurn = -1;
   private long lastTurn;
   private long repeatDueMillis;
 
@@ -140,7 +158,12 @@ public final class Checkpoints {
     }
   }
 
+  boolean hasUrgentEndorsement() {
+    return hasUrgentEndorsement;
+  }
+
   byte[] section() {
+    hasUrgentEndorsement = false;
     return said.isEmpty()
         ? new byte[0]
         : ByteWriter.encode(out -> out.list(said, (it, to) -> it.endorsement.write(to)));
@@ -158,8 +181,10 @@ public final class Checkpoints {
     boolean mayAsk = gossip.mayAsk() && asks.isDue(uptimeMillis);
     turns.forEach((number, turn) -> {
       for (CheckpointTally tally : turn.tallies.values()) {
-        if (tally.count(membership.inForce(), membership.directory(), this::quorum, result)) {
-          repeatDueMillis = uptimeMillis + REPEAT_MILLIS;
+        if (tally.count(membership.inForce(), membership.directory(), result)) {
+          if (isFull(tally)) {
+            repeatDueMillis = uptimeMillis + REPEAT_MILLIS;
+          }
         } else if (mayAsk && isMissed(tally)) {
           askFor(number, tally);
         }
@@ -167,8 +192,8 @@ public final class Checkpoints {
     });
     if (now > lastTurn) {
       lastTurn = now;
-      List<Checkpoint.Row> rows =
-          makerOf(now, membership.inForce()) == peers.self() ? dueRows() : List.of();
+      hurried.values().removeIf(untilMillis -> untilMillis <= uptimeMillis);
+      List<Checkpoint.Row> rows = rowsToMake(now);
       if (!rows.isEmpty()) {
         peers.send(peers.self(), Checkpoint.sign(signatures, now, rows));
       }
@@ -180,16 +205,40 @@ public final class Checkpoints {
     return isDue() && canSucceed() ? rows() : List.of();
   }
 
-  private FinalQuorum quorum(int log) {
-    Roster roster = membership.inForce();
-    FinalQuorum.Author author = FinalQuorum.Author.UNSEATED;
-    if (log < roster.rows().size() && roster.rows().get(log).isSeated()) {
-      author =
-          membership.hasForked(log)
-              ? FinalQuorum.Author.SEATED_AND_FORKED
-              : FinalQuorum.Author.SEATED;
+  void hurry(int log, long untilMillis) {
+    hurried.put(log, untilMillis);
+  }
+
+  private List<Checkpoint.Row> rowsToMake(long turn) {
+    Turn before = turns.get(turn - 1);
+    boolean followsAFullOne =
+        before != null && before.tallies.values().stream().anyMatch(this::isFull);
+    List<Checkpoint.Row> all =
+        makerOf(turn, membership.inForce()) == peers.self() && !followsAFullOne
+            ? dueRows()
+            : List.of();
+    if (!all.isEmpty() || hurried.isEmpty() || standIn(turn) != peers.self() || !canSucceed()) {
+      return all;
     }
-    return FinalQuorum.of(roster, author);
+    return hurried.keySet().stream()
+        .filter(log -> !membership.hasForked(log))
+        .filter(log -> marks.line(log).mark().number() > marks.line(log).finalHead().number())
+        .map(log -> new Checkpoint.Row(log, marks.line(log).mark()))
+        .toList();
+  }
+
+  /** The first maker from that turn on that this node hears. */
+  private int standIn(long turn) {
+    Roster roster = membership.inForce();
+    return LongStream.range(turn, turn + OPEN_TURNS)
+        .mapToInt(later -> makerOf(later, roster))
+        .filter(seat -> seat == peers.self() || !gossip.isSilent(seat))
+        .findFirst()
+        .orElse(makerOf(turn, roster));
+  }
+
+  private boolean isFull(CheckpointTally tally) {
+    return tally.rows().size() >= membership.inForce().seatCount();
   }
 
   private List<HeadEndorsement> readSection(ByteReader in) {
@@ -213,7 +262,7 @@ public final class Checkpoints {
     boolean rosterWaits = membership.newest().roster().version() > roster.version();
     long heardMillis =
         isolation.heardMillis(
-            rosterWaits ? FinalQuorum.leastToLearn(roster) : Quorums.wide(roster), roster);
+            rosterWaits ? LogQuorums.of(roster).toLearn(true) : Quorums.wide(roster), roster);
     return clock.nowMillis() - heardMillis < Timing.PROMISE_MILLIS;
   }
 
@@ -247,7 +296,7 @@ public final class Checkpoints {
         .toList();
   }
 
-  /** Gives pages that are on their way a turn to come. Tells whether it has judged. */
+  /** Gives pages that are on their way time to come. Tells whether it has judged. */
   private boolean judge(Unjudged it) {
     List<Checkpoint.Row> rows = it.tally.rows();
     if (isolation.isCutOff()) {
@@ -264,8 +313,16 @@ public final class Checkpoints {
       except.set(i, !isOnLine(rows.get(i)) || lacksPages(rows.get(i)));
     }
     var endorsement = new HeadEndorsement(it.turn, it.tally.hash(), except);
-    marks.sync(() -> said.add(new Said(endorsement, clock.uptimeMillis() + SAID_MILLIS)));
+    marks.sync(() -> {
+      said.add(new Said(endorsement, clock.uptimeMillis() + SAID_MILLIS));
+      hasUrgentEndorsement |= rows.stream().anyMatch(this::isAwaited);
+    });
     return true;
+  }
+
+  private boolean isAwaited(Checkpoint.Row row) {
+    return hurried.containsKey(row.log())
+        && row.head().number() > marks.line(row.log()).finalHead().number();
   }
 
   private boolean isAhead(Checkpoint.Row row) {
@@ -311,18 +368,9 @@ public final class Checkpoints {
     }
     Hash hash = checkpoint.hash();
     CheckpointTally endorsed = turn.tallies.get(hash);
-    boolean isFirst = !turn.holdsAny();
-    if (!isFirst && (endorsed == null || !isMissed(endorsed))) {
-      return;
-    }
-    int maker = makerOf(checkpoint.turn(), membership.inForce());
-    peers.chargeSignatures(peer, 1);
     // An honest peer with another roster in force has another maker, so this is no offence.
-    if (!signatures.verify(
-        directory.get(maker).key(),
-        Signatures.Use.CHECKPOINT,
-        hash::write,
-        checkpoint.signature())) {
+    OptionalInt maker = turn.holdsAny() ? OptionalInt.empty() : signerOf(checkpoint, peer);
+    if (maker.isEmpty() && (endorsed == null || !isMissed(endorsed))) {
       return;
     }
     List<Checkpoint.Row> rows = checkpoint.rows();
@@ -331,13 +379,30 @@ public final class Checkpoints {
     }
     CheckpointTally tally = turn.tallies.computeIfAbsent(hash, CheckpointTally::new);
     tally.hold(checkpoint, rows);
-    if (isFirst) {
-      peers.send(gossip.nextHops(maker, peer), checkpoint);
-      var first = new Unjudged(checkpoint.turn(), tally, clock.uptimeMillis() + TURN_MILLIS);
+    if (maker.isPresent()) {
+      peers.send(gossip.nextHops(maker.getAsInt(), peer), checkpoint);
+      var first = new Unjudged(checkpoint.turn(), tally, clock.uptimeMillis() + GRACE_MILLIS);
       if (!judge(first)) {
         unjudged.add(first);
       }
     }
+  }
+
+  /** The turn's maker or its stand-in, if either has signed it. */
+  private OptionalInt signerOf(Checkpoint checkpoint, int peer) {
+    Hash hash = checkpoint.hash();
+    return IntStream.of(
+            makerOf(checkpoint.turn(), membership.inForce()), standIn(checkpoint.turn()))
+        .distinct()
+        .filter(seat -> {
+          peers.chargeSignatures(peer, 1);
+          return signatures.verify(
+              membership.directory().get(seat).key(),
+              Signatures.Use.CHECKPOINT,
+              hash::write,
+              checkpoint.signature());
+        })
+        .findFirst();
   }
 
   private void onAsk(int peer, AskCheckpoint ask) {
@@ -351,8 +416,15 @@ public final class Checkpoints {
   }
 
   private @Nullable Turn open(long turn) {
+    if (!clock.isKnown()) {
+      return null;
+    }
     long now = clock.nowMillis() / TURN_MILLIS;
-    return clock.isKnown() && turn > now - OPEN_TURNS && turn <= now + 2
+    if (firstTurn < 0) {
+      // It may have helped a later head to turn final, so it must not learn from an earlier turn.
+      firstTurn = marks.isRelearning() ? now + OPEN_TURNS : 0;
+    }
+    return turn >= firstTurn && turn > now - OPEN_TURNS && turn <= now + 2
         ? turns.computeIfAbsent(turn, _ -> new Turn())
         : null;
   }

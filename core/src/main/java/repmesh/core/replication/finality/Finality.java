@@ -63,7 +63,7 @@ public final class Finality {
             machine.random(),
             marks,
             isolation,
-            this::endorsed);
+            new Results());
   }
 
   /** Whether the node is the log's author or one of its witnesses. */
@@ -123,6 +123,11 @@ public final class Finality {
     return marks.line(reporter).finalHead();
   }
 
+  /** The final head, or a later one that lacks only the word that honest disks have it. */
+  public Head provedHead(int reporter) {
+    return marks.line(reporter).proved();
+  }
+
   /** The page with that number on this node's line, or null if it cannot tell. */
   public @Nullable Head onLine(int reporter, long number) {
     return marks.line(reporter).at(number);
@@ -136,9 +141,6 @@ public final class Finality {
   /** Whether the page is known to be off this node's line. Such a page gets no receipt. */
   public boolean isRival(Page page) {
     Line line = marks.line(page.reporter());
-    if (line.hasReceiptedRivalOf(page.head())) {
-      return true;
-    }
     if (page.number() == line.mark().number() + 1) {
       PageHeader last = line.markHeader();
       return !page.header().previous().equals(line.mark().hash())
@@ -210,13 +212,26 @@ public final class Finality {
   }
 
   public SavedMark markToSave(int reporter) {
-    Line line = marks.line(reporter);
-    SavedMark mark = line.toSave();
-    return new SavedMark(mark.head(), mark.before(), line.receiptsBeyondMark());
+    return marks.line(reporter).toSave();
   }
 
-  public int receiptsBeyondMark(int reporter) {
-    return marks.line(reporter).receiptsBeyondMark().size();
+  /** The list of receipts has saved the mark at that page. */
+  public void markSaved(int reporter, Head page) {
+    marks.line(reporter).saved(page);
+  }
+
+  /** After a power cut the mark would still be at that page or beyond, or the page be final. */
+  public long savedThrough(int reporter) {
+    return marks.line(reporter).savedThrough();
+  }
+
+  public Head savedFinalHead(int reporter) {
+    return marks.line(reporter).savedFinalHead();
+  }
+
+  /** Another node waits for a mark or a final head to be saved. */
+  public void saveSoon() {
+    marks.saveSoon();
   }
 
   /** Any page whose signature was checked, in any order, and perhaps again. */
@@ -245,8 +260,18 @@ public final class Finality {
     }
   }
 
+  /** The log's author waits for a final head until that uptime. */
+  public void hurry(int log, long untilMillis) {
+    checkpoints.hurry(log, untilMillis);
+  }
+
   public List<Checkpoint.Row> dueRows() {
     return checkpoints.dueRows();
+  }
+
+  /** Whether the next heartbeat should go as soon as a page could. */
+  public boolean hasUrgentEndorsement() {
+    return checkpoints.hasUrgentEndorsement();
   }
 
   public byte[] section() {
@@ -259,28 +284,32 @@ public final class Finality {
     marks.tick();
   }
 
-  private void endorsed(int log, Head head, CheckpointTally.Support support) {
-    // Gossip drops a retired key's last pages, so nothing else may tell of them.
-    marks.line(log).heardOf(head.number());
-    if (support == CheckpointTally.Support.MARKED) {
-      return;
+  private final class Results implements CheckpointTally.Result {
+    @Override
+    public void proved(int log, Head head, boolean isOnDisks) {
+      marks.line(log).prove(head);
+      if (isOnDisks) {
+        adopt(log, head);
+      }
     }
-    // Beyond that head, this seat may once have marked either branch of a fork.
-    boolean teaches = !hasForked(log);
-    if (support == CheckpointTally.Support.COMMON) {
-      if (teaches) {
+
+    @Override
+    public void endorsed(int log, Head head, CheckpointTally.Support support) {
+      // Gossip drops a retired key's last pages, so nothing else may tell of them.
+      marks.line(log).heardOf(head.number());
+      // Beyond that head, this seat may once have marked either branch of a fork.
+      boolean teaches = !hasForked(log);
+      if (support == CheckpointTally.Support.COMMON && teaches) {
         marks.learnIfLate(log, head);
       }
-      return;
-    }
-    if (teaches) {
-      marks.learn(log, head);
-    }
-    if (support != CheckpointTally.Support.CURRENT) {
-      adopt(log, head);
-    }
-    if (mark(log).number() >= head.number()) {
-      endorsed.put(log, new Extent(head.number(), clock.uptimeMillis()));
+      if (support == CheckpointTally.Support.CURRENT) {
+        if (teaches) {
+          marks.learn(log, head);
+        }
+        if (mark(log).number() >= head.number()) {
+          endorsed.put(log, new Extent(head.number(), clock.uptimeMillis()));
+        }
+      }
     }
   }
 }

@@ -1,7 +1,6 @@
 package repmesh.core.replication.finality;
 
 import java.util.ArrayList;
-import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -35,13 +34,18 @@ final class Line {
   /** Headers that came before their parents. */
   private final NavigableMap<Long, PageHeader> early = new TreeMap<>();
 
-  /** The pages beyond the pledge that have this node's receipt. Each counts as its mark. */
-  private final NavigableMap<Long, SavedMark.Receipted> receipted = new TreeMap<>();
-
   private Head mark = Head.NONE;
   private @Nullable PageHeader markHeader;
   private Head finalHead = Head.NONE;
   private long highestHeard;
+
+  /** The last head that W seats have endorsed. It is final only once honest disks have it. */
+  private Head proved = Head.NONE;
+
+  /** What a power cut would leave: the line up to that page, and that final head. */
+  private long savedThrough;
+
+  private Head savedFinalHead = Head.NONE;
 
   /** The end of the longest line that the mark has left. */
   private long abandoned;
@@ -79,23 +83,34 @@ final class Line {
   void pledge(Head receiptedPage) {
     pledged = mark;
     receiptedThrough = Math.max(receiptedThrough, receiptedPage.number());
-    while (!receipted.isEmpty() && receipted.firstKey() <= pledged.number()) {
-      receipted.pollFirstEntry();
-    }
-    if (receiptedPage.number() > pledged.number()) {
-      receipted.putIfAbsent(receiptedPage.number(), SavedMark.Receipted.of(receiptedPage));
+  }
+
+  Head proved() {
+    return proved.number() > finalHead.number() ? proved : finalHead;
+  }
+
+  void prove(Head head) {
+    proved = head.number() > proved.number() ? head : proved;
+  }
+
+  /** A final head needs no seat's memory, so it counts as saved. */
+  long savedThrough() {
+    return Math.max(savedThrough, finalHead.number());
+  }
+
+  Head savedFinalHead() {
+    return savedFinalHead;
+  }
+
+  /** The mark may have left that page while it was being saved. */
+  void saved(Head page) {
+    if (page.number() > savedThrough && page.equals(inMemory(page.number()))) {
+      savedThrough = page.number();
     }
   }
 
-  List<SavedMark.Receipted> receiptsBeyondMark() {
-    return receipted.isEmpty()
-        ? List.of()
-        : List.copyOf(receipted.tailMap(mark.number(), false).values());
-  }
-
-  boolean hasReceiptedRivalOf(Head page) {
-    SavedMark.Receipted own = page.number() > mark.number() ? receipted.get(page.number()) : null;
-    return own != null && !own.equals(SavedMark.Receipted.of(page));
+  void savedFinal(Head head) {
+    savedFinalHead = head;
   }
 
   /** The key has forked. Were the mark to stay, it could keep the other line from turning final. */
@@ -104,6 +119,7 @@ final class Line {
       abandoned = Math.max(abandoned, mark.number());
       early.clear();
 
+      savedThrough = Math.min(savedThrough, pledged.number());
       moveTo(pledged, pledged.number() == 0 ? PageHeader.origin(log) : null, uptimeMillis);
     }
     hasRetreated = true;
@@ -190,10 +206,10 @@ final class Line {
 
   /** Takes a mark that was synced later than the file of marks. */
   void resume(SavedMark saved, long uptimeMillis) {
-    saved.beyond().forEach(page -> receipted.put(page.number(), page));
     long number = saved.head().number();
     if (number > Math.max(mark.number(), abandoned)) {
       jumpTo(saved, uptimeMillis);
+      savedThrough = number;
     }
   }
 
@@ -246,6 +262,7 @@ final class Line {
   void read(ByteReader in, long uptimeMillis) {
     resume(SavedMark.read(in), uptimeMillis);
     finalHead = Objects.requireNonNullElse(in.optional(Head::read), mark);
+    savedFinalHead = finalHead;
     abandoned = in.number();
   }
 
@@ -258,6 +275,7 @@ final class Line {
   private void jumpTo(SavedMark saved, long uptimeMillis) {
     Head head = saved.head();
     steppedFrom = head.number();
+    savedThrough = 0;
     PageHeader heard = early.get(head.number());
     recent.clear();
     long number = head.number() - saved.before().size();
@@ -278,7 +296,7 @@ final class Line {
 
   private boolean step(PageHeader next, Head head, long uptimeMillis) {
     PageHeader last = next.number() == mark.number() + 1 ? markHeader() : null;
-    if (last == null || !next.continues(last, mark.hash()) || hasReceiptedRivalOf(head)) {
+    if (last == null || !next.continues(last, mark.hash())) {
       return false;
     }
     // A page on the disk may have this node's receipt, so it was seen first.

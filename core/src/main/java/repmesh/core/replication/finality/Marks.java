@@ -3,6 +3,7 @@ package repmesh.core.replication.finality;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Set;
@@ -15,6 +16,7 @@ import repmesh.core.host.Clock;
 import repmesh.core.host.Disk;
 import repmesh.core.host.KeyFolder;
 import repmesh.core.host.SideRecord;
+import repmesh.core.host.Timing;
 import repmesh.core.log.Head;
 import repmesh.core.log.Page;
 import repmesh.core.log.PageStore;
@@ -33,6 +35,8 @@ final class Marks {
   private static final int REMEMBERED_PAGES = 100_000;
 
   private record Waiter(long version, Runnable done) {}
+
+  private record Saving(Line line, Head mark, Head finalHead) {}
 
   private final int self;
   private final boolean hasLostMarks;
@@ -57,6 +61,9 @@ final class Marks {
   private long savedVersion;
   private long savedMillis;
   private int pageSyncs;
+
+  /** Whether a reader or an author waits for what is not saved yet. */
+  private boolean isAwaited;
 
   Marks(
       KeyFolder folder, Disk disk, Clock clock, PageStore pages, Membership membership, int self) {
@@ -104,6 +111,11 @@ final class Marks {
         .map(Int2ObjectMap.Entry::getIntKey)
         .sorted()
         .toList();
+  }
+
+  /** Whether this key has lost its marks, and has yet to learn some again. */
+  boolean isRelearning() {
+    return hasLostMarks && !unlearnt.isEmpty();
   }
 
   boolean hasLearnt(int log) {
@@ -205,7 +217,15 @@ final class Marks {
   void tick() {
     membership.forkers().forEach(this::retreatIfForked);
     long waitMillis = finalVersion > savedVersion ? SAVE_FINAL_MILLIS : SAVE_MILLIS;
-    if (version > savedVersion && clock.uptimeMillis() - savedMillis >= waitMillis) {
+    if (version > savedVersion && (isAwaited || clock.uptimeMillis() - savedMillis >= waitMillis)) {
+      save();
+    }
+  }
+
+  /** Saves at once, but only once a tick, since any peer can ask. */
+  void saveSoon() {
+    isAwaited = version > savingVersion;
+    if (isAwaited && clock.uptimeMillis() - savedMillis >= Timing.TICK_MILLIS) {
       save();
     }
   }
@@ -230,17 +250,25 @@ final class Marks {
       return;
     }
     savingVersion = version;
+    isAwaited = false;
+    var saving = new ArrayList<Saving>();
     savedMillis = clock.uptimeMillis();
     var out = new ByteWriter();
     MarksFile.writeStart(out, hasLostMarks && !unlearnt.isEmpty(), unlearnt);
     for (int log : logsWhere(line -> line.mark().number() > 0)) {
       out.number(log);
-      line(log).write(out);
+      Line line = line(log);
+      line.write(out);
+      saving.add(new Saving(line, line.mark(), line.finalHead()));
     }
-    file.save(out.toBytes(), this::saved);
+    file.save(out.toBytes(), () -> saved(saving));
   }
 
-  private void saved() {
+  private void saved(List<Saving> lines) {
+    for (Saving it : lines) {
+      it.line.saved(it.mark);
+      it.line.savedFinal(it.finalHead);
+    }
     savedVersion = savingVersion;
     while (!waiters.isEmpty() && waiters.element().version <= savedVersion) {
       waiters.remove().done.run();

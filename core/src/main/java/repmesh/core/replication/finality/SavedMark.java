@@ -12,40 +12,18 @@ import repmesh.core.log.Head;
  * hashes show that the pages before it are on the line.
  *
  * @param before of the pages just below the head that are not final, the newest first
- * @param beyond the later pages that have this node's receipt, which a wipe takes from its disk
  */
-public record SavedMark(Head head, List<Hash> before, List<Receipted> beyond) {
+public record SavedMark(Head head, List<Hash> before) {
   public static final SavedMark NONE = new SavedMark(Head.NONE, List.of());
 
   /** As many pages as an author can have signed and not stored. */
   public static final int MAX_BEFORE = 4;
 
-  /** Added to the count of hashes. */
+  /** Added to the count of hashes by disk version 9, if receipts beyond the mark follow. */
   private static final int HAS_BEYOND = MAX_BEFORE + 1;
-
-  /** A page's number and half of its hash, which is enough to tell a rival from it. */
-  public record Receipted(long number, long high, long low) {
-    static Receipted of(Head page) {
-      return new Receipted(page.number(), page.hash().a(), page.hash().b());
-    }
-
-    static Receipted read(ByteReader in) {
-      return new Receipted(in.number(), in.fixed64(), in.fixed64());
-    }
-
-    void write(ByteWriter out) {
-      out.number(number);
-      out.fixed64(high);
-      out.fixed64(low);
-    }
-  }
 
   public SavedMark(Head head) {
     this(head, List.of());
-  }
-
-  public SavedMark(Head head, List<Hash> before) {
-    this(head, before, List.of());
   }
 
   public static SavedMark read(ByteReader in) {
@@ -53,16 +31,15 @@ public record SavedMark(Head head, List<Hash> before, List<Receipted> beyond) {
     int count = in.upTo(HAS_BEYOND + MAX_BEFORE);
     List<Hash> before =
         IntStream.range(0, count % HAS_BEYOND).mapToObj(_ -> Hash.read(in)).toList();
-    return new SavedMark(
-        head, before, count < HAS_BEYOND ? List.of() : in.list(in.remaining(), Receipted::read));
+    if (count >= HAS_BEYOND) {
+      in.list(in.remaining(), it -> List.of(it.number(), it.fixed64(), it.fixed64()));
+    }
+    return new SavedMark(head, before);
   }
 
   public void write(ByteWriter out) {
     head.write(out);
-    out.number(beyond.isEmpty() ? before.size() : HAS_BEYOND + before.size());
+    out.number(before.size());
     before.forEach(hash -> hash.write(out));
-    if (!beyond.isEmpty()) {
-      out.list(beyond, Receipted::write);
-    }
   }
 }

@@ -10,8 +10,8 @@ import repmesh.core.log.StampedEntries;
 import repmesh.core.log.StoredPage;
 
 /**
- * Fetches what the seats have marked beyond the point at which a read has failed. After a theft no
- * count shows which branch was acknowledged, but the client that got the 200 can tell.
+ * Fetches what the seats have marked beyond the point at which a read has failed. The seats in
+ * reach prove none of it, but a client that got a 200 knows its own entries.
  */
 final class DisputedBranches {
   private static final int MAX_BRANCHES = 4;
@@ -44,6 +44,15 @@ final class DisputedBranches {
                   pages -> isGenuine.test(pages.getLast().page())),
               result -> add(result.pages(), mark.getValue()));
         });
+  }
+
+  /** Only what this node's disk has, up to that page. */
+  void fetchOwn(int log, Head last, int marks, PageSearches searches) {
+    var span = new Span(Span.Unit.ENTRIES, fromSeq, limit);
+    running++;
+    searches.find(
+        new PageSearches.Query(log, last, span, PageSearches.Reach.NOBODY, _ -> true),
+        result -> add(result.pages(), marks));
   }
 
   boolean isDone() {

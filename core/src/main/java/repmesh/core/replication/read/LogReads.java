@@ -109,7 +109,7 @@ final class LogReads {
 
   /**
    * CHOOSING an anchor -> SEARCHING under it -> CHOOSING. Either -> DONE, or first to
-   * FETCHING_BRANCHES if it fails in the log of a forked or retired key.
+   * FETCHING_BRANCHES if it fails locally, or in the log of a forked or retired key.
    */
   private enum Stage {
     CHOOSING,
@@ -147,11 +147,6 @@ final class LogReads {
     private Head searchedFrom = Head.NONE;
 
     private Head passedFrom = Head.NONE;
-
-    /** The entries of later pages under the present anchor are provisional. */
-    private long sureThrough = Long.MAX_VALUE;
-
-    private long provisionalFrom;
 
     Read(int log, long fromSeq, int limit, boolean local, Consumer<Reading> done) {
       this.log = log;
@@ -206,12 +201,16 @@ final class LogReads {
 
     private Anchor chooseAnchor() {
       Head settled = finality.finalHead(log);
-      if (settled.number() > Math.max(passed.number(), unshown)) {
+      if (isAhead(settled)) {
         return new Anchor(settled, false);
       }
       noteOwnHead();
       if (log == self && ownHead != null && knowsOwnEnd(ownHead)) {
         return new Anchor(ownHead, true);
+      }
+      Head proved = log == self ? replication.provable() : finality.provedHead(log);
+      if (endFound == null && isAhead(proved)) {
+        return new Anchor(proved, false);
       }
       if (poll == null) {
         openPoll(log);
@@ -219,14 +218,15 @@ final class LogReads {
       if (poll == null) {
         return new Anchor(settled, false);
       }
-      long sure = Math.max(settled.number(), poll.stored());
-      long shown = local ? Math.max(sure, poll.provisional()) : sure;
-      sureThrough = shown > sure ? sure : Long.MAX_VALUE;
-      Head stored = finality.onLine(log, shown);
+      Head stored = finality.onLine(log, Math.max(settled.number(), poll.proved()));
       if (stored == null) {
         return new Anchor(settled, false);
       }
       return new Anchor(stored, poll.end() <= stored.number());
+    }
+
+    private boolean isAhead(Head head) {
+      return head.number() > Math.max(passed.number(), unshown);
     }
 
     private void noteOwnHead() {
@@ -239,9 +239,9 @@ final class LogReads {
     private boolean knowsOwnEnd(Head ownHead) {
       return finality.mark(log).number() <= replication.head().number()
           && ownHead.equals(finality.onLine(log, ownHead.number()))
-          && (local
-              || (replication.obstacle() == null
-                  && replication.storedThrough() >= ownHead.number()));
+          && Math.max(replication.provable().number(), finality.finalHead(log).number())
+              >= ownHead.number()
+          && (local || replication.obstacle() == null);
     }
 
     private boolean diskEndsHere() {
@@ -294,9 +294,6 @@ final class LogReads {
       } else if (local && !pages.holds(page)) {
         succeed();
       } else {
-        if (provisionalFrom == 0 && page.number() > sureThrough) {
-          provisionalFrom = nextSeq();
-        }
         try {
           page.entries().stream()
               .skip(skipped)
@@ -324,7 +321,7 @@ final class LogReads {
       if (local && entries.size() < limit && machine.disk().mayHidePages()) {
         fail();
       } else {
-        finish(new Reading.Entries(fromSeq, entries, provisionalFrom));
+        finish(new Reading.Entries(fromSeq, entries));
       }
     }
 
@@ -332,20 +329,32 @@ final class LogReads {
       if (stage == Stage.CHOOSING
           && poll != null
           && end == null
-          && !local
-          && finality.mayBeStolen(log)
+          && (local || finality.mayBeStolen(log))
           && machine.clock().uptimeMillis() < deadlineMillis) {
         stage = Stage.FETCHING_BRANCHES;
         branches = new DisputedBranches(nextSeq(), limit - entries.size());
-        branches.fetch(poll, passed, searches, isGenuine);
+        if (local) {
+          fetchFromDisk(branches, poll);
+        } else {
+          branches.fetch(poll, passed, searches, isGenuine);
+        }
         return;
       }
       finish(
           new Reading.Unavailable(
               "the nodes within reach do not bear out entry %d, nor that the log ends before it"
                   .formatted(nextSeq()),
-              new Reading.Entries(fromSeq, provisionalFrom == 0 ? entries : List.of()),
+              new Reading.Entries(fromSeq, entries),
               branches == null ? List.of() : branches.found()));
+    }
+
+    private void fetchFromDisk(DisputedBranches unproved, MarkPoll marks) {
+      long from = Math.max(passed.number() + 1, pages.shelf().ceiling(log, passed.number() + 1));
+      long number = Math.max(pages.shelf().firstMissing(log, from) - 1, 1);
+      StoredPage last = pages.get(log, number);
+      if (last != null) {
+        unproved.fetchOwn(log, last.page().head(), marks.marksOf(number), searches);
+      }
     }
 
     private void finish(Reading reading) {

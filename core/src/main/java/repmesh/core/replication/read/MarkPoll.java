@@ -6,6 +6,8 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -13,10 +15,12 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Clock;
 import repmesh.core.host.Peers;
 import repmesh.core.host.Timing;
 import repmesh.core.log.Head;
+import repmesh.core.membership.LogQuorums;
 import repmesh.core.membership.Quorums;
 import repmesh.core.replication.Detours;
 import repmesh.core.replication.finality.Finality;
@@ -25,8 +29,8 @@ import repmesh.core.roster.Roster;
 /**
  * What other nodes say of one log's end, beyond its final head.
  *
- * <p>A page is acknowledged by A seats. So if all but A, and one more than the liars, have marks on
- * this node's line, one of them is honest and has marked each acknowledged page.
+ * <p>An acknowledged page has W marks. So if {@link LogQuorums#toEnd} seats have marks on this
+ * node's line, one of them is honest and has marked each acknowledged page.
  *
  * <p>Those of an earlier roster need not meet so many of the present. So until this node has taken
  * the log over, the count must hold among the earlier seats too, where a retired key is silent
@@ -53,12 +57,6 @@ final class MarkPoll {
 
   /** For each node, a page of this node's line beyond which it had nothing as the poll began. */
   private final Int2LongMap endsBy = new Int2LongOpenHashMap();
-
-  /**
-   * For each of those, its first receipt beyond a gap. Pages are acknowledged in order, so that
-   * denies no end before the gap.
-   */
-  private final Int2LongMap nextReceipts = new Int2LongOpenHashMap();
 
   private long retryMillis;
   private long dueMillis;
@@ -145,8 +143,8 @@ final class MarkPoll {
             || before.coversFormerKey() != report.coversFormerKey())) {
       endsBy.remove(peer);
     }
-    Head said = report.finalHead();
-    if (said.number() > finality.finalHead(log).number() && isVouchedFor(said)) {
+    Head said = vouchedFor(report.finalHead());
+    if (said != null) {
       finality.adopt(log, said);
       // They were weighed against a line that this node may just have left.
       marked.clear();
@@ -173,71 +171,39 @@ final class MarkPoll {
   }
 
   /**
-   * The highest page of this node's line that so many have marked that no rival of it can have been
-   * acknowledged. The author's signature stands for its mark.
+   * The highest page of this node's line that W seats have marked for good, so that no rival can
+   * ever be read. The author's signature stands for its mark.
    */
-  long stored() {
+  long proved() {
+    var quorums = new LogQuorums(seats.size());
+    // Where f is 0 the two differ, since a forked author is then one liar too many.
     int needed =
-        Math.max(Quorums.wide(seats.size()), Quorums.meetingAnyAcknowledging(seats.size()));
-    return markedBy(needed, finality.mark(log).number(), MarkReport::remembers);
-  }
-
-  /**
-   * The highest page that has the marks to be acknowledged, once no more are to be expected. A
-   * thief and the liars can give a rival as many. Once the key has forked they can also deny their
-   * marks, so then it is the highest that may have been acknowledged.
-   */
-  long provisional() {
-    boolean isYoung = ageMillis() < Timing.SPREAD_MILLIS / 2;
-    if (finality.hasForked(log)) {
-      return isYoung ? 0 : Math.min(finality.mark(log).number(), undenied());
-    }
-    boolean mayGetMore =
-        isYoung
-            && seats.intStream().filter(sources::isInReach).count() >= Quorums.wide(seats.size());
-    return mayGetMore
-        ? 0
-        : markedBy(Quorums.acknowledging(seats.size()), marked.get(log), _ -> true);
-  }
-
-  /** So many lack the later pages of this node's line that none of those was acknowledged. */
-  private long undenied() {
-    // The forked author fills one of the liars' places, even in a mesh too small to allow for any.
-    int needed =
-        Math.max(
-            Quorums.meetingAnyAcknowledging(seats.size()),
-            seats.size() - Quorums.acknowledging(seats.size()) + 2);
-    return nthLowest(seats.intStream().mapToLong(seat -> seat == log ? 0 : mayHold(seat)), needed);
-  }
-
-  /** The highest page of this node's line that the seat's answer does not rule out. */
-  private long mayHold(int seat) {
-    MarkReport report = reports.get(seat);
-    if (report == null || !report.remembers()) {
-      return Long.MAX_VALUE;
-    }
-    long number = report.mark().number();
-    Head own = finality.onLine(log, number);
-    return own == null || own.equals(report.mark())
-        ? Math.max(number, report.lastReceipt())
-        : number - 1;
-  }
-
-  private long markedBy(int needed, long byAuthor, Predicate<MarkReport> counts) {
+        finality.hasForked(log) && seats.contains(log)
+            ? quorums.toBeFinal(true) + 1
+            : quorums.toProve();
     if (marked.size() + 1 < needed) {
       return 0;
     }
-    return nthLowest(
-        seats
-            .intStream()
-            .mapToLong(seat -> seat == log ? byAuthor : says(seat, counts) ? marked.get(seat) : 0),
-        seats.size() - needed + 1);
+    return nthLowest(seats.intStream().mapToLong(this::markedForGood), seats.size() - needed + 1);
+  }
+
+  /** How many nodes say that they have marked that page of this node's line. */
+  int marksOf(long page) {
+    return (int) marked.values().longStream().filter(mark -> mark >= page).count();
+  }
+
+  private long markedForGood(int seat) {
+    if (seat == log) {
+      return finality.mark(log).number();
+    }
+    MarkReport report = reports.get(seat);
+    return report != null && report.remembers()
+        ? Math.min(marked.get(seat), report.savedThrough())
+        : 0;
   }
 
   /** No page beyond this one of this node's line, and none off it, had been acknowledged. */
   long end() {
-    long next = finality.mark(log).number() + 1;
-    endsBy.keySet().removeIf((int peer) -> nextReceipts.get(peer) <= next);
     // An author that is heard gets time to answer, since seats may have been put back unawares.
     long byAuthor =
         sources.isSilent(log) || ageMillis() >= Timing.SPREAD_MILLIS ? 0 : endsBy.get(log);
@@ -292,13 +258,34 @@ final class MarkPoll {
     return seats.intStream().allMatch(reports::containsKey);
   }
 
-  /** Those who missed its checkpoint and took a rival can keep a head from turning final again. */
-  private boolean isVouchedFor(Head finalHead) {
-    return reports.entrySet().stream()
-            .filter(it -> it.getValue().finalHead().equals(finalHead))
+  /**
+   * A new final head that an honest seat must have, or null. Those who missed its checkpoint and
+   * took a rival can keep it from turning final again. A seat vouches for all of the line below its
+   * final head too, as far as this node can tell that line from its own.
+   */
+  private @Nullable Head vouchedFor(Head said) {
+    long settled = finality.finalHead(log).number();
+    if (said.number() <= settled) {
+      return null;
+    }
+    int needed = new LogQuorums(seats.size()).toVouch();
+    List<Head> stated =
+        reports.entrySet().stream()
             .filter(it -> it.getKey() != log && sources.isSeat(it.getKey()))
-            .count()
-        > Math.max(1, sources.liars());
+            .map(it -> it.getValue().finalHead())
+            .filter(head -> head.number() > settled)
+            .toList();
+    if (stated.size() < needed) {
+      return null;
+    }
+    return Collections.frequency(stated, said) >= needed
+        ? said
+        : stated.stream()
+            .filter(head -> head.equals(finality.inMemory(log, head.number())))
+            .sorted(Comparator.comparingLong(Head::number).reversed())
+            .skip(needed - 1L)
+            .findFirst()
+            .orElse(null);
   }
 
   private void ask(IntList nodes) {
@@ -311,11 +298,8 @@ final class MarkPoll {
     long number = report.mark().number();
     if (number <= settled || report.mark().equals(finality.onLine(log, number))) {
       marked.put(peer, Math.max(marked.get(peer), number));
-      long last = Math.max(number, settled);
-      long nextReceipt = report.lastReceipt() <= last ? Long.MAX_VALUE : report.nextReceipt();
-      if (last < endsBy.get(peer) && nextReceipt > finality.mark(log).number() + 1) {
-        endsBy.put(peer, last);
-        nextReceipts.put(peer, nextReceipt);
+      if (report.remembers()) {
+        endsBy.put(peer, Math.min(endsBy.get(peer), Math.max(number, settled)));
       }
     }
   }
@@ -377,10 +361,10 @@ final class MarkPoll {
   }
 
   private long endAmong(IntList group) {
-    if (endsBy.size() < Quorums.meetingAnyAcknowledging(group.size())) {
+    if (endsBy.size() < new LogQuorums(group.size()).toEnd()) {
       return Long.MAX_VALUE;
     }
-    return endBy(group.intStream(), Quorums.meetingAnyAcknowledging(group.size()));
+    return endBy(group.intStream(), new LogQuorums(group.size()).toEnd());
   }
 
   private long endBy(IntStream group, int needed) {

@@ -130,6 +130,9 @@ final class MarkPolls {
     if (membership.directory().find(log) != null) {
       peers.charge(peer, ask.sought().number() == 0 ? 0 : WALK_BYTES);
       Head mark = finality.pledgeMark(log);
+      if (finality.savedThrough(log) < mark.number()) {
+        finality.saveSoon();
+      }
       // While it is cut off, a node states an older mark than the one that took the log over.
       boolean hasTakenOver = !past.owes(log) && mark.equals(finality.mark(log));
       boolean hasSought =
@@ -143,10 +146,8 @@ final class MarkPolls {
                   ask.id(),
                   mark,
                   finality.finalHead(log),
-                  Math.max(
-                      log == peers.self() ? replication.head().number() : 0,
-                      replication.lastReceipt(log)),
-                  replication.nextReceipt(log, mark),
+                  finality.savedThrough(log),
+                  replication.remembers(log),
                   hasSought,
                   hasTakenOver ? membership.term() : 0,
                   membership.hasNewDisk(),

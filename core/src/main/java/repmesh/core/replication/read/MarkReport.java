@@ -3,15 +3,15 @@ package repmesh.core.replication.read;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.log.Head;
-import repmesh.core.log.PageHeader;
 import repmesh.core.wire.Message;
 import repmesh.core.wire.MessageType;
 
 /**
  * The answer to an {@link AskMark}.
  *
- * @param lastReceipt the highest page for which the node has given a receipt, perhaps past a gap
- * @param nextReceipt it has given none for a page of its line between the mark and this one
+ * @param savedThrough the mark would not be before this page after a power cut
+ * @param remembers false if its seat may have given its word on any other line, under this key or
+ *     an earlier one
  * @param term its mark has all that was acknowledged before this term of the roster
  * @param hasNewDisk whether its data folder began under its present key
  * @param coversFormerKey the key before it in its seat gave no receipt beyond the mark, or off its
@@ -21,8 +21,8 @@ public record MarkReport(
     long id,
     Head mark,
     Head finalHead,
-    long lastReceipt,
-    long nextReceipt,
+    long savedThrough,
+    boolean remembers,
     boolean hasSought,
     long term,
     boolean hasNewDisk,
@@ -32,32 +32,25 @@ public record MarkReport(
   private static final long ANY_TERM = Long.MAX_VALUE;
 
   public MarkReport(
-      long id, Head mark, Head finalHead, long lastReceipt, long nextReceipt, boolean hasSought) {
-    this(id, mark, finalHead, lastReceipt, nextReceipt, hasSought, ANY_TERM, false, false);
-  }
-
-  /**
-   * If not, its seat may have given its word on any other line, under this key or an earlier one.
-   */
-  boolean remembers() {
-    return lastReceipt < PageHeader.LIMIT - 1;
+      long id, Head mark, Head finalHead, long savedThrough, boolean remembers, boolean hasSought) {
+    this(id, mark, finalHead, savedThrough, remembers, hasSought, ANY_TERM, false, false);
   }
 
   public static MarkReport read(ByteReader in) {
     long id = in.fixed64();
     Head mark = Head.read(in);
     Head finalHead = Head.read(in);
-    long lastReceipt = in.number();
-    long nextReceipt = in.number();
+    long savedThrough = in.number();
+    boolean remembers = in.flag();
     boolean hasSought = in.flag();
     return in.remaining() == 0
-        ? new MarkReport(id, mark, finalHead, lastReceipt, nextReceipt, hasSought)
+        ? new MarkReport(id, mark, finalHead, savedThrough, remembers, hasSought)
         : new MarkReport(
             id,
             mark,
             finalHead,
-            lastReceipt,
-            nextReceipt,
+            savedThrough,
+            remembers,
             hasSought,
             in.number(),
             in.flag(),
@@ -74,8 +67,8 @@ public record MarkReport(
     out.fixed64(id);
     mark.write(out);
     finalHead.write(out);
-    out.number(lastReceipt);
-    out.number(nextReceipt);
+    out.number(savedThrough);
+    out.flag(remembers);
     out.flag(hasSought);
     if (term != ANY_TERM) {
       out.number(term);

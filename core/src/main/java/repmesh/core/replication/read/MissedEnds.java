@@ -89,7 +89,7 @@ final class MissedEnds {
   private void settle(int log, MarkPoll poll) {
     long end = poll.end();
     if (end != Long.MAX_VALUE || poll.ageMillis() >= MarkPolls.TIMEOUT_MILLIS) {
-      ends.put(log, end != Long.MAX_VALUE ? end : poll.stored());
+      ends.put(log, end != Long.MAX_VALUE ? end : poll.proved());
       polls.close(poll);
       asking.remove(log);
     }

@@ -11,9 +11,9 @@ import java.util.List;
 import java.util.stream.Stream;
 import repmesh.core.host.FormerKey;
 import repmesh.core.log.Head;
+import repmesh.core.membership.LogQuorums;
 import repmesh.core.membership.Membership;
 import repmesh.core.membership.PastTerm;
-import repmesh.core.membership.Quorums;
 import repmesh.core.replication.FormerReceipts;
 import repmesh.core.replication.finality.Finality;
 import repmesh.core.roster.Reporter;
@@ -103,10 +103,10 @@ final class PastRosters {
                 it.seats,
                 it.heirs,
                 it.nextKeys,
-                Quorums.meetingAnyAcknowledging(it.seats.size()),
+                new LogQuorums(it.seats.size()).toEnd(),
                 farewells.endsBy(log, finality.mark(log).number())
                     ? 0
-                    : Quorums.meetingAnyAcknowledging(it.size)))
+                    : new LogQuorums(it.size).toEnd()))
         .toList();
   }
 

@@ -5,23 +5,15 @@ import repmesh.core.log.entry.Entry;
 
 /** The answer to a request to read a log. */
 public sealed interface Reading {
-  /**
-   * Entries with no gap, numbered from {@code firstSeq}.
-   *
-   * @param provisionalFrom in a local read, the first of them that too few seats bear out to rule
-   *     out a stolen key's forgery. Or 0
-   */
-  record Entries(long firstSeq, List<Entry> entries, long provisionalFrom) implements Reading {
-    public Entries(long firstSeq, List<Entry> entries) {
-      this(firstSeq, entries, 0);
-    }
-  }
+  /** Entries with no gap, numbered from {@code firstSeq}. */
+  record Entries(long firstSeq, List<Entry> entries) implements Reading {}
 
   /**
    * The entries may exist, but the nodes within reach do not bear them out.
    *
    * @param proved those that they do bear out, from the first that was asked for
-   * @param disputed what follows those at some seats, if the key has forked or is retired
+   * @param disputed what follows those on this disk, in a local read. Otherwise at some seats, if
+   *     the key has forked or is retired
    */
   record Unavailable(String reason, Entries proved, List<Branch> disputed) implements Reading {
     public Unavailable(String reason) {

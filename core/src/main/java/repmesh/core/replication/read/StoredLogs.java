@@ -54,6 +54,7 @@ public final class StoredLogs {
   private final MarkPolls polls;
   private final LogReads reads;
   private final MarkCatchUp catchUp;
+  private final SplitLogs splitLogs;
   private final HeardPages heardPages;
   private final MissedEnds missedEnds;
   private final Farewells farewells;
@@ -133,6 +134,7 @@ public final class StoredLogs {
     reads = new LogReads(self, machine, pages, finality, replication, searches, polls, isGenuine);
     catchUp = new MarkCatchUp(machine.clock(), signatures, membership, finality, searches, polls);
     missedEnds = new MissedEnds(clock, gossip, finality, polls);
+    splitLogs = new SplitLogs(machine.clock(), membership, finality, polls);
     heardPages = new HeardPages(machine, pages, finality);
     repair =
         new Repair(
@@ -405,6 +407,7 @@ public final class StoredLogs {
   private void review() {
     soughtInVain.forEach(replication.wanted()::close);
     soughtInVain.clear();
+    splitLogs.review();
     var stretches = new ArrayList<KeptPages.Stretch>();
     wholeLogs.forEach(log -> stretches.add(new KeptPages.Stretch(log, 1, PageHeader.LIMIT - 1)));
     replication.kept().stream().filter(it -> !wholeLogs.contains(it.log())).forEach(stretches::add);

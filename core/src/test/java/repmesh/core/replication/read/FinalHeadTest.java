@@ -101,7 +101,7 @@ class FinalHeadTest {
   void seatsEndorseNothingBeforeTheirMarksAreSynced() {
     TestMesh mesh = TestMesh.ready(7, 4);
     mesh.nodes().subList(4, 7).forEach(node -> node.takeForEachSync(60_000));
-    write(mesh, 0, 1, 1);
+    mesh.node(0).post(null, Reads.verdict(1));
     mesh.run(2 * FINAL_MILLIS);
     assertThat(mesh.nodes()).allMatch(node -> node.core().finalHead(0).equals(Head.NONE));
   }
@@ -137,8 +137,8 @@ class FinalHeadTest {
 
   @Test
   void whatABareMajorityWroteTurnsFinalOnceTheRestAreBack() {
-    TestMesh mesh = TestMesh.ready(7, 7);
-    List<TestNode> away = mesh.nodes().subList(4, 7);
+    TestMesh mesh = TestMesh.ready(5, 7);
+    List<TestNode> away = mesh.nodes().subList(3, 5);
     away.forEach(TestNode::kill);
     write(mesh, 0, 1, 1_200);
     away.forEach(TestNode::start);

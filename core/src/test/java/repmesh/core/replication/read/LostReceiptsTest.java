@@ -9,7 +9,6 @@ import static repmesh.core.replication.read.Reads.write;
 import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 import repmesh.core.log.Head;
-import repmesh.core.log.PageHeader;
 import repmesh.core.roster.Rules;
 import repmesh.core.testing.MemoryFolder;
 import repmesh.core.testing.TestMesh;
@@ -103,14 +102,14 @@ class LostReceiptsTest {
     mesh.nodes().subList(6, 11).forEach(TestNode::kill);
     mesh.run(FINAL_MILLIS);
     startWithoutMarks(mesh.node(6));
-    var lastReceipts = new ArrayList<Long>();
+    var remembered = new ArrayList<Boolean>();
     mesh.filter((from, _, frame) -> {
       if (MessageType.of(frame) != MessageType.MARK) {
         return true;
       }
       MarkReport report = MarkReport.read(Reads.body(frame));
       if (from == 1 && report.id() == 1) {
-        lastReceipts.add(report.lastReceipt());
+        remembered.add(report.remembers());
       }
       return false;
     });
@@ -126,7 +125,7 @@ class LostReceiptsTest {
       node.start();
     }
 
-    assertThat(lastReceipts).containsExactly(PageHeader.LIMIT - 1, PageHeader.LIMIT - 1);
+    assertThat(remembered).containsExactly(false, false);
   }
 
   private static void startWithoutMarks(TestNode node) {

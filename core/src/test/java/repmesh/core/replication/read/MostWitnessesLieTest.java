@@ -14,7 +14,11 @@ import static repmesh.core.replication.read.Reads.witnesses;
 import static repmesh.core.replication.read.Reads.write;
 
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import repmesh.core.host.Timing;
+import repmesh.core.membership.Quorums;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.SignedRoster;
 import repmesh.core.status.HostHealth;
@@ -29,9 +33,25 @@ class MostWitnessesLieTest {
   private final List<Integer> liars = witnesses.subList(0, witnesses.size() / 2 + 1);
 
   @Test
+  void theyStopNoWriteWhileTheFewestSeatsRun() {
+    Stream.concat(
+            liars.stream(), IntStream.range(1, 70).boxed().filter(it -> !witnesses.contains(it)))
+        .limit(70 - Quorums.wide(70))
+        .forEach(seat -> mesh.node(seat).kill());
+    mesh.run(Timing.PROMISE_MILLIS);
+
+    write(mesh, 0, 1, 3);
+    mesh.node(0).kill();
+
+    assertThat(readAt(mesh, node -> node % 8 == 1, 0, 3, false)).containsOnly(entries(1, 3));
+  }
+
+  @Test
   void theyCanKeepAHeadFromTurningFinalButHideNoEntry() {
-    liars.forEach(liar -> mesh.node(liar).kill());
+    mesh.filter(
+        (_, to, frame) -> !liars.contains(to) || MessageType.of(frame) != MessageType.CHECKPOINT);
     write(mesh, 0, 1, 8);
+    liars.forEach(liar -> mesh.node(liar).kill());
     mesh.node(0).kill();
     mesh.run(FINAL_MILLIS);
     int wiped = witnesses.getLast();

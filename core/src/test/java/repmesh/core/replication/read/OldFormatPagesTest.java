@@ -184,7 +184,8 @@ class OldFormatPagesTest {
     if (MessageType.of(frame) == MessageType.ASK_MARK) {
       AskMark ask = AskMark.read(body(frame));
       return ask.log() == 0
-          ? new MarkReport(ask.id(), last.page().head(), Head.NONE, 0, 0, true)
+          ? new MarkReport(
+              ask.id(), last.page().head(), Head.NONE, last.page().number(), true, true)
           : null;
     }
     if (MessageType.of(frame) == MessageType.ASK_PROOF) {

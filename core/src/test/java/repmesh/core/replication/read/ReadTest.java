@@ -108,28 +108,6 @@ class ReadTest {
   }
 
   @Test
-  void aHolderWhoseReceiptIsBeyondItsOwnGapNeverSaysThatALogEndsBeforeIt() {
-    TestMesh mesh = TestMesh.ready(5, 9);
-    write(mesh, 0, 1, 3);
-    mesh.run(FINAL_MILLIS);
-    // Node 2 misses page 4 for good, and is the only one in reach to have stored page 5.
-    mesh.cut(node -> node == 2);
-    write(mesh, 0, 4, 4);
-    mesh.await(FINAL_MILLIS, () -> mesh.node(3).core().finalHead(0).number() == 4);
-    var heard = List.of(MessageType.STORE, MessageType.ASK_MARK);
-    var said = List.of(MessageType.RECEIPT, MessageType.MARK);
-    mesh.filter((from, to, frame) ->
-        (to != 2 || heard.contains(MessageType.of(frame)))
-            && (from != 2 || said.contains(MessageType.of(frame))));
-    mesh.cut(node -> node < 3);
-    write(mesh, 0, 5, 5);
-    mesh.cut(node -> node < 2);
-
-    assertThat(readAt(mesh, node -> node > 2, 0, 100, false))
-        .hasOnlyElementsOfType(Reading.Unavailable.class);
-  }
-
-  @Test
   void aHolderThatHasLostBothFoldersNeverSaysThatALogEnds() {
     TestMesh mesh = TestMesh.ready(5, 7);
     write(mesh, 0, 1, 3);
@@ -184,25 +162,17 @@ class ReadTest {
 
   @ParameterizedTest
   @ValueSource(ints = {7, 17})
-  void theFewestThatAcknowledgeReadTheirOwnDisksAndAnAuthorItsLog(int seats) {
+  void theFewestThatAcknowledgeReadWhatTheyHaveAcknowledged(int seats) {
     TestMesh mesh = TestMesh.ready(seats, 5);
-    int fewest = Quorums.acknowledging(seats);
-    IntStream.range(fewest, seats).forEach(node -> mesh.node(node).kill());
+    IntStream.range(Quorums.wide(seats), seats).forEach(node -> mesh.node(node).kill());
     write(mesh, 0, 1, 3);
-    mesh.run(2 * FINAL_MILLIS);
 
-    var provisional = new Reading.Entries(1, verdicts(1, 3), 1);
-    assertThat(readAt(mesh, node -> node > 0, 0, 100, true)).containsOnly(provisional);
-    assertThat(readLocal(mesh, 0, 0)).isEqualTo(entries(1, 3));
-    assertThat(readAll(mesh, 0, 0)).isEqualTo(entries(1, 3));
-    assertThat(readAll(mesh, 1, 0)).isInstanceOf(Reading.Unavailable.class);
+    assertThat(readAt(mesh, _ -> true, 0, 100, true)).containsOnly(entries(1, 3));
+    assertThat(readAt(mesh, _ -> true, 0, 100, false)).containsOnly(entries(1, 3));
 
     wipe(mesh.node(1));
     mesh.await(10_000, () -> synced(mesh.node(1), 0).equals(verdicts(1, 3)));
-    assertThat(readLocal(mesh, 1, 0)).isEqualTo(provisional);
-
-    IntStream.range(fewest, Quorums.wide(seats)).forEach(node -> mesh.node(node).start());
-    assertThat(readAt(mesh, _ -> true, 0, 100, false)).containsOnly(entries(1, 3));
+    assertThat(readLocal(mesh, 1, 0)).isEqualTo(entries(1, 3));
   }
 
   @ParameterizedTest

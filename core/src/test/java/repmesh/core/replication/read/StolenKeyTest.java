@@ -29,12 +29,10 @@ import repmesh.core.log.StoredPage;
 import repmesh.core.membership.Quorums;
 import repmesh.core.replication.AskReceipt;
 import repmesh.core.roster.Roster;
-import repmesh.core.roster.SignedRoster;
 import repmesh.core.testing.MemoryFolder;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
-import repmesh.testing.KnownBug;
 
 /** Seat 0 is captured. It and its helpers are as many as there may be liars. */
 class StolenKeyTest {
@@ -227,187 +225,11 @@ class StolenKeyTest {
     assertThat(readLocal(mesh, 6, 0)).isEqualTo(entries(1, 7));
   }
 
-  /** Beyond the final head, a thief looks like the author to those who missed it. */
-  @ParameterizedTest
-  @ValueSource(ints = {7, 16})
-  void aThiefAndTheSeatsThatMissedAPageSplitALogButNeverDisplaceThePage(int seats) {
-    TestMesh mesh = withFinalPast(seats);
-    IntPredicate captured = node -> node <= helpers(seats);
-    splitAfterPageFive(mesh, seats);
-    assertThat(readAll(mesh, seats - 1, 0)).isInstanceOf(Reading.Unavailable.class);
-
-    mesh.heal();
-    mesh.run(2 * FINAL_MILLIS);
-    assertThat(mesh.nodes()).allMatch(node -> node.core().finalHead(0).number() == 5);
-    assertThat(readAt(mesh, captured.negate(), 0, 5, false)).containsOnly(entries(1, 5));
-    assertThat(readAt(mesh, captured.negate(), 0, 6, false))
-        .hasOnlyElementsOfType(Reading.Unavailable.class);
-    assertThat(mesh.nodes().subList(helpers(seats) + 1, Quorums.acknowledging(seats)))
-        .allMatch(node -> synced(node, 0).equals(verdicts(1, 6)));
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {11, 16})
-  void noLocalReadGivesAForgeryAtAnAcknowledgedNumber(int seats) {
-    TestMesh mesh = withFinalPast(seats);
-    splitAfterPageFive(mesh, seats);
-
-    assertThat(readLocal(mesh, seats - 1, 0)).isInstanceOf(Reading.Unavailable.class);
-  }
-
-  /** The thief and three misled seats look like four that have just acknowledged the page. */
-  @Test
-  void whereItHasAsManyMarksAsAnAcknowledgedPageItIsProvisional() {
-    TestMesh mesh = withFinalPast(7);
-    splitAfterPageFive(mesh, 7);
-    assertThat(readLocal(mesh, 6, 0))
-        .isInstanceOfSatisfying(
-            Reading.Entries.class, it -> assertThat(it.provisionalFrom()).isEqualTo(6));
-
-    mesh.heal();
-    mesh.run(FINAL_MILLIS);
-    assertThat(readLocal(mesh, 6, 0))
-        .matches(it ->
-            it instanceof Reading.Unavailable
-                || (it instanceof Reading.Entries given && given.provisionalFrom() == 6));
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {7, 11, 16})
-  void theHoldersOfAnAcknowledgedPageStillGiveItOnceTheForkIsProved(int seats) {
-    TestMesh mesh = withAProvedSplit(seats);
-    IntPredicate holders = node -> node > helpers(seats) && node < Quorums.acknowledging(seats);
-    var marked = new Reading.Entries(1, verdicts(1, 6), 6);
-    assertThat(readAt(mesh, holders, 0, 6, true)).containsOnly(marked);
-
-    mesh.node(0).kill();
-    assertThat(readAt(mesh, holders, 0, 100, true)).containsOnly(marked);
-  }
-
-  @Test
-  void aBranchThatTooManySeatsDenyIsNotEvenProvisional() {
-    TestMesh mesh = withFinalPast(7);
-    mesh.filter((from, _, _) -> from == 0);
-    for (List<Integer> pair : List.of(List.of(1, 2), List.of(3, 4), List.of(5, 6))) {
-      var thief = new Thief(mesh, 0, 5);
-      thief.send(thief.forge(), pair::contains);
-      mesh.run(1);
-    }
-    mesh.run(500);
-    mesh.node(0).kill();
-    mesh.filter((_, _, _) -> true);
-    mesh.run(2 * FINAL_MILLIS);
-
-    assertThat(synced(mesh.node(6), 0)).hasSize(6);
-    assertThat(readLocal(mesh, 6, 0)).isInstanceOf(Reading.Unavailable.class);
-  }
-
-  @Test
-  @KnownBug("local-forgery")
-  void aMisledSeatGivesNoForgeryEvenWithAMark() {
-    assertThat(readLocal(withAProvedSplit(7), 6, 0)).isInstanceOf(Reading.Unavailable.class);
-  }
-
-  /**
-   * The owner runs on, unaware of the theft. So the older of two branches need not be the true one.
-   */
-  @Test
-  void aForgeryThatCameFirstToAsManySeatsDisplacesNoAcknowledgedPage() {
-    TestMesh mesh = withFinalPast(7);
-    var thief = new Thief(mesh, 0, 5);
-    mesh.filter((from, to, _) -> from != 0 && to != 0);
-    mesh.cut(node -> node <= 3);
-    thief.send(thief.forge(), node -> node <= 3);
-    mesh.run(5_000);
-    assertThat(synced(mesh.node(1), 0)).contains(verdict(1_006));
-    mesh.cut(node -> node >= 1 && node <= 3);
-    mesh.filter((_, _, _) -> true);
-    mesh.run(3_000);
-    write(mesh, 0, 6, 8);
-
-    mesh.heal();
-    mesh.run(4 * FINAL_MILLIS);
-
-    assertThat(mesh.nodes()).allMatch(node -> node.core().finalHead(0).number() == 5);
-    assertThat(mesh.nodes().subList(4, 7)).allMatch(node -> synced(node, 0).equals(verdicts(1, 8)));
-    for (Reading reading : readAt(mesh, node -> node > 0, 0, 8, false)) {
-      assertThat(((Reading.Unavailable) reading).disputed())
-          .<Reading>map(Reading.Branch::entries)
-          .contains(entries(6, 8));
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aHoldersNewKeyNeitherBacksTheForgeryNorDeniesThePage(boolean keepsItsDisk) {
-    TestMesh mesh = withAProvedSplit(7);
-    mesh.nodes().subList(1, 4).forEach(TestNode::kill);
-    mesh.node(2).start();
-    SignedRoster rotated =
-        TestMesh.sign(mesh.founders().roster().rotate("sensor-1", TestMesh.applicant(7).key()));
-    mesh.node(6).core().enrol(rotated, _ -> {});
-    TestNode heir = mesh.add(7, rotated, null);
-    if (keepsItsDisk) {
-      heir.takeOverMachineOf(mesh.node(1));
-    }
-    heir.start();
-    mesh.run(3 * FINAL_MILLIS);
-    mesh.node(3).start();
-    mesh.run(3 * FINAL_MILLIS);
-
-    assertThat(heir.core().rosterInForce().version()).isEqualTo(rotated.roster().version());
-    assertThat(readAt(mesh, node -> node > 0, 0, 6, false))
-        .hasOnlyElementsOfType(Reading.Unavailable.class);
-    assertThat(
-            readAt(mesh, node -> node == 2 || node == 3 || (keepsItsDisk && node == 7), 0, 6, true))
-        .containsOnly(new Reading.Entries(1, verdicts(1, 6), 6));
-  }
-
-  @Test
-  @KnownBug("no-known-end")
-  void aLogEndsBeforeBranchesThatNobodyAcknowledged() {
-    TestMesh mesh = withFinalPast(7);
-    var one = new Thief(mesh, 0, 5);
-    var other = new Thief(mesh, 0, 5);
-    mesh.filter((_, _, _) -> false);
-    one.send(one.forge(), node -> node <= 3);
-    other.send(other.forge(), node -> node > 3);
-    mesh.run(500);
-    mesh.node(0).kill();
-    mesh.filter((_, _, _) -> true);
-    mesh.run(2 * FINAL_MILLIS);
-
-    assertThat(readAll(mesh, 1, 0)).isInstanceOf(Reading.Entries.class);
-  }
-
-  @Test
-  @KnownBug("split-unreadable")
-  void aPlainReadGivesTheAcknowledgedEntriesOfASplitLog() {
-    assertThat(read(withAProvedSplit(7), 1, 0, 1, 6, false)).isEqualTo(entries(1, 6));
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {7, 16})
-  void everyNodeGivesTheProvedEntriesOfASplitLogAndBothBranchesAsDisputed(int seats) {
-    TestMesh mesh = withFinalPast(seats);
-    splitAfterPageFive(mesh, seats);
-    mesh.heal();
-    mesh.run(2 * FINAL_MILLIS);
-
-    for (Reading reading : readAt(mesh, node -> node > helpers(seats), 0, 100, false)) {
-      var failed = (Reading.Unavailable) reading;
-      assertThat(failed.proved()).isEqualTo(entries(1, 5));
-      assertThat(failed.disputed())
-          .<Reading>map(Reading.Branch::entries)
-          .containsOnly(entries(6, 6), new Reading.Entries(6, List.of(verdict(1_006))));
-    }
-  }
-
   @ParameterizedTest
   @ValueSource(ints = {11, 16})
   void ifNoLiarDeniesItsMarkThePageTurnsFinalThoughAllOthersTookTheForgery(int seats) {
     TestMesh mesh = withFinalPast(seats);
-    IntPredicate missed = node -> node >= Quorums.acknowledging(seats);
+    IntPredicate missed = node -> node >= Quorums.wide(seats);
     mesh.cut(missed);
     write(mesh, 0, 6, 6);
     var thief = new Thief(mesh, 0, 5);
@@ -420,32 +242,6 @@ class StolenKeyTest {
 
     mesh.awaitAll(60_000, node -> node.core().finalHead(0).number() == 6);
     assertThat(readAt(mesh, _ -> true, 0, 100, false)).containsOnly(entries(1, 6));
-  }
-
-  private static TestMesh withAProvedSplit(int seats) {
-    TestMesh mesh = withFinalPast(seats);
-    splitAfterPageFive(mesh, seats);
-    mesh.heal();
-    mesh.run(2 * FINAL_MILLIS);
-    return mesh;
-  }
-
-  private static Thief splitAfterPageFive(TestMesh mesh, int seats) {
-    IntPredicate captured = node -> node <= helpers(seats);
-    IntPredicate missed = node -> node >= Quorums.acknowledging(seats);
-    mesh.run(FINAL_MILLIS);
-    List<Runnable> putBack = snapshots(mesh.nodes().subList(0, helpers(seats) + 1));
-    mesh.cut(missed);
-    write(mesh, 0, 6, 6);
-
-    // The captured seats forget the page, change sides, and endorse the forgery.
-    mesh.cut(missed.or(captured));
-    putBack.forEach(Runnable::run);
-    var thief = new Thief(mesh, 0, 5);
-    mesh.filter((_, _, _) -> true);
-    thief.send(thief.forge(), _ -> true);
-    mesh.run(2 * FINAL_MILLIS);
-    return thief;
   }
 
   @ParameterizedTest
@@ -487,7 +283,7 @@ class StolenKeyTest {
   @ValueSource(ints = {11, 16, 30})
   void seatsThatKnewTheyWereCutOffGiveUpAForgedLineAndTheTrueOneTurnsFinal(int seats) {
     TestMesh mesh = withFinalPast(seats);
-    IntPredicate missed = node -> node >= Quorums.acknowledging(seats);
+    IntPredicate missed = node -> node >= Quorums.wide(seats);
     mesh.cut(missed);
     mesh.run(FINAL_MILLIS);
     write(mesh, 0, 6, 9);
@@ -659,7 +455,7 @@ class StolenKeyTest {
     return mesh;
   }
 
-  private static List<Runnable> snapshots(List<TestNode> nodes) {
+  static List<Runnable> snapshots(List<TestNode> nodes) {
     var putBack = new ArrayList<Runnable>();
     for (TestNode node : nodes) {
       MemoryFolder.Content data = node.data().backup();
@@ -674,11 +470,11 @@ class StolenKeyTest {
     return putBack;
   }
 
-  private static int helpers(int seats) {
+  static int helpers(int seats) {
     return Roster.liarsAmong(seats) - 1;
   }
 
-  private static TestMesh withFinalPast(int seats) {
+  static TestMesh withFinalPast(int seats) {
     TestMesh mesh = TestMesh.ready(seats, seats);
     write(mesh, 0, 1, 5);
     mesh.awaitAll(FINAL_MILLIS, node -> node.core().finalHead(0).number() == 5);

@@ -176,13 +176,13 @@ class TakeoverTest {
 
   @Test
   void aLogHasNoKnownEndOnceAllWhoMayHaveAcknowledgedItAreGoneWithTheirDisks() {
-    TestMesh mesh = TestMesh.ready(7, 7);
+    TestMesh mesh = TestMesh.ready(10, 7);
     write(mesh, 0, 1, 2);
-    mesh.cut(seat -> seat < 4);
+    mesh.cut(seat -> seat < 6);
     write(mesh, 0, 3, 5);
-    mesh.nodes().subList(0, 4).forEach(TestNode::kill);
+    mesh.nodes().subList(0, 6).forEach(TestNode::kill);
     mesh.run(FINAL_MILLIS);
-    rotate(mesh, 4, false);
+    rotate(mesh, 6, false);
 
     mesh.awaitAll(90_000, node -> node.core().unreadyReason() == null && isRepaired(node));
     assertThat(readAt(mesh, _ -> true, 0, 100, false))
@@ -231,13 +231,13 @@ class TakeoverTest {
 
   @Test
   void aLogDoesNotEndIfItsAuthorNeverGotTheRosterThatRetiresIt() {
-    TestMesh mesh = TestMesh.ready(7, 9);
+    TestMesh mesh = TestMesh.ready(10, 9);
     write(mesh, 0, 1, 2);
-    mesh.filter((from, to, _) -> (from < 4) == (to < 4));
-    mesh.node(6).core().enrol(retiring(mesh.founders().roster(), 4), _ -> {});
+    mesh.filter((from, to, _) -> (from < 6) == (to < 6));
+    mesh.node(9).core().enrol(retiring(mesh.founders().roster(), 6), _ -> {});
     write(mesh, 0, 3, 5);
     mesh.run(1_000);
-    mesh.nodes().subList(0, 4).forEach(TestNode::kill);
+    mesh.nodes().subList(0, 6).forEach(TestNode::kill);
     mesh.run(2 * FINAL_MILLIS);
 
     assertNoShortRead(mesh, 5);
@@ -245,9 +245,9 @@ class TakeoverTest {
 
   @Test
   void aRetiredSitesLogDoesNotEndWhileItsLastHolderIsDown() {
-    TestMesh mesh = TestMesh.ready(12, 3);
+    TestMesh mesh = TestMesh.ready(11, 3);
     write(mesh, 0, 1, 2);
-    List<TestNode> away = mesh.nodes().subList(7, 12);
+    List<TestNode> away = mesh.nodes().subList(7, 11);
     away.forEach(TestNode::kill);
     write(mesh, 0, 3, 5);
     SignedRoster next = retiring(mesh.founders().roster(), 6);

@@ -130,7 +130,7 @@ final class Thief {
     if (MessageType.of(frame) == MessageType.ASK_MARK) {
       AskMark ask = AskMark.read(body(frame));
       return ask.log() == log
-          ? new MarkReport(ask.id(), head(), head(), head().number(), 0, true)
+          ? new MarkReport(ask.id(), head(), head(), head().number(), true, true)
           : null;
     }
     if (MessageType.of(frame) == MessageType.ASK_PROOF) {

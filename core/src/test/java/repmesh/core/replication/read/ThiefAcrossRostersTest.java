@@ -18,6 +18,7 @@ import repmesh.core.log.entry.Prefix;
 import repmesh.core.testing.Attacks;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
+import repmesh.core.wire.MessageType;
 import repmesh.testing.KnownBug;
 
 /** One captured seat is on both sides of a cut, and the sides go by different rosters. */
@@ -60,7 +61,10 @@ class ThiefAcrossRostersTest {
     // The captured seat helps the other side to the new roster, and keeps that page from it.
     String page = HexFormat.of().formatHex(Page.encode(verdicts(3, 3)));
     TestMesh.Filter hidesPage =
-        (from, to, frame) -> from != author || !HexFormat.of().formatHex(frame).contains(page);
+        (from, to, frame) ->
+            from != author
+                || (MessageType.of(frame) != MessageType.CHECKPOINT
+                    && !HexFormat.of().formatHex(frame).contains(page));
     mesh.filter(hidesPage);
     mesh.cut(seat -> seat >= author);
     mesh.run(12_000);

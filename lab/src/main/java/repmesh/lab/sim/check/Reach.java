@@ -293,7 +293,7 @@ final class Reach implements Watcher {
     if (!machine.isRunning()
         || !machine.disk().isSound()
         || holders.stream().filter(seat -> newest.has(seat.number())).count()
-            < Math.max(CustodyCheck.COPIES, Promises.acknowledging(newest.count()))
+            < Math.max(CustodyCheck.COPIES, Promises.wideMajority(newest.count()))
         || !newest.equals(rosters.at(machine))) {
       steadiness.remove(machine);
       return;

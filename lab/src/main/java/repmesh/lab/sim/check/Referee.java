@@ -143,7 +143,7 @@ public final class Referee {
   public void retiredFrom(int seats) {
     long honest = world.seats().stream().filter(SimulatedMachine::isHonest).count();
     if (honest < world.seats().size()
-        && seats - honest + Promises.mostLiars(seats) >= Promises.acknowledging(seats)) {
+        && seats - honest + Promises.mostLiars(seats) >= Promises.wideMajority(seats)) {
       world.everMembers().forEach(machine -> logsLeftToLiars.add(machine.number()));
     }
   }
@@ -270,7 +270,7 @@ public final class Referee {
                 : Math.min(1_000, truth.size() - soFar.size()),
             false,
             reading -> {
-              if (!(reading instanceof Reading.Entries(long firstSeq, List<Entry> entries, _))
+              if (!(reading instanceof Reading.Entries(long firstSeq, List<Entry> entries))
                   || firstSeq != soFar.size() + 1L
                   || entries.isEmpty()) {
                 throw ACKNOWLEDGED_IS_NEVER_LOST_OR_ALTERED.broken(

@@ -65,7 +65,7 @@ final class WriteCheck implements Clients.Listener {
                 reach.hasReached(author, seat, sinceMillis)
                     || roundTrips.hasAnswered(seat, author, sinceMillis))
             .count()
-        >= Promises.acknowledging(own.count());
+        >= Promises.wideMajority(own.count());
   }
 
   /** Signing is publishing, so the outcome is unknown if the node turned stale after that. */

@@ -70,9 +70,9 @@ class LostReportersTest {
       accuse(mesh, sensor);
       mesh.pass(8_000);
     }
-    mesh.seats(0, LOST).forEach(SimulatedMachine::kill);
 
     rest.subList(0, 4).forEach(sensor -> accuse(mesh, sensor));
+    mesh.seats(0, LOST).forEach(SimulatedMachine::kill);
     assertThat(rest).noneMatch(it -> ScriptedMesh.blocks(it, ATTACKER));
     rest.forEach(SimulatedMachine::losePower);
     rest.forEach(SimulatedMachine::start);

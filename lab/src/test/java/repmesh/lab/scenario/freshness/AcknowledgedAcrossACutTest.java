@@ -20,9 +20,9 @@ import repmesh.lab.scenario.ScriptedMesh;
 class AcknowledgedAcrossACutTest {
   private static final Prefix PREFIX = Prefix.parse("192.0.2.0/24");
 
-  /** Of 16 seats only the larger side can acknowledge, from seat 9 on. Of 17 both can. */
+  /** Of 16 seats only the larger side can acknowledge, from seat 9 on. Of 17 neither can. */
   @ParameterizedTest
-  @CsvSource({"16, 9, 3, 0", "16, 9, 7, 2"})
+  @CsvSource({"16, 9, 3, 0", "16, 9, 7, 2", "17, 10, 3, 0", "17, 10, 8, 0"})
   void aSideThatAWideMajorityNeedNotMeetAcknowledgesNothing(
       int seats, int meet, int firstAccuser, int acknowledged) {
     assertThat(acknowledgedInACut(ScriptedMesh.started(seats), meet, firstAccuser))
@@ -30,9 +30,8 @@ class AcknowledgedAcrossACutTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"16, 9, 9", "17, 10, 3", "17, 10, 8"})
-  void nobodyIsFreshWithoutABlockThatOneSideOrBothAcknowledged(
-      int seats, int meet, int firstAccuser) {
+  @CsvSource({"16, 9, 9", "17, 11, 3", "17, 9, 9"})
+  void nobodyIsFreshWithoutABlockThatOneSideAcknowledged(int seats, int meet, int firstAccuser) {
     var mesh = ScriptedMesh.started(seats);
     assertThat(acknowledgedInACut(mesh, meet, firstAccuser)).isEqualTo(4);
 
@@ -41,14 +40,14 @@ class AcknowledgedAcrossACutTest {
     assertThat(freshWithout(mesh.seats(3, seats), PREFIX)).isEmpty();
   }
 
-  /** Of 17 seats, both sides can acknowledge. The cut ends before anyone has turned stale. */
+  /** The cut ends before anyone has turned stale. */
   @Test
-  void nobodyIsFreshWithoutALiftThatTookBothSidesOfACutOfEightSeconds() {
+  void nobodyIsFreshWithoutALiftOfOneSideOfACutOfEightSeconds() {
     var larger = ScriptedMesh.started(17);
     post(larger.seats(3, 7), Kind.ATTACK, PREFIX, 100);
     larger.pass(PROMISED_MILLIS);
-    Runnable heal = bridge(larger, 10);
-    List<Outcome> cleared = post(larger.seats(8, 12), Kind.CLEAR, PREFIX, 100);
+    Runnable heal = bridge(larger, 11);
+    List<Outcome> cleared = post(larger.seats(7, 11), Kind.CLEAR, PREFIX, 100);
     long cutMillis = larger.meshMillis();
     larger.await(() -> cleared.size() == 4, 4_000);
     long dueMillis = larger.meshMillis() + PROMISED_MILLIS;

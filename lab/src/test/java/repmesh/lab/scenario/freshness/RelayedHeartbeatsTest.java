@@ -54,16 +54,19 @@ class RelayedHeartbeatsTest {
     assertThat(mesh.await(() -> isFresh(victim), PROMISED_MILLIS)).isTrue();
   }
 
-  /** Each side of 9 seats acknowledges with the liar. The seats that accuse nobody are idle. */
+  /**
+   * Each side of 9 seats is a majority with the liar, and too few to acknowledge. The seats that
+   * accuse nobody are idle.
+   */
   @Test
-  void nobodyIsFreshWithoutAQuorumThatBothSidesAcknowledged() {
+  void nobodyIsFreshWithoutAQuorumOfWhichEachSideHasHalf() {
     var nine = ScriptedMesh.started(9);
     var prefix = Prefix.parse("192.0.2.0/24");
     passOn(nine.seat(0), _ -> true, (to, page) -> (page.reporter() < 5) == (to.number() < 5));
     var _ = nine.separate(nine.seats(1, 5), nine.seats(5, 9));
     List<Outcome> outcomes = post(nine.seats(4, 6), Kind.ATTACK, prefix, 100);
     nine.await(() -> outcomes.size() == 2, PROMISED_MILLIS);
-    assertThat(outcomes).hasSize(2).allMatch(Outcome.Acknowledged.class::isInstance);
+    assertThat(outcomes).hasSize(2).allMatch(Outcome.NotDurable.class::isInstance);
 
     nine.pass(PROMISED_MILLIS);
 
@@ -136,7 +139,7 @@ class RelayedHeartbeatsTest {
     Runnable heal = nine.separate(nine.seats(1, 5), nine.seats(5, 9));
     List<Outcome> outcomes = post(nine.seats(4, 6), Kind.ATTACK, SPLIT, 100);
     nine.await(() -> outcomes.size() == 2, PROMISED_MILLIS);
-    assertThat(outcomes).hasSize(2).allMatch(Outcome.Acknowledged.class::isInstance);
+    assertThat(outcomes).hasSize(2).allMatch(Outcome.NotDurable.class::isInstance);
     return heal;
   }
 

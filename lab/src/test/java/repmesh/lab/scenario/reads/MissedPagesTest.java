@@ -24,11 +24,11 @@ import repmesh.lab.sim.world.SimulatedMachine;
 
 /**
  * An entry is acknowledged while many witnesses are cut off. Its key is then stolen, and the thief
- * gives those another page. With the liars, they are most of the witnesses.
+ * gives those another page. With the liars, they are half of the witnesses or more.
  */
 class MissedPagesTest {
   @ParameterizedTest
-  @CsvSource({"17, 3, 7, 0", "16, 3, 6, 0", "17, 3, 7, 10000", "7, 1, 3, 0", "12, 2, 5, 0"})
+  @CsvSource({"17, 3, 6, 0", "16, 3, 6, 0", "17, 3, 6, 10000", "7, 1, 2, 0", "12, 2, 4, 0"})
   void theyNeitherReplaceTheEntryNorGiveAnother(int seats, int liarCount, int away, long millis) {
     var mesh = ScriptedMesh.started(seats);
     List<SimulatedMachine> all = mesh.members();
@@ -43,7 +43,7 @@ class MissedPagesTest {
       assertThat(new PageStore(holder.disk().vault()).holds(truth)).isTrue();
     }
     for (SimulatedMachine reader : List.of(holders.getFirst(), misled.getLast())) {
-      assertThat(mesh.read(reader, author, 1, 1, false)).isNotEqualTo(FORGERY);
+      assertThat(mesh.read(reader, author, 1, 1, false)).isEqualTo(TRUTH);
       assertThat(mesh.read(reader, author, 1, 1, true)).isNotEqualTo(FORGERY);
     }
 
@@ -67,17 +67,6 @@ class MissedPagesTest {
     mislead(mesh, mesh.seats(1, 3), mesh.seats(10, 16), 10_000);
 
     assertThat(mesh.read(mesh.seat(3), mesh.seat(0), 1, 1, true)).isEqualTo(ScriptedMesh.TRUTH);
-  }
-
-  @Test
-  void butTheEntryCannotBeRead() {
-    var mesh = ScriptedMesh.started(7);
-    List<SimulatedMachine> all = mesh.members();
-
-    mislead(mesh, List.of(), all.subList(4, 7), 0);
-
-    assertThat(mesh.read(all.get(1), all.getFirst(), 1, 1, false))
-        .isInstanceOf(Reading.Unavailable.class);
   }
 
   @Test

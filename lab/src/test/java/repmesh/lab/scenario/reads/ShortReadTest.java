@@ -7,7 +7,9 @@ import static repmesh.lab.scenario.ScriptedMesh.wipe;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import repmesh.core.replication.read.Reading;
+import repmesh.core.wire.MessageType;
 import repmesh.lab.scenario.ScriptedMesh;
+import repmesh.lab.scenario.Tampering;
 import repmesh.lab.sim.world.SimulatedMachine;
 
 /**
@@ -48,9 +50,9 @@ class ShortReadTest {
     mesh.acknowledges(author, 1);
     wipe(author);
     mesh.pass(15_000);
-    mesh.seats(8, 12).forEach(SimulatedMachine::kill);
+    mesh.seats(10, 12).forEach(SimulatedMachine::kill);
     mesh.pass(5_000);
-    mesh.seat(7).kill();
+    mesh.seats(7, 10).forEach(it -> Tampering.sendOnly(it, MessageType.RECEIPT));
     mesh.pass(15_000);
     mesh.acknowledges(author, 2);
 

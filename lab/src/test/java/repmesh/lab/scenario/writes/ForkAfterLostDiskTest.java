@@ -49,7 +49,7 @@ class ForkAfterLostDiskTest {
                 mesh.members().stream()
                     .filter(it -> it.number() != 0 && !witnesses.contains(it))
                     .sorted(Comparator.comparingInt(it -> placeInCell(mesh, cells, it)))
-                    .limit(Promises.acknowledging(seats) - 1))
+                    .limit(Promises.wideMajority(seats) - 1))
             .toList();
 
     Runnable heal =
@@ -83,7 +83,7 @@ class ForkAfterLostDiskTest {
   /** No liar. The entry is lost with the retired seats, but its number must not be given again. */
   @Test
   void theHoldersAreRetired() {
-    var mesh = ScriptedMesh.started(9);
+    var mesh = ScriptedMesh.started(8);
     List<SimulatedMachine> island = mesh.seats(0, 5);
     acknowledgeOn(mesh, island, List.of(), true);
     island.subList(1, 5).forEach(mesh.world()::retire);
@@ -172,7 +172,7 @@ class ForkAfterLostDiskTest {
     mesh.members().stream()
         .filter(it -> !island.contains(it))
         .sorted(Comparator.comparing(witnesses::contains))
-        .limit(Math.max(0, Promises.acknowledging(mesh.world().seats().size()) - island.size()))
+        .limit(Math.max(0, Promises.wideMajority(mesh.world().seats().size()) - island.size()))
         .toList()
         .forEach(island::add);
     return island;

@@ -92,9 +92,12 @@ class LostDiskAndSilenceTest {
     SimulatedMachine author = mesh.seat(0);
     Runnable putBack = snapshot(author);
     Runnable forget = snapshot(mesh.seat(2));
-    Runnable heal = mesh.cut(mesh.seats(0, 4));
+    Runnable forgetAtTheFifth = snapshot(mesh.seat(4));
+    Runnable heal = mesh.cut(mesh.seats(0, 5));
     mesh.acknowledges(author, 1);
-    mesh.seats(0, 4).forEach(SimulatedMachine::losePower);
+    mesh.seats(0, 5).forEach(SimulatedMachine::losePower);
+    forgetAtTheFifth.run();
+    mesh.seat(4).start();
     mesh.pass(5_000);
     heal.run();
     for (SimulatedMachine holder : List.of(mesh.seat(1), mesh.seat(2))) {

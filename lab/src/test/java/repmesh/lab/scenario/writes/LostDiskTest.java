@@ -177,7 +177,7 @@ class LostDiskTest {
     startsAndRepeatsNoNumber(mesh, author);
 
     assertThat(first instanceof Outcome.Acknowledged)
-        .isEqualTo(islandSeats >= Promises.acknowledging(seats));
+        .isEqualTo(islandSeats >= Promises.wideMajority(seats));
     goesOnAfter(heal, mesh, author);
   }
 

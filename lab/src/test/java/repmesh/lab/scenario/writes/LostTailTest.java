@@ -271,8 +271,7 @@ class LostTailTest {
   void andThatWipedSeatHidesNoEntry() {
     var seven = ScriptedMesh.started(7);
     List<Runnable> restores = Stream.of(0, 3).map(seven::seat).map(ScriptedMesh::snapshot).toList();
-    Stream.of(4, 5, 6).map(seven::seat).forEach(SimulatedMachine::losePower);
-    seven.acknowledges(seven.seat(0), 1);
+    leaveEntryOneAtFourSeats(seven);
     Stream.of(0, 1, 2, 3).map(seven::seat).forEach(SimulatedMachine::losePower);
     restores.forEach(Runnable::run);
 
@@ -284,8 +283,7 @@ class LostTailTest {
     var seven = ScriptedMesh.started(7);
     SimulatedMachine restored = seven.seat(0);
     Runnable putBack = snapshot(restored);
-    Stream.of(4, 5, 6).map(seven::seat).forEach(SimulatedMachine::losePower);
-    seven.acknowledges(restored, 1);
+    leaveEntryOneAtFourSeats(seven);
     Stream.of(0, 1, 2, 3).map(seven::seat).forEach(SimulatedMachine::losePower);
     putBack.run();
     seven.world().retire(seven.seat(3));
@@ -308,8 +306,7 @@ class LostTailTest {
     List<SimulatedMachine> seats = List.copyOf(seven.members());
     SimulatedMachine restored = seats.getFirst();
     Runnable putBack = snapshot(restored);
-    seats.subList(4, 7).forEach(SimulatedMachine::losePower);
-    seven.acknowledges(restored, 1);
+    leaveEntryOneAtFourSeats(seven);
     seats.subList(0, 4).forEach(SimulatedMachine::losePower);
     putBack.run();
     seats.get(1).disk().damage(1);
@@ -334,8 +331,7 @@ class LostTailTest {
     List<SimulatedMachine> seats = List.copyOf(seven.members());
     SimulatedMachine restored = seats.getFirst();
     Runnable putBack = snapshot(restored);
-    seats.subList(4, 7).forEach(SimulatedMachine::losePower);
-    seven.acknowledges(restored, 1);
+    leaveEntryOneAtFourSeats(seven);
     seats.subList(0, 4).forEach(SimulatedMachine::losePower);
     putBack.run();
     seats.subList(1, 3).forEach(it -> it.disk().damage(1));
@@ -561,5 +557,14 @@ class LostTailTest {
       assertThat(author.core().status().writable()).isFalse();
     }
     assertThat(author.seals()).isEqualTo(seals);
+  }
+
+  /** Seats 4 to 6 are off. Seat 4 has acknowledged the entry too, but is put back. */
+  private static void leaveEntryOneAtFourSeats(ScriptedMesh seven) {
+    Runnable forget = snapshot(seven.seat(4));
+    seven.seats(5, 7).forEach(SimulatedMachine::losePower);
+    seven.acknowledges(seven.seat(0), 1);
+    seven.seat(4).losePower();
+    forget.run();
   }
 }

@@ -18,7 +18,9 @@ import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.replication.Outcome;
 import repmesh.core.replication.read.Reading;
+import repmesh.core.wire.MessageType;
 import repmesh.lab.scenario.ScriptedMesh;
+import repmesh.lab.scenario.Tampering;
 import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.lab.sim.world.SimulatedNetwork.Way;
 import repmesh.node.seam.Core;
@@ -78,7 +80,8 @@ class StaleConfirmationTest {
   }
 
   /**
-   * Seven of twelve can write, but are too few to say fresh. Slow links keep a page in the tail.
+   * Five of twelve send only receipts, so the rest can write but are too few to say fresh. Slow
+   * links keep a page in the tail.
    */
   @ParameterizedTest
   @ValueSource(ints = {200, 250, 300, 350})
@@ -86,7 +89,7 @@ class StaleConfirmationTest {
     var twelve = ScriptedMesh.started(12);
     SimulatedMachine writer = twelve.seat(0);
     twelve.pass(5_000);
-    twelve.seats(7, 12).forEach(SimulatedMachine::kill);
+    twelve.seats(7, 12).forEach(it -> Tampering.sendOnly(it, MessageType.RECEIPT));
     twelve.world().network().setSlower(slowerMillis);
     var verdicts = new TreeMap<Integer, Outcome>();
     var confirmations = new ArrayList<Outcome>();

@@ -165,6 +165,8 @@ class WaitingPagesTest {
     cutWithASignedPage(3, CONFIRMATION).run();
     mesh.seats(0, 7).forEach(SimulatedMachine::kill);
     mesh.start(mesh.seats(0, 4));
+    mesh.seats(4, 6).forEach(SimulatedMachine::start);
+    mesh.seats(4, 6).forEach(WaitingPagesTest::onlyServeAuthors);
     mesh.pass(14_000);
 
     assertThat(author.saysFresh()).as("set-up").isFalse();
@@ -178,15 +180,19 @@ class WaitingPagesTest {
     assertThat(mesh.post(author, VERDICT, "verdict")).isInstanceOf(Outcome.Acknowledged.class);
   }
 
-  /** Six answer its recovery, and two of them are gone before it can turn fresh. */
+  /** Six answer its recovery, and two of them send no heartbeats, so it stays stale. */
   private void staleWithAConfirmationThatAllHold() {
     storeAtAllWithoutReceipts(CONFIRMATION);
     mesh.seats(0, 7).forEach(SimulatedMachine::kill);
     mesh.pass(40_000);
     mesh.seats(0, 6).forEach(SimulatedMachine::start);
-    mesh.seats(4, 6).forEach(it -> sendOnly(it, MessageType.LOG_END));
+    mesh.seats(4, 6).forEach(WaitingPagesTest::onlyServeAuthors);
     mesh.pass(60_000);
     assertThat(author.saysFresh()).as("set-up").isFalse();
+  }
+
+  private static void onlyServeAuthors(SimulatedMachine seat) {
+    sendOnly(seat, MessageType.PROBE, MessageType.LOG_END, MessageType.RECEIPT);
   }
 
   private void crashWithAPageAtAll() {

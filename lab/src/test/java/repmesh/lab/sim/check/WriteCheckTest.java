@@ -19,7 +19,7 @@ import repmesh.lab.sim.world.World;
 /** The author has just enough seats up, and the test says "acknowledged" in its place. */
 class WriteCheckTest {
   private static final int SEATS = 6;
-  private static final int ENOUGH = Promises.acknowledging(SEATS);
+  private static final int ENOUGH = Promises.wideMajority(SEATS);
 
   private final ScriptedMesh mesh = ScriptedMesh.of(SEATS);
   private final World world = mesh.world();

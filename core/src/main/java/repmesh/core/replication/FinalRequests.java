@@ -1,0 +1,109 @@
+package repmesh.core.replication;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.function.IntPredicate;
+import repmesh.core.gossip.Gossip;
+import repmesh.core.host.Clock;
+import repmesh.core.host.Peers;
+import repmesh.core.membership.LogQuorums;
+
+/**
+ * The author's side of the second path. While a page has too few marks to be acknowledged, it asks
+ * every seat for a receipt once that page is final there.
+ */
+final class FinalRequests {
+  private final Peers peers;
+  private final Detours detours;
+  private final Clock clock;
+  private final Gossip gossip;
+  private final Placement placement;
+  private final ReceiptTally tally;
+
+  /** A page that is not provable, if any is, and since when it has waited. */
+  private long waitingPage;
+
+  private long waitingSinceMillis;
+  private long askedPage;
+  private long dueMillis;
+  private int repeats;
+
+  FinalRequests(
+      Peers peers,
+      Detours detours,
+      Clock clock,
+      Gossip gossip,
+      Placement placement,
+      ReceiptTally tally) {
+    this.peers = peers;
+    this.detours = detours;
+    this.clock = clock;
+    this.gossip = gossip;
+    this.placement = placement;
+    this.tally = tally;
+  }
+
+  /**
+   * If marks seem to be only slow, it waits for W of them, and at a node that is behind for as long
+   * as a post can. More questions would add to an overload.
+   *
+   * @param markedPage the last page that has W marks
+   */
+  void review(long lastPage, long markedPage, long patienceMillis) {
+    long provable = tally.provable().number();
+    if (lastPage <= provable) {
+      return;
+    }
+    long nowMillis = clock.uptimeMillis();
+    if (waitingPage <= provable) {
+      waitingPage = lastPage;
+      waitingSinceMillis = nowMillis;
+      repeats = 0;
+    }
+    boolean isLate =
+        markedPage > provable
+            && nowMillis - waitingSinceMillis
+                >= (gossip.isBehind() ? Post.TIMEOUT_MILLIS : patienceMillis);
+    boolean wasLate = tally.tookFinalHeads() && !gossip.isBehind();
+    if (nowMillis >= dueMillis && (isLate || wasLate || hearsTooFewToAcknowledge())) {
+      dueMillis = nowMillis + Detours.GAP_MILLIS;
+      askedPage = lastPage;
+      IntList seats = others(seat -> !tally.hasAsFinal(seat, lastPage));
+      peers.send(seats, question());
+      detours.send(seats.intStream(), question(), repeats++);
+    }
+  }
+
+  /** The seat may have lost its question. */
+  void linkUp(int peer) {
+    if (askedPage > tally.provable().number()) {
+      peers.send(peer, question());
+    }
+  }
+
+  /** Who keeps a page from being provable, if one has waited so long. */
+  IntList awaited(long forMillis) {
+    if (waitingPage <= tally.provable().number()
+        || clock.uptimeMillis() - waitingSinceMillis < forMillis) {
+      return IntList.of();
+    }
+    return others(seat -> !tally.hasMarked(seat, waitingPage));
+  }
+
+  /** With fewer than W, no head can turn final either. */
+  private boolean hearsTooFewToAcknowledge() {
+    IntList seats = placement.order();
+    long heard = seats.intStream().filter(it -> it == peers.self() || !gossip.isSilent(it)).count();
+    var quorums = new LogQuorums(seats.size());
+    return heard >= quorums.toProve() && heard < quorums.toAcknowledge();
+  }
+
+  private AskFinal question() {
+    return new AskFinal(tally.page(askedPage));
+  }
+
+  private IntList others(IntPredicate test) {
+    return IntArrayList.toList(
+        placement.order().intStream().filter(seat -> seat != peers.self()).filter(test).sorted());
+  }
+}
