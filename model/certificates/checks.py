@@ -1,10 +1,11 @@
 """checks.py everyday|full JOBS [TEXT]: plays each case, or those with TEXT in their title.
 
 A case `holds` if it shows no violation, is `fresh` if it shows only the last, and is `safe` if it
-shows neither of the first two:
+shows none of the first three:
 
   false    a history has the false block
   lacks    a fresh seat lacks what W - f honest seats found 10 s ago
+  hidden   a fresh seat lacks a block whose pages were acknowledged 10 s ago, and are on some disk
   differs  a fresh seat lacks what another held 10 s ago
   stale    a seat is stale
   cut      an honest vote names no whole history
@@ -17,11 +18,14 @@ from collections import Counter
 from functools import partial
 from multiprocessing import Pool
 
+from ceiling import CeilingSeat
 from cures import CountingSeat, VouchingSeat, varied
+from page_plays import PagePlay
 from plays import Play
 from seat import Seat
+from values import PROMISE
 
-UNSAFE = {"false", "lacks"}
+UNSAFE = {"false", "lacks", "hidden"}
 SEEDS = 20
 EVERYDAY_SEEDS = 2  # one quiet mesh and one busy
 EVERYDAY_SIZES = [16]
@@ -31,6 +35,7 @@ earlier = partial(varied, Seat)
 vouching = partial(varied, VouchingSeat)
 counting = partial(varied, CountingSeat)
 unaided = partial(varied, CountingSeat, fetches=False)
+ceiling = partial(varied, CeilingSeat)
 
 # What is expected, a title, the rules, the play, and the size if it needs its own.
 CASES = [
@@ -78,6 +83,22 @@ CASES = [
     ("fresh", "counting", counting(), Play.stolen_turns),
     ("safe", "counting, with a bolder watermark", counting(watermark_awaits_names=False), Play.lossy_split),
     ("safe", "counting, with short masks", counting(short_masks=True), Play.lossy_split),
+
+    *[("fresh", "ceiling", ceiling(), play) for play in (
+        PagePlay.three_ways, PagePlay.three_ways_and_silence, PagePlay.three_ways_for_a_life,
+        PagePlay.fewest_receipts, PagePlay.wiped_receipts, PagePlay.slow_refill, PagePlay.all_wiped,
+        PagePlay.lost_page_given_up, PagePlay.skipped_page, PagePlay.dripped_pages, PagePlay.mixed)],
+    ("stale", "ceiling, with no operator", ceiling(), PagePlay.lost_page),
+    ("hidden", "ceiling, broken: there is none", ceiling(has_ceiling=False), PagePlay.three_ways),
+    ("hidden", "ceiling, broken: W - 1 times", ceiling(times_short_by=1), PagePlay.fewest_receipts),
+    ("hidden", "ceiling, broken: f watermarks", ceiling(watermarks_short_by=1), PagePlay.three_ways),
+    ("hidden", "ceiling, broken: a block is owed only once found", ceiling(dates_findings=False), PagePlay.three_ways),
+    ("hidden", "ceiling, broken: a wipe takes receipts", ceiling(keeps_receipts=False), PagePlay.wiped_receipts),
+    ("hidden", "ceiling, broken: a refill gives up", ceiling(refill_patience=PROMISE), PagePlay.slow_refill),
+    ("hidden", "ceiling, broken: all but one lack a page", ceiling(gives_up_short_by=1), PagePlay.wiped_receipts),
+    ("hidden", "ceiling, broken: pages expire by the clock", ceiling(expires_by_clock=True), PagePlay.three_ways_for_a_life),
+    ("stale", "ceiling, broken: only an operator gives up", ceiling(gives_up_short_by=-1), PagePlay.all_wiped),
+    ("stale", "ceiling, broken: receipts beyond a gap", ceiling(receipts_beyond_gaps=True), PagePlay.skipped_page),
 ]
 
 
@@ -93,7 +114,7 @@ def check(is_full, index):
     for size in sizes or (FULL_SIZES if is_full else EVERYDAY_SIZES):
         for seed in range(SEEDS if is_full or must_fail else EVERYDAY_SEEDS):
             if is_full or expected not in shown:
-                run = Play(rules, size, seed)
+                run = (PagePlay if issubclass(rules, CeilingSeat) else Play)(rules, size, seed)
                 play(run)
                 meshes.append((size, seed, run.mesh.violations, run.mesh.figures))
                 shown.update(run.mesh.violations.keys())

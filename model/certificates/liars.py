@@ -16,6 +16,8 @@ class Liars:
     def step(self):
         as_of = self.mesh.now if self.feign_watermarks else NEVER
         self.votes = {seat: Vote(as_of, as_of) for side in self.mesh.sides for seat in side}
+        for seat, vote in self.votes.items():
+            vote.ceiling_times = dict.fromkeys(seat.ceilings, as_of)
         for move in self.moves:
             move()
         for seat, vote in self.votes.items():

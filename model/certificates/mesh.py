@@ -129,6 +129,9 @@ class Mesh:
                 for seat in side:
                     if seat is sender or self.random.random() >= self.loss:
                         seat.hear_vote(sender.number, vote, vouched)
+        self.share_findings(side)
+
+    def share_findings(self, side: list) -> None:
         for finding in {each: None for seat in side for each in seat.found if each != DEBT}:
             self.find(finding, side)
 

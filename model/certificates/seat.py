@@ -13,6 +13,7 @@ class Seat:
     waits_if_wiped = False  # nobody meets the vote of a wiped seat until that has been fresh
     watermark_awaits_names = True  # it goes only as far as W votes that are met, not just heard
     ballot_rounds = OPEN
+    ceilings = ()  # see ceiling.py
 
     def __init__(self, number, mesh):
         self.number, self.mesh = number, mesh
@@ -129,12 +130,18 @@ class Seat:
         touch = self.reached_by_wide(self.met)
         if now - touch > PROMISE:
             self.joined = now
-        self.mesh_watermark = self.reached_by_wide(self.watermarks)
+        self.mesh_watermark = self.mesh_watermark_by(touch)
         self.has_forgotten &= not self.is_fresh()
         if self.is_whole():
-            reach = touch if self.watermark_awaits_names else self.reached_by_wide(self.heard) - 1
             self.watermark = max(
-                self.watermark, min([reach] + [self.found[each] - 1 for each in self.due()]))
+                self.watermark, min([self.reach(touch)] + [self.found[each] - 1 for each in self.due()]))
+
+    def reach(self, touch: int) -> int:
+        """How far its own watermark may go."""
+        return touch if self.watermark_awaits_names else self.reached_by_wide(self.heard) - 1
+
+    def mesh_watermark_by(self, touch: int) -> int:
+        return self.reached_by_wide(self.watermarks)
 
     def meet(self, seat, vote):
         if beyond(vote.named, self.history):
@@ -144,8 +151,10 @@ class Seat:
         return True
 
     def reached_by_wide(self, times):
-        wide = self.mesh.wide
-        return sorted(times.values())[-wide] if len(times) >= wide else NEVER
+        return self.reached_by(self.mesh.wide, times)
+
+    def reached_by(self, seats: int, times: dict[int, int]) -> int:
+        return sorted(times.values())[-seats] if len(times) >= seats else NEVER
 
     def fetch(self):
         """Asks up to four seats whose names stand still, or else one seat in 2 s."""

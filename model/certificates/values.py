@@ -40,6 +40,7 @@ class Vote:
     named: dict = field(default_factory=dict)
     endorsed: dict = field(default_factory=dict)
     counted: dict = field(default_factory=dict)
+    ceiling_times: dict = field(default_factory=dict)
 
     def vouched(self):
         return merge(merge(dict(self.named), self.endorsed), self.counted)
