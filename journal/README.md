@@ -44,6 +44,7 @@ The core was written three times, and "the third core" is today's. **Start with 
 - [Certification: where the code leaves the model](certified-history.md)
 - [A block is `local` until it is certified](local-until-certified.md)
 - [Only a certificate makes `block`](only-certificates-block.md)
+- [Freshness rests on a ceiling](ceiling.md)
 - [Votes too full for a watermark](crowded-votes.md)
 - [When clears end a local decision](local-decisions.md)
 - [Stopping a watched source at first sight](first-sight.md)

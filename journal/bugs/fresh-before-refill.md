@@ -11,3 +11,9 @@
 **Test.** `RefillTest`
 
 **Cost.** A start after a burst takes as long as the refill. The wait still ends after a minute without any full answer, and after 11 minutes in all, so a block can be lost beyond those. Liars who are over a third of a log's holders can keep a starting node from being whole for that long.
+
+## Closed
+
+Since [the ceiling](../ceiling.md), a seat whose wait has ended is whole, but states no watermark without the page. So no node is `fresh` without its block.
+
+**Test.** `LostPagesTest`

@@ -28,3 +28,9 @@ That is pages-withheld-after-a-cut. A node that is not whole or is behind lacks 
 To remember instead would make a node wait for its whole refill after each pause, and for a life if no honest disk in reach has a liar's page. That was not built.
 
 Above 256 logs a heartbeat states only some, in turn. By arithmetic a round of all takes 12 s at 1,000 and 70 s at 3,000, which is beyond the 15 s. The liar can also choose which heartbeats pass. To state all would take 190 Mbit/s at 3,000.
+
+## Closed
+
+[The ceiling](../ceiling.md) replaced `WithheldPages`, and ended both cases. Two liars of 11 who bridge three groups also kept nine nodes `fresh` without a block, through detours.
+
+**Test.** `RelayedHeartbeatsTest.norIsAnyoneFreshWithoutItIfTheLiarFirstCarriesNothingForAWhile`, `BridgedGroupsTest`

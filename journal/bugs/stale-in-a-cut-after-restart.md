@@ -14,3 +14,7 @@ A page that a liar signs for the far side alone, while it shows an earlier head 
 **Test.** `RestartedNodesTest`, and the cases `S2` and `stale-in-a-cut-after-restart`
 
 **Cost.** 105 bytes in the heartbeats of a seat that refills. The refilling nodes themselves say `stale` in such a cut. A liar who leaves a hole in its log puts the others back on the old rule.
+
+## Since then
+
+[The ceiling](../ceiling.md) replaced the partial watermark. Seats that refill state ceiling times, and over f watermarks are enough, also to turn fresh.

@@ -57,6 +57,7 @@ import repmesh.core.status.Condition;
 import repmesh.core.status.HostHealth;
 import repmesh.core.status.StatusSection;
 import repmesh.core.status.SyncStatus;
+import repmesh.core.sync.Ceilings;
 import repmesh.core.table.Salt;
 import repmesh.core.time.MeshClock;
 import repmesh.core.wire.MessageType;
@@ -102,6 +103,7 @@ public final class MeshCore {
   private final Finality finality;
   private final Replication replication;
   private final StoredLogs storedLogs;
+  private final Ceilings ceilings;
   private final Policy policy;
   private final Pool pool;
   private final Certification certification;
@@ -177,7 +179,7 @@ public final class MeshCore {
             gossip,
             finality,
             diagnostics,
-            this::sections,
+            this::sectionsToSign,
             () -> condition() == Condition.FRESH,
             this::isOverloaded,
             rules::lifeMillis,
@@ -197,9 +199,21 @@ public final class MeshCore {
             diagnostics,
             () -> condition() == Condition.FRESH);
 
+    ceilings = new Ceilings(peers, membership, clock, gossip, finality, machine.random());
     policy = new Policy(machine, peers, signatures, membership, clock, diagnostics);
 
-    pool = new Pool(machine, rules, peers, signatures, membership, clock, gossip, policy, listener);
+    pool =
+        new Pool(
+            machine,
+            rules,
+            peers,
+            signatures,
+            membership,
+            clock,
+            gossip,
+            ceilings,
+            policy,
+            listener);
     certification = pool.certification();
     lateOutcomes =
         new LateOutcomes(
@@ -414,6 +428,13 @@ public final class MeshCore {
     return certification.attestHistory() || wasWaiting;
   }
 
+  /** Takes an operator's word that the marked pages which it lacks are lost. False if none are. */
+  public boolean giveUpPages() {
+    boolean wasWaiting = !gossip.awaited().missing().isEmpty();
+    gossip.awaited().giveUpMissing();
+    return wasWaiting;
+  }
+
   /** Whether it is asking where its log ends, and most seats have yet to answer. */
   public boolean lacksMostAnswers() {
     return replication.lacksMostAnswers();
@@ -482,20 +503,19 @@ public final class MeshCore {
     certification.save();
   }
 
-  /** What a heartbeat of this node would say now. */
+  /** What a heartbeat of this node would say now, but for a ceiling that it has made. */
   public Sections sections() {
     boolean votes = !Reporter.isGuest(peers.self());
     return Sections.NONE
         .with(Sections.Tag.MEMBERSHIP, membership.section())
         .with(Sections.Tag.GOSSIP, gossip.section())
         .with(Sections.Tag.CERTIFICATION, votes ? certification.section() : new byte[0])
-        .with(
-            Sections.Tag.PARTIAL_WATERMARK,
-            votes ? certification.freshness().section() : new byte[0])
         .with(Sections.Tag.FINALITY, votes ? finality.section() : new byte[0])
         .with(Sections.Tag.OUTCOMES, votes ? lateOutcomes.section() : new byte[0])
         .with(Sections.Tag.POLICY, policy.section())
-        .with(Sections.Tag.NEWEST_PAGES, votes ? gossip.withheld().section() : new byte[0])
+        .with(
+            Sections.Tag.CEILING_TIMES,
+            votes && certification.mayStateCeilingTimes() ? ceilings.timesSection() : new byte[0])
         .with(Sections.Tag.STATUS, statusSection())
         .with(Sections.Tag.UNSURE_END, new byte[replication.knowsItsEnd() ? 0 : 1]);
   }
@@ -521,11 +541,23 @@ public final class MeshCore {
     return finality.dueRows();
   }
 
+  /** The section of that turn's maker of ceilings, if it knew what this node knows. */
+  public byte[] ceilingOf(long turn) {
+    return ceilings.ceilingOf(turn);
+  }
+
+  private Sections sectionsToSign() {
+    return sections().with(Sections.Tag.CEILING, ceilings.ceilingSection());
+  }
+
   private void tick() {
     clock.tick();
     membership.tick(clock.nowMillis(), clock.isKnown(), certification.mayHaveForgotten());
     gossip.certified(certification.newestTurnMillis());
     gossip.tick();
+    if (clock.isKnown()) {
+      ceilings.tick();
+    }
     if (policy.tick()) {
       listener.allowedByPolicy(policy.view().allowed());
       decisions().follow(policy.view());
@@ -547,7 +579,7 @@ public final class MeshCore {
     if (clock.isKnown() && silenceMillis(peers.self()) > gapMillis) {
       gossip.publish(
           Heartbeat.sign(
-              signatures, peers.self(), clock.nowMillis(), replication.head(), sections()));
+              signatures, peers.self(), clock.nowMillis(), replication.head(), sectionsToSign()));
     }
   }
 
@@ -624,6 +656,7 @@ public final class MeshCore {
     @Override
     public void heartbeat(Heartbeat heartbeat) {
       membership.heard(heartbeat);
+      ceilings.heard(heartbeat);
       certification.heard(heartbeat);
       finality.heard(heartbeat);
       policy.heard(heartbeat);

@@ -26,6 +26,7 @@ import repmesh.core.membership.Membership;
 import repmesh.core.policy.Policy;
 import repmesh.core.roster.Rules;
 import repmesh.core.status.Condition;
+import repmesh.core.sync.Ceilings;
 import repmesh.core.table.Salt;
 import repmesh.core.table.SaltedSet;
 import repmesh.core.time.Doubt;
@@ -45,6 +46,7 @@ final class Pool implements Certification.Listener {
   private final int self;
   private final MeshClock clock;
   private final Gossip gossip;
+  private final Ceilings ceilings;
   private final Policy policy;
   private final MeshCore.Listener listener;
   private final Certification certification;
@@ -78,11 +80,13 @@ final class Pool implements Certification.Listener {
       Membership membership,
       MeshClock clock,
       Gossip gossip,
+      Ceilings ceilings,
       Policy policy,
       MeshCore.Listener listener) {
     this.self = peers.self();
     this.clock = clock;
     this.gossip = gossip;
+    this.ceilings = ceilings;
     this.policy = policy;
     this.listener = listener;
     Salt salt = Salt.draw(machine.random());
@@ -91,7 +95,8 @@ final class Pool implements Certification.Listener {
     firstTries = new FirstTries(salt);
     startedUptimeMillis = clock.uptimeMillis();
     certification =
-        new Certification(machine, rules, peers, signatures, membership, clock, gossip, this);
+        new Certification(
+            machine, rules, peers, signatures, membership, clock, gossip, ceilings, this);
     decisions = new Decisions(self, rules, certification, clock, salt, this::announce);
     var pages = new PageStore(machine.disk().vault());
     var formerLife = new FormerLife(machine.disk(), rules.lifeMillis());
@@ -124,7 +129,7 @@ final class Pool implements Certification.Listener {
 
   /** How long ago it last held all that there was to decide, or else started. */
   long lagMillis() {
-    long watermarkMillis = certification.freshness().currentUntilMillis();
+    long watermarkMillis = certification.freshness().meshWatermarkMillis();
     return watermarkMillis == NEVER ? runningMillis() : clock.nowMillis() - watermarkMillis;
   }
 
@@ -138,7 +143,7 @@ final class Pool implements Certification.Listener {
     Freshness freshness = certification.freshness();
     return freshness.isWhole() && freshness.hasWatermark()
         ? null
-        : "the node is still fetching its evidence";
+        : "the node is still fetching its evidence" + knownCause();
   }
 
   /** The sensor's verdicts count here before they are logged, and even if they never are. */
@@ -206,8 +211,8 @@ final class Pool implements Certification.Listener {
   }
 
   private String knownCause() {
-    return certification.freshness().isWhole() && certification.freshness().isDeniedPages()
-        ? ": pages that other seats have heard do not reach it; check its links"
+    return certification.freshness().isWhole() && certification.freshness().lacksPages()
+        ? ": " + ceilings.obstacle()
         : "";
   }
 
@@ -223,8 +228,7 @@ final class Pool implements Certification.Listener {
   private boolean mayBeFresh() {
     return isCurrent()
         && hasOwnVerdicts
-        && gossip.getsPages()
-        && !certification.freshness().isDeniedPages()
+        && certification.freshness().getsPages()
         && !decisions.hasUnsureBlock();
   }
 

@@ -27,6 +27,7 @@ import repmesh.core.log.entry.Prefix;
 import repmesh.core.membership.Membership;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.Rules;
+import repmesh.core.sync.Ceilings;
 import repmesh.core.table.Salt;
 import repmesh.core.time.MeshClock;
 
@@ -81,6 +82,7 @@ public final class Certification {
       Membership membership,
       MeshClock clock,
       Gossip gossip,
+      Ceilings ceilings,
       Listener listener) {
     this.rules = rules;
     this.membership = membership;
@@ -110,7 +112,8 @@ public final class Certification {
             history,
             votes,
             () -> certified.progressMillis() != NEVER);
-    freshness = new Freshness(votes, gossip, membership, clock, evidence::lacksLiveVerdicts);
+    freshness =
+        new Freshness(votes, gossip, ceilings, membership, clock, evidence::lacksLiveVerdicts);
     tallies = new Tallies(rules, evidence, first, freshness, certified);
 
     inherited = new InheritedFindings(rules, certified, history, clock, salt, listener::changed);
@@ -183,6 +186,11 @@ public final class Certification {
    */
   public boolean mayLackTheLift(Prefix prefix, long quorumMillis) {
     return inherited.hadLifted(prefix, quorumMillis) && !freshness.isFresh();
+  }
+
+  /** Not if it has lost its marks with its history, nor while it owes blocks that no page gives. */
+  public boolean mayStateCeilingTimes() {
+    return !mayHaveForgotten() && inherited.dueSinceMillis() == Long.MAX_VALUE;
   }
 
   public FoundAttacks attacks() {
@@ -311,8 +319,6 @@ public final class Certification {
     inherited.tick(
         freshness.isFresh() || (!inherited.isEmpty() && freshness.haveTooFewLeftToCertify()));
     freshness.advanceWatermark(Math.min(tallies.talliedMillis(), findings.certifiedUntilMillis()));
-    freshness.advancePartialWatermark(
-        Math.min(evidence.owedSinceMillis(), findings.oldestFoundMillis()));
     named.tick(
         Vote.mostBytes(membership.inForce()), freshness.watermarkMillis(), clock.nowMillis());
     counted.tick(clock.nowMillis());

@@ -85,6 +85,11 @@ public final class FoundAttacks {
     return clock.doubt().latestEndMillis(quorumMillis, endMillis(prefix, quorumMillis));
   }
 
+  /** A quorum that is dropped is not found again, so an outage must be settled before that. */
+  private long lastPossibleEndMillis(Prefix prefix, long quorumMillis) {
+    return clock.widestDoubt().latestEndMillis(quorumMillis, endMillis(prefix, quorumMillis));
+  }
+
   private long endMillis(Prefix prefix, long quorumMillis) {
     return quorumMillis
         + inherited
@@ -205,7 +210,7 @@ public final class FoundAttacks {
   }
 
   private boolean hasLapsed(Prefix prefix, Found found) {
-    return clock.nowMillis() >= latestEndMillis(prefix, found.quorumMillis)
+    return clock.nowMillis() >= lastPossibleEndMillis(prefix, found.quorumMillis)
         || tallies.isTooLateToFind(found.quorumMillis);
   }
 
@@ -227,7 +232,8 @@ public final class FoundAttacks {
     long nowMillis = clock.nowMillis();
     if (isSpent(prefix, quorumMillis)
         || quorumMillis < inherited.millisOf(prefix, Stance.CLEAR)
-        || !times.blocksWith(quorumMillis, latestEndMillis(prefix, quorumMillis), nowMillis)) {
+        || !times.blocksWith(
+            quorumMillis, lastPossibleEndMillis(prefix, quorumMillis), nowMillis)) {
       drop(
           prefix, Math.max(talliedMillis, Math.max(times.attackMillis(), times.clearMillis() - 1)));
       return;

@@ -4,13 +4,12 @@ import static repmesh.core.host.Timing.NEVER;
 
 import java.util.function.BooleanSupplier;
 import java.util.function.IntToLongFunction;
-import repmesh.core.bytes.ByteWriter;
-import repmesh.core.bytes.Hash;
 import repmesh.core.gossip.Gossip;
 import repmesh.core.host.Timing;
 import repmesh.core.membership.Membership;
 import repmesh.core.membership.Quorums;
 import repmesh.core.roster.Roster;
+import repmesh.core.sync.Ceilings;
 import repmesh.core.time.MeshClock;
 
 /** Tells from the seats' heartbeats whether this node is in touch, whole and fresh. */
@@ -18,8 +17,12 @@ public final class Freshness {
   /** An answer takes a moment to reach its client. */
   public static final long FRESH_MILLIS = Timing.PROMISE_MILLIS - 500;
 
+  /** As long as promise 4 allows, so that a node which is merely slow stays fresh. */
+  private static final long MOST_LATE_MILLIS = 25_000;
+
   private final SeatVotes votes;
   private final Gossip gossip;
+  private final Ceilings ceilings;
   private final Membership membership;
   private final MeshClock clock;
 
@@ -43,19 +46,26 @@ public final class Freshness {
 
   private long watermarkMillis = NEVER;
   private long meshWatermarkMillis = NEVER;
-  private long partialWatermarkMillis = NEVER;
-  private long stayedFreshMillis = NEVER;
+
+  /** The pages from before then are this node's own to refill: it was away, or skipped ahead. */
+  private long awayMillis = NEVER;
+
+  /** It has the pages that W seats wrote since it was away, up to then. */
+  private long followedMillis = NEVER;
+
   private boolean lacksHistory;
 
   Freshness(
       SeatVotes votes,
       Gossip gossip,
+      Ceilings ceilings,
       Membership membership,
       MeshClock clock,
       BooleanSupplier lacksVerdicts) {
     this.lacksVerdicts = lacksVerdicts;
     this.votes = votes;
     this.gossip = gossip;
+    this.ceilings = ceilings;
     this.membership = membership;
     this.clock = clock;
     startedUptimeMillis = clock.uptimeMillis();
@@ -63,26 +73,17 @@ public final class Freshness {
 
   /** It goes by the time of the call, so the first answer after a pause is right. */
   public boolean isFresh() {
-    return clock.isKnown() && clock.nowMillis() - currentUntilMillis() < FRESH_MILLIS;
+    return clock.isKnown() && clock.nowMillis() - meshWatermarkMillis < FRESH_MILLIS;
   }
 
-  /** Whether it lacks pages that may have been acknowledged 10 s ago, though it keeps up. */
-  public boolean isDeniedPages() {
-    return clock.nowMillis() - gossip.withheld().noneUntilMillis() >= FRESH_MILLIS;
+  /** Whether pages come, and not only the heartbeats that liars carry across a cut. */
+  public boolean getsPages() {
+    return clock.nowMillis() - followedMillis < MOST_LATE_MILLIS;
   }
 
-  /** It holds every block that was to be found by this time. */
-  public long currentUntilMillis() {
-    return Math.max(meshWatermarkMillis, stayedFreshMillis);
-  }
-
-  /** While the seat's evidence is not whole: all that it had found by this time is certified. */
-  public byte[] section() {
-    return partialWatermarkMillis > watermarkMillis && isRecent(partialWatermarkMillis)
-        ? ByteWriter.encode(
-            new PartialWatermark(partialWatermarkMillis, gossip.ends().ofPerhapsSilentLogs())
-                ::write)
-        : new byte[0];
+  /** Whether it may lack pages that were acknowledged 10 s ago. */
+  public boolean lacksPages() {
+    return clock.nowMillis() - ceilings.coveredMillis() >= FRESH_MILLIS;
   }
 
   /** Since it came in touch with W seats it has swept once, so it has the evidence in its reach. */
@@ -102,7 +103,7 @@ public final class Freshness {
   public boolean isPartial() {
     return !isWhole()
         || lacksVerdicts.getAsBoolean()
-        || clock.nowMillis() - sweptMillis >= FRESH_MILLIS;
+        || clock.nowMillis() - completeMillis() >= FRESH_MILLIS;
   }
 
   /** Whether an honest seat in reach holds far newer claims, which may have other weights. */
@@ -133,11 +134,11 @@ public final class Freshness {
     return isFresh() || (left < present.seatCount() && hasMet(next));
   }
 
-  /** Whether the seats without a watermark are too few to certify what they still wait for. */
+  /** Whether the seats that may stand by carried blocks are too few to certify them. */
   boolean haveTooFewLeftToCertify() {
     Roster roster = membership.inForce();
     int enough = roster.seatCount() - Quorums.wide(roster) + roster.liarsAtMost() + 1;
-    return isRecent(Quorums.reachedBy(enough, roster, votes::watermarkMillis));
+    return isRecent(Quorums.reachedBy(enough, roster, votes::settledMillis));
   }
 
   /** Whether W seats of that roster have lately named no claim or roster that this node lacks. */
@@ -166,8 +167,9 @@ public final class Freshness {
     return joinedMillis;
   }
 
-  long sweptMillis() {
-    return sweptMillis;
+  /** It has the pages that were in its reach by this time, and those that were acknowledged. */
+  long completeMillis() {
+    return Math.min(sweptMillis, ceilings.coveredMillis());
   }
 
   /** How old the heartbeats of a wide majority are. */
@@ -193,12 +195,16 @@ public final class Freshness {
       touchedMostMillis = Quorums.reachedBy(Quorums.majority(roster), roster, this::heldMillis);
     }
     sweptMillis = Math.max(sweptMillis, Math.min(gossip.sweptMillis(), claimsSweptMillis));
-    gossip.withheld().tick(isWhole() && !gossip.isBehind());
+    followPages();
     // Or a lone neighbour could end a cut with the last words of seats that have just left.
     if (heardMillis > aloneMillis) {
-      meshWatermarkMillis = Math.max(meshWatermarkMillis, reachedByWide(votes::watermarkMillis));
+      Roster roster = membership.inForce();
+      long honestMillis =
+          Quorums.reachedBy(roster.liarsAtMost() + 1, roster, votes::watermarkMillis);
+      meshWatermarkMillis =
+          Math.max(
+              meshWatermarkMillis, Math.min(honestMillis, reachedByWide(votes::settledMillis)));
     }
-    stayFresh();
     lacksHistory = !isFresh() && honestLeadMillis() > Timing.PROMISE_MILLIS;
   }
 
@@ -207,18 +213,8 @@ public final class Freshness {
    * island.
    */
   void advanceWatermark(long certifiedUntilMillis) {
-    if (isWhole()
-        && !lacksVerdicts.getAsBoolean()
-        && !isDeniedPages()
-        && certifiedUntilMillis > joinedMillis) {
+    if (isWhole() && !lacksVerdicts.getAsBoolean() && certifiedUntilMillis > joinedMillis) {
       watermarkMillis = Math.max(watermarkMillis, Math.min(certifiedUntilMillis, touchMillis));
-    }
-  }
-
-  /** The first watermark can take seconds more than to be whole, so this goes on until then. */
-  void advancePartialWatermark(long foundUntilMillis) {
-    if (!isWhole() || watermarkMillis <= joinedMillis) {
-      partialWatermarkMillis = Math.min(foundUntilMillis, gossip.offersSweptMillis());
     }
   }
 
@@ -228,29 +224,25 @@ public final class Freshness {
     touchedMostMillis = NEVER;
     watermarkMillis = NEVER;
     meshWatermarkMillis = NEVER;
-    partialWatermarkMillis = NEVER;
-    stayedFreshMillis = NEVER;
   }
 
-  /**
-   * Since this node was fresh, a block can only be owed for a later page, and it tallies those on
-   * whole evidence. So seats that still refill need only show that they have found nothing more,
-   * and have heard of no page that it lacks.
-   */
-  private void stayFresh() {
-    if (!isFresh() || watermarkMillis - meshWatermarkMillis <= Timing.SPREAD_MILLIS) {
-      return;
+  private void followPages() {
+    long nowMillis = clock.nowMillis();
+    if (followedMillis == NEVER) {
+      followedMillis = nowMillis;
     }
-    Hash silentEnds = gossip.ends().ofSilentLogs();
-    long wideMillis =
-        reachedByWide(seat -> {
-          PartialWatermark partial = votes.partialWatermark(seat);
-          return partial != null && partial.silentEnds().contains(silentEnds)
-              ? partial.millis()
-              : votes.watermarkMillis(seat);
-        });
-    long ownMillis = Math.min(watermarkMillis, gossip.ends().gaplessUntilMillis());
-    stayedFreshMillis = Math.max(stayedFreshMillis, Math.min(ownMillis, wideMillis));
+    if (gossip.skipsAhead() || !isRecent(heardMillis)) {
+      awayMillis = nowMillis;
+    }
+    followedMillis = Math.max(followedMillis, touchMillis);
+    if (!isRecent(followedMillis)) {
+      long sinceMillis = Math.max(awayMillis, nowMillis - 2 * MOST_LATE_MILLIS);
+      long wideMillis =
+          reachedByWide(seat ->
+              Math.max(
+                  gossip.heardUntilMillis(seat), gossip.completeUntilMillis(seat, sinceMillis)));
+      followedMillis = Math.max(followedMillis, wideMillis);
+    }
   }
 
   /** This node holds the claims and pages that the seat named then. */

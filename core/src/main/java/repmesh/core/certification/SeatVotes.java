@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Timing;
 import repmesh.core.log.Heartbeat;
+import repmesh.core.sync.CeilingTime;
 
 /** Each seat's newest vote, and up to when this node holds all that the seat has named. */
 final class SeatVotes {
@@ -33,9 +34,6 @@ final class SeatVotes {
 
     long aheadSinceMillis = NEVER;
 
-    /** The last heartbeat that named all the seat's claims, and was met. */
-    @Nullable Heartbeat lastMet;
-
     Seat(Signed newest) {
       this.newest = newest;
     }
@@ -51,6 +49,7 @@ final class SeatVotes {
   // By reporter. Each tick reads all of these.
   private long[] stamps = {};
   private long[] met = {};
+  private long[] settled = {};
   private long[] watermarks = {};
 
   SeatVotes(CertifiedHistory history, Predicate<Heartbeat> holdsRosterOf) {
@@ -63,6 +62,7 @@ final class SeatVotes {
     seat.newest = signed;
     stamps = LongArrays.grow(stamps, signed.reporter + 1);
     met = LongArrays.grow(met, stamps.length);
+    settled = LongArrays.grow(settled, stamps.length);
     watermarks = LongArrays.grow(watermarks, stamps.length);
     stamps[signed.reporter] = signed.stampMillis;
     if (!meet(signed)) {
@@ -112,17 +112,14 @@ final class SeatVotes {
     return figure(reporter, met);
   }
 
-  /** The highest watermark in such a heartbeat. */
-  long watermarkMillis(int reporter) {
-    return figure(reporter, watermarks);
+  /** The same, of heartbeats with ceiling times: their seat then owed no block but for pages. */
+  long settledMillis(int reporter) {
+    return figure(reporter, settled);
   }
 
-  /** The partial watermark in the last such heartbeat, if it has one. */
-  @Nullable PartialWatermark partialWatermark(int reporter) {
-    Seat seat = seats.get(reporter);
-    return seat == null || seat.lastMet == null
-        ? null
-        : PartialWatermark.in(seat.lastMet.sections());
+  /** The highest watermark in a heartbeat that was met. */
+  long watermarkMillis(int reporter) {
+    return figure(reporter, watermarks);
   }
 
   /** Since when this node has lacked something that the seat names, or NEVER. */
@@ -159,6 +156,7 @@ final class SeatVotes {
     seats.replaceAll((_, seat) -> new Seat(seat.newest));
     pending.putAll(seats);
     Arrays.fill(met, NEVER);
+    Arrays.fill(settled, NEVER);
     Arrays.fill(watermarks, NEVER);
   }
 
@@ -181,9 +179,11 @@ final class SeatVotes {
         namedAtMillis == NEVER ? signed.stampMillis : Math.min(signed.stampMillis, namedAtMillis);
     if (stampMillis > met[seat] && !signed.vote.hasForgotten() && holdsAllOf(signed)) {
       met[seat] = stampMillis;
+      if (CeilingTime.areIn(signed.heartbeat)) {
+        settled[seat] = stampMillis;
+      }
       watermarks[seat] =
           Math.max(watermarks[seat], Math.min(stampMillis, signed.vote.watermarkMillis()));
-      seats.get(seat).lastMet = namedAtMillis == Vote.NOW ? signed.heartbeat : null;
     }
     return stampMillis <= met[seat];
   }

@@ -53,7 +53,7 @@ final class Tallies {
     boolean hasMore = evidence.step(nowMillis, alerts);
     long owedSinceMillis = evidence.owedSinceMillis();
     if (owedSinceMillis > notedAtMillis) {
-      long sweptMillis = freshness.sweptMillis();
+      long sweptMillis = freshness.completeMillis();
       boolean owesNothing = owedSinceMillis == Long.MAX_VALUE;
       talliedMillis = owesNothing ? sweptMillis : Math.min(sweptMillis, notedSweptMillis);
       notedSweptMillis = sweptMillis;

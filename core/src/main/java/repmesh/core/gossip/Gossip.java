@@ -60,8 +60,7 @@ public final class Gossip {
   private final Refill refill;
   private final Sweeps sweeps;
   private final GossipServer server;
-  private final PageFlow flow;
-  private final WithheldPages withheld;
+  private final AwaitedPages awaited;
 
   /** The logs whose last page on this node's disk has been heard. */
   private final IntSet loaded = new IntOpenHashSet();
@@ -100,10 +99,10 @@ public final class Gossip {
     relayer = new Relayer(peers, membership, routes, holdings, intake);
     partners = new Partners(peers, membership, clock, logs, patience, random);
     var holders = new LikelyHolders(peers, membership, routes, logs, random);
-    refill = new Refill(peers, membership, holdings, intake, holders, patience, random);
+    awaited = new AwaitedPages(logs, membership, clock, rules.spanMillis());
+    var lost = new LostPagePoll(peers, membership, logs, awaited, patience, random);
+    refill = new Refill(peers, membership, holdings, intake, holders, lost, patience, random);
     sweeps = new Sweeps(peers, clock, holdings, intake, refill, partners, patience, random);
-    flow = new PageFlow(logs);
-    withheld = new WithheldPages(logs, membership, clock, rules.lifeMillis());
     server = new GossipServer(peers, clock, holdings);
     peers.on(MessageType.SWEEP, GossipMessage.Sweep::read, this::onSweep);
   }
@@ -160,15 +159,6 @@ public final class Gossip {
     return refill.sweptMillis();
   }
 
-  /** The same, but for older pages that it knows of and has yet to fetch. */
-  public long offersSweptMillis() {
-    return sweeps.sweptMillis();
-  }
-
-  public LogEnds ends() {
-    return new LogEnds(logs, membership.inForce(), clock.nowMillis());
-  }
-
   /**
    * Whether what this node lacks may well be among the frames that it has yet to read. To ask
    * anyone for it would only add to those.
@@ -182,13 +172,18 @@ public final class Gossip {
     return logs.backlog().lagMillis() > Timing.SPREAD_MILLIS;
   }
 
-  /** Whether the recent pages of a wide majority have come, and not only their heartbeats. */
-  public boolean getsPages() {
-    return flow.isFlowing(clock.nowMillis());
+  /** Whether it leaves most late pages to the refill. */
+  public boolean skipsAhead() {
+    return logs.skipsAhead();
   }
 
-  public WithheldPages withheld() {
-    return withheld;
+  public AwaitedPages awaited() {
+    return awaited;
+  }
+
+  /** Whether this node would not hear the page yet, whatever else is right with it. */
+  public boolean isFromTheFuture(Page page) {
+    return intake.isAhead(page.signed());
   }
 
   /** Whether the node has read enough, since it last asked for anything, to ask in this tick. */
@@ -264,7 +259,6 @@ public final class Gossip {
     logs.moveHorizon(horizonMillis.getAsLong());
     loadLastPages();
     replay();
-    flow.tick(membership.inForce(), clock.nowMillis());
     holdings.feed().advance(clock.uptimeMillis());
     holdings.cache().expire(clock.uptimeMillis());
     holdings.saved().expire(logs.horizonMillis());
@@ -333,7 +327,7 @@ public final class Gossip {
           loaded.add(log) ? holdings.highestIn(new PageGap(log, 1, PageHeader.LIMIT - 1)) : null;
       if (page != null) {
         intake.take(peers.self(), Item.of(page, null), ItemIntake.Source.CHECKED);
-        logs.of(log).named(page.head());
+        logs.of(log).named(page.number());
       }
     }
     hasFailedToLoad = holdings.mayHidePages();

@@ -104,6 +104,10 @@ public sealed interface GossipMessage extends Message {
   record Refilled(long nonce, List<Page> pages) implements GossipMessage {
     static final int FULL_BYTES = 128 << 10;
 
+    boolean isFull() {
+      return pages.stream().mapToLong(Item::wireBytes).sum() >= FULL_BYTES;
+    }
+
     public static Refilled read(ByteReader in) {
       return new Refilled(in.fixed64(), in.list(MAX_ITEMS, Page::read));
     }

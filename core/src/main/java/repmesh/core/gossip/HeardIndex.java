@@ -30,9 +30,7 @@ final class HeardIndex {
     /** Every page that is stamped so late is in the last run. */
     LAST_RUN_FROM,
     /** When the author last said that its log ends in that run. */
-    LAST_RUN_UNTIL,
-    /** Of the last page of that run. */
-    LAST_PAGE
+    LAST_RUN_UNTIL
   }
 
   private static final int STAMPS = Stamp.values().length;

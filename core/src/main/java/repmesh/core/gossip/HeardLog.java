@@ -5,7 +5,6 @@ import static repmesh.core.host.Timing.NEVER;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.host.Peers;
-import repmesh.core.log.Head;
 import repmesh.core.log.Heartbeat;
 import repmesh.core.log.Page;
 import repmesh.core.log.Sections;
@@ -30,10 +29,10 @@ final class HeardLog {
   private @Nullable Heartbeat newest;
 
   private long lostUpTo;
+  private long givenUpTo;
   private long highest;
   private long oldEntries;
   private long skippedMillis = NEVER;
-  private long newestPageMillis = NEVER;
 
   HeardLog(int reporter) {
     this.reporter = reporter;
@@ -61,18 +60,22 @@ final class HeardLog {
     return highest;
   }
 
-  void named(Head head) {
-    highest = Math.max(highest, head.number());
+  void named(long page) {
+    highest = Math.max(highest, page);
+  }
+
+  /** The pages that are missing up to this one are not {@linkplain AwaitedPages awaited}. */
+  long givenUpTo() {
+    return givenUpTo;
+  }
+
+  void giveUp(long page) {
+    givenUpTo = Math.max(givenUpTo, page);
   }
 
   void add(Page page) {
     runs.add(page);
-    newestPageMillis = Math.max(newestPageMillis, page.stampMillis());
     markEnd();
-  }
-
-  long newestPageMillis() {
-    return newestPageMillis;
   }
 
   /** The page came too late for its entries to be read. */

@@ -74,22 +74,6 @@ final class HeardLogs {
         HeardIndex.Stamp.LAST_RUN_FROM,
         Math.max(log.runs().lastRunFromMillis(), log.readFromMillis()));
     index.set(log.reporter(), HeardIndex.Stamp.LAST_RUN_UNTIL, log.runs().lastRunUntilMillis());
-    index.set(log.reporter(), HeardIndex.Stamp.LAST_PAGE, log.runs().last().stampMillis());
-  }
-
-  /** The stamp of the page up to which a seat's log has been heard with no gap since that time. */
-  long lastPageMillis(int seat, long sinceMillis) {
-    return sinceMillis >= index.millis(seat, HeardIndex.Stamp.LAST_RUN_FROM)
-        ? index.millis(seat, HeardIndex.Stamp.LAST_PAGE)
-        : of(seat).runs().lastWithoutGap(sinceMillis).stampMillis();
-  }
-
-  /** Whether a seat's pages are here from one time up to a page of the other, or a later one. */
-  boolean hasPages(int seat, long sinceMillis, long stampMillis) {
-    // Stamps rise along a log, unless a liar has put a page of the old format after new ones.
-    return lastPageMillis(seat, sinceMillis) >= stampMillis
-        || (of(seat).newestPageMillis() >= stampMillis
-            && of(seat).runs().lastWithoutGap(sinceMillis).isLegacy());
   }
 
   long completeUntilMillis(int reporter, long sinceMillis) {

@@ -81,9 +81,7 @@ final class ItemIntake {
    */
   boolean take(int peer, Item item, Source source) {
     SignedHead signed = item.signed();
-    if (!clock.isKnown()
-        || signed.stampMillis() > clock.nowMillis() + MOST_AHEAD_MILLIS
-        || !logs.followsHeartbeats(item.reporter())) {
+    if (!clock.isKnown() || isAhead(signed) || !logs.followsHeartbeats(item.reporter())) {
       return false;
     }
     HeardLog log = logs.of(item.reporter());
@@ -99,7 +97,7 @@ final class ItemIntake {
       return false;
     }
     boolean isRival = provesFork(item, fit);
-    log.named(signed.head());
+    log.named(signed.head().number());
     boolean isNewPage = page != null && fit == Fit.UNHEARD && !isRival && add(page, log, source);
     if (source == Source.SAVED) {
       diagnostics.count("pages_replayed");
@@ -119,6 +117,10 @@ final class ItemIntake {
       diagnostics.count(source == Source.FETCHED ? "pages_pulled" : "pages_relayed");
     }
     return sort != null;
+  }
+
+  boolean isAhead(SignedHead signed) {
+    return signed.stampMillis() > clock.nowMillis() + MOST_AHEAD_MILLIS;
   }
 
   /** Visits a frame's items, while the signatures of those that look new may be checked ahead. */

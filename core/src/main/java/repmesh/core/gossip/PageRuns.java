@@ -155,9 +155,13 @@ final class PageRuns {
     return lastCovering(sinceMillis, after).untilMillis;
   }
 
-  /** The last page before the first gap since that time. */
-  PageHeader lastWithoutGap(long sinceMillis) {
-    return lastCovering(sinceMillis, 0).last.header;
+  /** The last page before the first gap since that time that ends after page {@code after}. */
+  PageHeader lastWithoutGap(long sinceMillis, long after) {
+    return lastCovering(sinceMillis, after).last.header;
+  }
+
+  PageHeader endOfRunAtOrBelow(long number) {
+    return atOrBelow(number).last.header;
   }
 
   private Run lastCovering(long sinceMillis, long after) {

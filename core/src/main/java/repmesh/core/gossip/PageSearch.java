@@ -108,6 +108,11 @@ final class PageSearch {
     return holdersLeft(isLive) > Math.min(liars, listed.size() / 3);
   }
 
+  /** Whether all the holders have been tried in vain, once at least. */
+  boolean hasFailed() {
+    return backoffMillis > LEAST_BACKOFF_MILLIS;
+  }
+
   /** How many live holders have yet to say that they have no more. */
   long holdersLeft(IntPredicate isLive) {
     return listed == null

@@ -77,6 +77,7 @@ final class Refill {
   private final HeardLogs logs;
   private final ItemIntake intake;
   private final LikelyHolders holders;
+  private final LostPagePoll lost;
   private final Patience patience;
   private final RandomGenerator random;
 
@@ -112,6 +113,7 @@ final class Refill {
       Holdings holdings,
       ItemIntake intake,
       LikelyHolders holders,
+      LostPagePoll lost,
       Patience patience,
       RandomGenerator random) {
     this.peers = peers;
@@ -120,6 +122,7 @@ final class Refill {
     this.logs = holdings.logs();
     this.intake = intake;
     this.holders = holders;
+    this.lost = lost;
     this.patience = patience;
     this.random = random;
     peers.on(MessageType.REFILL, GossipMessage.Refilled::read, this::onRefilled);
@@ -186,6 +189,10 @@ final class Refill {
     offersSweptMillis = offersMillis;
     searches.values().removeIf(search -> !logs.lacksAny(search.log(), 1, Long.MAX_VALUE));
     ask();
+    lost.round(() ->
+        searches.values().stream()
+            .filter(PageSearch::hasFailed)
+            .mapToInt(it -> it.log().reporter()));
     long reachedMillis = Math.min(offersMillis, owedSinceMillis());
     sweptMillis = yieldsToReplay ? sweptMillis : Math.max(sweptMillis, reachedMillis);
     lagMillis = meshMillis - sweptMillis;
@@ -337,8 +344,8 @@ final class Refill {
         refilled.pages().stream().map(page -> Item.of(page, null)).toList(),
         item -> intake.take(peer, item, ItemIntake.Source.FETCHED));
 
-    if (refilled.pages().stream().mapToLong(Item::wireBytes).sum()
-        >= GossipMessage.Refilled.FULL_BYTES) {
+    lost.answered(peer, refilled);
+    if (refilled.isFull()) {
       servedMillis = patience.nowMillis();
     }
     Question question = questions.get(peer);

@@ -24,11 +24,10 @@ public record Sections(byte[] bytes) {
     POLICY(4),
     STATUS(5),
     OUTCOMES(6),
-    PARTIAL_WATERMARK(7),
     /** Present while the signer is not sure that the head is the end of its log. */
     UNSURE_END(8),
-
-    NEWEST_PAGES(10);
+    CEILING(11),
+    CEILING_TIMES(12);
 
     private final int number;
 

@@ -92,6 +92,10 @@ final class Holder {
   void hold(Store message) {
     Page page = message.stored().page();
     int log = page.reporter();
+    // No ceiling could list it, so its mark would hold this seat's ceiling times back.
+    if (gossip.isFromTheFuture(page)) {
+      return;
+    }
     gossip.fromAuthor(page, message.sections());
     if (conflictsWithDisk(page) || finality.isRival(page) || membership.hasForked(log)) {
       diagnostics.count("pages_refused_as_rivals");

@@ -125,6 +125,11 @@ public final class MeshClock {
     return new Doubt(doubt.sinceMillis(), doubt.gainedMillis(), lostMillis).or(outage.doubt());
   }
 
+  /** The doubt, were the clocks that are yet to answer to deny all of an open outage. */
+  public Doubt widestDoubt() {
+    return doubt().or(new Doubt(outage.endMillis(), outage.lengthMillis(), 0));
+  }
+
   /** The mesh has run for longer than any block from before that time can last. */
   public void forgetBefore(long millis) {
     outage = outage.endMillis() < millis ? Outage.NONE : outage;

@@ -44,6 +44,10 @@ public enum MessageType {
   ASK_MARK(54, Urgency.PROMPT),
   MARK(55, Urgency.PROMPT),
 
+  // Ceilings: 110 to 119.
+  ASK_CEILING(110, Urgency.PROMPT),
+  CEILING(111, Urgency.PROMPT),
+
   // Explanations: 70 to 79.
   ASK_SCAN(70, Urgency.PROMPT),
   SCANNED(71, Urgency.BULK),

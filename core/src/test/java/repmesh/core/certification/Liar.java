@@ -28,6 +28,10 @@ import repmesh.core.wire.Message;
 record Liar(TestMesh mesh, int seat) {
   /** Gives those nodes a first page with these entries. A second call forks the log. */
   void show(IntPredicate to, long stampMillis, Entry... entries) {
+    send(to, RelayFrames.of(firstPage(stampMillis, entries)));
+  }
+
+  Page firstPage(long stampMillis, Entry... entries) {
     byte[] content = Page.encode(List.of(entries));
     Allowance.Usage usage =
         Allowance.toWrite(roster(), seat).after(Allowance.Usage.NONE, stampMillis, entries.length);
@@ -47,7 +51,7 @@ record Liar(TestMesh mesh, int seat) {
             new byte[0]);
     SignedHead signed =
         SignedHead.sign(signatures(), seat, stampMillis, header.head(), Sections.NONE.hash());
-    send(to, RelayFrames.of(new Page(header, content, signed)));
+    return new Page(header, content, signed);
   }
 
   Heartbeat heartbeat(Vote vote) {

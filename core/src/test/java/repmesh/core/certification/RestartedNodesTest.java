@@ -10,25 +10,22 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.decision.state.State;
-import repmesh.core.gossip.RelayFrames;
-import repmesh.core.host.Signatures;
 import repmesh.core.host.Timing;
-import repmesh.core.log.Head;
-import repmesh.core.log.Heartbeat;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
+import repmesh.core.replication.Outcome;
 import repmesh.core.status.Condition;
 import repmesh.core.testing.Bursts;
-import repmesh.core.testing.FakeSigner;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
-import repmesh.core.wire.Message;
 import repmesh.core.wire.MessageType;
 
 /** What is owed just after a restart. The cases that pass are the controls. */
 class RestartedNodesTest {
   /** One verdict short of a block. */
   private static final Prefix NEARLY = Story.prefix(1);
+
+  private static final Set<MessageType> SLOW = Set.of(MessageType.REFILL, MessageType.PROOF);
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -157,62 +154,41 @@ class RestartedNodesTest {
   }
 
   @Test
-  void seatsThatRefillMakeNobodyTurnFresh() {
+  void seatsThatRefillLetTheOthersTurnFresh() {
     Story story = twoOfTenRefilling(true);
     story.mesh.cut(seat -> seat < 5);
     story.mesh.run(Timing.PROMISE_MILLIS);
-
-    story.mesh.cut(seat -> seat >= 2 && seat < 5);
-
-    story.always(25_000, node -> !Story.isFresh(node));
-  }
-
-  /** The two hear both sides, and pass on only heartbeats. */
-  @Test
-  void norStayFreshWithoutPagesThatOnlyTheyReach() {
-    Story story = twoOfTenRefilling(true);
-    story.mesh.cut(seat -> seat >= 2 && seat < 5);
-    story.say(Kind.ATTACK, TARGET, 2, 5);
-    story.mesh.run(15_000);
-
-    Set<MessageType> withPages =
-        Set.of(MessageType.REFILL, MessageType.PROOF, MessageType.STORE, MessageType.FORWARD);
-    story.mesh.filter((_, _, frame) -> !withPages.contains(MessageType.of(frame)));
-    story.mesh.connect((one, other) -> Math.min(one, other) < 2 || (one < 5) == (other < 5));
-    story.mesh.run(Timing.PROMISE_MILLIS + Timing.SPREAD_MILLIS);
-
-    story.always(15_000, Story::blocksIfFresh);
-  }
-
-  /**
-   * Liars carry its heartbeats across the cut, and hide all else. It lacks the earlier verdicts.
-   */
-  @Test
-  void norWithoutADecidingPageThatOneOfThemHasHeard() {
-    Story story = twoOfTenRefilling(true);
-    story.mesh.cut(seat -> seat < 5);
-    story.say(Kind.ATTACK, NEARLY, 2, 3);
-    TestNode refilling = story.mesh.node(0);
-    var signatures =
-        new Signatures(
-            story.mesh.founders().roster().meshId(), FakeSigner.numbered(0), FakeSigner.VERIFIER);
-    assertThat(refilling.core().decisions().decide(NEARLY).support()).isEqualTo(0.1);
-
-    for (long millis = 0; millis < Timing.PROMISE_MILLIS; millis += 500) {
-      Message beat =
-          RelayFrames.of(
-              Heartbeat.sign(
-                  signatures,
-                  0,
-                  refilling.core().meshMillis(),
-                  Head.NONE,
-                  refilling.core().sections()));
-      story.mesh.inject(9, 5, beat);
-      story.mesh.run(500);
-    }
-
-    assertThat(story.mesh.node(6).core().silenceMillis(0)).isLessThan(Timing.SPREAD_MILLIS);
     assertThat(story.honest()).noneMatch(Story::isFresh);
+
+    story.mesh.cut(seat -> seat >= 2 && seat < 5);
+
+    story.await(node -> node.number() < 5 || Story.isFresh(node));
+  }
+
+  /** The two have marked the deciding page, and lack the earlier verdicts. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void butNotWithoutADecidingPageThatOnlyTheyHaveHeard(boolean isAcknowledged) {
+    Story story = twoOfTenRefilling(true);
+    story.mesh.filter((_, to, frame) ->
+        MessageType.of(frame) != MessageType.CLAIM
+            && (to >= 2 || !SLOW.contains(MessageType.of(frame))));
+    // Once this page is final, their marks follow the log again.
+    story.say(Kind.ATTACK, Story.prefix(2), 2, 3);
+    story.mesh.run(15_000);
+    story.mesh.cut(seat -> seat < (isAcknowledged ? 6 : 5));
+    List<Outcome> outcomes = story.mesh.node(2).post(null, Story.verdict(Kind.ATTACK, NEARLY));
+    story.mesh.await(6_000, () -> !outcomes.isEmpty());
+    assertThat(outcomes.getFirst() instanceof Outcome.Acknowledged).isEqualTo(isAcknowledged);
+    assertThat(story.mesh.node(0).core().decisions().decide(NEARLY).support()).isEqualTo(0.1);
+    story.mesh.run(Timing.PROMISE_MILLIS);
+
+    story.mesh.filter((_, _, frame) ->
+        !SLOW.contains(MessageType.of(frame)) && MessageType.of(frame) != MessageType.PULLED);
+    story.mesh.cut(seat -> seat >= 2 && seat < 6);
+
+    story.always(25_000, node -> node.number() < 6 || !Story.isFresh(node));
+    assertThat(story.mesh.node(6).core().hasWholeEvidence()).isTrue();
   }
 
   private static Story twoOfTenRefilling(boolean refillIsSlow) {
@@ -224,7 +200,7 @@ class RestartedNodesTest {
       Bursts.post(story.mesh, Kind.ATTACK, 1, List.of(TARGET), IntStream.range(2, 10).toArray());
       story.mesh.run(3_000);
     }
-    Set<MessageType> slow = refillIsSlow ? Set.of(MessageType.REFILL, MessageType.PROOF) : Set.of();
+    Set<MessageType> slow = refillIsSlow ? SLOW : Set.of();
     story.mesh.filter((_, to, frame) -> to >= 2 || !slow.contains(MessageType.of(frame)));
     restarted.forEach(TestNode::start);
     story.await(Story::isFresh);

@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import repmesh.core.log.entry.Kind;
+import repmesh.core.roster.Rules;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
 
@@ -55,9 +56,10 @@ class SlowRefillTest {
             && MessageType.of(frame) != MessageType.PULLED);
     story.mesh.nodes().forEach(TestNode::start);
     story.always(
-        720_000,
+        Rules.DEFAULT.lifeMillis(),
         node ->
             Story.blocksIfFresh(node) && (node.number() < 4 || !node.core().hasWholeEvidence()));
+    story.always(120_000, Story::blocksIfFresh);
 
     story.mesh.filter((_, _, _) -> true);
 

@@ -210,6 +210,7 @@ class StaleWeightsTest {
     restartFrom(4, losesBoth ? StaleWeightsTest::loseBothCopies : node -> node.data().wipe());
     story.mesh.run(15_000);
     restartFrom(4, _ -> {});
+    giveUpPagesBehindTheCut();
     story.mesh.run(30_000);
     assertThat(story.mesh.nodes().subList(4, 11)).map(Story::isFresh).containsOnly(!losesBoth);
     if (byAFork) {
@@ -259,6 +260,7 @@ class StaleWeightsTest {
     story.mesh.run(100);
 
     restartFrom(4, node -> node.data().wipe());
+    giveUpPagesBehindTheCut();
 
     story.mesh.run(20_000);
     story.always(1_000, node -> node.number() < 4 || (Story.isFresh(node) && Story.blocks(node)));
@@ -276,11 +278,18 @@ class StaleWeightsTest {
           files.records().clear();
           node.besideKey().restore(files);
         });
+    giveUpPagesBehindTheCut();
     story.always(30_000, node -> node.number() < 4 || !Story.isFresh(node));
 
     assertThat(story.mesh.nodes().subList(4, 11)).allMatch(node -> node.core().attestDisk());
 
     story.await(node -> node.number() < 4 || Story.isFresh(node));
+  }
+
+  /** The wiped seats would wait for those, whatever their history. */
+  private void giveUpPagesBehindTheCut() {
+    story.mesh.run(5_000);
+    story.mesh.nodes().subList(4, 11).forEach(node -> node.core().giveUpPages());
   }
 
   private void fork(int seat, IntPredicate first, int second) {

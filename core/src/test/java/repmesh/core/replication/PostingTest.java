@@ -130,6 +130,7 @@ class PostingTest {
     mesh.heal();
     awaitWritable(mesh, 0);
     write(mesh, 0, 2);
+    mesh.await(10_000, () -> mesh.node(1).data().firstMissing(0, 1) > 2);
     assertThat(entriesAt(mesh.node(1), 0)).containsExactly(confirmation(1), verdict(2));
   }
 

@@ -1,6 +1,9 @@
 package repmesh.lab.adversary;
 
+import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.certification.ClaimRef;
@@ -11,6 +14,10 @@ import repmesh.core.host.Timing;
 import repmesh.core.log.Head;
 import repmesh.core.log.Heartbeat;
 import repmesh.core.log.Sections;
+import repmesh.core.roster.Roster;
+import repmesh.core.sync.Ceiling;
+import repmesh.core.sync.CeilingTime;
+import repmesh.core.sync.Ceilings;
 
 /** Signs a liar's heartbeats, another for each peer, in place of those of the core inside. */
 final class HeartbeatLies {
@@ -67,10 +74,41 @@ final class HeartbeatLies {
       sections =
           sections.with(
               Sections.Tag.CERTIFICATION, ByteWriter.encode(voteFor(peer, everything)::write));
+      sections =
+          sections
+              .with(Sections.Tag.CEILING_TIMES, ceilingTimesFor(peer))
+              .with(Sections.Tag.CEILING, ceilingFor(peer));
       Heartbeat heartbeat =
           Heartbeat.sign(liar.key(), liar.seat(), liar.nowMillis(), head, sections);
       liar.send(List.of(peer), new GossipMessage.Relay(List.of(Item.of(heartbeat))));
     }
+  }
+
+  /** It tells a friend that it has marked nothing beyond that one's own ceilings. */
+  private byte[] ceilingTimesFor(int peer) {
+    return CeilingTime.section(
+        liar.adversary().overheard().ceilingTimesOf(peer).stream()
+            .filter(_ -> isFriend(peer))
+            .map(time -> new CeilingTime(time.ceiling(), liar.nowMillis()))
+            .toList());
+  }
+
+  /** In its turn each peer gets a ceiling of its own, with pages that nobody has. */
+  private byte[] ceilingFor(int peer) {
+    Roster roster = liar.core().rosterInForce();
+    long now = liar.nowMillis() / Ceilings.TURN_MILLIS;
+    OptionalLong turn =
+        LongStream.rangeClosed(now - 2, now)
+            .filter(
+                it -> liar.plays(Move.WATERMARKS) && Ceilings.makerOf(it, roster) == liar.seat())
+            .findFirst();
+    var lastPages = new long[roster.rows().size()];
+    Arrays.fill(lastPages, 1_000_000L + peer);
+    return turn.isEmpty() ? new byte[0] : new Ceiling(lastPages).section(turn.getAsLong(), null);
+  }
+
+  private boolean isFriend(int peer) {
+    return !liar.plays(Move.FAVOUR) || liar.phase().favoured().contains(peer);
   }
 
   /**
@@ -78,9 +116,8 @@ final class HeartbeatLies {
    */
   private Vote voteFor(int peer, List<ClaimRef> everything) {
     Vote theirs = liar.adversary().overheard().voteOf(peer);
-    boolean isFriend = !liar.plays(Move.FAVOUR) || liar.phase().favoured().contains(peer);
-    List<ClaimRef> endorsed = isFriend ? everything : List.of();
-    List<ClaimRef> named = isFriend ? theirs.named() : List.of();
+    List<ClaimRef> endorsed = isFriend(peer) ? everything : List.of();
+    List<ClaimRef> named = isFriend(peer) ? theirs.named() : List.of();
     if (!liar.plays(Move.WATERMARKS)) {
       return new Vote(theirs.watermarkMillis(), named, endorsed, endorsed);
     }

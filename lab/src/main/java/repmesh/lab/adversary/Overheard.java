@@ -24,6 +24,7 @@ import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.roster.Rules;
+import repmesh.core.sync.CeilingTime;
 
 /** What any of the liars has heard lately. */
 final class Overheard {
@@ -138,6 +139,11 @@ final class Overheard {
   /** Of each honest seat, in their order. */
   Collection<Heartbeat> newest() {
     return newest.values();
+  }
+
+  List<CeilingTime> ceilingTimesOf(int seat) {
+    Heartbeat heartbeat = newest.get(seat);
+    return heartbeat == null ? List.of() : CeilingTime.in(heartbeat);
   }
 
   Vote voteOf(int seat) {

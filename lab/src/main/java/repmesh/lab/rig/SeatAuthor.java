@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.Hash;
 import repmesh.core.gossip.Item;
@@ -86,7 +87,8 @@ final class SeatAuthor {
     return refused;
   }
 
-  @Nullable Signed poll(long uptimeMillis, long nowMillis, Sections sections, boolean floods) {
+  @Nullable Signed poll(
+      long uptimeMillis, long nowMillis, IntFunction<Sections> sections, boolean floods) {
     long stampMillis = Math.max(nowMillis, signedMillis + 1);
     if (!request.isEmpty()) {
       takeRequest(stampMillis);
@@ -100,14 +102,14 @@ final class SeatAuthor {
       if (floods) {
         flood(uptimeMillis, stampMillis);
       }
-      return signPage(stampMillis, sections);
+      return signPage(stampMillis, sections.apply(seat));
     }
     if (uptimeMillis < tickDueMillis) {
       return null;
     }
     tickDueMillis += Timing.TICK_MILLIS;
     return nowMillis - signedMillis > Timing.HEARTBEAT_MILLIS - Timing.TICK_MILLIS / 2
-        ? new Signed(signHeartbeat(stampMillis, sections), null)
+        ? new Signed(signHeartbeat(stampMillis, sections.apply(seat)), null)
         : null;
   }
 

@@ -4,8 +4,10 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
@@ -40,6 +42,7 @@ import repmesh.core.roster.Rules;
 import repmesh.core.roster.SignedRoster;
 import repmesh.core.roster.Verifier;
 import repmesh.core.status.Condition;
+import repmesh.core.sync.Ceilings;
 import repmesh.core.wire.Message;
 import repmesh.core.wire.MessageType;
 import repmesh.node.ThreadWorker;
@@ -67,6 +70,9 @@ final class SharedCore implements AutoCloseable {
   private final MeshCore core;
   private final Deque<Runnable> replies = new ArrayDeque<>();
   private volatile Sections sections;
+
+  /** By maker, the ceilings that heartbeats carry now. */
+  private final Map<Integer, byte[]> ceilings = new ConcurrentHashMap<>();
 
   /** Set while the core handles a question of the real node's. */
   private @Nullable Consumer<byte[]> asker;
@@ -119,9 +125,10 @@ final class SharedCore implements AutoCloseable {
     strand.after(0, this::keepPolling);
   }
 
-  /** What each seat's heartbeat says now. Any thread may ask. */
-  Sections sections() {
-    return sections;
+  /** What the seat's heartbeat says now. Any thread may ask. */
+  Sections sectionsOf(int seat) {
+    byte[] ceiling = ceilings.get(seat);
+    return ceiling == null ? sections : sections.with(Sections.Tag.CEILING, ceiling);
   }
 
   /** Any thread may call this and the methods below. */
@@ -212,6 +219,7 @@ final class SharedCore implements AutoCloseable {
     long turnMillis = tickMillis - tickMillis % Turns.TURN_MILLIS;
     if (turnMillis > lastTurnMillis) {
       claim(turnMillis);
+      ceiling(turnMillis / Ceilings.TURN_MILLIS);
       if (turnMillis / Checkpoints.TURN_MILLIS > lastTurnMillis / Checkpoints.TURN_MILLIS) {
         checkpoint(turnMillis / Checkpoints.TURN_MILLIS);
       }
@@ -235,6 +243,16 @@ final class SharedCore implements AutoCloseable {
     List<Checkpoint.Row> rows = takesTurnHere(seat) ? core.dueCheckpointRows() : List.of();
     if (!rows.isEmpty()) {
       publish(seat, Checkpoint.sign(cast.signatures(seat), turn, rows));
+    }
+  }
+
+  /** It is made at its turn, so it is older than a real maker's by the wait for a heartbeat. */
+  private void ceiling(long turn) {
+    int seat = Ceilings.makerOf(turn, cast.directory.roster());
+    byte[] section = takesTurnHere(seat) ? core.ceilingOf(turn) : new byte[0];
+    if (section.length > 0) {
+      ceilings.put(seat, section);
+      strand.after(2 * Timing.HEARTBEAT_MILLIS, () -> ceilings.remove(seat, section));
     }
   }
 

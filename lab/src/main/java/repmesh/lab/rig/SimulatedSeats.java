@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import repmesh.core.gossip.GossipMessage;
@@ -254,7 +255,7 @@ final class SimulatedSeats implements AutoCloseable, SeatConnection.Listener {
     @Override
     public void poll(long uptimeMillis, boolean floods) {
       long nowMillis = cast.clock.wallMillis();
-      Sections sections = core.sections();
+      IntFunction<Sections> sections = core::sectionsOf;
       for (SeatAuthor author : bySeat.values()) {
         SeatAuthor.Signed signed = author.poll(uptimeMillis, nowMillis, sections, floods);
         if (signed != null) {

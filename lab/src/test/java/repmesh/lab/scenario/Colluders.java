@@ -115,11 +115,11 @@ public final class Colluders {
     }
     Sections sections = Sections.NONE;
     for (Sections.Tag tag : Sections.Tag.values()) {
+      // Their own ceiling times would give away the pages that they hide.
+      boolean isEchoed = tag == Sections.Tag.CERTIFICATION || tag == Sections.Tag.CEILING_TIMES;
       byte[] section =
-          (tag == Sections.Tag.CERTIFICATION ? to.meshCore().sections() : own)
-              .get(tag, in -> in.raw(in.remaining()));
-      // That one would give away the pages that they hide.
-      if (section != null && tag != Sections.Tag.NEWEST_PAGES) {
+          (isEchoed ? to.meshCore().sections() : own).get(tag, in -> in.raw(in.remaining()));
+      if (section != null) {
         sections = sections.with(tag, section);
       }
     }

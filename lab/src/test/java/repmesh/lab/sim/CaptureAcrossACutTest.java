@@ -11,7 +11,6 @@ import repmesh.testing.KnownBug;
 /** The scenarios in which a captured seat is on more than one side of a cut. */
 class CaptureAcrossACutTest {
   @Test
-  @KnownBug("pages-withheld-after-a-cut")
   void nobodyIsFreshWithoutAQuorumThatLiarsSpreadOverThreeSides() {
     assertThat(failures(Scenario.THREE_SIDES, 11, "1..12")).isEmpty();
   }

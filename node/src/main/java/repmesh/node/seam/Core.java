@@ -147,6 +147,11 @@ public final class Core {
     return core.attestDisk();
   }
 
+  /** Takes the operator's word that the pages which it lacks are lost. False if it lacks none. */
+  public boolean giveUpPages() {
+    return core.giveUpPages();
+  }
+
   public boolean lacksMostAnswers() {
     return core.lacksMostAnswers();
   }

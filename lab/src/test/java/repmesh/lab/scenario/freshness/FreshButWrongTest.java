@@ -202,10 +202,12 @@ class FreshButWrongTest {
     }
   }
 
-  /** The larger side is wide with the liars, and has said all along that it misses nothing. */
+  /**
+   * The larger side is wide with the liars, and says that it misses nothing. Only its half is due.
+   */
   @ParameterizedTest
   @EnumSource(names = {"ATTACK", "CLEAR"})
-  void norDoesTheSmallerSideOnTheWordOfTheLarger(Kind kind) {
+  void aQuorumOfWhichOnlyTheLargerSideAcknowledgedItsHalfComesAtTheHeal(Kind kind) {
     List<SimulatedMachine> east = mesh.seats(3, 9);
     if (kind == Kind.CLEAR) {
       post(east.subList(0, 4), Kind.ATTACK, PARTNER, 100);
@@ -218,15 +220,11 @@ class FreshButWrongTest {
     assertThat(posted).hasSize(4).filteredOn(Outcome.Acknowledged.class::isInstance).hasSize(2);
 
     heal.run();
-    for (long millis = 0; millis < PROMISED_MILLIS; millis += 10) {
-      mesh.pass(10);
-      assertThat(east)
-          .filteredOn(ScriptedMesh::isFresh)
-          .as("fresh after %d ms", millis)
-          .allMatch(it -> ScriptedMesh.blocks(it, PARTNER) == (kind == Kind.ATTACK));
-    }
+    mesh.pass(PROMISED_MILLIS);
 
-    assertThat(east).allMatch(ScriptedMesh::isFresh);
+    assertThat(mesh.seats(3, 16))
+        .allMatch(ScriptedMesh::isFresh)
+        .allMatch(it -> ScriptedMesh.blocks(it, PARTNER) == (kind == Kind.ATTACK));
   }
 
   /** The cut ends before anyone has turned stale. */

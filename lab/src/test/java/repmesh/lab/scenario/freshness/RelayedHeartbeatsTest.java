@@ -26,7 +26,6 @@ import repmesh.core.wire.MessageType;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.Tampering;
 import repmesh.lab.sim.world.SimulatedMachine;
-import repmesh.testing.KnownBug;
 
 /** Promise 4, for a node that only liars reach. They pass on all heartbeats and certificates. */
 class RelayedHeartbeatsTest {
@@ -117,7 +116,6 @@ class RelayedHeartbeatsTest {
   }
 
   @Test
-  @KnownBug("pages-withheld-after-a-cut")
   void norIsAnyoneFreshWithoutItIfTheLiarFirstCarriesNothingForAWhile() {
     var nine = ScriptedMesh.started(9);
     var _ = splitAQuorum(nine);
@@ -153,7 +151,7 @@ class RelayedHeartbeatsTest {
             isVictim.test(to) ? only(page -> isShown.test(to, page), message) : message);
   }
 
-  private static @Nullable Message only(Predicate<Page> passes, Message message) {
+  static @Nullable Message only(Predicate<Page> passes, Message message) {
     return switch (message) {
       case GossipMessage.Relay it -> new GossipMessage.Relay(only(passes, it.items()));
       case GossipMessage.Pulled it ->

@@ -90,7 +90,7 @@ class HiddenPagesAfterAnOutageTest {
   }
 
   @Test
-  void pagesThatNobodyServesKeepNobodyStale() {
+  void pagesThatNobodyHasKeepNobodyStaleOnceAllHaveSaidSo() {
     mesh = ScriptedMesh.started(5);
     List<SimulatedMachine> all = mesh.members();
     for (int page = 0; page < 4; page++) {
@@ -106,6 +106,10 @@ class HiddenPagesAfterAnOutageTest {
 
     mesh.start(all);
     mesh.pass(PROMISED_MILLIS + 120_000);
+    assertThat(all).noneMatch(ScriptedMesh::isFresh);
+
+    all.forEach(Tampering::behave);
+    mesh.pass(2 * PROMISED_MILLIS);
 
     assertThat(all).allMatch(ScriptedMesh::isFresh);
   }
