@@ -25,3 +25,11 @@ Live verdicts also stay if the dead and weightless ones free a twelfth of the ro
 **Test.** `EvidenceStoreTest`, `FloodTest`, `BlockPoolTest`. `FloodTest`'s older cases now have a quarter of the room, or their flood would no longer fill it.
 
 **Cost.** Under a flood, a node takes up to three quarters of its machine's memory.
+
+## A quota that fits
+
+**Fix.** The roster states the memory for evidence, each seat's quota follows from it, and a node with less does not start. [The options](../memory-sets-the-quota.md).
+
+**Test.** `RoomForLiarsTest`, `EvidenceBudgetTest`, `FloodTest`, `RosterRulesTest`
+
+**Cost.** A lower quota between 11 and 1,300 seats, and larger machines from about 45 seats on unless the roster states less.

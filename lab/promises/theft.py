@@ -12,7 +12,7 @@ from wire import verdict
 FINAL = 15
 FORTY = dict(nodes=40, sites=8, stagger=0.5, start_patience=240, weigh_every=20.0)
 LYING_HOLDERS = dict(nodes=11, tricks="store-nothing,lie-about-tails")
-SMALL_JVM = "-Xms32m -Xmn16m -Xmx256m -XX:-UseTransparentHugePages -XX:TieredStopAtLevel=1 -XX:CICompilerCount=1"
+SMALL_JVM = "-Xms32m -Xmn16m -Xmx1g -XX:-UseTransparentHugePages -XX:TieredStopAtLevel=1 -XX:CICompilerCount=1"
 
 
 class Theft(Directed):

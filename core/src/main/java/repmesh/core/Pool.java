@@ -135,7 +135,7 @@ final class Pool implements Certification.Listener {
 
   @Nullable String unreadyReason() {
     if (certification.evidence().lacksLiveVerdicts()) {
-      return "the evidence is full, and has dropped live verdicts; retire the seats that flood";
+      return "the evidence is full, and has dropped live verdicts; give the node more memory";
     }
     if (condition() != Condition.FRESH) {
       return "the node is " + condition.name().toLowerCase(Locale.ROOT) + knownCause();

@@ -59,7 +59,7 @@ final class CoreStart {
             new SecureRandom(),
             new ThreadWorker(),
             Runtime.getRuntime().maxMemory());
-    var rules = new RunningRules(parts.config().rules(), parts.roster());
+    var rules = new RunningRules(parts.config().rules(), parts.roster(), machine.heapBytes());
     var core =
         new MeshCore(
             tap.machine(machine, parts.thread()),

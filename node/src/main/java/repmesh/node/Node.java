@@ -28,6 +28,7 @@ import repmesh.core.roster.Verifier;
 import repmesh.node.api.Events;
 import repmesh.node.api.HttpApi;
 import repmesh.node.config.Config;
+import repmesh.node.config.RosterRules;
 import repmesh.node.config.SideFile;
 import repmesh.node.config.SideStorage;
 import repmesh.node.crypto.Ed25519;
@@ -75,8 +76,9 @@ public final class Node implements AutoCloseable {
       var migration = new FolderMigration(config.keyFile(), own.key().key());
       if (DataFolder.isOfAnEarlierVersion(config.dataDir())) {
         Map<String, byte[]> values = DataFolder.readValues(config.dataDir());
-        migration.check(
-            CoreStart.directoryAtStart(config, own, values::get, verifier), values::get);
+        Directory old = CoreStart.directoryAtStart(config, own, values::get, verifier);
+        RosterRules.checkHeap(old.roster(), Runtime.getRuntime().maxMemory());
+        migration.check(old, values::get);
       }
       FileDisk disk = FileDisk.open(config.dataDir(), this::atNextBeat);
       stops.push(disk::close);

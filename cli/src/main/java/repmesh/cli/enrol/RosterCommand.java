@@ -272,7 +272,9 @@ public final class RosterCommand {
     change(target, roster -> roster.move(seat.name, place.checked()));
   }
 
-  @Command(description = "Set the mesh's threshold, verdict_life_seconds or block_hold_seconds.")
+  @Command(
+      description =
+          "Set the mesh's threshold, verdict_life_seconds, block_hold_seconds or evidence_mib.")
   void set(
       @Mixin Target target,
       @Parameters(
@@ -296,7 +298,8 @@ public final class RosterCommand {
   void show(@Mixin Target target) {
     var report = new RosterReport(RosterFile.read(target.file));
     target.result.print(
-        report.table() + report.settings() + report.summary(), report.fieldsWithSeats());
+        report.table() + report.settings() + report.budget() + report.summary(),
+        report.fieldsWithSeats());
   }
 
   @Command(description = "Show what the roster changes, without signing it.")

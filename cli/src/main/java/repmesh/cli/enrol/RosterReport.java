@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.log.EvidenceBudget;
 import repmesh.core.roster.Lineage;
 import repmesh.core.roster.RefusedException;
 import repmesh.core.roster.Reporter;
@@ -51,6 +52,12 @@ final class RosterReport {
         .filter(line -> !line.startsWith(Lineage.PREFIX))
         .map("%s%n"::formatted)
         .collect(Collectors.joining());
+  }
+
+  String budget() {
+    var budget = new EvidenceBudget(roster);
+    return "Each node needs %,d MiB for evidence, and each seat may post %,d entries a second.%n"
+        .formatted(Math.ceilDiv(budget.bytes(), 1 << 20), budget.quotaPerSecond());
   }
 
   Map<String, Object> fields() {

@@ -20,6 +20,7 @@ import repmesh.core.host.Machine;
 import repmesh.core.host.Peers;
 import repmesh.core.host.Signatures;
 import repmesh.core.host.Timing;
+import repmesh.core.log.EvidenceBudget;
 import repmesh.core.log.Heartbeat;
 import repmesh.core.log.Page;
 import repmesh.core.log.entry.Entry;
@@ -93,6 +94,7 @@ public final class Certification {
     Weights first = weightsOf(membership.inForce());
     evidence = new EvidenceStore(rules, first, salt, machine.worker());
     evidence.fitIn(machine.heapBytes());
+    evidence.shareOut(new EvidenceBudget(membership.directory().roster()));
     CarriedFindings carried = CarriedFindings.in(machine.keyFolder().history());
     carriedMillis = carried.countedMillis();
     carriesFindings = CarriedFindings.areIn(machine.keyFolder().history());
@@ -255,6 +257,7 @@ public final class Certification {
   }
 
   public void membershipChanged() {
+    evidence.shareOut(new EvidenceBudget(membership.directory().roster()));
     replica.followForks();
     Roster next = membership.inForce();
     if (!next.hasTheSeatsOf(weights().roster())) {
@@ -312,7 +315,7 @@ public final class Certification {
     clock.forgetBefore(history.floorMillis());
     weigh();
     evidence.expire(certified.countedMillis() - rules.memoryMillis(), horizonMillis());
-    attacks.tick();
+    attacks.tick(evidence.overdrafts());
     lifts.tick();
     certified.outcomes().review(history.floorMillis(), clock.nowMillis());
     certified.rights().review(history.floorMillis(), clock.nowMillis());

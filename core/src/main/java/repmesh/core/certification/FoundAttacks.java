@@ -56,6 +56,8 @@ public final class FoundAttacks {
   /** The renewals that have not been tallied since the weights changed. */
   private final SaltedSet<Prefix> unweighed;
 
+  private long talliedOverdrafts;
+
   FoundAttacks(
       BlockSpan span,
       Tallies tallies,
@@ -143,7 +145,12 @@ public final class FoundAttacks {
     unweighed.addAll(renewals.keySet());
   }
 
-  void tick() {
+  /** A seat that goes beyond its share of the evidence takes back its oldest votes. */
+  void tick(long overdrafts) {
+    if (overdrafts != talliedOverdrafts) {
+      talliedOverdrafts = overdrafts;
+      weighed();
+    }
     due.entrySet().stream()
         .filter(each -> hasLapsed(each.getKey(), each.getValue()))
         .map(Map.Entry::getKey)

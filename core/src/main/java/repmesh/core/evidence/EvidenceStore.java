@@ -7,6 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Timing;
 import repmesh.core.host.Worker;
+import repmesh.core.log.EvidenceBudget;
 import repmesh.core.log.PackedEntries;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Prefix;
@@ -61,6 +62,9 @@ public final class EvidenceStore {
 
     long owedSinceMillis = Long.MAX_VALUE;
 
+    /** How many expired verdicts it frees. */
+    long frees;
+
     boolean isUrgent() {
       return rise > 0 || fall > 0 || purges || gathers;
     }
@@ -99,8 +103,8 @@ public final class EvidenceStore {
     this.worker = worker;
     lifeMillis = rules.lifeMillis();
     table = new PrefixTable(salt);
-    retention = new Retention(rules.memoryMillis());
-    retention.allow(weights.roster());
+    retention = new Retention();
+    retention.shareOut(new EvidenceBudget(weights.roster()));
     chains = new VerdictChains(table.records(), retention, lifeMillis);
     loose = new LooseVerdicts(table, retention);
     tally = new Tally(chains, lifeMillis);
@@ -108,9 +112,26 @@ public final class EvidenceStore {
     filer = new VerdictFiler(table, chains, loose, retention, alerts);
   }
 
-  /** Leaves a quarter of the heap to the rest of the node. Until then it has no bound. */
+  /** What it may take of such a heap. A quarter is left to the rest of the node. */
+  public static long roomIn(long heapBytes) {
+    return heapBytes / 4 * 3;
+  }
+
+  /** Until then it has no bound. */
   public void fitIn(long heapBytes) {
-    limitTo(heapBytes / 4 * 3);
+    limitTo(roomIn(heapBytes));
+  }
+
+  /** Holds each reporter to its share of that budget from now on. */
+  public void shareOut(EvidenceBudget budget) {
+    worker.finish();
+    retention.shareOut(budget);
+  }
+
+  /** Grows whenever a seat loses verdicts that are beyond its share, which can undo a quorum. */
+  public long overdrafts() {
+    worker.finish();
+    return retention.overdrafts();
   }
 
   /** What is submitted to it runs after the filing of the pages so far. */
@@ -129,7 +150,6 @@ public final class EvidenceStore {
     worker.finish();
     Weights before = alerts.weights();
     alerts.weigh(next);
-    retention.allow(next.roster());
     nextPass.gathers |= VerdictFiler.mostLoose(next) < VerdictFiler.mostLoose(before);
     oweReview(next.mostGainedSince(before), before.mostGainedSince(next));
   }
@@ -288,7 +308,7 @@ public final class EvidenceStore {
   /** Whether it has had no room for verdicts that could still make a quorum. */
   public boolean lacksLiveVerdicts() {
     worker.finish();
-    return retention.hasDroppedSince(deadMillis(), alerts.weights());
+    return retention.hasShedSince(deadMillis(), alerts.weights());
   }
 
   /** Whether it has had room for all the reporter's verdicts from that time on. */
@@ -330,6 +350,7 @@ public final class EvidenceStore {
     purgeIfDue();
     if (!pass.hasWork() && nextPass.hasWork()) {
       pass = nextPass;
+      pass.frees = pass.trims || pass.purges ? retention.expired() : 0;
       nextPass = new Pass();
     }
     long untilWork = alerts.work() + WORK_PER_STEP;
@@ -341,6 +362,7 @@ public final class EvidenceStore {
       passedRecord = table.records().after(passedRecord);
       untilWork -= WORK_PER_RECORD;
       if (passedRecord == NONE) {
+        retention.trimmed(pass.frees);
         pass = new Pass();
         table.records().shrink();
         chains.shrink();

@@ -18,9 +18,6 @@ final class LooseVerdicts {
     void key(long high, long low, int tag, long hash);
   }
 
-  /** A slot, and its share of the empty ones. */
-  static final int BYTES_EACH = 35;
-
   /** Small tables grow without a long pause. */
   static final int SHARDS = 2_048;
 

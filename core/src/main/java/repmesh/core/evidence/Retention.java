@@ -4,18 +4,16 @@ import static repmesh.core.host.Timing.NEVER;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongRBTreeMap;
 import java.util.Comparator;
-import java.util.NavigableMap;
 import java.util.PriorityQueue;
-import java.util.TreeMap;
-import java.util.function.Predicate;
-import repmesh.core.log.Allowance;
+import repmesh.core.log.EvidenceBudget;
 import repmesh.core.roster.Reporter;
-import repmesh.core.roster.Roster;
 
 /**
- * Which verdicts still count. The horizon can stand still for days, so each reporter is also held
- * to a number of verdicts, and loses its oldest minutes beyond that.
+ * Which verdicts still count. Each reporter keeps as many of its newest minutes as fit in its share
+ * of the {@link EvidenceBudget}. That depends on its pages alone, so all nodes keep the same, and
+ * within its allowance it loses none that still matter.
  */
 final class Retention {
   private static final long MINUTE_MILLIS = 60_000;
@@ -23,29 +21,17 @@ final class Retention {
   /** Older minutes are counted, and dropped, together. */
   private static final int MOST_MINUTES = 128;
 
-  private static final class Usage {
-    long verdicts;
-    long bytes;
-
-    void add(long moreVerdicts, long moreBytes) {
-      verdicts += moreVerdicts;
-      bytes += moreBytes;
-    }
-  }
-
   private static final class Log {
     final int reporter;
 
-    /** By the time at which the minute ends. */
-    final NavigableMap<Long, Usage> minutes = new TreeMap<>();
+    /** Verdicts, by the time at which their minute ends. */
+    final Long2LongRBTreeMap minutes = new Long2LongRBTreeMap();
 
-    final Usage total = new Usage();
+    long verdicts;
     long floorMillis;
 
-    /** The last of the minutes, to which nearly every page adds, and its end. */
-    Usage newest = new Usage();
-
-    long newestEndMillis = NEVER;
+    /** The floor that it got for want of memory, while it was within its share. */
+    long shedUntilMillis;
 
     Log(int reporter) {
       this.reporter = reporter;
@@ -53,25 +39,22 @@ final class Retention {
   }
 
   private final Int2ObjectMap<Log> logs = new Int2ObjectOpenHashMap<>();
-  private final long memoryMillis;
   private long mostOfSeat;
   private long mostOfGuest;
   private long horizonMillis = NEVER;
   private long highestFloorMillis = NEVER;
-  private long heldBytes;
-  private long droppedBytes;
+  private long shedUntilMillis = NEVER;
+  private long overdrafts;
 
-  Retention(long memoryMillis) {
-    this.memoryMillis = memoryMillis;
-  }
+  // In verdicts. Those that are dropped or expired take memory until a pass has freed it.
+  private long held;
+  private long dropped;
+  private long expired;
 
-  /** A bound never shrinks, since what was written under a larger allowance still counts. */
-  void allow(Roster roster) {
-    mostOfSeat = Math.max(mostOfSeat, Allowance.toWrite(roster, 0).mostEntriesIn(2 * memoryMillis));
-    mostOfGuest =
-        Math.max(
-            mostOfGuest,
-            Allowance.toWrite(roster, Reporter.FIRST_GUEST).mostEntriesIn(2 * memoryMillis));
+  void shareOut(EvidenceBudget budget) {
+    mostOfSeat = budget.shareOf(0);
+    mostOfGuest = budget.shareOf(Reporter.FIRST_GUEST);
+    logs.values().forEach(this::holdToShare);
   }
 
   long horizonMillis() {
@@ -88,27 +71,21 @@ final class Retention {
     return stampMillis >= highestFloorMillis || stampMillis >= floorMillis(reporter);
   }
 
-  void add(int reporter, long stampMillis, int verdicts, long bytes) {
+  void add(int reporter, long stampMillis, int verdicts) {
     Log log = logs.computeIfAbsent(reporter, Log::new);
-    long endMillis = (stampMillis / MINUTE_MILLIS + 1) * MINUTE_MILLIS;
-    Usage minute =
-        endMillis == log.newestEndMillis
-            ? log.newest
-            : log.minutes.computeIfAbsent(endMillis, _ -> new Usage());
-    if (endMillis > log.newestEndMillis) {
-      log.newestEndMillis = endMillis;
-      log.newest = minute;
-    }
-    minute.add(verdicts, bytes);
-    log.total.add(verdicts, bytes);
-    heldBytes += bytes;
+    log.minutes.addTo((stampMillis / MINUTE_MILLIS + 1) * MINUTE_MILLIS, verdicts);
+    log.verdicts += verdicts;
+    held += verdicts;
     if (log.minutes.size() > MOST_MINUTES) {
-      Usage oldest = log.minutes.pollFirstEntry().getValue();
-      log.minutes.firstEntry().getValue().add(oldest.verdicts, oldest.bytes);
+      long oldest = log.minutes.remove(log.minutes.firstLongKey());
+      log.minutes.addTo(log.minutes.firstLongKey(), oldest);
     }
-    while (log.total.verdicts > (Reporter.isGuest(reporter) ? mostOfGuest : mostOfSeat)) {
-      dropOldest(log);
-    }
+    holdToShare(log);
+  }
+
+  /** How often a seat has lost a minute for going beyond its share. */
+  long overdrafts() {
+    return overdrafts;
   }
 
   /** Tells whether the horizon has moved. */
@@ -118,51 +95,71 @@ final class Retention {
     }
     horizonMillis = nextHorizonMillis;
     for (Log log : logs.values()) {
-      while (!log.minutes.isEmpty() && log.minutes.firstKey() <= horizonMillis) {
-        forgetOldest(log);
+      while (!log.minutes.isEmpty() && log.minutes.firstLongKey() <= horizonMillis) {
+        expired += forgetOldest(log);
       }
     }
     return true;
   }
 
   /**
-   * Memory is short: those who take most of it lose their oldest minutes. Minutes that ended by
-   * {@code deadMillis}, and reporters without weight, go first, and others only if that frees next
-   * to nothing.
+   * Memory is short. Reporters without weight lose their minutes first, and then the oldest go.
+   * Those that end after {@code deadMillis} stay if the others free enough.
    */
   void shed(long deadMillis, Weights weights) {
-    shed(log -> log.minutes.firstKey() <= deadMillis || weights.of(log.reporter) == 0);
-    if (droppedBytes < heldBytes / 12) {
-      shed(_ -> true);
-    }
-  }
-
-  private void shed(Predicate<Log> mayLose) {
-    var largest = new PriorityQueue<Log>(Comparator.comparingLong(log -> -log.total.bytes));
-    largest.addAll(logs.values());
-    while (!largest.isEmpty() && !isPurgeDue()) {
-      Log log = largest.remove();
-      if (!log.minutes.isEmpty() && mayLose.test(log)) {
-        dropOldest(log);
-        largest.add(log);
+    Comparator<Log> order = Comparator.comparingLong(log -> lossMillis(log, weights));
+    var queue = new PriorityQueue<Log>(order);
+    logs.values().stream().filter(log -> !log.minutes.isEmpty()).forEach(queue::add);
+    while (!queue.isEmpty() && !isPurgeDue()) {
+      Log log = queue.remove();
+      if (lossMillis(log, weights) > deadMillis
+          && dropped + expired >= held / EvidenceBudget.SPARE_ONE_IN) {
+        return;
+      }
+      dropOldest(log);
+      log.shedUntilMillis = log.floorMillis;
+      shedUntilMillis = Math.max(shedUntilMillis, log.floorMillis);
+      if (!log.minutes.isEmpty()) {
+        queue.add(log);
       }
     }
   }
 
-  /** Whether a reporter with weight has lost a verdict that may be so new. */
-  boolean hasDroppedSince(long millis, Weights weights) {
-    return highestFloorMillis > millis
+  /** Whether a reporter with weight has lost a verdict that may be so new, for want of memory. */
+  boolean hasShedSince(long millis, Weights weights) {
+    return shedUntilMillis > millis
         && logs.values().stream()
-            .anyMatch(log -> log.floorMillis > millis && weights.of(log.reporter) > 0);
+            .anyMatch(log -> log.shedUntilMillis > millis && weights.of(log.reporter) > 0);
   }
 
   /** Whether enough has been dropped to pay for reading every chain. */
   boolean isPurgeDue() {
-    return droppedBytes > heldBytes / 4;
+    return dropped > held / 4;
   }
 
   void purgeBegins() {
-    droppedBytes = 0;
+    dropped = 0;
+  }
+
+  /** The verdicts behind the horizon whose memory no pass has freed yet. */
+  long expired() {
+    return expired;
+  }
+
+  void trimmed(long verdicts) {
+    expired -= verdicts;
+  }
+
+  private static long lossMillis(Log log, Weights weights) {
+    return weights.of(log.reporter) == 0 ? NEVER : log.minutes.firstLongKey();
+  }
+
+  private void holdToShare(Log log) {
+    boolean isGuest = Reporter.isGuest(log.reporter);
+    while (log.verdicts > (isGuest ? mostOfGuest : mostOfSeat)) {
+      dropOldest(log);
+      overdrafts += isGuest ? 0 : 1;
+    }
   }
 
   private long floorMillis(int reporter) {
@@ -171,15 +168,15 @@ final class Retention {
   }
 
   private void dropOldest(Log log) {
-    log.floorMillis = log.minutes.firstKey();
+    log.floorMillis = log.minutes.firstLongKey();
     highestFloorMillis = Math.max(highestFloorMillis, log.floorMillis);
-    droppedBytes += forgetOldest(log);
+    dropped += forgetOldest(log);
   }
 
   private long forgetOldest(Log log) {
-    Usage oldest = log.minutes.pollFirstEntry().getValue();
-    log.total.add(-oldest.verdicts, -oldest.bytes);
-    heldBytes -= oldest.bytes;
-    return oldest.bytes;
+    long oldest = log.minutes.remove(log.minutes.firstLongKey());
+    log.verdicts -= oldest;
+    held -= oldest;
+    return oldest;
   }
 }

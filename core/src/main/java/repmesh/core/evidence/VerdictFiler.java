@@ -27,11 +27,6 @@ final class VerdictFiler {
   /** A watch's timer, and what the listener keeps of it. */
   private static final int WATCH_BYTES = 64;
 
-  /** What the first verdicts of a record share, and what each verdict takes. */
-  private static final int PREFIX_BYTES = 128 + SLOT_BYTES;
-
-  private static final int VERDICT_BYTES = 6;
-
   private final PrefixTable table;
   private final VerdictChains chains;
   private final LooseVerdicts loose;
@@ -88,18 +83,17 @@ final class VerdictFiler {
       return;
     }
     int verdicts = 0;
-    long bytes = 0;
     for (int i = 0; i < entries.size(); i++) {
       if (entries.kind(i) != Kind.CONFIRM_ATTACK && entries.confidence(i) > 0) {
         batch[verdicts++ % BATCH] = i;
         if (verdicts % BATCH == 0) {
-          bytes += fileBatch(reporter, stampMillis, entries, BATCH);
+          fileBatch(reporter, stampMillis, entries, BATCH);
         }
       }
     }
     if (verdicts > 0) {
-      bytes += fileBatch(reporter, stampMillis, entries, verdicts % BATCH);
-      retention.add(reporter, stampMillis, verdicts, bytes);
+      fileBatch(reporter, stampMillis, entries, verdicts % BATCH);
+      retention.add(reporter, stampMillis, verdicts);
     }
   }
 
@@ -137,10 +131,8 @@ final class VerdictFiler {
     }
   }
 
-  /** Returns the bytes to charge. */
-  private long fileBatch(int reporter, long stampMillis, PackedEntries entries, int size) {
+  private void fileBatch(int reporter, long stampMillis, PackedEntries entries, int size) {
     loadBatch(entries, size);
-    long bytes = 0;
     for (int i = 0; i < size; i++) {
       long high = entries.high(batch[i]);
       long low = entries.low(batch[i]);
@@ -149,28 +141,27 @@ final class VerdictFiler {
           records[i] != NONE && table.isOf(records[i], high, low, tags[i])
               ? records[i]
               : table.find(high, low, tags[i], hashes[i]);
-      bytes +=
-          record != NONE
-              ? fileOne(record, vote, stampMillis)
-              : fileWithoutRecord(high, low, tags[i], hashes[i], vote, stampMillis);
+      if (record != NONE) {
+        fileOne(record, vote, stampMillis);
+      } else {
+        fileWithoutRecord(high, low, tags[i], hashes[i], vote, stampMillis);
+      }
     }
-    return bytes;
   }
 
-  private int fileWithoutRecord(
+  private void fileWithoutRecord(
       long high, long low, int tag, long hash, int vote, long stampMillis) {
     boolean isLoose =
         table.records().takenBytes() >= roomyBytes
             && loose.count(high, low, tag, hash) < mostLoose(alerts.weights())
             && loose.add(high, low, tag, hash, vote, stampMillis);
-    return isLoose
-        ? LooseVerdicts.BYTES_EACH
-        : fileOne(addRecord(high, low, tag, hash), vote, stampMillis);
+    if (!isLoose) {
+      fileOne(addRecord(high, low, tag, hash), vote, stampMillis);
+    }
   }
 
-  private int fileOne(int record, int vote, long stampMillis) {
-    int before = chains.count(record);
-    if (before == 0 || chains.newestMillis(record) < retention.horizonMillis()) {
+  private void fileOne(int record, int vote, long stampMillis) {
+    if (chains.count(record) == 0 || chains.newestMillis(record) < retention.horizonMillis()) {
       alerts.open(record);
     }
     Weights weights = alerts.weights();
@@ -178,6 +169,5 @@ final class VerdictFiler {
     alerts.filed(
         record,
         (long) weights.of(VerdictBuffer.reporterOf(vote)) * VerdictBuffer.confidenceOf(vote));
-    return VERDICT_BYTES + PREFIX_BYTES / (before + 1);
   }
 }

@@ -60,7 +60,9 @@ public record Allowance(
     }
   }
 
-  /** What an author keeps to. It is never more than any reader admits. */
+  /**
+   * It is never more than any reader admits. An author also keeps to the {@link EvidenceBudget}.
+   */
   public static Allowance toWrite(Roster roster, int reporter) {
     return shareOf(roster.seatsMadeBy(Long.MAX_VALUE), reporter);
   }
@@ -69,6 +71,12 @@ public record Allowance(
   public static Allowance toRead(Roster roster, PageHeader page) {
     long beforeGrace = Math.max(0, page.stampMillis() - ROSTER_GRACE_MILLIS);
     return shareOf(roster.seatsMadeBy(beforeGrace), page.reporter());
+  }
+
+  /** A page may spend more than it must, so readers need not know of the lower quota. */
+  Allowance withQuotaUpTo(int seatsPerSecond) {
+    double entryMillis = Math.max(quotaEntryMillis, divisor * 1_000.0 / seatsPerSecond);
+    return new Allowance(pageMillis, rateEntryMillis, entryMillis, divisor);
   }
 
   /** The state after a page with so many entries. */

@@ -13,6 +13,7 @@ import repmesh.core.bytes.Hash;
 import repmesh.core.host.Signatures;
 import repmesh.core.host.Timing;
 import repmesh.core.log.Allowance;
+import repmesh.core.log.EvidenceBudget;
 import repmesh.core.log.Heartbeat;
 import repmesh.core.log.Page;
 import repmesh.core.log.PageHeader;
@@ -21,6 +22,7 @@ import repmesh.core.log.StoredPage;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.RequestKey;
 import repmesh.core.membership.Membership;
+import repmesh.core.roster.Roster;
 import repmesh.core.time.MeshClock;
 
 /**
@@ -50,6 +52,7 @@ final class Author {
   private long inheritedPage;
 
   private long signedPage = -1;
+  private @Nullable EvidenceBudget budget;
 
   Author(
       int self,
@@ -250,6 +253,10 @@ final class Author {
   }
 
   private Allowance allowance() {
-    return Allowance.toWrite(membership.directory().roster(), self);
+    Roster roster = membership.directory().roster();
+    if (budget == null || !budget.isOf(roster)) {
+      budget = new EvidenceBudget(roster);
+    }
+    return budget.allowanceOf(self);
   }
 }

@@ -3,15 +3,21 @@ package repmesh.core.certification;
 import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.core.certification.Story.TARGET;
 
+import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import repmesh.core.evidence.SmallEvidence;
 import repmesh.core.host.Timing;
+import repmesh.core.log.EvidenceBudget;
 import repmesh.core.log.entry.Kind;
+import repmesh.core.replication.Outcome;
 import repmesh.core.testing.Bursts;
+import repmesh.core.wire.MessageType;
 
 /**
- * A full evidence drops the verdicts of the busiest seats. It may cost time, but no right answer.
+ * Evidence with less room than the roster states drops its oldest verdicts. It may cost time, but
+ * no right answer.
  */
 class FloodTest {
   /** The flood takes a third more. */
@@ -91,6 +97,41 @@ class FloodTest {
 
     story.always(
         20_000, node -> Story.isFresh(node) && node.core().isPartial() == (node.number() == 0));
+  }
+
+  @Test
+  void aSeatBeyondItsShareLosesItsOwnVoteAtEveryNodeAndNobodyIsPartialOrStale() {
+    story.honest().forEach(node -> SmallEvidence.limit(node.core(), Long.MAX_VALUE));
+    story.losePullsOfClaims();
+    story.mesh.filter((_, _, frame) -> MessageType.of(frame) != MessageType.CLAIM);
+    Bursts.post(story.mesh, Kind.ATTACK, 80, List.of(TARGET), 0, 1, 2);
+    Bursts.post(story.mesh, Kind.ATTACK, 1, Bursts.prefixes(0, 50_000), 0);
+    story.await(Story::awaitsCertificate);
+
+    stateTheLeastMemory();
+    story.await(node -> !Story.lists(node));
+    story.mesh.filter((_, _, _) -> true);
+
+    story.awaitReady();
+    story.always(20_000, node -> Story.isFresh(node) && !node.core().isPartial());
+    story.block(3, 4);
+  }
+
+  @Test
+  void anAuthorKeepsToTheQuotaThatTheRostersMemoryGives() {
+    story.honest().forEach(node -> SmallEvidence.limit(node.core(), Long.MAX_VALUE));
+    stateTheLeastMemory();
+    story.mesh.run(Timing.SPREAD_MILLIS);
+
+    Bursts.post(story.mesh, Kind.ATTACK, 1, Bursts.prefixes(0, 7_000), 0);
+
+    assertThat(story.mesh.node(0).post(null, Story.verdicts(Kind.ATTACK, 1_000)))
+        .singleElement()
+        .isInstanceOf(Outcome.OverAllowance.class);
+  }
+
+  private void stateTheLeastMemory() {
+    story.publish(story.mesh.founders().roster().set(Map.of(EvidenceBudget.SETTING, List.of("1"))));
   }
 
   private void floodFrom(int from, int to) {

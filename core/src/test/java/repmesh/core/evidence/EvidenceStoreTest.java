@@ -22,7 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.host.Worker;
-import repmesh.core.log.Allowance;
+import repmesh.core.log.EvidenceBudget;
 import repmesh.core.log.entry.Category;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
@@ -33,7 +33,6 @@ import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.Rules;
 import repmesh.core.table.Salt;
-import repmesh.testing.KnownBug;
 
 class EvidenceStoreTest {
   private static final long START_MILLIS = 1_800_000_000_000L;
@@ -256,7 +255,7 @@ class EvidenceStoreTest {
     Weights weights = weights(3_000);
     var store = new EvidenceStore(RULES, weights, new Salt(1));
     int guest = Reporter.FIRST_GUEST;
-    long most = Allowance.toWrite(weights.roster(), guest).mostEntriesIn(2 * RULES.memoryMillis());
+    long most = new EvidenceBudget(weights.roster()).shareOf(guest);
     store.file(1, START_MILLIS, accusations(0, 1));
     for (int minute = 0; minute < 300; minute++) {
       store.file(guest, START_MILLIS + minute * 60_000L, accusations(2_000 * minute, 2_000));
@@ -269,37 +268,11 @@ class EvidenceStoreTest {
     assertThat(reportersOf(store, 2_000 * (300 - minutesKept))).containsExactly(guest);
   }
 
-  @Test
-  void aFloodOfNewPrefixesThatWouldFillTheMemoryCostsOnlyTheFlooders() {
-    long mostBytes = 4 << 20;
-    var store = new EvidenceStore(RULES, weights(20), new Salt(1));
-    store.limitTo(mostBytes);
-    for (int second = 0; second < 600; second++) {
-      long now = START_MILLIS + 1_000L * second;
-      store.file(3 + second % 17, now, accusations(0, 500));
-      store.file(second % 3, now, accusations(1_000 + 300 * second, 300));
-      settle(store, now, heard);
-      assertThat(store.takenBytes()).isLessThanOrEqualTo(mostBytes);
-    }
-    assertThat(
-            highestInLife(
-                visitor -> store.forEachVerdict(prefix(0), visitor),
-                START_MILLIS + 17_000 - LIFE_MILLIS))
-        .hasSize(17);
-  }
-
   /** Liars who take a little less than the busiest honest seats make those lose verdicts first. */
   @ParameterizedTest
   @ValueSource(ints = {0, 19})
   void aFloodThatStaysBelowTheBusiestSeatsCostsThemNoVerdict(int liars) {
     assertBusySeatsLoseNothing(liars, 4 << 20);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {0, 19})
-  @KnownBug(value = "flood", cases = "19")
-  void norDoesItWithRoomForThoseAlone(int liars) {
-    assertBusySeatsLoseNothing(liars, 3 << 19);
   }
 
   private void assertBusySeatsLoseNothing(int liars, long mostBytes) {
@@ -328,6 +301,10 @@ class EvidenceStoreTest {
     "3000, 5, 36",
     "3000, 9, 36",
     "3000, 30, 36",
+    "700, 7, 36",
+    "600, 6, 41",
+    "500, 5, 46",
+    "400, 4, 55",
     "100, 1, 36",
     "100, 2, 36",
     "100, 3, 70"
@@ -345,6 +322,8 @@ class EvidenceStoreTest {
     settle(store, START_MILLIS, heard);
 
     assertThat(store.takenBytes()).isLessThanOrEqualTo(180_000L * mostBytes);
+    assertThat(new EvidenceBudget(roster(seats)).mostBytesPerVerdict())
+        .isGreaterThanOrEqualTo(mostBytes);
     assertThat(IntStream.range(0, prefixes))
         .allMatch(number -> reportersOf(store, number).size() == accusers);
 

@@ -9,6 +9,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import repmesh.core.log.EvidenceBudget;
 import repmesh.core.policy.PolicyKeys;
 import repmesh.core.roster.Charter;
 import repmesh.core.roster.Key;
@@ -102,7 +103,9 @@ final class Founding {
           if (SET_PER_NODE.contains(key)) {
             throw new ClusterException(key + " cannot be set: the cluster sets it per node");
           }
-          settings.override(List.of(key + "=" + value));
+          if (!key.equals(EvidenceBudget.SETTING)) {
+            settings.override(List.of(key + "=" + value));
+          }
         });
     return settings;
   }
@@ -131,7 +134,7 @@ final class Founding {
       throw new ClusterException("make a folder for the operators' keys", e);
     }
     List<String> rules =
-        RosterRules.NAMES.stream()
+        Stream.concat(RosterRules.NAMES.stream(), Stream.of(EvidenceBudget.SETTING))
             .filter(layout.settings()::containsKey)
             .map(name -> name + "=" + layout.settings().get(name))
             .toList();

@@ -1,12 +1,19 @@
 package repmesh.node.config;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.MalformedException;
+import repmesh.core.evidence.EvidenceStore;
+import repmesh.core.log.EvidenceBudget;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.Rules;
 
-/** The threshold, the life and the hold belong to the mesh: its roster sets them, or none does. */
+/**
+ * The threshold, the life, the hold and the memory for evidence belong to the mesh: its roster sets
+ * them, or none does.
+ */
 public final class RosterRules {
   /** The same in a roster's settings as in a config. */
   public static final List<String> NAMES =
@@ -16,6 +23,7 @@ public final class RosterRules {
 
   /** Throws {@link ConfigException} if a value is bad. */
   public static Rules of(Roster roster) {
+    checkSetting(roster);
     return new Settings()
         .override(
             NAMES.stream()
@@ -26,20 +34,61 @@ public final class RosterRules {
 
   /** The next version of the roster, with each {@code NAME=VALUE} applied. */
   public static Roster set(Roster roster, List<String> assignments) {
+    var values = new TreeMap<String, List<String>>();
+    var ofRules = new ArrayList<String>();
     for (String assignment : assignments) {
-      if (!NAMES.contains(nameIn(assignment))) {
+      if (NAMES.contains(nameIn(assignment))) {
+        ofRules.add(assignment);
+      } else if (assignment.contains("=") && nameIn(assignment).equals(EvidenceBudget.SETTING)) {
+        values.put(EvidenceBudget.SETTING, List.of(assignment.split("=", 2)[1].strip()));
+      } else {
         throw new ConfigException(
-            "cannot set %s; a roster sets %s".formatted(assignment, String.join(", ", NAMES)));
+            "cannot set %s; a roster sets %s, %s"
+                .formatted(assignment, String.join(", ", NAMES), EvidenceBudget.SETTING));
       }
     }
-    Rules rules = new Settings().override(lines(of(roster))).override(assignments).rules();
-    var values = new TreeMap<String, List<String>>();
+    Rules rules = new Settings().override(lines(of(roster))).override(ofRules).rules();
     for (String line : lines(rules)) {
       String[] parts = line.split("=", 2);
       values.put(parts[0], List.of(parts[1]));
     }
     values.keySet().retainAll(assignments.stream().map(RosterRules::nameIn).toList());
-    return roster.set(values);
+    Roster next = roster.set(values);
+    checkSetting(next);
+    return next;
+  }
+
+  private static void checkSetting(Roster roster) {
+    try {
+      var _ = roster.wholeSetting(EvidenceBudget.SETTING, EvidenceBudget.MOST_MIB);
+    } catch (MalformedException e) {
+      throw new ConfigException(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Throws {@link ConfigException} if liars could fill a heap of that size. */
+  public static void checkHeap(Roster roster, long heapBytes) {
+    String lack = lackOfMemory(roster, heapBytes);
+    if (lack != null) {
+      throw new ConfigException(lack);
+    }
+  }
+
+  /** Why a heap of that size is too small for the roster, in words for an operator, or null. */
+  public static @Nullable String lackOfMemory(Roster roster, long heapBytes) {
+    long needed = new EvidenceBudget(roster).bytes();
+    long room = EvidenceStore.roomIn(heapBytes);
+    // More than a third on top, since a JVM keeps back a part of its heap.
+    return room >= needed
+        ? null
+        : ("the roster needs %d MiB for evidence at each node, and this node's heap has room for %d. Give it"
+                + " more memory, such as REPMESH_JAVA_OPTS=-Xmx%dm on a machine that has it, or lower the mesh's"
+                + " allowance with `repmesh roster set ROSTER %s=%2$d`")
+            .formatted(
+                Math.ceilDiv(needed, 1 << 20),
+                room >> 20,
+                Math.ceilDiv(needed * 7 / 5, 1 << 20),
+                EvidenceBudget.SETTING);
   }
 
   /**

@@ -61,7 +61,7 @@ public final class Core {
   public Core(MeshCore core) {
     this(
         core,
-        new RunningRules(Rules.DEFAULT, core.roster().roster()),
+        new RunningRules(Rules.DEFAULT, core.roster().roster(), Long.MAX_VALUE),
         () -> {},
         (_, _) -> {},
         (_, _) -> false);

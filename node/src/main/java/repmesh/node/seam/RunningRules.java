@@ -5,16 +5,21 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.Rules;
+import repmesh.node.config.ConfigException;
 import repmesh.node.config.RosterRules;
 
 /** The rules of the roster with which the node started, held against each newer one. */
 public final class RunningRules {
   private final Rules rules;
+  private final long heapBytes;
   private final List<String> ignored;
   private List<String> settings;
   private @Nullable String drift;
 
-  public RunningRules(Rules configured, Roster atStart) {
+  /** Throws {@link ConfigException} if the heap is too small for that roster. */
+  public RunningRules(Rules configured, Roster atStart, long heapBytes) {
+    this.heapBytes = heapBytes;
+    RosterRules.checkHeap(atStart, heapBytes);
     rules = RosterRules.of(atStart);
     ignored = RosterRules.ignored(configured, atStart);
     settings = atStart.settings();
@@ -34,8 +39,12 @@ public final class RunningRules {
   }
 
   List<String> warnings(Roster newest) {
-    return Stream.concat(
-            Stream.ofNullable(drift(newest)).map("Not ready: %s."::formatted), ignored.stream())
+    return Stream.of(
+            Stream.ofNullable(drift(newest)).map("Not ready: %s."::formatted),
+            Stream.ofNullable(RosterRules.lackOfMemory(newest, heapBytes))
+                .map("This node will not start again: %s."::formatted),
+            ignored.stream())
+        .flatMap(some -> some)
         .toList();
   }
 }

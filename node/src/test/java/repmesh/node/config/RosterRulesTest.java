@@ -24,6 +24,25 @@ class RosterRulesTest {
               .toList());
 
   @Test
+  void aHeapWithLessRoomThanTheRosterStatesIsRefusedWithBothWaysOut() {
+    Roster roster = RosterRules.set(silent, List.of("evidence_mib=3000", "threshold=0.3"));
+
+    assertThatThrownBy(() -> RosterRules.checkHeap(roster, 1L << 30))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContainingAll("needs 3000 MiB", "room for 768", "-Xmx4200m", "evidence_mib=768");
+    assertThat(RosterRules.lackOfMemory(roster, 4_000L << 20)).isNull();
+    assertThat(RosterRules.lackOfMemory(silent, 64 << 20)).isNull();
+  }
+
+  @Test
+  void theMemoryIsAWholeNumberOfMib() {
+    for (String value : List.of("0", "2g", "", "-1", "9999999")) {
+      assertThatThrownBy(() -> RosterRules.set(silent, List.of("evidence_mib=" + value)))
+          .hasMessageContaining("evidence_mib must be one whole number");
+    }
+  }
+
+  @Test
   void aConfigThatDiffersFromASilentRosterIsRefusedWithTheStepThatMendsIt() {
     Config config = config("threshold=0.4", "block_hold_seconds=60");
     assertThatThrownBy(() -> config.under(silent))

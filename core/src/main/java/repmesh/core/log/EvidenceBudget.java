@@ -1,0 +1,127 @@
+package repmesh.core.log;
+
+import java.util.OptionalLong;
+import repmesh.core.bytes.MalformedException;
+import repmesh.core.roster.Roster;
+import repmesh.core.roster.Rules;
+
+/**
+ * The memory that each node has for evidence, as the roster states it, and the quota that follows.
+ * It holds all that f liars can write within that quota, beside the other seats' usual load.
+ */
+public final class EvidenceBudget {
+  public static final String SETTING = "evidence_mib";
+  public static final long MOST_MIB = 1 << 20;
+
+  /** A seat can then still post its largest request. */
+  private static final int LEAST_QUOTA_PER_SECOND = 50;
+
+  private static final int USUAL_PER_SECOND = 150;
+  private static final long USUAL_PREFIXES = 2_400_000;
+
+  /** What a machine of 1 GiB has. */
+  private static final long LEAST_DEFAULT_BYTES = 512L << 20;
+
+  /** What one of 32 GiB has. */
+  private static final long MOST_DEFAULT_BYTES = 17L << 30;
+
+  /** Full evidence makes room only if that frees this part, so so much may be dead weight. */
+  public static final int SPARE_ONE_IN = 12;
+
+  // The most that a verdict takes alone, and what one takes that shares its prefix's record.
+  private static final int LOOSE_BYTES = 36;
+  private static final int SHARED_BYTES = 8;
+  private static final int RECORD_BYTES = 144;
+
+  private final Roster roster;
+  private final long keptMillis;
+  private final long bytes;
+  private final int quotaPerSecond;
+
+  /** No node starts on a bad value, and a running one goes by the default. */
+  public EvidenceBudget(Roster roster) {
+    this.roster = roster;
+    long lifeMillis =
+        stated("verdict_life_seconds", Integer.MAX_VALUE).orElse(Rules.DEFAULT.lifeMillis() / 1_000)
+            * 1_000;
+    keptMillis = keptMillis(new Rules(0, lifeMillis, 0));
+    Allowance widest = Allowance.toWrite(roster, 0);
+    int mostQuota =
+        (int) Math.round(1_000 / Math.max(widest.quotaEntryMillis(), widest.rateEntryMillis()));
+    OptionalLong mib = stated(SETTING, MOST_MIB);
+    long wanted = mib.isPresent() ? mib.getAsLong() << 20 : defaultBytes(mostQuota);
+    bytes = Math.max(wanted, bytesFor(LEAST_QUOTA_PER_SECOND, keptMillis));
+    int least = LEAST_QUOTA_PER_SECOND;
+    for (int most = mostQuota; least < most; ) {
+      int middle = (least + most + 1) >>> 1;
+      if (bytesFor(middle, keptMillis) <= bytes) {
+        least = middle;
+      } else {
+        most = middle - 1;
+      }
+    }
+    quotaPerSecond = least;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The newest roster is one object.
+  public boolean isOf(Roster newest) {
+    return roster == newest;
+  }
+
+  /** What each node must have. It is more than the roster states, if that is too little for any. */
+  public long bytes() {
+    return bytes;
+  }
+
+  public int quotaPerSecond() {
+    return quotaPerSecond;
+  }
+
+  /** What an author keeps to. */
+  public Allowance allowanceOf(int reporter) {
+    return Allowance.toWrite(roster, reporter).withQuotaUpTo(quotaPerSecond);
+  }
+
+  /** A reporter that keeps to its allowance has no more verdicts than this that still matter. */
+  public long shareOf(int reporter) {
+    return allowanceOf(reporter).mostEntriesIn(keptMillis);
+  }
+
+  /** However liars choose their prefixes. A watch is dearest where the fewest verdicts make one. */
+  public int mostBytesPerVerdict() {
+    int accusers = Math.max(3, Math.ceilDiv(roster.seatCount(), 100));
+    return liars() < accusers ? LOOSE_BYTES : Math.max(LOOSE_BYTES, 12 + 174 / accusers);
+  }
+
+  private long defaultBytes(int mostQuota) {
+    long usualMillis = keptMillis(Rules.DEFAULT);
+    long ample = bytesFor((int) Allowance.LEAST_QUOTA_PER_SECOND, usualMillis);
+    return Math.min(
+        Math.clamp(ample, LEAST_DEFAULT_BYTES, MOST_DEFAULT_BYTES),
+        bytesFor(mostQuota, keptMillis));
+  }
+
+  private long bytesFor(int quota, long millis) {
+    long flood = liars() * Allowance.toWrite(roster, 0).withQuotaUpTo(quota).mostEntriesIn(millis);
+    long usual = millis * roster.listed().size() * Math.min(quota, USUAL_PER_SECOND) / 1_000;
+    return (flood + (flood + usual) / SPARE_ONE_IN) * mostBytesPerVerdict()
+        + Math.min(usual * LOOSE_BYTES, usual * SHARED_BYTES + USUAL_PREFIXES * RECORD_BYTES);
+  }
+
+  private int liars() {
+    return Roster.liarsAmong(roster.listed().size());
+  }
+
+  /** Verdicts are dropped a minute at a time. */
+  private static long keptMillis(Rules rules) {
+    return rules.memoryMillis() + 60_000;
+  }
+
+  private OptionalLong stated(String name, long most) {
+    try {
+      return roster.wholeSetting(name, most);
+    } catch (MalformedException _) {
+      return OptionalLong.empty();
+    }
+  }
+}

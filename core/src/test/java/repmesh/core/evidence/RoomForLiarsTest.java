@@ -1,0 +1,136 @@
+package repmesh.core.evidence;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import repmesh.core.log.EvidenceBudget;
+import repmesh.core.log.entry.Category;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.Kind;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.roster.Roster;
+import repmesh.core.roster.Rules;
+import repmesh.core.table.Salt;
+
+/** The store has just the memory that the roster states. */
+class RoomForLiarsTest {
+  private static final long START_MILLIS = 1_800_000_000_000L;
+  private static final long STEP_MILLIS = 10_000;
+  private static final int SEATS = 16;
+  private static final int LIARS = 3;
+
+  private static final EvidenceStore.Listener NOBODY =
+      new EvidenceStore.Listener() {
+        @Override
+        public void quorum(Prefix prefix, Stance stance, long quorumMillis) {}
+
+        @Override
+        public void watched(Prefix prefix, boolean isWatched) {}
+      };
+
+  private final Roster roster =
+      EvidenceStoreTest.roster(SEATS, 5).set(Map.of(EvidenceBudget.SETTING, List.of("48")));
+  private final EvidenceBudget budget = new EvidenceBudget(roster);
+
+  /** Three liars on one prefix make a watch, which is the dearest flood. */
+  @ParameterizedTest
+  @CsvSource({"1, false", "1, true", "10, false", "10, true"})
+  void noFloodByLiarsCostsAnHonestSeatAVerdict(int timesTheQuota, boolean makesWatches) {
+    EvidenceStore store = store();
+    int usual = budget.quotaPerSecond() * 10;
+    int next = 0;
+    var firstOfEach = new ArrayList<Prefix>();
+    long nowMillis = START_MILLIS;
+    for (int step = 0; step < 90; step++, nowMillis += STEP_MILLIS) {
+      int count = timesTheQuota * (step == 20 ? 15 * usual : usual);
+      for (int liar = 0; liar < LIARS; liar++) {
+        store.file(liar, nowMillis, accusations(next, count));
+        next += makesWatches && liar < LIARS - 1 ? 0 : count;
+      }
+      for (int seat = LIARS; seat < SEATS; seat++, next += usual) {
+        firstOfEach.add(prefix(next));
+        store.file(seat, nowMillis, accusations(next, usual));
+      }
+      store.expire(nowMillis - Rules.DEFAULT.memoryMillis());
+      settle(store, nowMillis);
+
+      assertThat(store.lacksLiveVerdicts()).isFalse();
+      assertThat(store.takenBytes()).isLessThanOrEqualTo(budget.bytes());
+    }
+
+    assertThat(firstOfEach.subList(30 * (SEATS - LIARS), firstOfEach.size()))
+        .allMatch(prefix -> holds(store, prefix));
+    assertThat(store.overdrafts() > 0).isEqualTo(timesTheQuota > 1);
+  }
+
+  @Test
+  void whatASeatLosesBeyondItsShareDoesNotDependOnTheOrderOfItsPages() {
+    int perPage = (int) (budget.shareOf(0) / 20);
+    var pages = new ArrayList<>(IntStream.range(0, 60).boxed().toList());
+    for (int seed = 0; seed < 8; seed++) {
+      EvidenceStore store = store();
+      for (int page : pages) {
+        store.file(0, START_MILLIS + page * STEP_MILLIS, accusations(page * perPage, perPage));
+        settle(store, START_MILLIS + 60 * STEP_MILLIS);
+      }
+
+      assertThat(IntStream.range(0, 60).filter(page -> holds(store, prefix(page * perPage))))
+          .containsExactlyElementsOf(IntStream.range(42, 60).boxed().toList());
+      assertThat(store.lacksLiveVerdicts()).isFalse();
+      Collections.shuffle(pages, new Random(seed));
+    }
+  }
+
+  @Test
+  void moreThanTheUsualLoadOfAllCostsTheOldestVerdictsAndIsMarked() {
+    EvidenceStore store = store();
+    store.limitTo(4 << 20);
+    for (int step = 0; step < 60; step++) {
+      store.file(step % SEATS, START_MILLIS + step * STEP_MILLIS, accusations(step * 3_000, 3_000));
+      settle(store, START_MILLIS + step * STEP_MILLIS);
+      assertThat(store.takenBytes()).isLessThanOrEqualTo(4 << 20);
+    }
+
+    assertThat(store.lacksLiveVerdicts()).isTrue();
+    assertThat(holds(store, prefix(0))).isFalse();
+    assertThat(IntStream.range(40, 60)).allMatch(step -> holds(store, prefix(step * 3_000)));
+  }
+
+  private EvidenceStore store() {
+    int[] full = IntStream.range(0, SEATS).map(_ -> Weights.FULL).toArray();
+    var weights = new Weights(roster, Rules.DEFAULT.threshold(), full);
+    var store = new EvidenceStore(Rules.DEFAULT, weights, new Salt(1));
+    store.limitTo(budget.bytes());
+    return store;
+  }
+
+  private static boolean holds(EvidenceStore store, Prefix prefix) {
+    var reporters = new ArrayList<Integer>();
+    store.forEachVerdict(prefix, (reporter, _, _, _) -> reporters.add(reporter));
+    return !reporters.isEmpty();
+  }
+
+  private static void settle(EvidenceStore store, long nowMillis) {
+    for (boolean hasMore = true; hasMore; ) {
+      hasMore = store.step(nowMillis, NOBODY);
+    }
+  }
+
+  private static List<Entry> accusations(int first, int count) {
+    return IntStream.range(first, first + count)
+        .mapToObj(number -> new Entry(Kind.ATTACK, prefix(number), Category.SCAN, Entry.CERTAIN))
+        .toList();
+  }
+
+  private static Prefix prefix(int number) {
+    return Prefix.v4((11 << 24) + number, 32);
+  }
+}
