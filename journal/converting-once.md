@@ -42,6 +42,7 @@ That also covers debts and lifts, which the old wait could not. The price is tha
 
 **Older builds must refuse `last-seal`.** The first guess was a new magic in the tail's header. By its code, version 9 takes any other beginning for a last seal of version 8, and writes over it, so that would have destroyed the tail.
 The header now begins with version 9's magic and goes on with a count that it refuses.
+On real processes, version 8 then took that header for a lost seal, and ran on an emptied data folder. It does stop at a list of kept pages that it cannot parse, so the conversion leaves it one.
 
 **Drafts are gone.** An author seals its own draft in the conversion. If its data folder is wiped and its last sealed page is on no disk, it needs a new key.
 

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.MalformedException;
 import repmesh.core.host.Disk;
+import repmesh.core.legacy.LegacyKeyFiles;
 import repmesh.core.legacy.LegacyValues;
 import repmesh.core.migration.KeyFiles;
 import repmesh.core.migration.MergedHeads;
@@ -92,7 +93,9 @@ public final class FolderMigration implements KeyFiles {
     int self = directory.placeOf(id).number();
     new Migration(directory, self, rules, verifier, data, history, this, it -> sync(it, coreThread))
         .run(heads());
+    // From here on earlier releases refuse the folder.
     fileOf(Name.TAIL).raiseVersion();
+    SideFile.ofKeptPages(keyFile, id).replaceIfOther(LegacyKeyFiles.closedList());
   }
 
   @Override

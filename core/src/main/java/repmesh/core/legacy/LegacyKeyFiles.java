@@ -3,7 +3,6 @@ package repmesh.core.legacy;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
@@ -27,12 +26,17 @@ public record LegacyKeyFiles(@Nullable LegacySeal lastSeal, List<KeptRange> kept
   /** Pages of a log from {@code first} to {@code last}. */
   public record KeptRange(int log, long first, long last) {}
 
+  /** A list of kept pages at which those versions stop. They run on without a last seal. */
+  public static byte[] closedList() {
+    return new byte[] {(byte) 0x80};
+  }
+
   /** Makes one value of those of the two files. */
   public static byte[] encode(byte[] lastSeal, byte @Nullable [] kept) {
     var out = new ByteWriter();
     out.raw(TAG);
     out.bytes(lastSeal);
-    out.raw(Objects.requireNonNullElse(kept, new byte[0]));
+    out.raw(kept == null || Arrays.equals(kept, closedList()) ? new byte[0] : kept);
     return out.toBytes();
   }
 

@@ -157,6 +157,13 @@ public final class SideFile implements SideStorage {
     }
   }
 
+  /** Atomically and durably, unless it is missing or has that value. */
+  public void replaceIfOther(byte[] value) {
+    if (Files.exists(file) && !Arrays.equals(read(), value)) {
+      replace(value, sizeFor(value.length), new byte[0]);
+    }
+  }
+
   void delete() {
     try {
       Files.deleteIfExists(file);
