@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A bare majority acknowledges a quorum, and then all are down for over a life. Just after the start, reads fail for 25 s at the
+"""Only a bare majority keeps an acknowledged quorum, which is not certified, and then all are down for over a life. Just after the start, reads fail for 25 s at the
 nodes that hold it (`hang`: they hang). The mesh turns fresh without the block, and never makes it. The control has sound disks."""
 import sys
 sys.dont_write_bytecode = True
@@ -18,13 +18,13 @@ def main(m):
     nodes = m.up(7, faults=True)
     holders, rest = nodes[:4], nodes[4:]
     time.sleep(5)
-    each(rest, Node.stop)
-    need(wait(30, lambda: all(n.status().get("state") == "stale" for n in holders)), "four of seven stay fresh")
-    time.sleep(3)
-    [accuse(n, PREFIX, 0.9) for n in holders[:2]]
-    need(wait(20, lambda: all(decision(n)[0] == "block" for n in holders)), "no block at the four")
+    accuse(holders[0], PREFIX, 0.9)
+    [n.logged(prefixes(i, 1)) for n in holders[:2] for i in range(8)]  # its sensor goes on, so last-seal has other pages
+    accuse(holders[1], PREFIX, 0.9)
+    [n.process.kill() for n in rest]  # before the certificate
+    [(n.kill(), n.wipe()) for n in rest]
+    need(wait(30, lambda: all(decision(n) == ("local", "stale") for n in holders)), "the four have no uncertified block")
     say("acknowledged, and blocked at the four:", [decision(n) for n in holders])
-    [n.logged(prefixes(i, 1)) for n in holders[:2] for i in range(8)]  # their sensors go on, so last-seal has other pages
     each(holders, Node.stop)
     m.skipped = 900
     with m.cut(holders[:1]), m.cut(holders[1:2]), m.cut(holders[2:3]), m.cut(holders[3:]):  # the network is up last, which fixes the order
