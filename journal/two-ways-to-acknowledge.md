@@ -56,6 +56,8 @@ The first draft took 2f + 1 such receipts, which is enough for readers. But they
 - **An answer to a poll was not synced.** A read could give a page that all had only heard, and after a power cut its rival.
 - **Below its final head a seat gave a receipt for any page.** It now gives one for its mark, and the author checks that against what it has signed.
 - **A seat that had lost its marks learnt them from a checkpoint of before the loss.** Quicker final heads turned an old test red.
+- **The model's seats forget nothing, and real ones did.** A seat that holds no page kept 4 hashes across a restart. A thief led two sides 8 pages on, and the acknowledged page was not final after 900 s. With the oldest hashes saved too, it took 177 s at 40 seats.
+- **Asking for final heads made an overload worse.** With 17 ms for each frame, 540 of 800 posts failed, and none before. A node that is behind now waits a post's whole time for marks, and none fails.
 - **Receipts beyond a gap no longer count as marks.** Their hashes, their bounds and their part in a log's end are gone.
 
 ## What it costs

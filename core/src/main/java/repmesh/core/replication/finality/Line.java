@@ -25,11 +25,22 @@ final class Line {
   /** Only a way down old pages can be longer. */
   private static final int MAX_STEPS = 512;
 
+  /** Of a line's room, so that the oldest pages cover a few checkpoints. */
+  private static final int OLDEST_ONE_IN = 3;
+
   private final int log;
   private final PageStore pages;
 
   /** The newest pages of the line, from the final head to the mark. */
   private final RecentPages recent = new RecentPages();
+
+  /**
+   * The first pages that are not proved, which may have been acknowledged. A thief could otherwise
+   * lead the seats so far along two branches that they forget the page that they share.
+   */
+  private final RecentPages oldest = new RecentPages();
+
+  private int oldestRoom;
 
   /** Headers that came before their parents. */
   private final NavigableMap<Long, PageHeader> early = new TreeMap<>();
@@ -120,6 +131,7 @@ final class Line {
       early.clear();
 
       savedThrough = Math.min(savedThrough, pledged.number());
+      oldest.dropAfter(pledged.number());
       moveTo(pledged, pledged.number() == 0 ? PageHeader.origin(log) : null, uptimeMillis);
     }
     hasRetreated = true;
@@ -154,7 +166,8 @@ final class Line {
     if (number == 0) {
       return Head.NONE;
     }
-    Head above = recent.ceiling(number);
+    Head kept = number > finalHead.number() ? oldest.get(number) : null;
+    Head above = kept != null ? kept : recent.ceiling(number);
     if (above == null) {
       return null;
     }
@@ -171,7 +184,10 @@ final class Line {
 
   @Nullable Head inMemory(long number) {
     Head marked = recent.get(number);
-    return marked == null && number == finalHead.number() ? finalHead : marked;
+    if (marked != null || number < finalHead.number()) {
+      return marked;
+    }
+    return number == finalHead.number() ? finalHead : oldest.get(number);
   }
 
   /** Whether the disk has every page after the final head, up to that one of the line. */
@@ -201,13 +217,20 @@ final class Line {
     while (early.size() > room) {
       early.pollFirstEntry();
     }
-    recent.dropBefore(mark.number() - room + 1);
+    oldestRoom = room / OLDEST_ONE_IN;
+    if (recent.size() > room) {
+      keepOldest();
+      recent.dropBefore(mark.number() - room + 1);
+    }
   }
 
   /** Takes a mark that was synced later than the file of marks. */
   void resume(SavedMark saved, long uptimeMillis) {
     long number = saved.head().number();
     if (number > Math.max(mark.number(), abandoned)) {
+      saved.oldest().forEach(page -> oldest.append(page, uptimeMillis));
+      oldestRoom = Math.max(oldestRoom, oldest.size() + recent.size());
+      keepOldest();
       jumpTo(saved, uptimeMillis);
       savedThrough = number;
     }
@@ -243,9 +266,11 @@ final class Line {
   void join(Head head, long uptimeMillis) {
     Head own = at(head.number());
     if (head.number() > mark.number()) {
+      oldest.clear();
       jumpTo(new SavedMark(head), uptimeMillis);
     } else if (own != null && !own.equals(head)) {
       abandoned = Math.max(abandoned, mark.number());
+      oldest.clear();
       jumpTo(new SavedMark(head), uptimeMillis);
     } else {
       pledged = head.number() > pledged.number() ? head : pledged;
@@ -267,9 +292,21 @@ final class Line {
   }
 
   void write(ByteWriter out) {
-    toSave().write(out);
+    SavedMark newest = toSave();
+    keepOldest();
+    new SavedMark(mark, newest.before(), oldest.before(mark.number() - newest.before().size()))
+        .write(out);
     out.optional(finalHead.equals(mark) ? null : finalHead, Head::write);
     out.number(abandoned);
+  }
+
+  private void keepOldest() {
+    long first = Math.max(finalHead.number() + 1, proved.number());
+    oldest.dropBefore(first);
+    Head page = oldest.size() == 0 ? recent.ceiling(first) : recent.get(oldest.next());
+    for (; page != null && oldest.size() < oldestRoom; page = recent.get(oldest.next())) {
+      oldest.append(page, 0);
+    }
   }
 
   private void jumpTo(SavedMark saved, long uptimeMillis) {

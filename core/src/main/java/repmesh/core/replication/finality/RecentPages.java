@@ -1,6 +1,9 @@
 package repmesh.core.replication.finality;
 
 import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.Hash;
 import repmesh.core.log.Head;
@@ -34,6 +37,25 @@ final class RecentPages {
     ring[at + 2] = page.hash().c();
     ring[at + 3] = page.hash().d();
     ring[at + 4] = uptimeMillis;
+  }
+
+  int size() {
+    return size;
+  }
+
+  /** The page after the last. */
+  long next() {
+    return first + size;
+  }
+
+  List<Head> before(long number) {
+    return LongStream.range(first, Math.min(number, next()))
+        .mapToObj(it -> Objects.requireNonNull(get(it)))
+        .toList();
+  }
+
+  void dropAfter(long number) {
+    size = Math.clamp(number + 1 - first, 0, size);
   }
 
   void clear() {

@@ -12,8 +12,9 @@ import repmesh.core.log.Head;
  * hashes show that the pages before it are on the line.
  *
  * @param before of the pages just below the head that are not final, the newest first
+ * @param oldest earlier pages that are not final, in order
  */
-public record SavedMark(Head head, List<Hash> before) {
+public record SavedMark(Head head, List<Hash> before, List<Head> oldest) {
   public static final SavedMark NONE = new SavedMark(Head.NONE, List.of());
 
   /** As many pages as an author can have signed and not stored. */
@@ -22,15 +23,25 @@ public record SavedMark(Head head, List<Hash> before) {
   /** Added to the count of hashes by disk version 9, if receipts beyond the mark follow. */
   private static final int HAS_BEYOND = MAX_BEFORE + 1;
 
+  /** Added to the count of hashes if the oldest pages follow. */
+  private static final int HAS_OLDEST = 2 * HAS_BEYOND;
+
+  public SavedMark(Head head, List<Hash> before) {
+    this(head, before, List.of());
+  }
+
   public SavedMark(Head head) {
     this(head, List.of());
   }
 
   public static SavedMark read(ByteReader in) {
     Head head = Head.read(in);
-    int count = in.upTo(HAS_BEYOND + MAX_BEFORE);
+    int count = in.upTo(HAS_OLDEST + MAX_BEFORE);
     List<Hash> before =
         IntStream.range(0, count % HAS_BEYOND).mapToObj(_ -> Hash.read(in)).toList();
+    if (count >= HAS_OLDEST) {
+      return new SavedMark(head, before, in.list(in.remaining(), Head::read));
+    }
     if (count >= HAS_BEYOND) {
       in.list(in.remaining(), it -> List.of(it.number(), it.fixed64(), it.fixed64()));
     }
@@ -39,7 +50,10 @@ public record SavedMark(Head head, List<Hash> before) {
 
   public void write(ByteWriter out) {
     head.write(out);
-    out.number(before.size());
+    out.number(before.size() + (oldest.isEmpty() ? 0 : HAS_OLDEST));
     before.forEach(hash -> hash.write(out));
+    if (!oldest.isEmpty()) {
+      out.list(oldest, Head::write);
+    }
   }
 }

@@ -22,6 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.log.StoredPage;
+import repmesh.core.replication.AskReceipt;
 import repmesh.core.replication.Outcome;
 import repmesh.core.roster.SignedRoster;
 import repmesh.core.testing.TestMesh;
@@ -196,6 +197,31 @@ class SplitLogTest {
     mesh.run(2 * FINAL_MILLIS);
 
     assertThat(readAt(mesh, node -> node > 4, 0, 6, false)).containsOnly(entries(1, 6));
+  }
+
+  /** Most of 40 seats hold no page of the log, and so know only the hashes that they have kept. */
+  @Test
+  void aThiefWhoLeadsTwoSidesFarBeyondAnAcknowledgedPageMakesNobodyForgetIt() {
+    TestMesh mesh = withFinalPast(40);
+    mesh.filter((_, _, frame) -> MessageType.of(frame) != MessageType.CHECKPOINT);
+    write(mesh, 0, 6, 6);
+    var one = new Thief(mesh, 0, 6);
+    var other = new Thief(mesh, 0, 6);
+    mesh.filter((from, to, _) -> from != 0 && from % 2 == to % 2);
+    for (int page = 0; page < 8; page++) {
+      one.gossip(one.forge(), node -> node % 2 == 0);
+      other.gossip(other.forge(), node -> node % 2 == 1);
+    }
+    for (int seat = 1; seat < 40; seat++) {
+      mesh.inject(0, seat, new AskReceipt((seat % 2 == 0 ? one : other).head(), false));
+    }
+    mesh.run(FINAL_MILLIS);
+    mesh.nodes().forEach(TestNode::cutPower);
+    mesh.filter((_, _, _) -> true);
+    mesh.nodes().stream().skip(1).forEach(TestNode::start);
+
+    mesh.awaitAll(900_000, node -> node.core().finalHead(0).number() == 6);
+    assertThat(readAt(mesh, node -> node % 4 == 1, 0, 6, false)).containsOnly(entries(1, 6));
   }
 
   @ParameterizedTest
