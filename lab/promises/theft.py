@@ -5,7 +5,7 @@ import shutil
 from asyncio import gather, sleep
 
 from directed import Directed, directed
-from reference import wide_majority
+from reference import most_liars, wide_majority
 from scenarios import lasting
 from wire import verdict
 
@@ -154,9 +154,9 @@ async def stolen_after_a_cut(m):
 
 @theft(**LYING_HOLDERS, liars=1, captives=1)
 async def stolen_with_a_liar(m):
-    """The same among eleven, where a liar is one of the fewest that acknowledge, and then denies it."""
+    """The same among eleven, where a liar that endorses nothing is one of the fewest that acknowledge at once, and then denies it."""
     captured = m.captives + m.liars
-    await split_log(m, (captured + m.others(captured))[:wide_majority(m.nodes)])
+    await split_log(m, (captured + m.others(captured))[:wide_majority(m.nodes) + most_liars(m.nodes)])
 
 
 async def split_log(m, island):
