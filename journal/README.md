@@ -588,6 +588,7 @@ Those of the third core:
 - [sparse-rights-never-rest](bugs/sparse-rights-never-rest.md)
 - [split-hidden-at-holders](bugs/split-hidden-at-holders.md)
 - [split-unreadable](bugs/split-unreadable.md)
+- [marked-page-lost](bugs/marked-page-lost.md)
 - [stale-answers-unmarked](bugs/stale-answers-unmarked.md)
 - [stale-draft-strands-node](bugs/stale-draft-strands-node.md)
 - [stale-draft-undoes-roster](bugs/stale-draft-undoes-roster.md)
