@@ -85,11 +85,16 @@ final class ReceiptTally {
   boolean count(IntList seats) {
     var quorums = new LogQuorums(seats.size());
     long byMarks = reachedBy(quorums.toAcknowledge(), seats, markedThrough);
-    Head page = page(byMarks);
+    long byFinalHeads =
+        finalThrough.size() < quorums.toBeFinal(true)
+            ? 0
+            : reachedBy(quorums.toBeFinal(seats.contains(self)), seats, finalThrough);
+    Head page = page(Math.max(byMarks, byFinalHeads));
     if (page.number() <= provable.number()) {
       return false;
     }
     provable = page;
+    tookFinalHeads = byMarks < byFinalHeads;
     markedThrough.values().removeIf((long it) -> it <= page.number());
     finalThrough.values().removeIf((long it) -> it <= page.number());
     return true;

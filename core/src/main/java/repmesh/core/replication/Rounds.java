@@ -263,6 +263,12 @@ final class Rounds {
         send(round);
       }
     }
+    Round oldest = rounds.get(storedThrough + 1);
+    boolean isMarked = oldest != null && placement.markers().isEnough(oldest.marks.receipts);
+    finalRequests.review(
+        lastPage,
+        storedThrough + (isMarked ? 1 : 0),
+        PATIENCE_MILLIS + Math.round(2 * latencyMillis));
   }
 
   /**
