@@ -61,6 +61,7 @@ The core was written three times, and "the third core" is today's. **Start with 
 - [Outcomes that come late](late-outcomes.md)
 - [An honest seat's weight must not hang on the order of its outcomes](order-of-outcomes.md)
 - [One rule for weights](one-rule-for-weights.md)
+- [Opinions stay, under a cap that liars cannot fill](opinions-stay.md)
 
 ### Sensors
 

@@ -13,3 +13,5 @@
 **Cost.** While there is such a seat, passes over the table take up to 2% of the core's thread, by their budget, and one pass delays the first estimate after a start. The seat is down until the pass and its relief are done. The arena's tables for attacks, promise, caught, sparse, errors, camouflage and recovery, at 100 seats and one seed, are the same before and after.
 
 **Left.** If hardly more than f seats confirm the attacks of a minute, little remains after the trimming, and the order still matters: among 500 seats, one with 400 verdicts a minute fell to about 0.6. Those seats could be a liar's friends.
+
+**Later.** That is fixed, and so are two ways in which liars could empty the cap: [opinions stay](../opinions-stay.md).

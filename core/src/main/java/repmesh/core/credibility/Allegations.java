@@ -1,5 +1,6 @@
 package repmesh.core.credibility;
 
+import java.util.function.LongConsumer;
 import repmesh.core.evidence.EvidenceStore;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.roster.Reporter;
@@ -11,6 +12,9 @@ import repmesh.core.table.SaltedMap;
  * out to be right, or to be shared by more seats than can be liars.
  */
 final class Allegations {
+  /** Until their slots have closed, which waits for the progress and for a whole minute. */
+  private static final int KEPT_MINUTES = Minutes.JUDGED + 3;
+
   /** The verdicts on a prefix that any confirmer has blamed, and when the last did. */
   private record Blamed(ScoredClaims claims, int minute) {}
 
@@ -31,6 +35,18 @@ final class Allegations {
     return blamed.containsKey(prefix);
   }
 
+  /** Visits the {@link Score}s of the prefix that are in the ledger. */
+  void forEachErrorOn(Prefix prefix, LongConsumer visitor) {
+    Blamed found = blamed.get(prefix);
+    if (found != null) {
+      found.claims.forEach((score, lag, _) -> {
+        if (isBooked(score, lag)) {
+          visitor.accept(score);
+        }
+      });
+    }
+  }
+
   /**
    * Takes {@link Score}s. Right ones only cancel errors, since the ledger has them from quorums.
    */
@@ -46,17 +62,20 @@ final class Allegations {
 
   void meshRan() {
     minutesRun++;
-    while (!blamed.isEmpty()
-        && minutesRun - blamed.firstEntry().getValue().minute > Minutes.JUDGED) {
+    while (!blamed.isEmpty() && minutesRun - blamed.firstEntry().getValue().minute > KEPT_MINUTES) {
       blamed.removeFirst();
     }
   }
 
   private void book(long score, int lag, int sign) {
-    if (Score.isWrong(score)
-        && lag == ScoredClaims.UNSHARED
-        && !Reporter.isGuest(Score.seat(score))) {
+    if (isBooked(score, lag)) {
       ledger.add(score, lag, sign);
     }
+  }
+
+  private static boolean isBooked(long score, int lag) {
+    return Score.isWrong(score)
+        && lag == ScoredClaims.UNSHARED
+        && !Reporter.isGuest(Score.seat(score));
   }
 }

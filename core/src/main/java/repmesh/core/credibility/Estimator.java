@@ -55,7 +55,7 @@ final class Estimator {
   private final PacedRights pacedRights;
   private final Outcomes outcomes;
   private final Opinions opinions;
-  private final SparseRights sparseRights;
+  private final SparseClaims sparseClaims;
   private final long beganMillis;
 
   /**
@@ -109,7 +109,7 @@ final class Estimator {
     opinions =
         new Opinions(
             table, evidence, allegations, outcomes, ofVerdicts.settledUntilMillis(), seats, salt);
-    sparseRights = new SparseRights(table, evidence, outcomes, alleged);
+    sparseClaims = new SparseClaims(table, evidence, outcomes, allegations, alleged);
     charges = new int[seats.rows()];
     nextToQueue = table.first();
     for (int ran : certified.minutesFrom(Minutes.firstOpen(horizonMillis))) {
@@ -126,7 +126,7 @@ final class Estimator {
 
   /** Takes a confirmation that is in the table now. */
   void confirmed(Confirmation confirmation, boolean isRepeat, long nowMillis) {
-    sparseRights.confirmed();
+    sparseClaims.confirmed();
     if (nextToQueue == null || confirmation.prefix().compareTo(nextToQueue) < 0) {
       outcomes.confirmed(confirmation.prefix(), seats, nowMillis);
       if (isRepeat) {
@@ -158,11 +158,11 @@ final class Estimator {
     if (phase == Phase.REPLAYING && waitingSinceMillis > beganMillis) {
       // The certified debts are net of these rights, which must not come off them again.
       Int2IntMap levels = certified.levels();
-      countRightsOf(seat -> levels.get(Account.OPINIONS.of(seat)) > 0);
+      countClaimsOf(seat -> levels.get(Account.OPINIONS.of(seat)) > 0);
       phase = Phase.COUNTING;
     }
-    hasMore |= sparseRights.step(seats, phase == Phase.COUNTING, nowMillis);
-    if (phase == Phase.COUNTING && !sparseRights.isCounting()) {
+    hasMore |= sparseClaims.step(seats, phase == Phase.COUNTING, nowMillis);
+    if (phase == Phase.COUNTING && !sparseClaims.isCounting()) {
       goLive(nowMillis);
     }
     // Halfway through a batch a debt can be higher than before or after, so busy steps total less.
@@ -192,7 +192,7 @@ final class Estimator {
   }
 
   long sparseRounds() {
-    return sparseRights.rounds();
+    return sparseClaims.rounds();
   }
 
   Seats seats() {
@@ -345,8 +345,11 @@ final class Estimator {
     estimates = new Int2IntOpenHashMap();
     for (Reporter key : seats.listed()) {
       int seat = key.seat();
-      charges[seat] =
-          (int) Math.min(alleged.debt(seat), Math.max(charges[seat], opinions.debt(seat)));
+      long opined = Math.min(Debt.MOST, opinions.debt(seat));
+      charges[seat] = (int) Math.min(alleged.debt(seat), Math.max(charges[seat], opined));
+      if (opined > charges[seat]) {
+        sparseClaims.capBinds(seat);
+      }
       estimate(Account.OUTCOMES.of(seat), verdicts.debt(seat));
       estimate(Account.OPINIONS.of(seat), charges[seat]);
       estimate(Account.CONFIRMATIONS.of(seat), confirmations.debt(seat));
@@ -361,13 +364,13 @@ final class Estimator {
           nowMillis);
     }
     // Charged or not: a slot that closes without its rights leaves its errors in the cap.
-    countRightsOf(seat -> alleged.debt(seat) > Debt.FREE);
+    countClaimsOf(seat -> alleged.debt(seat) > Debt.FREE);
   }
 
-  private void countRightsOf(IntPredicate isDebtor) {
+  private void countClaimsOf(IntPredicate isDebtor) {
     var debtors = new BitSet();
     seats.listed().stream().mapToInt(Reporter::seat).filter(isDebtor).forEach(debtors::set);
-    sparseRights.countFor(debtors);
+    sparseClaims.countFor(debtors);
   }
 
   private void estimate(int account, int debt) {

@@ -36,6 +36,10 @@ final class ScoredClaims {
     return scores;
   }
 
+  void forEach(Scorer scorer) {
+    passOn(scores, lags, new long[0], new byte[0], 1, scorer);
+  }
+
   /** Tells whether the scores have changed. */
   boolean merge(long[] found, Seats seats, int firstOpen, Scorer scorer) {
     long[] next = withoutRepeats(found, firstOpen - 2 * Slots.JUDGED);

@@ -12,7 +12,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.log.entry.Kind;
-import repmesh.testing.KnownBug;
 
 /** Only single seats confirm the verdicts of seat 0. */
 class SparseRightsTest {
@@ -125,7 +124,6 @@ class SparseRightsTest {
 
   /** Each minute's right verdicts have so few confirmers that most are left out. */
   @Test
-  @KnownBug("order-still-matters")
   void nothingIsLostEitherIfAMinuteHasFewVerdictsForSoLargeAMesh() {
     node = new Observer(500);
     for (int slot = 0; slot < 50; slot++) {

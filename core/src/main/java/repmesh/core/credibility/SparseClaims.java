@@ -4,6 +4,7 @@ import static repmesh.core.host.Timing.NEVER;
 
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -17,13 +18,14 @@ import repmesh.core.log.entry.Prefix;
 import repmesh.core.table.Salt;
 
 /**
- * Counts a debtor's right claims that only single seats have confirmed, for the ledger that caps
- * {@link Opinions}. Each pass reads the whole table anew, so the order of hearing does not matter.
+ * Counts a debtor's claims that only single seats have confirmed, for the ledger that caps {@link
+ * Opinions}. Each pass reads the whole table anew, so the order of hearing does not matter.
  *
- * <p>A claim is counted for one of its confirmers, and the f confirmers with the most claims within
- * a minute are left out. What remains is no more than honest seats have confirmed.
+ * <p>A right claim is counted for one of its confirmers, and the f confirmers with the most claims
+ * around its time are left out. What remains is no more than honest seats have confirmed. The same
+ * goes for the {@link AllegedErrors}.
  */
-final class SparseRights {
+final class SparseClaims {
   private static final int WORK_PER_MILLI = 200;
   private static final int WORK_PER_PREFIX = 20;
 
@@ -32,23 +34,46 @@ final class SparseRights {
 
   private static final int DEBTORS_PER_PASS = 64;
 
+  /** Among fewer claims than this for each liar, the f confirmers that are left out have most. */
+  private static final int CLAIMS_PER_LIAR = 40;
+
   /** The same at every node. To know it lets a liar gain nothing, since any choice is sound. */
   private static final Salt CHOICE = new Salt(0);
 
   /** A debtor's last verdict before the confirmation that it is counted for. */
   private record Claim(long rank, int confirmer, long stampMillis) {}
 
+  /**
+   * What a pass has found of a debtor.
+   *
+   * @param rights each is a slot and a confirmer
+   * @param confirmed how many of those each seat has confirmed, whoever they are counted for
+   */
+  private record Count(LongArrayList rights, Int2IntOpenHashMap confirmed, AllegedErrors errors) {
+    Count() {
+      this(new LongArrayList(), new Int2IntOpenHashMap(), new AllegedErrors());
+    }
+
+    /** One who confirms much is seldom chosen, or liars could take every claim out with them. */
+    long rank(Prefix prefix, int confirmer) {
+      return (CHOICE.mix(prefix.hash(CHOICE), confirmer) >>> Integer.SIZE)
+          * (1 + confirmed.get(confirmer));
+    }
+  }
+
   private final ConfirmationTable table;
   private final EvidenceStore evidence;
   private final Outcomes outcomes;
+  private final Allegations allegations;
   private final Ledger ledger;
   private final WorkBudget budget = new WorkBudget(WORK_PER_MILLI);
 
-  /** What the ledger has been given, by seat and slot. */
-  private final Map<Integer, Int2IntMap> booked = new TreeMap<>();
+  // What the ledger has been given, and what it has been told to leave out, by seat and slot.
+  private final Map<Integer, Int2IntMap> bookedRights = new TreeMap<>();
+  private final Map<Integer, Int2IntMap> errorsLeftOut = new TreeMap<>();
 
-  /** The debtors of the pass under way. Each claim is a slot and a confirmer. */
-  private final NavigableMap<Integer, LongArrayList> counting = new TreeMap<>();
+  /** The debtors of the pass under way. */
+  private final NavigableMap<Integer, Count> counting = new TreeMap<>();
 
   /** Debtors that the passes of this round have yet to take. */
   private final BitSet waiting = new BitSet();
@@ -62,7 +87,13 @@ final class SparseRights {
   private long rounds;
   private long work;
 
-  SparseRights(ConfirmationTable table, EvidenceStore evidence, Outcomes outcomes, Ledger ledger) {
+  SparseClaims(
+      ConfirmationTable table,
+      EvidenceStore evidence,
+      Outcomes outcomes,
+      Allegations allegations,
+      Ledger ledger) {
+    this.allegations = allegations;
     this.table = table;
     this.evidence = evidence;
     this.outcomes = outcomes;
@@ -73,9 +104,18 @@ final class SparseRights {
     isOutdated = true;
   }
 
+  /** And for those whose errors are left out, since other seats may yet allege them too. */
   void countFor(BitSet seats) {
+    errorsLeftOut.keySet().forEach(seats::set);
     hasNewDebtor |= seats.stream().anyMatch(seat -> !debtors.get(seat));
     debtors = seats;
+  }
+
+  /**
+   * The cap holds that seat's charge down, so errors that are left out must not wait their turn.
+   */
+  void capBinds(int seat) {
+    roundDueMillis = errorsLeftOut.containsKey(seat) ? 0 : roundDueMillis;
   }
 
   long rounds() {
@@ -100,8 +140,8 @@ final class SparseRights {
         count(prefix, seats);
         next = table.after(prefix);
       } else {
-        Map.Entry<Integer, LongArrayList> debtor = counting.pollFirstEntry();
-        book(debtor.getKey(), trimmed(debtor.getValue().toLongArray(), seats.liarsAtMost()));
+        Map.Entry<Integer, Count> debtor = counting.pollFirstEntry();
+        book(debtor.getKey(), debtor.getValue(), seats.liarsAtMost());
       }
     }
     budget.spend(isUrgent ? 0 : work);
@@ -122,7 +162,7 @@ final class SparseRights {
   }
 
   private void beginPass() {
-    waiting.stream().limit(DEBTORS_PER_PASS).forEach(it -> counting.put(it, new LongArrayList()));
+    waiting.stream().limit(DEBTORS_PER_PASS).forEach(it -> counting.put(it, new Count()));
     counting.keySet().forEach(waiting::clear);
     next = table.first();
   }
@@ -135,13 +175,15 @@ final class SparseRights {
         || confirmers.quorumMillis(Stance.CLEAR, seats) != NEVER) {
       return;
     }
+    allegations.forEachErrorOn(prefix, score -> countError(score, confirmers, seats));
     var bySeat = new TreeMap<Integer, Claim>();
     evidence.forEachVerdict(
         prefix,
         (reporter, stance, _, stampMillis) -> {
           int seat = seats.seatOf(reporter);
           work++;
-          if (counting.containsKey(seat)) {
+          Count count = counting.get(seat);
+          if (count != null) {
             work += confirmers.count();
             confirmers.forEach((confirmer, outcome, confirmedMillis) -> {
               if (outcome == stance
@@ -149,18 +191,36 @@ final class SparseRights {
                   && seats.counts(confirmer)
                   && stampMillis <= confirmedMillis
                   && confirmedMillis < stampMillis + Minutes.JUDGED_MILLIS) {
-                long rank = CHOICE.mix(prefix.hash(CHOICE), confirmer);
-                bySeat.merge(seat, new Claim(rank, confirmer, stampMillis), SparseRights::chosen);
+                long rank = count.rank(prefix, confirmer);
+                bySeat.merge(seat, new Claim(rank, confirmer, stampMillis), SparseClaims::chosen);
               }
             });
           }
         });
     bySeat.forEach((seat, claim) -> {
-      LongArrayList claims = counting.get(seat);
-      if (claims != null && claims.size() < MOST_CLAIMS) {
-        claims.add((long) Slots.of(claim.stampMillis) << Integer.SIZE | claim.confirmer);
+      Count count = counting.get(seat);
+      if (count != null && count.rights.size() < MOST_CLAIMS) {
+        count.rights.add((long) Slots.of(claim.stampMillis) << Integer.SIZE | claim.confirmer);
+        confirmers.forEach((confirmer, _, _) -> count.confirmed.addTo(confirmer, 1));
       }
     });
+  }
+
+  private void countError(long score, Confirmers confirmers, Seats seats) {
+    Count count = counting.get(Score.seat(score));
+    if (count == null) {
+      return;
+    }
+    work += confirmers.count();
+    var alleging = new IntArrayList();
+    confirmers.forEach((confirmer, outcome, confirmedMillis) -> {
+      if (!Score.takes(score, outcome)
+          && seats.counts(confirmer)
+          && Score.slot(score) <= Slots.of(confirmedMillis + Outcomes.SLACK_MILLIS)) {
+        alleging.add(confirmer);
+      }
+    });
+    count.errors.add(Score.slot(score), alleging.toIntArray());
   }
 
   /** The last verdict, so that one confirmation does not count again as earlier ones expire. */
@@ -170,20 +230,22 @@ final class SparseRights {
         : other;
   }
 
-  /** By slot: the share of its claims that is left of the minute around it. */
+  /** By slot: the share of its claims that is left of those around it, of a minute or more. */
   private Int2IntMap trimmed(long[] claims, int liarsAtMost) {
     Arrays.sort(claims);
     work += 1 + 2L * claims.length;
     var bySlot = new Int2IntOpenHashMap();
     Arrays.stream(claims).forEach(claim -> bySlot.addTo(slotOf(claim), 1));
     var byConfirmer = new Int2IntOpenHashMap();
+    long wanted = (long) CLAIMS_PER_LIAR * liarsAtMost * bySlot.size() / Math.max(1, claims.length);
+    long half = Math.max(Slots.PER_MINUTE, wanted) / 2;
     int from = 0;
     int to = 0;
     for (int slot : bySlot.keySet().intStream().sorted().toArray()) {
-      while (to < claims.length && slotOf(claims[to]) <= slot + Slots.PER_MINUTE / 2) {
+      while (to < claims.length && slotOf(claims[to]) <= slot + half) {
         byConfirmer.addTo((int) claims[to++], 1);
       }
-      while (slotOf(claims[from]) <= slot - Slots.PER_MINUTE / 2) {
+      while (slotOf(claims[from]) <= slot - half) {
         byConfirmer.addTo((int) claims[from++], -1);
       }
       work += byConfirmer.size();
@@ -199,14 +261,23 @@ final class SparseRights {
     return bySlot;
   }
 
-  private void book(int seat, Int2IntMap bySlot) {
+  private void book(int seat, Count count, int liarsAtMost) {
+    work += count.errors.pairs();
+    replace(bookedRights, seat, trimmed(count.rights.toLongArray(), liarsAtMost))
+        .forEach((int slot, int change) -> ledger.add(seat, slot, false, change));
+    replace(errorsLeftOut, seat, count.errors.leftOut(liarsAtMost))
+        .forEach((int slot, int change) -> ledger.add(seat, slot, true, -change));
+  }
+
+  /** Returns what has changed. */
+  private static Int2IntMap replace(Map<Integer, Int2IntMap> bySeat, int seat, Int2IntMap bySlot) {
     var changes = new Int2IntOpenHashMap(bySlot);
-    Int2IntMap before = booked.put(seat, bySlot);
+    Int2IntMap before = bySlot.isEmpty() ? bySeat.remove(seat) : bySeat.put(seat, bySlot);
     if (before != null) {
       before.forEach((int slot, int count) -> changes.addTo(slot, -count));
     }
     changes.values().removeIf((int change) -> change == 0);
-    changes.forEach((int slot, int change) -> ledger.add(seat, slot, false, change));
+    return changes;
   }
 
   private static int slotOf(long claim) {
