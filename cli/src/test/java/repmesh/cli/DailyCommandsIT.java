@@ -120,6 +120,8 @@ class DailyCommandsIT {
         .containsExactlyInAnyOrderElementsOf(attackers);
     assertThat(at(0, "blocks --within 10.0.0.0/15").out()).contains("newest 50 of 1,800 blocks");
     assertThat(at(0, "blocks --within 10.1.0.5").out()).contains("10.1.0.5/32", "1 block.");
+    assertThat(at(0, "why 10.1.0.0/16").out())
+        .contains("Not blocked", "blocks; see repmesh blocks --within 10.1.0.0/16");
   }
 
   @Test

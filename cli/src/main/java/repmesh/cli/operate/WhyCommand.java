@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -92,7 +93,23 @@ public final class WhyCommand implements Callable<Integer> {
       why.path("verdicts").forEach(verdict -> ((ObjectNode) verdict).remove("page"));
       ((ObjectNode) why).remove("signature");
     }
+    if (at == null) {
+      addBlocksInside((ObjectNode) why);
+    }
     result.print(new WhyReport(why).text(all), why);
     return why.required("state").asString().equals("unknown") ? 1 : 0;
+  }
+
+  /** Each prefix is decided by itself, so one that is not blocked may hold some that are. */
+  private void addBlocksInside(ObjectNode why) throws IOException, InterruptedException {
+    boolean isAddress = asked.length() == (asked.v6() ? 128 : 32);
+    if (!isAddress && Set.of("none", "watch", "limit").contains(why.required("state").asString())) {
+      JsonNode inside = node.getJson("/v1/blocks/newest?local=true&limit=1&within=" + asked);
+      long blocks =
+          inside.path("distinct_total").asLong(0) - inside.path("limited_total").asLong(0);
+      if (blocks > 0) {
+        why.put("blocks_inside", blocks);
+      }
+    }
   }
 }

@@ -93,6 +93,13 @@ final class WhyReport {
     if (why.has("certified")) {
       table.row("certified", why.required("certified").asBoolean() ? "yes" : "not yet");
     }
+    if (why.has("blocks_inside")) {
+      table.row(
+          "holds",
+          "%s; see repmesh blocks --within %s"
+              .formatted(
+                  Show.count(why.required("blocks_inside").asLong(), "block", "blocks"), asked));
+    }
     for (JsonNode other : why.required("others")) {
       table.row(
           "also", other.required("prefix").asString() + ": " + other.required("state").asString());

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -137,7 +138,8 @@ final class DecisionRoutes {
   private CompletableFuture<Answer> newestBlocks(Request request) {
     int limit = (int) Math.min(request.positiveNumber("limit", USUAL_NEWEST), MOST_NEWEST);
     String within = request.parameter("within");
-    Prefix network = within == null ? null : Fields.parse("within", within, Prefix::parseAnyLength);
+    Prefix network =
+        within == null ? null : Fields.parse("within", within, Prefix::parseAnyLengthOrAddress);
     var pooled = new NewestBlocks(limit, network);
     // Off by default: see local in blocks, above.
     var others = new EnumMap<UnpooledList, NewestBlocks>(UnpooledList.class);
@@ -151,8 +153,14 @@ final class DecisionRoutes {
                 fromBlocks(
                     others.keySet(),
                     found -> {
-                      pooled.add(found.pieces(State.BLOCK));
-                      others.forEach((list, newest) -> newest.add(found.pieces(list.state())));
+                      Set<Prefix> deniedPrefixes =
+                          new TreeSet<>(
+                              found.pieces(State.DENIED).stream().map(BlockRow::prefix).toList());
+                      pooled.add(found.pieces(State.BLOCK), deniedPrefixes);
+                      others.forEach((list, newest) ->
+                          newest.add(
+                              found.pieces(list.state()),
+                              list == UnpooledList.DENIED ? Set.of() : deniedPrefixes));
                       return pooled.newestFirst();
                     }))
         .thenApply(rows -> {
@@ -162,6 +170,10 @@ final class DecisionRoutes {
               out -> {
                 out.writeBooleanProperty("stale", rows.stale);
                 out.writeNumberProperty("total", pooled.total());
+                out.writeNumberProperty(
+                    "distinct_total",
+                    pooled.distinct()
+                        + others.values().stream().mapToLong(NewestBlocks::distinct).sum());
                 others.forEach((list, newest) ->
                     out.writeNumberProperty(Json.word(list) + "_total", newest.total()));
               },

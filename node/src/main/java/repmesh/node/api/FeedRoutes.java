@@ -96,12 +96,7 @@ final class FeedRoutes {
   }
 
   private CompletableFuture<Answer> reasons(Request request, double threshold) {
-    String[] words = Objects.requireNonNullElse(request.parameter("prefixes"), "").split(",", -1);
-    if (words.length > MOST_PREFIXES) {
-      throw Problem.badField("prefixes", "may have " + MOST_PREFIXES + " at most");
-    }
-    List<Prefix> prefixes =
-        Stream.of(words).map(word -> Fields.parse("prefixes", word, Prefix::parse)).toList();
+    List<Prefix> prefixes = prefixesOf(request);
     return core.ask(
             node -> {
               DecisionRoutes.refuseWhileSyncing(node);
@@ -118,6 +113,23 @@ final class FeedRoutes {
               }
               out.writeEndArray().writeBooleanProperty("stale", all.stale);
             }));
+  }
+
+  private static List<Prefix> prefixesOf(Request request) {
+    String around = request.parameter("around");
+    String list = request.parameter("prefixes");
+    if (around != null) {
+      if (list != null) {
+        throw Problem.badField("around", "cannot be given with prefixes");
+      }
+      Prefix asked = Fields.parse("around", around, Prefix::parseOrAddress);
+      return Stream.iterate(asked, Prefix::isReportable, Prefix::wider).toList();
+    }
+    String[] words = Objects.requireNonNullElse(list, "").split(",", -1);
+    if (words.length > MOST_PREFIXES) {
+      throw Problem.badField("prefixes", "may have " + MOST_PREFIXES + " at most");
+    }
+    return Stream.of(words).map(word -> Fields.parse("prefixes", word, Prefix::parse)).toList();
   }
 
   private static Reason reason(Decision decision, Core node) {
@@ -151,6 +163,9 @@ final class FeedRoutes {
           .stream()
           .filter(millis -> millis != PolicyChange.FOR_GOOD)
           .forEach(millis -> out.writeStringProperty("until", Json.time(millis)));
+      if (reason.block != null) {
+        out.writeStringProperty("overridden_until", Json.time(reason.block.untilMillis()));
+      }
     } else if (reason.block != null) {
       out.writeStringProperty("until", Json.time(reason.block.untilMillis()));
     }

@@ -46,6 +46,7 @@ final class MeshRoutes {
     Events.Census census = events.census();
     out.writeStringProperty("mesh", survey.roll().mesh());
     out.writeStringProperty("at", Instant.ofEpochMilli(survey.atMillis()).toString());
+    out.writeStringProperty("state", Json.word(census.condition()));
     out.writeNumberProperty("blocks", census.prefixesIn(State.BLOCK));
     out.writeNumberProperty("watched", census.prefixesIn(State.WATCH));
     out.writeNumberProperty("local", census.prefixesIn(State.LOCAL));

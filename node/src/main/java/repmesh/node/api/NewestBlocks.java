@@ -3,6 +3,7 @@ package repmesh.node.api;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.entry.Prefix;
 
@@ -16,16 +17,18 @@ final class NewestBlocks {
   private final int limit;
   private final @Nullable Prefix network;
   private long total;
+  private long distinct;
 
   NewestBlocks(int limit, @Nullable Prefix network) {
     this.limit = limit;
     this.network = network;
   }
 
-  void add(List<BlockRow> blocks) {
+  void add(List<BlockRow> blocks, Set<Prefix> countedElsewhere) {
     for (BlockRow block : blocks) {
       if (network == null || network.overlaps(block.prefix())) {
         total++;
+        distinct += countedElsewhere.contains(block.prefix()) ? 0 : 1;
         keep(block);
       }
     }
@@ -37,6 +40,11 @@ final class NewestBlocks {
 
   long total() {
     return total;
+  }
+
+  /** The total, less those that another list counts. */
+  long distinct() {
+    return distinct;
   }
 
   private void keep(BlockRow block) {

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.Status;
 import repmesh.core.credibility.Conduct;
 import repmesh.core.credibility.Standing;
+import repmesh.core.membership.LogQuorums;
 import repmesh.core.replication.read.RepairStatus;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Reporter;
@@ -104,6 +105,7 @@ final class StatusRoutes {
       out.writeStringProperty("roster_waits", at.rosterWaitsFor);
     }
     out.writeBooleanProperty("writable", status.writable());
+    out.writeNumberProperty("seats_to_write", LogQuorums.of(at.inForce).toProve());
     out.writeBooleanProperty("repaired", status.repair().repaired());
     out.writeNumberProperty("logs_to_repair", status.repair().logsLeft());
     out.writeArrayPropertyStart("short_of_copies");

@@ -18,7 +18,7 @@ import repmesh.core.table.Salted;
  */
 public record Prefix(boolean v6, long high, long low, int length)
     implements Comparable<Prefix>, Salted {
-  private static final Pattern V6 = Pattern.compile("[0-9a-fA-F:]{2,39}");
+  private static final Pattern V6 = Pattern.compile("[0-9a-fA-F:.]{2,45}");
 
   /** The first prefix of each {@link #shape}. */
   private static final Prefix[] SHAPES =
@@ -47,10 +47,7 @@ public record Prefix(boolean v6, long high, long low, int length)
 
   /** As {@link #parse}, but an address by itself is the longest prefix. */
   public static Prefix parseOrAddress(String text) {
-    // A dual-stack server logs an IPv4 client so.
-    boolean isMapped =
-        text.regionMatches(true, 0, "::ffff:", 0, 7) && text.contains(".") && !text.contains("/");
-    return parse(withLength(isMapped ? text.substring(7) : text));
+    return parse(withLength(text));
   }
 
   /** As {@link #parseAnyLength}, but an address by itself is the longest prefix. */
@@ -69,7 +66,15 @@ public record Prefix(boolean v6, long high, long low, int length)
   }
 
   private static String withLength(String text) {
-    return text.contains("/") ? text : text + (text.contains(":") ? "/128" : "/32");
+    if (text.contains("/")) {
+      return text;
+    }
+    // A dual-stack server logs an IPv4 client so.
+    boolean isMapped =
+        text.regionMatches(true, 0, "::ffff:", 0, 7)
+            && text.lastIndexOf(':') == 6
+            && text.contains(".");
+    return isMapped ? text.substring(7) + "/32" : text + (text.contains(":") ? "/128" : "/32");
   }
 
   public boolean isReportable() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.math.BigInteger;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -57,6 +58,17 @@ class PrefixTest {
       })
   void anythingElseIsRefused(String text) {
     assertThatThrownBy(() -> Prefix.parse(text)).isInstanceOf(MalformedException.class);
+  }
+
+  @Test
+  void anIpv6AddressMayEndInADottedQuadAndAMappedOneIsIpv4() {
+    assertThat(Prefix.parseOrAddress("64:ff9b::1.2.3.4")).hasToString("64:ff9b::102:304/128");
+    assertThat(Prefix.parse("64:ff9b::1.2.3.0/120")).hasToString("64:ff9b::102:300/120");
+    assertThat(Prefix.parseAnyLengthOrAddress("::FFFF:203.0.113.9")).hasToString("203.0.113.9/32");
+    for (String text :
+        List.of("64:ff9b::1.2.3", "64:ff9b::1.2.3.256", "1.2.3.4::", "::ffff:1.2.3")) {
+      assertThatThrownBy(() -> Prefix.parseOrAddress(text)).isInstanceOf(MalformedException.class);
+    }
   }
 
   @Test
