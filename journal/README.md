@@ -95,6 +95,7 @@ The core was written three times, and "the third core" is today's. **Start with 
 - [The fleet's health, from any node](fleet-status.md)
 - [Feeds](feeds.md)
 - [A console that the core does not feel](console.md)
+- [One age for the console](console-age.md)
 - [One thread for the API, and what its clients may cost](api-thread.md)
 - [The package, tokens and TLS](package.md)
 - [Opening the second core's data](opening-old-data.md)

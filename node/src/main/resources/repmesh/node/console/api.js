@@ -1,7 +1,8 @@
 // The node's API. The token lives in this tab alone.
 
-const PATIENCE_MS = 5_000;
+const PATIENCE_MS = 30_000;
 
+/** Its status is 0 if the node gave no answer at all. */
 export class Refusal extends Error {
   constructor(status, detail) {
     super(detail);
@@ -16,49 +17,35 @@ export const session = {
   open(token) {
     sessionStorage.setItem("token", token);
   },
-  close() {
+  close(reason = "") {
     sessionStorage.removeItem("token");
+    sessionStorage.setItem("reason", reason);
     location.reload();
+  },
+  /** Why the last session ended. It is told once. */
+  takeReason() {
+    const reason = sessionStorage.getItem("reason");
+    sessionStorage.removeItem("reason");
+    return reason;
   },
 };
 
-export async function get(path, patienceMs = PATIENCE_MS, token = session.token) {
+/** Throws nothing but a Refusal. */
+export async function get(path, cancelled, token = session.token) {
   // A browser sends no such header, and its error would look like an outage.
   if (/[^ -~]/.test(token)) throw new Refusal(401, "The token is wrong. It has a character that no token has.");
-  const response = await request(path, AbortSignal.timeout(patienceMs), token);
-  return response.json().catch(() => {
-    throw unreachable();
-  });
-}
-
-export const sleep = (ms) => new Promise((wake) => setTimeout(wake, ms));
-
-/** Runs a task again and again while the page can be seen, and never two of it at once. */
-export async function repeat(pauseMs, task) {
-  for (;;) {
-    while (document.hidden) {
-      await new Promise((wake) => document.addEventListener("visibilitychange", wake, { once: true }));
-    }
-    await task().catch(ignoreOutage);
-    await sleep(pauseMs());
-  }
-}
-
-/** The banner tells of a node that refuses or is out of reach. Anything else is a bug. */
-export function ignoreOutage(error) {
-  if (!(error instanceof Refusal || error instanceof DOMException)) reportError(error);
-}
-
-const unreachable = () => new Refusal(0, "The node does not answer.");
-
-async function request(path, signal, token) {
   const headers = { Authorization: `Bearer ${token}` };
-  const response = await fetch(path, { headers, signal, cache: "no-store" }).catch(() => {
-    throw unreachable();
-  });
+  const signal = AbortSignal.any([AbortSignal.timeout(PATIENCE_MS), cancelled].filter(Boolean));
+  const response = await fetch(path, { headers, signal, cache: "no-store" }).catch(unreachable);
   if (!response.ok) {
     const problem = await response.json().catch(() => ({ detail: `The answer was ${response.status}.` }));
     throw new Refusal(response.status, problem.detail);
   }
-  return response;
+  return response.json().catch(unreachable);
+}
+
+export const sleep = (ms) => new Promise((wake) => setTimeout(wake, ms));
+
+function unreachable() {
+  throw new Refusal(0, "The node does not answer.");
 }

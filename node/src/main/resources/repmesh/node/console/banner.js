@@ -1,9 +1,6 @@
 // Says, where it cannot be missed, when the rest of the page is not to be relied on.
 
-import { get, session, sleep } from "./api.js";
 import { $, clock, pill, refill } from "./dom.js";
-
-const LOOK_MS = 1_000;
 
 const WARNINGS = {
   stale: () => [
@@ -17,28 +14,14 @@ const WARNINGS = {
   ],
 };
 
-/** Goes on in a hidden tab too, whose title then carries the warning. */
-export async function watchCondition(onStatus) {
-  let name = location.host;
-  let lastMs;
-  for (;;) {
-    const status = await get("v1/status").catch((error) => (error.status === 401 ? session.close() : null));
-    if (status) {
-      name = status.name;
-      lastMs = Date.now();
-      document.body.dataset.partial = status.partial;
-      onStatus(status);
-    }
-    show(status?.state ?? "unreachable", name, lastMs);
-    await sleep(LOOK_MS);
-  }
-}
-
-function show(condition, name, lastMs) {
-  const warning = WARNINGS[condition]?.(lastMs);
+export function showCondition({ name = location.host, state, isOld, fromMs }) {
+  if (!state) return;
+  const condition = isOld && state === "fresh" ? "old" : state;
+  const warning = WARNINGS[condition]?.(fromMs);
   document.body.dataset.condition = condition;
-  document.title = `${warning ? `${condition.toUpperCase()} · ` : ""}${name} · repmesh`;
-  refill($("condition"), pill(condition));
+  document.body.classList.toggle("is-old", isOld);
+  document.title = `${condition === "fresh" ? "" : `${condition.toUpperCase()} · `}${name} · repmesh`;
+  refill($("condition"), pill(condition, condition === "old" ? `old: from ${clock(fromMs)}` : condition));
   $("banner").hidden = !warning;
   warning?.forEach((text, i) => refill($("banner").children[i], text));
 }

@@ -1,7 +1,7 @@
 // Each site's credibility over time. The lowest few get a colour and a name; the rest are grey.
 
-import { get, ignoreOutage, repeat } from "./api.js";
 import { $, clock, el, plural, refill, when } from "./dom.js";
+import { follow, refresh } from "./rounds.js";
 import uPlot from "./uPlot.esm.js";
 
 const REFRESH_MS = 4_000;
@@ -12,25 +12,29 @@ const GRID = { stroke: "#8b95a722", width: 1 };
 const AXIS = { stroke: "#7d8798", grid: GRID, ticks: { show: false }, font: "11px Inter, system-ui, sans-serif" };
 
 const choices = { span: "minutes", measure: "credibility" };
-let history = { at_ms: [], sites: [] };
+const NO_HISTORY = { at_ms: [], sites: [] };
+let history = NO_HISTORY;
+let excuse = "";
 let chosenSite = "";
 let coloured = [];
 let plot;
 let plottedSites;
 
-export function followHistory(onHistory) {
-  const load = async () => {
-    const span = choices.span;
-    const answer = await get(`v1/mesh/history?span=${span}`);
-    if (span !== choices.span) return;
-    history = answer;
-    onHistory(history);
+export function followHistory() {
+  const take = (answer, words) => {
+    [history, excuse] = [answer, words];
     draw();
   };
-  offer("span", () => load().catch(ignoreOutage));
+  offer("span", refresh);
   offer("measure", draw);
   new ResizeObserver(() => plot?.setSize(size())).observe($("chart"));
-  repeat(() => REFRESH_MS, load);
+  follow({
+    view: "overview",
+    path: () => `v1/mesh/history?span=${choices.span}`,
+    everyMs: () => REFRESH_MS,
+    show: (answer) => take(answer, "There is no history until the node has caught up."),
+    clear: (words) => take(NO_HISTORY, words),
+  });
 }
 
 export function highlight(site) {
@@ -90,7 +94,7 @@ function newPlot() {
 /** The values under the pointer, or else the latest. */
 function showLegend() {
   const index = Math.min(plot?.cursor.idx ?? Infinity, history.at_ms.length - 1);
-  if (index < 0) return refill($("legend"), "There is no history until the node has caught up.");
+  if (index < 0) return refill($("legend"), excuse);
   const key = (colour, ...text) => {
     const swatch = el("i");
     swatch.style.background = colour;

@@ -19,8 +19,22 @@ export function fill(element, ...children) {
 export function refill(element, ...children) {
   const next = [...el("div", ...children).childNodes];
   const same = (child, i) => child.isEqualNode(element.childNodes[i]);
-  if (next.length !== element.childNodes.length || !next.every(same)) fill(element, next);
+  if (next.length === element.childNodes.length && next.every(same)) return;
+  const focused = document.activeElement;
+  const hadFocus = focused !== element && element.contains(focused);
+  fill(element, next);
+  if (hadFocus) successorOf(focused, element).focus({ preventScroll: true });
 }
+
+/** The control that does the same. If it has gone, the keyboard at least stays in its panel. */
+function successorOf(control, panel) {
+  const purpose = (it) => it.href ?? it.value;
+  const same = [...panel.querySelectorAll(control.tagName)].find((it) => purpose(it) === purpose(control));
+  return same ?? set(panel, { tabIndex: -1 });
+}
+
+/** What a panel says in the place of an answer. */
+export const notice = (words, isError) => el(isError ? "p.error" : "p.soft", words);
 
 export const set = Object.assign;
 

@@ -1,9 +1,8 @@
 // Every node by site, as each says it is. Only the sites that are open have rows in the page.
 
-import { get, ignoreOutage, repeat } from "./api.js";
 import { $, count, duration, el, pill, plural, refill, set, table } from "./dom.js";
+import { follow } from "./rounds.js";
 
-const PATIENCE_MS = 30_000;
 /** The answer grows with the mesh, so a large one is asked less often. */
 const PAUSE_MS_PER_NODE = 1.5;
 const LEAST_PAUSE_MS = 2_000;
@@ -11,6 +10,7 @@ const LEAST_PAUSE_MS = 2_000;
 const FEW = 100;
 
 let nodes = [];
+let excuse;
 const chosen = new Map();
 
 export function followFleet() {
@@ -28,18 +28,17 @@ export function followFleet() {
     chosen.set(button.value, button.ariaExpanded !== "true");
     draw();
   };
-  addEventListener("hashchange", () => load().catch(ignoreOutage));
-  repeat(() => Math.max(LEAST_PAUSE_MS, PAUSE_MS_PER_NODE * nodes.length), load);
+  follow({
+    view: "fleet",
+    path: () => "v1/fleet",
+    everyMs: () => Math.max(LEAST_PAUSE_MS, PAUSE_MS_PER_NODE * nodes.length),
+    show: (answer) => take(answer.nodes),
+    clear: (words) => take([], words),
+  });
 }
 
-async function load() {
-  const isShown = new URLSearchParams(location.hash.slice(1)).has("fleet");
-  $("fleet").hidden = !isShown;
-  $("overview").hidden = isShown;
-  $("to-fleet").ariaCurrent = isShown ? "page" : null;
-  $("to-overview").ariaCurrent = isShown ? null : "page";
-  if (!isShown) return;
-  nodes = (await get("v1/fleet", PATIENCE_MS)).nodes;
+function take(latest, words) {
+  [nodes, excuse] = [latest, words];
   draw();
 }
 
@@ -54,8 +53,8 @@ function draw() {
   const sites = [...Map.groupBy(found, (node) => node.site)].sort(
     ([a, ofA], [b, ofB]) => unwell(ofB) - unwell(ofA) || a.localeCompare(b, "en", { numeric: true }),
   );
-  refill($("fleet-summary"), summary(nodes));
-  $("fleet-none").hidden = found.length > 0;
+  refill($("fleet-summary"), excuse ?? summary(nodes));
+  $("fleet-none").hidden = found.length > 0 || Boolean(excuse);
 
   // Each part is kept unless it has changed, or a heading would lose the focus at every answer.
   const list = $("fleet-sites");

@@ -16,7 +16,7 @@ export function showHealth(mesh, status) {
       hasMajority ? `${percent(mesh.heard_credibility)}, needs ${percent(status.threshold)}` : "needs over half the seats"),
     check(age != null && age <= LATE_NEWS_MS, "bad", "News", age == null ? "none yet" : `${duration(age)} old`),
     check(!status.partial, "warn", "Evidence", status.partial ? "partial" : "whole"),
-    check(status.writable, "bad", "Own log", status.writable ? "takes entries" : "takes no entries"),
+    ownLog(mesh, status),
     check(!status.disk_failure, "bad", "Disk", status.disk_failure ? "has failed" : "works"),
     check(status.repaired, "warn", "Repair",
       status.repaired ? "done" : status.logs_to_repair ? `${count(status.logs_to_repair)} logs to go` : "waits"),
@@ -29,6 +29,12 @@ export function showHealth(mesh, status) {
     status.enforcers.map(enforcer),
     status.warnings.map((text) => el("li.warning", text)),
   );
+}
+
+/** A node calls itself writable until a page of its own goes unstored, and an idle one has none. */
+function ownLog({ heard }, { writable, seats_to_write: needed }) {
+  if (heard < needed) return check(false, "bad", "Own log", `needs ${count(needed)} seats, hears ${count(heard)}`);
+  return check(writable, "bad", "Own log", writable ? "takes entries" : "takes no entries");
 }
 
 function enforcer({ name, mode, prefixes, over_cap: overCap, problem }) {

@@ -1,7 +1,5 @@
 // Prefixes as the node writes them, and their present states.
 
-import { get } from "./api.js";
-
 const PREFIXES_PER_REQUEST = 64;
 
 /** The prefix, and then each wider one that a verdict can name. IPv6 is written out in full. */
@@ -18,12 +16,11 @@ export function around(prefix) {
 }
 
 /** From the node's memory alone, so it may be asked often. */
-export async function reasonsFor(prefixes) {
-  const all = { reasons: [], stale: false };
+export async function statesOf(prefixes, ask) {
+  const states = new Map();
   for (let i = 0; i < prefixes.length; i += PREFIXES_PER_REQUEST) {
-    const some = await get(`v1/reasons?prefixes=${prefixes.slice(i, i + PREFIXES_PER_REQUEST)}`);
-    all.reasons.push(...some.reasons);
-    all.stale ||= some.stale;
+    const { reasons } = await ask(`v1/reasons?prefixes=${prefixes.slice(i, i + PREFIXES_PER_REQUEST)}`);
+    reasons.forEach(({ prefix, state }) => states.set(prefix, state));
   }
-  return all;
+  return states;
 }

@@ -1,16 +1,15 @@
 // The least credible reporters, or those that the filter names.
 
-import { get, repeat } from "./api.js";
-import { $, count, credibilityCell, el, pill, refill, set, table } from "./dom.js";
+import { $, count, credibilityCell, el, notice, pill, refill, set, table } from "./dom.js";
+import { follow } from "./rounds.js";
 
 const ROWS = 100;
-const PATIENCE_MS = 30_000;
 
 /** The answer grows with the mesh, so a large one is asked less often. */
 const PAUSE_MS_PER_REPORTER = 4;
 const LEAST_PAUSE_MS = 2_000;
 
-let reporters = [];
+let reporters;
 let openId;
 
 export function followReporters() {
@@ -21,12 +20,20 @@ export function followReporters() {
     openId = id === openId ? undefined : id;
     draw();
   };
-  repeat(() => Math.max(LEAST_PAUSE_MS, PAUSE_MS_PER_REPORTER * reporters.length), async () => {
-    // Guests weigh nothing, and would otherwise fill the top.
-    reporters = (await get("v1/reporters", PATIENCE_MS)).reporters.sort(
-      (a, b) => a.guest - b.guest || a.credibility - b.credibility,
-    );
-    draw();
+  follow({
+    view: "overview",
+    path: () => "v1/reporters",
+    everyMs: () => Math.max(LEAST_PAUSE_MS, PAUSE_MS_PER_REPORTER * reporters.length),
+    show(answer) {
+      // Guests weigh nothing, and would otherwise fill the top.
+      reporters = answer.reporters.toSorted((a, b) => a.guest - b.guest || a.credibility - b.credibility);
+      draw();
+    },
+    clear(words, isError) {
+      reporters = undefined;
+      refill($("reporter-count"));
+      refill($("reporters"), notice(words, isError));
+    },
   });
 }
 
@@ -36,6 +43,7 @@ export function filterReporters(site) {
 }
 
 function draw() {
+  if (!reporters) return;
   const found = matching($("reporter-filter").value.trim().toLowerCase());
   $("reporter-count").textContent = found.length > ROWS ? `lowest ${ROWS} of ${count(found.length)}` : count(found.length);
   refill($("reporters"), table(["Name", "Site", "Credibility", ""], found.slice(0, ROWS).flatMap(rows)));

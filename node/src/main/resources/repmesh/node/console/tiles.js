@@ -1,7 +1,9 @@
 // The figures at the top, and how some of them have moved.
 
 import { $, count, duration, el, fill, percent, plural, refill } from "./dom.js";
+import { follow } from "./rounds.js";
 
+const TRENDS_MS = 4_000;
 const SVG = "http://www.w3.org/2000/svg";
 
 const tiles = Object.fromEntries(
@@ -22,9 +24,9 @@ fill(
 );
 
 export function showTiles(mesh, status) {
-  const decided = (n) => (status.state === "syncing" ? "–" : count(n));
+  const decided = (n) => (mesh.state === "syncing" ? "–" : count(n));
   const heardSites = mesh.sites.filter((site) => site.heard > 0).length;
-  show(tiles.blocks, decided(mesh.blocks), `at ${percent(status.threshold)} support or more`);
+  show(tiles.blocks, decided(mesh.blocks), `certified, at ${percent(status.threshold)} support or more`);
   show(tiles.watched, decided(mesh.watched), `and ${decided(mesh.limited)} limited, ${decided(mesh.local + mesh.early)} blocked only here`);
   show(tiles.heard, [count(mesh.heard), el("span", ` / ${count(mesh.seats)}`)],
     `in ${count(heardSites)} of ${plural(mesh.sites.length, "site")}`);
@@ -32,7 +34,26 @@ export function showTiles(mesh, status) {
   refill(tiles.news.note, mesh.news_age_ms == null ? "none from most seats" : `median age ${duration(mesh.news_age_ms)}`);
 }
 
-export function showTrends({ at_ms: at, blocks, watched, heard, credibility, news_items: news }) {
+export function clearTiles() {
+  for (const tile of Object.values(tiles)) {
+    if (tile === tiles.news) refill(tile.note);
+    else show(tile, "–");
+  }
+}
+
+/** Always of the last minutes, whatever the chart shows: the longer spans have too few points for a rate. */
+export function followTrends() {
+  const none = { at_ms: [], blocks: [], watched: [], heard: [], credibility: [] };
+  follow({
+    view: "overview",
+    path: () => "v1/mesh/history?span=minutes",
+    everyMs: () => TRENDS_MS,
+    show: showTrends,
+    clear: () => showTrends(none),
+  });
+}
+
+function showTrends({ at_ms: at, blocks, watched, heard, credibility, news_items: news }) {
   // News comes in pages, so a rate over a single step is mostly noise.
   const steps = Math.ceil(at.length / 30);
   const rates = at.slice(steps).map((ms, i) => (1_000 * (news[i + steps] - news[i])) / (ms - at[i]));

@@ -1,30 +1,35 @@
 // The search: a prefix's state, its support against the threshold, and who said what.
 
-import { get, repeat, sleep } from "./api.js";
-import { $, bar, clock, count, credibilityCell, el, fill, percent, pill, plural, set, table, when, whyLink } from "./dom.js";
-import { around, reasonsFor } from "./prefixes.js";
+import { get, sleep } from "./api.js";
+import { listPauseMs } from "./blocks.js";
+import { $, bar, clock, count, credibilityCell, el, notice, percent, pill, plural, refill, set, table, when, whyLink } from "./dom.js";
+import { follow, refresh } from "./rounds.js";
 
 const ROWS = 200;
-const PATIENCE_MS = 15_000;
+const INSIDE_ROWS = 5;
 const SEARCHING_PAUSE_MS = 500;
-const LOOK_MS = 1_000;
 
 /** A search keeps other nodes busy, so a forgotten tab must not keep one going. */
 const SEARCH_MS = 120_000;
+/** For the same reason, new numbers alone start one only so often. */
+const PAUSE_MS_PER_SEAT = 20;
 const STATES = { block: "blocked", local: "blocked here", early: "blocked early", limit: "rate-limited", watch: "on watch", allowed: "allowed", denied: "denied", none: "not blocked" };
 
-/** Only the latest question may draw. */
-let questions = 0;
+/** What the node's memory held about the subject in the last round. */
+let present;
 
-/** What is shown: the prefix that was asked about, the states around it then, or that it failed. */
-let shown = {};
+/** The explanation, and what was present when its search began. It is marked once the two differ. */
+let found;
+let search;
+let inside;
 
 export function startSearch() {
   $("search").onsubmit = (event) => {
     event.preventDefault();
     const text = $("subject").value.trim();
-    if (text === subject()) ask();
-    else location.hash = `why=${encodeURIComponent(text)}`;
+    if (text !== subject()) return void (location.hash = `why=${encodeURIComponent(text)}`);
+    forget("Asking…");
+    refresh();
   };
   addEventListener("keydown", (event) => {
     if (event.key === "/" && !(event.target instanceof HTMLInputElement)) {
@@ -34,54 +39,71 @@ export function startSearch() {
   });
   addEventListener("hashchange", open);
   open();
-  repeat(() => LOOK_MS, askAgainIfOutdated);
-}
-
-/** A search keeps other nodes busy, so it is repeated only if a state around the subject has changed. */
-async function askAgainIfOutdated() {
-  const then = shown;
-  const isOutdated = then.mayRetry || (then.asked && (await statesAround(then.asked)) !== then.states);
-  if (isOutdated && then === shown) ask();
-}
-
-async function statesAround(prefix) {
-  const { reasons, stale } = await reasonsFor(around(prefix));
-  return JSON.stringify([stale, document.body.dataset.partial, reasons.map((reason) => [reason.state, reason.stale])]);
+  follow({
+    view: "overview",
+    path: () => subject() && `v1/reasons?${new URLSearchParams({ around: subject() })}`,
+    show: compare,
+    clear: forget,
+  });
+  const takeInside = (list) => {
+    inside = list;
+    if (found) draw();
+  };
+  follow({ view: "overview", path: insidePath, everyMs: listPauseMs, show: takeInside, clear: () => takeInside() });
 }
 
 const subject = () => new URLSearchParams(location.hash.slice(1)).get("why") ?? "";
 
 function open() {
-  shown = {};
   $("subject").value = subject();
   $("why").hidden = !subject();
-  fill($("why"), heading(subject()), el("p.soft", "Asking…"));
   scrollTo(0, 0);
-  ask();
 }
 
-async function ask() {
-  const question = ++questions;
-  const asked = subject();
+function forget(words, isError) {
+  search?.abort();
+  search = found = inside = undefined;
+  $("why").classList.remove("is-old");
+  refill($("why"), heading(subject()), notice(words, isError));
+}
+
+function compare({ reasons, stale }, status) {
+  const states = reasons.map((it) => [it.state, it.stale, Boolean(it.overridden_until)]);
+  const numbers = reasons.map((it) => [it.reason, it.until, it.overridden_until, percent(it.support), percent(it.clear), it.sites]);
+  present = { states: JSON.stringify([stale, status.partial, states]), numbers: JSON.stringify(numbers), at: status.mesh_time };
+  if (!search && needsSearch()) explain();
+  if (found) draw();
+}
+
+const isOutdated = () => found.basis.states !== present.states || found.basis.numbers !== present.numbers;
+
+function needsSearch() {
+  if (found?.basis.states !== present.states) return true;
+  return isOutdated() && performance.now() - found.atMs >= PAUSE_MS_PER_SEAT * found.why.seats;
+}
+
+async function explain() {
+  const { signal } = (search = new AbortController());
+  const basis = present;
   const giveUpMs = performance.now() + SEARCH_MS;
-  const prefix = shown.asked;
-  shown = {};
-  // Taken before the answer, so that no change falls between the two.
-  const states = prefix && (await statesAround(prefix).catch(() => undefined));
-  while (asked && question === questions) {
-    const why = await get(`v1/why/${encodeURIComponent(asked)}`, PATIENCE_MS).catch((error) => error);
-    if (question !== questions) return;
-    if (why instanceof Error) {
-      shown = { asked: prefix, mayRetry: why.status !== 400 };
-      return void fill($("why"), heading(asked), el("p.error", why.message));
-    }
-    // The node tells how it reads the subject only now, so a first answer is asked for once more.
-    shown = { asked: why.asked, states };
-    draw(why);
-    if (why.search.done) return;
-    if (performance.now() > giveUpMs) return void $("why").append(el("p.soft", "The search is slow. Ask again to go on."));
+  for (;;) {
+    const why = await get(`v1/why/${encodeURIComponent(subject())}`, signal).catch((error) => error);
+    if (signal.aborted) return;
+    if (why instanceof Error) return forget(why.message, true);
+    // The node goes on with a search that is open, which may have begun before the last change.
+    const isEarlier = Date.parse(why.at) < Date.parse(basis.at);
+    found = { why, basis: isEarlier ? {} : basis, atMs: performance.now(), isGivenUp: performance.now() > giveUpMs };
+    draw();
+    if (why.search.done || found.isGivenUp) return void (search = undefined);
     await sleep(SEARCHING_PAUSE_MS);
   }
+}
+
+/** Each prefix is decided by itself, so one that is not blocked may hold some that are. */
+function insidePath() {
+  const { asked, state } = found?.why ?? {};
+  const mayHoldBlocks = ["none", "watch", "limit"].includes(state) && !asked.endsWith(asked.includes(":") ? "/128" : "/32");
+  return mayHoldBlocks && `v1/blocks/newest?${new URLSearchParams({ limit: INSIDE_ROWS, local: true, within: asked })}`;
 }
 
 const statePill = (state) => pill(state, STATES[state]);
@@ -90,14 +112,22 @@ function heading(title, ...marks) {
   return el("h2", el("span.mono", title), marks, set(el("a.close", "Close"), { href: "#" }));
 }
 
-function draw(why) {
-  const marks = [statePill(why.state), why.stale && pill("stale"), why.partial && pill("warn", "partial evidence"), el("small", `as of ${clock(Date.now())}`)];
+function draw() {
+  const { why } = found;
+  const marks = [
+    statePill(why.state),
+    why.stale && pill("stale"),
+    why.partial && pill("warn", "partial evidence"),
+    el("small", `as of ${clock(why.at)}`),
+    isOutdated() && pill("old", "has changed since"),
+  ];
+  $("why").classList.toggle("is-old", found.basis.states !== present.states);
   const scrolled = $("why").querySelector(".scroll")?.scrollTop ?? 0;
-  fill(
+  refill(
     $("why"),
     heading(why.state === "allowed" || why.state === "denied" ? why.asked : why.prefix, ...marks),
-    el("div.finding", el("p", why.summary), scale(why), facts(why), others(why.others)),
-    el("div.evidence", verdicts(why.verdicts), el("p.soft", progress(why))),
+    el("div.finding", el("p", why.summary), blocksInside(), scale(why), facts(why), others(why.others)),
+    el("div.evidence", verdicts(why.verdicts), el("p.soft", progress(why), found.isGivenUp && !why.search.done && " The search is slow. Ask again to go on.")),
   );
   $("why").querySelector(".scroll")?.scrollTo(0, scrolled);
 }
@@ -132,9 +162,17 @@ function facts(why) {
   );
 }
 
-function others(prefixes) {
-  const links = prefixes.map(({ prefix, state }) => whyLink(prefix, el("span.mono", prefix), statePill(state)));
-  return links.length > 0 && el("p.others", "Also within", links);
+const links = (prefixes) => prefixes.map(({ prefix, state }) => whyLink(prefix, el("span.mono", prefix), statePill(state)));
+
+const others = (prefixes) => prefixes.length > 0 && el("p.others", "Also within", links(prefixes));
+
+function blocksInside() {
+  const total = insidePath() && inside ? inside.distinct_total - (inside.limited_total ?? 0) : 0;
+  if (total <= 0) return null;
+  const listed = Object.entries({ denied: inside.denied, block: inside.blocks, local: inside.local, early: inside.early });
+  const rows = listed.flatMap(([state, some = []]) => some.map(({ prefix, certified }) => ({ prefix, state: certified === false ? "local" : state })));
+  const distinct = [...Map.groupBy(rows, (row) => row.prefix).values()].map(([first]) => first);
+  return el("p.others.inside", `It holds ${plural(total, "block")}:`, links(distinct.slice(0, INSIDE_ROWS)), total > INSIDE_ROWS && "…");
 }
 
 function verdicts(all) {

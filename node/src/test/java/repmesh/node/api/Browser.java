@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.logging.Level;
@@ -13,11 +14,12 @@ import org.awaitility.Awaitility;
 import org.awaitility.core.ThrowingRunnable;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
-import org.openqa.selenium.StaleElementReferenceException;
+import org.openqa.selenium.WebDriverException;
 import org.openqa.selenium.WindowType;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.interactions.Actions;
 import org.openqa.selenium.logging.LogEntry;
 import org.openqa.selenium.logging.LogType;
 
@@ -39,6 +41,8 @@ final class Browser implements AutoCloseable {
         "--no-proxy-server",
         "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
         "--window-size=1440,1100");
+    // Tests make their own certificates.
+    options.setAcceptInsecureCerts(true);
     var service =
         new ChromeDriverService.Builder()
             .usingDriverExecutable(Programs.require("chromedriver").toFile())
@@ -88,6 +92,26 @@ final class Browser implements AutoCloseable {
     await(() -> driver.findElement(By.cssSelector(selector)).click());
   }
 
+  void run(String script) {
+    driver.executeScript(script);
+  }
+
+  /** Waits until the expression is true. */
+  void awaitThat(String expression) {
+    await(() -> assertThat(evaluate(expression)).as(expression).isEqualTo(true));
+  }
+
+  /** Into whatever has the focus. */
+  void pressEnter() {
+    new Actions(driver).sendKeys(Keys.ENTER).perform();
+  }
+
+  void preferColours(String scheme) {
+    driver.executeCdpCommand(
+        "Emulation.setEmulatedMedia",
+        Map.of("features", List.of(Map.of("name", "prefers-color-scheme", "value", scheme))));
+  }
+
   Object evaluate(String expression) {
     return Objects.requireNonNull(driver.executeScript("return " + expression), expression);
   }
@@ -120,7 +144,8 @@ final class Browser implements AutoCloseable {
         .pollDelay(Duration.ZERO)
         .pollInterval(Duration.ofMillis(50))
         .pollInSameThread()
-        .ignoreException(StaleElementReferenceException.class)
+        // The page may be drawn anew, or loaded again, at any moment.
+        .ignoreExceptionsInstanceOf(WebDriverException.class)
         .untilAsserted(check);
   }
 }

@@ -71,6 +71,23 @@ final class ConsoleChangesTest {
   @Test
   void anAddressAsADualStackServerLogsItIsLookedUpAsIpv4() {
     lookUp("::ffff:45.1.3.5", "45.1.3.5/32 NOT BLOCKED");
+    mesh.say("attack", List.of("45.1.9.0/24"), 1);
+    browser.enter("#within", "::ffff:45.1.9.5");
+    browser.see("#block-count", "1 in ::ffff:45.1.9.5");
+  }
+
+  @Test
+  void anAddressBehindNat64IsLookedUp() {
+    lookUp("64:ff9b::1.2.3.4", "64:ff9b::102:304/128 NOT BLOCKED");
+  }
+
+  @Test
+  void aLookupOfANetworkNamesTheBlocksInsideIt() {
+    mesh.say("attack", List.of("45.2.1.0/24", "45.2.2.7/32"), 1);
+    lookUp("45.2.0.0/16", "NOT BLOCKED");
+    browser.see("#why .inside", "It holds 2 blocks", "45.2.1.0/24 blocked", "45.2.2.7/32 blocked");
+    mesh.say("clear", List.of("45.2.1.0/24"), 1, 2, 3);
+    browser.see("#why .inside", "It holds 1 block:");
   }
 
   @Test
@@ -154,6 +171,7 @@ final class ConsoleChangesTest {
       own.skip(40_000);
       browser.see("#health .warning", "A block is out of reach");
       browser.see("#health li:has(.bad)", "Support within reach needs over half the seats");
+      browser.see("#health li:has(.bad)", "Own log needs 2 seats, hears 1");
     }
   }
 

@@ -36,6 +36,7 @@ import repmesh.core.roster.SignedRoster;
 import repmesh.node.BootMarker;
 import repmesh.node.Node;
 import repmesh.node.Tap;
+import repmesh.node.config.ApiTls;
 import repmesh.node.config.Config;
 import repmesh.node.config.Enforcing;
 import repmesh.node.config.KeyFile;
@@ -160,6 +161,10 @@ final class SmallMesh implements AutoCloseable {
 
   /** Starts a seat again at the address that its API had. */
   void startAt(int seat, InetSocketAddress api) throws IOException {
+    startAt(seat, api, null);
+  }
+
+  void startAt(int seat, InetSocketAddress api, @Nullable ApiTls tls) throws IOException {
     Config old = configs.get(seat);
     configs.set(
         seat,
@@ -171,7 +176,7 @@ final class SmallMesh implements AutoCloseable {
             null,
             old.peerListen(),
             api,
-            null,
+            tls,
             old.apiTokens(),
             old.rules(),
             List.of(),
