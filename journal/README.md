@@ -49,6 +49,7 @@ The core was written three times, and "the third core" is today's. **Start with 
 - [When clears end a local decision](local-decisions.md)
 - [Stopping a watched source at first sight](first-sight.md)
 - [A roster takes effect by a proof](roster-proofs.md)
+- [A roster is sealed and handed over](seal-and-handover.md)
 - [A time that never goes back](time-that-never-goes-back.md)
 - [Disputed outages](disputed-outages.md)
 - [Bugs of blocks that are left open](blocks-left-open.md)

@@ -6,8 +6,10 @@
 
 **Cause.** [The fix](growth-hides-policy.md) for a loss has each new seat doubt its policy. Three founders are one too few to end that among six.
 
-**Fix.** None: **it is open.** The fix that causes it stays, since the loss was worse. A new seat could end its doubt on meeting a wide majority of the roster before its own. That was not built: it is unsafe as it stands if that roster's seats were retired too.
+**Fix.** None at first. The fix that causes it stays, since the loss was worse. A new seat could end its doubt on meeting a wide majority of the roster before its own. That was not built: it is unsafe as it stands if that roster's seats were retired too.
 
-**Test.** `NewSeatsPolicyTest.aMeshThatFirstStartsAfterItsGrowthNeedsNoNewSeatThatIsDown`, which is expected to fail.
+**Test.** `NewSeatsPolicyTest.aMeshThatFirstStartsAfterItsGrowthNeedsNoNewSeatThatIsDown`.
 
 **Cost.** None.
+
+**Fixed since** by [sealing and handing over](../seal-and-handover.md) each roster. The first closing names the policy, and a new seat that has had it doubts nothing.

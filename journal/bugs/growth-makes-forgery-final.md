@@ -15,3 +15,5 @@ That alone made `norDoTheirAnswersFromTheCutEndAReadThatOutlastsIt` give a short
 **Cost.** Receipts wait for about a heartbeat at such a growth. If that many old seats die just then, posts get 503 until they are started or retired.
 
 **Not covered,** by reading. Retired keys are not waited for, so a thief may do the same if seats that acknowledged a page are retired behind a cut. So may liars who carry the new roster and the old seats' heartbeats across the cut, but no pages. And both sides of the cut can still say `fresh`. The whole cure is to count final heads by both rosters until a log is taken over, and never to take it over on its author's word. That was not tried.
+
+**Fixed since** by [sealing and handing over](../seal-and-handover.md) each roster. That replaces the fix above, and covers its open cases: `ThiefAcrossRostersTest`.

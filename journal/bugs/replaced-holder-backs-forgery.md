@@ -11,3 +11,5 @@
 **Test.** `StolenKeyTest.aHoldersNewKeyNeitherBacksTheForgeryNorDeniesThePage`.
 
 **Cost.** Liars can keep new keys from bearing out the end of a forked log. A new key that meets only the misled seats, before the fork is proved, still counts as one of the f faults.
+
+**Fixed since** by [sealing and handing over](../seal-and-handover.md) each roster. A new key counts only from the closing on: `ThiefAcrossRostersTest.newKeysThatMeetOnlyMisledSeatsBackNoForgery`.

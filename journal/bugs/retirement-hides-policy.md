@@ -11,3 +11,5 @@
 **Test.** `KeyReplacementTest`, and its case.
 
 **Cost.** After a retirement in an outage, a mesh with policy keys is stale until every other seat is up or retired.
+
+**Fixed since** by [sealing and handing over](../seal-and-handover.md) each roster. The closing names the policy, however new its last change: `KeyReplacementTest.norOneThatComesJustAfterTheChange`.

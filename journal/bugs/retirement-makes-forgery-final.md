@@ -15,3 +15,5 @@
 - **It left the loss in two variants of the test.** If four seats are retired, only one true holder stays, and nobody waits for it. And if the thief forges as the cut begins, the four pledge under the old roster, and make the forgery final after the heal.
 
 **Not tried.** To count final heads by both rosters until a log is taken over, never to take it over on its author's word, and to keep the earlier rosters of a forked log. That needs a way on for logs whose old quorum has been retired.
+
+**Fixed since** by [sealing and handing over](../seal-and-handover.md) each roster. The four seats cannot close the old roster, so the retirement waits for the heal, and the closing has the true page.

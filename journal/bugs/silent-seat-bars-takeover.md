@@ -27,3 +27,5 @@ The other seats of H get the same messages in both, if the author is in S, or in
 The simulator's judge therefore excuses that state: after a retirement with those numbers, while a liar has a seat, the logs of that time whose authors are gone or lie may have no known end, and may count as left to repair. Every acknowledged page is still owed its copies, and must be read.
 
 If R was off, no protocol can do better. If R ran, each farewell could carry its key's marks of all logs. That was not built: it is 120 KB from each retired seat to each other at 3,000 seats, to be saved beside the key. So that case stays a known issue, with `aSilentSeatDoesNotKeepTheRestFromTakingOverFromSeatsThatAreRetiredAsTheyRun`.
+
+**Fixed since** by [sealing and handing over](../seal-and-handover.md) each roster. Retired keys sign the closing before they leave, so no log waits for a takeover. The judge's excuse is gone.

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.Hash;
 import repmesh.core.certification.Certification;
@@ -17,6 +18,7 @@ import repmesh.core.explain.Explanation;
 import repmesh.core.explain.Inquiries;
 import repmesh.core.explain.Question;
 import repmesh.core.gossip.Gossip;
+import repmesh.core.handover.Handover;
 import repmesh.core.host.Diagnostics;
 import repmesh.core.host.Machine;
 import repmesh.core.host.PeerLinks;
@@ -34,7 +36,9 @@ import repmesh.core.log.Sections;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
+import repmesh.core.membership.Closing;
 import repmesh.core.membership.Membership;
+import repmesh.core.membership.Recall;
 import repmesh.core.membership.SavedMembership;
 import repmesh.core.outcome.LateOutcomes;
 import repmesh.core.policy.Policy;
@@ -60,7 +64,6 @@ import repmesh.core.status.SyncStatus;
 import repmesh.core.sync.Ceilings;
 import repmesh.core.table.Salt;
 import repmesh.core.time.MeshClock;
-import repmesh.core.wire.MessageType;
 
 /**
  * One node's rules, joined up. One thread makes every call. After each batch of calls, and again
@@ -94,6 +97,7 @@ public final class MeshCore {
 
   private final Listener listener;
   private final Diagnostics diagnostics;
+  private final PeerLinks links;
   private final Peers peers;
   private final Signatures signatures;
   private final Membership membership;
@@ -107,6 +111,7 @@ public final class MeshCore {
   private final Policy policy;
   private final Pool pool;
   private final Certification certification;
+  private final Handover handover;
   private final Inquiries inquiries;
   private final LateOutcomes lateOutcomes;
   private long tickDueMillis;
@@ -126,7 +131,7 @@ public final class MeshCore {
       @Nullable Invitation invitation,
       Listener listener) {
     this.listener = listener;
-    PeerLinks links = machine.links();
+    links = machine.links();
     diagnostics = new Diagnostics(listener::warn);
     SavedMembership saved = SavedMembership.load(machine, roster, invitation);
     int self = saved.directory().placeOf(machine.signer().key()).number();
@@ -146,7 +151,7 @@ public final class MeshCore {
             peers,
             signatures,
             diagnostics,
-            this::isReadyFor,
+            new Succeeding(),
             this::membershipChanged);
 
     clock = new MeshClock(machine, peers, signatures, membership, diagnostics);
@@ -215,6 +220,18 @@ public final class MeshCore {
             policy,
             listener);
     certification = pool.certification();
+    handover =
+        new Handover(
+            peers,
+            signatures,
+            membership,
+            clock,
+            gossip,
+            machine.random(),
+            finality,
+            replication,
+            certification,
+            policy);
     lateOutcomes =
         new LateOutcomes(
             machine,
@@ -240,6 +257,7 @@ public final class MeshCore {
             certification,
             pool.decisions());
 
+    finality.followTerm();
     announced = membership.newest();
     links.admit(membership.directory());
   }
@@ -276,18 +294,14 @@ public final class MeshCore {
 
   /** Charges the peer for a frame before it is read. If this says false, the frame is dropped. */
   public boolean admit(int peer, int frameBytes) {
-    Reporter sender = directory().find(peer);
-    return sender != null
-        && (!sender.retired() || storedLogs.farewells().awaits(peer))
+    return directory().admits(directory().find(peer))
         && peer != peers.self()
         && peers.admit(peer, frameBytes);
   }
 
   /** A frame that has just been admitted. */
   public void receive(int peer, byte[] frame) {
-    if (!storedLogs.farewells().awaits(peer) || MessageType.of(frame) == MessageType.FAREWELL) {
-      peers.receive(peer, frame);
-    }
+    peers.receive(peer, frame);
   }
 
   /** Logs 1 to {@link #MAX_REQUEST} entries, whole or not at all. Answers once, within 5 s. */
@@ -442,7 +456,7 @@ public final class MeshCore {
 
   public Status status() {
     return new Status(
-        directory().get(peers.self()),
+        membership.newestOf(peers.self()),
         condition(),
         new SyncStatus(isPartial(), pool.lagMillis()),
         writeObstacle() == null,
@@ -463,14 +477,23 @@ public final class MeshCore {
     return membership.newest();
   }
 
+  /** Names the roster in force with the seats that count. Receipts and answers state it. */
+  public long term() {
+    return membership.countingTerm();
+  }
+
   public Roster rosterInForce() {
     return membership.inForce();
   }
 
   /** Why this node cannot write now, in words for an operator, or null if it can. */
   public @Nullable String writeObstacle() {
-    String wait = membership.waitsForOldSeats();
-    return wait != null ? wait : replication.obstacle();
+    return replication.obstacle();
+  }
+
+  /** Whether the newest roster needs nothing more of the keys that it retires. */
+  public boolean isRosterHandedOver() {
+    return membership.isHandedOver();
   }
 
   /** Why the newest roster is not in force yet, in words for an operator, or null if it is. */
@@ -516,8 +539,8 @@ public final class MeshCore {
         .with(
             Sections.Tag.CEILING_TIMES,
             votes && certification.mayStateCeilingTimes() ? ceilings.timesSection() : new byte[0])
-        .with(Sections.Tag.STATUS, statusSection())
-        .with(Sections.Tag.UNSURE_END, new byte[replication.knowsItsEnd() ? 0 : 1]);
+        .with(Sections.Tag.HANDOVER, handover.section())
+        .with(Sections.Tag.STATUS, statusSection());
   }
 
   /** From now on this node's heartbeats state that, and its condition. */
@@ -552,7 +575,7 @@ public final class MeshCore {
 
   private void tick() {
     clock.tick();
-    membership.tick(clock.nowMillis(), clock.isKnown(), certification.mayHaveForgotten());
+    membership.tick(clock.nowMillis(), clock.isKnown());
     gossip.certified(certification.newestTurnMillis());
     gossip.tick();
     if (clock.isKnown()) {
@@ -568,15 +591,19 @@ public final class MeshCore {
       replication.attestDiskIfIntact();
     }
     replication.tick(storedLogs.hasLostOwnPages());
-    storedLogs.tick();
+    handover.tick();
+    storedLogs.tick(handover.laggingLogs());
     pageIndex.tick();
     lateOutcomes.tick(condition() == Condition.FRESH, gossip.isBehind());
     inquiries.tick();
+    // Nothing is acknowledged during a change of roster, so none of its steps waits for a
+    // heartbeat.
+    boolean hasNews = Stream.of(membership.takeNews(), handover.takeNews()).anyMatch(it -> it);
     long gapMillis =
         finality.hasUrgentEndorsement()
             ? Timing.pageMillis(membership.inForce().seatCount())
             : Timing.HEARTBEAT_MILLIS - Timing.TICK_MILLIS / 2;
-    if (clock.isKnown() && silenceMillis(peers.self()) > gapMillis) {
+    if (clock.isKnown() && (hasNews || silenceMillis(peers.self()) > gapMillis)) {
       gossip.publish(
           Heartbeat.sign(
               signatures, peers.self(), clock.nowMillis(), replication.head(), sectionsToSign()));
@@ -624,18 +651,42 @@ public final class MeshCore {
     return certification.horizonMillis();
   }
 
-  private boolean isReadyFor(Roster next) {
-    return certification.freshness().isReadyFor(next) && finality.mayCount();
-  }
-
   private void membershipChanged() {
+    links.admit(directory());
+    finality.followTerm();
+    replication.followTerm();
     storedLogs.membershipChanged();
-    storedLogs.farewells().membershipChanged();
     certification.membershipChanged();
     listener.membershipChanged();
     if (!roster().equals(announced)) {
       announced = roster();
       listener.enrolled(roster());
+    }
+  }
+
+  private final class Succeeding implements Membership.Successor {
+    /** So few seats as can be liars may always leave. More may have the only copies of a page. */
+    @Override
+    public boolean isReadyFor(Roster next) {
+      Roster present = membership.inForce();
+      return certification.freshness().hasMet(present)
+          && (present.seatsNotIn(next) <= Math.max(1, present.liarsAtMost())
+              || !storedLogs.isFetching());
+    }
+
+    @Override
+    public Recall recall() {
+      return handover.recall();
+    }
+
+    @Override
+    public boolean holds(Closing closing) {
+      return certification.hasSynced(closing);
+    }
+
+    @Override
+    public boolean hasForgotten() {
+      return certification.mayHaveForgotten();
     }
   }
 
@@ -657,6 +708,7 @@ public final class MeshCore {
     public void heartbeat(Heartbeat heartbeat) {
       membership.heard(heartbeat);
       ceilings.heard(heartbeat);
+      handover.heard(heartbeat);
       certification.heard(heartbeat);
       finality.heard(heartbeat);
       policy.heard(heartbeat);

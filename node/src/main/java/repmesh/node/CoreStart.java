@@ -3,23 +3,16 @@ package repmesh.node;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Optional;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import repmesh.core.MeshCore;
-import repmesh.core.host.FormerKey;
 import repmesh.core.host.KeyFolder;
 import repmesh.core.host.Machine;
-import repmesh.core.legacy.LegacyKeyFiles;
 import repmesh.core.membership.SavedMembership;
 import repmesh.core.migration.Migration;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Key;
 import repmesh.core.roster.RefusedException;
-import repmesh.core.roster.Reporter;
-import repmesh.core.roster.Roster;
 import repmesh.core.roster.Verifier;
 import repmesh.node.config.Config;
-import repmesh.node.config.ConfigException;
 import repmesh.node.config.ShadowFile;
 import repmesh.node.net.Network;
 import repmesh.node.seam.Core;
@@ -45,8 +38,7 @@ final class CoreStart {
             parts.opener().apply(ShadowFile.of(keyFile, id, "policy")),
             parts.historyBesideKey(),
             parts.historyBesideKey().segments(),
-            new BootMarker(BootMarker.folder(), id, parts.thread()),
-            formerKey(keyFile, id, parts.roster()));
+            new BootMarker(BootMarker.folder(), id, parts.thread()));
     var machine =
         new Machine(
             parts.clock(),
@@ -77,38 +69,6 @@ final class CoreStart {
         () -> network.start(new TappedReceiver(core, tap), core::poll),
         parts.announcer().history()::allowed,
         tap::takes);
-  }
-
-  private static FormerKey formerKey(Path keyFile, Key id, Roster roster) {
-    Reporter former =
-        roster.rows().stream()
-            .filter(row -> row.key().equals(id))
-            .findFirst()
-            .map(row -> roster.keyBefore(row.number()))
-            .orElse(null);
-    return former == null
-        ? FormerKey.NONE
-        : new FormerKey(
-            () -> formerTail(ifReadable(ShadowFile.ofTail(keyFile, former.key())).get()),
-            ifReadable(ShadowFile.of(keyFile, former.key(), "marks")),
-            ifReadable(ShadowFile.of(keyFile, former.key(), "kept-pages")),
-            ifReadable(ShadowFile.of(keyFile, former.key(), "roster")));
-  }
-
-  /** A last seal of disk versions 7 and 8 is converted only by its own key's start. */
-  private static byte @Nullable [] formerTail(byte @Nullable [] value) {
-    return LegacyKeyFiles.decode(value) == null ? value : null;
-  }
-
-  /** A node can do without its former key's files. */
-  private static Supplier<byte @Nullable []> ifReadable(ShadowFile file) {
-    return () -> {
-      try {
-        return file.read();
-      } catch (ConfigException _) {
-        return null;
-      }
-    };
   }
 
   /** Throws if the tail cannot be read. Changes nothing. */

@@ -28,6 +28,7 @@ import repmesh.core.policy.PolicyKeys;
 import repmesh.core.policy.SeatAddresses;
 import repmesh.core.roster.Charter;
 import repmesh.core.roster.EnrolmentKeys;
+import repmesh.core.roster.Forced;
 import repmesh.core.roster.Key;
 import repmesh.core.roster.Lineage;
 import repmesh.core.roster.Reporter;
@@ -45,6 +46,10 @@ import tools.jackson.databind.JsonNode;
 /** {@code repmesh roster}: who has a seat. Every change makes a new version, with no signatures. */
 @Command(name = "roster", description = "Make, change, sign and publish the list of seats.")
 public final class RosterCommand {
+  private static final long POLL_MILLIS = 250;
+  private static final long EFFECT_MILLIS = 5_000;
+  private static final long HANDOVER_MILLIS = 20_000;
+
   /** What every subcommand takes. */
   @Command
   static final class Target {
@@ -267,6 +272,18 @@ public final class RosterCommand {
     change(target, roster -> roster.rotate(seat.name, id.key));
   }
 
+  @Command(
+      description = {
+        "Let the roster take effect with no handover, after over 40%% of the seats are lost for good.",
+        "Retire those seats, or give them new keys, first. Confirmed data that only they had is lost."
+      })
+  void force(@Mixin Target target) {
+    if (Forced.is(RosterFile.read(target.file).roster())) {
+      throw new ConfigException(target.file + " is forced already; sign it, and publish it");
+    }
+    change(target, Forced::of);
+  }
+
   @Command(description = "Give a seat a new address.")
   void move(@Mixin Target target, @Mixin Named seat, @Mixin Place place) {
     change(target, roster -> roster.move(seat.name, place.checked()));
@@ -357,24 +374,28 @@ public final class RosterCommand {
         "/v1/roster" + (checkedTag == null ? "" : "?policy=" + checkedTag),
         RosterFile.format(signed));
     long version = signed.roster().version();
-    JsonNode after = node.getJson("/v1/status");
-    // Seats that are ready need a heartbeat or two to say so.
-    for (int tries = 0; tries < 12 && after.has("roster_waits"); tries++) {
-      Thread.sleep(250);
-      after = node.getJson("/v1/status");
-    }
+    boolean retiresKeys =
+        current.listed().stream().anyMatch(it -> signed.roster().rows().get(it.number()).retired());
+    JsonNode after = awaitEffect(node, retiresKeys);
     if (!Lineage.includes(RosterFile.parse(node.get("/v1/roster")).roster(), signed.roster())) {
       throw new ConfigException(
           "another roster was published at the same time, and the mesh took that one; run `repmesh roster fetch`, and make your changes again");
     }
     boolean waits = after.has("roster_waits");
+    boolean isHandedOver = !waits || after.required("roster_handed_over").asBoolean();
     List<String> warnings =
         after.required("warnings").valueStream().map(JsonNode::asString).toList();
     target.result.print(
         "Version %d is %s at that node, and spreading."
                 .formatted(version, waits ? "waiting" : "in force")
+            + (!retiresKeys
+                ? ""
+                : isHandedOver
+                    ? " The keys that it retires may be stopped."
+                    : " Keep the keys that it retires running until it is handed over.")
             + warnings.stream().map("%nWARNING: %s"::formatted).collect(Collectors.joining()),
-        Map.of("version", version, "waits", waits, "warnings", warnings));
+        Map.of(
+            "version", version, "waits", waits, "handed_over", isHandedOver, "warnings", warnings));
   }
 
   @Command(description = "Write the roster that is in force at a running node.")
@@ -382,6 +403,22 @@ public final class RosterCommand {
       throws IOException, InterruptedException {
     write(target, RosterFile.parse(node.get("/v1/roster")));
     Files.deleteIfExists(RosterDiff.before(target.file));
+  }
+
+  /** The node's status, once the roster is in force or has had its time. */
+  private static JsonNode awaitEffect(RunningNode node, boolean retiresKeys)
+      throws IOException, InterruptedException {
+    JsonNode status = node.getJson("/v1/status");
+    for (long waitedMillis = 0; status.has("roster_waits"); waitedMillis += POLL_MILLIS) {
+      // The operator's next step is to stop those keys, and the handover may need them.
+      boolean needsThem = retiresKeys && !status.required("roster_handed_over").asBoolean();
+      if (waitedMillis >= (needsThem ? HANDOVER_MILLIS : EFFECT_MILLIS)) {
+        break;
+      }
+      Thread.sleep(POLL_MILLIS);
+      status = node.getJson("/v1/status");
+    }
+    return status;
   }
 
   /** Readers hold authors to a smaller allowance soon after seats join, known to them or not. */
@@ -406,7 +443,10 @@ public final class RosterCommand {
     if (!isShort(before)) {
       RosterFile.write(RosterDiff.before(target.file), before);
     }
-    write(target, next);
+    if (Forced.is(before.roster()) && isShort(before)) {
+      target.result.warn("this change undoes `repmesh roster force`, which must come last");
+    }
+    write(target, next, ForcedRoster.warning(next.roster()));
   }
 
   private static boolean isShort(SignedRoster signed) {

@@ -38,6 +38,11 @@ final class RosterDiff {
 
   /** A heading, and a line for each change. */
   List<String> of(Path file, Roster next) {
+    return Stream.concat(changes(file, next).stream(), ForcedRoster.warning(next).stream())
+        .toList();
+  }
+
+  private List<String> changes(Path file, Roster next) {
     Path base = against != null ? against : before(file);
     if (against == null && (next.version() == 1 || !Files.exists(base))) {
       return next.version() == 1 ? List.of() : whole(next);

@@ -27,9 +27,6 @@ final class Ballot {
   /** An honest seat's mask only grows, except across a restart, so one heartbeat is the rule. */
   private static final int MAX_HEARTBEATS_PER_SEAT = 4;
 
-  /** The one in force and the outgoing one. */
-  private static final int MOST_ROSTERS = 2;
-
   private static final int SIGNED_HEAD_BYTES = 128;
 
   private record Voucher(Heartbeat heartbeat, SeatSupport support) {}
@@ -75,8 +72,8 @@ final class Ballot {
   private final IntPredicate hasForked;
   private final Int2ObjectMap<List<Voucher>> bySeat = new Int2ObjectLinkedOpenHashMap<>();
 
-  /** For the rosters last asked about, oldest first. */
-  private final List<Count> counts = new ArrayList<>();
+  /** For the roster last asked about. */
+  private @Nullable Count count;
 
   private long raisedMillis;
 
@@ -108,7 +105,7 @@ final class Ballot {
     return bySeat.keySet();
   }
 
-  /** Tells whether {@link #certifiedBy} now gives more, for a roster that it was asked about. */
+  /** Tells whether {@link #certifiedBy} now gives more, for the roster last asked about. */
   boolean add(Heartbeat heartbeat, Vote vote, int mostBytesPerSeat) {
     return add(
         new Voucher(heartbeat, SeatSupport.of(vote, claim)),
@@ -129,12 +126,12 @@ final class Ballot {
     bySeat.replaceAll(
         (_, vouchers) -> vouchers.stream().filter(each -> stays.test(each.heartbeat)).toList());
     bySeat.values().removeIf(List::isEmpty);
-    counts.clear();
+    count = null;
   }
 
   /** Another key has forked. */
   void countAgain() {
-    counts.clear();
+    count = null;
   }
 
   BitSet certifiedBy(Roster roster) {
@@ -243,18 +240,12 @@ final class Ballot {
 
   @SuppressWarnings("ReferenceEquality")
   private Count countBy(Roster roster) {
-    for (Count count : counts) {
-      if (count.roster == roster) {
-        return count;
-      }
+    if (count == null || count.roster != roster) {
+      var all = new Count(roster, claim.findingCount());
+      seatedIn(roster)
+          .forEach(vouchers -> all.add(union(vouchers), isOfAForker(vouchers.getFirst())));
+      count = all;
     }
-    var count = new Count(roster, claim.findingCount());
-    seatedIn(roster)
-        .forEach(vouchers -> count.add(union(vouchers), isOfAForker(vouchers.getFirst())));
-    if (counts.size() == MOST_ROSTERS) {
-      counts.removeFirst();
-    }
-    counts.add(count);
     return count;
   }
 
@@ -272,11 +263,7 @@ final class Ballot {
       return false;
     }
     bySeat.put(seat, List.copyOf(vouchers));
-    boolean certifiesMore = false;
-    for (Count count : counts) {
-      certifiesMore |= counts(count.roster, seat) && count.add(added, hasForked.test(seat));
-    }
-    return certifiesMore;
+    return count != null && counts(count.roster, seat) && count.add(added, hasForked.test(seat));
   }
 
   private boolean isOfAForker(Voucher voucher) {

@@ -1,7 +1,6 @@
 package repmesh.core.certification;
 
 import java.util.BitSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -9,7 +8,6 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +40,9 @@ final class Ballots {
   private final NavigableMap<ClaimId, Ballot> missing = new TreeMap<>();
 
   private final ClosedClaims closed = new ClosedClaims();
+
+  /** What the old seats' signatures on a closing certify. */
+  private Map<ClaimId, BitSet> handedOver = Map.of();
 
   private Roster countedBy;
 
@@ -89,7 +90,8 @@ final class Ballots {
 
   /** The findings for which W - f seats vouch. */
   BitSet trueIn(Ballot ballot) {
-    return byEitherRoster(ballot, roster -> ballot.with(Backing.TRUE, roster));
+    followRoster();
+    return ballot.with(Backing.TRUE, membership.inForce());
   }
 
   boolean isOpen(ClaimId id) {
@@ -135,22 +137,11 @@ final class Ballots {
     return true;
   }
 
-  /** Holds the tip on the disk's word, and keeps its votes for a roster that is yet to be known. */
-  boolean holdUntilCounted(ClaimLog.SavedTip tip, Predicate<Heartbeat> isGenuine) {
-    if (tip.ref().mask().isEmpty()
-        || !tip.certificate().heartbeats().stream().allMatch(isGenuine)) {
-      return false;
-    }
-    Ballot ballot = open(tip.certificate().claim());
-    ballot.addAll(ballotOf(tip.certificate()));
-    return hold(ballot, (BitSet) tip.ref().mask().clone(), new TreeMap<>());
-  }
-
   private Ballot ballotOf(ClaimMessage.Certificate certificate) {
     var ballot = new Ballot(certificate.claim(), clock.uptimeMillis(), membership::hasForked);
     for (Heartbeat heartbeat : certificate.heartbeats()) {
       Vote vote = heartbeat.sections().get(Sections.Tag.CERTIFICATION, Vote::read);
-      if (vote != null && membership.countsVoteOf(heartbeat)) {
+      if (vote != null && counts(heartbeat)) {
         ballot.add(heartbeat, vote, Integer.MAX_VALUE);
       }
     }
@@ -178,6 +169,20 @@ final class Ballots {
     return claim != null ? claim : closed.find(id);
   }
 
+  /** These count as certified from now on, and those of any earlier call no longer. */
+  void handOver(Stream<ClaimRef> claims) {
+    var masks = new TreeMap<ClaimId, BitSet>();
+    claims.forEach(ref -> masks.computeIfAbsent(ref.id(), _ -> new BitSet()).or(ref.mask()));
+    handedOver = masks;
+  }
+
+  /** The claims that were handed over, and are not in the history yet. */
+  Stream<ClaimId> unheld() {
+    return handedOver.entrySet().stream()
+        .filter(it -> !history.holds(new ClaimRef(it.getKey(), it.getValue())))
+        .map(Map.Entry::getKey);
+  }
+
   /** As of the last {@link #settle}. */
   NavigableMap<ClaimId, Ballot> missing() {
     return missing;
@@ -187,6 +192,11 @@ final class Ballots {
   void settle() {
     missing.clear();
     followRoster();
+    unheld()
+        .map(this::find)
+        .filter(Objects::nonNull)
+        .map(this::open)
+        .forEach(it -> unsettled.add(it.claim().id()));
     var lacking = new TreeMap<ClaimId, Long>();
     List.copyOf(unsettled).forEach(id -> settle(id, lacking));
     long oldestMillis = clock.uptimeMillis() - OPEN_MILLIS;
@@ -209,12 +219,7 @@ final class Ballots {
 
   ClaimMessage.Certificate certificateOf(ClaimId tip) {
     Ballot ballot = ofTip(tip);
-    var heartbeats = new LinkedHashSet<>(ballot.certificate(membership.inForce()));
-    Roster outgoing = membership.outgoingFor(ballot.claim().turnMillis());
-    if (outgoing != null) {
-      heartbeats.addAll(ballot.certificate(outgoing));
-    }
-    return new ClaimMessage.Certificate(ballot.claim(), List.copyOf(heartbeats));
+    return new ClaimMessage.Certificate(ballot.claim(), ballot.certificate(membership.inForce()));
   }
 
   /**
@@ -235,20 +240,9 @@ final class Ballots {
         ballot.claim(), ballot.takePart(membership.inForce(), wanted));
   }
 
-  /** Whether the seats that count now vouch for the whole history. */
+  /** Whether the closing, or the seats that count now, vouch for the whole history. */
   boolean certifyEveryTip() {
     return history.uncovered().stream().allMatch(tip -> tip.isWithin(certified(ofTip(tip.id()))));
-  }
-
-  /** On this node's own word that it was certified, so the history must be emptied next. */
-  void holdUnproved(ClaimRef ref) {
-    Claim claim = find(ref.id());
-    if (claim != null) {
-      hold(
-          new Ballot(claim, clock.uptimeMillis(), membership::hasForked),
-          (BitSet) ref.mask().clone(),
-          new TreeMap<>());
-    }
   }
 
   /** Empties the history. What the seats that count now vouch for comes back as it is settled. */
@@ -270,7 +264,7 @@ final class Ballots {
   }
 
   private boolean add(SeatVotes.Signed signed, Ballot ballot) {
-    return membership.countsVoteOf(signed.heartbeat())
+    return counts(signed.heartbeat())
         && ballot.add(
             signed.heartbeat(), signed.vote(), Ballot.mostBytesPerSeat(membership.inForce()));
   }
@@ -290,23 +284,21 @@ final class Ballots {
   private void followRoster() {
     if (countedBy != membership.inForce()) {
       countedBy = membership.inForce();
-      open.values().forEach(ballot -> ballot.retain(membership::countsVoteOf));
+      open.values().forEach(ballot -> ballot.retain(this::counts));
       countAgain();
     }
   }
 
   private BitSet certified(Ballot ballot) {
-    return byEitherRoster(ballot, ballot::certifiedBy);
+    followRoster();
+    BitSet findings = ballot.certifiedBy(membership.inForce());
+    findings.or(handedOver.getOrDefault(ballot.claim().id(), new BitSet()));
+    return findings;
   }
 
-  private BitSet byEitherRoster(Ballot ballot, Function<Roster, BitSet> count) {
-    followRoster();
-    BitSet findings = count.apply(membership.inForce());
-    Roster outgoing = membership.outgoingFor(ballot.claim().turnMillis());
-    if (outgoing != null) {
-      findings.or(count.apply(outgoing));
-    }
-    return findings;
+  /** Liars may own an earlier roster. A node with no proof has to go by the votes that it has. */
+  private boolean counts(Heartbeat heartbeat) {
+    return membership.term() == 0 || membership.isOfThisTerm(heartbeat);
   }
 
   /**

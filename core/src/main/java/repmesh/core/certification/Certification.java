@@ -25,6 +25,7 @@ import repmesh.core.log.Heartbeat;
 import repmesh.core.log.Page;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Prefix;
+import repmesh.core.membership.Closing;
 import repmesh.core.membership.Membership;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.Rules;
@@ -53,6 +54,7 @@ public final class Certification {
   private final Credibility credibility;
   private final CertifiedFindings certified;
   private final CertifiedHistory history;
+  private final SeatVotes votes;
   private final HistoryReplica replica;
   private final Freshness freshness;
   private final Tallies tallies;
@@ -71,8 +73,7 @@ public final class Certification {
 
   private long weighedVersion = -1;
 
-  /** New seats need time to vouch for the last claims, or all would empty their histories. */
-  private long recountDueMillis = NEVER;
+  private long term;
 
   /** Reads the saved history, and tells the listener of its prefixes. */
   public Certification(
@@ -103,17 +104,8 @@ public final class Certification {
             evidence, debts, membership::directory, this::weights, membership::hasForked, salt);
     history = new CertifiedHistory(rules, this::onCertified);
     certified = new CertifiedFindings(rules, debts, credibility, carried, history, salt);
-    var votes = new SeatVotes(history, membership::holdsRosterOf);
-    replica =
-        new HistoryReplica(
-            machine,
-            peers,
-            signatures,
-            membership,
-            clock,
-            history,
-            votes,
-            () -> certified.progressMillis() != NEVER);
+    votes = new SeatVotes(history, membership::holdsRosterOf);
+    replica = new HistoryReplica(machine, peers, signatures, membership, clock, history, votes);
     freshness =
         new Freshness(votes, gossip, ceilings, membership, clock, evidence::lacksLiveVerdicts);
     tallies = new Tallies(rules, evidence, first, freshness, certified);
@@ -130,7 +122,7 @@ public final class Certification {
             attacks, lifts, inherited, credibility, certified, history, freshness, membership);
     counted = new CountedClaims(replica.ballots(), history, this::weights);
     named = new NamedHistory(history);
-    endorsements = new Endorsements(history, counted, findings);
+    endorsements = new Endorsements(history, counted, findings, this::mayVouch);
     turns =
         new Turns(
             peers,
@@ -144,11 +136,8 @@ public final class Certification {
             freshness,
             findings,
             this::onClaim);
-    boolean wasEmptied = replica.load(signatures);
-    if (wasEmptied) {
-      startOver();
-      replica.settle();
-    }
+    replica.load(signatures);
+    term = membership.term();
     isNew = history.newestTurnMillis() == NEVER;
     clock.atLeast(history.newestTurnMillis());
     weigh();
@@ -181,13 +170,6 @@ public final class Certification {
 
   public Set<Prefix> certifiedPrefixes() {
     return certified.prefixes();
-  }
-
-  /**
-   * Whether it had lifted that block before its history was emptied, and has not caught up since.
-   */
-  public boolean mayLackTheLift(Prefix prefix, long quorumMillis) {
-    return inherited.hadLifted(prefix, quorumMillis) && !freshness.isFresh();
   }
 
   /** Not if it has lost its marks with its history, nor while it owes blocks that no page gives. */
@@ -259,15 +241,9 @@ public final class Certification {
   public void membershipChanged() {
     evidence.shareOut(new EvidenceBudget(membership.directory().roster()));
     replica.followForks();
-    Roster next = membership.inForce();
-    if (!next.hasTheSeatsOf(weights().roster())) {
-      long inStepUntilMillis =
-          freshness.hasMet(next) ? membership.changedMillis() + Timing.SPREAD_MILLIS : NEVER;
-      recountDueMillis =
-          clock.nowMillis() < inStepUntilMillis ? inStepUntilMillis + Timing.SPREAD_MILLIS : NEVER;
-    }
-    if (clock.isKnown()) {
-      recountIfDue();
+    replica.followClosings();
+    if (term != membership.term()) {
+      beginTerm();
     }
     weighedVersion = -1;
     weigh();
@@ -275,7 +251,7 @@ public final class Certification {
 
   /** This seat's vote. */
   public byte[] section() {
-    if (replica.cannotSave()) {
+    if (replica.cannotSave() || !replica.restsOnThisTerm()) {
       return ByteWriter.encode(Vote.NONE::write);
     }
     int mostBytes = Vote.mostBytes(membership.inForce());
@@ -292,6 +268,27 @@ public final class Certification {
     return ByteWriter.encode((replica.hasForgotten() ? vote.forgotten() : vote)::write);
   }
 
+  /** The newest certified claims, for a closing. */
+  public byte[] claimsToHandOver() {
+    return replica.toHandOver();
+  }
+
+  /** Whether the closing's claims are certified, and cover those {@link #claimsToHandOver}. */
+  public boolean covers(Closing closing, byte[] held) {
+    return replica.covers(closing, held);
+  }
+
+  /** Whether this node holds the claims of a closing that is signed, and has synced them. */
+  public boolean hasSynced(Closing closing) {
+    return replica.hasSynced(closing);
+  }
+
+  /** Whether this seat has vouched for a claim that may yet be certified. */
+  public boolean awaitsCertificates() {
+    return !history.holdsAll(endorsements.outstanding())
+        || !history.holdsAll(counted.toSay(clock.nowMillis()));
+  }
+
   public @Nullable Claim claimOf(int seat, long turnMillis) {
     return turns.claimOf(seat, turnMillis);
   }
@@ -303,7 +300,9 @@ public final class Certification {
 
   /** Only while the time is known. */
   public void tick() {
-    recountIfDue();
+    if (!replica.restsOnThisTerm()) {
+      replica.beginTerm(this::startOver);
+    }
     freshness.review(replica.tick(freshness.isFresh(), gossip.isBehind() || !gossip.mayAsk()));
     // Until the first progress, the others may carry findings that no claim names yet.
     boolean areAllNamed = !carriesFindings || certified.progressMillis() != NEVER;
@@ -325,7 +324,9 @@ public final class Certification {
     named.tick(
         Vote.mostBytes(membership.inForce()), freshness.watermarkMillis(), clock.nowMillis());
     counted.tick(clock.nowMillis());
-    turns.tick();
+    if (mayVouch()) {
+      turns.tick();
+    }
     endorsements.tick(clock.nowMillis());
   }
 
@@ -344,7 +345,11 @@ public final class Certification {
     }
     debts.dropBefore(Math.max(history.floorMillis(), inherited.isOver() ? carriedMillis : NEVER));
     weighedVersion = debts.version();
-    clock.weigh(weightsOf(membership.directory().roster()));
+    // Keys that are retired may be all that can tell the time, until they have handed the mesh
+    // over.
+    clock.weigh(
+        DebtWeights.of(
+            debts, membership.directory().roster(), rules, membership::hasForked, _ -> false));
     Weights next = weightsOf(membership.inForce());
     if (!next.tallyAs(weights())) {
       tallies.weigh(next, clock.nowMillis());
@@ -353,27 +358,32 @@ public final class Certification {
   }
 
   private Weights weightsOf(Roster roster) {
-    return DebtWeights.of(
-        debts,
-        roster,
-        rules,
-        membership::hasForked,
-        key -> membership.directory().get(key).retired());
+    return DebtWeights.of(debts, roster, rules, membership::hasForked, membership::isRetired);
   }
 
-  private void recountIfDue() {
-    if (clock.nowMillis() >= recountDueMillis && replica.recountIfNeeded()) {
-      startOver();
+  private boolean mayVouch() {
+    return !membership.isSealed() && replica.restsOnThisTerm();
+  }
+
+  /** A node that is in step stays fresh by the last term's watermarks, until those are too old. */
+  private void beginTerm() {
+    term = membership.term();
+    endorsements.clear();
+    replica.beginTerm(this::startOver);
+    if (!replica.restsOnThisTerm()
+        || clock.nowMillis() - membership.changedMillis() > Timing.PROMISE_MILLIS) {
+      freshness.startOver();
+      votes.startOver();
     }
   }
 
   private void startOver() {
     List<Prefix> prefixes = List.copyOf(certified.prefixes());
-    inherited.takeCertified();
     certified.clear();
     endorsements.clear();
     named.clear();
     freshness.startOver();
+    votes.startOver();
     for (Prefix prefix : prefixes) {
       evidence.alertAfter(prefix, Stance.ATTACK, NEVER);
       evidence.alertAfter(prefix, Stance.CLEAR, NEVER);

@@ -9,6 +9,7 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.credibility.CertifiedDebts;
@@ -106,6 +107,24 @@ final class CertifiedHistory {
     List<ClaimRef> refs = tips();
     refs.forEach(ref -> ref.mask().andNot(get(ref.id()).covered));
     return refs;
+  }
+
+  /** Whether the first are all among the second, or their ancestors. */
+  boolean areCoveredBy(List<ClaimRef> refs, List<ClaimRef> newest) {
+    var masks = new TreeMap<ClaimId, BitSet>();
+    Consumer<ClaimRef> add = it -> masks.computeIfAbsent(it.id(), _ -> new BitSet()).or(it.mask());
+    newest.forEach(add);
+    long oldestMillis =
+        refs.stream().mapToLong(it -> it.id().turnMillis()).min().orElse(Long.MAX_VALUE);
+    for (ClaimId id = masks.isEmpty() ? null : masks.lastKey();
+        id != null && id.turnMillis() > oldestMillis;
+        id = masks.lowerKey(id)) {
+      Stream.ofNullable(find(id)).forEach(claim -> claim.parents().forEach(add));
+    }
+    return refs.stream()
+        .allMatch(it ->
+            it.id().turnMillis() < floorMillis
+                || it.isWithin(masks.getOrDefault(it.id(), new BitSet())));
   }
 
   boolean isTip(ClaimId id) {

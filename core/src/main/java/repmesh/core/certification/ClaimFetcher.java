@@ -18,6 +18,7 @@ import repmesh.core.host.Timing;
 import repmesh.core.log.Heartbeat;
 import repmesh.core.log.SignedHead;
 import repmesh.core.membership.Membership;
+import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 import repmesh.core.time.MeshClock;
 import repmesh.core.wire.MessageType;
@@ -100,6 +101,7 @@ final class ClaimFetcher {
     long patienceMillis = isBehind ? Timing.SPREAD_MILLIS : PATIENCE_MILLIS;
     askedFor.values().removeIf(askedMillis -> clock.uptimeMillis() - askedMillis >= patienceMillis);
     fetchVouchedClaims();
+    fetchHandedOver();
     fetchAncestors();
     fetchCertificates(clock.nowMillis(), isBehind);
   }
@@ -133,6 +135,14 @@ final class ClaimFetcher {
     });
   }
 
+  private void fetchHandedOver() {
+    for (ClaimId id : ballots.unheld().filter(it -> ballots.find(it) == null).toList()) {
+      vouchedFor.add(id);
+      long heldMillis = history.before(id).findFirst().map(Claim::turnMillis).orElse(NEVER);
+      ask(id, heldMillis, Stream.of());
+    }
+  }
+
   private boolean lacks(ClaimRef ref) {
     return !ballots.isOpen(ref.id()) && !history.holds(ref);
   }
@@ -155,7 +165,9 @@ final class ClaimFetcher {
     if (askedFor.containsKey(id)) {
       return;
     }
-    List<Integer> others = holders.filter(seat -> seat != peers.self()).toList();
+    List<Integer> known = holders.filter(seat -> seat != peers.self()).toList();
+    // A claim that was handed over has no voters, and any seat may hold it.
+    List<Integer> others = known.isEmpty() ? linkedSeats() : known;
     List<Integer> linked = others.stream().filter(peers::isUp).toList();
     List<Integer> ahead = aheadNeighbours();
     List<Integer> choice = Stream.concat(linked.stream(), ahead.stream()).distinct().toList();
@@ -165,6 +177,13 @@ final class ClaimFetcher {
       peers.send(
           choice.get(random.nextInt(choice.size())), new ClaimMessage.AskClaims(id, afterMillis));
     }
+  }
+
+  private List<Integer> linkedSeats() {
+    return membership.directory().roster().rows().stream()
+        .map(Reporter::number)
+        .filter(key -> key != peers.self() && peers.isUp(key))
+        .toList();
   }
 
   private void fetchCertificates(long nowMillis, boolean isBehind) {

@@ -34,8 +34,6 @@ final class ClaimLog {
   /** Half of what a disk takes as one value. */
   static final int MOST_SAVED_BYTES = 32 << 20;
 
-  private static final String INHERITED = "inherited-tips";
-
   /** A certificate, and what it proved under the roster of its time. */
   record SavedTip(ClaimRef ref, ClaimMessage.Certificate certificate) {}
 
@@ -139,19 +137,6 @@ final class ClaimLog {
       disk.save(nameOf(slot, others++), new byte[0]);
     }
     disk.syncSoon(() -> {});
-  }
-
-  List<ClaimRef> loadInherited() {
-    byte[] saved = load(INHERITED);
-    return saved.length == 0
-        ? List.of()
-        : new ByteReader(saved).list(Integer.MAX_VALUE, ClaimRef::read);
-  }
-
-  /** Reaches the disk no later than the certificates that are saved after it. */
-  void saveInherited(List<ClaimRef> tips) {
-    commit();
-    disk.save(INHERITED, ByteWriter.encode(out -> out.list(tips, ClaimRef::write)));
   }
 
   void dropBefore(long floorMillis) {

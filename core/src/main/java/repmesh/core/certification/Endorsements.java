@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import repmesh.core.host.Timing;
 
 /**
@@ -50,9 +51,12 @@ final class Endorsements {
   private final CertifiedHistory history;
   private final CountedClaims counted;
   private final OwnFindings own;
+  private final BooleanSupplier mayVouch;
   private final NavigableMap<ClaimId, Open> open = new TreeMap<>();
 
-  Endorsements(CertifiedHistory history, CountedClaims counted, OwnFindings own) {
+  Endorsements(
+      CertifiedHistory history, CountedClaims counted, OwnFindings own, BooleanSupplier mayVouch) {
+    this.mayVouch = mayVouch;
     this.counted = counted;
     this.history = history;
     this.own = own;
@@ -121,6 +125,7 @@ final class Endorsements {
     long turnMillis = each.claim.turnMillis();
     // A turn that has yet to come is left alone, since its certificate would move the time.
     if (each.undecided.isEmpty()
+        || !mayVouch.getAsBoolean()
         || !own.mayEndorse(each.findings)
         || turnMillis > nowMillis
         || isLate(each, nowMillis)

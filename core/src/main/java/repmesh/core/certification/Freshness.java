@@ -121,19 +121,6 @@ public final class Freshness {
     return meshWatermarkMillis;
   }
 
-  /**
-   * Whether this node holds the history, and so can carry it into that roster. Where retirements
-   * have left the present roster no wide majority, the next one's seats have to show it.
-   */
-  public boolean isReadyFor(Roster next) {
-    Roster present = membership.inForce();
-    long left =
-        present.seats().stream()
-            .filter(seat -> !membership.directory().get(seat.number()).retired())
-            .count();
-    return isFresh() || (left < present.seatCount() && hasMet(next));
-  }
-
   /** Whether the seats that may stand by carried blocks are too few to certify them. */
   boolean haveTooFewLeftToCertify() {
     Roster roster = membership.inForce();
@@ -142,7 +129,7 @@ public final class Freshness {
   }
 
   /** Whether W seats of that roster have lately named no claim or roster that this node lacks. */
-  boolean hasMet(Roster roster) {
+  public boolean hasMet(Roster roster) {
     return isRecent(Quorums.reachedBy(Quorums.wide(roster), roster, votes::metMillis));
   }
 
@@ -213,12 +200,15 @@ public final class Freshness {
    * island.
    */
   void advanceWatermark(long certifiedUntilMillis) {
-    if (isWhole() && !lacksVerdicts.getAsBoolean() && certifiedUntilMillis > joinedMillis) {
+    if (isWhole()
+        && !membership.isSealed()
+        && !lacksVerdicts.getAsBoolean()
+        && certifiedUntilMillis > joinedMillis) {
       watermarkMillis = Math.max(watermarkMillis, Math.min(certifiedUntilMillis, touchMillis));
     }
   }
 
-  /** The history has been emptied. */
+  /** This node lacked the term's closing, or held more. */
   void startOver() {
     touchMillis = NEVER;
     touchedMostMillis = NEVER;

@@ -2,18 +2,21 @@ package repmesh.core.certification;
 
 import static repmesh.core.host.Timing.NEVER;
 
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.MalformedException;
 import repmesh.core.host.Machine;
 import repmesh.core.host.Peers;
 import repmesh.core.host.Signatures;
 import repmesh.core.host.Timing;
 import repmesh.core.log.Heartbeat;
+import repmesh.core.membership.Closing;
 import repmesh.core.membership.Membership;
+import repmesh.core.membership.TermProof;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 import repmesh.core.time.MeshClock;
@@ -35,16 +38,15 @@ final class HistoryReplica {
 
   private final VoteReader reader = new VoteReader();
 
-  /**
-   * The seats whose certificates the history was last known to rest on. Null while it rests on the
-   * disk's word.
-   */
-  private @Nullable Roster countedBy;
+  /** The proof whose closing, and whose term's certificates, the whole history rests on. */
+  private @Nullable TermProof proof;
 
-  /** The tips of emptied histories. They stay on disk until a history with progress is there. */
-  private final List<ClaimRef> inherited = new ArrayList<>();
+  private List<Closing> closings = List.of();
 
-  private final BooleanSupplier hasProgress;
+  /** The last closing whose claims were saved, and the last whose claims are synced. */
+  private @Nullable Closing saving;
+
+  private @Nullable Closing synced;
 
   private @Nullable Saved saved;
   private long savedFloorMillis = NEVER;
@@ -57,9 +59,7 @@ final class HistoryReplica {
       Membership membership,
       MeshClock clock,
       CertifiedHistory history,
-      SeatVotes votes,
-      BooleanSupplier hasProgress) {
-    this.hasProgress = hasProgress;
+      SeatVotes votes) {
     this.membership = membership;
     this.clock = clock;
     this.history = history;
@@ -71,17 +71,13 @@ final class HistoryReplica {
         new ClaimFetcher(
             peers, signatures, membership, clock, machine.random(), history, votes, ballots);
     ClaimServer.serve(peers, history, ballots);
-    countedBy = membership.inForce();
+    proof = membership.proof();
+    followClosings();
   }
 
-  /**
-   * The disk is trusted no more than a peer: its certificates are counted again. Unless those that
-   * count have some progress, the listener also hears what the others covered, and this tells that
-   * the history was emptied again. {@link #settle} then brings back what counts.
-   */
-  boolean load(Signatures signatures) {
+  /** The disk is trusted no more than a peer: its certificates are counted again. */
+  void load(Signatures signatures) {
     log.replay(claim -> ballots.stage(claim, true));
-    inherited.addAll(log.loadInherited());
     List<ClaimLog.SavedTip> tips = log.loadTips();
     Predicate<Heartbeat> isGenuine =
         heartbeat -> heartbeat.signed().isGenuine(membership.directory(), signatures);
@@ -90,35 +86,12 @@ final class HistoryReplica {
       ballots.take(tip.certificate(), isGenuine);
       ballots.settle();
     }
-    // They may need the key that this one replaces. Until a roster is proved, no vote of it counts.
-    if (hasProgress.getAsBoolean() && membership.term() == 0) {
-      for (ClaimLog.SavedTip tip : tips) {
-        if (!history.holds(tip.ref()) && ballots.holdUntilCounted(tip, isGenuine)) {
-          countedBy = null;
-        }
-      }
-    }
+    ballots.settle();
     saved = log.copiesAgree() ? toSave() : null;
     save();
-    boolean mayStandIn =
-        (membership.hasNewDisk() || clock.savedMillis() == NEVER)
-            && membership.directory().roster().rows().stream().anyMatch(Reporter::retired);
     log.judge(
-        mayStandIn,
         clock.savedMillis(),
         ballots.missing().isEmpty() ? Long.MAX_VALUE : history.newestTurnMillis());
-    List<ClaimRef> unproved =
-        tips.stream().map(ClaimLog.SavedTip::ref).filter(ref -> !history.holds(ref)).toList();
-    if (hasProgress.getAsBoolean() || (unproved.isEmpty() && inherited.isEmpty())) {
-      return false;
-    }
-    inherit(unproved);
-    inherited.forEach(ballots::holdUnproved);
-    // Or the quorums that are inherited would outdo all new ones.
-    clock.atLeast(history.newestTurnMillis());
-    ballots.emptyHistory();
-    ballots.countAgain();
-    return true;
   }
 
   /** Whether this seat may have named claims, or known of forks, that it no longer holds. */
@@ -169,27 +142,70 @@ final class HistoryReplica {
     return signed;
   }
 
+  /** Comes when the membership has changed. */
+  void followClosings() {
+    if (!closings.equals(membership.closings())) {
+      closings = membership.closings();
+      ballots.handOver(closings.stream().flatMap(it -> decode(it.claims()).stream()));
+    }
+  }
+
+  /** Whether it holds the term's closing, and nothing that only an earlier term certified. */
+  @SuppressWarnings("ReferenceEquality")
+  boolean restsOnThisTerm() {
+    return proof == membership.proof();
+  }
+
   /**
-   * Once an outgoing roster certifies no longer, only what the present seats vouch for may stay.
-   * Tells whether the history had to be emptied for that.
+   * Once the closing is held, drops whatever neither that nor the present seats vouch for: liars
+   * may own the roster that certified it.
+   *
+   * @param emptied is told if the history has to be built again
    */
-  boolean recountIfNeeded() {
-    if (membership.outgoing() != null || (countedBy == null && membership.term() == 0)) {
-      return false;
+  void beginTerm(Runnable emptied) {
+    ballots.settle();
+    if (restsOnThisTerm() || ballots.unheld().findAny().isPresent()) {
+      return;
     }
-    Roster before = countedBy;
-    countedBy = membership.inForce();
-    if (before != null && before.hasTheSeatsOf(countedBy)) {
-      return false;
-    }
-    boolean isNeeded = !ballots.certifyEveryTip();
-    if (isNeeded) {
-      inherit(history.tips());
+    if (!ballots.certifyEveryTip()) {
       ballots.emptyHistory();
-      votes.startOver();
+      emptied.run();
+      ballots.countAgain();
+      ballots.settle();
     }
-    ballots.countAgain();
-    return isNeeded;
+    proof = ballots.unheld().findAny().isEmpty() ? membership.proof() : proof;
+  }
+
+  /** The tips, as a closing has them. */
+  byte[] toHandOver() {
+    return ByteWriter.encode(out -> out.list(history.tips(), ClaimRef::write));
+  }
+
+  /**
+   * Whether this node holds the closing's claims, and those cover all of an earlier {@link
+   * #toHandOver}. A lying maker's may be malformed.
+   */
+  boolean covers(Closing closing, byte[] held) {
+    try {
+      List<ClaimRef> claims = decode(closing.claims());
+      return history.holdsAll(claims) && history.areCoveredBy(decode(held), claims);
+    } catch (MalformedException _) {
+      return false;
+    }
+  }
+
+  /** Whether the closing's claims would outlive a power cut. If not, they are synced. */
+  @SuppressWarnings("ReferenceEquality")
+  boolean hasSynced(Closing closing) {
+    if (saving != closing && history.holdsAll(decode(closing.claims()))) {
+      saving = closing;
+      log.sync(() -> synced = closing);
+    }
+    return synced == closing;
+  }
+
+  private static List<ClaimRef> decode(byte[] claims) {
+    return ByteReader.decode(claims, in -> in.list(in.remaining(), ClaimRef::read));
   }
 
   /** Returns the time by which every neighbour that was ahead has had its chance to prove it. */
@@ -202,12 +218,6 @@ final class HistoryReplica {
     }
     saveIfDue();
     return fetcher.sweptMillis();
-  }
-
-  private void inherit(List<ClaimRef> tips) {
-    if (inherited.addAll(tips.stream().filter(tip -> !inherited.contains(tip)).toList())) {
-      log.saveInherited(List.copyOf(inherited));
-    }
   }
 
   private Saved toSave() {
@@ -227,7 +237,7 @@ final class HistoryReplica {
 
   void save() {
     Saved next = toSave();
-    if (next.tips.isEmpty() || next.equals(saved) || countedBy == null) {
+    if (next.tips.isEmpty() || next.equals(saved) || !restsOnThisTerm()) {
       return;
     }
     // A certificate grows with the mesh, and so do the odds that another node has just saved it.
@@ -239,10 +249,6 @@ final class HistoryReplica {
             .map(tip -> new ClaimLog.SavedTip(tip, ballots.certificateToSave(tip)))
             .toList(),
         history.newestTurnMillis());
-    if (!inherited.isEmpty() && hasProgress.getAsBoolean()) {
-      inherited.clear();
-      log.saveInherited(List.of());
-    }
     if (history.floorMillis() > savedFloorMillis) {
       // One floor behind, since the certificates that are surely on the disk still need that much.
       log.dropBefore(savedFloorMillis);

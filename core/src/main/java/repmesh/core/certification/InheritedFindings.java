@@ -22,8 +22,8 @@ import repmesh.core.table.SaltedSet;
 import repmesh.core.time.MeshClock;
 
 /**
- * The quorums that this node had before an upgrade, or before a roster whose seats had no time to
- * vouch for them. Their verdicts may have expired, so its own record is the evidence.
+ * The quorums that this node had before an upgrade. Their verdicts may have expired, so its own
+ * record is the evidence.
  *
  * <pre>
  * a block  due      --a certificate covers it, or too few still wait for one-> offered
@@ -45,16 +45,7 @@ final class InheritedFindings {
   private final Map<Prefix, Finding.Quorum> quorums;
   private final Set<Prefix> due;
 
-  /** The emptied history's lifts, until the node has caught up with the next. Never evidence. */
-  private final Map<Prefix, Long> formerLifts;
-
   private final Every expiries = new Every(Timing.PROMISE_MILLIS);
-
-  /**
-   * Liars may own an earlier roster, so its quorums are never merely offered. A seat endorses only
-   * once it holds what W others name, which has some progress unless they too have lost all.
-   */
-  private boolean mayBeMisled;
 
   InheritedFindings(
       Rules rules,
@@ -70,29 +61,12 @@ final class InheritedFindings {
     this.changed = changed;
     quorums = new SaltedMap<>(salt);
     due = new SaltedSet<>(salt);
-    formerLifts = new SaltedMap<>(salt);
   }
 
   /** Comes before any certificate. */
   void load(List<CarriedFindings.Times> rows) {
     rows.forEach(
         row -> take(row.prefix(), row.attackMillis(), row.clearMillis(), rules.spanMillis()));
-  }
-
-  /** Comes just before the history is emptied. */
-  void takeCertified() {
-    for (Prefix prefix : certified.prefixes()) {
-      QuorumTimes times = certified.of(prefix);
-      take(
-          prefix,
-          times.attackMillis(),
-          times.clearMillis(),
-          times.endMillis() - times.attackMillis());
-      if (times.clearMillis() > times.attackMillis()) {
-        formerLifts.put(prefix, times.clearMillis());
-      }
-    }
-    mayBeMisled |= !certified.prefixes().isEmpty();
   }
 
   /** Takes the quorum that leads. */
@@ -112,10 +86,6 @@ final class InheritedFindings {
   /** Whether the mesh has run for so long that only certificates count. */
   boolean isOver() {
     return certified.progressMillis() > history.oldestTurnMillis() + OFFERED_MILLIS;
-  }
-
-  boolean hadLifted(Prefix prefix, long quorumMillis) {
-    return quorumMillis < formerLifts.getOrDefault(prefix, NEVER);
   }
 
   boolean isEmpty() {
@@ -173,15 +143,8 @@ final class InheritedFindings {
 
   /** Once under W − f seats lack a watermark, whatever W − f honest disks had is certified. */
   void tick(boolean isCertified) {
-    if (isCertified && !formerLifts.isEmpty()) {
-      formerLifts.keySet().forEach(changed);
-      formerLifts.clear();
-    }
     if (isCertified || certified.progressMillis() != NEVER) {
       List.copyOf(due).forEach(this::settle);
-      if (mayBeMisled) {
-        quorums.clear();
-      }
     }
     if (!quorums.isEmpty() && expiries.isDue(clock.uptimeMillis())) {
       long endMillis = isOver() ? Long.MAX_VALUE : clock.nowMillis();

@@ -64,17 +64,14 @@ final class SavedHistory {
   /**
    * Finds out, once the tips are loaded, whether this key may have named more than is here.
    *
-   * @param mayStandIn whether it is new, and perhaps in place of a key that had voted. Its data
-   *     folder proves nothing then, since that may be an old backup
    * @param certifiedMillis the turn of the newest certificate that this key is known to have seen
    * @param heldMillis saved tips that are newer than this lack ancestors
    */
-  void judge(boolean mayStandIn, long certifiedMillis, long heldMillis) {
+  void judge(long certifiedMillis, long heldMillis) {
     byte[] word = keyDisk.load(IS_COMPLETE);
     // A power cut can take the ancestors of the last tips, but only damage those of earlier ones.
     boolean isDamaged = heldMillis < Math.max(besideKey.loadedMillis(2), inData.loadedMillis(2));
-    isComplete =
-        !isDamaged && (word != null ? word[0] == 1 : !mayStandIn && needsNoWord(certifiedMillis));
+    isComplete = !isDamaged && (word != null ? word[0] == 1 : needsNoWord(certifiedMillis));
     if (!isComplete || word == null) {
       saveWord();
     }
@@ -110,19 +107,10 @@ final class SavedHistory {
     inBoth(log -> log.saveTips(encoded));
   }
 
-  List<ClaimRef> loadInherited() {
-    List<ClaimRef> ofKey = besideKey.loadInherited();
-    List<ClaimRef> ofData = inData.loadInherited();
-    List<ClaimRef> all =
-        Stream.concat(ofKey.stream(), ofData.stream().filter(tip -> !ofKey.contains(tip))).toList();
-    if (!ofKey.equals(ofData)) {
-      saveInherited(all);
-    }
-    return all;
-  }
-
-  void saveInherited(List<ClaimRef> tips) {
-    inBoth(log -> log.saveInherited(tips));
+  /** Calls back once the claims so far would outlive a power cut and a wipe of the data folder. */
+  void sync(Runnable done) {
+    inBoth(ClaimLog::commit);
+    keyDisk.sync(done);
   }
 
   void dropBefore(long floorMillis) {

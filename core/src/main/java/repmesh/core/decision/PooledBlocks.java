@@ -140,8 +140,7 @@ final class PooledBlocks {
   }
 
   private boolean mustWait(Shown next) {
-    return (next.isLocal && certification.lacksWeights())
-        || certification.mayLackTheLift(next.prefix, next.quorumMillis);
+    return next.isLocal && certification.lacksWeights();
   }
 
   /** Without a clear, the node must have looked for the quorum in whole evidence. */

@@ -122,7 +122,7 @@ final class Inquiry {
               && showsQuorum();
       for (Reporter key : directory.roster().rows()) {
         // A start does not refill the verdicts of keys that are retired or have forked.
-        if (!isRemembered || key.retired() || membership.hasForked(key.number())) {
+        if (!isRemembered || membership.isRetired(key.number()) || membership.hasForked(key.number())) {
           scans.add(new LogSearch(key.number(), accusing, 0));
         }
       }
@@ -230,7 +230,7 @@ final class Inquiry {
     if (!Reporter.isGuest(reporter) && !directory.get(reporter).waiting()) {
       byte[] kept = page != null && question.withPages() ? ByteWriter.encode(page::write) : null;
       double credibility = (double) weights.of(reporter) / Weights.FULL;
-      var exhibit = new Exhibit(directory.get(reporter), credibility, said, page != null, kept);
+      var exhibit = new Exhibit(membership.newestOf(reporter), credibility, said, page != null, kept);
       (said.attack() ? accusations : clears).offer(exhibit);
       if (question.past() != null) {
         liveAccusations.offer(exhibit);

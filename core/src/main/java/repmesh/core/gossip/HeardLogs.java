@@ -126,8 +126,7 @@ final class HeardLogs {
 
   /** A forker's seat still votes. */
   boolean followsHeartbeats(int reporter) {
-    Reporter known = membership.directory().find(reporter);
-    return known != null && !known.retired();
+    return membership.directory().admits(membership.directory().find(reporter));
   }
 
   boolean followsPages(int reporter) {

@@ -65,7 +65,7 @@ final class Routes {
       cell =
           IntList.of(
               known.reporters().stream()
-                  .filter(other -> !other.retired() && known.cells().cellOf(other) == own)
+                  .filter(other -> known.admits(other) && known.cells().cellOf(other) == own)
                   .filter(other -> other.isSeated() || peers.isUp(other.number()))
                   .mapToInt(Reporter::number)
                   .filter(other -> other != peers.self())

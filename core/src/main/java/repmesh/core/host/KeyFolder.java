@@ -13,7 +13,6 @@ package repmesh.core.host;
  * @param history a second copy of the certificates and the proofs of forks, which its vote rests on
  * @param claims and of the certified claims
  * @param bootMarker is not with the others, and lasts only until the machine boots or is put back
- * @param formerKey what the seat's key before this one has left here
  */
 public record KeyFolder(
     SideRecord tail,
@@ -25,5 +24,4 @@ public record KeyFolder(
     SideRecord policy,
     Disk history,
     SegmentLog claims,
-    SideRecord bootMarker,
-    FormerKey formerKey) {}
+    SideRecord bootMarker) {}

@@ -28,12 +28,6 @@ public interface PeerLinks {
     return backlogMillis() > 0;
   }
 
-  /** From now on, links are to those in {@code directory} who are not retired, and only those. */
+  /** From now on, links are to those whom {@code directory} admits, and only those. */
   void admit(Directory directory);
-
-  /**
-   * While this is set, the present link of a retired peer stays, however silent it is. Nothing is
-   * sent over it.
-   */
-  default void keepListening(int peer, boolean listens) {}
 }

@@ -17,7 +17,8 @@ public record Signatures(Hash mesh, Signer signer, Verifier verifier) {
     CHECKPOINT,
     FORWARD,
     POLICY,
-    TIME
+    TIME,
+    CLOSING
   }
 
   public byte[] sign(Use use, Consumer<ByteWriter> subject) {

@@ -24,10 +24,9 @@ public record Sections(byte[] bytes) {
     POLICY(4),
     STATUS(5),
     OUTCOMES(6),
-    /** Present while the signer is not sure that the head is the end of its log. */
-    UNSURE_END(8),
     CEILING(11),
-    CEILING_TIMES(12);
+    CEILING_TIMES(12),
+    HANDOVER(14);
 
     private final int number;
 

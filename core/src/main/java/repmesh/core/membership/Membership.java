@@ -1,13 +1,14 @@
 package repmesh.core.membership;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteWriter;
@@ -33,8 +34,22 @@ import repmesh.core.wire.MessageType;
 
 /** Who exists and who counts. Rosters, invitations and fork proofs spread from here. */
 public final class Membership {
+  /** What a seat must have for a change of roster to count on it. */
+  public interface Successor {
+    /** Whether it could take the present term over now, so that the seats may seal. */
+    boolean isReadyFor(Roster next);
+
+    Recall recall();
+
+    /** Whether it has synced the claims of a closing that the old seats have signed. */
+    boolean holds(Closing closing);
+
+    /** Whether it may have lost what it held, so that it cannot tell if the mesh has ever run. */
+    boolean hasForgotten();
+  }
+
   /** What can change without a new roster or record. */
-  private record View(Term proven, int seatsMade, boolean hasOutgoing) {}
+  private record View(Stage proof, Stage seal, int seatsMade) {}
 
   private record Spreading(long untilUptimeMillis, Runnable done) {}
 
@@ -49,6 +64,9 @@ public final class Membership {
   private final Diagnostics diagnostics;
   private final Runnable changed;
   private final Terms terms;
+  private final Seals seals;
+  private final SeatWords words;
+  private final RosterChange change;
   private final boolean hasNewDisk;
   private final MembershipExchange exchange;
   private final GuestPlaces places;
@@ -61,15 +79,17 @@ public final class Membership {
   /** The mesh's time less the uptime, as of the last tick. */
   private long offsetMillis;
 
+  private long unsealedUptimeMillis;
   private boolean isTimeKnown;
   private View told;
+
+  /** The newest roster, with the seats whose dates have taken effect. */
+  private Roster successors;
 
   /** Retired keys and guests weigh nothing anyway. */
   private BitSet listedForkers;
 
   /**
-   * @param isReadyFor whether this node holds the mesh's history, so that the roster may count on
-   *     it
    * @param changed is told when the directory, a roster below or the forkers have changed. Never
    *     from here
    */
@@ -79,7 +99,7 @@ public final class Membership {
       Peers peers,
       Signatures signatures,
       Diagnostics diagnostics,
-      Predicate<Roster> isReadyFor,
+      Successor successor,
       Runnable changed) {
     this.saved = saved;
     this.disk = machine.disk();
@@ -94,18 +114,16 @@ public final class Membership {
       disk.save(FIRST_KEY, self);
     }
     hasNewDisk = Arrays.equals(self, disk.load(FIRST_KEY));
-    terms =
-        new Terms(
-            peers.self(),
-            signatures,
-            machine.keyFolder().rosterInForce(),
-            isReadyFor,
-            saved.roster());
-    saved.list(saved.roster(), terms.counting());
+    terms = new Terms(machine, saved.roster());
+    seals = new Seals(machine, saved.roster(), terms.proven());
+    words = new SeatWords(signatures);
+    change = new RosterChange(peers.self(), signatures, terms, seals, words, successor);
+    relist(saved.roster());
     saved.records().filter(saved::accuses).forEach(record -> forkers.set(record.number()));
-    exchange = new MembershipExchange(peers, saved, terms, machine.random());
+    exchange = new MembershipExchange(peers, saved, terms, seals, machine.random());
     places = new GuestPlaces(peers, saved, terms, machine, this::settle);
     saved.passedOver().forEach(it -> diagnostics.warn(dropped(it, saved.roster().roster())));
+    unsealedUptimeMillis = clock.uptimeMillis() - Timing.PROMISE_MILLIS;
     told = view();
     listedForkers = findListedForkers();
     peers.on(MessageType.MEMBERSHIP_UPDATE, Update::read, this::take);
@@ -113,7 +131,8 @@ public final class Membership {
 
   /**
    * Everyone in the newest roster, in force or not, and the guests. For keys, links and cells. A
-   * new seat waits in it until it is in force, so seats that never start are nobody's witnesses.
+   * new seat waits in it until it is in force, so seats that never start are nobody's witnesses. A
+   * retired key serves in it until the old seats have signed their closing.
    */
   public Directory directory() {
     return saved.directory();
@@ -131,17 +150,12 @@ public final class Membership {
     return terms.proven().rank();
   }
 
-  /** The roster that the mesh has replaced within the last 10 s. It still certifies. */
-  public @Nullable Roster outgoing() {
-    return isTimeKnown ? terms.outgoing(nowMillis()) : null;
-  }
-
   /**
-   * The same for a claim of that turn. The present seats need time to vouch for all that the
-   * outgoing ones certify, so later claims are theirs alone.
+   * The term that this node goes by, even with no proof. Receipts and answers state it, and count
+   * in no other.
    */
-  public @Nullable Roster outgoingFor(long turnMillis) {
-    return terms.wasSpreadingAt(turnMillis) ? outgoing() : null;
+  public long countingTerm() {
+    return terms.counting().rank();
   }
 
   /** When the roster in force took effect. */
@@ -149,29 +163,63 @@ public final class Membership {
     return terms.changedMillis();
   }
 
-  /** The earlier terms whose logs this node has yet to take over, the oldest first. */
-  public List<PastTerm> pastTerms() {
-    return terms.past();
+  /**
+   * Whether this node has left the term in force, or cannot tell which that is. It then pledges,
+   * endorses and acknowledges nothing, and does not say where a log ends, until a later term
+   * begins.
+   */
+  public boolean isSealed() {
+    return seals.last() != null || (terms.proof() == null && newest().roster().version() > 1);
   }
 
-  /** This node's synced marks have all that was acknowledged before that term. */
-  public void tookOverBefore(long term) {
-    terms.dropPast(term);
+  /** For how long this node has been sealed without a break, or 0. */
+  public long sealedMillis() {
+    return isSealed() ? clock.uptimeMillis() - unsealedUptimeMillis : 0;
   }
 
-  /** Whether most seats of an earlier term may still go by it, unheard by most present ones. */
-  public boolean mayHaveRival() {
-    return terms.mayHaveRival();
+  /** The seal for which the present term has yet to be closed. */
+  public @Nullable Seal openSeal() {
+    return seals.closing() == null ? seals.last() : null;
   }
 
-  /** Whether unheard seats may have acknowledged pages that the present ones could displace. */
-  public boolean oldSeatsMayHidePages() {
-    return terms.mayHidePages();
+  public Closers closersFor(Seal seal) {
+    return change.closersFor(seal.roster());
   }
 
-  /** Either of those in words for an operator, or null. */
-  public @Nullable String waitsForOldSeats() {
-    return terms.waitsForOldSeats(nowMillis());
+  /** Whether this seat may sign a closing for its {@link #openSeal}. */
+  public boolean mayClose() {
+    return change.mayClose(directory().roster());
+  }
+
+  /** Takes a closing for the {@link #openSeal} whose signatures have been checked. */
+  public void close(SignedClosing closing) {
+    seals.close(closing);
+    noteTerm();
+  }
+
+  /** That of the term in force. */
+  public @Nullable TermProof proof() {
+    return terms.proof();
+  }
+
+  /** The closing from which this node began the term in force. */
+  public @Nullable Closing opening() {
+    return terms.opening();
+  }
+
+  /** Those whose claims are certified: the proof's, and one that is signed for the next term. */
+  public List<Closing> closings() {
+    TermProof proof = terms.proof();
+    SignedClosing next = seals.closing();
+    return Stream.concat(
+            Stream.ofNullable(proof == null ? null : proof.closing()),
+            Stream.ofNullable(next == null ? null : next.closing()))
+        .toList();
+  }
+
+  /** Whether the seats may still differ on who has that guest's place. */
+  public boolean isUnsettled(int guest) {
+    return saved.unsettledPlaces().contains(guest);
   }
 
   /**
@@ -181,37 +229,63 @@ public final class Membership {
     return hasNewDisk;
   }
 
+  /** Whether the newest roster retires the key, or its sponsor's. It may still serve the mesh. */
+  public boolean isRetired(int reporter) {
+    Reporter known = directory().get(reporter);
+    return known.retired() || successors.rows().get(known.sponsor()).retired();
+  }
+
+  /** The reporter, as retired if the newest roster says so. */
+  public Reporter newestOf(int reporter) {
+    Reporter known = directory().get(reporter);
+    return known.isGuest() || !isRetired(reporter) ? known : successors.rows().get(reporter);
+  }
+
+  /** The seats that the newest roster has in place of those that count now. */
+  public Roster successors() {
+    return successors;
+  }
+
   /** The newest roster that this node holds. */
   public SignedRoster newest() {
     return saved.roster();
   }
 
+  /** Whether the newest roster is in force, or the old seats have signed their closing for it. */
+  public boolean isHandedOver() {
+    Term closed = seals.closing() == null ? terms.proven() : seals.stage().term();
+    return closed.version() == newest().roster().version();
+  }
+
   /** Why the newest roster is not in force, in sentences for an operator, or null if it is. */
   public @Nullable String waitsFor() {
-    return terms.waitsFor(nowMillis());
+    return change.waitsFor(nowMillis());
   }
 
   /**
-   * Whether this node knows which roster is in force, and the signer of no newer one, nor of more
-   * forks.
+   * Whether this node has the signer's term in force, and the signer knows of no newer roster, nor
+   * of more forks.
    */
   public boolean holdsRosterOf(Heartbeat heartbeat) {
     var theirs = MembershipSection.of(heartbeat);
     return terms.proof() != null
-        && !terms.mayHaveRival()
         && theirs.due().version() <= newest().roster().version()
         && knowsAll(theirs.forkers())
-        && !theirs.inForce().isAfter(terms.proven());
+        && theirs.inForce().equals(terms.proven());
   }
 
-  /** Whether its signer went by the term in force here, or a later one. */
+  /** Whether its signer went by the term in force here. No word counts in another. */
   public boolean isOfThisTerm(Heartbeat heartbeat) {
-    return !terms.proven().isAfter(MembershipSection.of(heartbeat).inForce());
+    return MembershipSection.of(heartbeat).inForce().equals(terms.proven());
   }
 
-  /** Whether its signer went by a roster that could still certify then. */
-  public boolean countsVoteOf(Heartbeat heartbeat) {
-    return terms.counts(heartbeat);
+  /** The same, but that a mesh's founders write before each of them has its first proof. */
+  public boolean pledgesInThisTerm(Heartbeat heartbeat) {
+    var theirs = MembershipSection.of(heartbeat);
+    return theirs
+        .inForce()
+        .orFounding(theirs.due())
+        .equals(terms.proven().orFounding(terms.due().term()));
   }
 
   public boolean hasForked(int reporter) {
@@ -263,6 +337,12 @@ public final class Membership {
     Lineage.check(next.roster(), newest().roster());
     next.check(signatures.verifier());
     terms.checkDates(next.roster(), nowMillis);
+    RefusedException.unless(
+        new Term(
+                Math.max(terms.proven().seatsMade(), next.roster().seatsMadeBy(nowMillis)),
+                next.roster().version())
+            .isAfter(seals.stage().term()),
+        "the mesh is being handed over to seats that this roster puts off or lacks; run `repmesh roster fetch`, and retire them instead");
     lastCheck.accept(next.roster());
     list(next);
     saved.save(disk);
@@ -282,11 +362,16 @@ public final class Membership {
   }
 
   public void heard(Heartbeat heartbeat) {
-    terms.heard(heartbeat);
+    words.heard(heartbeat);
   }
 
   public byte[] section() {
-    return ByteWriter.encode(terms.section(listedForkers)::write);
+    return ByteWriter.encode(change.section(listedForkers)::write);
+  }
+
+  /** Whether others wait for this node's next heartbeat. True once for each such change. */
+  public boolean takeNews() {
+    return change.takeNews();
   }
 
   public void linkUp(int peer) {
@@ -295,12 +380,13 @@ public final class Membership {
   }
 
   /** {@code nowMillis} is only the machine's guess unless the time {@code isKnown}. */
-  public void tick(long nowMillis, boolean isKnown, boolean hasForgotten) {
+  public void tick(long nowMillis, boolean isKnown) {
     offsetMillis = nowMillis - clock.uptimeMillis();
     isTimeKnown = isKnown;
+    unsealedUptimeMillis = isSealed() ? unsealedUptimeMillis : clock.uptimeMillis();
     terms.aimAt(newest(), dateMillis());
     if (isKnown) {
-      terms.review(nowMillis, hasAsked(), saved.isUpgraded(), hasForgotten);
+      advance(nowMillis);
     }
     noteTerm();
     exchange.tick(clock.uptimeMillis());
@@ -309,6 +395,19 @@ public final class Membership {
     if (saved.save(disk)) {
       disk.syncSoon(() -> {});
     }
+  }
+
+  private void advance(long nowMillis) {
+    Seal seal = change.findSeal(nowMillis);
+    if (seal != null) {
+      seals.add(seal);
+    }
+    TermProof proof = change.findProof(nowMillis);
+    if (proof != null) {
+      begin(proof);
+    }
+    noteTerm();
+    change.review(nowMillis, hasAsked(), saved.isUpgraded());
   }
 
   private void confirmInvitations() {
@@ -349,6 +448,10 @@ public final class Membership {
       if (proof != null) {
         takeProof(peer, proof);
       }
+      Seal seal = update.seal();
+      if (seal != null) {
+        takeSeal(peer, seal, update.closing());
+      }
       var news = new LinkedHashMap<Integer, MemberRecord>();
       for (MemberRecord record : update.records()) {
         if (saved.lacks(record) && news.putIfAbsent(record.id(), record) == null) {
@@ -374,13 +477,21 @@ public final class Membership {
     next.check(signatures.verifier());
     Roster held = newest().roster();
     TermProof proof = terms.proof();
+    Seal seal = seals.last();
     // Of two that wait, the higher version wins. Else neither might ever have W seats.
     boolean mayPassOver =
         Lineage.keepsSignersOf(next.roster(), held)
             && !Lineage.revivesKeyOf(next.roster(), held)
             && hasOwnRow(next.roster());
     try {
-      Lineage.check(next.roster(), proof != null && mayPassOver ? proof.signed().roster() : held);
+      Lineage.check(
+          next.roster(),
+          proof == null || !mayPassOver
+              ? held
+              : (seal != null && followsProof(seal.signed().roster())
+                      ? seal.signed()
+                      : proof.signed())
+                  .roster());
     } catch (RefusedException e) {
       // That is its signers' doing, and not the peer's.
       diagnostics.warn(
@@ -391,26 +502,75 @@ public final class Membership {
   }
 
   private void takeProof(int peer, TermProof proof) {
-    if (proof.term().isAfter(terms.proven())
+    if (proof.stage().isAfter(terms.stage())
         && proof.term().version() <= newest().roster().version()
         && (terms.proof() != null || hasAsked() || proof.term().equals(terms.wholeTerm()))) {
       peers.chargeSignatures(peer, proof.ready().size() + proof.signed().signatureCount());
       proof.check(signatures);
-      if (displacesNewest(proof.signed().roster())) {
-        list(proof.signed());
-      }
-      terms.take(proof);
-      noteTerm();
+      begin(proof);
     }
   }
 
-  /** Whether the mesh has put that roster in force in place of one that only waits here. */
-  private boolean displacesNewest(Roster proven) {
+  private void begin(TermProof proof) {
+    if (displacesNewest(proof.signed().roster())) {
+      list(proof.signed());
+    }
+    terms.take(proof);
+    seals.began(terms.proven());
+    // They lose their links now, and would else never learn why.
+    peers.send(linkedLeavers(proof.signed().roster()), new Update(null, proof, List.of()));
+    noteTerm();
+  }
+
+  /** A seal or closing that does not hold under this node's term may under its sender's. */
+  private void takeSeal(int peer, Seal seal, @Nullable SignedClosing closing) {
+    Roster next = seal.signed().roster();
+    Seal last = seals.last();
+    boolean isHeld = last != null && last.subject().equals(seal.subject());
+    boolean isLater = seal.term().isAfter(seals.stage().term());
+    boolean isClosedLater =
+        closing != null
+            && closing.closedTerm() == term()
+            && new Stage(seal.term(), closing.closing().turnMillis()).isAfter(seals.stage());
+    if (!(isLater || isClosedLater)
+        || !seal.term().isAfter(terms.proven())
+        || !next.meshId().equals(signatures.mesh())) {
+      return;
+    }
+    if (!isHeld) {
+      peers.chargeSignatures(peer, seal.ready().size() + seal.signed().signatureCount());
+      seal.signed().check(signatures.verifier());
+      if (!followsProof(next) || !change.maySealFor(next) || !seal.holds(signatures, inForce())) {
+        return;
+      }
+    }
+    if (isClosedLater) {
+      peers.chargeSignatures(peer, Objects.requireNonNull(closing).consents().size());
+      isClosedLater = closing.holds(signatures, seal, closersFor(seal));
+    }
+    if (!isHeld && (isLater || isClosedLater)) {
+      if (displacesNewest(next)) {
+        list(seal.signed());
+      }
+      seals.add(seal);
+    }
+    if (isClosedLater) {
+      seals.close(Objects.requireNonNull(closing));
+    }
+    noteTerm();
+  }
+
+  private boolean followsProof(Roster next) {
     TermProof own = terms.proof();
-    return !Lineage.includes(newest().roster(), proven)
-        && Lineage.keepsSignersOf(proven, newest().roster())
-        && (own == null || Lineage.includes(proven, own.signed().roster()))
-        && hasOwnRow(proven);
+    return own == null || Lineage.includes(next, own.signed().roster());
+  }
+
+  /** Whether the mesh goes on to that roster in place of one that only waits here. */
+  private boolean displacesNewest(Roster chosen) {
+    return !Lineage.includes(newest().roster(), chosen)
+        && Lineage.keepsSignersOf(chosen, newest().roster())
+        && followsProof(chosen)
+        && hasOwnRow(chosen);
   }
 
   /** A node cannot run under a roster in which its number is another's, or nobody's. */
@@ -440,22 +600,36 @@ public final class Membership {
     if (!Lineage.includes(next.roster(), newest().roster())) {
       diagnostics.warn(dropped(newest().roster(), next.roster()));
     }
-    List<Reporter> rows = next.roster().rows();
-    // Or, if they were a majority, those who leave would go on as a mesh of their own.
-    var leaving =
-        IntArrayList.toList(
-            directory().reporters().stream()
-                .filter(it ->
-                    !it.retired() && it.sponsor() < rows.size() && rows.get(it.sponsor()).retired())
-                .mapToInt(Reporter::number)
-                .filter(peers::isUp));
-    peers.send(leaving, new Update(next, null, List.of()));
+    // They have to hand the mesh over, or at least to stop.
+    peers.send(linkedLeavers(next.roster()), new Update(next, null, List.of()));
     terms.aimAt(next, dateMillis());
-    saved.list(next, terms.counting());
-    if (directory().get(peers.self()).retired()) {
-      diagnostics.warn("this node's key has been retired, so the mesh no longer listens to it");
+    relist(next);
+    if (isRetired(peers.self())) {
+      diagnostics.warn(
+          "this node's key has been retired, so its verdicts no longer count; it serves the mesh until the new roster is in force");
     }
     tell();
+  }
+
+  /** Until the old seats have signed a closing, the mesh may have to run on them alone. */
+  private void relist(SignedRoster next) {
+    successors = terms.counting().applyTo(next.roster());
+    boolean needsOldSeats = seals.closing() == null && change.closersFor(successors).areOldSeats();
+    saved.list(
+        next,
+        needsOldSeats ? successors.servedBy(inForce()) : successors,
+        inForce(),
+        seals.rosters());
+  }
+
+  private IntList linkedLeavers(Roster next) {
+    List<Reporter> rows = next.rows();
+    return IntArrayList.toList(
+        directory().reporters().stream()
+            .filter(directory()::admits)
+            .filter(it -> it.sponsor() < rows.size() && rows.get(it.sponsor()).retired())
+            .mapToInt(Reporter::number)
+            .filter(peers::isUp));
   }
 
   private static String dropped(Roster loser, Roster winner) {
@@ -497,10 +671,8 @@ public final class Membership {
 
   private void noteTerm() {
     View now = view();
-    if (now.seatsMade != told.seatsMade) {
-      saved.list(newest(), terms.counting());
-    }
     if (!now.equals(told)) {
+      relist(newest());
       tell();
     }
   }
@@ -518,7 +690,7 @@ public final class Membership {
   }
 
   private View view() {
-    return new View(terms.proven(), terms.counting().seatsMade(), outgoing() != null);
+    return new View(terms.stage(), seals.stage(), terms.counting().seatsMade());
   }
 
   private void tell() {

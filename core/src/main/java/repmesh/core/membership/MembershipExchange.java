@@ -13,7 +13,7 @@ import repmesh.core.membership.MembershipMessage.Update;
 import repmesh.core.roster.Reporter;
 import repmesh.core.wire.MessageType;
 
-/** Anti-entropy for the roster, its proof and the records. */
+/** Anti-entropy for the roster, its proof, the seal and the records. */
 final class MembershipExchange {
 
   /** What it costs to look at one record for a peer. */
@@ -22,6 +22,7 @@ final class MembershipExchange {
   private final Peers peers;
   private final SavedMembership saved;
   private final Terms terms;
+  private final Seals seals;
   private final RandomGenerator random;
   private final DigestFlood<Digest> flood;
 
@@ -31,7 +32,9 @@ final class MembershipExchange {
   private Ask held;
   private Digest digest;
 
-  MembershipExchange(Peers peers, SavedMembership saved, Terms terms, RandomGenerator random) {
+  MembershipExchange(
+      Peers peers, SavedMembership saved, Terms terms, Seals seals, RandomGenerator random) {
+    this.seals = seals;
     this.peers = peers;
     this.saved = saved;
     this.terms = terms;
@@ -83,7 +86,7 @@ final class MembershipExchange {
   }
 
   private Ask summary() {
-    return new Ask(saved.roster().roster().version(), terms.proven(), saved.ids());
+    return new Ask(saved.roster().roster().version(), terms.stage(), seals.stage(), saved.ids());
   }
 
   private void answer(int peer, Ask theirs) {
@@ -93,15 +96,19 @@ final class MembershipExchange {
     peers.charge(peer, (long) RECORD_BYTES * (held.ids().size() + theirs.ids().size()));
     var has = new BitSet();
     theirs.ids().forEach(has::set);
+    boolean lacksSeal =
+        held.seal().isAfter(theirs.seal()) && held.seal().term().isAfter(theirs.proof().term());
     var update =
         new Update(
             held.version() > theirs.version() ? saved.roster() : null,
-            held.term().isAfter(theirs.term()) ? terms.proof() : null,
+            held.proof().isAfter(theirs.proof()) ? terms.proof() : null,
             saved
                 .records()
                 .filter(record -> !has.get(record.id()))
                 .limit(Update.MAX_RECORDS)
-                .toList());
+                .toList(),
+            lacksSeal ? seals.last() : null,
+            lacksSeal ? seals.closing() : null);
     if (!update.isEmpty()) {
       flood.sendAtItsCost(peer, update);
     }

@@ -78,7 +78,8 @@ public final class SavedMembership {
       SignedRoster given,
       @Nullable Invitation invitation) {
     given.check(verifier);
-    TermProof proof = Terms.load(inForce, given);
+    SavedTerm term = SavedTerm.load(Terms.savedIn(inForce, values), given);
+    TermProof proof = term == null ? null : term.proof();
     SignedRoster proven = proof == null ? null : proof.signed();
     byte[] bytes = values.load(ROSTER);
     isUpgraded = values.load("legacy-papers") != null;
@@ -92,7 +93,9 @@ public final class SavedMembership {
       savedRoster = saved;
       roster = newer(orProven(saved, proven), roster);
     }
-    directory = new Directory(roster.roster());
+    directory =
+        new Directory(roster.roster())
+            .under(proof == null ? roster.roster() : proof.roster(), List.of());
     var known = new ArrayList<MemberRecord>();
     for (int i = 0; (bytes = values.load(RECORDS + i)) != null; i++) {
       known.addAll(new ByteReader(bytes).list(RECORDS_PER_VALUE, MemberRecord::read));
@@ -195,23 +198,19 @@ public final class SavedMembership {
         records.add(first, record);
         byId.put(record.id(), record);
         savedRecords = Math.min(savedRecords, first);
-        directory =
-            new Directory(directory.roster())
-                .with(
-                    directory.invitations().stream()
-                        .map(it -> it.number() == place ? invitation : it)
-                        .toList());
+        directory = directory.settling(invitation);
       }
     }
   }
 
-  void list(SignedRoster next, Term counting) {
+  /** {@code serving} is that roster, with the seats that serve the mesh now. */
+  void list(SignedRoster next, Roster serving, Roster inForce, List<Roster> sealed) {
     roster = next;
     if (records.removeIf(record -> !isOfAKnownRow(record))) {
       byId.values().removeIf(record -> !isOfAKnownRow(record));
       savedRecords = 0;
     }
-    directory = directory.with(counting.applyTo(next.roster()));
+    directory = directory.with(serving).under(inForce, sealed);
   }
 
   /** Tells whether there was anything to save. */

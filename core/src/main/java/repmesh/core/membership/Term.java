@@ -18,6 +18,11 @@ record Term(int seatsMade, long version) {
     return seatsMade != other.seatsMade ? seatsMade > other.seatsMade : version > other.version;
   }
 
+  /** This term, or if it is none, the due one if that is of a mesh's first roster. */
+  Term orFounding(Term due) {
+    return equals(NONE) && due.version == 1 ? due : this;
+  }
+
   /** Grows with each later term. */
   long rank() {
     return ((long) seatsMade << Integer.SIZE) + Math.min(version, Integer.MAX_VALUE);

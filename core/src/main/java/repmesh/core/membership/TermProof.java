@@ -1,25 +1,29 @@
 package repmesh.core.membership;
 
 import java.util.List;
-import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.Hash;
 import repmesh.core.host.Signatures;
-import repmesh.core.host.Timing;
-import repmesh.core.roster.Lineage;
 import repmesh.core.roster.RefusedException;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.SignedRoster;
 
 /**
- * Shows that W seats of a term were ready for it at one time. Whoever has it can show it, so liars
- * who tell only one node that they are ready cannot keep the nodes apart.
+ * Shows that W seats of a term hold a closing that the term before has signed. So a node that has
+ * missed several changes needs only the last proof.
+ *
+ * @param closing none for a mesh's first roster, and for a term that began before rosters were
+ *     closed
  */
-public record TermProof(SignedRoster signed, int seatsMade, List<Readiness> ready) {
-  /** All the stamps are this close together. */
-  static final long WINDOW_MILLIS = Timing.PROMISE_MILLIS;
+public record TermProof(
+    SignedRoster signed, int seatsMade, List<Readiness> ready, @Nullable Closing closing) {
+  /** One with no closing. */
+  public TermProof(SignedRoster signed, int seatsMade, List<Readiness> ready) {
+    this(signed, seatsMade, ready, null);
+  }
 
   Term term() {
     return new Term(seatsMade, signed.roster().version());
@@ -29,19 +33,23 @@ public record TermProof(SignedRoster signed, int seatsMade, List<Readiness> read
     return term().applyTo(signed.roster());
   }
 
+  static Hash subject(Roster signed, int seatsMade, @Nullable Closing closing) {
+    Hash term = Readiness.subject(signed, seatsMade);
+    return closing == null ? term : Readiness.subject("begin", term, closing::write);
+  }
+
   /** Throws {@code RefusedException} unless it holds. */
   void check(Signatures signatures) {
     RefusedException.unless(
         signed.roster().meshId().equals(signatures.mesh()), "the roster is of another mesh");
     signed.check(signatures.verifier());
     Roster roster = roster();
-    Hash subject = Readiness.subject(signed.roster(), seatsMade);
-    var stamps = ready.stream().mapToLong(Readiness::stampMillis).summaryStatistics();
+    Hash subject = subject(signed.roster(), seatsMade, closing);
     RefusedException.unless(
         seatsMade <= signed.roster().seatsMadeBy(Long.MAX_VALUE)
             && ready.size() == Quorums.wide(roster)
             && ready.stream().mapToInt(Readiness::seat).distinct().count() == ready.size()
-            && stamps.getMax() - stamps.getMin() <= WINDOW_MILLIS
+            && Readiness.areOfOneTime(ready)
             && ready.stream().allMatch(word -> word.holds(signatures, subject, roster)),
         "too few seats were ready for the roster");
   }
@@ -52,16 +60,12 @@ public record TermProof(SignedRoster signed, int seatsMade, List<Readiness> read
     return stamps[stamps.length - 1 - roster().liarsAtMost()];
   }
 
-  /** Tells of an earlier term whether no other can have come between it and this one. */
-  Predicate<Term> directlyFollows() {
-    Roster roster = signed.roster();
-    long baseVersion = Lineage.baseVersionOf(roster);
-    var dateBefore =
-        new Term(roster.seatsMadeBy(term().dateMillisIn(roster) - 1), roster.version());
-    return it ->
-        it.equals(dateBefore) || (it.seatsMade() == seatsMade && it.version() >= baseVersion);
+  /** Where it stands among all proofs. */
+  Stage stage() {
+    return new Stage(term(), closing == null ? 0 : closing.turnMillis());
   }
 
+  /** Without the closing, which follows it apart. */
   static TermProof read(ByteReader in) {
     return new TermProof(
         SignedRoster.read(in),
@@ -69,6 +73,11 @@ public record TermProof(SignedRoster signed, int seatsMade, List<Readiness> read
         in.list(Reporter.FIRST_GUEST, Readiness::read));
   }
 
+  TermProof with(@Nullable Closing itsClosing) {
+    return new TermProof(signed, seatsMade, ready, itsClosing);
+  }
+
+  /** Without the closing. */
   public void write(ByteWriter out) {
     signed.write(out);
     out.number(seatsMade);

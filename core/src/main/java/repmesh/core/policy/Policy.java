@@ -6,7 +6,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -20,6 +19,7 @@ import repmesh.core.host.Signatures;
 import repmesh.core.host.Timing;
 import repmesh.core.log.Heartbeat;
 import repmesh.core.log.entry.Prefix;
+import repmesh.core.membership.Closing;
 import repmesh.core.membership.Membership;
 import repmesh.core.membership.Quorums;
 import repmesh.core.roster.RefusedException;
@@ -69,6 +69,14 @@ public final class Policy {
   private final String site;
   private final long startedUptimeMillis;
   private Roster inForce;
+  private long term;
+
+  /** The digest of the term's closing, while this node lacks its policy for no other reason. */
+  private @Nullable Hash awaited;
+
+  /** The version of the policy here when this node sealed. */
+  private long sealedVersion = Long.MAX_VALUE;
+
   private PolicyKeys keys = PolicyKeys.NONE;
   private PolicyView view = PolicyView.EMPTY;
   private @Nullable SignedRoster keysRoster;
@@ -76,7 +84,6 @@ public final class Policy {
   private long reviewAtMillis;
   private boolean wasTimeKnown;
   private Doubt reviewedDoubt = Doubt.NONE;
-  private boolean hasMet;
   private long metMillis = NEVER;
   private long keptUpMillis = NEVER;
   private long vouchedMillis = NEVER;
@@ -108,6 +115,8 @@ public final class Policy {
             this::isAdmissible,
             it -> keys().objection(it) != null);
     inForce = membership.inForce();
+    term = membership.term();
+    awaited = replica.isFirstStart() ? openingDigest() : null;
   }
 
   public PolicyView view() {
@@ -198,14 +207,30 @@ public final class Policy {
   }
 
   public byte[] section() {
-    noteOtherSeats();
-    return replica.section();
+    followTerm();
+    return replica.section(membership.isSealed());
   }
 
   public void heard(Heartbeat heartbeat) {
-    replica
-        .seats()
-        .heard(heartbeat, !replica.doubts().isLost() || membership.isOfThisTerm(heartbeat));
+    followTerm();
+    if (membership.isOfThisTerm(heartbeat)) {
+      replica.seats().heard(heartbeat);
+    }
+  }
+
+  /** Names all that this node holds. */
+  public Hash digest() {
+    return replica.seats().digest();
+  }
+
+  /** Whether that policy has every change that this seat acknowledged before it sealed. */
+  public boolean isCoveredBy(Hash digest) {
+    return replica.seats().hasHadSince(digest, sealedVersion);
+  }
+
+  /** Whether this seat may have acknowledged changes that it no longer holds. */
+  public boolean mayHaveLostChanges() {
+    return replica.doubts().isLost() && !keys().keys().isEmpty();
   }
 
   /** Why a wide majority is not enough for this node, in sentences for an operator, or null. */
@@ -242,22 +267,22 @@ public final class Policy {
         || !membership.newest().equals(reviewedRoster)) {
       review();
     }
-    boolean isRetired = membership.directory().get(self).retired();
-    if (isRetired && hasMet) {
-      replica.handOver();
-    }
     if (clock.isKnown()) {
       replica.tick(membership.directory(), clock.uptimeMillis(), clock.nowMillis());
     }
-    noteOtherSeats();
+    followTerm();
+    if (awaited != null && replica.seats().hasHad(awaited)) {
+      awaited = null;
+      replica.markWhole();
+    }
+    sealedVersion =
+        membership.isSealed() ? Math.min(sealedVersion, replica.seats().version()) : Long.MAX_VALUE;
     metMillis = replica.seats().metMillis(inForce, !keys.keys().isEmpty());
     keptUpMillis =
         clock.nowMillis() - metMillis > Timing.SPREAD_MILLIS
             ? replica.seats().keptUpMillis(inForce)
             : NEVER;
-    hasMet |= isAfter(metMillis, startedUptimeMillis);
-    if (!isRetired
-        && !replica.doubts().equals(PolicyReplica.Doubts.NONE)
+    if (!replica.doubts().equals(PolicyReplica.Doubts.NONE)
         && isAfter(metMillis, doubtedUptimeMillis)) {
       replica.endDoubts();
       review();
@@ -266,22 +291,33 @@ public final class Policy {
     return !view.tag().equals(before);
   }
 
-  /** W of the seats that count now need not include one of the W that acknowledged a change. */
-  private void noteOtherSeats() {
+  /**
+   * W of the seats that count now need not include one of the W that acknowledged a change. So a
+   * seat counts as having lost its policy until it has had the one that was handed over.
+   */
+  private void followTerm() {
+    if (term == membership.term()) {
+      return;
+    }
     Roster before = inForce;
+    boolean isNew = term == 0 ? replica.isFirstStart() : !before.isSeated(self);
     inForce = membership.inForce();
-    if ((before.version() != inForce.version() || before.seatCount() != inForce.seatCount())
-        && !keys().keys().isEmpty()
-        && metMillis < membership.changedMillis() - Timing.PROMISE_MILLIS
-        && (!seatsOf(inForce).containsAll(seatsOf(before))
-            || !seatsOf(before).contains(membership.directory().get(self).seat()))) {
+    term = membership.term();
+    sealedVersion = Long.MAX_VALUE;
+    replica.seats().forgetNamed();
+    Hash handedOver = openingDigest();
+    awaited = isNew || awaited != null || !replica.doubts().isLost() ? handedOver : null;
+    if (handedOver != null
+        && !replica.seats().hasHad(handedOver)
+        && (isNew || before.seatsNotIn(inForce) > 0)) {
       replica.markLost();
       doubtedUptimeMillis = clock.uptimeMillis();
     }
   }
 
-  private static Set<Integer> seatsOf(Roster roster) {
-    return new TreeSet<>(roster.seats().stream().map(Reporter::seat).toList());
+  private @Nullable Hash openingDigest() {
+    Closing opening = membership.opening();
+    return opening == null ? null : opening.policy();
   }
 
   /**

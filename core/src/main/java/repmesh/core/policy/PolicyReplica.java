@@ -42,14 +42,9 @@ final class PolicyReplica {
    *
    * @param isLost the node may lack changes that its seat, or seats that have left, acknowledged
    * @param voided changes that a roster has voided, and whose renewals may be on their way
-   * @param leftBy the key that held all this when it learnt of its retirement, or -1
    */
-  record Doubts(boolean isLost, List<SignedChange> voided, int leftBy) {
+  record Doubts(boolean isLost, List<SignedChange> voided) {
     static final Doubts NONE = new Doubts(false, List.of());
-
-    Doubts(boolean isLost, List<SignedChange> voided) {
-      this(isLost, voided, -1);
-    }
   }
 
   private final PolicySet set;
@@ -62,6 +57,7 @@ final class PolicyReplica {
   private final RecentGains gains;
   private final SeatPolicies seats;
   private final DigestFlood<PolicyDigest> flood;
+  private final boolean isFirstStart;
   private AskPolicy held;
   private long syncedVersion;
   private boolean isSyncing;
@@ -96,23 +92,14 @@ final class PolicyReplica {
     byte[] copy = disk.load(COPY);
     // The copy may be from a backup, and what had ended its voided entries is gone.
     Doubts ofCopy = load(copy, it -> saved != null && isVoid.test(it));
-    // A data folder, also that of the seat's earlier key, may be from a snapshot. One from after
-    // that key's retirement lacks nothing.
+    // A data folder, also that of the seat's earlier key, may be from a snapshot.
     Reporter self = membership.directory().get(peers.self());
-    int earlierKey =
-        membership.newest().roster().rows().stream()
-            .filter(it -> !Reporter.isGuest(self.number()) && it.seat() == self.seat())
-            .mapToInt(Reporter::number)
-            .filter(number -> number < self.number())
-            .max()
-            .orElse(-1);
     byte[] tail = machine.keyFolder().tail().load();
     boolean isUnused = tail == null || tail.length == 0;
-    boolean isNewSeat = isUnused && !self.isFounder() && !self.isGuest();
-    boolean mayLackSome =
-        (isUnused && earlierKey >= 0)
-            ? ofCopy.leftBy != earlierKey
-            : isNewSeat || copy != null || (!isUnused && membership.hasNewDisk());
+    boolean isNewKey =
+        isUnused && !self.isGuest() && (!self.isFounder() || self.seat() != self.number());
+    boolean mayLackSome = isNewKey || copy != null || (!isUnused && membership.hasNewDisk());
+    isFirstStart = isNewKey && saved == null && tail != null;
     // The tail is made with the key, so it tells new from lost.
     doubts = saved != null ? savedDoubts : new Doubts(mayLackSome || tail == null, ofCopy.voided);
     // The next start would take the lack of a file for a loss, so an empty policy is saved too.
@@ -124,12 +111,18 @@ final class PolicyReplica {
     peers.on(MessageType.POLICY_CHANGES, PolicyChanges::read, this::take);
   }
 
+  /** Whether the key is new, and so has acknowledged no change. */
+  boolean isFirstStart() {
+    return isFirstStart;
+  }
+
   SeatPolicies seats() {
     return seats;
   }
 
-  byte[] section() {
-    return seats.section(syncedVersion == seats.version(), doubts.isLost);
+  /** A sealed seat acknowledges no change. */
+  byte[] section(boolean isSealed) {
+    return seats.section(!isSealed && syncedVersion == seats.version(), doubts.isLost);
   }
 
   Doubts doubts() {
@@ -148,9 +141,9 @@ final class PolicyReplica {
     seats.forgetIntact();
   }
 
-  /** This key is retired, so its seat's next one may take the data folder's copy for whole. */
-  void handOver() {
-    doubts = new Doubts(doubts.isLost, doubts.voided, doubts.isLost ? -1 : peers.self());
+  /** It holds all that the last term acknowledged, and has acknowledged nothing since. */
+  void markWhole() {
+    doubts = new Doubts(false, doubts.voided);
   }
 
   void endDoubts() {
@@ -198,14 +191,8 @@ final class PolicyReplica {
             out.list(set.all(), SignedChange::write);
             out.flag(doubts.isLost);
             out.list(doubts.voided, SignedChange::write);
-            if (doubts.leftBy >= 0) {
-              out.number(doubts.leftBy);
-            }
           });
       disk.save(COPY, bytes);
-      if (doubts.leftBy >= 0) {
-        disk.sync(() -> {});
-      }
       file.save(
           bytes,
           () -> {
@@ -225,10 +212,7 @@ final class PolicyReplica {
         .filter(isLeftOut.negate())
         .forEach(this::add);
     return in.remaining() > 0
-        ? new Doubts(
-            in.flag(),
-            in.list(Integer.MAX_VALUE, SignedChange::read),
-            in.remaining() > 0 ? (int) in.number() : -1)
+        ? new Doubts(in.flag(), in.list(Integer.MAX_VALUE, SignedChange::read))
         : Doubts.NONE;
   }
 

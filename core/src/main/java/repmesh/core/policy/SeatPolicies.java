@@ -33,7 +33,6 @@ final class SeatPolicies {
 
   private static final class Seat {
     @Nullable Section named;
-    boolean mayBeIntact;
     long stampMillis = NEVER;
     long metMillis = NEVER;
     long metIntactMillis = NEVER;
@@ -84,6 +83,11 @@ final class SeatPolicies {
     return versions.containsKey(digest);
   }
 
+  /** Whether this node has had that digest, at that version or a later one. */
+  boolean hasHadSince(Hash digest, long version) {
+    return versions.getOrDefault(digest, -1L) >= version;
+  }
+
   byte[] section(boolean isSynced, boolean isLost) {
     var out = new ByteWriter();
     if (version() > 0 || isLost) {
@@ -100,11 +104,15 @@ final class SeatPolicies {
     return out.toBytes();
   }
 
+  /** Another term has begun. */
+  void forgetNamed() {
+    seats.values().forEach(seat -> seat.named = null);
+  }
+
   void forgetIntact() {
     for (Seat seat : seats.values()) {
       seat.metIntactMillis = NEVER;
       seat.heldMillis = NEVER;
-      seat.mayBeIntact = false;
     }
   }
 
@@ -113,7 +121,8 @@ final class SeatPolicies {
     return roster.seats().stream().filter(row -> meet(seat(row.number())) < millis).toList();
   }
 
-  void heard(Heartbeat heartbeat, boolean mayBeIntact) {
+  /** A heartbeat of the term in force. */
+  void heard(Heartbeat heartbeat) {
     Seat seat = seat(heartbeat.reporter());
     Section named =
         Objects.requireNonNullElse(
@@ -134,7 +143,6 @@ final class SeatPolicies {
       meet(seat);
       seat.stampMillis = heartbeat.stampMillis();
       seat.named = named;
-      seat.mayBeIntact = mayBeIntact;
     }
   }
 
@@ -168,14 +176,14 @@ final class SeatPolicies {
     return (int)
         roster.seats().stream()
             .flatMap(row -> Stream.ofNullable(seat(row.number()).named))
-            .filter(named -> named.isSynced && versions.getOrDefault(named.digest, -1L) >= version)
+            .filter(named -> named.isSynced && hasHadSince(named.digest, version))
             .count();
   }
 
   private long meet(Seat seat) {
     Section named = seat.named;
     if (seat.metMillis < seat.stampMillis && named != null) {
-      boolean isIntact = seat.mayBeIntact && !named.isLost;
+      boolean isIntact = !named.isLost;
       if (hasHad(named.digest)) {
         seat.metMillis = seat.stampMillis;
         if (isIntact) {

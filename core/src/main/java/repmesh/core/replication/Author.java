@@ -118,12 +118,6 @@ final class Author {
     return Math.max(0, file.tail().last().stampMillis() - clock.nowMillis() - AHEAD_MILLIS);
   }
 
-  /** No later page has been acknowledged, in this run or another. */
-  long lastAcknowledgedPage() {
-    long last = file.tail().head().number();
-    return last == signedPage ? Math.max(inheritedPage, rounds.storedThrough()) : last;
-  }
-
   /** Gives up the requests that have waited too long, and leaves them to be answered. */
   List<Post> expire() {
     long uptimeMillis = clock.uptimeMillis();
@@ -232,7 +226,7 @@ final class Author {
     var heartbeat = Heartbeat.sign(signatures, self, stampMillis, header.head(), sections.get());
     var stored = new StoredPage(new Page(header, content, heartbeat.signed()), requests);
     file.append(stored, rounds.storedThrough());
-    file.save(membership.inForce(), () -> rounds.begin(stored, heartbeat.sections()));
+    file.save(() -> rounds.begin(stored, heartbeat.sections()));
   }
 
   private boolean joinsEarlierTry(Post post) {

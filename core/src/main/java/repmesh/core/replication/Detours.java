@@ -224,7 +224,7 @@ public final class Detours {
     Reporter origin = membership.directory().find(forward.origin());
     peers.chargeSignatures(peer, 1);
     return origin != null
-        && !origin.retired()
+        && membership.directory().admits(origin)
         && origin.number() != peers.self()
         && signatures.verify(
             origin.key(),

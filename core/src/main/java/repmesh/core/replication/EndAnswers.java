@@ -10,12 +10,13 @@ import repmesh.core.host.Disk;
 import repmesh.core.host.Machine;
 import repmesh.core.host.Peers;
 import repmesh.core.host.Timing;
+import repmesh.core.log.Head;
 import repmesh.core.log.Heartbeat;
 import repmesh.core.log.PageStore;
 import repmesh.core.log.StoredPage;
+import repmesh.core.membership.Closing;
 import repmesh.core.membership.Membership;
 import repmesh.core.replication.finality.Finality;
-import repmesh.core.roster.Reporter;
 import repmesh.core.wire.MessageType;
 
 /** Tells an author that has started what this node knows of its log's end. */
@@ -34,7 +35,6 @@ final class EndAnswers {
   private final KeptPages kept;
   private final LostReceipts lostReceipts;
   private final TailFile file;
-  private final Placement placement;
   private final Detours detours;
 
   /**
@@ -52,7 +52,6 @@ final class EndAnswers {
       KeptPages kept,
       LostReceipts lostReceipts,
       TailFile file,
-      Placement placement,
       Detours detours) {
     this.clock = machine.clock();
     this.disk = machine.disk();
@@ -64,7 +63,6 @@ final class EndAnswers {
     this.kept = kept;
     this.lostReceipts = lostReceipts;
     this.file = file;
-    this.placement = placement;
     this.detours = detours;
     byte[] noted = disk.load(PUT_BACK);
     putBackMillis = noted == null ? Timing.NEVER : new ByteReader(noted).number();
@@ -80,7 +78,8 @@ final class EndAnswers {
   }
 
   private void onAskEnd(int peer, AskEnd question) {
-    if (membership.mayHaveRival()) {
+    // The author may have written on under a term that this node has yet to begin.
+    if (membership.isSealed()) {
       return;
     }
     Heartbeat newest = gossip.newest(peer);
@@ -88,14 +87,12 @@ final class EndAnswers {
         peers.mayServe(peer) ? after(peer, question.afterPage(), ANSWER_BYTES) : List.of();
     var answer =
         new LogEnd(
-            Math.max(provenEnd(peer), kept.lastPage(peer)),
+            Math.max(Math.max(provenEnd(peer), kept.lastPage(peer)), handedOverEnd(peer)),
             finality.mark(peer),
             file.found() == TailFile.Found.OWN && question.itsStampMillis() >= putBackMillis,
-            membership.newest().roster().version(),
+            membership.countingTerm(),
             newest == null ? null : newest.signed(),
-            next,
-            finality.hasLearnt(peer) ? ownKeysTakenOver() : 0,
-            !membership.hasNewDisk());
+            next);
     peers.charge(peer, answer.toFrame().length);
     detours.answer(peer, answer);
   }
@@ -123,12 +120,8 @@ final class EndAnswers {
     return next;
   }
 
-  private int ownKeysTakenOver() {
-    List<Reporter> rows = membership.inForce().rows();
-    boolean owesAny =
-        membership.pastTerms().stream()
-            .flatMapToInt(term -> term.seats().stream())
-            .anyMatch(seat -> seat >= rows.size() || rows.get(seat).retired());
-    return owesAny || membership.term() == 0 ? 0 : placement.rosterAge().retiredKeys();
+  private long handedOverEnd(int log) {
+    Closing.Row row = finality.unsettledRow(log);
+    return row == null ? 0 : row.heads().mapToLong(Head::number).max().orElse(0);
   }
 }

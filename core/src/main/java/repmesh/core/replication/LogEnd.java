@@ -15,20 +15,17 @@ import repmesh.core.wire.MessageType;
  *
  * @param lastPage the highest number that it has heard of or given a receipt for
  * @param remembers false if it has lost the folder beside its key, and so its receipts
+ * @param term the one in force there. The answer counts in no other
  * @param newest the author's last heartbeat there
  * @param next the first of the pages that the author lacks, in order
- * @param keysTakenOver it has taken all logs over from the rosters of so many retired keys
- * @param hasEarlierDisk whether its data folder is from before its present key
  */
 public record LogEnd(
     long lastPage,
     Head mark,
     boolean remembers,
-    long rosterVersion,
+    long term,
     @Nullable SignedHead newest,
-    List<StoredPage> next,
-    int keysTakenOver,
-    boolean hasEarlierDisk)
+    List<StoredPage> next)
     implements Message {
   static final int MAX_PAGES = 64;
 
@@ -39,9 +36,7 @@ public record LogEnd(
         in.flag(),
         in.number(),
         in.optional(SignedHead::read),
-        in.list(MAX_PAGES, StoredPage::read),
-        in.remaining() == 0 ? 0 : in.integer(),
-        in.remaining() > 0 && in.flag());
+        in.list(MAX_PAGES, StoredPage::read));
   }
 
   @Override
@@ -54,12 +49,8 @@ public record LogEnd(
     out.number(lastPage);
     mark.write(out);
     out.flag(remembers);
-    out.number(rosterVersion);
+    out.number(term);
     out.optional(newest, SignedHead::write);
     out.list(next, StoredPage::write);
-    if (keysTakenOver > 0 || hasEarlierDisk) {
-      out.number(keysTakenOver);
-      out.flag(hasEarlierDisk);
-    }
   }
 }

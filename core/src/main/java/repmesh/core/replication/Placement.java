@@ -35,7 +35,6 @@ final class Placement {
   /** {@code lines} has each cell's seats that count, in the order in which they stand in. */
   private record Layout(
       Roster roster,
-      RosterAge age,
       Cells cells,
       List<IntList> lines,
       Int2IntMap lineOfSeat,
@@ -60,10 +59,6 @@ final class Placement {
       line.intStream().filter(seat -> !passedOver.contains(seat)).findFirst().ifPresent(seats::add);
     }
     return seats;
-  }
-
-  RosterAge rosterAge() {
-    return layout().age;
   }
 
   Keepers keepers() {
@@ -143,7 +138,6 @@ final class Placement {
       }
     }
     var keepers = new Keepers(roster, order, holders.of(peers.self()));
-    return new Layout(
-        roster, RosterAge.of(roster), cells, lines, lineOfSeat, keepers, order, new Markers(order));
+    return new Layout(roster, cells, lines, lineOfSeat, keepers, order, new Markers(order));
   }
 }

@@ -8,7 +8,17 @@ import repmesh.core.wire.Message;
 import repmesh.core.wire.MessageType;
 
 /** What a seat has synced of a page. Only its author counts these, so the link is proof enough. */
-public record Receipt(Head page, Synced synced) implements Message {
+public record Receipt(Head page, Synced synced, long term) implements Message {
+  /** One that is yet to be given, or pledges nothing. */
+  Receipt(Head page, Synced synced) {
+    this(page, synced, 0);
+  }
+
+  /** It counts in no other. */
+  Receipt under(long inForce) {
+    return new Receipt(page, synced, inForce);
+  }
+
   /** The ordinal is sent. */
   public enum Synced {
     COPY_AND_MARK,
@@ -31,7 +41,7 @@ public record Receipt(Head page, Synced synced) implements Message {
   }
 
   static Receipt read(ByteReader in) {
-    return new Receipt(Head.read(in), in.oneOf(List.of(Synced.values())));
+    return new Receipt(Head.read(in), in.oneOf(List.of(Synced.values())), in.number());
   }
 
   @Override
@@ -43,5 +53,6 @@ public record Receipt(Head page, Synced synced) implements Message {
   public void write(ByteWriter out) {
     page.write(out);
     out.number(synced.ordinal());
+    out.number(term);
   }
 }

@@ -72,7 +72,7 @@ final class ReceiptQueue {
     if (unsynced.isEmpty()
         || syncing.size() >= MAX_BATCHES
         || finality.isCutOff()
-        || membership.mayHaveRival()) {
+        || membership.isSealed()) {
       return Long.MAX_VALUE;
     }
     if (clock.uptimeMillis() < syncDueMillis) {
@@ -82,6 +82,9 @@ final class ReceiptQueue {
         clock.uptimeMillis()
             + Math.min(MOST_GAP_MILLIS, Timing.pageMillis(membership.inForce().seatCount()) / 2);
     unsynced.forEach((log, receipts) -> receipts.removeIf(it -> !pledge(log, it)));
+    unsynced
+        .values()
+        .forEach(receipts -> receipts.replaceAll(it -> it.under(membership.countingTerm())));
     syncing.add(unsynced);
     unsynced = new TreeMap<>();
     disk.sync(() -> {

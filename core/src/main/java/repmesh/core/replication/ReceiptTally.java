@@ -64,6 +64,11 @@ final class ReceiptTally {
     finalThrough.remove(seat);
   }
 
+  void forgetAll() {
+    markedThrough.clear();
+    finalThrough.clear();
+  }
+
   boolean hasMarked(int seat, long page) {
     return markedThrough.get(seat) >= page;
   }

@@ -23,9 +23,7 @@ import repmesh.core.log.StoredPage;
 import repmesh.core.membership.LogQuorums;
 import repmesh.core.membership.Membership;
 import repmesh.core.membership.Quorums;
-import repmesh.core.roster.Directory;
 import repmesh.core.roster.RefusedException;
-import repmesh.core.roster.Roster;
 import repmesh.core.wire.MessageType;
 
 /**
@@ -73,13 +71,12 @@ final class Recovery {
   private final Diagnostics diagnostics;
   private final IntSet answered = new IntOpenHashSet();
   private final IntSet agreeing = new IntOpenHashSet();
-  private final IntSet onEarlierDisks = new IntOpenHashSet();
   private final IntSet forgetful = new IntOpenHashSet();
-  private final Int2LongMap keysTakenOver = new Int2LongOpenHashMap();
   private final Int2LongMap askAgainMillis = new Int2LongOpenHashMap();
   private final SpareTail spare;
   private Phase phase;
   private boolean isVouchedFor;
+  private long term;
   private int nextToAsk;
   private long settleAtMillis = Long.MAX_VALUE;
 
@@ -211,13 +208,14 @@ final class Recovery {
       spare.tick(file.tail(), rounds.storedThrough(), clock.uptimeMillis());
       if (provenPage > lastPage()) {
         phase = Phase.ASKING;
-      } else if (!file.tail().roster().equals(placement.rosterAge())) {
-        // Or a node that seldom writes would wait for the seats of old rosters after each reboot.
-        file.save(membership.inForce(), () -> {});
       }
     }
     if (phase != Phase.ASKING) {
       return;
+    }
+    if (term != membership.countingTerm()) {
+      term = membership.countingTerm();
+      agreeing.clear();
     }
     answers.after(peers.self(), question().afterPage(), Integer.MAX_VALUE).forEach(this::follow);
     askSome();
@@ -238,12 +236,10 @@ final class Recovery {
     askAgainMillis.clear();
     isVouchedFor = false;
     settleAtMillis = Long.MAX_VALUE;
-    file.save(
-        membership.inForce(),
-        () -> {
-          phase = Phase.SETTLED;
-          rounds.resume(file.tail());
-        });
+    file.save(() -> {
+      phase = Phase.SETTLED;
+      rounds.resume(file.tail());
+    });
   }
 
   private @Nullable String waitsFor() {
@@ -259,39 +255,11 @@ final class Recovery {
     if (isVouchedFor || allAgree()) {
       return null;
     }
-    Directory directory = membership.directory();
-    RosterAge since = file.tail().roster().withRetired(keysTakenOver());
-    IntList seats = placement.order();
-    IntPredicate remembers = seat -> agreeing.contains(seat) && !forgetful.contains(seat);
-    IntPredicate remembersAll = remembers.and(seat -> !since.precedesKeyOf(directory.get(seat)));
-    IntPredicate hasKeyOrDisk = remembersAll.or(remembers.and(onEarlierDisks::contains));
-    boolean restMayLie =
-        seats.intStream().filter(seat -> !agrees(seat)).count() <= Roster.liarsAmong(seats.size());
-    // Else one silent liar and one replaced key would stop this node's writes for good.
-    boolean newKeysCount =
-        restMayLie && 2 * seats.intStream().filter(hasKeyOrDisk).count() >= seats.size();
     return RecoveryQuorum.shortfall(
         membership.inForce(),
         peers.self(),
-        // A new key cannot tell which rosters came before it, and liars may be most of an early
-        // one.
-        restMayLie && lastPage() == 0
-            ? RosterAge.asOfKey(membership.inForce(), peers.self()).notBefore(since)
-            : since,
-        placement.order(),
-        count -> new LogQuorums(count).toEnd(),
-        newKeysCount ? remembers : remembersAll);
-  }
-
-  /** An honest seat that agrees has marked all that so many retired keys helped to acknowledge. */
-  private int keysTakenOver() {
-    Roster roster = membership.inForce();
-    return (int)
-        Quorums.reachedBy(
-            roster.liarsAtMost() + 1,
-            roster,
-            seat ->
-                agreeing.contains(seat) && !forgetful.contains(seat) ? keysTakenOver.get(seat) : 0);
+        LogQuorums.of(membership.inForce()).toEnd(),
+        seat -> agreeing.contains(seat) && !forgetful.contains(seat));
   }
 
   private boolean agrees(int seat) {
@@ -358,11 +326,6 @@ final class Recovery {
         follow(stored);
       }
     }
-    if (end.hasEarlierDisk()) {
-      onEarlierDisks.add(peer);
-    } else {
-      onEarlierDisks.remove(peer);
-    }
     if (!end.remembers()) {
       forgetful.add(peer);
     }
@@ -371,9 +334,8 @@ final class Recovery {
     if (end.lastPage() <= lastPage()
         && !file.tail().lacksLastPage()
         && !isOffOwnLine(end.mark())
-        && end.rosterVersion() <= membership.newest().roster().version()) {
+        && end.term() == term) {
       agreeing.add(peer);
-      keysTakenOver.put(peer, end.keysTakenOver());
     } else if (lastPage() > before) {
       ask(peer);
     }

@@ -20,7 +20,6 @@ import repmesh.core.host.Signatures;
 import repmesh.core.host.Timing;
 import repmesh.core.log.Head;
 import repmesh.core.log.Page;
-import repmesh.core.log.PageHeader;
 import repmesh.core.log.PageStore;
 import repmesh.core.log.Sections;
 import repmesh.core.log.entry.Entry;
@@ -30,7 +29,6 @@ import repmesh.core.membership.Membership;
 import repmesh.core.replication.finality.Finality;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Holders;
-import repmesh.core.roster.Reporter;
 import repmesh.core.table.Salt;
 import repmesh.core.time.MeshClock;
 
@@ -146,13 +144,13 @@ public final class Replication {
                 kept,
                 lostReceipts,
                 file,
-                placement,
                 detours),
             file,
             placement,
             rounds,
             detours,
             diagnostics);
+    rounds.beginTerm(membership.countingTerm());
     archivedElsewhere = new ArchivedElsewhere(machine.disk());
     Salt salt = Salt.draw(machine.random());
     formerRequests = new FormerRequests(self, machine.keyFolder().history(), membership, salt);
@@ -218,9 +216,9 @@ public final class Replication {
     return recovery.isSettled();
   }
 
-  /** No later page of this node's log has been acknowledged. */
-  public long lastAcknowledgedPage() {
-    return knowsItsEnd() ? author.lastAcknowledgedPage() : PageHeader.LIMIT;
+  /** The number of the last page that this node has signed, whether it is synced or not. */
+  public long lastSigned() {
+    return file.tail().head().number();
   }
 
   /** This node's own pages up to this one are stored, and can have been acknowledged. */
@@ -272,6 +270,7 @@ public final class Replication {
             this::barredKey,
             this::diskFailure,
             clock::obstacle,
+            () -> membership.sealedMillis() >= LATE_MILLIS ? membership.waitsFor() : null,
             recovery::obstacle,
             this::delay,
             this::unreadFormerLogs,
@@ -326,6 +325,11 @@ public final class Replication {
     recovery.attestIfIntact();
   }
 
+  /** Comes after the marks have followed the term. */
+  public void followTerm() {
+    rounds.beginTerm(membership.countingTerm());
+  }
+
   public void linkUp(int peer) {
     rounds.linkUp(peer);
   }
@@ -359,11 +363,12 @@ public final class Replication {
   public long poll() {
     holder.takeReceived();
     rounds.poll();
-    // A retired key has told the others of its last acknowledgement.
-    if (recovery.isSettled() && !isRetired()) {
+    if (recovery.isSettled()) {
       acknowledgements.poll();
     }
-    boolean maySign = recovery.isSettled() && barredKey() == null && delay() == null;
+    // Its signature counts as its seat's mark, so a sealed author signs nothing.
+    boolean maySign =
+        recovery.isSettled() && !membership.isSealed() && barredKey() == null && delay() == null;
     return Math.min(maySign ? author.poll() : Long.MAX_VALUE, receipts.poll());
   }
 
@@ -394,13 +399,8 @@ public final class Replication {
     return file.requests().indexedThrough() == file.tail().head().number();
   }
 
-  private boolean isRetired() {
-    Reporter known = membership.directory().find(self);
-    return known == null || known.retired();
-  }
-
   private @Nullable String barredKey() {
-    if (isRetired()) {
+    if (membership.isRetired(self)) {
       return "its key has been retired";
     }
     if (recovery.isBarred()) {

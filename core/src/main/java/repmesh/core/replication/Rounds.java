@@ -98,6 +98,7 @@ final class Rounds {
   private @Nullable Round watched;
 
   private List<Head> resumed = List.of();
+  private long term;
   private long storedThrough;
   private long lastPage;
   private long completed;
@@ -249,14 +250,26 @@ final class Rounds {
     }
   }
 
+  /** No receipt of an earlier term counts, so every page that waits is asked about anew. */
+  void beginTerm(long next) {
+    if (term != next) {
+      term = next;
+      watched = null;
+      tally.forgetAll();
+      for (Round round : List.copyOf(rounds.values())) {
+        rounds.remove(round.page().number());
+        begin(round.message.stored(), null);
+      }
+    }
+  }
+
   void tick() {
     if (watched != null && isOverdue(watched)) {
       judge(watched);
       watched = null;
     }
     for (Round round : List.copyOf(rounds.values())) {
-      // A new roster can make the receipts so far enough.
-      if (isOverdue(round) && !endIfStored(round)) {
+      if (isOverdue(round)) {
         round.timeouts++;
         judge(round);
         diagnostics.count("pages_resent");
@@ -302,6 +315,9 @@ final class Rounds {
   }
 
   private void onReceipt(int peer, Receipt receipt) {
+    if (receipt.term() != term && receipt.synced() != Receipt.Synced.NOTHING) {
+      return;
+    }
     boolean hasMark = tally.add(peer, receipt);
     if (hasMark) {
       placement.markers().answered(peer);
@@ -348,9 +364,9 @@ final class Rounds {
     }
   }
 
-  private boolean endIfStored(Round round) {
+  private void endIfStored(Round round) {
     if (!placement.isStored(round.marks.receipts, round.copies.receipts)) {
-      return false;
+      return;
     }
     needsDetour =
         round.detours > 0 && !placement.isStored(linked(round.marks), linked(round.copies));
@@ -366,7 +382,6 @@ final class Rounds {
     while (storedThrough < lastPage && !rounds.containsKey(storedThrough + 1)) {
       storedThrough++;
     }
-    return true;
   }
 
   private IntSet linked(Asked asked) {

@@ -2,6 +2,7 @@ package repmesh.core.replication;
 
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
@@ -19,20 +20,16 @@ import repmesh.core.roster.Reporter;
  *
  * @param head apart from {@code last}, so that a log can go on from a page of another format
  * @param unstored the last pages, oldest first. Every page before them is stored
- * @param roster the oldest under which a later page can have been signed
  */
-record Tail(
-    Head head, PageHeader last, Ancestry ancestry, List<StoredPage> unstored, RosterAge roster) {
+record Tail(Head head, PageHeader last, Ancestry ancestry, List<StoredPage> unstored) {
   /** More than one, so that a slow receipt does not hold up the next verdicts. */
   static final int MAX_UNSTORED = SavedMark.MAX_BEFORE;
 
+  /** A saved tail begins with so many numbers that mean nothing. */
+  private static final int UNUSED_NUMBERS = 3;
+
   static Tail empty(Reporter author) {
-    return new Tail(
-        Head.NONE,
-        PageHeader.origin(author.number()),
-        Ancestry.NONE,
-        List.of(),
-        RosterAge.before(author));
+    return new Tail(Head.NONE, PageHeader.origin(author.number()), Ancestry.NONE, List.of());
   }
 
   /** False if its key wrote it as a guest, or in another mesh. */
@@ -47,7 +44,7 @@ record Tail(
   }
 
   Tail withUnstored(List<StoredPage> pages) {
-    return new Tail(head, last, ancestry, pages, roster);
+    return new Tail(head, last, ancestry, pages);
   }
 
   /** {@code storedThrough} is a page that is known to be stored, with all before it. */
@@ -59,28 +56,20 @@ record Tail(
             .toList();
     Ancestry longer =
         page.header().isLegacy() ? Ancestry.ofLegacy(page.head()) : ancestry.after(page.head());
-    return new Tail(page.head(), page.header(), longer, kept, roster);
-  }
-
-  Tail under(RosterAge inForce) {
-    return new Tail(head, last, ancestry, unstored, inForce);
+    return new Tail(page.head(), page.header(), longer, kept);
   }
 
   static Tail read(ByteReader in, Reporter author) {
-    RosterAge roster = RosterAge.read(in);
+    IntStream.range(0, UNUSED_NUMBERS).forEach(_ -> in.number());
     Head head = Head.read(in);
     return head.number() == 0
-        ? empty(author).under(roster)
+        ? empty(author)
         : new Tail(
-            head,
-            PageHeader.read(in),
-            Ancestry.read(in),
-            in.list(MAX_UNSTORED, StoredPage::read),
-            roster);
+            head, PageHeader.read(in), Ancestry.read(in), in.list(MAX_UNSTORED, StoredPage::read));
   }
 
   void write(ByteWriter out) {
-    roster.write(out);
+    IntStream.range(0, UNUSED_NUMBERS).forEach(_ -> out.number(0));
     head.write(out);
     if (head.number() > 0) {
       last.write(out);

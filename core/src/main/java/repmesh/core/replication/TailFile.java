@@ -14,7 +14,6 @@ import repmesh.core.log.PageHeader;
 import repmesh.core.log.SignedHead;
 import repmesh.core.log.StoredPage;
 import repmesh.core.roster.Reporter;
-import repmesh.core.roster.Roster;
 import repmesh.core.table.Salt;
 
 /**
@@ -131,8 +130,7 @@ final class TailFile {
   }
 
   /** One save at a time, and no {@link #append} during it. */
-  void save(Roster inForce, Runnable done) {
-    tail = tail.under(RosterAge.of(inForce));
+  void save(Runnable done) {
     isSaving = true;
     savingSinceMillis = clock.uptimeMillis();
     Head head = tail.head();

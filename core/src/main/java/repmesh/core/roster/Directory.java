@@ -3,6 +3,7 @@ package repmesh.core.roster;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -15,6 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Everyone a node knows of: a roster, and the guests of its seats. Immutable. */
@@ -22,6 +24,9 @@ public final class Directory {
   private final Roster roster;
   private final Cells cells;
   private final Holders holders;
+
+  /** Retired keys that a handover may still need. Never changed. */
+  private final BitSet leaving;
 
   /** In the order in which they came. */
   private final Map<Integer, Invitation> invitations;
@@ -37,10 +42,12 @@ public final class Directory {
   private final Map<Key, List<Reporter>> sharingAKey = new TreeMap<>();
 
   public Directory(Roster roster) {
-    this(roster, new Cells(roster), Map.of());
+    this(roster, new Cells(roster), Map.of(), new BitSet());
   }
 
-  private Directory(Roster roster, Cells cells, Map<Integer, Invitation> invitations) {
+  private Directory(
+      Roster roster, Cells cells, Map<Integer, Invitation> invitations, BitSet leaving) {
+    this.leaving = leaving;
     this.roster = roster;
     this.cells = cells;
     this.holders = new Holders(roster, cells);
@@ -65,7 +72,25 @@ public final class Directory {
   }
 
   public Directory with(Roster next) {
-    return new Directory(next, new Cells(next), invitations);
+    return new Directory(next, new Cells(next), invitations, leaving);
+  }
+
+  /** The seats in force, and those of terms that are sealed for, stay until the handover ends. */
+  public Directory under(Roster inForce, List<Roster> sealed) {
+    var keys = new BitSet();
+    if (!Forced.is(roster) || roster.version() <= inForce.version()) {
+      Stream.concat(Stream.of(inForce), sealed.stream())
+          .flatMap(it -> it.seats().stream())
+          .filter(seat -> seat.number() < rows.length && rows[seat.number()].retired())
+          .filter(seat -> rows[seat.number()].key().equals(seat.key()))
+          .forEach(seat -> keys.set(seat.number()));
+    }
+    return keys.equals(leaving) ? this : new Directory(roster, cells, invitations, keys);
+  }
+
+  /** Whether it may have links, and its heartbeats and pages spread. */
+  public boolean admits(@Nullable Reporter reporter) {
+    return reporter != null && (!reporter.retired() || leaving.get(reporter.number()));
   }
 
   /**
@@ -75,7 +100,14 @@ public final class Directory {
   public Directory with(List<Invitation> more) {
     var next = new LinkedHashMap<>(invitations);
     more.forEach(invitation -> next.putIfAbsent(invitation.number(), invitation));
-    return new Directory(roster, cells, next);
+    return new Directory(roster, cells, next, leaving);
+  }
+
+  /** Gives a place that is taken to another guest. */
+  public Directory settling(Invitation invitation) {
+    var next = new LinkedHashMap<>(invitations);
+    next.replace(invitation.number(), invitation);
+    return new Directory(roster, cells, next, leaving);
   }
 
   /** Signs an invitation for the sponsor's next free place, or repeats the one the key has. */
@@ -166,7 +198,7 @@ public final class Directory {
       throw new RefusedException(
           "unknown key " + key + ": it has no seat in the roster and no invitation as a guest");
     }
-    if (reporter.retired()) {
+    if (!admits(reporter)) {
       throw new RefusedException("the key " + key + " is retired; use the seat's new key");
     }
     return reporter;

@@ -12,7 +12,7 @@ import repmesh.core.bytes.ByteWriter;
  * @param address where it listens to peers, as {@code host:port}
  * @param countsFromMillis when the seat begins to count; 0 for a founding seat and for a guest
  * @param retired whether this key is out of use, through retirement or rotation
- * @param waiting whether the seat's time has yet to come. Only {@link Roster#at} sets this.
+ * @param waiting whether the seat's time has yet to come. Never so in a signed roster.
  */
 public record Reporter(
     int number,
@@ -81,6 +81,20 @@ public record Reporter(
 
   Reporter countingFrom(long millis) {
     return new Reporter(number, seat, key, name, site, address, millis, retired);
+  }
+
+  /** One that does not count waits, unless it is retired. */
+  Reporter counting(boolean counts) {
+    return new Reporter(
+        number,
+        seat,
+        key,
+        name,
+        site,
+        address,
+        countsFromMillis,
+        retired && !counts,
+        !retired && !counts);
   }
 
   Reporter at(long millis) {

@@ -138,6 +138,19 @@ public final class Roster {
         : new Roster(charter, version, rows.stream().map(row -> row.at(time)).toList(), settings);
   }
 
+  /**
+   * This roster while the seats of that one still serve the mesh: those that it retires count on,
+   * and their seats' next keys wait. It is this very object if nothing differs.
+   */
+  public Roster servedBy(Roster inForce) {
+    if (hasTheSeatsOf(inForce)) {
+      return this;
+    }
+    List<Reporter> serving =
+        rows.stream().map(row -> row.counting(inForce.isSeated(row.number()))).toList();
+    return new Roster(charter, version, serving, settings, false);
+  }
+
   public Charter charter() {
     return charter;
   }
@@ -203,6 +216,11 @@ public final class Roster {
     return seats;
   }
 
+  /** Whether that number is the current key of a seat that counts. */
+  public boolean isSeated(int number) {
+    return number < rows.size() && rows.get(number).isSeated();
+  }
+
   /** Throws {@link RefusedException} if none is {@link #listed} under that name. */
   public Reporter seatNamed(String name) {
     return listed.stream()
@@ -243,6 +261,13 @@ public final class Roster {
   /** The same for a roster of that many seats. */
   public static int liarsAmong(int seats) {
     return (seats - 1) / 5;
+  }
+
+  /** How many of the seats that count here have no key that counts there. */
+  public long seatsNotIn(Roster other) {
+    var staying = new BitSet();
+    other.seats.forEach(seat -> staying.set(seat.seat()));
+    return seats.stream().filter(seat -> !staying.get(seat.seat())).count();
   }
 
   /** Whether the same keys count in both. */

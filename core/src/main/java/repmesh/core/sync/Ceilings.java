@@ -154,9 +154,12 @@ public final class Ceilings {
     return clock.nowMillis() - madeMillis < REPEATED_MILLIS ? made : new byte[0];
   }
 
-  /** Names the best ceiling that this node holds, since the newest may be made up. */
+  /**
+   * Names the best ceiling that this node holds, since the newest may be made up. A sealed seat
+   * names none, since the next roster may be acknowledging pages of which it hears nothing.
+   */
   public byte[] timesSection() {
-    if (term != membership.term()) {
+    if (term != membership.term() || membership.isSealed()) {
       return new byte[0];
     }
     KnownCeiling best = bestHeld();
@@ -215,7 +218,7 @@ public final class Ceilings {
 
   private void followMarks(long nowMillis) {
     var now = new long[membership.directory().roster().rows().size()];
-    Arrays.setAll(now, log -> finality.mark(log).number());
+    Arrays.setAll(now, finality::answeredFor);
     marks.note(now, nowMillis);
     pages.followMarks(now);
   }

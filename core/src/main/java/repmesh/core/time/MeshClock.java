@@ -139,7 +139,7 @@ public final class MeshClock {
   public @Nullable String obstacle() {
     return !certainty.keepsTheTime() && firstTime.needsMoreClocks(clock.uptimeMillis())
         ? "too few clocks agree on how long the mesh was down; check the clocks, start more seats,"
-            + " or retire those that are gone"
+            + " or retire those that are gone, by force"
         : null;
   }
 

@@ -16,6 +16,8 @@ public enum MessageType {
   ASK_MEMBERSHIP(12, Urgency.PROMPT),
   ASK_PLACES(13, Urgency.PROMPT),
   PLACES(14, Urgency.PROMPT),
+  CLOSING(15, Urgency.PROMPT),
+  ASK_CLOSING(16, Urgency.PROMPT),
 
   // Gossip: 20 to 39.
   RELAY(20, Urgency.PROMPT),
@@ -32,7 +34,6 @@ public enum MessageType {
   ASK_RECEIPT(44, Urgency.PROMPT),
   ASK_END(42, Urgency.PROMPT),
   LOG_END(43, Urgency.PROMPT),
-  FAREWELL(45, Urgency.URGENT),
   FORWARD(46, Urgency.PROMPT),
   ASK_FINAL(49, Urgency.PROMPT),
 

@@ -3,14 +3,12 @@ package repmesh.core.certification;
 import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.core.certification.Story.TARGET;
 
-import java.util.EnumSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.decision.state.Block;
-import repmesh.core.decision.state.State;
 import repmesh.core.host.Timing;
 import repmesh.core.log.entry.Category;
 import repmesh.core.log.entry.Entry;
@@ -37,7 +35,7 @@ class RosterChangesTest {
     }
 
     for (int seat = 6; seat < 11; seat++) {
-      story.mesh.node(seat).enrolled(TestMesh.sign(next));
+      story.mesh.node(seat).enrolled(TestMesh.signForced(next));
       story.mesh.node(seat).start();
     }
 
@@ -170,14 +168,36 @@ class RosterChangesTest {
     assertThat(story.honest()).allMatch(node -> node.core().rosterInForce().seatCount() == 16);
   }
 
-  @Test
-  void anOldBlockOutlivesAPowerLossOfAllAsARosterTakesEffect() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 125, 250, 375, 500, 625, 750, 875, 1_000, 1_250, 1_500, 2_000})
+  void anOldBlockOutlivesAPowerLossOfAllAtEachStepOfAChange(int millisAfterTheDate) {
     Story story = growWithAnOldBlock();
+    story.mesh.run(millisAfterTheDate);
 
     story.restartAll(30_000);
 
     story.always(20_000, Story::blocksIfFresh);
-    story.await(Story::isFresh);
+    story.await(node -> Story.isFresh(node) && node.core().rosterInForce().seatCount() == 9);
+  }
+
+  /** Two of four seats once lacked the outgoing roster, by which the other two had certified. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 500, 1_000, 1_500})
+  void aRestartJustAfterAGrowthHoldsUpNoBlock(int afterMillis) {
+    var story = new Story(3, 1);
+    Roster next = story.mesh.founders().roster().add(TestMesh.applicant(3), story.mesh.nowMillis());
+    story.publish(next);
+    story.await(node -> node.core().rosterInForce().seatCount() == 4);
+    story.mesh.run(afterMillis);
+    story.mesh.node(0).kill();
+    story.say(Kind.ATTACK, Story.prefix(0), 1, 3);
+    story.mesh.run(1_000);
+    story.mesh.node(0).start();
+    story.mesh.add(3, TestMesh.sign(next), null).start();
+
+    story.say(Kind.ATTACK, TARGET, 1, 3);
+
+    story.mesh.awaitAll(5_000, node -> Story.isFresh(node) && Story.blocks(node));
   }
 
   @Test
@@ -200,28 +220,21 @@ class RosterChangesTest {
     story.awaitReady();
   }
 
-  /** The newest claim then has a certificate of the outgoing seats alone. */
+  /** The block's verdicts have expired, and five more seats are due now. */
   private static Story growWithAnOldBlock() {
-    var story = new Story(4, 8);
+    var rules = new Rules(0.21, 20_000, 3_600_000);
+    var story = new Story(4, 8, rules);
     story.block(0, 1);
-    story.mesh.run(Rules.DEFAULT.memoryMillis() + 150_000);
-    story.say(Kind.ATTACK, Story.prefix(0), 0, 3);
+    story.mesh.run(rules.memoryMillis() + 150_000);
     Roster next = story.mesh.founders().roster();
     for (int seat = 4; seat < 9; seat++) {
-      next = next.add(TestMesh.applicant(seat), story.mesh.nowMillis());
+      next = next.add(TestMesh.applicant(seat), story.mesh.nowMillis() + 10_000);
     }
     story.publish(next);
     for (int seat = 4; seat < 9; seat++) {
       story.mesh.add(seat, TestMesh.sign(next), null).start();
     }
-    story.await(node -> node.core().rosterWaitsFor() == null && Story.isFresh(node));
-    var votes = EnumSet.of(MessageType.RELAY, MessageType.PULLED);
-    story.mesh.filter((from, _, frame) -> from < 4 || !votes.contains(MessageType.of(frame)));
-    story.mesh.node(3).cutPower();
-    story.say(Kind.ATTACK, Story.prefix(1), 0, 3);
-    story.await(node -> node.stateOf(Story.prefix(1)) == State.BLOCK);
-    story.mesh.run(500);
-    story.mesh.filter((_, _, _) -> true);
+    story.mesh.run(10_000);
     return story;
   }
 
@@ -271,7 +284,7 @@ class RosterChangesTest {
     story.mesh.node(5).kill();
     story.publish(story.mesh.founders().roster().retire("sensor-5"));
     story.mesh.run(25_000);
-    story.mesh.node(6).start();
+    List.of(6, 7).forEach(seat -> story.mesh.node(seat).start());
 
     story.always(20_000, node -> node.number() > 5 || Story.lists(node));
     story.await(node -> Story.isFresh(node) && Story.blocks(node));

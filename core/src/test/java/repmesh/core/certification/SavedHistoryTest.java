@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import repmesh.core.log.entry.Kind;
+import repmesh.core.roster.Forced;
 import repmesh.core.roster.Roster;
 import repmesh.core.testing.MemoryFolder;
 import repmesh.core.testing.TestMesh;
@@ -102,6 +103,7 @@ class SavedHistoryTest {
       seven.mesh.node(seat).kill();
       next = next.rotate("sensor-" + seat, TestMesh.applicant(seat + 5).key());
     }
+    next = Forced.of(next);
     seven.publish(next);
     for (int key = 7; key < 12; key++) {
       seven.mesh.add(key, TestMesh.sign(next), null).start();

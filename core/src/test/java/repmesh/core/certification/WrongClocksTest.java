@@ -11,6 +11,7 @@ import repmesh.core.decision.state.State;
 import repmesh.core.host.Timing;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
+import repmesh.core.roster.Forced;
 import repmesh.core.roster.Rules;
 import repmesh.core.testing.Bursts;
 import repmesh.core.testing.TestMesh;
@@ -225,7 +226,14 @@ class WrongClocksTest {
     assertThat(story.mesh.node(0).core().writeObstacle()).contains("retire those that are gone");
 
     story.publish(
-        story.mesh.founders().roster().retire("sensor-4").retire("sensor-5").retire("sensor-6"));
+        Forced.of(
+            story
+                .mesh
+                .founders()
+                .roster()
+                .retire("sensor-4")
+                .retire("sensor-5")
+                .retire("sensor-6")));
 
     story.mesh.awaitAll(30_000, Story::isFresh);
   }

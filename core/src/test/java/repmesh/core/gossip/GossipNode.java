@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.host.Clock;
 import repmesh.core.host.Diagnostics;
-import repmesh.core.host.FormerKey;
 import repmesh.core.host.KeyFolder;
 import repmesh.core.host.Machine;
 import repmesh.core.host.PeerLinks;
@@ -31,10 +30,13 @@ import repmesh.core.log.PageStore;
 import repmesh.core.log.Sections;
 import repmesh.core.log.StoredPage;
 import repmesh.core.log.entry.Entry;
+import repmesh.core.membership.Closing;
 import repmesh.core.membership.Membership;
+import repmesh.core.membership.Recall;
 import repmesh.core.membership.SavedMembership;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Invitation;
+import repmesh.core.roster.Roster;
 import repmesh.core.testing.FakeSigner;
 import repmesh.core.testing.MemoryFolder;
 import repmesh.core.testing.TestMesh;
@@ -117,8 +119,7 @@ final class GossipNode implements Gossip.Listener, Clock, PeerLinks {
                 unused,
                 disk,
                 disk,
-                unused,
-                FormerKey.NONE),
+                unused),
             key,
             FakeSigner.VERIFIER,
             mesh.random.split());
@@ -132,7 +133,7 @@ final class GossipNode implements Gossip.Listener, Clock, PeerLinks {
             peers,
             signatures,
             diagnostics,
-            _ -> true,
+            new Unready(),
             () -> {});
     var clock = new MeshClock(machine, peers, signatures, membership, diagnostics);
     var gossip =
@@ -341,7 +342,7 @@ final class GossipNode implements Gossip.Listener, Clock, PeerLinks {
   private void tick() {
     MeshClock clock = run().clock;
     clock.tick();
-    membership().tick(clock.nowMillis(), clock.isKnown(), false);
+    membership().tick(clock.nowMillis(), clock.isKnown());
     gossip().tick();
     if (clock.isKnown()
         && clock.nowMillis() - beatMillis > Timing.HEARTBEAT_MILLIS - Timing.TICK_MILLIS / 2) {
@@ -382,5 +383,27 @@ final class GossipNode implements Gossip.Listener, Clock, PeerLinks {
 
   private Run run() {
     return Objects.requireNonNull(run, "the node is down");
+  }
+
+  private static final class Unready implements Membership.Successor {
+    @Override
+    public boolean isReadyFor(Roster next) {
+      return false;
+    }
+
+    @Override
+    public Recall recall() {
+      return Recall.NONE;
+    }
+
+    @Override
+    public boolean holds(Closing closing) {
+      return false;
+    }
+
+    @Override
+    public boolean hasForgotten() {
+      return false;
+    }
   }
 }

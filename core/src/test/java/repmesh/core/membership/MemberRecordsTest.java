@@ -89,7 +89,9 @@ class MemberRecordsTest {
         founders.invite(FakeSigner.numbered(0), FakeSigner.numbered(101).key(), "other");
     mesh.filter((_, _, frame) -> MessageType.of(frame) != MessageType.PLACES);
     mesh.inject(0, 1, update(new MemberRecord(honest, null)));
-    mesh.inject(0, 2, update(new MemberRecord(twin, fork(mesh, GUEST, 101))));
+    for (int seat : List.of(0, 2, 3, 4, 5, 6)) {
+      mesh.inject(seat == 0 ? 2 : 0, seat, update(new MemberRecord(twin, fork(mesh, GUEST, 101))));
+    }
     mesh.run(2_000);
     var sent = EnumSet.noneOf(MessageType.class);
     mesh.filter((_, _, frame) -> {

@@ -6,22 +6,16 @@ import static repmesh.core.testing.Attacks.block;
 import static repmesh.core.testing.Attacks.isFresh;
 import static repmesh.core.testing.Attacks.staysFresh;
 
-import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.Hash;
 import repmesh.core.decision.state.State;
-import repmesh.core.log.Head;
-import repmesh.core.log.Heartbeat;
-import repmesh.core.log.Sections;
 import repmesh.core.log.entry.Category;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
+import repmesh.core.roster.Forced;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.Rules;
 import repmesh.core.roster.SignedRoster;
@@ -121,19 +115,34 @@ class RosterChangeTest {
   }
 
   @Test
-  void retiredKeysLoseTheirLinksAtOnceThoughTheRosterCannotTakeEffect() {
+  void aRetiredKeyLosesItsWeightAtOnceAndItsLinksWithTheHandover() {
     var mesh = TestMesh.ready(7, 7);
     IntStream.range(2, 6).forEach(seat -> mesh.node(seat).kill());
     publish(mesh, mesh.founders().roster().retire("sensor-6"));
     mesh.run(500);
-    assertThat(mesh.node(1).core().admit(6, 1)).isFalse();
+    assertThat(mesh.node(1).core().credibility().standings())
+        .noneMatch(it -> it.reporter().number() == 6 && it.share() > 0);
     assertThat(mesh.node(6).warnings()).anyMatch(warning -> warning.contains("has been retired"));
-    mesh.run(5_000);
+    mesh.run(15_000);
     assertThat(mesh.node(1).core().rosterInForce().version()).isEqualTo(1);
+    assertThat(mesh.node(1).core().rosterWaitsFor()).contains("sensor-2", "roster force");
+
+    List.of(2, 3).forEach(seat -> mesh.node(seat).start());
+    awaitSeats(mesh, 6);
+    assertThat(mesh.node(1).core().admit(6, 1)).isFalse();
   }
 
   @Test
-  void retiringMostSeatsWhichAreDeadBringsTheRestBack() {
+  void aForcedRosterCutsTheKeysThatItRetiresOffAtOnce() {
+    var mesh = TestMesh.ready(7, 7);
+    IntStream.range(2, 6).forEach(seat -> mesh.node(seat).kill());
+    publish(mesh, Forced.of(mesh.founders().roster().retire("sensor-6")));
+    mesh.run(500);
+    assertThat(mesh.node(1).core().admit(6, 1)).isFalse();
+  }
+
+  @Test
+  void retiringMostSeatsWhichAreDeadBringsTheRestBackOnlyByForce() {
     var mesh = TestMesh.ready(7, 8);
     Prefix blocked = block(mesh, 1);
     Roster next = mesh.founders().roster();
@@ -143,6 +152,10 @@ class RosterChangeTest {
     }
     mesh.run(15_000);
     publish(mesh, next);
+    mesh.run(15_000);
+    assertThat(mesh.running()).noneMatch(Attacks::isFresh);
+
+    publish(mesh, Forced.of(next));
     awaitReadyWith(mesh, blocked);
     staysFresh(mesh, 15_000);
     block(mesh, 2);
@@ -194,38 +207,7 @@ class RosterChangeTest {
     assertThat(victim.core().rosterInForce().seatCount()).isEqualTo(16);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void anOldProofBeginsAnOverlapOnlyIfTheMeshHasNotChangedYet(boolean wasHeldBack) {
-    var mesh = TestMesh.ready(6, 13);
-    SignedRoster grown = TestMesh.sign(grown(mesh, 7, 0));
-    var terms =
-        new Terms(
-            0, mesh.node(0).signatures(), mesh.node(0).data().sideRecord("term"), _ -> true, grown);
-    long nowMillis = mesh.nowMillis() + 60_000;
-    terms.take(proof(mesh, mesh.founders(), 6, TestMesh.START_MILLIS, 0, 1, 2, 3));
-    TermProof next = proof(mesh, grown, 7, mesh.nowMillis(), 0, 1, 2, 3, 4);
-    for (TestNode node : mesh.nodes()) {
-      var said =
-          new MembershipSection(
-              wasHeldBack || node.number() < 2 ? terms.proven() : next.term(),
-              next.term(),
-              null,
-              new BitSet());
-      terms.heard(
-          Heartbeat.sign(
-              node.signatures(),
-              node.number(),
-              nowMillis,
-              Head.NONE,
-              Sections.NONE.with(Sections.Tag.MEMBERSHIP, ByteWriter.encode(said::write))));
-    }
-    terms.take(next);
-    assertThat(terms.outgoing(nowMillis) != null).isEqualTo(wasHeldBack);
-    assertThat(terms.outgoing(nowMillis + 10_000)).isNull();
-  }
-
-  /** A limit: it gets the same messages as if no roster had been signed. */
+  /** The roster takes no effect without them, so they are right to say fresh. */
   @Test
   void nodesThatAreCutOffWithMostOfAnOldRosterGoByItUntilTheyAreBack() {
     var mesh = TestMesh.ready(7, 12);

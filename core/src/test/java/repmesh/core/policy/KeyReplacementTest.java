@@ -25,6 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.credibility.LateOutcome;
 import repmesh.core.decision.state.State;
+import repmesh.core.host.Timing;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.SignedRoster;
@@ -274,10 +275,28 @@ class KeyReplacementTest {
     enrolAtAway(roster -> roster.retire("sensor-0").retire("sensor-1"));
 
     assertNoneIsFreshWithoutTheAllow();
-    assertThat(away.core().policy().waitsFor()).contains("sensor-2");
+    assertThat(away.core().rosterWaitsFor()).contains("sensor-2");
 
     mesh.node(2).start();
     mesh.awaitAll(30_000, Attacks::isFresh);
+    assertEverywhere(NETWORK, State.ALLOWED);
+  }
+
+  @Test
+  void norOneThatComesJustAfterTheChange() {
+    mesh.cut(node -> node < 3);
+    operators.publish(operators.joint(ALLOW, NETWORK));
+    List<TestNode> holders = List.copyOf(mesh.nodes().subList(0, 3));
+    holders.forEach(TestNode::kill);
+    Roster next = away.core().roster().roster().retire("sensor-0").retire("sensor-1");
+    away.core().enrol(TestMesh.sign(next), _ -> {});
+    mesh.run(Timing.PROMISE_MILLIS);
+
+    assertNoneIsFreshWithoutTheAllow();
+
+    mesh.heal();
+    holders.getLast().start();
+    mesh.awaitAll(30_000, node -> Attacks.isFresh(node) && node.core().rosterWaitsFor() == null);
     assertEverywhere(NETWORK, State.ALLOWED);
   }
 

@@ -20,7 +20,6 @@ import repmesh.core.testing.Attacks;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
-import repmesh.testing.KnownBug;
 
 /** Three seats grow to nine, whose wide majority of six need include no founder. */
 class NewSeatsPolicyTest {
@@ -81,7 +80,6 @@ class NewSeatsPolicyTest {
   }
 
   @Test
-  @KnownBug("added-seats-stale-first-start")
   void aMeshThatFirstStartsAfterItsGrowthNeedsNoNewSeatThatIsDown() {
     mesh.running().forEach(TestNode::kill);
     Roster next = new PolicyKeys(Operators.KEYS, 2, 0).applyTo(mesh.founders().roster());

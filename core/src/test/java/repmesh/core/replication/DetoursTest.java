@@ -167,7 +167,11 @@ class DetoursTest {
     mesh.run(2_000);
 
     byte[] receipt =
-        new Receipt(mesh.node(1).core().lastPage(0).head(), Receipt.Synced.COPY_AND_MARK).toFrame();
+        new Receipt(
+                mesh.node(1).core().lastPage(0).head(),
+                Receipt.Synced.COPY_AND_MARK,
+                mesh.node(0).core().term())
+            .toFrame();
     for (int seat = 3; seat < 7; seat++) {
       byte[] signed =
           Signatures.message(

@@ -15,7 +15,6 @@ import repmesh.core.MeshCore;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.decision.state.State;
 import repmesh.core.host.Clock;
-import repmesh.core.host.FormerKey;
 import repmesh.core.host.KeyFolder;
 import repmesh.core.host.Machine;
 import repmesh.core.host.PeerLinks;
@@ -75,8 +74,7 @@ final class LoneAuthor implements Clock, PeerLinks, MeshCore.Listener {
             side.sideRecord("policy"),
             side,
             side,
-            side.sideRecord("marker"),
-            FormerKey.NONE);
+            side.sideRecord("marker"));
     var machine =
         new Machine(
             this,
@@ -142,10 +140,13 @@ final class LoneAuthor implements Clock, PeerLinks, MeshCore.Listener {
                   Certainty.KEPT,
                   true,
                   Echo.LAST_TERM);
-          case ASK_END -> new LogEnd(0, Head.NONE, true, 1, null, List.of(), 0, false);
+          case ASK_END -> new LogEnd(0, Head.NONE, true, core.term(), null, List.of());
           case STORE ->
               stores.test(peer)
-                  ? new Receipt(Store.read(in).stored().page().head(), Receipt.Synced.COPY_AND_MARK)
+                  ? new Receipt(
+                      Store.read(in).stored().page().head(),
+                      Receipt.Synced.COPY_AND_MARK,
+                      core.term())
                   : mark(peer, Store.read(in).stored().page().head());
           case ASK_RECEIPT -> mark(peer, AskReceipt.read(in).page());
           case null, default -> null;
@@ -157,7 +158,7 @@ final class LoneAuthor implements Clock, PeerLinks, MeshCore.Listener {
   }
 
   private @Nullable Receipt mark(int peer, Head page) {
-    return marks.test(peer) ? new Receipt(page, Receipt.Synced.MARK) : null;
+    return marks.test(peer) ? new Receipt(page, Receipt.Synced.MARK, core.term()) : null;
   }
 
   @Override

@@ -73,7 +73,8 @@ class RetryTest {
     mesh.filter((_, to, _) -> to != 0);
     author.start();
     mesh.run(500);
-    mesh.inject(4, 0, new LogEnd(1, Head.NONE, true, 0, null, List.of(stripped), 0, false));
+    mesh.inject(
+        4, 0, new LogEnd(1, Head.NONE, true, mesh.node(4).core().term(), null, List.of(stripped)));
     mesh.run(500);
     mesh.filter((_, _, _) -> true);
     awaitWritable(mesh, 0);

@@ -399,14 +399,18 @@ class StartTest {
     mesh.node(0).start();
 
     mesh.run(15_000);
-    assertThat(refusal(mesh, 0)).contains("may have been put back");
-    mesh.heal();
+    // Unless the holders were cut off, they have handed the page over to the new seats.
+    if (areHoldersCutOff) {
+      assertThat(refusal(mesh, 0)).isNotEmpty();
+      assertThat(mesh.node(0).core().rosterInForce().seatCount()).isEqualTo(founders);
+      mesh.heal();
+    }
     Writes.awaitWritable(mesh, 0);
     assertThat(Writes.post(mesh, 0, null, verdict(7))).isEqualTo(Writes.numbers(2, 2));
   }
 
   @Test
-  void aNewKeyTakesEffectThoughItAloneMakesAMajority() {
+  void aNewKeyThatAloneMakesAMajorityTakesEffectOnlyByForce() {
     TestMesh mesh = written(3);
     mesh.run(10_000);
     IntStream.of(1, 2).forEach(seat -> mesh.node(seat).kill());
@@ -419,10 +423,15 @@ class StartTest {
     // The absent seat and the lost one may have certified a block without the third.
     mesh.run(20_000);
     assertThat(mesh.running()).noneMatch(Attacks::isFresh);
-    assertThat(mesh.node(3).core().attestDisk()).isTrue();
+    mesh.node(0)
+        .core()
+        .enrol(
+            TestMesh.signForced(next.roster().rotate("sensor-1", FakeSigner.numbered(4).key())),
+            _ -> {});
+    mesh.add(4, mesh.node(0).core().roster(), null).start();
 
     mesh.awaitAll(20_000, Attacks::isFresh);
-    assertThat(mesh.running()).allMatch(node -> node.core().rosterInForce().version() == 2);
+    assertThat(mesh.running()).allMatch(node -> node.core().rosterInForce().version() == 4);
   }
 
   @Test

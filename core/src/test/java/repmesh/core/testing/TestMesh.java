@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.MeshCore;
 import repmesh.core.roster.Charter;
+import repmesh.core.roster.Forced;
 import repmesh.core.roster.Invitation;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
@@ -91,6 +92,11 @@ public final class TestMesh {
 
   public static SignedRoster sign(Roster roster) {
     return SignedRoster.unsigned(roster).signedBy(ENROLMENT);
+  }
+
+  /** As an operator does who has lost too many seats to hand the mesh over. */
+  public static SignedRoster signForced(Roster roster) {
+    return sign(Forced.of(roster));
   }
 
   /** A machine that is not started yet. Its key is {@link FakeSigner#numbered} by its number. */
@@ -265,8 +271,9 @@ public final class TestMesh {
 
   private boolean admits(int number, int peer) {
     TestNode node = nodes.get(number);
-    Reporter known = node != null && node.isRunning() ? node.core().directory().find(peer) : null;
-    return known != null && !known.retired();
+    return node != null
+        && node.isRunning()
+        && node.core().directory().admits(node.core().directory().find(peer));
   }
 
   private static long pair(int one, int other) {

@@ -8,7 +8,6 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.MeshCore;
 import repmesh.core.decision.state.State;
 import repmesh.core.host.Clock;
-import repmesh.core.host.FormerKey;
 import repmesh.core.host.KeyFolder;
 import repmesh.core.host.Machine;
 import repmesh.core.host.PeerLinks;
@@ -31,7 +30,6 @@ public final class TestNode implements MeshCore.Listener, Clock, PeerLinks {
 
   private static final String HISTORY_VALUES = "certificates-.*|inherited-tips|forks|is-complete";
 
-  private FormerKey formerKey = FormerKey.NONE;
   private final TestMesh mesh;
   private final int number;
   private final Signer signer;
@@ -143,8 +141,7 @@ public final class TestNode implements MeshCore.Listener, Clock, PeerLinks {
             besideKey.sideRecord("policy"),
             besideKey,
             besideKey,
-            bootScoped.sideRecord("marker"),
-            formerKey);
+            bootScoped.sideRecord("marker"));
     var machine =
         new Machine(this, this, data, data, keyFolder, signer, this::verify, mesh.random().split());
     core = new MeshCore(machine, mesh.rules(), roster, invitation, this);
@@ -170,13 +167,6 @@ public final class TestNode implements MeshCore.Listener, Clock, PeerLinks {
 
   /** As a new key on that node's machine: it gets the data folder and the old key's files. */
   public void takeOverMachineOf(TestNode former) {
-    MemoryFolder left = former.besideKey;
-    formerKey =
-        new FormerKey(
-            () -> left.load("tail"),
-            () -> left.load("marks"),
-            () -> left.load("kept"),
-            () -> left.load("roster"));
     data.restore(former.data.backup());
     MemoryFolder.Content files = former.besideKey.backup();
     files.values().keySet().removeIf(name -> !name.matches(HISTORY_VALUES));

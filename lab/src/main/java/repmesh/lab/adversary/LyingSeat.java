@@ -111,13 +111,16 @@ public final class LyingSeat {
         if (liar.plays(Move.STORE_NOTHING)) {
           liar.send(
               List.of(peer),
-              new Receipt(store.stored().page().head(), Receipt.Synced.COPY_AND_MARK));
+              new Receipt(
+                  store.stored().page().head(), Receipt.Synced.COPY_AND_MARK, liar.core().term()));
           return false;
         }
       }
       case ASK_RECEIPT -> {
         if (liar.plays(Move.STORE_NOTHING)) {
-          liar.send(List.of(peer), new Receipt(AskReceipt.read(in).page(), Receipt.Synced.MARK));
+          liar.send(
+              List.of(peer),
+              new Receipt(AskReceipt.read(in).page(), Receipt.Synced.MARK, liar.core().term()));
           return false;
         }
       }

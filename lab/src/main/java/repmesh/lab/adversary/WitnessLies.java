@@ -161,16 +161,14 @@ final class WitnessLies {
         mark.number(),
         mark,
         true,
-        end.rosterVersion(),
+        end.term(),
         null,
-        end.next().stream().map(it -> new StoredPage(it.page(), List.of())).toList(),
-        Integer.MAX_VALUE,
-        true);
+        end.next().stream().map(it -> new StoredPage(it.page(), List.of())).toList());
   }
 
   private MarkReport falsified(MarkReport report) {
     Head mark = falseEnd(report.mark());
-    return new MarkReport(report.id(), mark, mark, mark.number(), true, true);
+    return new MarkReport(report.id(), mark, mark, mark.number(), true, true, report.term(), true);
   }
 
   private Head falseEnd(Head real) {

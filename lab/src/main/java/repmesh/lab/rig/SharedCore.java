@@ -21,7 +21,6 @@ import repmesh.core.certification.ClaimMessage;
 import repmesh.core.certification.Turns;
 import repmesh.core.decision.state.State;
 import repmesh.core.gossip.GossipMessage;
-import repmesh.core.host.FormerKey;
 import repmesh.core.host.KeyFolder;
 import repmesh.core.host.Machine;
 import repmesh.core.host.PeerLinks;
@@ -80,6 +79,8 @@ final class SharedCore implements AutoCloseable {
   private long lastTurnMillis;
   private long polledMillis;
 
+  private final long term;
+
   SharedCore(
       RigSeats cast,
       SignedRoster roster,
@@ -99,8 +100,7 @@ final class SharedCore implements AutoCloseable {
     // A seat that has lost its tail says so, and its answers then count for nothing.
     SideRecord tail = disk.sideRecord(new byte[0]);
     SideRecord proof = disk.sideRecord(proofOf(roster, cast));
-    var keyFolder =
-        new KeyFolder(tail, none, none, none, proof, none, none, disk, disk, none, FormerKey.NONE);
+    var keyFolder = new KeyFolder(tail, none, none, none, proof, none, none, disk, disk, none);
     Key nodeKey = cast.key(cast.node).key();
     Verifier ofNodeOnly =
         (key, message, signature) ->
@@ -119,6 +119,7 @@ final class SharedCore implements AutoCloseable {
             Runtime.getRuntime().maxMemory() / 2);
     core = new MeshCore(machine, Rules.DEFAULT, roster, null, new Unheeded());
     sections = core.sections();
+    term = core.term();
   }
 
   void start() {
@@ -167,6 +168,10 @@ final class SharedCore implements AutoCloseable {
           return weights;
         },
         thread);
+  }
+
+  long term() {
+    return term;
   }
 
   @Override

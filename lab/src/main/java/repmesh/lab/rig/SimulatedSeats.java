@@ -160,14 +160,14 @@ final class SimulatedSeats implements AutoCloseable, SeatConnection.Listener {
       core.hear(
           cast.node, new GossipMessage.Relay(List.of(Item.of(page, store.sections()))).toFrame());
     }
-    afterSync(holder, new Receipt(page.head(), Receipt.Synced.COPY_AND_MARK));
+    afterSync(holder, new Receipt(page.head(), Receipt.Synced.COPY_AND_MARK, core.term()));
   }
 
   private void mark(SeatConnection seat, AskReceipt ask) {
     if (ask.stands()) {
       askedByNode.put(seat.seat, Map.entry(seat, ask));
     }
-    afterSync(seat, new Receipt(ask.page(), Receipt.Synced.MARK));
+    afterSync(seat, new Receipt(ask.page(), Receipt.Synced.MARK, core.term()));
   }
 
   /** As the seats do to which the node has put a standing question. */
@@ -175,7 +175,7 @@ final class SimulatedSeats implements AutoCloseable, SeatConnection.Listener {
     for (Map.Entry<SeatConnection, AskReceipt> asked : askedByNode.values()) {
       if (asked.getValue().page().number() < page.number()
           && page.number() <= asked.getValue().lastPage()) {
-        afterSync(asked.getKey(), new Receipt(page, Receipt.Synced.MARK));
+        afterSync(asked.getKey(), new Receipt(page, Receipt.Synced.MARK, core.term()));
       }
     }
   }

@@ -18,9 +18,6 @@ final class RosterScript {
   private static final int CHANGE_MILLIS = 12_000;
   private static final int PATIENCE_MILLIS = 60_000;
 
-  /** For a retired key's last word to arrive, and be saved. */
-  private static final int FAREWELL_MILLIS = 500;
-
   private final SeedRun run;
   private final World world;
   private final RandomGenerator random;
@@ -95,20 +92,8 @@ final class RosterScript {
     }
     List<SimulatedMachine> leaving = some(honestSeats(), Math.min((seats - 1) / 2, seats - fewest));
     leaving.forEach(world::retire);
-    run.referee().retiredFrom(seats);
     run.inject("retire " + leaving, () -> publish(leaving));
     leaving.forEach(seat -> switchOff(seat, () -> {}));
-    noteUnheard(leaving);
-    world.timeline().after(FAREWELL_MILLIS, () -> noteUnheard(leaving));
-  }
-
-  private void noteUnheard(List<SimulatedMachine> leaving) {
-    for (SimulatedMachine seat : leaving) {
-      if (!seat.isUp()
-          || !world.seats().stream().allMatch(it -> it.isUp() && world.network().joins(it, seat))) {
-        run.referee().retiredUnheard(seat);
-      }
-    }
   }
 
   private void grow() {
@@ -128,7 +113,7 @@ final class RosterScript {
     leaving.forEach(operator::handNewestTo);
   }
 
-  /** Once the machine has taken the roster, or has had a minute to. */
+  /** Once the machine says that the roster is handed over, or has had a minute to. */
   private void switchOff(SimulatedMachine seat, Runnable then) {
     switchOff(seat, world.nowMillis() + PATIENCE_MILLIS, then);
   }
@@ -140,6 +125,7 @@ final class RosterScript {
         () -> {
           if (world.nowMillis() > latestMillis
               || (seat.isUp()
+                  && seat.core().isRosterHandedOver()
                   && seat.core().roster().roster().version()
                       == world.roster().roster().version())) {
             seat.kill();

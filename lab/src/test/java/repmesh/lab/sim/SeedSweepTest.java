@@ -72,7 +72,6 @@ class SeedSweepTest {
   }
 
   @Test
-  @KnownBug("new-key-roster-waits")
   void aNewKeyCountsWhileOneSeatOfThreeIsCutOff() {
     assertThat(simulation(Scenario.RANDOM, null, EventLog.NONE).run(960_066).failure()).isNull();
   }

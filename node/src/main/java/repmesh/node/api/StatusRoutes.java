@@ -44,6 +44,7 @@ final class StatusRoutes {
       List<Roll.Seat> listed,
       Roster inForce,
       @Nullable String rosterWaitsFor,
+      boolean isRosterHandedOver,
       List<String> writeObstacles,
       List<String> warnings,
       double sharedErrors) {
@@ -54,6 +55,7 @@ final class StatusRoutes {
           Roll.listed(node),
           node.rosterInForce(),
           node.rosterWaitsFor(),
+          node.isRosterHandedOver(),
           node.writeObstacles(),
           node.warnings(),
           node.sharedErrors());
@@ -104,6 +106,7 @@ final class StatusRoutes {
     if (at.rosterWaitsFor != null) {
       out.writeStringProperty("roster_waits", at.rosterWaitsFor);
     }
+    out.writeBooleanProperty("roster_handed_over", at.isRosterHandedOver);
     out.writeBooleanProperty("writable", status.writable());
     out.writeNumberProperty("seats_to_write", LogQuorums.of(at.inForce).toProve());
     out.writeBooleanProperty("repaired", status.repair().repaired());
@@ -184,7 +187,9 @@ final class StatusRoutes {
     }
     if (status.self().retired()) {
       warnings.add(
-          "This node's key has been retired, so the mesh no longer listens to it. Stop it, or give it its new key.");
+          roster.isSeated(status.self().number())
+              ? "This node's key has been retired. Keep it running until the roster is handed over."
+              : "This node's key has been retired, so the mesh no longer listens to it. Stop it, or give it its new key.");
     }
     if (status.diskFailure() != null) {
       warnings.add("The disk has failed: " + status.diskFailure());

@@ -146,11 +146,6 @@ public final class Network implements PeerLinks, AutoCloseable {
   }
 
   @Override
-  public void keepListening(int peer, boolean listens) {
-    switchboard.keepListening(peer, listens);
-  }
-
-  @Override
   public boolean isUp(int peer) {
     return switchboard.isUp(peer);
   }
@@ -280,7 +275,7 @@ public final class Network implements PeerLinks, AutoCloseable {
                 || nowNanos < endNanos
                 || (read < MOST_WAITING_FRAMES && CPU.getCurrentThreadCpuTime() < cpuEndNanos));
         read++) {
-      Peer peer = switchboard.speaker(readers.next());
+      Peer peer = switchboard.peer(readers.next());
       Link link = peer == null ? null : peer.link;
       if (peer == null || link == null || !link.hasFrame(priority)) {
         continue;

@@ -6,7 +6,6 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -60,7 +59,6 @@ final class Switchboard implements Link.Owner, AutoCloseable {
       new PendingHandshakes<>(link -> link.waitedTicks() * Link.TICK_MILLIS > 2000);
   private final Set<Link> links = new LinkedHashSet<>();
   private final Int2ObjectMap<Peer> peers = new Int2ObjectLinkedOpenHashMap<>();
-  private final BitSet listenedTo = new BitSet();
   private long lastSerial;
 
   /** Read by the threads that do handshakes. */
@@ -107,15 +105,6 @@ final class Switchboard implements Link.Owner, AutoCloseable {
         : peers.computeIfAbsent(number, _ -> new Peer(number, traffic));
   }
 
-  /** The same, or a retired peer whose old link is still listened to. */
-  @Nullable Peer speaker(int number) {
-    return listenedTo.get(number) ? peers.get(number) : peer(number);
-  }
-
-  void keepListening(int number, boolean listens) {
-    listenedTo.set(number, listens);
-  }
-
   boolean isUp(int number) {
     Peer peer = peers.get(number);
     return peer != null && peer.link != null;
@@ -155,9 +144,6 @@ final class Switchboard implements Link.Owner, AutoCloseable {
       Peer peer = link.peer;
       if (peer != null && link == peer.dial && link.isExpired()) {
         peer.handshakeTicks = Math.min(2 * peer.handshakeTicks, Link.LONGEST_HANDSHAKE_TICKS);
-      }
-      if (peer != null && link == peer.link && listenedTo.get(peer.number)) {
-        continue;
       }
       if (link.isExpired() || (peer != null && peer(peer.number) == null)) {
         drop(link);
@@ -362,6 +348,6 @@ final class Switchboard implements Link.Owner, AutoCloseable {
   }
 
   private @Nullable Reporter admitted(@Nullable Reporter who) {
-    return who == null || who.retired() || who.key().equals(self) ? null : who;
+    return who == null || !directory.admits(who) || who.key().equals(self) ? null : who;
   }
 }

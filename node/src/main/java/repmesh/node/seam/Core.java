@@ -395,6 +395,11 @@ public final class Core {
     return core.rosterInForce();
   }
 
+  /** Whether the newest roster needs nothing more of the keys that it retires. */
+  public boolean isRosterHandedOver() {
+    return core.isRosterHandedOver();
+  }
+
   /** Why the newest roster is not in force yet, in words for an operator, or null if it is. */
   public @Nullable String rosterWaitsFor() {
     return core.rosterWaitsFor();

@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 import org.tukaani.xz.XZInputStream;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.host.Clock;
-import repmesh.core.host.FormerKey;
 import repmesh.core.host.KeyFolder;
 import repmesh.core.host.Machine;
 import repmesh.core.host.SideRecord;
@@ -165,8 +164,7 @@ final class RecordedMesh implements AutoCloseable, Tap {
             key.policy(),
             key.history(),
             key.claims(),
-            new NoBootMarker(coreThread),
-            FormerKey.NONE),
+            new NoBootMarker(coreThread)),
         real.signer(),
         real.verifier(),
         real.random());

@@ -16,7 +16,6 @@ import repmesh.core.certification.ClaimMessage;
 import repmesh.core.decision.Decisions;
 import repmesh.core.decision.state.State;
 import repmesh.core.host.Clock;
-import repmesh.core.host.FormerKey;
 import repmesh.core.host.KeyFolder;
 import repmesh.core.host.Machine;
 import repmesh.core.host.PeerLinks;
@@ -188,8 +187,7 @@ public final class MemoryMesh implements Clock, MeshCore.Listener {
         missing,
         new MemoryDisk(tasks::add),
         new NoSegments(),
-        missing,
-        FormerKey.NONE);
+        missing);
   }
 
   /** No node starts twice, so nothing that is saved is read again. */

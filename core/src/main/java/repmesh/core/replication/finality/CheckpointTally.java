@@ -30,8 +30,6 @@ final class CheckpointTally {
   enum Support {
     /** An honest seat has it. */
     MARKED,
-    /** As many have it as were surely honest among those that were ready for the roster. */
-    COMMON,
     /** No later head has long been final. */
     CURRENT
   }
@@ -88,7 +86,7 @@ final class CheckpointTally {
     for (Reporter seat : roster.seats()) {
 
       BitSet except = exceptBySeat.get(seat.number());
-      if (except != null && !directory.get(seat.number()).retired()) {
+      if (except != null) {
         voters.set(seat.number());
         except.stream().takeWhile(row -> row < objections.length).forEach(row -> objections[row]++);
       }
@@ -110,9 +108,7 @@ final class CheckpointTally {
         finalRows.set(i, isOnDisks && isCurrent);
         result.proved(log, head, isOnDisks);
       }
-      Support unlessCurrent =
-          votes >= Quorums.certificate(roster) ? Support.COMMON : Support.MARKED;
-      result.endorsed(log, head, isCurrent ? Support.CURRENT : unlessCurrent);
+      result.endorsed(log, head, isCurrent ? Support.CURRENT : Support.MARKED);
     }
     return voted >= Quorums.wide(roster);
   }

@@ -25,7 +25,6 @@ import repmesh.core.host.Timing;
 import repmesh.core.log.Head;
 import repmesh.core.log.Heartbeat;
 import repmesh.core.log.Sections;
-import repmesh.core.membership.LogQuorums;
 import repmesh.core.membership.Membership;
 import repmesh.core.membership.Quorums;
 import repmesh.core.membership.TurnOrder;
@@ -144,7 +143,7 @@ public final class Checkpoints {
     int seat = heartbeat.reporter();
     List<HeadEndorsement> endorsements =
         heartbeat.sections().get(Sections.Tag.FINALITY, this::readSection);
-    if (endorsements == null || Reporter.isGuest(seat)) {
+    if (endorsements == null || Reporter.isGuest(seat) || !membership.pledgesInThisTerm(heartbeat)) {
       return;
     }
     for (HeadEndorsement endorsement : endorsements) {
@@ -167,6 +166,13 @@ public final class Checkpoints {
     return said.isEmpty()
         ? new byte[0]
         : ByteWriter.encode(out -> out.list(said, (it, to) -> it.endorsement.write(to)));
+  }
+
+  /** No endorsement counts in another term. */
+  void clear() {
+    turns.clear();
+    unjudged.clear();
+    said.clear();
   }
 
   void tick() {
@@ -258,12 +264,9 @@ public final class Checkpoints {
 
   private boolean canSucceed() {
     Roster roster = membership.inForce();
-    // The keys of a roster that waits need a checkpoint to get ready, if not a final head.
-    boolean rosterWaits = membership.newest().roster().version() > roster.version();
-    long heardMillis =
-        isolation.heardMillis(
-            rosterWaits ? LogQuorums.of(roster).toLearn(true) : Quorums.wide(roster), roster);
-    return clock.nowMillis() - heardMillis < Timing.PROMISE_MILLIS;
+    return !membership.isSealed()
+        && clock.nowMillis() - isolation.heardMillis(Quorums.wide(roster), roster)
+            < Timing.PROMISE_MILLIS;
   }
 
   /**
@@ -285,6 +288,10 @@ public final class Checkpoints {
         .sorted()
         .map(log -> {
           Line line = marks.line(log);
+          Head limit = line.atMost(marks.handedOver().limit(log));
+          if (!limit.equals(line.mark())) {
+            return new Checkpoint.Row(log, limit);
+          }
           boolean isSplit = line.waitedMillis(clock.uptimeMillis()) >= SPLIT_MILLIS;
           long page = isSplit && (draw == 1 || draw == 2) ? membership.forkedBy(log) - 1 : 0;
           Head beforeFork = page > line.finalHead().number() ? line.at(page) : null;
@@ -299,7 +306,7 @@ public final class Checkpoints {
   /** Gives pages that are on their way time to come. Tells whether it has judged. */
   private boolean judge(Unjudged it) {
     List<Checkpoint.Row> rows = it.tally.rows();
-    if (isolation.isCutOff()) {
+    if (isolation.isCutOff() || membership.isSealed()) {
       return !turns.containsKey(it.turn);
     }
     if (clock.uptimeMillis() < it.dueMillis && rows.stream().anyMatch(this::isAhead)) {
@@ -313,9 +320,12 @@ public final class Checkpoints {
       except.set(i, !isOnLine(rows.get(i)) || lacksPages(rows.get(i)));
     }
     var endorsement = new HeadEndorsement(it.turn, it.tally.hash(), except);
+    long term = membership.term();
     marks.sync(() -> {
-      said.add(new Said(endorsement, clock.uptimeMillis() + SAID_MILLIS));
-      hasUrgentEndorsement |= rows.stream().anyMatch(this::isAwaited);
+      if (term == membership.term()) {
+        said.add(new Said(endorsement, clock.uptimeMillis() + SAID_MILLIS));
+        hasUrgentEndorsement |= rows.stream().anyMatch(this::isAwaited);
+      }
     });
     return true;
   }
@@ -346,6 +356,7 @@ public final class Checkpoints {
     long number = row.head().number();
     return marks.mayEndorse(row.log(), number)
         && number >= line.finalHead().number()
+        && number <= marks.handedOver().limit(row.log())
         && row.head().equals(line.at(number));
   }
 

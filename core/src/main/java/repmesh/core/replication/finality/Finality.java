@@ -15,6 +15,7 @@ import repmesh.core.log.Heartbeat;
 import repmesh.core.log.Page;
 import repmesh.core.log.PageHeader;
 import repmesh.core.log.PageStore;
+import repmesh.core.membership.Closing;
 import repmesh.core.membership.Membership;
 import repmesh.core.roster.Cells;
 import repmesh.core.roster.Directory;
@@ -31,6 +32,8 @@ public final class Finality {
   private final Checkpoints checkpoints;
   private final Map<Integer, Extent> endorsed = new TreeMap<>();
   private final Map<Integer, Long> unproved = new TreeMap<>();
+
+  private long term;
 
   /** At that uptime the mesh showed that a log went as far as that page. */
   public record Extent(long page, long uptimeMillis) {
@@ -87,9 +90,12 @@ public final class Finality {
     return isolation.isLongCutOff(nowMillis);
   }
 
-  /** Comes before a receipt is synced. False if the key has forked, and so gets none. */
+  /**
+   * Comes before a receipt is synced. False if the key has forked, or the page gets none in this
+   * term.
+   */
   public boolean pledgeReceipt(int reporter, Head page) {
-    if (membership.hasForked(reporter)) {
+    if (membership.hasForked(reporter) || !marks.mayPledge(reporter) || isOffLine(reporter, page)) {
       return false;
     }
     marks.pledge(reporter, page);
@@ -102,6 +108,52 @@ public final class Finality {
       marks.pledge(reporter, Head.NONE);
     }
     return marks.line(reporter).pledged();
+  }
+
+  /** The last page of the line for which this node has given its word. */
+  public Head pledged(int reporter) {
+    return marks.line(reporter).pledged();
+  }
+
+  /** If not, the log may go on under a later term, or has gone on under an earlier one. */
+  public boolean mayPledge(int reporter) {
+    return marks.mayPledge(reporter);
+  }
+
+  /** What the term's closing says of the log, if that is closed, or the line has yet to meet it. */
+  public Closing.@Nullable Row unsettledRow(int reporter) {
+    return marks.handedOver().unsettled(reporter);
+  }
+
+  /** The log has at least so many pages, by its final head or by the term's closing. */
+  public long settledPages(int reporter) {
+    return Math.max(finalHead(reporter).number(), marks.handedOver().lastPage(reporter));
+  }
+
+  /** The last page that this seat has marked, or that the term's closing may have acknowledged. */
+  public long answeredFor(int reporter) {
+    Closing.Row row = unsettledRow(reporter);
+    long handedOver = row == null ? 0 : row.heads().mapToLong(Head::number).max().orElseThrow();
+    return Math.max(mark(reporter).number(), handedOver);
+  }
+
+  /** Comes at a start, once the saved marks are read, and whenever the membership changes. */
+  public void followTerm() {
+    Closing opening = membership.opening();
+    if (term != membership.term()) {
+      term = membership.term();
+      checkpoints.clear();
+      if (opening != null) {
+        List<Head> before = opening.rows().stream().map(row -> mark(row.log())).toList();
+        marks.begin(opening);
+        for (int i = 0; i < before.size(); i++) {
+          int log = opening.rows().get(i).log();
+          if (!mark(log).equals(before.get(i))) {
+            unproved.merge(log, finalHead(log).number() + 1, Math::min);
+          }
+        }
+      }
+    }
   }
 
   /** The mark cannot move on without its header, which {@link #heard(Page)} takes. */
@@ -172,13 +224,6 @@ public final class Finality {
     var taken = new TreeMap<>(unproved);
     unproved.clear();
     return taken;
-  }
-
-  /**
-   * A new key takes its marks from the mesh before it counts. Once it does, waiting gains nothing.
-   */
-  public boolean mayCount() {
-    return isReady() || (membership.term() > 0 && marks.isSeated());
   }
 
   /** Whether this seat has learnt its marks. */
@@ -284,6 +329,12 @@ public final class Finality {
     marks.tick();
   }
 
+  /** A closing can move the line while a receipt waits. */
+  private boolean isOffLine(int reporter, Head page) {
+    Head own = inMemory(reporter, page.number());
+    return own != null && !own.equals(page);
+  }
+
   private final class Results implements CheckpointTally.Result {
     @Override
     public void proved(int log, Head head, boolean isOnDisks) {
@@ -297,13 +348,9 @@ public final class Finality {
     public void endorsed(int log, Head head, CheckpointTally.Support support) {
       // Gossip drops a retired key's last pages, so nothing else may tell of them.
       marks.line(log).heardOf(head.number());
-      // Beyond that head, this seat may once have marked either branch of a fork.
-      boolean teaches = !hasForked(log);
-      if (support == CheckpointTally.Support.COMMON && teaches) {
-        marks.learnIfLate(log, head);
-      }
       if (support == CheckpointTally.Support.CURRENT) {
-        if (teaches) {
+        // Beyond that head, this seat may once have marked either branch of a fork.
+        if (!hasForked(log)) {
           marks.learn(log, head);
         }
         if (mark(log).number() >= head.number()) {

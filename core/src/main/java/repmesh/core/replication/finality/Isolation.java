@@ -1,6 +1,5 @@
 package repmesh.core.replication.finality;
 
-import java.util.List;
 import repmesh.core.gossip.Gossip;
 import repmesh.core.host.Every;
 import repmesh.core.host.Peers;
@@ -35,9 +34,6 @@ final class Isolation {
   private long silentMillis;
   private long returningMillis;
 
-  /** For how long a mesh that has grown has missed too many of its old seats. */
-  private long outgrownMillis;
-
   /** How long the last cut has lasted. */
   private long cutMillis;
 
@@ -49,7 +45,7 @@ final class Isolation {
 
   /** It stays so after a cut until the pages of the other side, or a fork's proof, have come. */
   boolean isCutOff() {
-    return returningMillis > 0 || membership.oldSeatsMayHidePages();
+    return returningMillis > 0;
   }
 
   /** A pause or a suspension counts here, since rosters change meanwhile. */
@@ -65,13 +61,9 @@ final class Isolation {
 
   void tick(long uptimeMillis) {
     if (reviews.isDue(uptimeMillis)) {
-      // New keys count, or they could never learn their marks from the seats that are left.
-      long heardMillis =
-          Math.max(
-              reachedMillis(membership.inForce()), reachedMillis(membership.directory().roster()));
-      for (Roster roster : List.of(membership.inForce(), membership.directory().roster())) {
-        stampedMillis = Math.max(stampedMillis, heardMillis(Quorums.majority(roster), roster));
-      }
+      Roster roster = membership.inForce();
+      long heardMillis = reachedMillis(roster);
+      stampedMillis = Math.max(stampedMillis, heardMillis(Quorums.majority(roster), roster));
       silentMillis += REVIEW_MILLIS;
       // One more voice on an island moves it too, but only among the last words of the others.
       if (heardMillis >= majorityMillis + Timing.SPREAD_MILLIS) {
@@ -79,9 +71,8 @@ final class Isolation {
         silentMillis = 0;
       }
       cutMillis = silentMillis >= Timing.PROMISE_MILLIS ? silentMillis : cutMillis;
-      outgrownMillis = membership.oldSeatsMayHidePages() ? outgrownMillis + REVIEW_MILLIS : 0;
       returningMillis =
-          silentMillis >= Timing.PROMISE_MILLIS || outgrownMillis > Timing.SPREAD_MILLIS
+          silentMillis >= Timing.PROMISE_MILLIS
               ? Timing.SPREAD_MILLIS
               : Math.max(0, returningMillis - REVIEW_MILLIS);
     }

@@ -182,6 +182,11 @@ final class Line {
     return head;
   }
 
+  /** The mark, or the page with that number if that is lower, or else the final head. */
+  Head atMost(long number) {
+    return number >= mark.number() ? mark : Objects.requireNonNullElse(at(number), finalHead);
+  }
+
   @Nullable Head inMemory(long number) {
     Head marked = recent.get(number);
     if (marked != null || number < finalHead.number()) {

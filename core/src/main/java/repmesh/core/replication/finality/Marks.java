@@ -20,6 +20,7 @@ import repmesh.core.host.Timing;
 import repmesh.core.log.Head;
 import repmesh.core.log.Page;
 import repmesh.core.log.PageStore;
+import repmesh.core.membership.Closing;
 import repmesh.core.membership.Membership;
 import repmesh.core.roster.Reporter;
 
@@ -54,6 +55,7 @@ final class Marks {
    */
   private final Set<Integer> unlearnt = new TreeSet<>();
 
+  private final HandedOverLogs handedOver = new HandedOverLogs(this::line);
   private long version;
   private long markVersion;
   private long finalVersion;
@@ -149,7 +151,35 @@ final class Marks {
   /** Comes before another node is told of the mark. The page is that of a receipt, or none. */
   void pledge(int log, Head receiptedPage) {
     retreatIfForked(log);
-    line(log).pledge(receiptedPage);
+    if (mayPledge(log)) {
+      line(log).pledge(receiptedPage);
+    }
+  }
+
+  /** Not once it has sealed, nor before its line has met the term's closing. */
+  boolean mayPledge(int log) {
+    return !membership.isSealed() && handedOver.unsettled(log) == null;
+  }
+
+  HandedOverLogs handedOver() {
+    return handedOver;
+  }
+
+  /**
+   * Counts the closing as this node's own receipts. Its heads are not final, since another closing
+   * of the same term may have others. It teaches a new key all that came before it.
+   */
+  void begin(Closing closing) {
+    for (Closing.Row row : closing.rows()) {
+      if (row.head().number() > line(row.log()).finalHead().number()) {
+        change(row.log(), line -> line.join(row.head(), clock.uptimeMillis()));
+      }
+      row.heads().forEach(head -> line(row.log()).heardOf(head.number()));
+    }
+    handedOver.begin(closing);
+    if (!hasLostMarks && !unlearnt.isEmpty()) {
+      trust();
+    }
   }
 
   void resume(int log, SavedMark mark) {
@@ -162,21 +192,6 @@ final class Marks {
       markVersion = ++version;
       line(log).join(head, clock.uptimeMillis());
     }
-  }
-
-  /**
-   * A new key whose roster took effect without it has endorsed nothing, and nothing rests on its
-   * marks. It is like any seat that has missed a checkpoint, and more endorsers may never come.
-   */
-  void learnIfLate(int log, Head head) {
-    if (!hasLostMarks && isSeated()) {
-      learn(log, head);
-    }
-  }
-
-  boolean isSeated() {
-    List<Reporter> rows = membership.inForce().rows();
-    return self < rows.size() && rows.get(self).isSeated();
   }
 
   void makeFinal(int log, Head head) {

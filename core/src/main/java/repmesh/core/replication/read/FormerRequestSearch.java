@@ -8,6 +8,7 @@ import repmesh.core.host.Timing;
 import repmesh.core.log.Head;
 import repmesh.core.log.KeyRetention;
 import repmesh.core.log.StoredPage;
+import repmesh.core.membership.Closing;
 import repmesh.core.membership.Membership;
 import repmesh.core.replication.FormerRequests;
 import repmesh.core.roster.Reporter;
@@ -83,10 +84,17 @@ final class FormerRequestSearch {
     return log < rows.size() && rows.get(log).retired();
   }
 
+  /** Such a log never has a known end. */
+  private boolean isClosed(int log) {
+    Closing opening = membership.opening();
+    return opening != null
+        && opening.rows().stream().anyMatch(row -> row.log() == log && row.isClosed());
+  }
+
   private void foundEnd(Anchor anchor) {
     isAsking = false;
     // No read gives the pages beyond such an anchor either.
-    if (anchor.isEnd() || freshMillis >= NO_END_MILLIS) {
+    if (anchor.isEnd() || isClosed(logs.element()) || freshMillis >= NO_END_MILLIS) {
       end = anchor.head();
       beginStretch(end.number());
     }

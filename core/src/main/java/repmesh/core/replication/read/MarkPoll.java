@@ -20,8 +20,9 @@ import repmesh.core.host.Clock;
 import repmesh.core.host.Peers;
 import repmesh.core.host.Timing;
 import repmesh.core.log.Head;
+import repmesh.core.membership.Closing;
 import repmesh.core.membership.LogQuorums;
-import repmesh.core.membership.Quorums;
+import repmesh.core.membership.Membership;
 import repmesh.core.replication.Detours;
 import repmesh.core.replication.finality.Finality;
 import repmesh.core.roster.Roster;
@@ -31,10 +32,6 @@ import repmesh.core.roster.Roster;
  *
  * <p>An acknowledged page has W marks. So if {@link LogQuorums#toEnd} seats have marks on this
  * node's line, one of them is honest and has marked each acknowledged page.
- *
- * <p>Those of an earlier roster need not meet so many of the present. So until this node has taken
- * the log over, the count must hold among the earlier seats too, where a retired key is silent
- * unless its seat's next key answers for it.
  */
 final class MarkPoll {
   private final long id;
@@ -46,8 +43,7 @@ final class MarkPoll {
   private final Finality finality;
   private final IntList witnesses;
 
-  private final IntList seats;
-  private final Succession succession;
+  private final Membership membership;
   private final long startMillis;
   private final IntSet waiting = new IntOpenHashSet();
   private final Map<Integer, MarkReport> reports = new TreeMap<>();
@@ -58,6 +54,8 @@ final class MarkPoll {
   /** For each node, a page of this node's line beyond which it had nothing as the poll began. */
   private final Int2LongMap endsBy = new Int2LongOpenHashMap();
 
+  private long term;
+  private IntList seats;
   private long retryMillis;
   private long dueMillis;
 
@@ -65,7 +63,7 @@ final class MarkPoll {
       long id,
       int log,
       Head sought,
-      Succession succession,
+      Membership membership,
       Peers peers,
       Clock clock,
       Sources sources,
@@ -79,7 +77,8 @@ final class MarkPoll {
     this.finality = finality;
     this.witnesses = sources.witnesses(log);
 
-    this.succession = succession;
+    this.membership = membership;
+    this.term = membership.countingTerm();
     this.seats = sources.seats();
     this.startMillis = clock.uptimeMillis();
     this.retryMillis = startMillis + Timing.SPREAD_MILLIS;
@@ -92,11 +91,6 @@ final class MarkPoll {
 
   int log() {
     return log;
-  }
-
-  /** The term in force as the poll began. */
-  long term() {
-    return succession.term();
   }
 
   int answers() {
@@ -121,7 +115,7 @@ final class MarkPoll {
       waiting.clear();
     }
     int before = waiting.size();
-    List.of(witnesses, seats, IntList.of(log), succession.panel()).forEach(this::ask);
+    List.of(witnesses, seats, IntList.of(log)).forEach(this::ask);
     return waiting.size() - before;
   }
 
@@ -131,18 +125,17 @@ final class MarkPoll {
 
   /** This node's own mark may have moved since the answers came. */
   void reweigh() {
+    followTerm();
     reports.forEach(this::weigh);
   }
 
   void answered(int peer, MarkReport report) {
     waiting.remove(peer);
-    MarkReport before = reports.put(peer, report);
-    // What it said before it had taken the log over says nothing of earlier terms.
-    if (before != null
-        && (before.term() < report.term()
-            || before.coversFormerKey() != report.coversFormerKey())) {
-      endsBy.remove(peer);
+    followTerm();
+    if (report.term() != term) {
+      return;
     }
+    reports.put(peer, report);
     Head said = vouchedFor(report.finalHead());
     if (said != null) {
       finality.adopt(log, said);
@@ -175,16 +168,12 @@ final class MarkPoll {
    * ever be read. The author's signature stands for its mark.
    */
   long proved() {
-    var quorums = new LogQuorums(seats.size());
-    // Where f is 0 the two differ, since a forked author is then one liar too many.
-    int needed =
-        finality.hasForked(log) && seats.contains(log)
-            ? quorums.toBeFinal(true) + 1
-            : quorums.toProve();
-    if (marked.size() + 1 < needed) {
-      return 0;
+    Closing.Row row = finality.unsettledRow(log);
+    if (row == null || !row.isClosed()) {
+      return provedAmong(seats, MarkReport::mayPledge);
     }
-    return nthLowest(seats.intStream().mapToLong(this::markedForGood), seats.size() - needed + 1);
+    // Only marks from before the change of roster can prove more of a log that it closed.
+    return provedAmong(IntArrayList.toList(row.closedBy().stream()), _ -> true);
   }
 
   /** How many nodes say that they have marked that page of this node's line. */
@@ -192,12 +181,26 @@ final class MarkPoll {
     return (int) marked.values().longStream().filter(mark -> mark >= page).count();
   }
 
-  private long markedForGood(int seat) {
+  private long provedAmong(IntList group, Predicate<MarkReport> counts) {
+    var quorums = new LogQuorums(group.size());
+    // Where f is 0 the two differ, since a forked author is then one liar too many.
+    int needed =
+        finality.hasForked(log) && group.contains(log)
+            ? quorums.toBeFinal(true) + 1
+            : quorums.toProve();
+    return marked.size() + 1 < needed
+        ? 0
+        : nthLowest(
+            group.intStream().mapToLong(seat -> markedForGood(seat, counts)),
+            group.size() - needed + 1);
+  }
+
+  private long markedForGood(int seat, Predicate<MarkReport> counts) {
     if (seat == log) {
       return finality.mark(log).number();
     }
     MarkReport report = reports.get(seat);
-    return report != null && report.remembers()
+    return report != null && report.remembers() && counts.test(report)
         ? Math.min(marked.get(seat), report.savedThrough())
         : 0;
   }
@@ -207,18 +210,16 @@ final class MarkPoll {
     // An author that is heard gets time to answer, since seats may have been put back unawares.
     long byAuthor =
         sources.isSilent(log) || ageMillis() >= Timing.SPREAD_MILLIS ? 0 : endsBy.get(log);
-    return Math.max(Math.max(byAuthor, endAmong(seats)), endOfThePast());
+    return finality.unsettledRow(log) != null
+        ? Long.MAX_VALUE
+        : Math.max(byAuthor, endAmong(seats));
   }
 
   /**
-   * Whether W of the newest roster's seats have nothing beyond or off this node's line, and of the
-   * keys in force that are not retired, all but so many as can be liars. Of a forked log, no other
-   * seat that has answered may differ.
-   *
-   * @param keepsSeatsLine whether the line is that of this seat's former key. The seat then goes
-   *     back on no word, so the keys in force need not answer
+   * Whether all seats but so many as can be liars have nothing beyond or off this node's line. Of a
+   * forked log, no other seat that has answered may differ.
    */
-  boolean leavesNoOtherLine(boolean keepsSeatsLine) {
+  boolean leavesNoOtherLine() {
     if (finality.hasForked(log)
         && (ageMillis() < Timing.SPREAD_MILLIS
             || seats
@@ -226,24 +227,26 @@ final class MarkPoll {
                 .anyMatch(it -> it != log && reports.containsKey(it) && !marked.containsKey(it)))) {
       return false;
     }
-    IntList newest = succession.newest();
-    return newest.intStream().filter(marked::containsKey).count() >= Quorums.wide(newest.size())
-        && (keepsSeatsLine
-            || seats.intStream().filter(it -> sources.isSeat(it) && !marked.containsKey(it)).count()
-                <= Roster.liarsAmong(seats.size()));
+    return seats.intStream().filter(it -> !marked.containsKey(it)).count()
+        <= Roster.liarsAmong(seats.size());
   }
 
   /** Whether every seat has answered, with nothing beyond or off this node's line. */
   boolean isUnanimous() {
-    return seats.intStream().allMatch(marked::containsKey);
+    return seats
+        .intStream()
+        .allMatch(it -> marked.containsKey(it) && says(it, MarkReport::mayPledge));
+  }
+
+  boolean hasEveryAnswer() {
+    return seats.intStream().allMatch(reports::containsKey);
   }
 
   /** Whether the sought head is on the lines of more than can be liars, or of most of a group. */
   boolean bearsOutSought(int liars) {
-    int doubted =
-        succession.pasts().stream()
-            .mapToInt(Succession.Past::doubtedMarks)
-            .reduce(liars, Math::min);
+    // A closing waits for every page that a seat has pledged, and proves all that leads to its
+    // heads.
+    int doubted = finality.mayPledge(log) ? liars : 0;
     return Stream.of(witnesses, seats)
         .anyMatch(group ->
             group
@@ -252,10 +255,6 @@ final class MarkPoll {
                     .filter(it -> it != null && it.hasSought())
                     .count()
                 > Math.min(doubted, group.size() / 2));
-  }
-
-  boolean hasEveryAnswer() {
-    return seats.intStream().allMatch(reports::containsKey);
   }
 
   /**
@@ -288,6 +287,18 @@ final class MarkPoll {
             .orElse(null);
   }
 
+  private void followTerm() {
+    if (term != membership.countingTerm()) {
+      term = membership.countingTerm();
+      seats = sources.seats();
+      reports.clear();
+      marked.clear();
+      endsBy.clear();
+      waiting.clear();
+      dueMillis = 0;
+    }
+  }
+
   private void ask(IntList nodes) {
     peers.send(
         IntArrayList.toList(nodes.intStream().filter(waiting::add)), new AskMark(id, log, sought));
@@ -298,61 +309,10 @@ final class MarkPoll {
     long number = report.mark().number();
     if (number <= settled || report.mark().equals(finality.onLine(log, number))) {
       marked.put(peer, Math.max(marked.get(peer), number));
-      if (report.remembers()) {
+      if (report.remembers() && report.mayPledge()) {
         endsBy.put(peer, Math.min(endsBy.get(peer), Math.max(number, settled)));
       }
     }
-  }
-
-  /** By the author, by an honest seat that has taken the log over, or by each earlier term. */
-  private long endOfThePast() {
-    if (succession.pasts().isEmpty()) {
-      return 0;
-    }
-    long bySuccessors =
-        seats
-            .intStream()
-            .filter(seat -> says(seat, it -> it.term() >= term()))
-            .mapToLong(endsBy::get)
-            .sorted()
-            .skip(Roster.liarsAmong(seats.size()))
-            .findFirst()
-            .orElse(Long.MAX_VALUE);
-    long byTerms = succession.pasts().stream().mapToLong(this::endIn).max().orElseThrow();
-    return Math.min(endsBy.get(log), Math.min(bySuccessors, byTerms));
-  }
-
-  /** If too few of its keys are left to meet every majority, it takes all that is left of it. */
-  private long endIn(Succession.Past past) {
-    IntList left = past.heirs().isEmpty() ? seats : past.heirs();
-    long remembering =
-        past.heirs()
-            .intStream()
-            .filter(heir -> past.seats().contains(heir) || says(heir, it -> !it.hasNewDisk()))
-            .count();
-    return Math.min(
-        Math.min(endAmong(past.seats()), endByNextKeys(past)),
-        remembering < past.needed() ? Long.MAX_VALUE : endBy(left.intStream(), left.size()));
-  }
-
-  /**
-   * A thief's receipts are on no machine, and other seats may lie by now. So all but f of the seats
-   * that are left must agree too.
-   */
-  private long endByNextKeys(Succession.Past past) {
-    if (past.nextKeys().isEmpty()) {
-      return Long.MAX_VALUE;
-    }
-    IntStream voices =
-        past.seats()
-            .intStream()
-            .map(key -> {
-              int next = past.nextKeys().getOrDefault(key, key);
-              return says(next, MarkReport::coversFormerKey) ? next : key;
-            });
-    int allButLiars = Math.max(1, past.heirs().size() - Roster.liarsAmong(seats.size()));
-    return Math.max(
-        endAmong(IntArrayList.toList(voices)), endBy(past.heirs().intStream(), allButLiars));
   }
 
   private boolean says(int seat, Predicate<MarkReport> test) {

@@ -46,7 +46,6 @@ final class MarkPolls {
   private final Finality finality;
   private final Membership membership;
   private final Replication replication;
-  private final PastRosters past;
   private final ForkSearch forks;
   private final RandomGenerator random;
   private final Map<Long, Running> polls = new TreeMap<>();
@@ -65,9 +64,7 @@ final class MarkPolls {
       Finality finality,
       Membership membership,
       Replication replication,
-      PastRosters past,
       ForkSearch forks) {
-    this.past = past;
     this.forks = forks;
     this.peers = peers;
     this.clock = machine.clock();
@@ -90,7 +87,7 @@ final class MarkPolls {
   /** The poll goes on until it is closed. {@code changed} is told as answers come. */
   MarkPoll open(Purpose purpose, int log, Head sought, Runnable changed) {
     var poll =
-        new MarkPoll(random.nextLong(), log, sought, past.of(log), peers, clock, sources, finality);
+        new MarkPoll(random.nextLong(), log, sought, membership, peers, clock, sources, finality);
 
     var running = new Running(purpose, poll, changed, replication.detours().new Repeats());
     polls.put(poll.id(), running);
@@ -133,8 +130,6 @@ final class MarkPolls {
       if (finality.savedThrough(log) < mark.number()) {
         finality.saveSoon();
       }
-      // While it is cut off, a node states an older mark than the one that took the log over.
-      boolean hasTakenOver = !past.owes(log) && mark.equals(finality.mark(log));
       boolean hasSought =
           ask.sought().number() <= mark.number()
               && ask.sought().equals(finality.onLine(log, ask.sought().number()));
@@ -149,9 +144,8 @@ final class MarkPolls {
                   finality.savedThrough(log),
                   replication.remembers(log),
                   hasSought,
-                  hasTakenOver ? membership.term() : 0,
-                  membership.hasNewDisk(),
-                  past.coversFormerKey(log, mark)));
+                  membership.countingTerm(),
+                  finality.mayPledge(log)));
     }
   }
 

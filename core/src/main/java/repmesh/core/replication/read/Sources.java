@@ -96,12 +96,9 @@ final class Sources {
     return membership.inForce().liarsAtMost();
   }
 
-  /** Whether the key counts, and has not been retired since. */
+  /** Whether the key counts. */
   boolean isSeat(int node) {
-    List<Reporter> rows = membership.inForce().rows();
-    return node < rows.size()
-        && rows.get(node).isSeated()
-        && !membership.directory().get(node).retired();
+    return membership.inForce().isSeated(node);
   }
 
   /**

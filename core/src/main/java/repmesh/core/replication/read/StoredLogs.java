@@ -13,7 +13,6 @@ import java.util.stream.Stream;
 import repmesh.core.gossip.Gossip;
 import repmesh.core.host.Diagnostics;
 import repmesh.core.host.Every;
-import repmesh.core.host.FormerKey;
 import repmesh.core.host.Machine;
 import repmesh.core.host.Peers;
 import repmesh.core.host.Signatures;
@@ -26,7 +25,6 @@ import repmesh.core.log.PageStore;
 import repmesh.core.log.SignedHead;
 import repmesh.core.log.StoredPage;
 import repmesh.core.membership.Membership;
-import repmesh.core.replication.FormerReceipts;
 import repmesh.core.replication.KeptPages;
 import repmesh.core.replication.Replication;
 import repmesh.core.replication.WantedPages;
@@ -57,9 +55,7 @@ public final class StoredLogs {
   private final SplitLogs splitLogs;
   private final HeardPages heardPages;
   private final MissedEnds missedEnds;
-  private final Farewells farewells;
-  private final PastRosters past;
-  private final LogTakeover takeover;
+  private final MarkRelearning relearning;
   private final Repair repair;
   private final WitnessAudit audit;
   private final FormerRequestSearch formerRequests;
@@ -111,15 +107,6 @@ public final class StoredLogs {
             new Waypoints(machine.disk()),
             machine.disk(),
             replication.archivedElsewhere());
-    farewells = new Farewells(machine, peers, membership, replication);
-    FormerKey formerKey = machine.keyFolder().formerKey();
-    past =
-        new PastRosters(
-            membership,
-            finality,
-            farewells,
-            formerKey,
-            new FormerReceipts(formerKey, membership, finality, pages, self));
     polls =
         new MarkPolls(
             machine,
@@ -128,7 +115,6 @@ public final class StoredLogs {
             finality,
             membership,
             replication,
-            past,
             new ForkSearch(signatures, membership, searches));
     Predicate<Page> isGenuine = page -> page.signed().isGenuine(membership.directory(), signatures);
     reads = new LogReads(self, machine, pages, finality, replication, searches, polls, isGenuine);
@@ -145,21 +131,12 @@ public final class StoredLogs {
             pages,
             finality,
             searches,
-            log -> Math.max(catchUp.extent(log).page(), missedEnds.of(log)),
+            this::knownPages,
             missedEnds::of,
             replication.archivedElsewhere(),
             diagnostics);
-    takeover =
-        new LogTakeover(
-            membership,
-            gossip,
-            finality,
-            past,
-            replication.lostReceipts(),
-            polls,
-            searches,
-            isGenuine);
-    takeover.markFromDisk(pages, searches::gapFreeHead);
+    relearning = new MarkRelearning(membership, finality, replication.lostReceipts(), polls);
+    relearning.markFromDisk(pages, searches::gapFreeHead);
     audit =
         new WitnessAudit(
             self, membership, pages, replication, sources, searches, machine.random(), diagnostics);
@@ -185,15 +162,11 @@ public final class StoredLogs {
     }
   }
 
-  public Farewells farewells() {
-    return farewells;
-  }
-
   public RepairStatus repairStatus() {
     var left = new TreeSet<>(repair.lacking());
     left.addAll(doubted());
     wholeLogs.stream().filter(log -> !missedEnds.knows(log)).forEach(left::add);
-    wholeLogs.stream().filter(this::awaitsTakeover).forEach(left::add);
+    wholeLogs.stream().filter(this::awaitsHandover).forEach(left::add);
     boolean isSound = isFresh.getAsBoolean() && machine.disk().failure() == null;
     var shortOfCopies = new TreeSet<>(repair.givenUp());
     // A wipe takes a guest's invitation. Its log is left to repair, but nobody can name it yet.
@@ -230,16 +203,23 @@ public final class StoredLogs {
   }
 
   public void membershipChanged() {
-    past.membershipChanged();
     Reporter own = membership.directory().get(self);
-    // A waiting seat fetches what it will hold, since the old seats may leave as soon as it counts.
-    Holders holders =
-        own.waiting()
-            ? new Directory(membership.newest().roster().at(own.countsFromMillis())).holders()
-            : membership.directory().holders();
+    // A seat fetches what it will hold, since the old seats may leave as soon as it counts.
+    Holders holders = membership.directory().holders();
+    Holders next =
+        new Directory(
+                own.waiting()
+                    ? membership
+                        .newest()
+                        .roster()
+                        .at(Math.max(own.countsFromMillis(), lastDateMillis()))
+                    : membership.successors())
+            .holders();
     wholeLogs.clear();
     for (Reporter author : membership.directory().reporters()) {
-      if (author.number() == self || holders.includes(self, author.number())) {
+      if (author.number() == self
+          || holders.includes(self, author.number())
+          || next.includes(self, author.number())) {
         wholeLogs.add(author.number());
       }
     }
@@ -318,7 +298,8 @@ public final class StoredLogs {
     return Math.max(finality.mark(log).number(), sources.namedHead(log).number());
   }
 
-  public void tick() {
+  /** {@code awaited} are logs whose marks hold a change of roster up. */
+  public void tick(List<Integer> awaited) {
     long uptimeMillis = machine.clock().uptimeMillis();
     if (!isFresh.getAsBoolean()) {
       unfreshMillis = uptimeMillis;
@@ -332,26 +313,27 @@ public final class StoredLogs {
     } else if (reviews.isDue(uptimeMillis)) {
       review();
     }
-    if (past.isEmpty()
-        && membership.inForce().version() == membership.newest().roster().version()) {
-      farewells.stopWaiting();
-    }
     heardPages.tick();
     replication.wanted().takeUnsought().forEach(this::seek);
     searches.tick();
     var suspected = new ArrayList<>(reads.lagging());
     suspected.addAll(missedEnds.lagging());
-
-    suspected.addAll(takeover.lagging());
-
+    suspected.addAll(relearning.lagging());
+    suspected.addAll(awaited);
     // A checkpoint usually ends the doubt sooner, and asks nobody.
     if (uptimeMillis - unfreshMillis >= Timing.PROMISE_MILLIS) {
       suspected.addAll(doubted());
     }
     catchUp.tick(suspected, heldLogs);
     polls.tick();
-    takeover.tick();
+    relearning.tick();
     reads.tick();
+  }
+
+  /** The log has at least so many, as the mesh has shown. */
+  private long knownPages(int log) {
+    return Math.max(
+        Math.max(catchUp.extent(log).page(), finality.settledPages(log)), missedEnds.of(log));
   }
 
   /** The logs that may have gone on while this node was away. */
@@ -361,12 +343,17 @@ public final class StoredLogs {
         .toList();
   }
 
-  /** An author that is in reach brings its pages itself, or is a liar and may never do so. */
-  private boolean awaitsTakeover(int log) {
+  /** A key that leaves may still write, until the new roster is in force. */
+  private boolean awaitsHandover(int log) {
     int key = membership.directory().get(log).sponsor();
-    List<Reporter> inForce = membership.inForce().rows();
-    boolean isLeaving = key < inForce.size() && inForce.get(key).isSeated() && !sources.isSeat(key);
-    return isLeaving || (takeover.mayLack(log) && !sources.isInReach(log));
+    return membership.inForce().isSeated(key) && membership.isRetired(key);
+  }
+
+  private long lastDateMillis() {
+    return membership.inForce().seats().stream()
+        .mapToLong(Reporter::countsFromMillis)
+        .max()
+        .orElseThrow();
   }
 
   private Head anchorFor(int log, long page) {
@@ -422,7 +409,7 @@ public final class StoredLogs {
                 .filter(wholeLogs::contains)
                 .anyMatch(log ->
                     pages.shelf().firstMissing(log, 1)
-                        <= Math.max(finality.finalHead(log).number(), missedEnds.of(log)));
-    takeover.review(machine.clock().uptimeMillis());
+                        <= Math.max(finality.settledPages(log), missedEnds.of(log)));
+    relearning.review(machine.clock().uptimeMillis());
   }
 }

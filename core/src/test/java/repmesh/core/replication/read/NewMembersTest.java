@@ -45,6 +45,7 @@ class NewMembersTest {
     mesh.filter((from, _, frame) ->
         from != 0
             && MessageType.of(frame) != MessageType.MARK
+            && MessageType.of(frame) != MessageType.CLOSING
             && MessageType.of(frame) != MessageType.CHECKPOINT
             && MessageType.of(frame) != MessageType.ASK_CHECKPOINT);
     IntStream.range(7, 24).forEach(seat -> mesh.add(seat, next, null).start());
@@ -152,15 +153,17 @@ class NewMembersTest {
 
   @ParameterizedTest
   @ValueSource(ints = {4, 5, 7, 10})
-  void aNewKeyGetsReadyThoughTheSeatsAreAWideMajorityOnlyWithIt(int seats) {
+  void aNewKeyTakesOverThoughOnlyAWideMajorityRunsWithItsFormerKey(int seats) {
     TestMesh mesh = TestMesh.ready(seats, 4);
     write(mesh, 0, 1, 5);
     IntStream.range(Quorums.wide(mesh.founders().roster()), seats)
         .forEach(seat -> mesh.node(seat).kill());
+    SignedRoster next =
+        enrol(mesh, mesh.founders().roster().rotate("sensor-0", FakeSigner.numbered(seats).key()));
+    mesh.awaitAll(10_000, node -> node.core().isRosterHandedOver());
     mesh.node(0).kill();
-    Roster next = mesh.founders().roster().rotate("sensor-0", FakeSigner.numbered(seats).key());
 
-    mesh.add(seats, enrol(mesh, next), null).start();
+    mesh.add(seats, next, null).start();
 
     mesh.awaitAll(20_000, node -> node.core().rosterWaitsFor() == null);
   }
@@ -202,8 +205,13 @@ class NewMembersTest {
     mesh.run(FINAL_MILLIS);
 
     enrol(mesh, grown.retire("sensor-0"));
-    mesh.node(0).kill();
+    mesh.run(FINAL_MILLIS);
+    // With two seats away, they cannot tell a first start from a machine that was put back.
+    assertThat(mesh.running()).allMatch(Attacks::isFresh);
+    assertThat(mesh.node(1).core().rosterWaitsFor()).contains("sensor-5, sensor-6", "recover");
+    List.of(5, 6).forEach(seat -> mesh.node(seat).core().attestDisk());
     mesh.awaitAll(20_000, node -> node.core().rosterInForce().seatCount() == 6);
+    mesh.node(0).kill();
     mesh.awaitAll(20_000, Attacks::isFresh);
 
     away.forEach(TestNode::start);

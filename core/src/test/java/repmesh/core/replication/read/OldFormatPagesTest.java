@@ -37,7 +37,10 @@ class OldFormatPagesTest {
         IntStream.range(1, 50).filter(seat -> old.holdsWhole(seat, 0)).limit(9).boxed().toList();
     StoredPage foreign = stored(old.log(liars.getFirst(), 4, _ -> true).getLast());
     mesh.filter((from, to, frame) -> {
-      Message lie = liars.contains(to) && !liars.contains(from) ? lie(frame, foreign) : null;
+      Message lie =
+          liars.contains(to) && !liars.contains(from)
+              ? lie(frame, foreign, mesh.node(from).core().term())
+              : null;
       if (lie != null) {
         mesh.inject(to, from, lie);
       }
@@ -155,7 +158,9 @@ class OldFormatPagesTest {
     }
     mesh.filter((from, to, frame) -> {
       Message lie =
-          liars.contains(to) && !liars.contains(from) ? lie(frame, forged.getLast()) : null;
+          liars.contains(to) && !liars.contains(from)
+              ? lie(frame, forged.getLast(), mesh.node(from).core().term())
+              : null;
       if (lie instanceof Proof proof
           && AskProof.read(body(frame)).span().unit() == Span.Unit.ENTRIES) {
         lie = new Proof(proof.id(), List.of(), forged);
@@ -180,12 +185,12 @@ class OldFormatPagesTest {
   }
 
   /** Says that log 0 ends with that page. */
-  private static @Nullable Message lie(byte[] frame, StoredPage last) {
+  private static @Nullable Message lie(byte[] frame, StoredPage last, long term) {
     if (MessageType.of(frame) == MessageType.ASK_MARK) {
       AskMark ask = AskMark.read(body(frame));
       return ask.log() == 0
           ? new MarkReport(
-              ask.id(), last.page().head(), Head.NONE, last.page().number(), true, true)
+              ask.id(), last.page().head(), Head.NONE, last.page().number(), true, true, term, true)
           : null;
     }
     if (MessageType.of(frame) == MessageType.ASK_PROOF) {

@@ -10,6 +10,7 @@ import static repmesh.core.replication.read.Reads.synced;
 import static repmesh.core.replication.read.Reads.verdicts;
 import static repmesh.core.replication.read.Reads.write;
 
+import java.util.EnumSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -29,7 +30,6 @@ import repmesh.core.testing.MemoryFolder;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
-import repmesh.testing.KnownBug;
 
 /** What one roster has acknowledged, the next must not deny. */
 class TakeoverTest {
@@ -55,18 +55,9 @@ class TakeoverTest {
     write(mesh, seats, 1, 1);
   }
 
-  /** Such keys count toward fresh only once they have caught up, so they may wait for the last. */
   @ParameterizedTest
-  @CsvSource({
-    "4, 4, 0, true",
-    "7, 7, 1, false",
-    "7, 4, 0, true",
-    "7, 6, 0, true",
-    "7, 3, 1, true",
-    "24, 24, 0, true"
-  })
-  void soTheyDoIfTheNewKeysGetOnlyTheDataFolders(
-      int seats, int rotated, int down, boolean areFresh) {
+  @CsvSource({"4, 4, 0", "7, 7, 1", "7, 4, 0", "7, 6, 0", "7, 3, 1", "24, 24, 0"})
+  void soTheyDoIfTheNewKeysGetOnlyTheDataFolders(int seats, int rotated, int down) {
     TestMesh mesh = TestMesh.ready(seats, 1);
     write(mesh, 0, 1, 3);
     mesh.run(2 * FINAL_MILLIS);
@@ -76,12 +67,7 @@ class TakeoverTest {
     List<TestNode> late = all.subList(seats - down, seats);
     late.forEach(TestNode::kill);
 
-    if (areFresh) {
-      mesh.awaitAll(60_000, node -> node.core().rosterWaitsFor() == null && Attacks.isFresh(node));
-    } else {
-      mesh.run(60_000);
-      assertThat(mesh.running()).noneMatch(Attacks::isFresh);
-    }
+    mesh.awaitAll(60_000, node -> node.core().rosterWaitsFor() == null && Attacks.isFresh(node));
     assertNoShortRead(mesh, 5);
     late.forEach(TestNode::start);
 
@@ -142,19 +128,19 @@ class TakeoverTest {
 
     assertNoShortRead(mesh, 5);
     List.of(5, 6).forEach(seat -> mesh.node(seat).start());
+    force(mesh, mesh.node(7));
     mesh.awaitAll(90_000, Reads::isRepaired);
-    assertThat(readAt(mesh, _ -> true, 0, 100, false)).containsOnly(entries(1, 5));
+    assertThat(readAt(mesh, _ -> true, 0, 5, false)).containsOnly(entries(1, 5));
+    assertNoShortRead(mesh, 5);
   }
 
   @Test
-  @KnownBug("silent-seat-bars-takeover")
   void aSilentSeatDoesNotKeepTheRestFromTakingOverFromSeatsThatAreRetiredAsTheyRun() {
     TestMesh mesh = TestMesh.ready(13, 1);
     mesh.node(12).kill();
     write(mesh, 0, 1, 5);
     mesh.run(2 * FINAL_MILLIS);
-    mesh.node(6).core().enrol(retiring(mesh.founders().roster(), 6), _ -> {});
-    mesh.run(1_000);
+    publish(mesh, mesh.node(6), retiring(mesh.founders().roster(), 6));
     mesh.nodes().subList(0, 6).forEach(TestNode::kill);
 
     mesh.awaitAll(60_000, Reads::isRepaired);
@@ -182,7 +168,7 @@ class TakeoverTest {
     write(mesh, 0, 3, 5);
     mesh.nodes().subList(0, 6).forEach(TestNode::kill);
     mesh.run(FINAL_MILLIS);
-    rotate(mesh, 6, false);
+    rotate(mesh, 6, true, (_, _) -> {});
 
     mesh.awaitAll(90_000, node -> node.core().unreadyReason() == null && isRepaired(node));
     assertThat(readAt(mesh, _ -> true, 0, 100, false))
@@ -194,8 +180,7 @@ class TakeoverTest {
   void theLogsOfMostSeatsStillEndIfThoseAreRetiredAsTheyRun() {
     TestMesh mesh = TestMesh.ready(7, 8);
     write(mesh, 0, 1, 5);
-    mesh.node(6).core().enrol(retiring(mesh.founders().roster(), 4), _ -> {});
-    mesh.run(1_000);
+    publish(mesh, mesh.node(6), retiring(mesh.founders().roster(), 4));
     mesh.nodes().subList(0, 4).forEach(TestNode::kill);
 
     mesh.awaitAll(30_000, Reads::isRepaired);
@@ -245,15 +230,19 @@ class TakeoverTest {
 
   @Test
   void aRetiredSitesLogDoesNotEndWhileItsLastHolderIsDown() {
-    TestMesh mesh = TestMesh.ready(11, 3);
+    TestMesh mesh = TestMesh.ready(16, 3);
     write(mesh, 0, 1, 2);
-    List<TestNode> away = mesh.nodes().subList(7, 11);
+    List<TestNode> away = mesh.nodes().subList(10, 16);
     away.forEach(TestNode::kill);
     write(mesh, 0, 3, 5);
-    SignedRoster next = retiring(mesh.founders().roster(), 6);
+    SignedRoster next = retiring(mesh.founders().roster(), 9);
     mesh.running().forEach(TestNode::kill);
     mesh.nodes().forEach(node -> node.enrolled(next));
     away.forEach(TestNode::start);
+    mesh.run(FINAL_MILLIS);
+    assertThat(away).noneMatch(Attacks::isFresh);
+    assertNoShortRead(mesh, 5);
+    force(mesh, mesh.node(10));
     mesh.awaitAll(60_000, Attacks::isFresh);
     mesh.run(FINAL_MILLIS);
     away.forEach(TestNode::kill);
@@ -261,12 +250,11 @@ class TakeoverTest {
     mesh.run(2 * FINAL_MILLIS);
 
     assertNoShortRead(mesh, 5);
-    assertThat(away).noneMatch(Reads::isRepaired);
 
-    mesh.node(6).start();
+    mesh.node(9).start();
     mesh.awaitAll(90_000, Reads::isRepaired);
-    assertThat(mesh.running()).allMatch(node -> synced(node, 0).equals(verdicts(1, 5)));
-    assertThat(readAt(mesh, _ -> true, 0, 5, false)).containsOnly(entries(1, 5));
+    assertThat(synced(mesh.node(9), 0)).isEqualTo(verdicts(1, 5));
+    assertNoShortRead(mesh, 5);
   }
 
   @Test
@@ -274,7 +262,9 @@ class TakeoverTest {
     TestMesh mesh = TestMesh.ready(3, 4);
     write(mesh, 0, 1, 5);
     mesh.run(900_000);
-    mesh.filter((_, to, frame) -> to < 3 || MessageType.of(frame) != MessageType.PROOF);
+    mesh.filter((_, to, frame) ->
+        to < 3
+            || !EnumSet.of(MessageType.PROOF, MessageType.REFILL).contains(MessageType.of(frame)));
     SignedRoster retiring = retiring(grow(mesh, 9, 0), 3);
     mesh.awaitAll(
         60_000, node -> node.core().rosterInForce().seatCount() == 9 && Attacks.isFresh(node));
@@ -310,11 +300,11 @@ class TakeoverTest {
     mesh.run(20_000);
 
     for (TestNode node : mesh.running()) {
-      assertThat(node.core().status().writable()).isFalse();
-      assertThat(node.core().writeObstacle()).contains("sensor-0, sensor-1, sensor-2", "retire");
+      assertThat(Attacks.isFresh(node)).isFalse();
+      assertThat(node.core().rosterWaitsFor()).contains("sensor-0, sensor-1, sensor-2", "retire");
     }
 
-    mesh.node(3).core().enrol(retiring(grown, 3), _ -> {});
+    mesh.node(3).core().enrol(TestMesh.signForced(retiring(grown, 3).roster()), _ -> {});
     mesh.awaitAll(30_000, node -> node.core().unreadyReason() == null);
     write(mesh, 3, 1, 2);
   }
@@ -352,14 +342,13 @@ class TakeoverTest {
     String page = HexFormat.of().formatHex(Page.encode(verdicts(3, 3)));
     mesh.filter((_, to, frame) -> to < 4 || !HexFormat.of().formatHex(frame).contains(page));
     mesh.cut(seat -> seat == 0 || seat >= 4);
-    mesh.awaitAll(
-        10_000, node -> node.number() < 4 || node.core().rosterInForce().seatCount() == 9);
+    mesh.run(10_000);
     var thief = new Thief(mesh, 0, 2);
     thief.send(thief.forge(), seat -> seat >= 4);
     mesh.run(2 * FINAL_MILLIS);
 
     assertThat(readAt(mesh, seat -> seat > 0, 0, 3, false)).doesNotContain(thief.reading());
-    assertThat(mesh.node(4).core().writeObstacle()).contains("sensor-1, sensor-2, sensor-3");
+    assertThat(mesh.node(4).core().rosterWaitsFor()).contains("sensor-1, sensor-2, sensor-3");
     mesh.heal();
     mesh.run(60_000);
     assertThat(readAt(mesh, seat -> seat > 0, 0, 3, false)).containsOnly(entries(1, 3));
@@ -426,11 +415,12 @@ class TakeoverTest {
     author.start();
     mesh.run(4 * FINAL_MILLIS);
 
-    assertThat(author.core().rosterInForce().seatCount()).isEqualTo(5);
     assertThat(readAt(mesh, _ -> true, 3, 100, false)).doesNotContain(entries(1, 2));
     assertThat(author.core().writeObstacle()).contains("sensor-4");
-    mesh.node(4).start();
-    mesh.await(60_000, () -> author.core().writeObstacle() == null);
+    List.of(0, 4).forEach(seat -> mesh.node(seat).start());
+    mesh.await(
+        60_000,
+        () -> author.core().writeObstacle() == null && author.core().rosterWaitsFor() == null);
     write(mesh, 3, 6, 6);
   }
 
@@ -473,6 +463,18 @@ class TakeoverTest {
     return TestMesh.sign(next);
   }
 
+  private static void force(TestMesh mesh, TestNode at) {
+    publish(mesh, at, TestMesh.signForced(at.core().roster().roster()));
+  }
+
+  /** As the command does, it waits a while for the old seats to hand the mesh over. */
+  private static void publish(TestMesh mesh, TestNode at, SignedRoster next) {
+    at.core().enrol(next, _ -> {});
+    for (int second = 0; second < 10 && !at.core().isRosterHandedOver(); second++) {
+      mesh.run(1_000);
+    }
+  }
+
   /** Starts the first seats with new keys, and returns the present node of every seat. */
   private static List<TestNode> rotate(TestMesh mesh, int firstSeats, boolean keepDisks) {
     return rotate(mesh, firstSeats, keepDisks ? TestNode::takeOverMachineOf : (_, _) -> {});
@@ -480,14 +482,18 @@ class TakeoverTest {
 
   private static List<TestNode> rotate(
       TestMesh mesh, int firstSeats, BiConsumer<TestNode, TestNode> inherit) {
+    return rotate(mesh, firstSeats, false, inherit);
+  }
+
+  private static List<TestNode> rotate(
+      TestMesh mesh, int firstSeats, boolean isForced, BiConsumer<TestNode, TestNode> inherit) {
     Roster roster = mesh.founders().roster();
     int seats = roster.seatCount();
     for (int seat = 0; seat < firstSeats; seat++) {
       roster = roster.rotate("sensor-" + seat, FakeSigner.numbered(seats + seat).key());
     }
-    SignedRoster next = TestMesh.sign(roster);
-    mesh.running().getLast().core().enrol(next, _ -> {});
-    mesh.run(1_000);
+    SignedRoster next = isForced ? TestMesh.signForced(roster) : TestMesh.sign(roster);
+    publish(mesh, mesh.running().getLast(), next);
     for (int seat = 0; seat < firstSeats; seat++) {
       mesh.node(seat).kill();
       TestNode node = mesh.add(seats + seat, next, null);

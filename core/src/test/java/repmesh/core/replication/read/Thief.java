@@ -118,7 +118,8 @@ final class Thief {
   /** From now on those seats and the thief answer all questions on the log from its line. */
   void lieWith(Collection<Integer> liars) {
     mesh.filter((from, to, frame) -> {
-      Message lie = to == log || liars.contains(to) ? answer(frame) : null;
+      Message lie =
+          to == log || liars.contains(to) ? answer(frame, mesh.node(from).core().term()) : null;
       if (lie != null) {
         mesh.inject(to, from, lie);
       }
@@ -126,11 +127,11 @@ final class Thief {
     });
   }
 
-  private @Nullable Message answer(byte[] frame) {
+  private @Nullable Message answer(byte[] frame, long term) {
     if (MessageType.of(frame) == MessageType.ASK_MARK) {
       AskMark ask = AskMark.read(body(frame));
       return ask.log() == log
-          ? new MarkReport(ask.id(), head(), head(), head().number(), true, true)
+          ? new MarkReport(ask.id(), head(), head(), head().number(), true, true, term, true)
           : null;
     }
     if (MessageType.of(frame) == MessageType.ASK_PROOF) {

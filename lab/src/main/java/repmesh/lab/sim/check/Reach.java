@@ -53,8 +53,6 @@ final class Reach implements Watcher {
   /** When an honest node was fresh. {@link FreshnessCheck} holds that to the network's truth. */
   private final NavigableSet<Long> ranMillis = new TreeSet<>();
 
-  private final Map<SimulatedMachine, Long> nextRosterInReachSince = new HashMap<>();
-
   private record Steady(List<SimulatedMachine> holders, SeatsInForce seats, long sinceMillis) {}
 
   /**
@@ -81,11 +79,6 @@ final class Reach implements Watcher {
   /** The same, however short of CPU the node and those seats are. */
   long widelyLinkedMillis(SimulatedMachine machine) {
     return world.nowMillis() - widelyLinkedSince.getOrDefault(machine, world.nowMillis());
-  }
-
-  /** For how long nothing in the network has kept the newest roster from taking effect there. */
-  long nextRosterInReachMillis(SimulatedMachine machine) {
-    return world.nowMillis() - nextRosterInReachSince.getOrDefault(machine, world.nowMillis());
   }
 
   /** The first moment since then from which the node was connected for 10 s, or the far future. */
@@ -230,15 +223,6 @@ final class Reach implements Watcher {
       }
       if (machine.keepsUp()) {
         ranMillis.add(world.nowMillis());
-      }
-      // Seats that are dead must not hold up a retirement.
-      if (widelyConnectedSince.containsKey(machine)
-          || (machine.isRunning()
-              && areWide(reached, newest)
-              && !rosters.at(machine).retired().isEmpty())) {
-        nextRosterInReachSince.putIfAbsent(machine, world.nowMillis());
-      } else {
-        nextRosterInReachSince.remove(machine);
       }
       measureSteadiness(machine, reached, newest);
       // Each silence is timed from the first look that found it, so none is overstated.

@@ -7,15 +7,12 @@ import static repmesh.lab.sim.check.Invariant.LOST_COPIES_ARE_REPAIRED;
 import static repmesh.lab.sim.check.Invariant.THE_MESH_KEEPS_ITS_WEIGHT;
 
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import repmesh.core.credibility.Standing;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.replication.read.Reading;
-import repmesh.core.replication.read.RepairStatus;
 import repmesh.core.roster.Reporter;
 import repmesh.core.status.Condition;
 import repmesh.lab.reference.Promises;
@@ -47,8 +44,6 @@ public final class Referee {
   private final HoldCheck holds;
   private final BlockCheck blocks;
   private final FreshnessCheck freshness;
-  private final Set<SimulatedMachine> retiredUnheard = new HashSet<>();
-  private final Set<Integer> logsLeftToLiars = new HashSet<>();
   private int readsUnderWay;
 
   public Referee(World world, Clients clients) {
@@ -127,27 +122,6 @@ public final class Referee {
     custody.archived(author, upTo);
   }
 
-  /**
-   * Some seat had no link to the key as it was retired, and admits no new one to hear its last
-   * page. So the log may have no known end. Every acknowledged entry is still owed.
-   */
-  public void retiredUnheard(SimulatedMachine author) {
-    retiredUnheard.add(author);
-  }
-
-  /**
-   * Seats have just left a roster of so many. If they, the liars and f more could have acknowledged
-   * a page, a silent liar looks like an honest seat with its last copy. Then only an author can
-   * tell where its log of that time ends: see journal/bugs/silent-seat-bars-takeover.md.
-   */
-  public void retiredFrom(int seats) {
-    long honest = world.seats().stream().filter(SimulatedMachine::isHonest).count();
-    if (honest < world.seats().size()
-        && seats - honest + Promises.mostLiars(seats) >= Promises.wideMajority(seats)) {
-      world.everMembers().forEach(machine -> logsLeftToLiars.add(machine.number()));
-    }
-  }
-
   public void demandSettled(long withinMillis) {
     if (!world.timeline().runUntil(this::isSettled, withinMillis)) {
       throw A_HEALED_MESH_CONVERGES.broken(
@@ -218,19 +192,8 @@ public final class Referee {
 
   private List<SimulatedMachine> sayingUnrepaired() {
     return world.honestMembers().stream()
-        .filter(machine -> !isAllThatCanBeSaid(machine.core().status().repair()))
+        .filter(machine -> !machine.core().status().repair().repaired())
         .toList();
-  }
-
-  private boolean isAllThatCanBeSaid(RepairStatus status) {
-    long unknowable = logsLeftToLiars.stream().filter(this::onlyLiarsCanEnd).count();
-    return status.repaired() || (status.logsLeft() > 0 && status.logsLeft() <= unknowable);
-  }
-
-  private boolean onlyLiarsCanEnd(int log) {
-    return logsLeftToLiars.contains(log)
-        && !world.seats().stream().allMatch(SimulatedMachine::isHonest)
-        && world.honestMembers().stream().noneMatch(it -> it.number() == log);
   }
 
   /** The read may fail, but may give nothing else. */
@@ -262,10 +225,7 @@ public final class Referee {
             author.number(),
             soFar.size() + 1L,
             // What a captured seat has added since need not be anywhere.
-            author.isHonest()
-                    && !custody.mayHaveNoKnownEnd(author)
-                    && !retiredUnheard.contains(author)
-                    && !onlyLiarsCanEnd(author.number())
+            author.isHonest() && !custody.mayHaveNoKnownEnd(author)
                 ? 1_000
                 : Math.min(1_000, truth.size() - soFar.size()),
             false,

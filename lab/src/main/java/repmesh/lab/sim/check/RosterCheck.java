@@ -60,7 +60,7 @@ final class RosterCheck implements Watcher {
       return;
     }
     Roster inForce = machine.core().rosterInForce();
-    if (Math.min(reach.nextRosterInReachMillis(machine), world.nowMillis() - dueSinceMillis)
+    if (Math.min(reach.widelyConnectedMillis(machine), world.nowMillis() - dueSinceMillis)
             >= WAIT_MILLIS
         && !rosters.at(machine).equals(due)) {
       throw A_ROSTER_WAITS_ONLY_FOR_ITS_SEATS.broken(

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
-import repmesh.core.host.FormerKey;
 import repmesh.core.host.KeyFolder;
 
 /** What a node keeps beside its key, and its boot marker. A new key has only an empty tail. */
@@ -14,7 +13,6 @@ public final class SimulatedKeyFolder {
   private final SimulatedDisk history;
   private final Runnable emptyHistory;
   private final KeyFolder folder;
-  private FormerKey formerKey = FormerKey.NONE;
 
   SimulatedKeyFolder(World world, SimulatedMachine machine, RandomGenerator random) {
     Supplier<SimulatedSideRecord> missing =
@@ -39,25 +37,18 @@ public final class SimulatedKeyFolder {
             missing.get(),
             history,
             history,
-            bootMarker,
-            new FormerKey(
-                () -> formerKey.tail().get(),
-                () -> formerKey.marks().get(),
-                () -> formerKey.keptPages().get(),
-                () -> formerKey.rosterInForce().get()));
+            bootMarker);
   }
 
   /** As when the key alone is put on a new machine. */
   public void lose() {
     records.forEach(SimulatedSideRecord::lose);
-    formerKey = FormerKey.NONE;
     loseHistory();
   }
 
   /** As a node does for a new key on the old one's machine. */
   public void takeHistoryFrom(SimulatedKeyFolder former) {
     history.takeFrom(former.history);
-    formerKey = FormerKey.of(former.folder);
   }
 
   public void loseHistory() {

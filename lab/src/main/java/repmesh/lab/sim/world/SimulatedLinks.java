@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -72,8 +71,6 @@ final class SimulatedLinks implements PeerLinks {
   /** What waits for each dial that is under way. */
   private final Int2ObjectMap<List<byte[]>> dialling = new Int2ObjectLinkedOpenHashMap<>();
 
-  private final BitSet listenedTo = new BitSet();
-
   private @Nullable Directory directory;
   private long deafUntilMillis;
 
@@ -94,7 +91,7 @@ final class SimulatedLinks implements PeerLinks {
   private void carry(int peer, byte[] packet) {
     End end = ends.get(peer);
     if (end != null) {
-      if (end.other.inbound.size() < MAX_FRAMES && !listenedTo.get(peer)) {
+      if (end.other.inbound.size() < MAX_FRAMES) {
         end.other.carry(packet);
       }
     } else if (admits(peer) && !Reporter.isGuest(peer)) {
@@ -127,11 +124,6 @@ final class SimulatedLinks implements PeerLinks {
   }
 
   @Override
-  public void keepListening(int peer, boolean listens) {
-    listenedTo.set(peer, listens);
-  }
-
-  @Override
   public void admit(Directory directory) {
     this.directory = directory;
     machine.after(0, this::keepAlive);
@@ -146,7 +138,7 @@ final class SimulatedLinks implements PeerLinks {
         end.heardMillis = world.nowMillis();
       }
       boolean isSilent = world.nowMillis() - end.heardMillis >= SimulatedNetwork.SILENCE_MILLIS;
-      if ((isSilent || !admits(peer.number())) && !listenedTo.get(peer.number())) {
+      if (isSilent || !admits(peer.number())) {
         close(end);
       }
     }
@@ -242,6 +234,6 @@ final class SimulatedLinks implements PeerLinks {
 
   private boolean admits(int peer) {
     Reporter reporter = directory == null ? null : directory.find(peer);
-    return reporter != null && !reporter.retired() && peer != machine.number();
+    return directory != null && directory.admits(reporter) && peer != machine.number();
   }
 }

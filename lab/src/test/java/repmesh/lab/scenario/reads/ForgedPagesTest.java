@@ -205,7 +205,7 @@ class ForgedPagesTest {
           liar,
           (_, message) ->
               message instanceof MarkReport it
-                  ? new MarkReport(it.id(), Head.NONE, Head.NONE, 0, true, true)
+                  ? new MarkReport(it.id(), Head.NONE, Head.NONE, 0, true, true, it.term(), true)
                   : message.type() == MessageType.PROOF
                       ? null
                       : Tampering.without((log, _) -> log == author.number(), message));

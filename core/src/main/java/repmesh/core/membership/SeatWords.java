@@ -1,0 +1,86 @@
+package repmesh.core.membership;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectRBTreeMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.Hash;
+import repmesh.core.host.Signatures;
+import repmesh.core.host.Timing;
+import repmesh.core.log.Heartbeat;
+import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Roster;
+
+/** What each key's newest heartbeat says of rosters. */
+final class SeatWords {
+  private static final class Said {
+    final long stampMillis;
+    final MembershipSection section;
+
+    /** The word of it whose signature has been checked. */
+    @Nullable Readiness checked;
+
+    Said(Heartbeat heartbeat) {
+      stampMillis = heartbeat.stampMillis();
+      section = MembershipSection.of(heartbeat);
+    }
+  }
+
+  private final Signatures signatures;
+  private final Int2ObjectMap<Said> byKey = new Int2ObjectRBTreeMap<>();
+
+  SeatWords(Signatures signatures) {
+    this.signatures = signatures;
+  }
+
+  void heard(Heartbeat heartbeat) {
+    int key = heartbeat.reporter();
+    Said before = byKey.get(key);
+    if (!Reporter.isGuest(key)
+        && (before == null || heartbeat.stampMillis() > before.stampMillis)) {
+      byKey.put(key, new Said(heartbeat));
+    }
+  }
+
+  /** Whether a heartbeat of that key, of that time or later, passes the test. */
+  boolean says(int key, long sinceMillis, Predicate<MembershipSection> test) {
+    Said said = byKey.get(key);
+    return said != null && said.stampMillis >= sinceMillis && test.test(said.section);
+  }
+
+  /** The words that could go into one proof now. Their signatures are not checked yet. */
+  List<Readiness> recent(long nowMillis, Function<MembershipSection, @Nullable Readiness> wordIn) {
+    long latestMillis = nowMillis + Timing.SPREAD_MILLIS;
+    return byKey.int2ObjectEntrySet().stream()
+        .<Readiness>mapMulti((entry, words) -> {
+          Readiness word = wordIn.apply(entry.getValue().section);
+          if (word != null
+              && word.seat() == entry.getIntKey()
+              && word.stampMillis() <= latestMillis
+              && word.stampMillis() >= latestMillis - Readiness.WINDOW_MILLIS) {
+            words.accept(word);
+          }
+        })
+        .toList();
+  }
+
+  /** Checks one of the {@link #recent} words, and forgets its heartbeat if it is false. */
+  @SuppressWarnings("ReferenceEquality")
+  boolean isSigned(Readiness word, Hash subject, Roster roster) {
+    Said said = Objects.requireNonNull(byKey.get(word.seat()));
+    if (said.checked == word || word.isSigned(signatures, subject, roster)) {
+      said.checked = word;
+      return true;
+    }
+    byKey.remove(word.seat());
+    return false;
+  }
+
+  /** The subjects have changed. */
+  void checkAgain() {
+    byKey.values().forEach(said -> said.checked = null);
+  }
+}
