@@ -16,7 +16,6 @@ class CaptureAcrossACutTest {
   }
 
   @Test
-  @KnownBug("retirement-makes-forgery-final")
   void aChangeOfRosterLetsNoThiefReplaceAPageOrHideABlock() {
     assertThat(failures(Scenario.THIEF_IN_A_CHANGE, 10, "1..6")).isEmpty();
   }

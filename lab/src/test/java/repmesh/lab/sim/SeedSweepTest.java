@@ -26,7 +26,7 @@ class SeedSweepTest {
   }
 
   @ParameterizedTest
-  @EnumSource(from = "FIFTH_DEAD", to = "TWO_ROSTERS_LATER")
+  @EnumSource(from = "FIFTH_DEAD")
   void theMeshComesThrough(Scenario scenario) {
     assertThat(simulation(scenario, 6, EventLog.NONE).run(1).failure()).isNull();
   }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.roster.Cells;
 import repmesh.core.roster.Charter;
 import repmesh.core.roster.Directory;
+import repmesh.core.roster.Forced;
 import repmesh.core.roster.Invitation;
 import repmesh.core.roster.Key;
 import repmesh.core.roster.Lineage;
@@ -248,6 +249,11 @@ public final class World {
 
   public void retire(SimulatedMachine seat) {
     sign(roster.roster().retire(nameOf(seat)));
+  }
+
+  /** Signs the newest roster again, as one that does without the seats of the one before. */
+  public void force() {
+    sign(Forced.of(roster.roster()));
   }
 
   /** Signs a roster in which the seat counts from that time on the wall. */

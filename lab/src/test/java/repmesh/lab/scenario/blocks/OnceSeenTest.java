@@ -62,6 +62,7 @@ class OnceSeenTest {
     mesh.pass(70_000);
 
     mesh.seats(0, 3).forEach(mesh.world()::retire);
+    mesh.world().force();
     mesh.publishRosterAt(mesh.seat(3));
     mesh.pass(2 * PROMISED_MILLIS);
 

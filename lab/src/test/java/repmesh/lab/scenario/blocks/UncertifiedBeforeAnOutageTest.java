@@ -115,11 +115,11 @@ class UncertifiedBeforeAnOutageTest {
     post(mesh.seats(3, 7), Kind.ATTACK, PREFIX, 80);
     mesh.pass(5_000);
 
-    restartAllAfter(OUTAGE_MILLIS, mesh.seats(0, 9));
+    restartAllAfter(OUTAGE_MILLIS, mesh.seats(0, 10));
     mesh.seats(0, 3).forEach(Tampering::behave);
     mesh.pass(2 * PROMISED_MILLIS);
 
-    assertThat(blocking(mesh.seats(3, 9), PREFIX)).hasSize(6);
+    assertThat(blocking(mesh.seats(3, 10), PREFIX)).hasSize(7);
   }
 
   @Test

@@ -148,6 +148,7 @@ class LostDiskTest {
       retired.kill();
       mesh.world().retire(retired);
     }
+    mesh.world().force();
     mesh.publishRosterAt(mesh.seat(5));
 
     author.disk().damage(1);

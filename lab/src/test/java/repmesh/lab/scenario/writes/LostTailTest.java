@@ -387,11 +387,13 @@ class LostTailTest {
     var seven = ScriptedMesh.started(7);
     List<SimulatedMachine> seats = List.copyOf(seven.members());
     SimulatedMachine first = seats.getFirst();
-    seats.subList(1, 4).forEach(SimulatedMachine::kill);
+    seats.subList(1, 3).forEach(SimulatedMachine::kill);
     List<SimulatedMachine> successors =
         seats.subList(1, 3).stream().map(seven.world()::rotateKey).toList();
     successors.forEach(SimulatedMachine::start);
     seven.publishRosterAt(first);
+    assertThat(seven.await(() -> first.core().rosterInForce().isSeated(8), 5_000)).isTrue();
+    seats.get(3).kill();
     seven.pass(15_000);
     SimulatedMachine guest = seven.world().addGuest(first);
     guest.start();
