@@ -49,3 +49,8 @@ The last row is no loss. It breaks the old rule that the dead never hold up a re
 
 The old seeds could not find these. Their liars passed all pages across a cut or none, other traffic gave the cut away, and keys were stolen only in a settled mesh.
 The judge of custody also needed a change. It forbade any honest seat to store a rival of an acknowledged page, which a seat that never saw the true one cannot know. The scenario names those seats. They may store it, but never give it in a read.
+
+## In the random seeds
+
+A quarter of the seeds of up to 16 seats now end with each attack, among whatever liars and past the seed has left. That comes after all else, so each seed keeps its earlier steps.
+Seeds 971001 to 971100 had all passed at `44783acd`. With these endings 15 fail on that core, of the 99 that finished in the 500 s allowed: 7 by a forgery in a local read, 1 fresh without a due block, and 7 by a roster that waits.

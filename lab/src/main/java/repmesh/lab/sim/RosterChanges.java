@@ -3,6 +3,7 @@ package repmesh.lab.sim;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import repmesh.lab.sim.world.SimulatedMachine;
@@ -135,23 +136,33 @@ final class RosterChanges {
    * For a mesh that has converged. Most runs have all the liars that there can be from the start,
    * and so no captured seat with a past. Here one of them is retired to make room for such a seat.
    */
-  void stealAPast() {
+  private Optional<SimulatedMachine> makeRoomForAThief() {
     assumptions.repaired();
     if (world.seats().stream().noneMatch(this::mayCapture)) {
       SimulatedMachine liar =
           world.seats().stream().filter(it -> !it.isHonest()).findFirst().orElse(null);
       if (liar == null || !assumptions.mayRetireAndCaptureAnother()) {
-        return;
+        return Optional.empty();
       }
       run.inject("retire " + liar, () -> operator.retire(List.of(liar)));
       run.demandSettled();
       run.referee().demandRepair();
     }
     List<SimulatedMachine> seats = world.seats().stream().filter(this::mayCapture).toList();
-    if (seats.isEmpty()) {
-      return;
-    }
-    SimulatedMachine seat = seats.get(random.nextInt(seats.size()));
+    return seats.isEmpty()
+        ? Optional.empty()
+        : Optional.of(seats.get(random.nextInt(seats.size())));
+  }
+
+  void stealAPast() {
+    makeRoomForAThief().ifPresent(this::stealThePastOf);
+  }
+
+  void stealInAChange() {
+    makeRoomForAThief().ifPresent(seat -> new ThiefScript(run, liars).steal(seat));
+  }
+
+  private void stealThePastOf(SimulatedMachine seat) {
     // A thief can do most to the last entries.
     run.stories().attack(List.of(seat));
     world.timeline().runFor(1_000);

@@ -68,9 +68,25 @@ final class SimulatedFaults {
     injectAll(drawGapMillis());
     run.epilogues().add(rosterChanges::stealAPast);
     run.epilogues().add(this::changeManySeats);
+    run.epilogues().add(this::captureAcrossACut);
   }
 
-  /** It comes last, since a change of that size leaves no room for a lost disk. */
+  /** Each needs a quiet mesh, since other traffic would give the liars away. */
+  private void captureAcrossACut() {
+    if (world.seats().size() > RosterScript.MOST_SEATS) {
+      return;
+    }
+    switch (random.nextInt(4)) {
+      case 0 -> {
+        new RingScript(run).splitAQuorum();
+        run.converge();
+      }
+      case 1 -> rosterChanges.stealInAChange();
+      default -> {}
+    }
+  }
+
+  /** It follows the faults, since a change of that size leaves no room for a lost disk. */
   private void changeManySeats() {
     if (random.nextInt(4) == 0 && world.seats().size() <= RosterScript.MOST_SEATS) {
       run.stories().resume();
