@@ -273,21 +273,6 @@ final class CustodyCheck implements Watcher, Clients.Listener {
                 || honestSeatsKeeping(page) > Promises.mostLiars(world.seats().size())));
   }
 
-  /**
-   * Whether a retired key's last page is with no more seats than can be liars. They may have made
-   * it with that key, or it was acknowledged by them, by silent seats and by liars who now deny it.
-   */
-  boolean mayHaveNoKnownEnd(SimulatedMachine author) {
-    int liars = (int) world.seats().stream().filter(seat -> !seat.isHonest()).count();
-    int seats = world.seats().size();
-    return log(author).stream()
-        .filter(page -> leftWithItsKey(author, page))
-        .mapToLong(this::honestSeatsKeeping)
-        .anyMatch(keeping ->
-            keeping <= Promises.mostLiars(seats)
-                && 2 * (keeping + liars + Promises.mostLiars(seats)) > seats);
-  }
-
   private long honestSeatsKeeping(Sealed page) {
     return world.seats().stream()
         .filter(seat ->

@@ -18,9 +18,6 @@ import repmesh.lab.sim.world.World;
 
 /** Promise 3: a block has a reason to begin and a reason to end, and lasts in between. */
 final class HoldCheck implements Watcher {
-  /** Longer than it takes to ask a sample, so that its answers are no older than this. */
-  private static final int ASKING_MILLIS = 3_000;
-
   private final World world;
   private final Reference reference;
   private final RosterHistory rosters;
@@ -250,22 +247,15 @@ final class HoldCheck implements Watcher {
   }
 
   /**
-   * A block that never reached most may be withdrawn: if the roster changed while it spread, or by
-   * a node that showed it from its own disk before it could ask its peers.
+   * A block that never reached most may be withdrawn by a node that showed it from its own disk
+   * before it could ask its peers.
    */
   private boolean mayWithdraw(SimulatedMachine machine, Prefix prefix) {
     if (established.contains(prefix) || areMost(holders.getOrDefault(prefix, Set.of()).stream())) {
       return false;
     }
-    Stream<SimulatedMachine> attesting =
-        of(showing, prefix).entrySet().stream()
-            .filter(since -> since.getValue() <= world.nowMillis() - ASKING_MILLIS)
-            .filter(since -> since.getValue() >= since.getKey().startedMillis())
-            .map(Map.Entry::getKey)
-            .filter(this::isUpToDate);
     return isStarting(machine)
-        || stayedOutOfReach(machine, prefix)
-        || (reference.spansARosterChange(prefix) && !(isUpToDate(machine) && areMost(attesting)));
+        || stayedOutOfReach(machine, prefix);
   }
 
   /** Verdicts that stayed on an island for a whole life never count. */

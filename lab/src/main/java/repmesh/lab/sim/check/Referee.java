@@ -54,7 +54,7 @@ public final class Referee {
     custody = new CustodyCheck(world, this::published);
     reach = new Reach(world, custody, rosters);
     rosterCheck = new RosterCheck(world, rosters, reach);
-    verdictReach = new VerdictReach(world, rosters, reach);
+    verdictReach = new VerdictReach(world, reach);
     var lies = new Lies();
     sleep = new UnseenSleep(world);
     reference = new Reference(world, rosters, verdictReach, weights, lies, sleep);
@@ -225,7 +225,7 @@ public final class Referee {
             author.number(),
             soFar.size() + 1L,
             // What a captured seat has added since need not be anywhere.
-            author.isHonest() && !custody.mayHaveNoKnownEnd(author)
+            author.isHonest()
                 ? 1_000
                 : Math.min(1_000, truth.size() - soFar.size()),
             false,

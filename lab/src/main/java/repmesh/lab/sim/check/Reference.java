@@ -309,10 +309,6 @@ final class Reference implements Clients.Listener {
         >= lowestBar(seats);
   }
 
-  boolean spansARosterChange(Prefix prefix) {
-    return rosters.since(firstVoteMillis(prefix)).size() > 1;
-  }
-
   /** Whether the last honest accusation is so old that no block can still rest on it. */
   boolean hasRunOut(SimulatedMachine machine, Prefix prefix) {
     return lastLoggedMillis.getOrDefault(prefix, world.nowMillis())
@@ -324,7 +320,7 @@ final class Reference implements Clients.Listener {
     return lastLoggedMillis.getOrDefault(prefix, world.nowMillis()) < expiredMillis();
   }
 
-  long firstVoteMillis(Prefix prefix) {
+  private long firstVoteMillis(Prefix prefix) {
     List<Vote> all = votesOn(prefix);
     return all.isEmpty() ? 0 : all.getFirst().request.postedMillis();
   }

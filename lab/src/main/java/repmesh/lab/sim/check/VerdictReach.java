@@ -13,13 +13,8 @@ import repmesh.lab.sim.world.World;
 
 /**
  * From when a majority can be held to an acknowledged request. As a rule that is at once, since any
- * majority has an honest node that stored it. There are three exceptions, each until the cut heals:
- *
- * <ul>
- *   <li>An island has most seats of the only roster that is in force there.
- *   <li>The nodes that took it across a cut have lost their disks.
- *   <li>The seats have changed, and those that stored it are a minority that is out of reach.
- * </ul>
+ * majority has an honest node that stored it. If the nodes that took it across a cut have lost their
+ * disks, it is once the cut heals.
  */
 final class VerdictReach implements Clients.Listener {
   private static final long NOT_YET = Long.MAX_VALUE;
@@ -32,21 +27,15 @@ final class VerdictReach implements Clients.Listener {
    *
    * @param informed the seats that have been held to it since, and when they last were
    */
-  private record Stored(
-      List<SimulatedMachine> seats,
-      List<SimulatedMachine> reached,
-      boolean onAnIsland,
-      Map<SimulatedMachine, Long> informed) {}
+  private record Stored(List<SimulatedMachine> reached, Map<SimulatedMachine, Long> informed) {}
 
   private final World world;
-  private final RosterHistory rosters;
   private final Reach reach;
   private final Map<ClientRequest, Stored> spreading = new HashMap<>();
   private final Map<ClientRequest, Long> delayedUntilMillis = new HashMap<>();
 
-  VerdictReach(World world, RosterHistory rosters, Reach reach) {
+  VerdictReach(World world, Reach reach) {
     this.world = world;
-    this.rosters = rosters;
     this.reach = reach;
   }
 
@@ -75,17 +64,11 @@ final class VerdictReach implements Clients.Listener {
     return outcome -> {
       if (outcome instanceof Outcome.Acknowledged
           && request.acknowledgedMillis() == world.nowMillis()) {
-        List<SimulatedMachine> seats = world.seats();
-        boolean onAnIsland =
-            isOnAnIsland(author, seats) && !rosters.at(author).equals(rosters.newest());
         List<SimulatedMachine> reached =
-            seats.stream()
+            world.seats().stream()
                 .filter(it -> it.isHonest() && it.isRunning() && world.network().joins(author, it))
                 .toList();
-        spreading.put(request, new Stored(seats, reached, onAnIsland, new HashMap<>()));
-        if (onAnIsland) {
-          delayedUntilMillis.put(request, NOT_YET);
-        }
+        spreading.put(request, new Stored(reached, new HashMap<>()));
       }
     };
   }
@@ -106,7 +89,7 @@ final class VerdictReach implements Clients.Listener {
             .forEach(seat -> stored.informed.put(seat, now));
       }
     });
-    // While its author is cut off from some, a change of seats can yet make those the majority.
+    // While its author is cut off from some, the loss of a disk can yet take it out of reach.
     spreading
         .keySet()
         .removeIf(request ->
@@ -115,12 +98,6 @@ final class VerdictReach implements Clients.Listener {
   }
 
   private boolean isOutOfReach(ClientRequest request, Stored stored, List<SimulatedMachine> seats) {
-    // A cut that gives way to another in the same instant has let nothing through.
-    if (stored.onAnIsland
-        && sinceMillis(request) >= world.nowMillis()
-        && isOnAnIsland(request.machine(), seats)) {
-      return true;
-    }
     Stream<SimulatedMachine> holders =
         Stream.concat(
             stored.reached.stream()
@@ -128,8 +105,7 @@ final class VerdictReach implements Clients.Listener {
             stored.informed.entrySet().stream()
                 .filter(it -> it.getKey().isHonest() && it.getKey().startedMillis() < it.getValue())
                 .map(Map.Entry::getKey));
-    return (seats.stream().anyMatch(it -> it.disk().lostMillis() >= request.postedMillis())
-            || !stored.seats.equals(seats))
+    return seats.stream().anyMatch(it -> it.disk().lostMillis() >= request.postedMillis())
         && holders.noneMatch(it -> it.isRunning() && !isOnAnIsland(it, seats));
   }
 

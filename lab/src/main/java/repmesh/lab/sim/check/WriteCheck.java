@@ -40,7 +40,6 @@ final class WriteCheck implements Clients.Listener {
     boolean isWritable = machine.core().status().writable();
     return outcome -> {
       if (outcome instanceof Outcome.Acknowledged
-          && !world.isRetired(machine)
           && !mayHaveEnoughReceipts(machine, request.postedMillis())) {
         throw TOO_FEW_SEATS_ACKNOWLEDGE_NOTHING.broken(request + " was answered " + outcome);
       }
