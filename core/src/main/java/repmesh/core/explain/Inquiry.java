@@ -33,6 +33,7 @@ final class Inquiry {
   /** Those by which {@link #accusations} are judged. */
   private final Rules blockRules;
 
+  private final Membership membership;
   private final Directory directory;
   private final Weights weights;
   private final long atMillis;
@@ -61,6 +62,7 @@ final class Inquiry {
     PastState past = question.past();
     this.rules = rules;
     this.blockRules = origin.rules();
+    this.membership = membership;
     this.directory = membership.directory();
     this.weights = certification.weights();
     this.atMillis = past == null ? atMillis : past.atMillis();
@@ -69,7 +71,7 @@ final class Inquiry {
     clears = new BestExhibits(live(false));
     liveAccusations = new BestExhibits(live(true));
     if (past == null) {
-      planFromEvidence(accusing, certification, membership);
+      planFromEvidence(accusing, certification);
     } else {
       planFromLogs(accusing);
     }
@@ -97,8 +99,7 @@ final class Inquiry {
     unscannedForClears.removeIf(LogSearch::hasOtherStance);
   }
 
-  private void planFromEvidence(
-      Criteria accusing, Certification certification, Membership membership) {
+  private void planFromEvidence(Criteria accusing, Certification certification) {
     certification
         .evidence()
         .forEachVerdict(
@@ -122,7 +123,9 @@ final class Inquiry {
               && showsQuorum();
       for (Reporter key : directory.roster().rows()) {
         // A start does not refill the verdicts of keys that are retired or have forked.
-        if (!isRemembered || membership.isRetired(key.number()) || membership.hasForked(key.number())) {
+        if (!isRemembered
+            || membership.isRetired(key.number())
+            || membership.hasForked(key.number())) {
           scans.add(new LogSearch(key.number(), accusing, 0));
         }
       }
@@ -230,7 +233,8 @@ final class Inquiry {
     if (!Reporter.isGuest(reporter) && !directory.get(reporter).waiting()) {
       byte[] kept = page != null && question.withPages() ? ByteWriter.encode(page::write) : null;
       double credibility = (double) weights.of(reporter) / Weights.FULL;
-      var exhibit = new Exhibit(membership.newestOf(reporter), credibility, said, page != null, kept);
+      var exhibit =
+          new Exhibit(membership.newestOf(reporter), credibility, said, page != null, kept);
       (said.attack() ? accusations : clears).offer(exhibit);
       if (question.past() != null) {
         liveAccusations.offer(exhibit);

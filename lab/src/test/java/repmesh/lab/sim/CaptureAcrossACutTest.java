@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.OptionalInt;
 import org.junit.jupiter.api.Test;
 import repmesh.lab.sim.world.EventLog;
-import repmesh.testing.KnownBug;
 
 /** The scenarios in which a captured seat is on more than one side of a cut. */
 class CaptureAcrossACutTest {

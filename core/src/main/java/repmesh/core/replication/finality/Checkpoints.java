@@ -143,7 +143,9 @@ public final class Checkpoints {
     int seat = heartbeat.reporter();
     List<HeadEndorsement> endorsements =
         heartbeat.sections().get(Sections.Tag.FINALITY, this::readSection);
-    if (endorsements == null || Reporter.isGuest(seat) || !membership.pledgesInThisTerm(heartbeat)) {
+    if (endorsements == null
+        || Reporter.isGuest(seat)
+        || !membership.pledgesInThisTerm(heartbeat)) {
       return;
     }
     for (HeadEndorsement endorsement : endorsements) {

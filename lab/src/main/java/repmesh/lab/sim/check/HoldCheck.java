@@ -254,8 +254,7 @@ final class HoldCheck implements Watcher {
     if (established.contains(prefix) || areMost(holders.getOrDefault(prefix, Set.of()).stream())) {
       return false;
     }
-    return isStarting(machine)
-        || stayedOutOfReach(machine, prefix);
+    return isStarting(machine) || stayedOutOfReach(machine, prefix);
   }
 
   /** Verdicts that stayed on an island for a whole life never count. */

@@ -225,9 +225,7 @@ public final class Referee {
             author.number(),
             soFar.size() + 1L,
             // What a captured seat has added since need not be anywhere.
-            author.isHonest()
-                ? 1_000
-                : Math.min(1_000, truth.size() - soFar.size()),
+            author.isHonest() ? 1_000 : Math.min(1_000, truth.size() - soFar.size()),
             false,
             reading -> {
               if (!(reading instanceof Reading.Entries(long firstSeq, List<Entry> entries))

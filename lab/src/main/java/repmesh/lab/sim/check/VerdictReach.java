@@ -13,8 +13,8 @@ import repmesh.lab.sim.world.World;
 
 /**
  * From when a majority can be held to an acknowledged request. As a rule that is at once, since any
- * majority has an honest node that stored it. If the nodes that took it across a cut have lost their
- * disks, it is once the cut heals.
+ * majority has an honest node that stored it. If the nodes that took it across a cut have lost
+ * their disks, it is once the cut heals.
  */
 final class VerdictReach implements Clients.Listener {
   private static final long NOT_YET = Long.MAX_VALUE;
