@@ -323,7 +323,7 @@ public final class Certification {
     freshness.advanceWatermark(Math.min(tallies.talliedMillis(), findings.certifiedUntilMillis()));
     named.tick(
         Vote.mostBytes(membership.inForce()), freshness.watermarkMillis(), clock.nowMillis());
-    counted.tick(clock.nowMillis());
+    counted.tick(clock.nowMillis(), !membership.isSealed());
     if (mayVouch()) {
       turns.tick();
     }

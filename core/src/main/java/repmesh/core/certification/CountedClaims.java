@@ -46,7 +46,11 @@ final class CountedClaims {
     this.weights = weights;
   }
 
-  void tick(long nowMillis) {
+  /**
+   * @param mayCount false while sealed: a seat that has signed a closing must not complete a
+   *     certificate which that lacks
+   */
+  void tick(long nowMillis, boolean mayCount) {
     var stillCounted = new TreeMap<ClaimId, BitSet>();
     var stillUneven = new TreeMap<ClaimId, Long>();
     ballots
@@ -56,7 +60,7 @@ final class CountedClaims {
           ClaimId id = ballot.claim().id();
           long ageMillis = nowMillis - id.turnMillis();
           BitSet mask = ballots.trueIn(ballot);
-          if (ageMillis > COUNTED_MILLIS) {
+          if (ageMillis > COUNTED_MILLIS || !mayCount) {
             mask.and(counted.getOrDefault(id, new BitSet()));
           }
           if (!mask.isEmpty() && ageMillis <= COUNTED_MILLIS + Timing.SPREAD_MILLIS) {
