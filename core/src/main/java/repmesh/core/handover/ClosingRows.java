@@ -215,7 +215,8 @@ final class ClosingRows {
 
   /** Where the old seats are given up, whatever a seat has is all that there is. */
   private boolean remembers(int log) {
-    return !closers.areOldSeats() || replication.remembers(log);
+    return !closers.areOldSeats()
+        || (log == self ? replication.mayCloseOwnLog() : replication.remembers(log));
   }
 
   /** Such a log can have left the seats apart for good. */

@@ -177,7 +177,7 @@ public final class Handover {
     if (certification.mayHaveForgotten() || policy.mayHaveLostChanges() || !finality.isReady()) {
       return Recall.NONE;
     }
-    return replication.knowsItsEnd() ? Recall.ALL : Recall.ALL_BUT_OWN_LOG;
+    return replication.mayCloseOwnLog() ? Recall.ALL : Recall.ALL_BUT_OWN_LOG;
   }
 
   /** The logs whose marks have yet to reach what the last closing lists. */

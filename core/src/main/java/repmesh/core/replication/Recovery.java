@@ -128,6 +128,11 @@ final class Recovery {
     return phase == Phase.BARRED;
   }
 
+  /** Whether nothing shows that the tail is lost, or an old copy. */
+  boolean seemsIntact() {
+    return file.found() == TailFile.Found.OWN && provenPage <= lastPage();
+  }
+
   @Nullable String obstacle() {
     return switch (phase) {
       case BARRED ->

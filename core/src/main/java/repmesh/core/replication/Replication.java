@@ -391,6 +391,17 @@ public final class Replication {
     return !lostReceipts.of(log) && (log == self ? recovery.isSettled() : finality.hasLearnt(log));
   }
 
+  /**
+   * Whether this seat may speak for its own log in a closing. A sealed mesh does not tell it where
+   * that ends after a reboot. But if the others that a row takes anyway could make a head final, one
+   * of them has every acknowledged page.
+   */
+  public boolean mayCloseOwnLog() {
+    var quorums = LogQuorums.of(membership.inForce());
+    return recovery.isSettled()
+        || (recovery.seemsIntact() && quorums.toBeFinal(true) < quorums.toProve());
+  }
+
   private boolean knowsLog() {
     return recovery.isSettled() && knowsKeys() && formerRequests.isComplete();
   }

@@ -66,6 +66,21 @@ class SealTest {
   }
 
   @Test
+  void justEnoughSeatsHandOverThoughAllHaveRebootedSinceTheSeal() {
+    Roster moved = base.move("sensor-1", "elsewhere:7300");
+    sealFor(moved);
+
+    mesh.nodes().forEach(TestNode::cutPower);
+    mesh.filter((_, _, _) -> true);
+    mesh.nodes().stream().limit(4).forEach(TestNode::start);
+    mesh.run(10_000);
+
+    assertThat(mesh.running())
+        .hasSize(4)
+        .allMatch(node -> node.core().rosterInForce().version() == moved.version());
+  }
+
+  @Test
   void seatsThatHaveSealedForTwoRivalsAllMoveOnToTheLater() {
     loseClosings();
     SignedRoster first = sign(base.retire("sensor-5"));
