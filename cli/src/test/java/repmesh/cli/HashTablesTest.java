@@ -49,7 +49,7 @@ class HashTablesTest {
           """,
           "its keys are this process's own: names in the code, objects, positions and nonces",
           """
-          core.certification.Ballots core.host.Diagnostics core.replication.Acknowledgements
+          core.host.Diagnostics core.replication.Acknowledgements
           node.Node node.api.EventStreams node.api.Exposition node.api.MetricsRoute
           node.api.StaticRoutes node.enforce.device.Nftables node.http.Json node.http.Problem
           node.http.Server node.logbook.Logbook node.net.PendingHandshakes

@@ -7,6 +7,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -116,7 +118,8 @@ final class ClosingRows {
         .filter(it -> membership.directory().find(it.log()) != null)
         .filter(it -> it.page().number() > finality.mark(it.log()).number())
         .map(PledgedPage::log)
-        .distinct()
+        .collect(Collectors.toCollection(TreeSet::new))
+        .stream()
         .toList();
   }
 
@@ -161,8 +164,8 @@ final class ClosingRows {
     List<Head> beyond =
         Stream.concat(awaited(log).stream(), isLastResort ? vouchedFor(log) : Stream.empty())
             .filter(it -> it.number() > finalPage(log))
-            .sorted(IN_ORDER)
-            .distinct()
+            .collect(Collectors.toCollection(() -> new TreeSet<>(IN_ORDER)))
+            .stream()
             .limit(Row.MAX_BEYOND)
             .toList();
     long mark = finality.mark(log).number();

@@ -393,8 +393,8 @@ public final class Replication {
 
   /**
    * Whether this seat may speak for its own log in a closing. A sealed mesh does not tell it where
-   * that ends after a reboot. But if the others that a row takes anyway could make a head final, one
-   * of them has every acknowledged page.
+   * that ends after a reboot. But if the others that a row takes anyway could make a head final,
+   * one of them has every acknowledged page.
    */
   public boolean mayCloseOwnLog() {
     var quorums = LogQuorums.of(membership.inForce());
