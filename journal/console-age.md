@@ -33,6 +33,16 @@ While any answer in view is overdue, the page is marked. A hidden tab and a retu
 - **The pointer holds only the order of rows.** Each row still takes its new state.
 - **"Own log" compares the seats heard with W.** The core learns that it cannot write only from a page that goes unstored, and an idle node has none.
 
+## The result
+
+The first row above again, on 7 processes with `SIGSTOP`, at a load average of over 50. Each try was run once.
+
+| two pauses of | marked, after the first began | the lifted block was live under FRESH | struck out, after the last ended |
+|---|---|---|---|
+| 8 s | 4.7 s | never | 1.3 s |
+| 8 s | 4.6 s | never | 1.3 s |
+| 4 s | 6.2 s, in the second | 0.5 s, and 0.2 s on an answer that was not yet 5 s old | 1.4 s |
+
 ## What it costs
 
 - The list is read every second, not twice a second, so a block shows up to half a second later.
