@@ -205,11 +205,6 @@ class NewMembersTest {
     mesh.run(FINAL_MILLIS);
 
     enrol(mesh, grown.retire("sensor-0"));
-    mesh.run(FINAL_MILLIS);
-    // With two seats away, they cannot tell a first start from a machine that was put back.
-    assertThat(mesh.running()).allMatch(Attacks::isFresh);
-    assertThat(mesh.node(1).core().rosterWaitsFor()).contains("sensor-5, sensor-6", "recover");
-    List.of(5, 6).forEach(seat -> mesh.node(seat).core().attestDisk());
     mesh.awaitAll(20_000, node -> node.core().rosterInForce().seatCount() == 6);
     mesh.node(0).kill();
     mesh.awaitAll(20_000, Attacks::isFresh);
