@@ -670,6 +670,7 @@ public final class MeshCore {
     public boolean isReadyFor(Roster next) {
       Roster present = membership.inForce();
       return certification.freshness().hasMet(present)
+          && certification.freshness().hasHadTimeToCertify()
           && (present.seatsNotIn(next) <= Math.max(1, present.liarsAtMost())
               || !storedLogs.isFetching());
     }

@@ -133,6 +133,11 @@ public final class Freshness {
     return isRecent(Quorums.reachedBy(Quorums.wide(roster), roster, votes::metMillis));
   }
 
+  /** Whether what came due during a cut or an outage is certified, or has had the time to be. */
+  public boolean hasHadTimeToCertify() {
+    return isFresh() || !isRecent(awayMillis);
+  }
+
   /** Whether no seat has any claim or proof that this node lacks, so that to wait is of no use. */
   boolean holdsWhatAllName() {
     return membership.newest().roster().listed().stream()
