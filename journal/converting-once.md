@@ -54,6 +54,19 @@ On real processes, version 8 then took that header for a lost seal, and ran on a
 - That condition was first put on every seat that has forgotten. Then a mesh never turned `fresh` after new keys for all, whose history began again without progress.
 - Crashing at every write showed a mark whose list of earlier hashes depended on where the crash fell. It did no harm, and was removed so that the test can demand equal bytes.
 
+## On real processes
+
+`scripts/upgrade check`, with seven seats and a guest on four cores of a busy machine, one run each. In each, one seat is wiped, one is gone, and three are killed during their first start.
+
+| from | merged heads | a further seat starts late | result |
+|---|---|---|---|
+| `33831a28` | yes | yes | Passed: `fresh` after 16.6 s, 55,496 entries, 2,003 blocks. This case was not `fresh` in 300 s before |
+| `33831a28` | no | no | Passed, 18.3 s |
+| `33831a28`, with 18 seats | yes | yes | Passed, 48.8 s |
+| `32a8cf83` | yes | no | Passed, 14.1 s |
+| `32a8cf83` | no | yes | **Not `fresh` in 300 s.** That release kept certificates only in the data folder, so the wiped seat has forgotten, and four of seven are no wide majority. The heads cannot mend that |
+| `44783acd` | yes | yes | Passed |
+
 ## Left
 
 - Without the merged heads, a mesh of version 9, or one of up to 16 seats, can lose the last pages of an author that never returns.

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import repmesh.core.certification.CarriedFindings;
 import repmesh.core.credibility.CertifiedDebts;
@@ -36,7 +37,7 @@ final class OldFindings {
     Set<Integer> forked =
         LegacyMembers.in(values).forks().stream()
             .map(fork -> fork.first().header().reporter())
-            .collect(Collectors.toSet());
+            .collect(Collectors.toCollection(TreeSet::new));
     LegacyDebts saved = LegacyDebts.in(values);
     return new CarriedFindings(
         saved == null ? NEVER : saved.minute() * CertifiedDebts.MINUTE_MILLIS,
