@@ -14,7 +14,7 @@ Reads were 503s for good ([split-unreadable](bugs/split-unreadable.md)), and loc
 | The same, with a second vote after a fork, as in Alpenglow | 70% | By reasoning only. See below |
 | Signed receipts, sent back to the seats | 60% | Arithmetic: 115 kB for each page and seat, at 3,000 |
 | Always wait for the final head | 60% | Safe, but every post takes 0.7 s, not one round trip |
-| W + f marks only | 80% | Safe, but no post is acknowledged with over 20% away |
+| W + f marks only | 80% | Safe, but 0 of 100 posts are acknowledged at W seats. Built as `1c0de3b1`, and taken out by `33b35a5a` |
 | **W + f marks, or W seats have it as final** | 60% | Kept |
 
 **The plan was 70%, and that was the wrong guess.** At 70% the true page has most marks, but not W honest ones. So some reader must go by most marks, and then W marks no longer prove a page:
@@ -34,7 +34,7 @@ The author asks every seat for a receipt once its page is final there. With chec
 | change | why |
 |---|---|
 | A final head takes W − 1 seats besides the author | It took W at half of all sizes, to bear a thief and f liars besides. But a thief could drop that margin by proving its own fork, and reads never had it |
-| A checkpoint each half second while an author waits, of those logs only | A full one is 108 kB at 3,000 seats |
+| Two checkpoints a second while an author waits, of those logs only | A full one is 108 kB at 3,000 seats |
 | The next maker that is heard stands in for a silent one | With 40% dead, five turns in a row are lost 1% of the time |
 | A heartbeat goes at once with such an endorsement | It waited up to 750 ms |
 | A seat stores the pages itself if the witnesses fall short | At 100 seats with 40% dead, about a fifth of the logs lose most witnesses (arithmetic) |
@@ -47,6 +47,10 @@ These were built together, so no gain was measured by itself. `SecondPathTest` p
 | 7 of 11 | 677 ms | 1,432 ms | 30 of 30 |
 | 10 of 16 | 670 ms | 1,830 ms | 30 of 30 |
 | 24 of 40 | 775 ms | 1,331 ms | |
+
+Those figures are of turns of 500 ms. Posts at the very moment of a 40% cut then took over 3 s in 2 of 8 seeds of `sites-cut-away`, at 20 seats.
+The guess was dead makers, who are not yet known to be silent. Turns of 250 ms left 5 of 24, and a shorter wait for late pages changed nothing, so that was taken out.
+The cause was that a maker left out its own log, since it had not asked itself. Now 40 of 40 pass, in 2.7 s at worst.
 
 The first draft took 2f + 1 such receipts, which is enough for readers. But they need not meet the W seats that hand a roster over, so it takes W.
 
@@ -65,6 +69,6 @@ The first draft took 2f + 1 such receipts, which is enough for readers. But they
 - An author asks 90% of the seats for marks, where it asked 68%. That is a third more receipts.
 - At 7, 9, 12 seats and so on, one seat more must run: 5 of 7, not 4.
 - With 20% to 40% away, each page has two receipts, and each seat saves its marks a few times a second. Links with 0.7 s of delay are then too slow for a post's deadline, and so are two detours. A retry gets its 200.
-- One liar that keeps asking causes a small checkpoint in every turn.
+- One liar that keeps asking causes two small checkpoints a second.
 - A holder that is cut off before a page is final shows it only in a 503's `disputed`, since a misled seat would look the same.
 - Up to 5 seats, a thief is a fifth of the mesh or more, and can still split a log.

@@ -70,6 +70,8 @@ final class FinalRequests {
       askedPage = lastPage;
       IntList seats = others(seat -> !tally.hasAsFinal(seat, lastPage));
       peers.send(seats, question());
+      // It may be the next maker itself.
+      peers.send(peers.self(), question());
       detours.send(seats.intStream(), question(), repeats++);
     }
   }

@@ -96,9 +96,7 @@ class SplitLiftsTest {
     List<Prefix> prefixes = Bursts.prefixes(0, 50_000);
     Bursts.post(story.mesh, Kind.ATTACK, Entry.CERTAIN, prefixes, 0, 1);
     story.mesh.run(10_000);
-    story.mesh.node(5).kill();
-    story.mesh.node(6).kill();
-    Bursts.post(story.mesh, Kind.CLEAR, Entry.CERTAIN, prefixes, 2, 3);
+    clearWithoutTheLastTwo(story, prefixes);
 
     story.say(Kind.ATTACK, TARGET, 0, 2);
 
@@ -111,11 +109,7 @@ class SplitLiftsTest {
   void liftsThatWaitDelayNoOther() {
     var story = new Story(7, 1);
     story.block(0, 2);
-    // Their receipts keep the burst quick.
-    story.mesh.filter((from, _, frame) -> from < 5 || MessageType.of(frame) == MessageType.RECEIPT);
-    Bursts.post(story.mesh, Kind.CLEAR, Entry.CERTAIN, Bursts.prefixes(0, 50_000), 2, 3);
-    story.mesh.node(5).kill();
-    story.mesh.node(6).kill();
+    clearWithoutTheLastTwo(story, Bursts.prefixes(0, 50_000));
     story.mesh.run(2_000);
     story.say(Kind.CLEAR, TARGET, 0, 2);
     story.mesh.run(19_000);
@@ -135,5 +129,13 @@ class SplitLiftsTest {
             Item.of(Heartbeat.sign(key, liar, nowMillis, head, Sections.NONE)),
             Item.of(Heartbeat.sign(key, liar, nowMillis + 1, NO_SUCH_PAGE, Sections.NONE)));
     story.mesh.inject(liar, to, new GossipMessage.Pulled(0, items));
+  }
+
+  /** Until they die they send only receipts, which keep the burst quick. */
+  private static void clearWithoutTheLastTwo(Story story, List<Prefix> prefixes) {
+    story.mesh.filter((from, _, frame) -> from < 5 || MessageType.of(frame) == MessageType.RECEIPT);
+    Bursts.post(story.mesh, Kind.CLEAR, Entry.CERTAIN, prefixes, 2, 3);
+    story.mesh.node(5).kill();
+    story.mesh.node(6).kill();
   }
 }

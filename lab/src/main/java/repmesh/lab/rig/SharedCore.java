@@ -225,7 +225,7 @@ final class SharedCore implements AutoCloseable {
     if (turnMillis > lastTurnMillis) {
       claim(turnMillis);
       ceiling(turnMillis / Ceilings.TURN_MILLIS);
-      if (turnMillis / Checkpoints.TURN_MILLIS > lastTurnMillis / Checkpoints.TURN_MILLIS) {
+      if (turnMillis / Checkpoints.FULL_GAP_MILLIS > lastTurnMillis / Checkpoints.FULL_GAP_MILLIS) {
         checkpoint(turnMillis / Checkpoints.TURN_MILLIS);
       }
       lastTurnMillis = turnMillis;

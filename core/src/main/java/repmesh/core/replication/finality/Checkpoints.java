@@ -35,18 +35,23 @@ import repmesh.core.time.MeshClock;
 import repmesh.core.wire.MessageType;
 
 /**
- * Makes, spreads, endorses and counts checkpoints. Each half second is one seat's turn. A maker
+ * Makes, spreads, endorses and counts checkpoints. Each quarter second is one seat's turn. A maker
  * that is dead, lies or shows two faces wastes its own turn and no more, since the next goes only
  * by what is final.
  *
- * <p>While an author waits for a final head, every turn has a checkpoint of such logs, and the next
- * maker that is heard stands in for a silent one.
+ * <p>While an author waits for a final head, every other turn has a checkpoint of such logs, and
+ * the next maker that is heard stands in for a silent one.
  */
 public final class Checkpoints {
-  public static final long TURN_MILLIS = 500;
+  public static final long TURN_MILLIS = 250;
+
+  /** The least gap between two checkpoints of all logs, and between any two. */
+  public static final long FULL_GAP_MILLIS = 4 * TURN_MILLIS;
+
+  private static final long GAP_MILLIS = 2 * TURN_MILLIS;
 
   /** Older turns are forgotten. */
-  static final int OPEN_TURNS = 16;
+  static final int OPEN_TURNS = 32;
 
   /** So many turns share one shuffle, so that a few bad seats cannot have many in a row. */
   private static final int TURNS_PER_SHUFFLE = 64;
@@ -218,9 +223,10 @@ public final class Checkpoints {
   }
 
   private List<Checkpoint.Row> rowsToMake(long turn) {
-    Turn before = turns.get(turn - 1);
-    boolean followsAFullOne =
-        before != null && before.tallies.values().stream().anyMatch(this::isFull);
+    if (follows(turn, GAP_MILLIS, tally -> tally.checkpoint() != null)) {
+      return List.of();
+    }
+    boolean followsAFullOne = follows(turn, FULL_GAP_MILLIS, this::isFull);
     List<Checkpoint.Row> all =
         makerOf(turn, membership.inForce()) == peers.self() && !followsAFullOne
             ? dueRows()
@@ -233,6 +239,11 @@ public final class Checkpoints {
         .filter(log -> marks.line(log).mark().number() > marks.line(log).finalHead().number())
         .map(log -> new Checkpoint.Row(log, marks.line(log).mark()))
         .toList();
+  }
+
+  private boolean follows(long turn, long withinMillis, Predicate<CheckpointTally> test) {
+    return turns.subMap(turn - withinMillis / TURN_MILLIS, false, turn, false).values().stream()
+        .anyMatch(before -> before.tallies.values().stream().anyMatch(test));
   }
 
   /** The first maker from that turn on that this node hears. */
@@ -437,7 +448,9 @@ public final class Checkpoints {
       // It may have helped a later head to turn final, so it must not learn from an earlier turn.
       firstTurn = marks.isRelearning() ? now + OPEN_TURNS : 0;
     }
-    return turn >= firstTurn && turn > now - OPEN_TURNS && turn <= now + 2
+    return turn >= firstTurn
+            && turn > now - OPEN_TURNS
+            && turn <= now + Timing.SPREAD_MILLIS / TURN_MILLIS
         ? turns.computeIfAbsent(turn, _ -> new Turn())
         : null;
   }
