@@ -45,7 +45,7 @@ class HashTablesTest {
           "its keys are salted numbers",
           """
           core.replication.PostQueue core.replication.RequestIndex
-          core.replication.UnansweredRequests sensor.detect.Recent
+          core.replication.FormerRequests sensor.detect.Recent
           """,
           "its keys are this process's own: names in the code, objects, positions and nonces",
           """
@@ -68,7 +68,7 @@ class HashTablesTest {
           "its keys are the operator's: settings, a log's columns, and requests with a token",
           """
           node.StartCheck node.config.Enforcing node.config.ConfigFields node.config.Tokens
-          node.enforce.device.Bouncers sensor.read.TableHeader
+          node.enforce.AllowlistFile node.enforce.device.Bouncers sensor.read.TableHeader
           """,
           "its keys are boxed numbers, which the JDK keeps in a tree if they collide",
           """

@@ -238,7 +238,7 @@ class OperatorTest {
         Files.notExists(Path.of("/etc/repmesh/repmesh.toml")),
         () -> run("roster fetch ./roster").failsWith(2, "--config"));
     Files.writeString(folder.resolve("seats.csv"), "name,site,address,key\na,s,a:1,beef\n");
-    run("roster create ./other" + create).failsWith(1, "seats.csv: seat 1 (a)", "64 hex");
+    run("roster create ./other" + create).failsWith(1, "seats.csv: row 2 (a)", "64 hex");
 
     assertThat(folder.resolve("roster")).hasContent(roster);
   }
