@@ -90,7 +90,7 @@ The core was written three times, and "the third core" is today's. **Start with 
 
 - [A signed policy for the fleet](signed-policy.md)
 - [Replacing enrolment keys, and one word for all disks](replacing-keys.md)
-- [Answering why](why.md)
+- [Answering why](why.md), and [after a change of roster](why-after-a-change-of-roster.md)
 - [Explaining on the third core](explaining.md)
 - [A history of decisions](decision-history.md)
 - [The fleet's health, from any node](fleet-status.md)

@@ -595,7 +595,7 @@ public final class MeshCore {
     storedLogs.tick(handover.laggingLogs());
     pageIndex.tick();
     lateOutcomes.tick(condition() == Condition.FRESH, gossip.isBehind());
-    inquiries.tick();
+    inquiries.tick(condition() == Condition.FRESH);
     // Nothing is acknowledged during a change of roster, so none of its steps waits for a
     // heartbeat.
     boolean hasNews = Stream.of(membership.takeNews(), handover.takeNews()).anyMatch(it -> it);

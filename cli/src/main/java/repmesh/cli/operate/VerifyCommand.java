@@ -21,6 +21,7 @@ import repmesh.node.config.RosterRules;
 import repmesh.node.config.TextFile;
 import repmesh.node.crypto.Ed25519;
 import repmesh.node.proof.ProofCheck;
+import repmesh.node.proof.ProofCheck.Former;
 import repmesh.node.proof.ProofCheck.Shown;
 import repmesh.node.proof.ProofFile;
 import tools.jackson.core.JacksonException;
@@ -59,6 +60,13 @@ public final class VerifyCommand implements Callable<Integer> {
       description = "Count the seats that counted then, for a proof from before the mesh grew.")
   private Instant asOf = Instant.now();
 
+  // Counts keys that have been retired. Off, since their thief can sign for any time. Use it for a
+  // block from before a change of roster: journal/why-after-a-change-of-roster.md.
+  @Option(
+      names = "--former-roster",
+      description = "Count by the earlier, signed roster that the proof holds, retired keys too.")
+  private boolean byFormerRoster;
+
   @Mixin private Result result;
 
   @Override
@@ -80,7 +88,9 @@ public final class VerifyCommand implements Callable<Integer> {
   }
 
   private Shown show(ProofFile proof, ProofCheck check, Roster roster) {
-    Shown shown = check.check(proof);
+    Shown byOwn = check.check(proof);
+    Former former = byFormerRoster ? check.former(proof).orElse(null) : null;
+    Shown shown = former == null ? byOwn : former.check().check(proof);
     String finding =
         "%s at %s accused %s within one verdict life: %s of the %,d seats at full credibility"
             .formatted(
@@ -88,7 +98,7 @@ public final class VerifyCommand implements Callable<Integer> {
                 Show.count(shown.sites(), "site", "sites"),
                 shown.prefix(),
                 Show.percent(shown.support()),
-                roster.seatCount());
+                (former == null ? roster : former.roster()).seatCount());
     if (shown.claimsBlock() && !shown.quorum()) {
       throw new RefusedException(
           "it is unaltered, but proves no block: only %s; %s"
@@ -97,6 +107,11 @@ public final class VerifyCommand implements Callable<Integer> {
     var text = new StringJoiner(System.lineSeparator());
     text.add("The proof is unaltered, and every signature in it is genuine.");
     text.add(finding + (shown.quorum() ? ", which is a quorum." : ", which is no quorum."));
+    if (former != null) {
+      text.add(
+          "That is by version %d of the roster. A key that was retired since could have signed later, with a false time."
+              .formatted(former.roster().version()));
+    }
     if (shown.uncounted() > 0) {
       text.add(
           "Not counted, for lack of a page, as of another time, or because the key is retired: %s."
@@ -127,8 +142,15 @@ public final class VerifyCommand implements Callable<Integer> {
   private String remedy(ProofFile proof, Roster roster) {
     long version = proof.content().at("/proof/roster_version").asLong();
     long life = proof.content().path("verdict_life_seconds").asLong();
-    if (version != roster.version()) {
+    if (!byFormerRoster && proof.content().path("proof").has("former_roster")) {
+      return "it was made under the earlier seats of roster version %d, which it holds; to count by those, give --former-roster"
+          .formatted(version);
+    }
+    if (!byFormerRoster && version != roster.version()) {
       return "try version %d of the roster, under which it was made".formatted(version);
+    }
+    if (!proof.content().at("/evidence/roster_known").asBoolean(true)) {
+      return "its maker had no record of the roster of that time; make it at a node that was fresh then";
     }
     return life > lifeSeconds
         ? "if verdicts do count for %d s in that mesh, give --verdict-life-seconds".formatted(life)

@@ -65,16 +65,14 @@ final class WhyReport {
     var table =
         new Table()
             .row("prefix", prefix.equals(asked) ? prefix : prefix + ", which holds " + asked)
-            .row("state", why.required("state").asString())
-            .row(
-                "support " + when,
-                "%s%s from %s; %s blocks"
-                    .formatted(
-                        why.required("partial").asBoolean() ? "at least " : "",
-                        Show.percent(why.required("support")),
-                        Show.count(why.required("sites").asLong(), "site", "sites"),
-                        Show.percent(why.required("threshold"))))
-            .row("clear " + when, Show.percent(why.required("clear")));
+            .row("state", why.required("state").asString());
+    if (why.path("roster_known").asBoolean(true)) {
+      table
+          .row("support " + when, support())
+          .row("clear " + when, Show.percent(why.required("clear")));
+    } else {
+      table.row("support " + when, "unknown: no record of the roster of that time");
+    }
     if (isOfThePast()) {
       table.row("as of", Show.time(why.required("at")));
       if (why.hasNonNull("until")) {
@@ -107,6 +105,20 @@ final class WhyReport {
     return table;
   }
 
+  private String support() {
+    return "%s%s from %s; %s blocks"
+        .formatted(
+            why.required("partial").asBoolean() ? "at least " : "",
+            Show.percent(why.required("support")),
+            Show.count(why.required("sites").asLong(), "site", "sites"),
+            Show.percent(why.required("threshold")));
+  }
+
+  /** A share of today's seats would misstate a verdict of an unknown roster. */
+  private String share(double weight) {
+    return why.at("/evidence/roster_known").asBoolean(true) ? Show.percent(weight) : "-";
+  }
+
   private Table byReporter() {
     var table =
         new Table(
@@ -127,7 +139,7 @@ final class WhyReport {
           category(verdict),
           Show.decimal(verdict.required("confidence")),
           Show.decimal(verdict.required("credibility")),
-          Show.percent(verdict.required("weight")),
+          share(verdict.required("weight").asDouble()),
           Show.time(verdict.required("at")),
           remark(verdict));
     }
@@ -152,7 +164,7 @@ final class WhyReport {
                 site.getKey().getFirst(),
                 site.getKey().getLast(),
                 site.getValue().size(),
-                Show.percent(weight(site.getValue())),
+                share(weight(site.getValue())),
                 categories(site.getValue())));
     return table;
   }

@@ -47,6 +47,14 @@ final class WhyReportTest {
   }
 
   @Test
+  void withNoRecordOfTheRosterItStatesNoShare() {
+    why.put("roster_known", false).putObject("evidence").put("roster_known", false);
+
+    assertThat(new WhyReport(why).text(false)).contains("unknown").doesNotContain("%");
+    assertThat(new WhyReport(why).text(true)).doesNotContain("%");
+  }
+
+  @Test
   void everyVerdictIsListedOnRequest() {
     assertThat(new WhyReport(why).text(true).lines().filter(line -> line.startsWith("seat-")))
         .hasSize(630)

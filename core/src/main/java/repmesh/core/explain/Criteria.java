@@ -22,6 +22,10 @@ record Criteria(
     return new Criteria(prefix, said.attack(), millis, millis, millis);
   }
 
+  Criteria endingBy(long millis) {
+    return new Criteria(prefix, attack, sinceMillis, quorumMillis, Math.min(untilMillis, millis));
+  }
+
   boolean matches(Statement said) {
     return said.attack() == attack
         && said.stampMillis() >= sinceMillis

@@ -9,7 +9,7 @@ import repmesh.core.roster.Reporter;
 /**
  * A key's statement, and how much it counts.
  *
- * @param credibility the key's weight now, from 0 to 1
+ * @param credibility from 0 to 1, by its seat's record now
  * @param signed whether its page was found. If not, this node only remembers counting it
  * @param page that page, encoded, if it was asked for and there was room for it
  */

@@ -10,6 +10,8 @@ import repmesh.core.roster.Rules;
  *
  * @param by the node that says so
  * @param stale whether it has been stale at any asking
+ * @param basis of the subject's tallies and of the clears
+ * @param accusationsBasis an earlier one if a block rests on them that has outlived it
  * @param exhibits accusations and then clears, each oldest first
  */
 public record Explanation(
@@ -17,8 +19,8 @@ public record Explanation(
     Reporter by,
     boolean stale,
     long atMillis,
-    Rules rules,
-    Roster roster,
+    TallyBasis basis,
+    TallyBasis accusationsBasis,
     List<Exhibit> exhibits,
     Progress progress) {
   /**
@@ -29,7 +31,26 @@ public record Explanation(
   public record Progress(boolean done, int logs, int searched, int unreachable) {}
 
   public double support(boolean attack) {
-    return Exhibit.support(exhibits, attack, roster.seatCount());
+    return basisOf(attack).support(exhibits, attack);
+  }
+
+  /** Its part of the support, or of the clears. */
+  public double shareOf(Exhibit exhibit) {
+    return exhibit.weight() / basisOf(exhibit.said().attack()).roster().seatCount();
+  }
+
+  /** Those by which the accusations are judged. */
+  public Rules rules() {
+    return accusationsBasis.rules();
+  }
+
+  /** That by which the accusations are counted. */
+  public Roster roster() {
+    return accusationsBasis.roster();
+  }
+
+  private TallyBasis basisOf(boolean attack) {
+    return attack ? accusationsBasis : basis;
   }
 
   /** How many sites have an accuser of some weight, or one that is retired since. */

@@ -1,6 +1,7 @@
 package repmesh.core.explain;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -57,10 +58,11 @@ final class FormerRules {
   }
 
   /**
-   * The likeliest first. The last is the life before the block began, since a seat endorses any
-   * time up to that of a quorum which it has found.
+   * The likeliest first: those under the rules that ran at their time. One is the life before the
+   * block began, since a seat endorses any time up to that of a quorum which it has found.
    */
-  List<BlockOrigin> originsOf(Block block, Rules present, QuorumTimes.Attack certified) {
+  List<BlockOrigin> originsOf(
+      Block block, Rules present, QuorumTimes.Attack certified, long atMillis) {
     boolean isCertified = certified.endMillis() == block.untilMillis();
     long spanMillis = isCertified ? certified.endMillis() - certified.millis() : 0;
     Stream<Rules> former =
@@ -87,6 +89,19 @@ final class FormerRules {
     return IntStream.range(0, origins.size())
         .filter(i -> origins.indexOf(origins.get(i)) == i)
         .mapToObj(origins::get)
+        .sorted(
+            Comparator.comparing(it -> {
+              long madeMillis = Math.min(atMillis, Math.max(block.sinceMillis(), it.quorumMillis));
+              return !it.rules.equals(runningAt(madeMillis));
+            }))
         .toList();
+  }
+
+  private Rules runningAt(long millis) {
+    return used.reversed().stream()
+        .filter(it -> millis <= it.untilMillis)
+        .map(Used::rules)
+        .findFirst()
+        .orElse(running);
   }
 }

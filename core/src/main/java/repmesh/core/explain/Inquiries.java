@@ -77,6 +77,8 @@ public final class Inquiries {
   private final LogScanner scanner;
   private final MeshClock meshClock;
   private final FormerRules formerRules;
+  private final FormerRosters formerRosters;
+  private final Membership membership;
   private final Decisions decisions;
   private final Function<Question, Open> begin;
   private final List<Open> open = new ArrayList<>();
@@ -109,6 +111,8 @@ public final class Inquiries {
     this.meshClock = meshClock;
     this.decisions = decisions;
     formerRules = new FormerRules(machine.keyFolder().history(), rules);
+    formerRosters = new FormerRosters(machine.keyFolder().history());
+    this.membership = membership;
     begin =
         question -> {
           PastState past = question.past();
@@ -124,7 +128,10 @@ public final class Inquiries {
               block == null
                   ? List.of(new FormerRules.BlockOrigin(present, Timing.NEVER))
                   : formerRules.originsOf(
-                      block, present, certification.certified(subject.prefix()).longest()),
+                      block,
+                      present,
+                      certification.certified(subject.prefix()).longest(),
+                      past == null ? nowMillis : past.atMillis()),
               origin ->
                   new Inquiry(
                       question,
@@ -133,6 +140,7 @@ public final class Inquiries {
                       origin,
                       certification,
                       membership,
+                      formerRosters,
                       nowMillis,
                       context));
         };
@@ -161,9 +169,12 @@ public final class Inquiries {
     searches.add(new EntrySearch(query, liars.getAsInt(), context, done));
   }
 
-  public void tick() {
+  public void tick(boolean isFresh) {
     if (meshClock.isKnown()) {
       formerRules.noteRunning(meshClock.nowMillis());
+      if (isFresh) {
+        formerRosters.noteInForce(membership.inForce(), membership.newest(), meshClock.nowMillis());
+      }
     }
     scanner.tick(clock.uptimeMillis());
     searches.removeIf(EntrySearch::tick);

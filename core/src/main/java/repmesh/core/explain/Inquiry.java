@@ -37,11 +37,14 @@ final class Inquiry {
   private final Directory directory;
   private final Weights weights;
   private final long atMillis;
-  private final BestExhibits accusations;
-  private final BestExhibits clears;
+  private final Tally clears;
+  private final Tally liveAccusations;
 
-  /** Only of the past, for which no evidence is in memory. */
-  private final BestExhibits liveAccusations;
+  /** Under each roster that may have made the block, the oldest first. */
+  private final List<Tally> accusations = new ArrayList<>();
+
+  /** The one of those that is shown if none has a quorum. */
+  private final Tally likeliest;
 
   private final List<LogSearch> unscannedForClears = new ArrayList<>();
   private final List<LogSearch> lookups = new ArrayList<>();
@@ -55,6 +58,7 @@ final class Inquiry {
       FormerRules.BlockOrigin origin,
       Certification certification,
       Membership membership,
+      FormerRosters rosters,
       long atMillis,
       SearchRounds.Context context) {
     this.question = question;
@@ -67,28 +71,63 @@ final class Inquiry {
     this.weights = certification.weights();
     this.atMillis = past == null ? atMillis : past.atMillis();
     Criteria accusing = accusing(origin.quorumMillis());
-    accusations = new BestExhibits(accusing);
-    clears = new BestExhibits(live(false));
-    liveAccusations = new BestExhibits(live(true));
+    TallyBasis basis =
+        past == null
+            ? new TallyBasis(weights.roster(), rules, null, true)
+            : rosters.at(this.atMillis, weights.roster(), rules);
+    clears = new Tally(live(false), basis, membership, weights);
+    liveAccusations = new Tally(live(true), basis, membership, weights);
+    likeliest = planTallies(accusing, rosters);
     if (past == null) {
       planFromEvidence(accusing, certification);
     } else {
-      planFromLogs(accusing);
+      planFromLogs();
     }
     rounds = new SearchRounds(context, (page, said) -> offer(page.reporter(), said, page));
     rounds.begin(unsatisfied(false));
   }
 
+  /** Returns the likeliest. */
+  private Tally planTallies(Criteria accusing, FormerRosters rosters) {
+    Block block = subject.block();
+    if (block == null || rules.isQuorum(subject.decision().support())) {
+      accusations.add(liveAccusations);
+      return liveAccusations;
+    }
+    long begunMillis =
+        Math.min(Math.max(block.sinceMillis(), accusing.quorumMillis()), accusing.untilMillis());
+    Tally begun = null;
+    for (FormerRosters.Period period :
+        rosters.between(
+            accusing.quorumMillis(), accusing.untilMillis(), weights.roster(), blockRules)) {
+      Criteria criteria = accusing.endingBy(period.untilMillis());
+      accusations.add(new Tally(criteria, period.basis(), membership, weights));
+      if (period.fromMillis() <= begunMillis && begunMillis <= period.untilMillis()) {
+        begun = accusations.getLast();
+      }
+    }
+    if (begun == null) {
+      var unknown = new TallyBasis(weights.roster(), blockRules, null, false);
+      begun = new Tally(accusing, unknown, membership, weights);
+      accusations.add(begun);
+    }
+    return begun;
+  }
+
   /** The verdicts that were alive then, and those of an older quorum that is on record. */
-  private void planFromLogs(Criteria accusing) {
+  private void planFromLogs() {
     for (Reporter key : directory.roster().rows()) {
       var alive = new LogSearch(key.number(), live(true), 0);
       scans.add(alive);
       unscannedForClears.add(alive);
-      if (!accusing.equals(live(true))) {
-        scans.add(new LogSearch(key.number(), accusing, 0));
-      }
+      accusingCriteria()
+          .filter(criteria -> !criteria.equals(live(true)))
+          .forEach(criteria -> scans.add(new LogSearch(key.number(), criteria, 0)));
     }
+  }
+
+  private Stream<Criteria> accusingCriteria() {
+    return accusations.stream().map(Tally::criteria);
   }
 
   /** Few logs have any, so this spares their holders half of the reading. */
@@ -109,7 +148,8 @@ final class Inquiry {
                     reporter,
                     new Statement(stance == Stance.ATTACK, null, confidence, stampMillis),
                     null));
-    Stream.concat(accusations.all().stream(), clears.all().stream())
+    Stream.of(shownAccusations(), clears)
+        .flatMap(tally -> tally.all().stream())
         .forEach(known ->
             lookups.add(
                 new LogSearch(
@@ -126,7 +166,7 @@ final class Inquiry {
         if (!isRemembered
             || membership.isRetired(key.number())
             || membership.hasForked(key.number())) {
-          scans.add(new LogSearch(key.number(), accusing, 0));
+          accusingCriteria().forEach(it -> scans.add(new LogSearch(key.number(), it, 0)));
         }
       }
     }
@@ -170,10 +210,10 @@ final class Inquiry {
         directory.get(self),
         stale,
         atMillis,
-        rulesOf(shownAccusations()),
-        weights.roster(),
+        clears.basis(),
+        shownAccusations().basis(),
         Stream.of(shownAccusations(), clears)
-            .flatMap(some -> aliveTogether(some).stream())
+            .flatMap(some -> some.aliveTogether().stream())
             .toList(),
         new Explanation.Progress(
             isDone,
@@ -184,12 +224,11 @@ final class Inquiry {
 
   private Subject talliedSubject() {
     List<Exhibit> alive = liveAccusations.all();
-    int seats = weights.roster().seatCount();
-    double support = Exhibit.support(alive, true, seats);
+    double support = liveAccusations.basis().support(alive, true);
     int sites = (int) Exhibit.accusingSites(alive);
     return subject.withTallies(
         support,
-        Exhibit.support(clears.all(), false, seats),
+        clears.basis().support(clears.all(), false),
         sites,
         weights.isWatch(support, sites));
   }
@@ -230,15 +269,11 @@ final class Inquiry {
   }
 
   private void offer(int reporter, Statement said, @Nullable Page page) {
-    if (!Reporter.isGuest(reporter) && !directory.get(reporter).waiting()) {
-      byte[] kept = page != null && question.withPages() ? ByteWriter.encode(page::write) : null;
-      double credibility = (double) weights.of(reporter) / Weights.FULL;
-      var exhibit =
-          new Exhibit(membership.newestOf(reporter), credibility, said, page != null, kept);
-      (said.attack() ? accusations : clears).offer(exhibit);
-      if (question.past() != null) {
-        liveAccusations.offer(exhibit);
-      }
+    byte[] kept = page != null && question.withPages() ? ByteWriter.encode(page::write) : null;
+    Stream.concat(accusations.stream(), Stream.of(clears))
+        .forEach(tally -> tally.offer(reporter, said, page != null, kept));
+    if (question.past() != null) {
+      liveAccusations.offer(reporter, said, page != null, kept);
     }
   }
 
@@ -249,35 +284,14 @@ final class Inquiry {
         .toList();
   }
 
-  private BestExhibits shownAccusations() {
-    return isQuorum(liveAccusations) ? liveAccusations : accusations;
+  private Tally shownAccusations() {
+    return Stream.concat(Stream.of(liveAccusations), accusations.stream())
+        .filter(Tally::showsQuorum)
+        .findFirst()
+        .orElse(likeliest);
   }
 
   private boolean showsQuorum() {
-    return isQuorum(shownAccusations());
-  }
-
-  private boolean isQuorum(BestExhibits some) {
-    return isQuorum(aliveTogether(some), rulesOf(some));
-  }
-
-  private Rules rulesOf(BestExhibits some) {
-    return some.equals(accusations) ? blockRules : rules;
-  }
-
-  private boolean isQuorum(List<Exhibit> alive, Rules theirs) {
-    return theirs.isQuorum(Exhibit.support(alive, true, weights.roster().seatCount()));
-  }
-
-  /** A weightier quorum may be too old to hold the block, so the latest goes first. */
-  private List<Exhibit> aliveTogether(BestExhibits exhibits) {
-    Rules theirs = rulesOf(exhibits);
-    List<Exhibit> all = exhibits.all();
-    long lastMillis = all.stream().mapToLong(it -> it.said().stampMillis()).max().orElse(0);
-    List<Exhibit> latest =
-        all.stream()
-            .filter(it -> lastMillis - it.said().stampMillis() < theirs.lifeMillis())
-            .toList();
-    return Exhibit.aliveTogether(isQuorum(latest, theirs) ? latest : all, theirs.lifeMillis());
+    return shownAccusations().showsQuorum();
   }
 }

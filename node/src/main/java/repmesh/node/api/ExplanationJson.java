@@ -12,6 +12,8 @@ import repmesh.core.explain.Statement;
 import repmesh.core.explain.Subject;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.policy.PolicyView;
+import repmesh.core.roster.SignedRoster;
+import repmesh.node.config.RosterFile;
 import repmesh.node.http.Json;
 import repmesh.node.proof.ProofFormat;
 import repmesh.node.seam.SparedAddress;
@@ -40,8 +42,9 @@ record ExplanationJson(
     out.writeNumberProperty("clear", subject.decision().clear());
     out.writeNumberProperty("sites", subject.decision().sites());
     out.writeBooleanProperty("partial", subject.partial());
-    out.writeNumberProperty("threshold", why.rules().threshold());
-    out.writeNumberProperty("seats", why.roster().seatCount());
+    out.writeNumberProperty("threshold", why.basis().rules().threshold());
+    out.writeNumberProperty("seats", why.basis().roster().seatCount());
+    out.writeBooleanProperty("roster_known", why.basis().known());
     out.writeNumberProperty("verdict_life_seconds", why.rules().lifeMillis() / 1_000);
     writeTime("at", why.atMillis(), out);
     writeTime("since", block == null ? null : block.sinceMillis(), out);
@@ -81,6 +84,10 @@ record ExplanationJson(
     out.writeStringProperty("mesh", why.roster().meshId().toString());
     out.writeNumberProperty("roster_version", why.roster().version());
     out.writeStringProperty("made_by", why.by().key().toString());
+    SignedRoster former = why.accusationsBasis().former();
+    if (former != null) {
+      out.writeStringProperty("former_roster", RosterFile.format(former));
+    }
     out.writeEndObject();
   }
 
@@ -94,7 +101,7 @@ record ExplanationJson(
         "category", said.category() == null ? null : Json.word(said.category()));
     out.writeNumberProperty("confidence", said.confidence() / (double) Entry.CERTAIN);
     out.writeNumberProperty("credibility", exhibit.credibility());
-    out.writeNumberProperty("weight", exhibit.weight() / why.roster().seatCount());
+    out.writeNumberProperty("weight", why.shareOf(exhibit));
     writeTime("at", said.stampMillis(), out);
     out.writeBooleanProperty("signed", exhibit.signed());
     out.writeBooleanProperty("retired", exhibit.reporter().retired());
@@ -133,6 +140,10 @@ record ExplanationJson(
     out.writeNumberProperty("support", why.support(true));
     out.writeNumberProperty("clear", why.support(false));
     out.writeNumberProperty("sites", why.accusingSites());
+    out.writeNumberProperty("threshold", why.rules().threshold());
+    out.writeNumberProperty("seats", why.roster().seatCount());
+    out.writeNumberProperty("roster_version", why.roster().version());
+    out.writeBooleanProperty("roster_known", why.accusationsBasis().known());
     writeTime("from", all.isEmpty() ? null : times.getMin(), out);
     writeTime("to", all.isEmpty() ? null : times.getMax(), out);
     out.writeEndObject();

@@ -77,17 +77,17 @@ record PastReasons(Explanation why, PastState past) {
         accusers == 0
             ? "The logs in reach show no accusation of %s that counted then."
                 .formatted(why.subject().prefix())
-            : "%s at %s accused %s, which at today's credibility is %s support against a threshold of %s."
-                .formatted(
-                    Reasons.count(accusers, "reporter"),
-                    Reasons.count(why.accusingSites(), "site"),
-                    why.subject().prefix(),
-                    Reasons.percent(why.support(true)),
-                    Reasons.percent(why.rules().threshold()));
+            : Reasons.accusation(why, why.subject().prefix().toString());
+    if (!why.accusationsBasis().known()) {
+      return tally;
+    }
+    tally += accusers == 0 ? "" : " They are weighed at today's credibility.";
     if (why.subject().block() != null && !why.rules().isQuorum(why.support(true))) {
       return tally
           + " There was a quorum, so accusers have lost weight since, or their pages are archived or out of reach.";
     }
-    return why.rules().isQuorum(why.support(false)) ? tally + " A quorum had cleared it." : tally;
+    return why.basis().known() && why.basis().rules().isQuorum(why.support(false))
+        ? tally + " A quorum had cleared it."
+        : tally;
   }
 }

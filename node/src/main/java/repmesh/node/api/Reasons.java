@@ -43,7 +43,7 @@ final class Reasons {
       sentences.add(subject.certified() ? "The block is certified." : AWAITS_CERTIFICATE);
     }
     if (subject.lift() != null) {
-      sentences.add(waiting(subject.lift(), why.rules().threshold()));
+      sentences.add(waiting(subject.lift(), why.basis().rules().threshold()));
     }
     if (subject.partial()) {
       sentences.add("This node's evidence is partial, so there may be more.");
@@ -139,17 +139,14 @@ final class Reasons {
   }
 
   private static String quorum(Explanation why) {
-    boolean isAlive = why.rules().isQuorum(why.subject().decision().support());
+    boolean isAlive = why.basis().rules().isQuorum(why.subject().decision().support());
     if (!isAlive && !why.progress().done()) {
       return "a quorum accused it. The logs are being searched for its verdicts.";
     }
-    String tally =
-        "%s at %s accused it, which is %s support against a threshold of %s."
-            .formatted(
-                count(why.exhibits().stream().filter(e -> e.said().attack()).count(), "reporter"),
-                count(why.accusingSites(), "site"),
-                percent(why.support(true)),
-                percent(why.rules().threshold()));
+    String tally = accusation(why, "it");
+    if (!why.accusationsBasis().known()) {
+      return tally;
+    }
     long retired =
         why.exhibits().stream().filter(e -> e.said().attack() && e.reporter().retired()).count();
     if (retired > 0) {
@@ -161,10 +158,41 @@ final class Reasons {
       return tally;
     }
     return why.rules().isQuorum(why.support(true))
-        ? tally + " That quorum has expired, and the block is being held."
+        ? tally
+            + (isByFormerBasis(why)
+                ? " The block is being held."
+                : " That quorum has expired, and the block is being held.")
         : tally
             + " There was a quorum, so accusers have lost credibility since, or their logs are"
             + " out of reach. Neither lifts a block.";
+  }
+
+  /** Who accused it, and what that came to by the roster and the threshold of their time. */
+  static String accusation(Explanation why, String whom) {
+    String accusers =
+        "%s at %s accused %s"
+            .formatted(
+                count(why.exhibits().stream().filter(e -> e.said().attack()).count(), "reporter"),
+                count(why.accusingSites(), "site"),
+                whom);
+    if (!why.accusationsBasis().known()) {
+      return accusers
+          + ". This node has no record of the roster and the threshold of that time, so it cannot"
+          + " say what support that was. Ask a node that was fresh then.";
+    }
+    return "%s, which is %s support against a threshold of %s.%s"
+        .formatted(
+            accusers,
+            percent(why.support(true)),
+            percent(why.rules().threshold()),
+            isByFormerBasis(why)
+                ? " That is by the threshold and the %s of that time (roster version %d)."
+                    .formatted(count(why.roster().seatCount(), "seat"), why.roster().version())
+                : "");
+  }
+
+  private static boolean isByFormerBasis(Explanation why) {
+    return why.accusationsBasis().former() != null || !why.rules().equals(why.basis().rules());
   }
 
   private static String noQuorum(Explanation why) {

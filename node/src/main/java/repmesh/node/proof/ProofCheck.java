@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import repmesh.core.bytes.MalformedException;
 import repmesh.core.decision.state.State;
 import repmesh.core.explain.Exhibit;
@@ -26,7 +27,10 @@ import repmesh.core.roster.RefusedException;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.Rules;
+import repmesh.core.roster.SignedRoster;
 import repmesh.core.roster.Verifier;
+import repmesh.node.config.ConfigException;
+import repmesh.node.config.RosterFile;
 import repmesh.node.config.RosterRules;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -62,10 +66,18 @@ public final class ProofCheck {
       boolean quorum,
       boolean claimsBlock) {}
 
+  /** An earlier roster that a proof holds, with the seats that counted for its verdicts. */
+  public record Former(Roster roster, ProofCheck check) {}
+
   /** The roster must have been checked. {@code lifeMillis} is how long a verdict counts. */
   public ProofCheck(Roster roster, Verifier verifier, long lifeMillis) {
+    this(roster, new Directory(roster), verifier, lifeMillis);
+  }
+
+  /** The directory says whose keys these are, and {@code roster} which of them count. */
+  private ProofCheck(Roster roster, Directory directory, Verifier verifier, long lifeMillis) {
     this.roster = roster;
-    this.directory = new Directory(roster);
+    this.directory = directory;
     this.verifier = verifier;
     this.lifeMillis = lifeMillis;
     this.holdMillis = RosterRules.of(roster).holdMillis();
@@ -83,6 +95,45 @@ public final class ProofCheck {
     } catch (JacksonException | MalformedException | DateTimeException | ArithmeticException _) {
       throw new RefusedException("a field is missing or malformed, so it was altered");
     }
+  }
+
+  /**
+   * The earlier roster under which the proof was made, if it holds one. Call after {@link #check}.
+   * Throws {@link RefusedException} unless the enrolment keys signed it, and it came before ours.
+   */
+  public Optional<Former> former(ProofFile proof) {
+    JsonNode text = proof.content().at("/proof/former_roster");
+    if (!text.isString()) {
+      return Optional.empty();
+    }
+    SignedRoster signed;
+    try {
+      signed = RosterFile.parse(text.asString());
+      signed.check(verifier);
+      if (signed.roster().version() != roster.version()) {
+        roster.checkSucceeds(signed.roster());
+      }
+    } catch (ConfigException | RefusedException _) {
+      // The reason could quote what a lying maker wrote.
+      throw new RefusedException("the roster in it is not a signed, earlier version of yours");
+    }
+    long lastMillis =
+        proof
+            .content()
+            .path("verdicts")
+            .valueStream()
+            .filter(it -> it.has("page") && it.path("stance").asString().equals("attack"))
+            .mapToLong(it -> Instant.parse(it.required("at").asString()).toEpochMilli())
+            .max()
+            .orElse(0);
+    Roster then =
+        (signed.roster().version() == roster.version() ? roster : signed.roster()).at(lastMillis);
+    long lifeThenMillis = RosterRules.of(then).lifeMillis();
+    return Optional.of(new Former(then, new ProofCheck(then, directory, verifier, lifeThenMillis)));
+  }
+
+  private boolean counts(Reporter key) {
+    return key.number() < roster.rows().size() && roster.rows().get(key.number()).isSeated();
   }
 
   private Reporter maker(ProofFile proof) {
@@ -123,7 +174,7 @@ public final class ProofCheck {
       }
       Statement said = verdict.has("page") ? sealed(verdict, format, reporter, prefix) : null;
       // A retired key may have been stolen, and a thief can give a page any stamp.
-      if (said == null || !reporter.isSeated() || (isOfThePast && !bearsOn(proof, said))) {
+      if (said == null || !counts(reporter) || (isOfThePast && !bearsOn(proof, said))) {
         uncounted++;
       } else if (said.attack()) {
         unless(accusers.add(reporter.seat()), "it counts %s twice".formatted(reporter.name()));
@@ -140,7 +191,9 @@ public final class ProofCheck {
     double threshold =
         Math.max(
             Math.max(Rules.DEFAULT.threshold(), RosterRules.of(roster).threshold()),
-            proof.required("threshold").doubleValue());
+            (proof.path("evidence").has("threshold") ? proof.required("evidence") : proof)
+                .required("threshold")
+                .doubleValue());
     return new Shown(
         prefix,
         maker,

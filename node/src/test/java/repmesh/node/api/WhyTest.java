@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -25,8 +26,10 @@ import repmesh.core.roster.Domain;
 import repmesh.core.roster.RefusedException;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.Rules;
+import repmesh.core.roster.SignedRoster;
 import repmesh.core.roster.Signer;
 import repmesh.node.config.KeyFile;
+import repmesh.node.config.RosterFile;
 import repmesh.node.config.RosterRules;
 import repmesh.node.crypto.Ed25519;
 import repmesh.node.http.RawClient;
@@ -173,6 +176,21 @@ class WhyTest {
 
     assertThat(check(proof, rotated, Rules.DEFAULT.lifeMillis()).quorum()).isFalse();
     assertThat(check(proof, mesh.roster(), 0).quorum()).isFalse();
+  }
+
+  @Test
+  void aLyingMakerCannotBringARosterOfItsOwn() {
+    Roster fewer = mesh.roster().retire("node-5");
+    var check = new ProofCheck(fewer.retire("node-4"), Ed25519.verifier(), 600_000);
+    Function<SignedRoster, ProofFile> holding =
+        roster ->
+            ProofFile.parse(
+                signedAgain(why ->
+                    why.withObject("proof").put("former_roster", RosterFile.format(roster))));
+
+    assertThat(check.former(holding.apply(mesh.sign(fewer)))).isPresent();
+    assertThatThrownBy(() -> check.former(holding.apply(SignedRoster.unsigned(fewer))))
+        .hasMessageContaining("not a signed, earlier version");
   }
 
   @Test
