@@ -23,6 +23,9 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- scripts/lint compiles into a folder of its own, so that tests can run meanwhile. -->
     <build.folder>target</build.folder>
+    <!-- scripts/mvn gives a better one, from scripts/build-stamp. -->
+    <maven.build.timestamp.format>yyyyMMddHHmm.ss</maven.build.timestamp.format>
+    <build.stamp>${maven.build.timestamp}</build.stamp>
   </properties>
 
   <dependencyManagement>

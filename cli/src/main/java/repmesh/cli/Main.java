@@ -44,8 +44,15 @@ import tools.jackson.databind.json.JsonMapper;
     mixinStandardHelpOptions = true,
     sortOptions = false,
     scope = CommandLine.ScopeType.INHERIT,
-    version = "repmesh " + Release.VERSION)
+    versionProvider = Main.Version.class)
 public final class Main {
+  static final class Version implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"repmesh " + Release.VERSION};
+    }
+  }
+
   private static final List<Class<?>> COMMANDS =
       List.of(
           StatusCommand.class,

@@ -1,9 +1,12 @@
 package repmesh.node.monitor;
 
+import java.util.ResourceBundle;
+
 /** This build. */
 public final class Release {
-  /** As in the project's pom. */
-  public static final String VERSION = "0.1.0";
+  /** The pom's version, and a stamp that tells this build from others. */
+  public static final String VERSION =
+      ResourceBundle.getBundle("repmesh.node.monitor.release").getString("version");
 
   private Release() {}
 }
