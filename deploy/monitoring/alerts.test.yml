@@ -460,6 +460,7 @@ tests:
       - {series: 'repmesh_fleet_enforcers_broken{job="repmesh", instance="a"}', values: 1x1520}
       - {series: 'repmesh_fleet_nodes{job="repmesh", instance="a", condition="fresh"}', values: 30x1520}
       - {series: 'repmesh_fleet_nodes{job="repmesh", instance="a", condition="silent"}', values: 0x59 1x1460}
+      - {series: 'repmesh_fleet_unready{job="repmesh", instance="a"}', values: 0x59 7x1460}
       - {series: 'repmesh_fleet_versions{job="repmesh", instance="a"}', values: 2x1520}
     alert_rule_test:
       - {alertname: RepmeshFleetSensorsDown, eval_time: 19m}
@@ -483,6 +484,13 @@ tests:
           - exp_labels: {severity: warning, job: repmesh}
             exp_annotations:
               summary: "Some seats are silent, stale or syncing. Run: repmesh status --fleet"
+      - {alertname: RepmeshFleetNotReady, eval_time: 70m}
+      - alertname: RepmeshFleetNotReady
+        eval_time: 76m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: repmesh}
+            exp_annotations:
+              summary: "Some seats are not ready, as when a new roster needs a restart. Run: repmesh status --fleet"
       - {alertname: RepmeshVersionsDiffer, eval_time: 23h}
       - alertname: RepmeshVersionsDiffer
         eval_time: 25h

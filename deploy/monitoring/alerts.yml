@@ -267,6 +267,17 @@ groups:
         annotations:
           summary: "Some seats are silent, stale or syncing. Run: repmesh status --fleet"
 
+      - alert: RepmeshFleetNotReady
+        expr: |
+          quantile by (job) (0.5,
+            repmesh_fleet_unready
+            and on (job, instance) repmesh_state{state="fresh"} == 1
+          ) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Some seats are not ready, as when a new roster needs a restart. Run: repmesh status --fleet"
+
       - alert: RepmeshVersionsDiffer
         expr: |
           quantile by (job) (0.5,

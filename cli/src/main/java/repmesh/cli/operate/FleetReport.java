@@ -59,6 +59,7 @@ final class FleetReport {
   private static boolean needsAttention(JsonNode node) {
     return !word(node, "/state").equals("fresh")
         || !node.path("writable").asBoolean(true)
+        || !node.path("ready").asBoolean(true)
         || node.at("/enforcers/broken").asInt(0) > 0
         || List.of("silent", "idle").contains(word(node, "/sensor/state"));
   }
@@ -99,8 +100,13 @@ final class FleetReport {
     if (state.equals("silent") && node.has("heard_ms_ago")) {
       return "SILENT for " + Show.span(Duration.ofMillis(node.required("heard_ms_ago").asLong()));
     }
-    return (state.equals("fresh") ? state : state.toUpperCase(Locale.ROOT))
-        + (node.path("writable").asBoolean(true) ? "" : ", takes no verdicts");
+    String shown = state.equals("fresh") ? state : state.toUpperCase(Locale.ROOT);
+    if (!node.path("writable").asBoolean(true)) {
+      return shown + ", takes no verdicts";
+    }
+    return state.equals("fresh") && !node.path("ready").asBoolean(true)
+        ? "fresh, NOT READY"
+        : shown;
   }
 
   private static String enforcers(JsonNode counts) {

@@ -9,11 +9,17 @@ import repmesh.core.bytes.ByteWriter;
 /**
  * What only the program around a core can know of its node.
  *
+ * @param ready whether its readiness probe succeeds
  * @param enforcers how many are configured, of which some may be broken or in shadow mode
  * @param sensors null if none has ever called
  */
 public record HostHealth(
-    String version, int enforcers, int broken, int shadow, @Nullable SensorAges sensors) {
+    String version,
+    boolean ready,
+    int enforcers,
+    int broken,
+    int shadow,
+    @Nullable SensorAges sensors) {
   /** The most, among the node's sensors, since one called and since one read a record. */
   public record SensorAges(long silentSeconds, long idleSeconds) {}
 
@@ -27,6 +33,7 @@ public record HostHealth(
         version.chars().allMatch(c -> c > ' ' && c <= '~'), "a version is printable ASCII");
     return new HostHealth(
         version,
+        in.flag(),
         in.upTo(MAX_ENFORCERS),
         in.upTo(MAX_ENFORCERS),
         in.upTo(MAX_ENFORCERS),
@@ -35,6 +42,7 @@ public record HostHealth(
 
   void write(ByteWriter out) {
     out.bytes(version.getBytes(UTF_8));
+    out.flag(ready);
     out.number(enforcers);
     out.number(broken);
     out.number(shadow);

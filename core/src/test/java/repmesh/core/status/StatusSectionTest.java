@@ -12,12 +12,12 @@ import repmesh.core.testing.TestNode;
 
 class StatusSectionTest {
   private static final HostHealth HEALTH =
-      new HostHealth("0.1.0", 2, 1, 0, new HostHealth.SensorAges(3, 40));
+      new HostHealth("0.1.0", true, 2, 1, 0, new HostHealth.SensorAges(3, 40));
 
   @Test
-  void aHealthyNodeSpendsSeventeenBytesOnIt() {
+  void aHealthyNodeSpendsEighteenBytesOnIt() {
     var said = new StatusSection(Condition.FRESH, true, 2_300, HEALTH, false);
-    assertThat(sections(said).bytes()).hasSize(17);
+    assertThat(sections(said).bytes()).hasSize(18);
     assertThat(StatusSection.in(sections(said))).isEqualTo(said);
   }
 
@@ -25,7 +25,8 @@ class StatusSectionTest {
   @ValueSource(strings = {"1\u001b[2J", "1\n2", "\u202e1", "123456789012345678901234567890123"})
   void aVersionThatCouldSteerATerminalVoidsIt(String version) {
     var said =
-        new StatusSection(Condition.FRESH, true, 0, new HostHealth(version, 0, 0, 0, null), false);
+        new StatusSection(
+            Condition.FRESH, true, 0, new HostHealth(version, true, 0, 0, 0, null), false);
     assertThat(StatusSection.in(sections(said))).isNull();
   }
 

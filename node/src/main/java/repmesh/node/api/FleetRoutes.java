@@ -27,6 +27,7 @@ final class FleetRoutes {
   private final Gate oneAtATime = new Gate(1);
   private final CoreCalls core;
   private final Events events;
+  private final Surveyor surveyor;
   private final Enforcement enforcement;
   private final SensorTable sensors;
   private final Budget answers;
@@ -34,9 +35,15 @@ final class FleetRoutes {
   private boolean isReporting;
 
   FleetRoutes(
-      CoreCalls core, Events events, Enforcement enforcement, SensorTable sensors, Budget answers) {
+      CoreCalls core,
+      Events events,
+      Surveyor surveyor,
+      Enforcement enforcement,
+      SensorTable sensors,
+      Budget answers) {
     this.core = core;
     this.events = events;
+    this.surveyor = surveyor;
     this.enforcement = enforcement;
     this.sensors = sensors;
     this.answers = answers;
@@ -52,6 +59,7 @@ final class FleetRoutes {
     var health =
         new HostHealth(
             Release.VERSION,
+            surveyor.isReady(),
             enforcers.size(),
             (int) enforcers.stream().filter(it -> it.problem() != null).count(),
             (int) enforcers.stream().filter(Health::shadow).count(),
@@ -94,6 +102,7 @@ final class FleetRoutes {
     out.put(
         "fleet_enforcers_broken",
         (double) heard.stream().filter(host -> host.broken() > 0).count());
+    out.put("fleet_unready", (double) heard.stream().filter(host -> !host.ready()).count());
     var versions = new TreeSet<>(heard.stream().map(HostHealth::version).toList());
     out.put("fleet_versions", versions.size());
   }
@@ -122,6 +131,7 @@ final class FleetRoutes {
     if (said != null) {
       out.writeNumberProperty("lag_ms", said.lagMillis());
       out.writeBooleanProperty("writable", said.writable());
+      out.writeBooleanProperty("ready", said.host().ready());
       out.writeObjectPropertyStart("enforcers");
       out.writeNumberProperty("total", said.host().enforcers());
       out.writeNumberProperty("broken", said.host().broken());

@@ -90,7 +90,8 @@ public final class HttpApi implements AutoCloseable {
     enforcers = new EnforcerRoutes(backing.enforcement(), server, answers);
     sensors = new SensorRoutes(backing.sensors(), core.ask(node -> node.status().self().key()));
     fleet =
-        new FleetRoutes(core, backing.events(), backing.enforcement(), backing.sensors(), answers);
+        new FleetRoutes(
+            core, backing.events(), surveyor, backing.enforcement(), backing.sensors(), answers);
     List<Route> routes = routes(backing, settings.threshold());
     operations = routes.stream().map(route -> route.method() + " " + route.path()).toList();
     server.execute(surveyor::survey);

@@ -87,6 +87,11 @@ final class Surveyor {
   }
 
   /** As of the last survey. */
+  boolean isReady() {
+    return !hasDiskFailed && unreadyReason.isEmpty();
+  }
+
+  /** As of the last survey. */
   boolean hasDiskFailed() {
     return hasDiskFailed;
   }

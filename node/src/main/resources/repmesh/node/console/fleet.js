@@ -43,7 +43,8 @@ function take(latest, words) {
 }
 
 const sensorFails = (node) => ["silent", "idle"].includes(node.sensor?.state);
-const isUnwell = (node) => node.state !== "fresh" || !node.writable || node.enforcers.broken > 0 || sensorFails(node);
+const isOnlyUnready = (node) => node.state === "fresh" && node.writable && !node.ready;
+const isUnwell = (node) => node.state !== "fresh" || !node.writable || !node.ready || node.enforcers.broken > 0 || sensorFails(node);
 
 function draw() {
   const found = matching($("fleet-filter").value.trim().toLowerCase()).filter(
@@ -86,6 +87,7 @@ function summary(some) {
     el("span.soft", plural(some.length, "node")),
     ...["fresh", "syncing", "stale", "silent", "unknown"].map((state) => flag(state, state, (node) => node.state === state)),
     flag("bad", "cannot write", (node) => node.writable === false),
+    flag("warn", "not ready", isOnlyUnready),
     flag("bad", "with a broken enforcer", (node) => node.enforcers?.broken > 0),
     flag("bad", "with a silent sensor", (node) => node.sensor?.state === "silent"),
     flag("warn", "with an idle sensor", (node) => node.sensor?.state === "idle"),
@@ -99,7 +101,7 @@ function rows(some) {
     el(
       "tr",
       el("td.name", node.name, node.guest && " (guest)"),
-      el("td", pill(node.state), node.writable === false && pill("bad", "cannot write"), lastHeard(node)),
+      el("td", pill(node.state), node.writable === false && pill("bad", "cannot write"), isOnlyUnready(node) && pill("warn", "not ready"), lastHeard(node)),
       el("td.name", node.version),
       el("td", node.lag_ms !== undefined && duration(node.lag_ms)),
       el("td", node.enforcers && enforcers(node.enforcers)),

@@ -122,8 +122,8 @@ final class FleetTest {
   private static FleetRow row(Reporter node) {
     HostHealth host =
         node.name().equals("node-5")
-            ? new HostHealth(MARKUP, 2, 1, 0, new HostHealth.SensorAges(300, 300))
-            : new HostHealth("0.1.0", 2, 0, 0, new HostHealth.SensorAges(1, 1));
+            ? new HostHealth(MARKUP, true, 2, 1, 0, new HostHealth.SensorAges(300, 300))
+            : new HostHealth("0.1.0", true, 2, 0, 0, new HostHealth.SensorAges(1, 1));
     return new FleetRow(
         node,
         node.site().equals("site-7") ? 120_000 : 400,

@@ -101,7 +101,7 @@ class MostWitnessesLieTest {
             || !List.of(MessageType.PROOF, MessageType.REFILL, MessageType.PULLED)
                 .contains(MessageType.of(frame)));
     liars.forEach(seat -> wipe(mesh.node(seat)));
-    mesh.nodes().forEach(node -> node.core().report(new HostHealth("test", 0, 0, 0, null)));
+    mesh.nodes().forEach(node -> node.core().report(new HostHealth("test", true, 0, 0, 0, null)));
     mesh.run(6_000);
     Roster next = mesh.founders().roster();
     for (int holder : mesh.node(0).core().directory().holders().of(0)) {

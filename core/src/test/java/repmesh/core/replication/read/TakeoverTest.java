@@ -33,7 +33,7 @@ import repmesh.core.wire.MessageType;
 
 /** What one roster has acknowledged, the next must not deny. */
 class TakeoverTest {
-  private static final HostHealth HEALTH = new HostHealth("test", 0, 0, 0, null);
+  private static final HostHealth HEALTH = new HostHealth("test", true, 0, 0, 0, null);
 
   @ParameterizedTest
   @CsvSource({"4, 4, 0", "7, 7, 1", "7, 4, 0", "7, 6, 0", "7, 3, 1", "24, 24, 0"})
