@@ -77,6 +77,8 @@ final class NodeCommand implements Callable<Integer> {
   }
 
   private void run() throws IOException {
+    long editedMillis = config.toFile().lastModified();
+    HangupSignal.handleWith(() -> logHangup(editedMillis));
     Config loaded = Config.load(config);
     Tap tap =
         tricks.isEmpty() && !takesOrders ? Tap.NONE : new HostileTap(loaded, tricks, accomplices);
@@ -93,6 +95,14 @@ final class NodeCommand implements Callable<Integer> {
     }
     HeapTrim.start();
     node.awaitEnd();
+  }
+
+  private void logHangup(long editedMillis) {
+    if (config.toFile().lastModified() == editedMillis) {
+      LOG.info("SIGHUP: the config is unchanged, and allowlist_file is read whenever it changes");
+    } else {
+      LOG.warn("SIGHUP: {} has changed, but only a restart reads it again", config);
+    }
   }
 
   /** Any thread of the node may be stuck on a disk that hangs. */

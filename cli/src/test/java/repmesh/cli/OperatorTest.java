@@ -69,6 +69,19 @@ class OperatorTest {
   }
 
   @Test
+  void signingAFirstRosterShowsAllOfIt() {
+    assertThat(run("roster sign ./roster --with ./e1.key").out())
+        .contains("seat a,", id("a"), "enrolment key " + id("e3"), "enrolment keys needed: 2");
+  }
+
+  @Test
+  void aNewKeyNamesTheFileThatMustMoveWithIt() {
+    Run made = run("key new ./moved.key").succeeds();
+
+    assertThat(made.err()).contains("last-seal/" + made.out().strip(), "together");
+  }
+
+  @Test
   void aRosterIsSignedOneKeyAtATimeAndAChangeVoidsTheSignatures() {
     assertThat(run("roster sign ./roster --with ./e1.key").out()).contains("has 1 and needs 2");
     run("roster sign ./roster --with ./a.key").failsWith(1, "unknown key " + id("a"));

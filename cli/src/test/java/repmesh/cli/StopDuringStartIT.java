@@ -51,6 +51,21 @@ final class StopDuringStartIT {
   }
 
   @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void sighupIsLoggedAndEndsNothing() throws Exception {
+    assertThat(new ProcessBuilder("mkfifo", pipe().toString()).start().waitFor()).isZero();
+    Process node = Run.start(List.of(), "node", "--config", pipe());
+    try (OutputStream _ = Files.newOutputStream(pipe())) {
+      Run.finish(new ProcessBuilder("sh", "-c", "kill -HUP " + node.pid()).start()).succeeds();
+
+      assertThat(node.errorReader().readLine()).contains("SIGHUP");
+      assertThat(node.isAlive()).isTrue();
+    } finally {
+      node.destroyForcibly();
+    }
+  }
+
+  @Test
   void norDoesBadUsage() {
     assertThat(Run.repmesh("node").status()).isEqualTo(2);
   }

@@ -19,6 +19,9 @@ public final class KeyCommand {
       @Mixin Result result) {
     Ed25519 key = Ed25519.generate();
     KeyFile.write(file, key);
+    result.note(
+        "Wrote %s, and %s, which says that the key is unused. A node needs both, so move them together."
+            .formatted(file, file.resolveSibling("last-seal").resolve(key.key().toString())));
     print(result, key.key());
   }
 

@@ -45,7 +45,7 @@ final class RosterDiff {
   private List<String> changes(Path file, Roster next) {
     Path base = against != null ? against : before(file);
     if (against == null && (next.version() == 1 || !Files.exists(base))) {
-      return next.version() == 1 ? List.of() : whole(next);
+      return whole(next);
     }
     SignedRoster earlier = RosterFile.read(base);
     try {
@@ -64,7 +64,9 @@ final class RosterDiff {
     var lines =
         new ArrayList<>(
             List.of(
-                "To see what it changes, give the roster in force with --against. This is all of it:"));
+                roster.version() == 1
+                    ? "It is the mesh's first roster. This is all of it:"
+                    : "To see what it changes, give the roster in force with --against. This is all of it:"));
     roster.rows().forEach(row -> lines.add("  " + describe(row)));
     rules(roster).forEach(line -> lines.add("  " + line));
     return lines;

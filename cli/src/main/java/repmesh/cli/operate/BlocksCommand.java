@@ -90,8 +90,20 @@ public final class BlocksCommand implements Callable<Integer> {
                     + most
                     + (network == null ? "" : "&within=" + network))
             : newest(node.getJson("/v1/blocks?local=true&allowed=" + allowed), network, most);
-    result.print(result.isJson() ? "" : text(answer), answer);
+    result.print(result.isJson() ? "" : text(answer) + comparison(answer), answer);
     return 0;
+  }
+
+  private String comparison(JsonNode answer) throws IOException, InterruptedException {
+    if (within != null || allowed) {
+      return "";
+    }
+    long prefixes = node.getJson("/v1/mesh").required("blocks").asLong();
+    return prefixes == answer.required("total").asLong()
+        ? ""
+        : ("%n`status` counts %s. This list has a row for each piece that an allow leaves of one,"
+                + " and for each quorum that lacks its certificate.")
+            .formatted(Show.count(prefixes, "blocked prefix", "blocked prefixes"));
   }
 
   private @Nullable Prefix network() {

@@ -32,6 +32,11 @@ public final class Result {
     command.commandLine().getErr().println("WARNING: " + warning);
   }
 
+  /** On stderr, since scripts read the result. */
+  public void note(String note) {
+    command.commandLine().getErr().println(note);
+  }
+
   private static JsonMapper snakeCase() {
     return JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
   }

@@ -138,7 +138,8 @@ final class Recovery {
       case BARRED ->
           file.found() == TailFile.Found.NOTHING
               ? "the folder last-seal beside its key is lost or damaged, so it cannot tell where"
-                  + " its log ends; give this seat a new key"
+                  + " its log ends; if the key has never been used, or the data folder is current, run"
+                  + " `repmesh recover --disk-is-current`, and otherwise give this seat a new key"
               : "its key has written another log, as a guest or in another mesh; it needs a new key";
       case ASKING ->
           Objects.requireNonNullElse(waitsFor(), "it is asking the mesh where its log ends");

@@ -108,7 +108,7 @@ class StartTest {
     mesh.node(3).besideKey().wipe();
 
     startAndWrite(mesh, 4, 3);
-    assertThat(refusal(mesh, 3)).contains("last-seal", "new key");
+    assertThat(refusal(mesh, 3)).contains("last-seal", "never been used", "recover", "new key");
   }
 
   @Test

@@ -3,9 +3,12 @@ package repmesh.node.config;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.apache.commons.text.similarity.LevenshteinDistance;
 import repmesh.core.roster.Rules;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -111,9 +114,23 @@ public final class Settings {
     }
     if (!Config.KEYS.contains(key)) {
       throw new ConfigException(
-          "unknown key %s; the keys are %s".formatted(key, String.join(", ", Config.KEYS)));
+          "unknown key %s; the nearest valid one is %s".formatted(key, nearestTo(key)));
     }
     values.set(key, value);
     return this;
+  }
+
+  /** By its last part too, since a line is easily put under the wrong table. */
+  private static String nearestTo(String key) {
+    LevenshteinDistance edits = LevenshteinDistance.getDefaultInstance();
+    return Collections.min(
+        Config.KEYS,
+        Comparator.<String>comparingInt(known ->
+                Math.min(edits.apply(key, known), 1 + edits.apply(lastPart(key), lastPart(known))))
+            .thenComparingInt(known -> edits.apply(key, known)));
+  }
+
+  private static String lastPart(String key) {
+    return key.substring(key.lastIndexOf('.') + 1);
   }
 }

@@ -123,7 +123,7 @@ class ConfigTest {
       delimiter = '|',
       textBlock =
           """
-          treshold=0.3                | unknown key treshold
+          treshold=0.3                | unknown key treshold; the nearest valid one is threshold
           api.port=1                  | unknown key api.port
           core=2                      | core can only be 3 now
           threshold                   | KEY=VALUE
@@ -161,7 +161,7 @@ class ConfigTest {
       delimiter = '|',
       textBlock =
           """
-          [peers]~lisen = "x"          | unknown key peers.lisen
+          [peers]~lisen = "x"          | unknown key peers.lisen; the nearest valid one is peers.listen
           [firewall]                   | unknown key firewall
           key_file = "a"~data_dir = ?  | bad TOML at line 2
           key_file = "a"               | roster_file is missing
