@@ -62,6 +62,7 @@ import repmesh.core.status.HostHealth;
 import repmesh.core.status.StatusSection;
 import repmesh.core.status.SyncStatus;
 import repmesh.core.sync.Ceilings;
+import repmesh.core.sync.Freshness;
 import repmesh.core.table.Salt;
 import repmesh.core.time.MeshClock;
 
@@ -109,6 +110,7 @@ public final class MeshCore {
   private final StoredLogs storedLogs;
   private final Ceilings ceilings;
   private final Policy policy;
+  private final Freshness freshness;
   private final Pool pool;
   private final Certification certification;
   private final Handover handover;
@@ -207,18 +209,10 @@ public final class MeshCore {
     ceilings = new Ceilings(peers, membership, clock, gossip, finality, machine.random());
     policy = new Policy(machine, peers, signatures, membership, clock, diagnostics);
 
+    freshness =
+        new Freshness(gossip, ceilings, policy, membership, clock, listener::conditionChanged);
     pool =
-        new Pool(
-            machine,
-            rules,
-            peers,
-            signatures,
-            membership,
-            clock,
-            gossip,
-            ceilings,
-            policy,
-            listener);
+        new Pool(machine, rules, peers, signatures, membership, clock, gossip, freshness, listener);
     certification = pool.certification();
     handover =
         new Handover(
@@ -422,12 +416,12 @@ public final class MeshCore {
 
   /** A node can be fresh on the others' certificates, and still lack evidence. */
   public boolean hasWholeEvidence() {
-    return certification.freshness().isWhole();
+    return freshness.isWhole();
   }
 
   /** Whether its tallies may be too low. It turns stale a moment before it is out of touch. */
   public boolean isPartial() {
-    return certification.freshness().isPartial() || condition() != Condition.FRESH;
+    return certification.isPartial() || condition() != Condition.FRESH;
   }
 
   /** What a rolling restart must wait for, in words for an operator, or null if nothing. */
@@ -458,7 +452,7 @@ public final class MeshCore {
     return new Status(
         membership.newestOf(peers.self()),
         condition(),
-        new SyncStatus(isPartial(), pool.lagMillis()),
+        new SyncStatus(isPartial(), freshness.lagMillis()),
         writeObstacle() == null,
         clock.nowMillis(),
         replication.logAheadMillis(),
@@ -616,7 +610,7 @@ public final class MeshCore {
         : new StatusSection(
                 condition(),
                 writeObstacle() == null,
-                pool.lagMillis(),
+                freshness.lagMillis(),
                 health,
                 storedLogs.isFetching())
             .toBytes();
@@ -643,7 +637,7 @@ public final class MeshCore {
   private boolean isOverloaded() {
     return gossip.isBehind()
         || (hasWholeEvidence()
-            && (pool.lagMillis() > Timing.PROMISE_MILLIS / 2
+            && (freshness.lagMillis() > Timing.PROMISE_MILLIS / 2
                 || certification.blockWaitMillis() > Timing.SPREAD_MILLIS));
   }
 
@@ -669,8 +663,8 @@ public final class MeshCore {
     @Override
     public boolean isReadyFor(Roster next) {
       Roster present = membership.inForce();
-      return certification.freshness().hasMet(present)
-          && certification.freshness().hasHadTimeToCertify()
+      return freshness.hasMet(present)
+          && freshness.hasHadTimeToCertify()
           && (present.seatsNotIn(next) <= Math.max(1, present.liarsAtMost())
               || !storedLogs.isFetching());
     }

@@ -3,10 +3,8 @@ package repmesh.core;
 import static repmesh.core.host.Timing.NEVER;
 
 import java.util.List;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.certification.Certification;
-import repmesh.core.certification.Freshness;
 import repmesh.core.decision.Decisions;
 import repmesh.core.decision.FirstTries;
 import repmesh.core.decision.FormerLife;
@@ -23,37 +21,28 @@ import repmesh.core.log.PageStore;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.membership.Membership;
-import repmesh.core.policy.Policy;
 import repmesh.core.roster.Rules;
 import repmesh.core.status.Condition;
-import repmesh.core.sync.Ceilings;
+import repmesh.core.sync.Freshness;
 import repmesh.core.table.Salt;
 import repmesh.core.table.SaltedSet;
 import repmesh.core.time.Doubt;
 import repmesh.core.time.MeshClock;
 
 /**
- * The way from verdicts to answers, and how far those can be relied on:
- *
- * <pre>
- * SYNCING --fresh--> FRESH &lt;--&gt; STALE
- * SYNCING --10 s without--> STALE
- * </pre>
- *
- * While it is syncing a node announces no pooled block, since it may lack the clears that ended it.
+ * The way from verdicts to answers. While it is syncing a node announces no pooled block, since it
+ * may lack the clears that ended it.
  */
 final class Pool implements Certification.Listener {
   private final int self;
   private final MeshClock clock;
   private final Gossip gossip;
-  private final Ceilings ceilings;
-  private final Policy policy;
+  private final Freshness freshness;
   private final MeshCore.Listener listener;
   private final Certification certification;
   private final Every scoringWhileBehind = new Every(Timing.TICK_MILLIS);
   private final Decisions decisions;
   private final FirstTries firstTries;
-  private final long startedUptimeMillis;
   private final RecalledVerdicts recalled;
 
   /** Reviewed together, so that a history that is taken whole shows only its outcome. */
@@ -62,15 +51,11 @@ final class Pool implements Certification.Listener {
   /** Reviewed before the time was first known, and so to be reviewed again. */
   private final SaltedSet<Prefix> guessed;
 
-  private Condition condition = Condition.SYNCING;
   private long firstFreshUptimeMillis = Long.MAX_VALUE;
   private Doubt doubt = Doubt.NONE;
   private boolean hasCaughtUp;
   private boolean hasKnownTheTime;
   private boolean hasOwnVerdicts;
-
-  /** A listener may ask for the condition, which must then decide nothing. */
-  private boolean isAnnouncing;
 
   Pool(
       Machine machine,
@@ -80,23 +65,20 @@ final class Pool implements Certification.Listener {
       Membership membership,
       MeshClock clock,
       Gossip gossip,
-      Ceilings ceilings,
-      Policy policy,
+      Freshness freshness,
       MeshCore.Listener listener) {
     this.self = peers.self();
     this.clock = clock;
     this.gossip = gossip;
-    this.ceilings = ceilings;
-    this.policy = policy;
+    this.freshness = freshness;
     this.listener = listener;
     Salt salt = Salt.draw(machine.random());
     changed = new SaltedSet<>(salt);
     guessed = new SaltedSet<>(salt);
     firstTries = new FirstTries(salt);
-    startedUptimeMillis = clock.uptimeMillis();
     certification =
         new Certification(
-            machine, rules, peers, signatures, membership, clock, gossip, ceilings, this);
+            machine, rules, peers, signatures, membership, clock, gossip, freshness, this);
     decisions = new Decisions(self, rules, certification, clock, salt, this::announce);
     var pages = new PageStore(machine.disk().vault());
     var formerLife = new FormerLife(machine.disk(), rules.lifeMillis());
@@ -112,38 +94,18 @@ final class Pool implements Certification.Listener {
     return decisions;
   }
 
-  /** A node turns stale by the clock, and fresh only once its decisions are up to date. */
   Condition condition() {
-    if (condition == Condition.FRESH && !mayBeFresh()) {
-      become(Condition.STALE);
-    } else if (condition == Condition.SYNCING && !maySyncOn() && !isAnnouncing) {
-      decide(false);
-      become(Condition.STALE);
-    }
-    return condition;
+    return freshness.status().condition(clock);
   }
 
   boolean hasCaughtUp() {
     return hasCaughtUp;
   }
 
-  /** How long ago it last held all that there was to decide, or else started. */
-  long lagMillis() {
-    long watermarkMillis = certification.freshness().meshWatermarkMillis();
-    return watermarkMillis == NEVER ? runningMillis() : clock.nowMillis() - watermarkMillis;
-  }
-
   @Nullable String unreadyReason() {
-    if (certification.evidence().lacksLiveVerdicts()) {
-      return "the evidence is full, and has dropped live verdicts; give the node more memory";
-    }
-    if (condition() != Condition.FRESH) {
-      return "the node is " + condition.name().toLowerCase(Locale.ROOT) + knownCause();
-    }
-    Freshness freshness = certification.freshness();
-    return freshness.isWhole() && freshness.hasWatermark()
-        ? null
-        : "the node is still fetching its evidence" + knownCause();
+    return certification.evidence().lacksLiveVerdicts()
+        ? "the evidence is full, and has dropped live verdicts; give the node more memory"
+        : freshness.unreadyReason();
   }
 
   /** The sensor's verdicts count here before they are logged, and even if they never are. */
@@ -175,11 +137,15 @@ final class Pool implements Certification.Listener {
   }
 
   void tick() {
-    condition();
+    expireFreshness();
+    if (freshness.hasSyncedInVain()) {
+      decide(false);
+      freshness.stopSyncing();
+    }
     if (clock.isKnown()) {
       certification.tick();
     }
-    if (isCurrent()) {
+    if (freshness.mayDecideAsTheMesh()) {
       firstFreshUptimeMillis = Math.min(firstFreshUptimeMillis, clock.uptimeMillis());
     }
     if (!mayDecide()) {
@@ -189,7 +155,7 @@ final class Pool implements Certification.Listener {
     decide(isTallied);
     decisions.tick(isTallied);
     if (hasOwnVerdicts) {
-      become(mayBeFresh() ? Condition.FRESH : Condition.STALE);
+      freshness.conclude(!decisions.hasUnsureBlock());
     }
     noteCatchingUp(isTallied);
   }
@@ -199,25 +165,14 @@ final class Pool implements Certification.Listener {
     boolean hasMore = tally();
     if (mayDecide()) {
       decide(!hasMore);
+      expireFreshness();
       hasMore |= recalled.hasMore();
     }
     boolean isScoring =
         clock.isKnown()
             && (!gossip.isBehind() || scoringWhileBehind.isDue(clock.nowMillis()))
-            && certification
-                .credibility()
-                .step(clock.nowMillis(), certification.freshness().isWhole());
+            && certification.credibility().step(clock.nowMillis(), freshness.isWhole());
     return hasMore || isScoring;
-  }
-
-  private String knownCause() {
-    return certification.freshness().isWhole() && certification.freshness().lacksPages()
-        ? ": " + ceilings.obstacle()
-        : "";
-  }
-
-  private boolean maySyncOn() {
-    return runningMillis() < Timing.PROMISE_MILLIS;
   }
 
   /** One that holds the mesh's findings may still be syncing, for its own sensor's verdicts. */
@@ -225,29 +180,8 @@ final class Pool implements Certification.Listener {
     return condition() != Condition.SYNCING || firstFreshUptimeMillis != Long.MAX_VALUE;
   }
 
-  private boolean mayBeFresh() {
-    return isCurrent()
-        && hasOwnVerdicts
-        && certification.freshness().getsPages()
-        && !decisions.hasUnsureBlock();
-  }
-
-  /**
-   * The policy bears only on what the node calls itself, so it can hold up no certificate. To turn
-   * fresh it takes heartbeats from after the start, and as new as the watermarks. Nor may the
-   * policy hold anything over, which may have been removed while this node was away.
-   */
-  private boolean isCurrent() {
-    Freshness freshness = certification.freshness();
-    if (!freshness.isFresh()) {
-      return false;
-    }
-    if (condition == Condition.FRESH) {
-      return policy.keptUpMillis() >= clock.nowMillis() - Freshness.FRESH_MILLIS;
-    }
-    long sinceMillis =
-        Math.max(freshness.meshWatermarkMillis(), clock.nowMillis() - runningMillis());
-    return policy.metMillis() >= sinceMillis && !policy.holdsOver();
+  private void expireFreshness() {
+    freshness.expire(!decisions.hasUnsureBlock());
   }
 
   private boolean tally() {
@@ -278,38 +212,24 @@ final class Pool implements Certification.Listener {
         hasOwnVerdicts
             || (hasKnownTheTime
                 && !recalled.hasMore()
-                && (!recalled.lacksPages() || certification.freshness().isWhole()));
+                && (!recalled.lacksPages() || freshness.isWhole()));
   }
 
   /** Enforcers then drop the last run's own blocks. After a life, those have ended anyway. */
   private void noteCatchingUp(boolean isTallied) {
     long freshMillis = clock.uptimeMillis() - firstFreshUptimeMillis;
     if (!hasCaughtUp
-        && condition == Condition.FRESH
+        && condition() == Condition.FRESH
         && (gossip.heardUntilMillis(self) != NEVER || freshMillis >= Timing.PROMISE_MILLIS)
-        && decisions.hasOwnBlocksBack(
-            isTallied && certification.freshness().isWhole(), freshMillis)) {
+        && decisions.hasOwnBlocksBack(isTallied && freshness.isWhole(), freshMillis)) {
       hasCaughtUp = true;
       listener.caughtUp();
     }
   }
 
   private void announce(Prefix prefix, State from, State to) {
-    isAnnouncing = true;
     // An event must say stale from the moment that the node is.
-    condition();
+    expireFreshness();
     listener.changed(prefix, from, to);
-    isAnnouncing = false;
-  }
-
-  private void become(Condition next) {
-    if (next != condition) {
-      condition = next;
-      listener.conditionChanged(next);
-    }
-  }
-
-  private long runningMillis() {
-    return clock.uptimeMillis() - startedUptimeMillis;
   }
 }

@@ -29,7 +29,9 @@ import repmesh.core.membership.Closing;
 import repmesh.core.membership.Membership;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.Rules;
-import repmesh.core.sync.Ceilings;
+import repmesh.core.sync.EvidenceState;
+import repmesh.core.sync.Freshness;
+import repmesh.core.sync.FreshnessStatus;
 import repmesh.core.table.Salt;
 import repmesh.core.time.MeshClock;
 
@@ -84,12 +86,13 @@ public final class Certification {
       Membership membership,
       MeshClock clock,
       Gossip gossip,
-      Ceilings ceilings,
+      Freshness freshness,
       Listener listener) {
     this.rules = rules;
     this.membership = membership;
     this.clock = clock;
     this.gossip = gossip;
+    this.freshness = freshness;
     this.listener = listener;
     Salt salt = Salt.draw(machine.random());
     Weights first = weightsOf(membership.inForce());
@@ -104,10 +107,8 @@ public final class Certification {
             evidence, debts, membership::directory, this::weights, membership::hasForked, salt);
     history = new CertifiedHistory(rules, this::onCertified);
     certified = new CertifiedFindings(rules, debts, credibility, carried, history, salt);
-    votes = new SeatVotes(history, membership::holdsRosterOf);
+    votes = new SeatVotes(history, membership::holdsRosterOf, freshness.seats());
     replica = new HistoryReplica(machine, peers, signatures, membership, clock, history, votes);
-    freshness =
-        new Freshness(votes, gossip, ceilings, membership, clock, evidence::lacksLiveVerdicts);
     tallies = new Tallies(rules, evidence, first, freshness, certified);
 
     inherited = new InheritedFindings(rules, certified, history, clock, salt, listener::changed);
@@ -185,8 +186,13 @@ public final class Certification {
     return lifts;
   }
 
-  public Freshness freshness() {
-    return freshness;
+  public FreshnessStatus freshness() {
+    return freshness.status();
+  }
+
+  /** Whether it may lack a verdict that is 10 s old. Others' certificates can keep it fresh. */
+  public boolean isPartial() {
+    return freshness().evidence(clock) != EvidenceState.COMPLETE || evidence.lacksLiveVerdicts();
   }
 
   public Weights weights() {
@@ -303,11 +309,12 @@ public final class Certification {
     if (!replica.restsOnThisTerm()) {
       replica.beginTerm(this::startOver);
     }
-    freshness.review(replica.tick(freshness.isFresh(), gossip.isBehind() || !gossip.mayAsk()));
+    freshness.review(
+        replica.tick(freshness.isCurrent(), gossip.isBehind() || !gossip.mayAsk()),
+        votes::leadMillis);
     // Until the first progress, the others may carry findings that no claim names yet.
     boolean areAllNamed = !carriesFindings || certified.progressMillis() != NEVER;
-    if (replica.hasForgotten()
-        && (freshness.isFresh() || (areAllNamed && freshness.holdsWhatAllName()))) {
+    if (replica.hasForgotten() && (freshness.isCurrent() || (areAllNamed && holdsWhatAllName()))) {
       replica.caughtUp();
     }
     clock.atLeast(history.newestTurnMillis());
@@ -319,8 +326,11 @@ public final class Certification {
     certified.outcomes().review(history.floorMillis(), clock.nowMillis());
     certified.rights().review(history.floorMillis(), clock.nowMillis());
     inherited.tick(
-        freshness.isFresh() || (!inherited.isEmpty() && freshness.haveTooFewLeftToCertify()));
-    freshness.advanceWatermark(Math.min(tallies.talliedMillis(), findings.certifiedUntilMillis()));
+        freshness.isCurrent() || (!inherited.isEmpty() && freshness.haveTooFewLeftToCertify()));
+    if (!evidence.lacksLiveVerdicts()) {
+      freshness.advanceWatermark(
+          Math.min(tallies.talliedMillis(), findings.certifiedUntilMillis()));
+    }
     named.tick(
         Vote.mostBytes(membership.inForce()), freshness.watermarkMillis(), clock.nowMillis());
     counted.tick(clock.nowMillis(), !membership.isSealed());
@@ -337,6 +347,13 @@ public final class Certification {
   public boolean tally() {
     weigh();
     return tallies.step(clock.nowMillis(), alerts);
+  }
+
+  /** Whether no seat has any claim or proof that this node lacks, so that to wait is of no use. */
+  private boolean holdsWhatAllName() {
+    long sinceMillis = clock.nowMillis() - Timing.PROMISE_MILLIS;
+    return membership.newest().roster().listed().stream()
+        .allMatch(seat -> votes.holdsAllOf(seat.number(), sinceMillis));
   }
 
   private void weigh() {

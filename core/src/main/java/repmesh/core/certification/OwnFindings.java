@@ -8,6 +8,7 @@ import repmesh.core.evidence.Stance;
 import repmesh.core.host.Timing;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.membership.Membership;
+import repmesh.core.sync.Freshness;
 
 /** What this node would claim, and which of another's findings its own evidence bears out. */
 final class OwnFindings {
@@ -61,7 +62,8 @@ final class OwnFindings {
     List<Finding> news = news(turnMillis);
     // Any claim joins the tips. Seats differ on the progress, so one that has it is seldom endorsed
     // whole, and its late certificate would pile up more.
-    long graceMillis = news.isEmpty() ? 0 : 2 * freshness.lagMillis() + Timing.HEARTBEAT_MILLIS;
+    long graceMillis =
+        news.isEmpty() ? 0 : 2 * freshness.heartbeatLagMillis() + Timing.HEARTBEAT_MILLIS;
     Stream<Finding> progress =
         isProgressDue(turnMillis, graceMillis)
             ? Stream.of(new Finding.Progress(progressMillis()))
@@ -194,7 +196,7 @@ final class OwnFindings {
 
   /** Tips that fill the votes get no grace. */
   private boolean havePiledUp(long turnMillis, long graceMillis) {
-    long looseMillis = turnMillis - 2 * freshness.lagMillis();
+    long looseMillis = turnMillis - 2 * freshness.heartbeatLagMillis();
     List<ClaimRef> loose =
         history.tips().stream().filter(tip -> tip.id().turnMillis() < looseMillis).toList();
     long overdue =

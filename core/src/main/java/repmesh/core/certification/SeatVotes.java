@@ -4,15 +4,13 @@ import static repmesh.core.host.Timing.NEVER;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Timing;
 import repmesh.core.log.Heartbeat;
-import repmesh.core.sync.CeilingTime;
+import repmesh.core.sync.SeatProgress;
 
 /** Each seat's newest vote, and up to when this node holds all that the seat has named. */
 final class SeatVotes {
@@ -46,13 +44,10 @@ final class SeatVotes {
   /** Those whose newest vote is not met yet. Usually they are few. */
   private final Int2ObjectMap<Seat> pending = new Int2ObjectLinkedOpenHashMap<>();
 
-  // By reporter. Each tick reads all of these.
-  private long[] stamps = {};
-  private long[] met = {};
-  private long[] settled = {};
-  private long[] watermarks = {};
+  private final SeatProgress progress;
 
-  SeatVotes(CertifiedHistory history, Predicate<Heartbeat> holdsRosterOf) {
+  SeatVotes(CertifiedHistory history, Predicate<Heartbeat> holdsRosterOf, SeatProgress progress) {
+    this.progress = progress;
     this.history = history;
     this.holdsRosterOf = holdsRosterOf;
   }
@@ -60,11 +55,7 @@ final class SeatVotes {
   void heard(Signed signed) {
     Seat seat = seats.computeIfAbsent(signed.heartbeat.reporter(), _ -> new Seat(signed));
     seat.newest = signed;
-    stamps = LongArrays.grow(stamps, signed.reporter + 1);
-    met = LongArrays.grow(met, stamps.length);
-    settled = LongArrays.grow(settled, stamps.length);
-    watermarks = LongArrays.grow(watermarks, stamps.length);
-    stamps[signed.reporter] = signed.stampMillis;
+    progress.heard(signed.reporter, signed.stampMillis);
     if (!meet(signed)) {
       pending.put(signed.heartbeat.reporter(), seat);
     }
@@ -103,25 +94,6 @@ final class SeatVotes {
     seats.values().forEach(seat -> visitor.accept(seat.newest));
   }
 
-  long stampMillis(int reporter) {
-    return figure(reporter, stamps);
-  }
-
-  /** The last time at which the seat is known to have held nothing that this node lacks. */
-  long metMillis(int reporter) {
-    return figure(reporter, met);
-  }
-
-  /** The same, of heartbeats with ceiling times: their seat then owed no block but for pages. */
-  long settledMillis(int reporter) {
-    return figure(reporter, settled);
-  }
-
-  /** The highest watermark in a heartbeat that was met. */
-  long watermarkMillis(int reporter) {
-    return figure(reporter, watermarks);
-  }
-
   /** Since when this node has lacked something that the seat names, or NEVER. */
   long aheadSinceMillis(int reporter) {
     Seat seat = seats.get(reporter);
@@ -155,15 +127,13 @@ final class SeatVotes {
   void startOver() {
     seats.replaceAll((_, seat) -> new Seat(seat.newest));
     pending.putAll(seats);
-    Arrays.fill(met, NEVER);
-    Arrays.fill(settled, NEVER);
-    Arrays.fill(watermarks, NEVER);
+    progress.startOver();
   }
 
-  /** Whether this node holds all that the seat last held, even if that seat has forgotten more. */
-  boolean holdsAllOf(int reporter) {
+  /** Whether the seat has voted since then, and this node holds all that it has not forgotten. */
+  boolean holdsAllOf(int reporter, long sinceMillis) {
     Seat seat = seats.get(reporter);
-    return seat != null && holdsAllOf(seat.newest);
+    return seat != null && seat.newest.stampMillis >= sinceMillis && holdsAllOf(seat.newest);
   }
 
   private boolean holdsAllOf(Signed signed) {
@@ -177,18 +147,11 @@ final class SeatVotes {
     long namedAtMillis = signed.vote.namedAtMillis();
     long stampMillis =
         namedAtMillis == NEVER ? signed.stampMillis : Math.min(signed.stampMillis, namedAtMillis);
-    if (stampMillis > met[seat] && !signed.vote.hasForgotten() && holdsAllOf(signed)) {
-      met[seat] = stampMillis;
-      if (CeilingTime.areIn(signed.heartbeat)) {
-        settled[seat] = stampMillis;
-      }
-      watermarks[seat] =
-          Math.max(watermarks[seat], Math.min(stampMillis, signed.vote.watermarkMillis()));
+    if (stampMillis > progress.metMillis(seat)
+        && !signed.vote.hasForgotten()
+        && holdsAllOf(signed)) {
+      progress.met(signed.heartbeat, stampMillis, signed.vote.watermarkMillis());
     }
-    return stampMillis <= met[seat];
-  }
-
-  private static long figure(int reporter, long[] figures) {
-    return reporter < figures.length ? figures[reporter] : NEVER;
+    return stampMillis <= progress.metMillis(seat);
   }
 }

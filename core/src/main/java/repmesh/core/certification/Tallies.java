@@ -12,6 +12,7 @@ import repmesh.core.evidence.Weights;
 import repmesh.core.host.Timing;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.roster.Rules;
+import repmesh.core.sync.Freshness;
 
 /** The evidence, as the weights in force add it up, and how far that has come. */
 final class Tallies {

@@ -16,6 +16,7 @@ import repmesh.core.host.Signatures;
 import repmesh.core.host.Timing;
 import repmesh.core.membership.Membership;
 import repmesh.core.membership.TurnOrder;
+import repmesh.core.sync.Freshness;
 import repmesh.core.time.MeshClock;
 import repmesh.core.wire.MessageType;
 
@@ -99,7 +100,8 @@ public final class Turns {
     }
     List<Finding> found = findings.toClaim(turnMillis);
     // Usually the names of W seats show within a heartbeat that all hold a claim.
-    if (counted.unevenSinceMillis() < turnMillis - Timing.HEARTBEAT_MILLIS - freshness.lagMillis()
+    if (counted.unevenSinceMillis()
+            < turnMillis - Timing.HEARTBEAT_MILLIS - freshness.heartbeatLagMillis()
         && freshness.isWhole()) {
       found =
           Stream.concat(Stream.of(Finding.Progress.NONE), found.stream())
@@ -133,14 +135,15 @@ public final class Turns {
             turnMillis
                 - Math.min(turnMillis, counted.unevenSinceMillis())
                 - Timing.HEARTBEAT_MILLIS);
-    int turnsOverdue = Math.clamp((waitedMillis - 2 * freshness.lagMillis()) / paceMillis(), 0, 8);
+    int turnsOverdue =
+        Math.clamp((waitedMillis - 2 * freshness.heartbeatLagMillis()) / paceMillis(), 0, 8);
     return TurnOrder.first(
         Math.min(MOST_SLOTS, 1 << (2 * turnsOverdue)), membership.inForce(), turnMillis);
   }
 
   /** A slow mesh claims less often, or it would claim the same findings many times over. */
   private long paceMillis() {
-    return TURN_MILLIS * Math.max(1, 2 * freshness.lagMillis() / Timing.HEARTBEAT_MILLIS);
+    return TURN_MILLIS * Math.max(1, 2 * freshness.heartbeatLagMillis() / Timing.HEARTBEAT_MILLIS);
   }
 
   private boolean isOpen(long turnMillis) {

@@ -7,11 +7,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.certification.Certification;
 import repmesh.core.certification.FoundAttacks;
-import repmesh.core.certification.Freshness;
 import repmesh.core.certification.QuorumTimes;
 import repmesh.core.decision.state.Block;
 import repmesh.core.host.Timing;
 import repmesh.core.log.entry.Prefix;
+import repmesh.core.sync.FreshnessStatus;
 import repmesh.core.table.Salt;
 import repmesh.core.table.SaltedSet;
 import repmesh.core.time.MeshClock;
@@ -66,7 +66,7 @@ final class PooledBlocks {
   }
 
   boolean hasUnsure() {
-    return !doubted.isEmpty() && !certification.freshness().isWhole();
+    return !doubted.isEmpty() && !certification.freshness().evidence(clock).isWhole();
   }
 
   boolean isDoubted(Prefix prefix) {
@@ -80,9 +80,9 @@ final class PooledBlocks {
   /** Those to review because time has passed, or because the node has caught up. */
   List<Prefix> dueForReview(long nowMillis) {
     var due = new ArrayList<Prefix>();
-    if (certification.freshness().isFresh()) {
+    if (certification.freshness().isCurrent(clock)) {
       due.addAll(doubted);
-    } else if (certification.freshness().hasWhatMostHave()) {
+    } else if (certification.freshness().hasWhatMostHave(clock)) {
       doubted.stream().filter(prefix -> isCleared(blocks.get(prefix))).forEach(due::add);
     }
     // One that awaits a certificate may have newer verdicts, and must not drop off the list first.
@@ -145,13 +145,13 @@ final class PooledBlocks {
 
   /** Without a clear, the node must have looked for the quorum in whole evidence. */
   private boolean mayEnd(Shown shown, long nowMillis, boolean isTallied) {
-    Freshness freshness = certification.freshness();
+    FreshnessStatus freshness = certification.freshness();
     if (nowMillis >= shown.endMillis) {
       return true;
     }
     return isCleared(shown)
-        ? freshness.isFresh() || (isTallied && freshness.hasWhatMostHave())
-        : freshness.isFresh() && freshness.isWhole() && isTallied;
+        ? freshness.isCurrent(clock) || (isTallied && freshness.hasWhatMostHave(clock))
+        : freshness.isCurrent(clock) && freshness.evidence(clock).isWhole() && isTallied;
   }
 
   private boolean isCleared(@Nullable Shown shown) {

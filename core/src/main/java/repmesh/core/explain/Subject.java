@@ -75,7 +75,7 @@ public record Subject(
         question.asked(),
         own.state() == State.ALLOWED ? State.ALLOWED : isDenied ? State.DENIED : best.state(),
         best,
-        certification.freshness().isPartial(),
+        certification.isPartial(),
         block,
         block == null ? null : decisions.isCertified(best.prefix()),
         block == null ? null : waitingLift(best.prefix(), certification),

@@ -26,7 +26,7 @@ public record CeilingTime(Hash ceiling, long millis) {
     return Objects.requireNonNullElse(times, List.of());
   }
 
-  public static boolean areIn(Heartbeat heartbeat) {
+  static boolean areIn(Heartbeat heartbeat) {
     return heartbeat.sections().get(Sections.Tag.CEILING_TIMES, _ -> true) != null;
   }
 

@@ -104,12 +104,12 @@ public final class Ceilings {
   }
 
   /** This node has every page that was acknowledged by this time, and is still awaited. */
-  public long coveredMillis() {
+  long coveredMillis() {
     return covered.millis();
   }
 
   /** What holds the covered time back, in words for an operator. */
-  public String obstacle() {
+  String obstacle() {
     List<PageGap> missing = pages.missing();
     if (!missing.isEmpty()) {
       List<String> names =

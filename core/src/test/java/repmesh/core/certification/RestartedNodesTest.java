@@ -208,7 +208,7 @@ class RestartedNodesTest {
   }
 
   @Test
-  void aLoneNodeThatWasPausedAtItsStartSaysStaleBeforeItsNextTick() {
+  void aLoneNodeThatWasPausedAtItsStartGivesNoAnswerBeforeItsNextTickAndThenSaysStale() {
     TestMesh mesh = TestMesh.ready(4, 1);
     TestNode lone = mesh.node(0);
     mesh.nodes().forEach(TestNode::kill);
@@ -217,7 +217,9 @@ class RestartedNodesTest {
 
     lone.pause(31_001);
     mesh.run(31_000);
+    assertThat(lone.core().condition()).isEqualTo(Condition.SYNCING);
 
+    mesh.run(Timing.TICK_MILLIS);
     assertThat(lone.core().condition()).isEqualTo(Condition.STALE);
   }
 }

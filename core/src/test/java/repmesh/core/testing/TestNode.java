@@ -38,6 +38,7 @@ public final class TestNode implements MeshCore.Listener, Clock, PeerLinks {
   private final MemoryFolder besideKey = new MemoryFolder(this::afterSync);
   private final MemoryFolder bootScoped = new MemoryFolder(done -> later(0, done));
   private final List<Change> changes = new ArrayList<>();
+  private final List<Condition> conditions = new ArrayList<>();
   private final List<String> warnings = new ArrayList<>();
   private SignedRoster roster;
   private @Nullable MeshCore core;
@@ -98,6 +99,11 @@ public final class TestNode implements MeshCore.Listener, Clock, PeerLinks {
 
   public List<Change> changes() {
     return changes;
+  }
+
+  /** Those that the listener has heard of. */
+  public List<Condition> conditions() {
+    return conditions;
   }
 
   public List<String> warnings() {
@@ -274,7 +280,9 @@ public final class TestNode implements MeshCore.Listener, Clock, PeerLinks {
   }
 
   @Override
-  public void conditionChanged(Condition condition) {}
+  public void conditionChanged(Condition condition) {
+    conditions.add(condition);
+  }
 
   @Override
   public void caughtUp() {}

@@ -1,0 +1,52 @@
+package repmesh.core.sync;
+
+import static repmesh.core.host.Timing.NEVER;
+
+import repmesh.core.status.Condition;
+import repmesh.core.time.MeshClock;
+
+/**
+ * How current a node is. Each state is held with the mesh time at which it runs out, or NEVER, so
+ * the first answer after a pause is right before any review.
+ *
+ * @param reviewed the condition at the last review
+ */
+public record FreshnessStatus(
+    Condition reviewed,
+    long freshUntilMillis,
+    long currentUntilMillis,
+    long inTouchUntilMillis,
+    long wholeUntilMillis,
+    long completeUntilMillis,
+    long withMostUntilMillis) {
+  static final FreshnessStatus STARTING =
+      new FreshnessStatus(Condition.SYNCING, NEVER, NEVER, NEVER, NEVER, NEVER, NEVER);
+
+  public Condition condition(MeshClock clock) {
+    return reviewed == Condition.FRESH && !holds(freshUntilMillis, clock)
+        ? Condition.STALE
+        : reviewed;
+  }
+
+  /** Whether it holds every certificate that was due 10 s ago. To be fresh takes more. */
+  public boolean isCurrent(MeshClock clock) {
+    return holds(currentUntilMillis, clock);
+  }
+
+  public EvidenceState evidence(MeshClock clock) {
+    long nowMillis = clock.nowMillis();
+    if (nowMillis < wholeUntilMillis) {
+      return nowMillis < completeUntilMillis ? EvidenceState.COMPLETE : EvidenceState.WHOLE;
+    }
+    return nowMillis < inTouchUntilMillis ? EvidenceState.IN_TOUCH : EvidenceState.OUT_OF_TOUCH;
+  }
+
+  /** Whether it would be whole if a bare majority were enough. */
+  public boolean hasWhatMostHave(MeshClock clock) {
+    return clock.nowMillis() < withMostUntilMillis;
+  }
+
+  private static boolean holds(long untilMillis, MeshClock clock) {
+    return clock.isKnown() && clock.nowMillis() < untilMillis;
+  }
+}
