@@ -43,6 +43,9 @@ public final class Ceilings {
   /** Every other turn is used, and all of them while the covered time is overdue. */
   public static final long TURN_MILLIS = 250;
 
+  /** How much older a watermark is for waiting on a ceiling: a turn, and its maker's heartbeat. */
+  public static final long DELAY_MILLIS = 2 * TURN_MILLIS + Timing.HEARTBEAT_MILLIS;
+
   /** Only the newest heartbeat spreads, so a ceiling goes in all those of so long. */
   private static final long REPEATED_MILLIS = 1_000;
 
