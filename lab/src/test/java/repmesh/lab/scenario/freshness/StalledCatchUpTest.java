@@ -141,7 +141,9 @@ class StalledCatchUpTest {
   }
 
   private void startWithHiddenLogs(int logs) {
-    liars.forEach(it -> sendOnly(it, MessageType.PROBE, MessageType.ECHO));
+    // A heartbeat counts only if its seat has the roster's proof.
+    liars.forEach(
+        it -> sendOnly(it, MessageType.PROBE, MessageType.ECHO, MessageType.ASK_MEMBERSHIP));
     mesh.start(mesh.seats(0, 16));
     liars
         .subList(logs, 3)
