@@ -60,6 +60,14 @@ It leaves out rosters, forks, lifts, differences and the spare turns.
 - A holder took a page with any stamp. One from the future would have been marked, and listed by no maker, so one liar could have stopped the mesh for good.
 - We meant the ceiling to replace `PageFlow` too. It cannot: a node that refills is `fresh` without pages, so promise 4 needs its own rule. That is now a few lines of `Freshness`.
 
+- A watermark waits for a ceiling, so it is about a second older. With 50,000 lifts waiting, that passed the 5 s at which a node refuses bursts (`SplitLiftsTest`). That bound is now 1.25 s later.
+  To date a finding by its page's stamp would win the second back, and was not built.
+
+## One owner
+
+`Freshness.isFresh()` was not the condition `fresh`: `Pool` added five tests, in a getter that could review prefixes and call the enforcers. Now `sync.Freshness` owns the condition and the state of the evidence, and publishes one immutable status with their deadlines.
+One thing differs. A node that is paused while it syncs answers 503 until its next tick, where the getter used to end the syncing itself.
+
 ## The price
 
 A marked page that no seat in reach has keeps that seat's ceiling times back. Three old tests wiped seven of eleven seats in a cut, and expected them to be `fresh`. They now need an operator's word first.
