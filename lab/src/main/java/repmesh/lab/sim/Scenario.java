@@ -67,7 +67,8 @@ public enum Scenario {
   DESERTED_BLOCK,
   TWO_ROSTERS_LATER,
   THREE_SIDES,
-  THIEF_IN_A_CHANGE;
+  THIEF_IN_A_CHANGE,
+  DRIPPED_HANDOVERS;
 
   /** 0 for a short life, 1 for a short hold too, 4 for a hold of minutes, or else the default. */
   int drawRules(RandomGenerator random) {
@@ -149,6 +150,9 @@ public enum Scenario {
       case DRIPPED_CERTIFICATES ->
           new TrickScript(run, Trick.SHORT_DRIP, Trick.VOTE_DRIP, Trick.PAD_CERTIFICATES)
               ::restartAllAfterAWhile;
+      case DRIPPED_HANDOVERS ->
+          new TrickScript(run, Trick.DRIP_CERTIFICATES, Trick.SHORT_DRIP, Trick.VOTE_DRIP)
+              ::changeTheRosterOften;
       case DESERTED_BLOCK -> new TrickScript(run, Trick.DESERT)::blockInABareMajority;
       case TWO_ROSTERS_LATER -> new TrickScript(run, Trick.REPLAY_OLD_VOTES)::growTwice;
       case THREE_SIDES -> {

@@ -66,6 +66,20 @@ final class TrickScript {
     pass(30_000);
   }
 
+  /** The seats stay the same, so each change must leave every node fresh, with all its blocks. */
+  void changeTheRosterOften() {
+    var operator = new Operator(world, run.random().split());
+    for (int change = 0; change < 10; change++) {
+      pass(run.random().nextInt(4_000, 12_000));
+      // Votes are then under way as the seats seal.
+      run.stories().attack(honest);
+      pass(run.random().nextInt(800));
+      world.move(honest.getFirst(), "moved:" + (change + 1));
+      run.inject("publish a roster", () -> operator.handNewestTo(honest.getLast()));
+    }
+    pass(5_000);
+  }
+
   private void pass(long millis) {
     run.referee().worldChanged();
     world.timeline().runFor(millis);

@@ -251,6 +251,10 @@ public final class World {
     sign(roster.roster().retire(nameOf(seat)));
   }
 
+  public void move(SimulatedMachine seat, String address) {
+    sign(roster.roster().move(nameOf(seat), address));
+  }
+
   /** Signs the newest roster again, as one that does without the seats of the one before. */
   public void force() {
     sign(Forced.of(roster.roster()));
