@@ -46,10 +46,7 @@ final class CountedClaims {
     this.weights = weights;
   }
 
-  /**
-   * @param mayCount false while sealed: a seat that has signed a closing must not complete a
-   *     certificate which that lacks
-   */
+  /** Unless it {@code mayCount}, this seat only goes on saying what it has counted. */
   void tick(long nowMillis, boolean mayCount) {
     var stillCounted = new TreeMap<ClaimId, BitSet>();
     var stillUneven = new TreeMap<ClaimId, Long>();
