@@ -76,7 +76,6 @@ public final class Certification {
   private long weighedVersion = -1;
 
   private long term;
-  private boolean mayCount = true;
 
   /** Reads the saved history, and tells the listener of its prefixes. */
   public Certification(
@@ -275,11 +274,6 @@ public final class Certification {
     return ByteWriter.encode((replica.hasForgotten() ? vote.forgotten() : vote)::write);
   }
 
-  /** Until the next term. A seat that signs a closing must complete no certificate after it. */
-  public void stopCounting() {
-    mayCount = false;
-  }
-
   /** The newest certified claims, for a closing. */
   public byte[] claimsToHandOver() {
     return replica.toHandOver();
@@ -339,7 +333,7 @@ public final class Certification {
     }
     named.tick(
         Vote.mostBytes(membership.inForce()), freshness.watermarkMillis(), clock.nowMillis());
-    counted.tick(clock.nowMillis(), mayCount);
+    counted.tick(clock.nowMillis(), !membership.isSealed());
     if (mayVouch()) {
       turns.tick();
     }
@@ -391,7 +385,6 @@ public final class Certification {
   /** A node that is in step stays fresh by the last term's watermarks, until those are too old. */
   private void beginTerm() {
     term = membership.term();
-    mayCount = true;
     endorsements.clear();
     replica.beginTerm(this::startOver);
     if (!replica.restsOnThisTerm()

@@ -46,7 +46,10 @@ final class CountedClaims {
     this.weights = weights;
   }
 
-  /** Unless it {@code mayCount}, this seat only goes on saying what it has counted. */
+  /**
+   * @param mayCount false while sealed: a seat that has signed a closing must not complete a
+   *     certificate which that lacks
+   */
   void tick(long nowMillis, boolean mayCount) {
     var stillCounted = new TreeMap<ClaimId, BitSet>();
     var stillUneven = new TreeMap<ClaimId, Long>();

@@ -47,7 +47,7 @@ public final class Handover {
   private static final long ROUND_MILLIS = 2 * TURN_MILLIS;
 
   /** Votes that were under way at the seal have then been counted. */
-  private static final long QUIET_MILLIS = ROUND_MILLIS + Timing.HEARTBEAT_MILLIS + TURN_MILLIS;
+  private static final long QUIET_MILLIS = Timing.HEARTBEAT_MILLIS + TURN_MILLIS;
 
   /** Gossip has then brought all that it will, and honest makers have had their turns. */
   private static final long LAST_RESORT_MILLIS = QUIET_MILLIS + Timing.SPREAD_MILLIS;
@@ -200,7 +200,6 @@ public final class Handover {
       }
     }
     if (maySign(now)) {
-      certification.stopCounting();
       now.sealedClaims =
           Objects.requireNonNullElseGet(now.sealedClaims, certification::claimsToHandOver);
       propose(now);
@@ -230,7 +229,7 @@ public final class Handover {
         && (!now.closers.areOldSeats()
             ? now.ageMillis() >= Timing.SPREAD_MILLIS
             : recall() != Recall.NONE
-                && now.ageMillis() >= (certification.awaitsCertificates() ? QUIET_MILLIS : ROUND_MILLIS));
+                && (now.ageMillis() >= QUIET_MILLIS || !certification.awaitsCertificates()));
   }
 
   private void propose(Attempt now) {
