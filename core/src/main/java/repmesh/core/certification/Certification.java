@@ -295,6 +295,11 @@ public final class Certification {
         || !history.holdsAll(counted.toSay(clock.nowMillis()));
   }
 
+  /** Whether a neighbour names a claim that this node has yet to fetch. A liar always may. */
+  public boolean lacksNamedClaims() {
+    return replica.isBehindANeighbour();
+  }
+
   public @Nullable Claim claimOf(int seat, long turnMillis) {
     return turns.claimOf(seat, turnMillis);
   }

@@ -246,7 +246,7 @@ final class ClaimFetcher {
     return askedForCertificates.getOrDefault(seat, NEVER);
   }
 
-  private List<Integer> aheadNeighbours() {
+  List<Integer> aheadNeighbours() {
     var ahead = new ArrayList<Integer>();
     long nowMillis = clock.nowMillis();
     votes.forEachAhead(signed -> {

@@ -115,6 +115,10 @@ final class HistoryReplica {
     return ballots;
   }
 
+  boolean isBehindANeighbour() {
+    return !fetcher.aheadNeighbours().isEmpty();
+  }
+
   void followForks() {
     ballots.followForks();
   }

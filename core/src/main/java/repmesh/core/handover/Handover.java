@@ -229,7 +229,14 @@ public final class Handover {
         && (!now.closers.areOldSeats()
             ? now.ageMillis() >= Timing.SPREAD_MILLIS
             : recall() != Recall.NONE
-                && (now.ageMillis() >= QUIET_MILLIS || !certification.awaitsCertificates()));
+                && now.ageMillis() >= patienceMillis());
+  }
+
+  /** A seat whose certificate the closing lacks has to drop it, and is stale for a moment. */
+  private long patienceMillis() {
+    return certification.lacksNamedClaims()
+        ? 2 * QUIET_MILLIS
+        : certification.awaitsCertificates() ? QUIET_MILLIS : 0;
   }
 
   private void propose(Attempt now) {
