@@ -46,6 +46,29 @@ The model also shows a limit. A thief's two pages, each pledged by one seat, are
 - **A seat that has rebooted can vouch for its own log.** In a mesh of five, an author that was put back completed a closing without its acknowledged page, and gave its number out again. `StartTest` caught it. Such a seat now excepts its own row.
 - That made a mesh with exactly W seats seal and never close. So heartbeats say what each seat could sign, and nobody is ready before enough could.
 
+## What the simulator found
+
+The judges lost their excuses for two rosters in force at once: verdicts on an island, a withdrawn block, a retired log with no end. No run has needed one since.
+`thief-in-a-change` passed 60 of 60 seeds, at 6, 10 and 16 seats. Two of them had left an acknowledged page disputed until the author's signature counted as its mark. The other runs found four faults.
+
+| run | cause | now |
+|---|---|---|
+| `rekey-in-an-outage`, and seed 34, at 6 seats | Seats rebooted after the seal. Each excepted its own row, and a sealed mesh tells nobody where a log ends. Four honest seats were W, and never closed | The W - 1 others that a row takes are as many as make a head final, except among 3 or 5 seats. So only there, or on a sign of a loss, does a rebooted seat except its row |
+| `two-rosters-later` | Seats signed the closing, and then counted a claim that it lacked. Half the mesh emptied its history at the switch, and turned stale | A sealed seat counts no further vote |
+| `InheritedBlocksTest` | After a heal the seal outran the certificate of a quorum that had waited for 11 minutes. It was none among the new seats, so all were fresh without its block | A seat is ready when it is fresh, or has heard W old seats for 10 s |
+| seed 171 at 6 seats, of 121 | A liar completed a certificate at one seat as the mesh sealed. Fetching it takes up to 1.5 s, and the others signed after 1 s | A seat waits up to 2 s while a neighbour is ahead |
+
+`dripped-handovers` was written for the last. It has ten changes a seed, each with votes under way.
+
+| at 6 seats | seeds of 80 that left a node stale |
+|---|---|
+| Count nothing once sealed | 2 |
+| Count until signing, and sign after 0.5 to 1.5 s. It slows every handover. See the commits "Try counting votes until a seat signs its closing" and "Go back to counting no vote once sealed" | 1 |
+| **Count nothing once sealed, and wait for what a neighbour names** | 0 |
+
+So few failures do not rank the three. The last costs a healthy mesh nothing, and meets the cause that the traces show.
+It only narrows the race: a liar who waits for the closing still wins it. To end it, a closing would have to list all that W - f seats vouch for, as a claim lists its parents. That is not built.
+
 ## The price
 
 - No roster takes effect while over 40% of the old seats are away. To retire the dead then takes `repmesh roster force`.

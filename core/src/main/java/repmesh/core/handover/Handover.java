@@ -228,8 +228,7 @@ public final class Handover {
         && membership.mayClose()
         && (!now.closers.areOldSeats()
             ? now.ageMillis() >= Timing.SPREAD_MILLIS
-            : recall() != Recall.NONE
-                && now.ageMillis() >= patienceMillis());
+            : recall() != Recall.NONE && now.ageMillis() >= patienceMillis());
   }
 
   /** A seat whose certificate the closing lacks has to drop it, and is stale for a moment. */

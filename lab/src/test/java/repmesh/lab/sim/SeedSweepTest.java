@@ -50,6 +50,13 @@ class SeedSweepTest {
     assertThat(simulation(Scenario.RANDOM, 6, EventLog.NONE).run(101_528).failure()).isNull();
   }
 
+  @ParameterizedTest
+  @CsvSource({"14", "66"})
+  void aCertificateThatOneSeatGetsAsTheMeshSealsIsHandedOver(long seed) {
+    assertThat(simulation(Scenario.DRIPPED_HANDOVERS, 6, EventLog.NONE).run(seed).failure())
+        .isNull();
+  }
+
   @Test
   void oneMisledNodeAndTheLiarsDoNotTakeTheMeshADayAhead() {
     assertThat(simulation(Scenario.RANDOM, null, EventLog.NONE).run(584).failure()).isNull();
