@@ -102,6 +102,21 @@ class OperatorTest {
   }
 
   @Test
+  void aForcedRosterWarnsEachSignerAndAFurtherChangeUndoesIt() {
+    run("key new ./a2.key").succeeds();
+    run("roster rotate ./roster --name a --key " + id("a2")).succeeds();
+    run("roster force ./roster").succeeds();
+
+    run("roster force ./roster").failsWith(1, "forced already");
+    assertThat(run("roster sign ./roster --with ./e1.key").succeeds().out())
+        .contains("FORCED", "3 of its own 3 seats", "lost for good");
+
+    run("roster move ./roster --name b --address b:2").succeeds();
+    assertThat(run("roster sign ./roster --with ./e1.key").succeeds().out())
+        .doesNotContain("FORCED");
+  }
+
+  @Test
   void aRenewalAfterATheftLeavesOutTheThiefsOutcomes() throws IOException {
     var keys = new StringBuilder("roster policy ./roster --outcomes");
     for (String name : List.of("alice", "bob", "stolen")) {
