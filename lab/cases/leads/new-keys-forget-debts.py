@@ -32,6 +32,8 @@ def replace(mesh, lost, told):
         (node.folder / "node.key").unlink()
         node.id = json.loads(repmesh("key", "new", node.folder / "node.key", "--json"))["id"]
         repmesh("roster", "rotate", draft, "--name", node.name, "--key", node.id)
+    if not ONE:
+        repmesh("roster", "force", draft)
     for key in "0.key", "1.key":
         repmesh("roster", "sign", draft, "--with", mesh.folder / "enrolment" / key)
     os.environ["REPMESH_TOKEN"] = told.token

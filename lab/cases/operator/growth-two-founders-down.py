@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""3 seats grow to 11. Two founders (18%) die before the new seats count. control: they die just after."""
+"""3 seats grow to 11. Two founders die before the new seats count, so it takes a forced roster. control: they die just after."""
 from ops import CONTROL, each, need, run, say, signal, time, wait
 import datetime
 def main(m):
@@ -19,7 +19,7 @@ def main(m):
     explains = lambda it: not CONTROL and not it["writable"] and all(n.name in str(it["warnings"]) for n in old[1:])
     faults = [f"{n} refuses posts: {n.status()['warnings']}" for n in refusing if not explains(n.status())]
     if refusing:
-        m.change(*[("retire", "--name", n.name) for n in old[1:]]); m.publish(old[0])
+        m.change(*[("retire", "--name", n.name) for n in old[1:]], ("force",)); m.publish(old[0])
         wait(20, lambda: all(n.ready() for n in up))
         faults += [f"{n} refuses posts after the retirement" for n in up if n.post(m.fresh_prefixes(1), confidence=.1)[0] != 200]
     return faults
