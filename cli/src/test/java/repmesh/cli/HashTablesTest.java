@@ -72,7 +72,7 @@ class HashTablesTest {
           """,
           "its keys are boxed numbers, which the JDK keeps in a tree if they collide",
           """
-          core.gossip.Sweeps core.membership.Membership node.enforce.device.BouncerConnections
+          core.gossip.Sweeps core.membership.UpdateIntake node.enforce.device.BouncerConnections
           """,
           "its keys are lengths of prefixes",
           "sensor.detect.Vouching");

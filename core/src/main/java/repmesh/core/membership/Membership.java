@@ -5,9 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -126,7 +124,10 @@ public final class Membership {
     unsealedUptimeMillis = clock.uptimeMillis() - Timing.PROMISE_MILLIS;
     told = view();
     listedForkers = findListedForkers();
-    peers.on(MessageType.MEMBERSHIP_UPDATE, Update::read, this::take);
+    var intake =
+        new UpdateIntake(
+            this, saved, terms, seals, change, exchange, peers, signatures, diagnostics);
+    peers.on(MessageType.MEMBERSHIP_UPDATE, Update::read, intake::take);
   }
 
   /**
@@ -423,7 +424,7 @@ public final class Membership {
     return clock.uptimeMillis() + offsetMillis;
   }
 
-  private boolean hasAsked() {
+  boolean hasAsked() {
     return clock.uptimeMillis() >= askingUntilMillis;
   }
 
@@ -438,80 +439,7 @@ public final class Membership {
     return isTimeKnown ? nowMillis() : Timing.NEVER;
   }
 
-  private void take(int peer, Update update) {
-    try {
-      SignedRoster roster = update.roster();
-      if (roster != null) {
-        takeRoster(peer, roster);
-      }
-      TermProof proof = update.proof();
-      if (proof != null) {
-        takeProof(peer, proof);
-      }
-      Seal seal = update.seal();
-      if (seal != null) {
-        takeSeal(peer, seal, update.closing());
-      }
-      var news = new LinkedHashMap<Integer, MemberRecord>();
-      for (MemberRecord record : update.records()) {
-        if (saved.lacks(record) && news.putIfAbsent(record.id(), record) == null) {
-          check(peer, record);
-        }
-      }
-      add(List.copyOf(news.values()));
-      if (!news.isEmpty() && update.records().size() == Update.MAX_RECORDS) {
-        exchange.ask(peer);
-      }
-    } catch (RefusedException _) {
-      peers.penalize(peer);
-    }
-  }
-
-  private void takeRoster(int peer, SignedRoster next) {
-    if (next.roster().version() <= newest().roster().version()) {
-      return;
-    }
-    RefusedException.unless(
-        next.roster().meshId().equals(signatures.mesh()), "the roster is of another mesh");
-    peers.chargeSignatures(peer, next.signatureCount());
-    next.check(signatures.verifier());
-    Roster held = newest().roster();
-    TermProof proof = terms.proof();
-    Seal seal = seals.last();
-    // Of two that wait, the higher version wins. Else neither might ever have W seats.
-    boolean mayPassOver =
-        Lineage.keepsSignersOf(next.roster(), held)
-            && !Lineage.revivesKeyOf(next.roster(), held)
-            && hasOwnRow(next.roster());
-    try {
-      Lineage.check(
-          next.roster(),
-          proof == null || !mayPassOver
-              ? held
-              : (seal != null && followsProof(seal.signed().roster())
-                      ? seal.signed()
-                      : proof.signed())
-                  .roster());
-    } catch (RefusedException e) {
-      // That is its signers' doing, and not the peer's.
-      diagnostics.warn(
-          "a peer has a newer roster that cannot follow this node's: " + e.getMessage());
-      return;
-    }
-    list(next);
-  }
-
-  private void takeProof(int peer, TermProof proof) {
-    if (proof.stage().isAfter(terms.stage())
-        && proof.term().version() <= newest().roster().version()
-        && (terms.proof() != null || hasAsked() || proof.term().equals(terms.wholeTerm()))) {
-      peers.chargeSignatures(peer, proof.ready().size() + proof.signed().signatureCount());
-      proof.check(signatures);
-      begin(proof);
-    }
-  }
-
-  private void begin(TermProof proof) {
+  void begin(TermProof proof) {
     if (displacesNewest(proof.signed().roster())) {
       list(proof.signed());
     }
@@ -522,51 +450,13 @@ public final class Membership {
     noteTerm();
   }
 
-  /** A seal or closing that does not hold under this node's term may under its sender's. */
-  private void takeSeal(int peer, Seal seal, @Nullable SignedClosing closing) {
-    Roster next = seal.signed().roster();
-    Seal last = seals.last();
-    boolean isHeld = last != null && last.subject().equals(seal.subject());
-    boolean isLater = seal.term().isAfter(seals.stage().term());
-    boolean isClosedLater =
-        closing != null
-            && closing.closedTerm() == term()
-            && new Stage(seal.term(), closing.closing().turnMillis()).isAfter(seals.stage());
-    if (!(isLater || isClosedLater)
-        || !seal.term().isAfter(terms.proven())
-        || !next.meshId().equals(signatures.mesh())) {
-      return;
-    }
-    if (!isHeld) {
-      peers.chargeSignatures(peer, seal.ready().size() + seal.signed().signatureCount());
-      seal.signed().check(signatures.verifier());
-      if (!followsProof(next) || !change.maySealFor(next) || !seal.holds(signatures, inForce())) {
-        return;
-      }
-    }
-    if (isClosedLater) {
-      peers.chargeSignatures(peer, Objects.requireNonNull(closing).consents().size());
-      isClosedLater = closing.holds(signatures, seal, closersFor(seal));
-    }
-    if (!isHeld && (isLater || isClosedLater)) {
-      if (displacesNewest(next)) {
-        list(seal.signed());
-      }
-      seals.add(seal);
-    }
-    if (isClosedLater) {
-      seals.close(Objects.requireNonNull(closing));
-    }
-    noteTerm();
-  }
-
-  private boolean followsProof(Roster next) {
+  boolean followsProof(Roster next) {
     TermProof own = terms.proof();
     return own == null || Lineage.includes(next, own.signed().roster());
   }
 
   /** Whether the mesh goes on to that roster in place of one that only waits here. */
-  private boolean displacesNewest(Roster chosen) {
+  boolean displacesNewest(Roster chosen) {
     return !Lineage.includes(newest().roster(), chosen)
         && Lineage.keepsSignersOf(chosen, newest().roster())
         && followsProof(chosen)
@@ -574,29 +464,13 @@ public final class Membership {
   }
 
   /** A node cannot run under a roster in which its number is another's, or nobody's. */
-  private boolean hasOwnRow(Roster roster) {
+  boolean hasOwnRow(Roster roster) {
     int row = directory().get(peers.self()).sponsor();
     return row < roster.rows().size()
         && roster.rows().get(row).key().equals(directory().get(row).key());
   }
 
-  private void check(int peer, MemberRecord record) {
-    Invitation invitation = record.invitation();
-    ForkProof fork = record.fork();
-    peers.chargeSignatures(peer, fork == null ? 1 : 3);
-    if (invitation != null) {
-      invitation.check(newest().roster(), signatures.verifier());
-    }
-    if (fork != null) {
-      Directory keys =
-          invitation == null || saved.accuses(record)
-              ? directory()
-              : new Directory(newest().roster()).with(List.of(invitation));
-      RefusedException.unless(fork.holds(keys, signatures), "that is no fork");
-    }
-  }
-
-  private void list(SignedRoster next) {
+  void list(SignedRoster next) {
     if (!Lineage.includes(next.roster(), newest().roster())) {
       diagnostics.warn(dropped(newest().roster(), next.roster()));
     }
@@ -638,7 +512,7 @@ public final class Membership {
         .formatted(loser.version(), winner.version());
   }
 
-  private void add(List<MemberRecord> records) {
+  void add(List<MemberRecord> records) {
     if (records.isEmpty()) {
       return;
     }
@@ -669,7 +543,7 @@ public final class Membership {
     }
   }
 
-  private void noteTerm() {
+  void noteTerm() {
     View now = view();
     if (!now.equals(told)) {
       relist(newest());
