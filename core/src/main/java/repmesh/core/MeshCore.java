@@ -430,6 +430,11 @@ public final class MeshCore {
     return reason != null ? reason : writeObstacle();
   }
 
+  /** Which pages keep the node stale, in words for an operator, or null if none do. */
+  public @Nullable String pageObstacle() {
+    return condition() == Condition.STALE ? freshness.pageObstacle() : null;
+  }
+
   /** Takes an operator's word that the disk is current, and tells whether it waited for that. */
   public boolean attestDisk() {
     boolean wasWaiting = replication.attestDisk();

@@ -129,7 +129,7 @@ public final class Ceilings {
             .toList();
     return ahead.isEmpty()
         ? "too few seats have vouched for its pages yet"
-        : "pages that %s may have marked do not reach it; check its links, and /readyz there"
+        : "pages that %s may have marked do not reach it; check its links, and the status there"
             .formatted(firstOf(ahead));
   }
 

@@ -122,8 +122,13 @@ public final class Freshness {
         condition == Condition.FRESH
             ? "still fetching its evidence"
             : condition.name().toLowerCase(Locale.ROOT);
-    boolean lacksPages = isWhole() && !isWithinPromise(ceilings.coveredMillis());
-    return "the node is " + state + (lacksPages ? ": " + ceilings.obstacle() : "");
+    String obstacle = pageObstacle();
+    return "the node is " + state + (obstacle == null ? "" : ": " + obstacle);
+  }
+
+  /** Which pages a node that has swept still waits for, in words for an operator, or null. */
+  public @Nullable String pageObstacle() {
+    return isWhole() && !isWithinPromise(ceilings.coveredMillis()) ? ceilings.obstacle() : null;
   }
 
   /** An honest seat has certified all that was due by this time, and this node holds it. */

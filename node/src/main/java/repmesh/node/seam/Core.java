@@ -288,12 +288,16 @@ public final class Core {
     }
   }
 
-  /** What is amiss with the policy's keys or the mesh's rules, in sentences for an operator. */
+  /**
+   * What is amiss with the policy's keys, the mesh's rules or its pages, in sentences for an
+   * operator.
+   */
   public List<String> warnings() {
     return Stream.of(
             policy().warnings().stream(),
             Stream.ofNullable(core.policy().waitsFor()),
-            rules.warnings(roster().roster()).stream())
+            rules.warnings(roster().roster()).stream(),
+            Stream.ofNullable(core.pageObstacle()).map("This node is stale: %s."::formatted))
         .flatMap(it -> it)
         .toList();
   }
