@@ -16,13 +16,14 @@ record SavedTerm(TermProof proof, long changedMillis, @Nullable Closing opening)
   static @Nullable SavedTerm load(byte @Nullable [] bytes, SignedRoster given) {
     SavedTerm saved = bytes == null ? null : read(new ByteReader(bytes));
     return saved != null && saved.proof.signed().roster().meshId().equals(given.roster().meshId())
-        ? saved
+        ? new SavedTerm(
+            saved.proof, Math.max(saved.proof.stampMillis(), saved.changedMillis), saved.opening)
         : null;
   }
 
   private static SavedTerm read(ByteReader in) {
     TermProof proof = TermProof.read(in);
-    long changedMillis = Math.max(proof.stampMillis(), in.remaining() > 0 ? in.number() : 0);
+    long changedMillis = in.remaining() > 0 ? in.number() : 0;
     // Disk version 9 ends with a list of earlier terms, which is empty in later ones.
     if (in.remaining() == 0 || in.number() > 0 || in.remaining() == 0) {
       return new SavedTerm(proof, changedMillis, null);

@@ -45,6 +45,8 @@ final class FuzzSeats {
         out.number(1);
         out.optional(INVITATION, Invitation::write);
         out.flag(false);
+        out.flag(false);
+        out.flag(false);
       });
 
   static final List<Entry> VERDICTS =

@@ -10,9 +10,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.Hash;
@@ -48,6 +51,7 @@ import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.SignedRoster;
 import repmesh.core.roster.Signer;
+import repmesh.core.sync.Ceiling;
 import repmesh.core.wire.Message;
 import repmesh.core.wire.MessageType;
 import repmesh.node.fuzz.Recipe.Trait;
@@ -102,6 +106,12 @@ final class HostileFrames {
     if (type instanceof ParameterizedType optional && optional.getRawType() == Optional.class) {
       return list(optional.getActualTypeArguments()[0], name).stream().findFirst();
     }
+    if (type instanceof ParameterizedType map && map.getRawType() == SortedMap.class) {
+      var sorted = new TreeMap<Object, Object>();
+      Type[] types = map.getActualTypeArguments();
+      list(types[0], "seat").forEach(key -> sorted.put(key, value(types[1], name)));
+      return sorted;
+    }
     if (type instanceof ParameterizedType list) {
       return list(list.getActualTypeArguments()[0], name);
     }
@@ -140,6 +150,9 @@ final class HostileFrames {
       case "Claim" -> claim();
       case "ClaimId" -> claimId();
       case "Checkpoint" -> checkpoint();
+      case "Ceiling" ->
+          new Ceiling(
+              LongStream.generate(this::number).limit(recipe.number(Trait.COUNT)).toArray());
       case "MemberRecord" -> Decoders.construct(plain, invitationAndFork());
       case "PolicyChange" ->
           new PolicyChange(
