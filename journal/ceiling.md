@@ -68,6 +68,19 @@ It leaves out rosters, forks, lifts, differences and the spare turns.
 `Freshness.isFresh()` was not the condition `fresh`: `Pool` added five tests, in a getter that could review prefixes and call the enforcers. Now `sync.Freshness` owns the condition and the state of the evidence, and publishes one immutable status with their deadlines.
 One thing differs. A node that is paused while it syncs answers 503 until its next tick, where the getter used to end the syncing itself.
 
+## The cost at 3,000 seats
+
+`./repmesh bench rig --nodes 3000 --warmup 10 --seconds 15 --json`, in turn on a quiet 32-core AMD EPYC VM. Every run kept every promise. The rig called itself slightly late in two runs of each.
+
+| | cores | Mbit/s in | p99 to `block`, s |
+|---|---|---|---|
+| `44783acd` | 1.65, 1.57, 1.61 | 72.2, 73.5, 70.1 | 2.18, 1.99, 2.08 |
+| `86165ee4` | 1.62, 1.65, 1.60 | 73.2, 69.8, 70.2 | 2.24, 2.35, 2.11 |
+
+CPU and traffic are within the old range. The median p99 is 0.16 s higher, and just outside it. The later commit also has the new rules for logs, blocks and rosters, so **the ceiling was not measured by itself.**
+By arithmetic its times take 77 bytes of each heartbeat, where the newest pages took 80, and the ceilings 0.1 Mbit/s.
+The rig's seats all have the same pages and the same times, so it says nothing of how old watermarks get among real nodes.
+
 ## The price
 
 A marked page that no seat in reach has keeps that seat's ceiling times back. Three old tests wiped seven of eleven seats in a cut, and expected them to be `fresh`. They now need an operator's word first.
