@@ -1,13 +1,13 @@
 #!/usr/bin/env python3
-"""Of 12 seats, 5 are down for a while. The other 7 acknowledge posts. A site of 6 of those is then retired by the runbook, and the
-5 that were down come back. The site is switched off only when all that stay are ready and `repaired`.
-Its logs must read back whole (promises 2, 24, 25, 110). control: the 5 come back before the roster is published."""
+"""Of 11 seats, 4 are down for a while. The other 7 acknowledge posts. A site of 6 of those is then retired by the runbook, and the
+4 that were down come back. The site is switched off only when all that stay are ready and `repaired`.
+Its logs must read back whole (promises 2, 24, 25, 110). control: the 4 come back before the roster is published."""
 import sys; sys.dont_write_bytecode = True
 from ops import CONTROL, Node, each, need, run, say, time, wait
 
 
 def main(m):
-    site, rest = m.machines(6, "old-town"), m.machines(6)
+    site, rest = m.machines(6, "old-town"), m.machines(5)
     m.found(site + rest)
     stays, *away = rest
 
