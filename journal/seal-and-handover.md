@@ -43,7 +43,7 @@ The model also shows a limit. A thief's two pages, each pledged by one seat, are
 
 - **A seal should take W + f ready seats if added ones are missing,** so that liars who fall silent cannot stop a growth that leaned on them. It was built, and refused three growths that the manual allows and tests demand: 6 of 9, 7 of 11 and 5 of 7. It went. The way out of that state is a forced roster, which loses nothing while the old seats run.
 - **W of a forced roster's seats are enough.** Five new machines of seven then dropped a debt and a block that the other two still held. It now takes all but f, and waits 10 s for anyone who objects.
-- **A seat that has rebooted can vouch for its own log.** In a mesh of five, an author that was put back completed a closing without its acknowledged page, and gave its number out again. `StartTest` caught it. Such a seat now excepts its own row.
+- **A seat that has rebooted can vouch for its own log.** In a mesh of five, an author that was put back completed a closing without its acknowledged page, and gave its number out again. `StartTest` caught it. Such a seat then excepted its own row. The simulator showed that W seats never closed if one rebooted while sealed, so that now holds only among three or five seats, or if its tail seems lost.
 - That made a mesh with exactly W seats seal and never close. So heartbeats say what each seat could sign, and nobody is ready before enough could.
 
 ## What the simulator found
@@ -68,6 +68,12 @@ The judges lost their excuses for two rosters in force at once: verdicts on an i
 
 So few failures do not rank the three. The last costs a healthy mesh nothing, and meets the cause that the traces show.
 It only narrows the race: a liar who waits for the closing still wins it. To end it, a closing would have to list all that W - f seats vouch for, as a claim lists its parents. That is not built.
+
+## How it was checked
+
+- The two tests of the known bugs and five new ones (`ThiefAcrossRostersTest`, `KeyReplacementTest.norOneThatComesJustAfterTheChange`, `RosterChangesTest.aRestartJustAfterAGrowthHoldsUpNoBlock`) fail on `44783acd`, and pass now.
+- On real processes `retirement-with-a-stolen-key` and `growth-with-a-stolen-key` hold, and so does `most-seats-lost`, which follows the runbook's forced roster. Two cases that lose most of their seats now force their roster.
+- The pause of posts has not been measured on real processes, nor in a large mesh.
 
 ## The price
 
