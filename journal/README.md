@@ -12,6 +12,7 @@ The core was written three times, and "the third core" is today's. **Start with 
 - [Retries: an `expired` mark in place of restating, and request keys from the old log's holders](retries.md)
 - [Acknowledging on a majority of marks](majority-of-marks.md)
 - [Acknowledging on the marks of W seats](acknowledging-on-w.md)
+- [One page of rules for acknowledging, freshness and rosters: what its draft got wrong](one-page-of-rules.md)
 - [Two ways to acknowledge a page](two-ways-to-acknowledge.md)
 - [Final heads, proved reads and repair](final-heads.md)
 - [A mark binds a seat only once it is pledged](pledged-marks.md)
