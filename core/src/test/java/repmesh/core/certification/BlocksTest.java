@@ -22,7 +22,7 @@ class BlocksTest {
     var story = new Story(seats, 1);
     int quorum = Math.ceilDiv(21 * seats, 100);
     story.say(Kind.ATTACK, TARGET, 0, quorum - 1);
-    story.always(3_000, node -> !Story.blocks(node));
+    story.always(3_000, node -> !Story.lists(node));
 
     story.say(Kind.ATTACK, TARGET, quorum - 1, quorum);
 
@@ -42,7 +42,7 @@ class BlocksTest {
     story.restartAll(1_000);
 
     story.always(216_000, Story::blocksIfFresh);
-    assertThat(story.await(node -> Story.isFresh(node) && !Story.blocks(node))).isLessThan(1_500);
+    assertThat(story.await(node -> Story.isFresh(node) && !Story.lists(node))).isLessThan(1_500);
   }
 
   @Test

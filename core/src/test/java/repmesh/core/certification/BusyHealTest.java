@@ -34,7 +34,7 @@ class BusyHealTest {
       IntStream.range(0, away).forEach(seat -> story.mesh.node(seat).post(null, WEAK));
       story.mesh.run(1_000);
     }
-    assertThat(story.honest()).noneMatch(Story::blocks);
+    assertThat(story.honest()).noneMatch(Story::lists);
     assertThat(story.mesh.node(0).core().lastPage(0).number()).isLessThanOrEqualTo(4);
 
     story.mesh.heal();

@@ -66,7 +66,7 @@ class DisputedOutagesTest {
 
     story.always(endMillis - story.mesh.nowMillis() - 1_000, Story::blocksIfFresh);
     story.mesh.run(MINUTE);
-    assertThat(story.honest()).allMatch(Story::isFresh).noneMatch(Story::blocks);
+    assertThat(story.honest()).allMatch(Story::isFresh).noneMatch(Story::lists);
   }
 
   @Test
@@ -167,7 +167,7 @@ class DisputedOutagesTest {
     story.block(2, 4);
 
     story.always(FIVE_MINUTES.spanMillis() - 5_000, it -> Story.isSure(it) && Story.blocks(it));
-    story.await(node -> !Story.blocks(node));
+    story.await(node -> !Story.lists(node));
   }
 
   @ParameterizedTest
@@ -178,7 +178,7 @@ class DisputedOutagesTest {
 
     nodes(0, running).forEach(TestNode::start);
 
-    story.always(MINUTE, node -> node.number() == 0 || !Story.blocks(node));
+    story.always(MINUTE, node -> node.number() == 0 || !Story.lists(node));
   }
 
   @Test

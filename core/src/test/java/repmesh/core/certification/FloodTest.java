@@ -50,7 +50,7 @@ class FloodTest {
     story.say(Kind.CLEAR, TARGET, 7, 10);
     story.mesh.run(Timing.PROMISE_MILLIS);
 
-    story.always(5_000, node -> !Story.blocks(node) && Story.isFresh(node));
+    story.always(5_000, node -> !Story.lists(node) && Story.isFresh(node));
   }
 
   @Test

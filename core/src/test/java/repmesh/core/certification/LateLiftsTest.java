@@ -150,7 +150,7 @@ class LateLiftsTest {
 
     story.mesh.heal();
 
-    story.await(node -> !Story.blocks(node));
+    story.await(node -> !Story.lists(node));
   }
 
   /** The liar's heartbeats make W, and name a page that it keeps back. */
@@ -169,7 +169,7 @@ class LateLiftsTest {
       story.mesh.run(1_000);
     }
 
-    assertThat(story.honest()).noneMatch(Story::blocks);
+    assertThat(story.honest()).noneMatch(Story::lists);
   }
 
   @ParameterizedTest
@@ -316,7 +316,7 @@ class LateLiftsTest {
 
     story.mesh.nodes().subList(7, 11).forEach(TestNode::start);
 
-    story.await(node -> Story.isFresh(node) && !Story.blocks(node));
+    story.await(node -> Story.isFresh(node) && !Story.lists(node));
   }
 
   private static Story liftWithoutTheLastSeat() {

@@ -90,7 +90,7 @@ class LateWordsTest {
     }
     clear.accept("new key");
 
-    story.await(node -> !Story.blocks(node));
+    story.await(node -> !Story.lists(node));
   }
 
   @ParameterizedTest

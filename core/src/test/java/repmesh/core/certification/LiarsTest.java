@@ -144,7 +144,7 @@ class LiarsTest {
 
     vouchFor(liars.get(0).claimInTurn(NEVER, List.of(), findings));
 
-    story.always(12_000, node -> Story.isFresh(node) && !Story.blocks(node));
+    story.always(12_000, node -> Story.isFresh(node) && !Story.lists(node));
     liars.get(0).claimInTurn(NEVER, List.of(), Arrays.copyOf(findings, 100));
     story.await(Story::blocks);
   }

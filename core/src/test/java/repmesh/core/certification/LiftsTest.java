@@ -36,7 +36,7 @@ class LiftsTest {
       story.mesh.run(50);
     }
 
-    story.always(1_000, node -> !Story.blocks(node));
+    story.always(1_000, node -> !Story.lists(node));
   }
 
   @Test
@@ -46,10 +46,10 @@ class LiftsTest {
     story.block(2, 4);
     story.always(5_000, Story::blocks);
     story.say(Kind.CLEAR, TARGET, 0, 2);
-    story.await(node -> !Story.blocks(node));
+    story.await(node -> !Story.lists(node));
 
     story.say(Kind.ATTACK, TARGET, 2, 3);
-    story.always(3_000, node -> !Story.blocks(node));
+    story.always(3_000, node -> !Story.lists(node));
     story.say(Kind.ATTACK, TARGET, 3, 4);
     story.await(Story::blocks);
 
@@ -61,7 +61,7 @@ class LiftsTest {
     var story = new Story(16, 8);
     story.block(0, 4);
     story.say(Kind.CLEAR, TARGET, 0, 16);
-    story.await(node -> !Story.blocks(node));
+    story.await(node -> !Story.lists(node));
     story.mesh.run(2_000);
 
     for (int step = 0; step < 100; step++) {
@@ -82,7 +82,7 @@ class LiftsTest {
     assertThat(story.honest()).noneMatch(Story::isSure);
 
     story.say(Kind.CLEAR, TARGET, 3, 5);
-    story.await(node -> Story.isSure(node) && !Story.blocks(node));
+    story.await(node -> Story.isSure(node) && !Story.lists(node));
   }
 
   /** D9-large, D9-quick, J4-island, J5-unheard. */
@@ -111,7 +111,7 @@ class LiftsTest {
     story.mesh.run(1_000);
     IntStream.range(9, 11).forEach(seat -> story.mesh.node(seat).kill());
     story.say(Kind.CLEAR, TARGET, 0, 3);
-    story.await(node -> !Story.blocks(node));
+    story.await(node -> !Story.lists(node));
     story.mesh.run(1_000);
     story.mesh.running().forEach(TestNode::cutPower);
 
@@ -134,7 +134,7 @@ class LiftsTest {
 
     story.say(Kind.CLEAR, TARGET, 4, 8);
 
-    story.await(node -> Story.isFresh(node) && !Story.blocks(node));
+    story.await(node -> Story.isFresh(node) && !Story.lists(node));
   }
 
   /** V2-old-clear. */

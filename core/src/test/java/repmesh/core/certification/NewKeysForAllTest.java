@@ -55,12 +55,12 @@ class NewKeysForAllTest {
     story.block(0, 2);
     story.mesh.run(70_000);
     story.say(Kind.CLEAR, Story.TARGET, 2, 5);
-    story.await(node -> !Story.blocks(node));
+    story.await(node -> !Story.lists(node));
     story.mesh.run(2_000);
 
     rotateAll(isForced);
 
-    story.always(30_000, node -> !Story.blocks(node));
+    story.always(30_000, node -> !Story.lists(node));
     story.await(Story::isFresh);
   }
 
@@ -113,7 +113,7 @@ class NewKeysForAllTest {
     story.awaitReady();
 
     story.say(Kind.CLEAR, Story.TARGET, SEATS, 2 * SEATS);
-    story.await(node -> !Story.blocks(node));
+    story.await(node -> !Story.lists(node));
   }
 
   private static boolean hasADebtor(TestNode node) {

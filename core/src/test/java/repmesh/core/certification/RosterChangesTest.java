@@ -319,7 +319,7 @@ class RosterChangesTest {
 
     story.publish(story.mesh.founders().roster().retire("sensor-10"));
 
-    story.await(node -> !Story.blocks(node));
-    story.always(25_000, node -> Story.isFresh(node) && !Story.blocks(node));
+    story.await(node -> !Story.lists(node));
+    story.always(25_000, node -> Story.isFresh(node) && !Story.lists(node));
   }
 }

@@ -68,11 +68,11 @@ class RuleChangesTest {
   void aBlockAfterALiftEndsByTheNewRulesAtNodesThatHaveNotRestartedToo() {
     Story story = blockAndChange(Rules.DEFAULT, SHORT, 2);
     story.say(Kind.CLEAR, TARGET, 0, 5);
-    story.await(node -> !Story.blocks(node));
+    story.await(node -> !Story.lists(node));
     story.block(0, 2);
 
     story.always(30_000, Story::blocks);
-    story.await(node -> Story.isFresh(node) && !Story.blocks(node));
+    story.await(node -> Story.isFresh(node) && !Story.lists(node));
   }
 
   @Test
@@ -200,7 +200,7 @@ class RuleChangesTest {
     story.honest().forEach(TestNode::kill);
     story.mesh.nodes().forEach(TestNode::start);
 
-    story.await(node -> Story.isFresh(node) && !Story.blocks(node));
+    story.await(node -> Story.isFresh(node) && !Story.lists(node));
   }
 
   @ParameterizedTest

@@ -31,7 +31,7 @@ class SavedHistoryTest {
   void aNewKeyThatStartsInACutHasTheLiftThatTheOldOneSigned() {
     TestNode successor = liftAndStartANewKeyInACut();
 
-    story.always(15_000, node -> !Story.blocks(node) && !Story.isFresh(successor));
+    story.always(15_000, node -> !Story.lists(node) && !Story.isFresh(successor));
   }
 
   @Test
@@ -61,7 +61,7 @@ class SavedHistoryTest {
     story.awaitReady();
     away.forEach(TestNode::kill);
     story.say(Kind.CLEAR, Story.TARGET, 0, 3);
-    story.await(node -> !Story.blocks(node));
+    story.await(node -> !Story.lists(node));
     story.mesh.run(2_000);
     shared.kill();
     story.mesh.cut(seat -> seat == 5);

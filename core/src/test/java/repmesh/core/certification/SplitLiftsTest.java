@@ -61,7 +61,7 @@ class SplitLiftsTest {
 
     assertThat(story.honest()).noneMatch(Story::isSure);
     story.say(Kind.CLEAR, TARGET, 0, 5);
-    story.await(node -> !Story.blocks(node));
+    story.await(node -> !Story.lists(node));
   }
 
   @Test
@@ -86,7 +86,7 @@ class SplitLiftsTest {
     story.mesh.run(100);
     story.mesh.heal();
 
-    story.await(node -> !Story.blocks(node));
+    story.await(node -> !Story.lists(node));
     story.always(15_000, Story::isFresh);
   }
 
@@ -116,7 +116,7 @@ class SplitLiftsTest {
 
     story.say(Kind.CLEAR, TARGET, 2, 5);
 
-    assertThat(story.await(node -> !Story.blocks(node))).isLessThan(2_000);
+    assertThat(story.await(node -> !Story.lists(node))).isLessThan(2_000);
   }
 
   /** A true heartbeat, and at once a false one, which alone can spread. */

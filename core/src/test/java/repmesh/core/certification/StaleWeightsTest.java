@@ -125,7 +125,7 @@ class StaleWeightsTest {
     story.mesh.connect((one, other) -> (one >= 5) == (other >= 5) || Math.max(one, other) >= 9);
     story.mesh.run(20_000);
 
-    assertThat(story.mesh.nodes().subList(0, 5)).noneMatch(Story::blocks);
+    assertThat(story.mesh.nodes().subList(0, 5)).noneMatch(Story::lists);
     story.mesh.filter((_, _, _) -> true);
     story.mesh.heal();
     story.await(node -> Story.isFresh(node) && !Story.lists(node));
@@ -147,7 +147,7 @@ class StaleWeightsTest {
     story.mesh.connect((one, other) -> (one >= 5) == (other >= 5) || Math.max(one, other) >= 9);
     story.mesh.run(20_000);
 
-    assertThat(story.mesh.nodes().subList(0, 5)).noneMatch(Story::blocks);
+    assertThat(story.mesh.nodes().subList(0, 5)).noneMatch(Story::lists);
   }
 
   @Test
@@ -194,7 +194,7 @@ class StaleWeightsTest {
     }
     story.mesh.run(20_000);
 
-    assertThat(story.mesh.nodes().subList(0, 6)).noneMatch(Story::blocks);
+    assertThat(story.mesh.nodes().subList(0, 6)).noneMatch(Story::lists);
   }
 
   @ParameterizedTest

@@ -15,6 +15,7 @@ import repmesh.core.membership.Quorums;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
+import repmesh.testing.KnownBug;
 
 /** With between a fifth and two fifths of the seats away, a post waits for its final head. */
 class SecondPathTest {
@@ -43,6 +44,18 @@ class SecondPathTest {
 
     mesh.cut(seat -> seat < needed);
     Writes.write(mesh, 0, 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {700, 1_400})
+  @KnownBug(value = "slow-links-refuse-posts", cases = "1400")
+  void aWideMajorityAcknowledgesTheFirstTryOverSlowLinks(int delayMillis) {
+    TestMesh mesh = TestMesh.ready(10, 1);
+    mesh.nodes().subList(0, 4).forEach(TestNode::kill);
+    mesh.delay(delayMillis);
+    mesh.run(Timing.PROMISE_MILLIS);
+
+    assertThat(Writes.post(mesh, 9, null, verdict(1))).isEqualTo(Writes.numbers(1, 1));
   }
 
   @Test

@@ -47,10 +47,7 @@ class SparseLinksTest {
     mesh.connect((one, other) -> Math.abs(one - other) <= 1);
     mesh.run(15_000);
 
-    // Five seats are two detours away, and a head takes longer than a post to turn final there.
-    mesh.node(seat).post("key", Writes.verdict(1));
-    mesh.run(6_000);
-    List<Outcome> outcome = mesh.node(seat).post("key", Writes.verdict(1));
+    List<Outcome> outcome = mesh.node(seat).post(null, Writes.verdict(1));
     mesh.run(6_000);
 
     assertThat(outcome).containsExactly(new Outcome.Acknowledged(1, 1));

@@ -8,12 +8,15 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.lab.arena.play.Aftermath;
 import repmesh.lab.arena.play.Attack;
 import repmesh.lab.arena.play.Bout;
 import repmesh.lab.arena.play.HonestTraffic;
 import repmesh.lab.arena.play.Tactics;
 import repmesh.lab.arena.play.Tactics.Move;
+import repmesh.testing.KnownBug;
 
 class ArenaTest {
   private final Arena arena = new Arena(30, 1, 2);
@@ -58,10 +61,13 @@ class ArenaTest {
     assertThat(bout.play()).usingRecursiveComparison().isEqualTo(bout.play());
   }
 
-  @Test
-  void baitThatIsAimedAtTheBusiestOfAHundredSensorsLeavesFourInFiveAttackersBlocked() {
+  /** The higher share is the arena's own bar, and the lower keeps it from getting worse. */
+  @ParameterizedTest
+  @ValueSource(doubles = {0.8, 0.85})
+  @KnownBug(value = "aimed-bait-lasts", cases = "0.85")
+  void baitThatIsAimedAtTheBusiestOfAHundredSensorsLeavesMostAttackersBlocked(double share) {
     double unfooled = new Aftermath(100, 1).play(Aftermath.Cause.NONE).attackersBlocked();
     assertThat(new Aftermath(100, 1).play(Aftermath.Cause.AIMED).attackersBlocked())
-        .isGreaterThanOrEqualTo(0.8 * unfooled);
+        .isGreaterThanOrEqualTo(share * unfooled);
   }
 }

@@ -22,12 +22,12 @@ class FloodedRepairTest {
         .forEach(seat -> Bursts.post(mesh, Kind.ATTACK, 1, Bursts.prefixes(seat, 1), seat));
     mesh.run(1_000);
     IntStream.rangeClosed(1, dead).forEach(seat -> mesh.node(seat).kill());
+    mesh.delay(700);
     TestNode wiped = mesh.node(0);
     wiped.kill();
     wiped.data().wipe();
     mesh.run(1_000);
     Bursts.post(mesh, Kind.ATTACK, 1, Bursts.prefixes(20, 1), 9);
-    mesh.delay(700);
     mesh.run(20_000);
 
     wiped.start();

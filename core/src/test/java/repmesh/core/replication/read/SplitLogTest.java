@@ -28,6 +28,7 @@ import repmesh.core.roster.SignedRoster;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
+import repmesh.testing.KnownBug;
 
 /** The thief of seat 0's key gives some seats another page 6. Its helpers are the first seats. */
 class SplitLogTest {
@@ -200,8 +201,10 @@ class SplitLogTest {
   }
 
   /** Most of 40 seats hold no page of the log, and so know only the hashes that they have kept. */
-  @Test
-  void aThiefWhoLeadsTwoSidesFarBeyondAnAcknowledgedPageMakesNobodyForgetIt() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @KnownBug(value = "split-page-forgotten", cases = "true")
+  void aThiefWhoLeadsTwoSidesFarBeyondAnAcknowledgedPageMakesNobodyForgetIt(boolean isCutAtOnce) {
     TestMesh mesh = withFinalPast(40);
     mesh.filter((_, _, frame) -> MessageType.of(frame) != MessageType.CHECKPOINT);
     write(mesh, 0, 6, 6);
@@ -215,7 +218,7 @@ class SplitLogTest {
     for (int seat = 1; seat < 40; seat++) {
       mesh.inject(0, seat, new AskReceipt((seat % 2 == 0 ? one : other).head(), false));
     }
-    mesh.run(FINAL_MILLIS);
+    mesh.run(isCutAtOnce ? 500 : FINAL_MILLIS);
     mesh.nodes().forEach(TestNode::cutPower);
     mesh.filter((_, _, _) -> true);
     mesh.nodes().stream().skip(1).forEach(TestNode::start);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.lab.scenario.ScriptedMesh.PROMISED_MILLIS;
 import static repmesh.lab.scenario.ScriptedMesh.blocking;
 import static repmesh.lab.scenario.ScriptedMesh.freshWithout;
+import static repmesh.lab.scenario.ScriptedMesh.listing;
 import static repmesh.lab.scenario.ScriptedMesh.post;
 
 import java.util.List;
@@ -161,7 +162,7 @@ class AbsentHoldersTest {
     mesh.pass(3_000);
     post(mesh.seats(2, 4), Kind.CLEAR, ATTACKER, 100);
     mesh.pass(PROMISED_MILLIS);
-    assertThat(blocking(mesh.seats(0, 8), ATTACKER)).as("set-up").isEmpty();
+    assertThat(listing(mesh.seats(0, 8), ATTACKER)).as("set-up").isEmpty();
   }
 
   private void blockWithoutThree() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.lab.scenario.ScriptedMesh.PROMISED_MILLIS;
 import static repmesh.lab.scenario.ScriptedMesh.blocking;
 import static repmesh.lab.scenario.ScriptedMesh.decide;
+import static repmesh.lab.scenario.ScriptedMesh.listing;
 import static repmesh.lab.scenario.ScriptedMesh.post;
 import static repmesh.lab.scenario.StolenLog.show;
 
@@ -137,7 +138,7 @@ class DocumentedLimitsTest {
     assertThat(blocking(left, PREFIX)).isEqualTo(left).allMatch(ScriptedMesh::isStale);
     mesh.seats(14, 26).forEach(SimulatedMachine::start);
     mesh.pass(PROMISED_MILLIS);
-    assertThat(blocking(left, PREFIX)).isEmpty();
+    assertThat(listing(left, PREFIX)).isEmpty();
   }
 
   private static ScriptedMesh large() {

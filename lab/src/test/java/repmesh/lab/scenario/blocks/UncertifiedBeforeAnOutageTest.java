@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.lab.scenario.ScriptedMesh.PROMISED_MILLIS;
 import static repmesh.lab.scenario.ScriptedMesh.blocking;
 import static repmesh.lab.scenario.ScriptedMesh.freshWithout;
+import static repmesh.lab.scenario.ScriptedMesh.listing;
 import static repmesh.lab.scenario.ScriptedMesh.post;
 
 import java.util.List;
@@ -102,7 +103,7 @@ class UncertifiedBeforeAnOutageTest {
     mesh.pass(2 * PROMISED_MILLIS);
 
     assertThat(mesh.seats(0, 12)).allMatch(ScriptedMesh::isFresh);
-    assertThat(blocking(mesh.seats(0, 12), PREFIX)).isEmpty();
+    assertThat(listing(mesh.seats(0, 12), PREFIX)).isEmpty();
   }
 
   /** Four of 15 at 0.8 are a quorum, and of 16 they would not be. */

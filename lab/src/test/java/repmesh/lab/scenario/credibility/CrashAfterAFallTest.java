@@ -3,6 +3,7 @@ package repmesh.lab.scenario.credibility;
 import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.lab.scenario.ScriptedMesh.PROMISED_MILLIS;
 import static repmesh.lab.scenario.ScriptedMesh.blocking;
+import static repmesh.lab.scenario.ScriptedMesh.listing;
 import static repmesh.lab.scenario.ScriptedMesh.post;
 import static repmesh.lab.scenario.Tampering.withhold;
 
@@ -170,7 +171,7 @@ class CrashAfterAFallTest {
   }
 
   private void restartAllAfter(long outageMillis, long apartMillis) {
-    assertThat(blocking(honest, INNOCENT)).as("before the crash").isEmpty();
+    assertThat(listing(honest, INNOCENT)).as("before the crash").isEmpty();
     mesh.seats(0, 6).forEach(SimulatedMachine::kill);
     mesh.pass(outageMillis);
     for (SimulatedMachine machine : mesh.seats(0, 6)) {
@@ -183,7 +184,7 @@ class CrashAfterAFallTest {
     vote();
     for (long millis = 0; millis < 3 * PROMISED_MILLIS; millis += 100) {
       mesh.pass(100);
-      assertThat(blocking(honest, INNOCENT)).isEmpty();
+      assertThat(listing(honest, INNOCENT)).isEmpty();
     }
     assertThat(honest).allMatch(ScriptedMesh::isFresh).allMatch(it -> liarsCredibility(it) < 0.25);
   }

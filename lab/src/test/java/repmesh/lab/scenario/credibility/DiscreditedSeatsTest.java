@@ -5,6 +5,7 @@ import static repmesh.lab.scenario.ScriptedMesh.PROMISED_MILLIS;
 import static repmesh.lab.scenario.ScriptedMesh.blocking;
 import static repmesh.lab.scenario.ScriptedMesh.decide;
 import static repmesh.lab.scenario.ScriptedMesh.isFresh;
+import static repmesh.lab.scenario.ScriptedMesh.listing;
 import static repmesh.lab.scenario.ScriptedMesh.post;
 import static repmesh.lab.scenario.ScriptedMesh.shareOf;
 import static repmesh.lab.scenario.StolenLog.show;
@@ -51,7 +52,7 @@ class DiscreditedSeatsTest {
     Colluders.of(mesh, liars).attest(Stance.ATTACK, PARTNER, mesh.meshMillis() - 2_100);
     mesh.pass(PROMISED_MILLIS);
 
-    assertThat(blocking(honest, PARTNER)).as("%s", decide(honest.getFirst(), PARTNER)).isEmpty();
+    assertThat(listing(honest, PARTNER)).as("%s", decide(honest.getFirst(), PARTNER)).isEmpty();
   }
 
   @Test
@@ -85,7 +86,7 @@ class DiscreditedSeatsTest {
     smear(liars);
     mesh.pass(PROMISED_MILLIS);
 
-    assertThat(blocking(honest, PARTNER)).as("%s", decide(honest.getFirst(), PARTNER)).isEmpty();
+    assertThat(listing(honest, PARTNER)).as("%s", decide(honest.getFirst(), PARTNER)).isEmpty();
   }
 
   /** It starts with every seat in full credit. */
@@ -104,7 +105,7 @@ class DiscreditedSeatsTest {
     wiped.start();
     for (int step = 0; step < 100; step++) {
       mesh.pass(200);
-      assertThat(blocking(honest, PARTNER)).isEmpty();
+      assertThat(listing(honest, PARTNER)).isEmpty();
     }
 
     assertThat(honest).allMatch(ScriptedMesh::isFresh);
@@ -232,14 +233,14 @@ class DiscreditedSeatsTest {
     heal.run();
     mesh.pass(30_000);
 
-    assertThat(blocking(mesh.seats(5, 16), PARTNER)).isEmpty();
+    assertThat(listing(mesh.seats(5, 16), PARTNER)).isEmpty();
   }
 
   @Test
   void norWhileItHearsOnlyThose() {
     steerAWipedNode();
 
-    assertThat(blocking(mesh.seats(5, 16), PARTNER)).isEmpty();
+    assertThat(listing(mesh.seats(5, 16), PARTNER)).isEmpty();
   }
 
   /** The honest seats in its reach pass on the others. */
@@ -249,7 +250,7 @@ class DiscreditedSeatsTest {
     SimulatedMachine wiped = mesh.seat(15);
     Runnable heal = steer(true, honestInReach);
 
-    assertThat(blocking(mesh.seats(5, 16), PARTNER)).isEmpty();
+    assertThat(listing(mesh.seats(5, 16), PARTNER)).isEmpty();
     assertThat(isFresh(wiped)).isTrue();
     assertThat(shareOf(mesh.seats(0, 3), wiped)).isLessThan(0.01);
     heal.run();
@@ -263,7 +264,7 @@ class DiscreditedSeatsTest {
     steer(false, 3);
     mesh.pass(30_000);
 
-    assertThat(blocking(mesh.seats(5, 16), PARTNER)).isEmpty();
+    assertThat(listing(mesh.seats(5, 16), PARTNER)).isEmpty();
     assertThat(shareOf(mesh.seats(0, 3), mesh.seat(15))).isLessThan(0.01);
   }
 
@@ -301,7 +302,7 @@ class DiscreditedSeatsTest {
 
     steer(true, 4);
 
-    assertThat(blocking(mesh.seats(5, 16), PARTNER)).isEmpty();
+    assertThat(listing(mesh.seats(5, 16), PARTNER)).isEmpty();
   }
 
   /** They start together, and hear the same five liars and three honest seats. */
@@ -346,11 +347,11 @@ class DiscreditedSeatsTest {
     Runnable heal = mesh.separate(victims, mesh.seats(8, 15 - others));
     mesh.start(victims);
     mesh.pass(2 * PROMISED_MILLIS);
-    assertThat(blocking(mesh.seats(5, 16), PARTNER)).isEmpty();
+    assertThat(listing(mesh.seats(5, 16), PARTNER)).isEmpty();
 
     heal.run();
     mesh.pass(2 * PROMISED_MILLIS);
-    assertThat(blocking(mesh.seats(5, 16), PARTNER)).isEmpty();
+    assertThat(listing(mesh.seats(5, 16), PARTNER)).isEmpty();
     assertThat(victims).allMatch(ScriptedMesh::isFresh);
   }
 
@@ -409,14 +410,14 @@ class DiscreditedSeatsTest {
     mesh.pass(2_000);
     Colluders.of(mesh, liars).attest(Stance.ATTACK, PARTNER, mesh.meshMillis() - 2_100);
     mesh.pass(PROMISED_MILLIS);
-    assertThat(blocking(honest, PARTNER)).as("before the restart").isEmpty();
+    assertThat(listing(honest, PARTNER)).as("before the restart").isEmpty();
 
     honest.getLast().kill();
     mesh.start(List.of(honest.getLast()));
     Colluders.of(mesh, liars).attest(Stance.ATTACK, PARTNER, mesh.meshMillis() - 2_100);
     mesh.pass(PROMISED_MILLIS);
 
-    assertThat(blocking(honest, PARTNER)).as("%s", decide(honest.getFirst(), PARTNER)).isEmpty();
+    assertThat(listing(honest, PARTNER)).as("%s", decide(honest.getFirst(), PARTNER)).isEmpty();
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.lab.scenario.ScriptedMesh.PROMISED_MILLIS;
 import static repmesh.lab.scenario.ScriptedMesh.blocking;
 import static repmesh.lab.scenario.ScriptedMesh.freshWithout;
+import static repmesh.lab.scenario.ScriptedMesh.listing;
 import static repmesh.lab.scenario.ScriptedMesh.post;
 import static repmesh.lab.scenario.ScriptedMesh.shareOf;
 
@@ -75,7 +76,7 @@ class ExpiredVerdictsTest {
     mesh.pass(PROMISED_MILLIS);
 
     assertThat(blocking(mesh.seats(1, 5), INNOCENT)).hasSize(4);
-    assertThat(blocking(mesh.seats(1, 5), ATTACKER)).isEmpty();
+    assertThat(listing(mesh.seats(1, 5), ATTACKER)).isEmpty();
   }
 
   @Test
@@ -269,7 +270,7 @@ class ExpiredVerdictsTest {
     post(mesh.seats(1, 2), Kind.ATTACK, INNOCENT, confidence);
     post(mesh.seats(1, 2), Kind.CLEAR, ATTACKER, confidence);
     mesh.pass(PROMISED_MILLIS);
-    assertThat(blocking(mesh.seats(1, 4), INNOCENT)).isEmpty();
+    assertThat(listing(mesh.seats(1, 4), INNOCENT)).isEmpty();
     assertThat(blocking(mesh.seats(1, 4), ATTACKER)).hasSize(3);
   }
 
@@ -299,7 +300,7 @@ class ExpiredVerdictsTest {
   private void assertThatNothingChanges(List<SimulatedMachine> honest) {
     for (long millis = 0; millis < 4 * PROMISED_MILLIS; millis += 100) {
       mesh.pass(100);
-      assertThat(blocking(honest, INNOCENT)).isEmpty();
+      assertThat(listing(honest, INNOCENT)).isEmpty();
       assertThat(freshWithout(honest, ATTACKER)).isEmpty();
     }
     assertThat(honest).allMatch(ScriptedMesh::isFresh);

@@ -3,6 +3,7 @@ package repmesh.lab.scenario.credibility;
 import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.lab.scenario.ScriptedMesh.PROMISED_MILLIS;
 import static repmesh.lab.scenario.ScriptedMesh.blocking;
+import static repmesh.lab.scenario.ScriptedMesh.listing;
 import static repmesh.lab.scenario.ScriptedMesh.post;
 
 import java.util.List;
@@ -71,7 +72,7 @@ class RescoringTest {
     post(mesh.seats(0, 2), Kind.ATTACK, ACCUSED, 100);
     mesh.pass(PROMISED_MILLIS);
 
-    assertThat(blocking(all, ACCUSED)).isEmpty();
+    assertThat(listing(all, ACCUSED)).isEmpty();
     assertThat(credibilitiesOfSeatZero()).allMatch(it -> it < 0.1);
   }
 

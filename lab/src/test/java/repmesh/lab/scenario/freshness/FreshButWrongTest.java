@@ -68,7 +68,7 @@ class FreshButWrongTest {
     mesh.cut(mesh.seats(7, 13));
     mesh.pass(60_000);
 
-    assertThat(blocking(first, PARTNER)).isEmpty();
+    assertThat(listing(first, PARTNER)).isEmpty();
   }
 
   @Test
@@ -244,7 +244,7 @@ class FreshButWrongTest {
     heal.run();
     mesh.pass(PROMISED_MILLIS);
 
-    assertThat(blocking(honest, PARTNER)).isEmpty();
+    assertThat(listing(honest, PARTNER)).isEmpty();
   }
 
   /** It has heard how far the logs go, but its pulls of the last two no longer get out. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.lab.scenario.ScriptedMesh.NEVER_SAID;
 import static repmesh.lab.scenario.ScriptedMesh.PROMISED_MILLIS;
 import static repmesh.lab.scenario.ScriptedMesh.blocking;
+import static repmesh.lab.scenario.ScriptedMesh.listing;
 import static repmesh.lab.scenario.ScriptedMesh.post;
 import static repmesh.lab.scenario.StolenLog.show;
 import static repmesh.lab.scenario.Tampering.sendOnly;
@@ -114,7 +115,7 @@ class StalledCatchUpTest {
         () -> post(honest, Kind.ATTACK, ATTACKER, 100),
         () -> post(honest, Kind.CLEAR, ATTACKER, 100));
 
-    assertThat(blocking(honest, ATTACKER)).isEmpty();
+    assertThat(listing(honest, ATTACKER)).isEmpty();
   }
 
   private void trickleAfterACut(Runnable afterwards) {

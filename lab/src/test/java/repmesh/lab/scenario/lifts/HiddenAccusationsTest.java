@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.lab.scenario.ScriptedMesh.PROMISED_MILLIS;
 import static repmesh.lab.scenario.ScriptedMesh.blocking;
 import static repmesh.lab.scenario.ScriptedMesh.freshWithout;
+import static repmesh.lab.scenario.ScriptedMesh.listing;
 import static repmesh.lab.scenario.ScriptedMesh.post;
 import static repmesh.lab.scenario.ScriptedMesh.wipe;
 import static repmesh.lab.scenario.Tampering.tamper;
@@ -221,7 +222,7 @@ class HiddenAccusationsTest {
     post(mesh.seats(9, 12), Kind.CLEAR, PREFIX, 100);
 
     assertTheWestLiftsInTime();
-    assertThat(blocking(List.of(restarted), PREFIX)).isEmpty();
+    assertThat(listing(List.of(restarted), PREFIX)).isEmpty();
   }
 
   @Test
@@ -360,7 +361,7 @@ class HiddenAccusationsTest {
 
   private void assertTheWestLiftsInTime() {
     mesh.pass(PROMISED_MILLIS);
-    assertThat(blocking(west(), PREFIX)).isEmpty();
+    assertThat(listing(west(), PREFIX)).isEmpty();
     assertThat(west()).allMatch(ScriptedMesh::isFresh);
   }
 

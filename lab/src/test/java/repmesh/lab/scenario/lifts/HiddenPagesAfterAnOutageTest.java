@@ -5,6 +5,7 @@ import static repmesh.lab.scenario.ScriptedMesh.PROMISED_MILLIS;
 import static repmesh.lab.scenario.ScriptedMesh.SAID;
 import static repmesh.lab.scenario.ScriptedMesh.blocking;
 import static repmesh.lab.scenario.ScriptedMesh.freshWithout;
+import static repmesh.lab.scenario.ScriptedMesh.listing;
 import static repmesh.lab.scenario.ScriptedMesh.post;
 import static repmesh.lab.scenario.StolenLog.show;
 import static repmesh.lab.scenario.Tampering.sendOnly;
@@ -214,7 +215,7 @@ class HiddenPagesAfterAnOutageTest {
     mesh.start(mesh.seats(6, 9));
     mesh.pass(PROMISED_MILLIS);
 
-    assertThat(blocking(mesh.seats(6, 16), PREFIX)).isEmpty();
+    assertThat(listing(mesh.seats(6, 16), PREFIX)).isEmpty();
     assertThat(mesh.seats(6, 16)).allMatch(ScriptedMesh::isFresh);
   }
 

@@ -3,6 +3,7 @@ package repmesh.lab.scenario.lifts;
 import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.lab.scenario.ScriptedMesh.PROMISED_MILLIS;
 import static repmesh.lab.scenario.ScriptedMesh.blocking;
+import static repmesh.lab.scenario.ScriptedMesh.listing;
 import static repmesh.lab.scenario.ScriptedMesh.post;
 
 import java.util.List;
@@ -56,7 +57,7 @@ class IslandRenewalTest {
 
     post(rest.subList(28, 41), Kind.CLEAR, PREFIX, 100);
     mesh.pass(PROMISED_MILLIS);
-    assertThat(blocking(rest, PREFIX)).isEmpty();
+    assertThat(listing(rest, PREFIX)).isEmpty();
     assertThat(rest).allMatch(ScriptedMesh::isFresh);
   }
 

@@ -3,6 +3,7 @@ package repmesh.lab.scenario.lifts;
 import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.lab.scenario.ScriptedMesh.PROMISED_MILLIS;
 import static repmesh.lab.scenario.ScriptedMesh.blocking;
+import static repmesh.lab.scenario.ScriptedMesh.listing;
 import static repmesh.lab.scenario.ScriptedMesh.post;
 
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,6 +39,6 @@ class LiftAfterAnOutageTest {
     heal.run();
     mesh.pass(PROMISED_MILLIS);
 
-    assertThat(blocking(mesh.seats(0, up), PREFIX)).isEmpty();
+    assertThat(listing(mesh.seats(0, up), PREFIX)).isEmpty();
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.lab.scenario.ScriptedMesh.PROMISED_MILLIS;
 import static repmesh.lab.scenario.ScriptedMesh.blocking;
 import static repmesh.lab.scenario.ScriptedMesh.freshWithout;
+import static repmesh.lab.scenario.ScriptedMesh.listing;
 import static repmesh.lab.scenario.ScriptedMesh.post;
 
 import java.util.ArrayList;
@@ -41,7 +42,7 @@ class OwedLiftsTest {
     mesh.start(mesh.seats(6, 11));
     mesh.pass(PROMISED_MILLIS);
 
-    assertThat(blocking(mesh.seats(6, 11), PREFIX)).isEmpty();
+    assertThat(listing(mesh.seats(6, 11), PREFIX)).isEmpty();
     assertThat(mesh.seats(6, 11)).allMatch(ScriptedMesh::isFresh);
   }
 
@@ -170,7 +171,7 @@ class OwedLiftsTest {
     mesh.start(mesh.seats(6, 33));
     mesh.pass(2 * PROMISED_MILLIS);
 
-    assertThat(blocking(mesh.seats(6, 33), PREFIX)).isEmpty();
+    assertThat(listing(mesh.seats(6, 33), PREFIX)).isEmpty();
     assertThat(mesh.seats(6, 33)).allMatch(ScriptedMesh::isFresh);
   }
 
@@ -192,7 +193,7 @@ class OwedLiftsTest {
     mesh.start(mesh.seats(6, 35));
     mesh.pass(2 * PROMISED_MILLIS);
 
-    assertThat(blocking(mesh.seats(6, 35), PREFIX)).isEmpty();
+    assertThat(listing(mesh.seats(6, 35), PREFIX)).isEmpty();
     assertThat(mesh.seats(6, 35)).allMatch(ScriptedMesh::isFresh);
   }
 

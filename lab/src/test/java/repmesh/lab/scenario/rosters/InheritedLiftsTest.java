@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.lab.scenario.ScriptedMesh.PROMISED_MILLIS;
 import static repmesh.lab.scenario.ScriptedMesh.blocking;
 import static repmesh.lab.scenario.ScriptedMesh.freshWithout;
+import static repmesh.lab.scenario.ScriptedMesh.listing;
 import static repmesh.lab.scenario.ScriptedMesh.post;
 
 import java.util.List;
@@ -37,10 +38,10 @@ class InheritedLiftsTest {
     publish(added);
     for (int step = 0; step < 300; step++) {
       mesh.pass(200);
-      assertThat(blocking(honest, PREFIX)).isEmpty();
+      assertThat(listing(honest, PREFIX)).isEmpty();
     }
 
-    assertThat(blocking(added, PREFIX)).isEmpty();
+    assertThat(listing(added, PREFIX)).isEmpty();
     assertThat(honest).allMatch(ScriptedMesh::isFresh);
     assertThat(added).allMatch(ScriptedMesh::isFresh);
   }
@@ -66,7 +67,7 @@ class InheritedLiftsTest {
     assertThat(blocking(honest, PREFIX)).as("set-up").isEqualTo(honest);
     post(mesh.seats(5, 7), Kind.CLEAR, PREFIX, 100);
     mesh.pass(2 * PROMISED_MILLIS);
-    assertThat(blocking(honest, PREFIX)).as("set-up").isEmpty();
+    assertThat(listing(honest, PREFIX)).as("set-up").isEmpty();
   }
 
   private void publish(List<SimulatedMachine> added) {

@@ -111,7 +111,7 @@ class OneMisledNodeTest {
     heal.run();
     mesh.pass(60_000);
 
-    assertThat(blocking(others, PARTNER)).as("%s", decide(others.getFirst(), PARTNER)).isEmpty();
+    assertThat(listing(others, PARTNER)).as("%s", decide(others.getFirst(), PARTNER)).isEmpty();
     assertThat(blocks(victim, PARTNER)).as("once it is back").isFalse();
     return wasSteered;
   }
@@ -177,8 +177,8 @@ class OneMisledNodeTest {
     heal.run();
     mesh.pass(30_000);
 
-    assertThat(blocking(mesh.seats(7, 16), PARTNER)).isEmpty();
-    assertThat(blocking(mesh.seats(4, 7), PARTNER)).as("of those that took it").isEmpty();
+    assertThat(listing(mesh.seats(7, 16), PARTNER)).isEmpty();
+    assertThat(listing(mesh.seats(4, 7), PARTNER)).as("of those that took it").isEmpty();
   }
 
   @Test
@@ -259,11 +259,11 @@ class OneMisledNodeTest {
     victim.disk().damage(1);
     Runnable heal = mesh.separate(List.of(victim), others);
     mesh.start(List.of(victim));
-    assertThat(blocking(others, PARTNER)).as("while the victim is out of reach").isEmpty();
+    assertThat(listing(others, PARTNER)).as("while the victim is out of reach").isEmpty();
     heal.run();
     mesh.pass(60_000);
 
-    assertThat(blocking(others, PARTNER)).as("%s", decide(others.getFirst(), PARTNER)).isEmpty();
+    assertThat(listing(others, PARTNER)).as("%s", decide(others.getFirst(), PARTNER)).isEmpty();
   }
 
   /** With no cut and no restart. */

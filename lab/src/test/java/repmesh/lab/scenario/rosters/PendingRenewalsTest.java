@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.lab.scenario.ScriptedMesh.NEVER_SAID;
 import static repmesh.lab.scenario.ScriptedMesh.PROMISED_MILLIS;
 import static repmesh.lab.scenario.ScriptedMesh.blocking;
+import static repmesh.lab.scenario.ScriptedMesh.listing;
 import static repmesh.lab.scenario.ScriptedMesh.post;
 import static repmesh.lab.scenario.StolenLog.show;
 
@@ -164,7 +165,7 @@ class PendingRenewalsTest {
     post(mesh.seats(1, 3), Kind.CLEAR, ATTACKER, 100);
     mesh.pass(PROMISED_MILLIS);
 
-    assertThat(blocking(mesh.seats(4, 22), ATTACKER)).isEmpty();
+    assertThat(listing(mesh.seats(4, 22), ATTACKER)).isEmpty();
     assertThat(mesh.seats(4, 22)).allMatch(ScriptedMesh::isFresh);
   }
 
@@ -181,7 +182,7 @@ class PendingRenewalsTest {
     post(mesh.seats(2, 3), Kind.CLEAR, ATTACKER, 100);
     mesh.pass(PROMISED_MILLIS);
 
-    assertThat(blocking(mesh.seats(0, 7), ATTACKER)).isEmpty();
+    assertThat(listing(mesh.seats(0, 7), ATTACKER)).isEmpty();
     assertThat(mesh.seats(0, 7)).allMatch(ScriptedMesh::isFresh);
   }
 
@@ -238,7 +239,7 @@ class PendingRenewalsTest {
     post(mesh.seats(1, 3), Kind.CLEAR, ATTACKER, 100);
     mesh.pass(PROMISED_MILLIS);
 
-    assertThat(blocking(mesh.seats(1, 7), ATTACKER)).isEmpty();
+    assertThat(listing(mesh.seats(1, 7), ATTACKER)).isEmpty();
   }
 
   private void blockClearAndRenew() {

@@ -6,6 +6,7 @@ import static repmesh.lab.scenario.ScriptedMesh.PROMISED_MILLIS;
 import static repmesh.lab.scenario.ScriptedMesh.blocking;
 import static repmesh.lab.scenario.ScriptedMesh.blocks;
 import static repmesh.lab.scenario.ScriptedMesh.isFresh;
+import static repmesh.lab.scenario.ScriptedMesh.listing;
 import static repmesh.lab.scenario.ScriptedMesh.post;
 import static repmesh.lab.scenario.StolenLog.show;
 import static repmesh.lab.scenario.Tampering.tamper;
@@ -79,7 +80,7 @@ class RosterInForceTest {
 
     post(added.subList(0, 5), Kind.ATTACK, PARTNER, 100);
     mesh.pass(PROMISED_MILLIS);
-    assertThat(blocking(mesh.members(), PARTNER)).isEmpty();
+    assertThat(listing(mesh.members(), PARTNER)).isEmpty();
     post(added.subList(5, 7), Kind.ATTACK, PARTNER, 100);
     mesh.pass(PROMISED_MILLIS);
     assertThat(blocking(mesh.members(), PARTNER)).hasSize(30);
@@ -128,7 +129,7 @@ class RosterInForceTest {
 
     assertThat(prefixes).noneMatch(it -> isSplit(mesh, it));
     assertThat(blocking(mesh.members(), prefixes.getFirst())).hasSize(6 + more);
-    assertThat(blocking(mesh.members(), prefixes.getLast())).isEmpty();
+    assertThat(listing(mesh.members(), prefixes.getLast())).isEmpty();
   }
 
   @Test
@@ -146,7 +147,7 @@ class RosterInForceTest {
 
     assertThat(victim.core().condition()).isEqualTo(Condition.FRESH);
     assertThat(victim.core().decide(PARTNER).support()).isCloseTo(3.0 / 20, within(1e-6));
-    assertThat(blocking(mesh.members(), PARTNER)).isEmpty();
+    assertThat(listing(mesh.members(), PARTNER)).isEmpty();
   }
 
   @Test

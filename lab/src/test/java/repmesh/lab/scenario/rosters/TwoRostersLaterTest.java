@@ -2,6 +2,7 @@ package repmesh.lab.scenario.rosters;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.lab.scenario.ScriptedMesh.blocking;
+import static repmesh.lab.scenario.ScriptedMesh.listing;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -78,7 +79,7 @@ class TwoRostersLaterTest {
 
     assertNobodyElseIsSteered();
     assertThat(mesh.seats(4, 7)).allMatch(ScriptedMesh::isFresh);
-    assertThat(blocking(mesh.seats(4, 7), PARTNER)).isEmpty();
+    assertThat(listing(mesh.seats(4, 7), PARTNER)).isEmpty();
   }
 
   /** The liars change sides, to get that roster into force. Returns what ends the new cut. */
@@ -128,7 +129,7 @@ class TwoRostersLaterTest {
   private void assertNobodyElseIsSteered() {
     for (int step = 0; step < 300; step++) {
       mesh.pass(100);
-      assertThat(blocking(others, PARTNER)).isEmpty();
+      assertThat(listing(others, PARTNER)).isEmpty();
     }
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.lab.scenario.ScriptedMesh.PROMISED_MILLIS;
 import static repmesh.lab.scenario.ScriptedMesh.blocking;
 import static repmesh.lab.scenario.ScriptedMesh.freshWithout;
+import static repmesh.lab.scenario.ScriptedMesh.listing;
 import static repmesh.lab.scenario.ScriptedMesh.post;
 import static repmesh.lab.scenario.Tampering.tamper;
 
@@ -37,7 +38,7 @@ class DecisionsFromAheadTest {
     start(mesh.seats(0, 3), 0);
 
     assertThat(all).allMatch(ScriptedMesh::isFresh);
-    assertThat(blocking(all, PREFIX)).isEmpty();
+    assertThat(listing(all, PREFIX)).isEmpty();
   }
 
   /** Two are down until the clocks have reached that time. Three liars second them. */

@@ -6,6 +6,7 @@ import static repmesh.lab.scenario.ScriptedMesh.blocking;
 import static repmesh.lab.scenario.ScriptedMesh.decide;
 import static repmesh.lab.scenario.ScriptedMesh.freshWithout;
 import static repmesh.lab.scenario.ScriptedMesh.isFresh;
+import static repmesh.lab.scenario.ScriptedMesh.listing;
 import static repmesh.lab.scenario.ScriptedMesh.post;
 import static repmesh.lab.scenario.Tampering.tamper;
 
@@ -114,7 +115,7 @@ class FewWrongClocksTest {
 
     assertThat(outcomes).hasSize(7).allMatch(Outcome.Acknowledged.class::isInstance);
     assertThat(blocking(all, later)).isEqualTo(all);
-    assertThat(blocking(all, ATTACKER)).isEmpty();
+    assertThat(listing(all, ATTACKER)).isEmpty();
   }
 
   @Test
@@ -277,7 +278,7 @@ class FewWrongClocksTest {
     mesh.pass(30_000);
 
     assertThat(all).allMatch(ScriptedMesh::isFresh);
-    assertThat(blocking(all, ATTACKER)).isEmpty();
+    assertThat(listing(all, ATTACKER)).isEmpty();
   }
 
   @Test
@@ -289,7 +290,7 @@ class FewWrongClocksTest {
     mesh.pass(10_000);
 
     assertThat(all).allMatch(ScriptedMesh::isFresh);
-    assertThat(blocking(all, ATTACKER)).isEmpty();
+    assertThat(listing(all, ATTACKER)).isEmpty();
   }
 
   @Test

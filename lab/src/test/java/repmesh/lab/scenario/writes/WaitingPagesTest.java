@@ -3,6 +3,7 @@ package repmesh.lab.scenario.writes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.lab.scenario.ScriptedMesh.PROMISED_MILLIS;
 import static repmesh.lab.scenario.ScriptedMesh.blocking;
+import static repmesh.lab.scenario.ScriptedMesh.listing;
 import static repmesh.lab.scenario.Tampering.behave;
 import static repmesh.lab.scenario.Tampering.sendOnly;
 import static repmesh.lab.scenario.Tampering.tamper;
@@ -157,7 +158,7 @@ class WaitingPagesTest {
     assertThat(mesh.post(author, VERDICT, "key")).isEqualTo(EXPIRED);
     assertThat(mesh.post(mesh.seat(6), VERDICT, "key")).isEqualTo(FIRST);
     mesh.pass(PROMISED_MILLIS);
-    assertThat(blocking(mesh.seats(1, 6), PREFIX)).isEmpty();
+    assertThat(listing(mesh.seats(1, 6), PREFIX)).isEmpty();
   }
 
   @Test
@@ -219,7 +220,7 @@ class WaitingPagesTest {
     assertThat(mesh.post(author, VERDICT, "key")).isEqualTo(EXPIRED);
     assertThat(mesh.post(mesh.seat(6), VERDICT, "key")).isEqualTo(FIRST);
     mesh.pass(PROMISED_MILLIS);
-    assertThat(blocking(mesh.seats(1, 6), PREFIX)).isEmpty();
+    assertThat(listing(mesh.seats(1, 6), PREFIX)).isEmpty();
 
     assertThat(mesh.post(author, VERDICT, "new")).isEqualTo(new Outcome.Acknowledged(2, 2));
     mesh.pass(PROMISED_MILLIS);

@@ -13,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import repmesh.core.log.entry.Prefix;
 import repmesh.node.config.Enforcing;
+import repmesh.testing.KnownBug;
 
 /** Ways in which a bouncer could come to differ from what the node has decided. */
 final class DeviceDriftTest {
@@ -241,9 +242,11 @@ final class DeviceDriftTest {
     assertThat(deletions).isBetween(1, 8);
   }
 
-  @Test
-  void replicasOfASharedKeyEachGetABurstThoughNoneWasSeenToStart() {
-    var bouncers = new Bouncers(keys("ranges"), LEASE_MILLIS);
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  @KnownBug(value = "unseen-replicas", cases = "false")
+  void replicasOfASharedKeyEachGetABurstThoughNoneWasSeenToStart(boolean isDeclared) {
+    var bouncers = new Bouncers(isDeclared ? keys("ranges") : keys(), LEASE_MILLIS);
     for (int poll = 0; poll < 18; poll++) {
       if (poll == 12) {
         bouncers.change(networks(5_000), List.of(), 10_000L * poll);
