@@ -126,6 +126,7 @@ The core was written three times, and "the third core" is today's. **Start with 
 - [The checker](checker.md)
 - [Making the judges as strict as the promises](stricter-judges.md)
 - [Three judges that were wrong, and two attacks that the simulator lacked](three-wrong-judges.md)
+- [Reading the changed tests and limits](reading-the-changed-tests.md)
 - [Attacking the rules of the checkpoint on paper](attacking-the-rules.md)
 - [A long record on default settings](long-record.md)
 - [The third core in the simulator](third-core-simulator.md)

@@ -68,7 +68,7 @@ The first draft took 2f + 1 such receipts, which is enough for readers. But they
 
 - An author asks 90% of the seats for marks, where it asked 68%. That is a third more receipts.
 - At 7, 9, 12 seats and so on, one seat more must run: 5 of 7, not 4.
-- With 20% to 40% away, each page has two receipts, and each seat saves its marks a few times a second. Links with 0.7 s of delay are then too slow for a post's deadline, and so are two detours. A retry gets its 200.
+- With 20% to 40% away, each page has two receipts, and each seat saves its marks a few times a second. Links with a second of delay are then too slow for a post's deadline. Before the turns were shortened, so were 0.7 s and two detours. A retry gets its 200.
 - One liar that keeps asking causes two small checkpoints a second.
 - A holder that is cut off before a page is final shows it only in a 503's `disputed`, since a misled seat would look the same.
 - Up to 5 seats, a thief is a fifth of the mesh or more, and can still split a log.
