@@ -38,11 +38,20 @@ public final class AwaitedPages {
   }
 
   /** The last page of the log that has been heard, with no awaited page missing before it. */
-  public long lastWithoutGap(int log) {
+  private long lastWithoutGap(int log) {
     HeardLog heard = logs.of(log);
     return logs.followsPages(log)
         ? heard.runs().lastWithoutGap(sinceMillis(log), heard.givenUpTo()).number()
         : 0;
+  }
+
+  /**
+   * What a ceiling of this seat lists. An expired page is neither kept nor passed on, so beyond the
+   * mark it may be one that no other node can get.
+   */
+  public long lastToList(int log) {
+    long last = lastWithoutGap(log);
+    return Math.max(lastThatCounts(log, last), Math.min(last, log < marks.length ? marks[log] : 0));
   }
 
   public boolean hasAllUpTo(int log, long page) {
@@ -58,7 +67,7 @@ public final class AwaitedPages {
     if (!logs.followsPages(log)) {
       return 0;
     }
-    if (page > Math.max(end.number(), heard.givenUpTo())) {
+    if (page > end.number() && !hasAllUpTo(log, page)) {
       return page;
     }
     boolean hasExpired = end.isLegacy() || end.stampMillis() < sinceMillis(log);

@@ -177,12 +177,12 @@ public final class Ceilings {
 
   /** The section of that turn's maker, if it knew what this node knows. It may be empty. */
   public byte[] ceilingOf(long turn) {
-    boolean isOverdue = clock.nowMillis() - covered.millis() > OVERDUE_MILLIS;
+    boolean isOverdue = isOverdue();
     if (turn % 2 == 1 && !isOverdue) {
       return new byte[0];
     }
     var lastPages = new long[membership.directory().roster().rows().size()];
-    Arrays.setAll(lastPages, pages::lastWithoutGap);
+    Arrays.setAll(lastPages, pages::lastToList);
     var ceiling = new Ceiling(lastPages);
     Ceiling base = isOverdue ? null : commonCeiling();
     var own = new KnownCeiling(ceiling);
@@ -205,7 +205,8 @@ public final class Ceilings {
     known.removeIf(it -> nowMillis - it.usedMillis() > Timing.PROMISE_MILLIS);
     known.forEach(it -> it.review(pages, marks));
     IntList ahead = covered.review(membership.inForce(), this::find, nowMillis);
-    if (ahead.size() > membership.inForce().liarsAtMost() && gossip.mayAsk()) {
+    // A liar can show its ceiling to one seat alone, whose time may be needed.
+    if ((ahead.size() > membership.inForce().liarsAtMost() || isOverdue()) && gossip.mayAsk()) {
       askOneOf(ahead);
     }
     long turn = nowMillis / TURN_MILLIS;
@@ -217,6 +218,10 @@ public final class Ceilings {
         dueTurn = turn;
       }
     }
+  }
+
+  private boolean isOverdue() {
+    return clock.nowMillis() - covered.millis() > OVERDUE_MILLIS;
   }
 
   private void followMarks(long nowMillis) {
@@ -275,7 +280,9 @@ public final class Ceilings {
   private @Nullable KnownCeiling bestHeld() {
     return known.stream()
         .filter(it -> it.isHeld() && it.ownTime().millis() != NEVER)
-        .max(Comparator.comparingLong(it -> it.ownTime().millis()))
+        .max(
+            Comparator.comparingLong((KnownCeiling it) -> it.ownTime().millis())
+                .thenComparing(KnownCeiling::canOthersHold))
         .orElse(null);
   }
 

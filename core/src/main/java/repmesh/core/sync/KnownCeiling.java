@@ -18,6 +18,8 @@ final class KnownCeiling {
   /** The logs before this one have all their pages here. */
   private int heldLogs;
 
+  private boolean canOthersHold = true;
+
   KnownCeiling(Ceiling ceiling) {
     this.ceiling = ceiling;
   }
@@ -54,8 +56,14 @@ final class KnownCeiling {
     return heldLogs == ceiling.logs();
   }
 
+  /** Whether it lists no more than this seat would have, when that had its pages. */
+  boolean canOthersHold() {
+    return canOthersHold;
+  }
+
   void review(AwaitedPages pages, MarkTimes marks) {
     while (!isHeld() && pages.hasAllUpTo(heldLogs, ceiling.lastPage(heldLogs))) {
+      canOthersHold &= ceiling.lastPage(heldLogs) <= pages.lastToList(heldLogs);
       heldLogs++;
     }
     if (!isPassed) {

@@ -32,17 +32,22 @@ record Liar(TestMesh mesh, int seat) {
   }
 
   Page firstPage(long stampMillis, Entry... entries) {
+    return page(1, stampMillis, entries);
+  }
+
+  /** Any but the first follows a page that nobody has seen. */
+  Page page(long number, long stampMillis, Entry... entries) {
     byte[] content = Page.encode(List.of(entries));
     Allowance.Usage usage =
         Allowance.toWrite(roster(), seat).after(Allowance.Usage.NONE, stampMillis, entries.length);
     var header =
         new PageHeader(
             seat,
-            1,
-            0,
+            number,
+            number == 1 ? 0 : stampMillis - 1,
             stampMillis,
             usage,
-            1,
+            number,
             entries.length,
             Hash.NONE,
             Ancestry.NONE.next(),
