@@ -91,11 +91,15 @@ class History:
         return [roster for roster in self.rosters if roster["t0"] <= t1 and t0 <= roster["over"]]
 
     def let_rosters_wait(self):
-        """Items 49 and 50: a roster that is due need not be in force before a wide majority of its seats is fresh, or should be."""
+        """Items 49 and 50: a roster that is due need not be in force before a wide majority of its seats is fresh, or should be.
+
+        Nor can it be while too few of the old seats are there to hand over.
+        """
         for before, roster in zip(self.rosters, self.rosters[1:]):
             first_fresh = {view["node"]: view["t1"] for view in reversed(self.of["view"]) if view["state"] == "fresh" and view["t1"] > roster["t1"]}
             ready = sorted(min(first_fresh.get(i, 0 if i in self.hostile else INF), self.recovered(i, roster["t1"])) for i in roster["seats"])
-            before["over"] = roster["t1"] = max(roster["t1"], ready[wide_majority(roster["seats"]) - 1])
+            back = sorted(self.recovered(i, roster["t1"]) for i in before["seats"])[wide_majority(before["seats"]) - 1]
+            before["over"] = roster["t1"] = max(roster["t1"], ready[wide_majority(roster["seats"]) - 1], back if back > roster["t1"] + 20 else 0)
 
     def recovered(self, node, t):
         """Item 38: when a node must be fresh, from `t` on. Without this bound, staleness would excuse itself."""
@@ -124,7 +128,8 @@ class History:
                 elif not any(other is not fault and other["t0"] < fault["t1"] + 10 and fault["t0"] < other["t1"] and 2 * len(other["nodes"]) >= len(seats) - 1
                              for other in self.of["fault"]):
                     grace = 10
-                for i in nodes:
+                is_wide = len(seats & set(fault["nodes"])) >= wide_majority(seats)  # such an island is the mesh, and has cut the others off
+                for i in set(nodes) - set(fault["nodes"]) if is_wide else nodes:
                     self.cut_off[i].append((fault["stopped"], fault["resumed"]))
             for i in nodes:
                 self.faults[i].append(fault)
@@ -171,6 +176,7 @@ class History:
         # Seats that were too few stay so until the roster that makes them enough must be in force.
         waits = [(roster["t0"], roster["t1"]) for roster in self.rosters[1:] if touches(self.too_few_for_fresh, roster["t0"], roster["t0"])]
         self.too_few_for_fresh = merged(self.too_few_for_fresh + waits)
+        self.too_few_to_write = merged(self.too_few_to_write + waits)
         self.returns = {end + 0.001 for spans in self.away.values() for _, end in spans if end < INF}
 
     def out_of_reach(self, t0, t1):
