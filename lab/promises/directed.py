@@ -12,6 +12,7 @@ from asyncio import gather, sleep
 from pathlib import Path
 
 from history import load
+from reference import wide_majority
 from scenarios import DUE, GAP, Play, lasting, scenario
 from wire import PEER_PORT, from_json, verdict
 
@@ -431,6 +432,50 @@ async def liars_bridge(m):
     async with m.cut(island, bridge=m.captives):
         for _ in range(5):
             await gather(m.attack("one-side", 25, voters=island), m.attack("one-side", 25, voters=rest), sleep(10))
+    await sleep(25)
+
+
+@directed(nodes=11, liars=0, captives=2, rate=4, post_every=1.0, story_every=5, copies_every=3)
+async def liars_bridge_three_sides(m):
+    """One side acknowledges only with the captured seats. Those choose anew every 12 s what they pass to the other two, in one of which a node is wiped."""
+    await m.capture(m.captives)
+    honest = m.random.sample(m.honest(), len(m.honest()))
+    size = wide_majority(m.nodes) - len(m.captives)
+    most, second, third = honest[:size], honest[size::2], honest[size + 1::2]
+    m.liars = m.captives
+    async with m.cut(second, bridge=m.captives), m.cut(third, bridge=m.captives):
+        m.spawn(m.lose_disk(third[0], "wipe"))
+        for _ in range(6):
+            m.command_all(m.captives, "bridge " + " ".join(str(node.i) for node in second + third))
+            m.spawn(m.attack("one-side", 25, voters=most))
+            m.spawn(m.attack("three-sides", 25, voters=[most[0], second[0], third[1]]))
+            await sleep(12)
+    await sleep(25)
+
+
+@directed(nodes=10, liars=0, captives=1, rate=4, post_every=1.0, story_every=5, power_cuts=1)
+async def second_path(m):
+    """With 30% and then 40% dead, posts wait for final heads, through a wipe too. A thief then gives the dead another branch as they return, and all lose power."""
+    thief, away = m.captives[0], m.sound()[:4]
+    async with contextlib.AsyncExitStack() as later:
+        async with m.down(away[:3]):
+            await sleep(15)
+            await lasting(m.down(m.sound()[-1:], "wipe"), 0)
+            await sleep(25)
+            async with m.down([node for node in away if node.process]):
+                await sleep(35)
+                await m.capture([thief])
+                m.command_all([thief], "second-heads")
+                await later.enter_async_context(m.cut(away + [thief]))
+        await m.until_all(away, bool, 60)
+        await sleep(8)
+        m.command_all([thief], "branch 5 " + " ".join(str(node.i) for node in away))
+        await sleep(5)
+        for local in False, True:
+            for read in await gather(*(node.api.read_log(thief.fields, local=local) for node in m.honest())):
+                m.record.write("read", **read)
+    await m.kill(thief)
+    await lasting(m.down(m.honest(), reboot=True), 0)
     await sleep(25)
 
 
