@@ -58,6 +58,7 @@ It leaves out rosters, forks, lifts, differences and the spare turns.
   And a block that only some disks carry is in no page (`NewKeysForAllTest`). Such a seat now states no ceiling time, and W heartbeats must have one.
 - We first let a key state times only once it had learnt its marks. Where most keys are new nobody can teach them, and the mesh stayed `stale`.
 - A holder took a page with any stamp. One from the future would have been marked, and listed by no maker, so one liar could have stopped the mesh for good.
+- A maker listed the last page that it had heard, even an expired one that no other node could get. [Two liars could stop the mesh for good](trying-the-three-cures.md#the-ceiling).
 - We meant the ceiling to replace `PageFlow` too. It cannot: a node that refills is `fresh` without pages, so promise 4 needs its own rule. That is now a few lines of `Freshness`.
 
 - A watermark waits for a ceiling, so it is about a second older. With 50,000 lifts waiting, that passed the 5 s at which a node refuses bursts (`SplitLiftsTest`). That bound is now 1.25 s later.
