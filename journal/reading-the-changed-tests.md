@@ -54,3 +54,7 @@ Of these, only the four with a test were played. The rest are as their authors d
 ## Planted bugs
 
 Twelve patches no longer applied, and are ported. All 46 apply and compile.
+The simulator catches ten of the twelve. The other 34 were not played again.
+
+**It does not catch `never-withdraw` or `vouch-under-other-seats`.** Both are played by the scenario `outgrown-roster`, which passes all ten seeds with either.
+So that scenario may no longer reach its case, in which a node takes a block on an old roster's word. That is not traced.
