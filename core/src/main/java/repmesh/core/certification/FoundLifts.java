@@ -194,10 +194,12 @@ public final class FoundLifts {
   /**
    * Seats can differ for good on which logs are in reach, but not on the clears. So a lift that has
    * no certificate in the usual time gets one for its wait, which also tells nodes that lack the
-   * clears.
+   * clears. Only a seat that cannot prove the lift claims its wait, or lifts that merely queue for
+   * their certificates would free the watermarks.
    */
   Stream<Finding> waitsToClaim() {
     return lifts.entrySet().stream()
+        .filter(each -> each.getValue().provenMillis <= attacks.waitingMillis(each.getKey()))
         .filter(each -> hasHadItsChance(each.getValue()) && !isLiftedOrMarked(each.getKey()))
         .limit(WAITS_PER_CLAIM)
         .map(each -> new Finding.WaitingLift(each.getKey(), each.getValue().quorumMillis));
