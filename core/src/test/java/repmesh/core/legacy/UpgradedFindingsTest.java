@@ -9,10 +9,19 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.Hash;
+import repmesh.core.certification.Vote;
 import repmesh.core.decision.state.Block;
 import repmesh.core.decision.state.State;
+import repmesh.core.gossip.RelayFrames;
+import repmesh.core.log.Head;
+import repmesh.core.log.Heartbeat;
+import repmesh.core.log.Sections;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.roster.Rules;
+import repmesh.core.status.Condition;
+import repmesh.core.sync.CeilingTime;
 import repmesh.core.testing.Attacks;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
@@ -163,6 +172,49 @@ class UpgradedFindingsTest {
     // The liar hears no watermark, so it never gives the block up.
     old.mesh.filter((_, to, _) -> to != 0);
     old.mesh.awaitAll(10_000, node -> node.number() == 0 || Attacks.isFresh(node));
+  }
+
+  @Test
+  void twoLiarsAndAnOldBackupMakeNoHolderGiveItsBlockUp() {
+    var large = new OldMesh(11, 1);
+    IntStream.range(0, 8)
+        .forEach(
+            node -> large.saveQuorums(node, List.of(new LegacyQuorums(TARGET, OLD_MILLIS, 0))));
+    large.start(node -> node >= 8);
+
+    for (int step = 0; step < 8 * 60; step++) {
+      int holder = step / 60;
+      if (step % 60 == 0) {
+        large.start(node -> node == holder);
+      }
+      IntStream.of(9, 10).forEach(liar -> stateWatermark(large.mesh, liar));
+      large.mesh.run(250);
+      assertThat(large.mesh.running())
+          .as("step %d", step)
+          .filteredOn(node -> node.core().condition() != Condition.SYNCING)
+          .filteredOn(node -> node.number() < 8 || Attacks.isFresh(node))
+          .allSatisfy(node -> assertThat(node.stateOf(TARGET)).isIn(State.LOCAL, State.BLOCK));
+    }
+    Attacks.awaitReadyWith(large.mesh, TARGET);
+  }
+
+  /** A heartbeat that holds no claim, and says that nothing is due. */
+  private static void stateWatermark(TestMesh mesh, int liar) {
+    long nowMillis = mesh.nowMillis();
+    var vote = new Vote(nowMillis, List.of(), List.of(), List.of());
+    Sections sections =
+        mesh.node(liar)
+            .core()
+            .sections()
+            .with(Sections.Tag.CERTIFICATION, ByteWriter.encode(vote::write))
+            .with(
+                Sections.Tag.CEILING_TIMES,
+                CeilingTime.section(List.of(new CeilingTime(Hash.NONE, nowMillis))));
+    Heartbeat lie =
+        Heartbeat.sign(mesh.node(liar).signatures(), liar, nowMillis, Head.NONE, sections);
+    mesh.running().stream()
+        .filter(node -> node.number() != liar)
+        .forEach(node -> mesh.inject(liar, node.number(), RelayFrames.of(lie)));
   }
 
   private void loseFiveDisksOfABlockUntil(long endMillis) {
