@@ -388,7 +388,7 @@ public final class RosterCommand {
     target.result.print(
         "Version %d is %s at that node, and spreading."
                 .formatted(version, waits ? "waiting" : "in force")
-            + (!retiresKeys
+            + (!retiresKeys || Forced.is(signed.roster())
                 ? ""
                 : isHandedOver
                     ? " The keys that it retires may be stopped."
