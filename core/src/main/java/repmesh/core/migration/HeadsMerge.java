@@ -37,6 +37,10 @@ public final class HeadsMerge {
   private final Map<Integer, List<Branch>> branches = new TreeMap<>();
   private final Map<Integer, String> fileOfNode = new TreeMap<>();
 
+  /** One file may have a page with the requests that another lacks. */
+  private final Map<Head, StoredPage> wholePages =
+      new TreeMap<>(Comparator.comparing(Head::hash, (a, b) -> a.compareBytes(b)));
+
   private final OldFindings findings = new OldFindings();
 
   public HeadsMerge(Roster roster, Verifier verifier) {
@@ -67,6 +71,9 @@ public final class HeadsMerge {
       }
       Branch branch = branchOf(chain);
       branch.files.add(file);
+      chain.lastPages().stream()
+          .filter(StoredPage::isWhole)
+          .forEach(it -> wholePages.put(it.page().head(), it));
       for (PageHeader header : chain.headers()) {
         branch.hashes.put(header.number() - 1, header.previous());
       }
@@ -128,7 +135,11 @@ public final class HeadsMerge {
     Branch highest = apart.getFirst();
     boolean isOld = apart.stream().allMatch(it -> it.top.isLegacy());
     if (apart.size() == 1) {
-      return new MergedHeads.End(log, highest.top.head(), isOld, false, highest.lastPages);
+      List<StoredPage> lastPages =
+          highest.lastPages.stream()
+              .map(it -> wholePages.getOrDefault(it.page().head(), it))
+              .toList();
+      return new MergedHeads.End(log, highest.top.head(), isOld, false, lastPages);
     }
     RefusedException.unless(
         maySplit,

@@ -40,7 +40,7 @@ public record MergedHeads(Hash mesh, List<End> ends, CarriedFindings findings) {
           Head.read(in),
           in.flag(),
           in.flag(),
-          in.list(SavedMark.MAX_BEFORE, StoredPage::read));
+          in.list(SavedMark.MAX_BEFORE, StoredPage::readHeld));
     }
 
     void write(ByteWriter out) {

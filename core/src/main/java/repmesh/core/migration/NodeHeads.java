@@ -36,7 +36,7 @@ public record NodeHeads(Hash mesh, int node, List<Chain> chains, CarriedFindings
    * The end of one log.
    *
    * @param invitation a guest's, by which its signature is checked
-   * @param lastPages the newest first
+   * @param lastPages the newest first. Those that the node only heard lack their requests
    * @param headers those of the pages too, the newest first
    */
   public record Chain(
@@ -79,7 +79,7 @@ public record NodeHeads(Hash mesh, int node, List<Chain> chains, CarriedFindings
       var chain =
           new Chain(
               in.optional(Invitation::read),
-              in.list(SavedMark.MAX_BEFORE, StoredPage::read),
+              in.list(SavedMark.MAX_BEFORE, StoredPage::readHeld),
               in.list(MAX_HEADERS, PageHeader::read));
       ByteReader.require(
           !chain.lastPages.isEmpty() && chain.lastPages.size() <= chain.headers.size(),
