@@ -336,6 +336,7 @@ Those of the third core:
 - [half-proven-lift-stalls-mesh](bugs/half-proven-lift-stalls-mesh.md)
 - [heal-ends-read-early](bugs/heal-ends-read-early.md)
 - [heal-stops-writes](bugs/heal-stops-writes.md)
+- [heard-page-bars-merge](bugs/heard-page-bars-merge.md)
 - [hidden-quorum](bugs/hidden-quorum.md)
 - [history-begins-late](bugs/history-begins-late.md)
 - [history-of-a-pause](bugs/history-of-a-pause.md)

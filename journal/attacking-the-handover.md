@@ -1,7 +1,7 @@
 # Attacking the handover and the upgrade on real processes
 
-A model that had written neither tried to break [the handover of rosters](../docs/protocol/rosters.md) and [the conversion of old disks](../docs/upgrading.md), with the source and the liars' keys. **It found no loss and no wrong answer.**
-Each story ran once, on four cores that other work kept busy, on the build of "List the new hash tables, and expect a bad seat's row" unless it says otherwise.
+A model that had written neither tried to break [the handover of rosters](../docs/protocol/rosters.md) and [the conversion of old disks](../docs/upgrading.md), with the source and the liars' keys. **It found no loss and no wrong answer,** but [one bug that stopped an upgrade](bugs/heard-page-bars-merge.md).
+Each story ran once, on four cores that other work kept busy, on the build of "List the new hash tables, and expect a bad seat's row". Those marked ‡ ran on that of "Record what the draft of the checkpoint's rules got wrong".
 
 ## How a story was judged
 
@@ -25,6 +25,7 @@ A poll of the status every 20 ms set each fault off as soon as a node said that 
 | 7 † | A thief posts from an old copy of a seat, with two seats behind a cut. The seat gets a new key. At the seal the cut heals, and the owner and another seat are killed | 2,897 | 110 |
 | 7 † | A liar with seven tricks, through a rotation with a wipe at the seal, and its own retirement with a cut there | 4,980 | 194 |
 | 7 † | A liar, and four drawn rotations, each with a cut or a kill up to 0.8 s after the seal | 10,024 | 418 |
+| 11 † ‡ | Two liars, and four drawn rotations of up to five seats, with kills, pauses and reboots | 18,746 | 510 |
 | 7 | Three are lost and forced out. The rest reboot during the handover, one wiped, and the lost come back | 1,420 | 66 |
 | 7 † | Four are lost, and get new keys on empty machines by force | 10,719 | 3,034 |
 | 7 † | The same with six lost, who could sign the closing without the last | 11,543 | 3,022 |
@@ -45,9 +46,10 @@ Three small things turned up.
 
 | from | story | entries | blocks |
 |---|---|---|---|
-| `44783acd` | `scripts/upgrade check --refused-by` | 55,453 | 2,003 |
+| `44783acd` | `scripts/upgrade check --refused-by`, on both builds | 55,453 | 2,003 |
 | `44783acd` | The old mesh grows, rotates a key and retires a seat. After the merge of heads, each node is killed as its store is renamed, and again as `last-seal` changes. Then a rotation | 11,660 | 102 |
 | `33831a28` | The same, and four of seven are killed at the first seal | not noted | not noted |
+| `44783acd` ‡ | The second story, with two more seats that wait for their date at the stop. **The merge refused one of their files** | | |
 
 **A suspicion that did not hold.** A carried block of disk version 8 is given up once its node is fresh, and that takes only f + 1 watermarks. So f liars and one old backup might seem enough.
 They are not: fresh also takes W heartbeats with ceiling times, and a seat that owes a carried block states none. `twoLiarsAndAnOldBackupMakeNoHolderGiveItsBlockUp` plays it on simulated time. It fails if heartbeats without ceiling times count.
