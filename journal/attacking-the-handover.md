@@ -49,7 +49,7 @@ Three small things turned up.
 | `44783acd` | `scripts/upgrade check --refused-by`, on both builds | 55,453 | 2,003 |
 | `44783acd` | The old mesh grows, rotates a key and retires a seat. After the merge of heads, each node is killed as its store is renamed, and again as `last-seal` changes. Then a rotation | 11,660 | 102 |
 | `33831a28` | The same, and four of seven are killed at the first seal | not noted | not noted |
-| `44783acd` ‡ | The second story, with two more seats that wait for their date at the stop. **The merge refused one of their files** | | |
+| `44783acd` ‡ | The second story, with two more seats that wait for their date at the stop. **The merge refused one of their files.** With the fix, the story ran again to its end | 13,766 | 106 |
 
 **A suspicion that did not hold.** A carried block of disk version 8 is given up once its node is fresh, and that takes only f + 1 watermarks. So f liars and one old backup might seem enough.
 They are not: fresh also takes W heartbeats with ceiling times, and a seat that owes a carried block states none. `twoLiarsAndAnOldBackupMakeNoHolderGiveItsBlockUp` plays it on simulated time. It fails if heartbeats without ceiling times count.
