@@ -104,7 +104,8 @@ final class Pool implements Certification.Listener {
 
   @Nullable String unreadyReason() {
     return certification.evidence().lacksLiveVerdicts()
-        ? "the evidence is full, and has dropped live verdicts; give the node more memory"
+        ? "the evidence is full, and has dropped live verdicts; give the node more memory, unless a"
+            + " roster has just lowered the quota"
         : freshness.unreadyReason();
   }
 

@@ -20,7 +20,6 @@ import repmesh.core.host.Machine;
 import repmesh.core.host.Peers;
 import repmesh.core.host.Signatures;
 import repmesh.core.host.Timing;
-import repmesh.core.log.EvidenceBudget;
 import repmesh.core.log.Heartbeat;
 import repmesh.core.log.Page;
 import repmesh.core.log.entry.Entry;
@@ -53,6 +52,7 @@ public final class Certification {
   private final CertifiedDebts debts = new CertifiedDebts();
 
   private final EvidenceStore evidence;
+  private final EvidenceShares shares;
   private final Credibility credibility;
   private final CertifiedFindings certified;
   private final CertifiedHistory history;
@@ -98,7 +98,7 @@ public final class Certification {
     Weights first = weightsOf(membership.inForce());
     evidence = new EvidenceStore(rules, first, salt, machine.worker());
     evidence.fitIn(machine.heapBytes());
-    evidence.shareOut(new EvidenceBudget(membership.directory().roster()));
+    shares = new EvidenceShares(evidence, membership, freshness);
     CarriedFindings carried = CarriedFindings.in(machine.keyFolder().history());
     carriedMillis = carried.countedMillis();
     carriesFindings = CarriedFindings.areIn(machine.keyFolder().history());
@@ -245,7 +245,7 @@ public final class Certification {
   }
 
   public void membershipChanged() {
-    evidence.shareOut(new EvidenceBudget(membership.directory().roster()));
+    shares.membershipChanged();
     replica.followForks();
     replica.followClosings();
     if (term != membership.term()) {
@@ -326,6 +326,7 @@ public final class Certification {
     clock.forgetBefore(history.floorMillis());
     weigh();
     evidence.expire(certified.countedMillis() - rules.memoryMillis(), horizonMillis());
+    shares.tick();
     attacks.tick(evidence.overdrafts());
     lifts.tick();
     certified.outcomes().review(history.floorMillis(), clock.nowMillis());

@@ -93,6 +93,7 @@ public final class EvidenceStore {
   private int passedRecord = NONE;
   private long nowMillis = NEVER;
   private long horizonMillis = NEVER;
+  private long doubtedUntilMillis = NEVER;
 
   public EvidenceStore(Rules rules, Weights weights, Salt salt) {
     this(rules, weights, salt, Worker.AT_ONCE);
@@ -126,6 +127,17 @@ public final class EvidenceStore {
   public void shareOut(EvidenceBudget budget) {
     worker.finish();
     retention.shareOut(budget);
+  }
+
+  /** The same, but no share falls. */
+  public void widenShares(EvidenceBudget budget) {
+    worker.finish();
+    retention.widenShares(budget);
+  }
+
+  /** The quota may have been higher until then, so a seat that was beyond its share is no liar. */
+  public void doubtSharesUntil(long millis) {
+    doubtedUntilMillis = Math.max(doubtedUntilMillis, millis);
   }
 
   /** Grows whenever a seat loses verdicts that are beyond its share, which can undo a quorum. */
@@ -308,7 +320,9 @@ public final class EvidenceStore {
   /** Whether it has had no room for verdicts that could still make a quorum. */
   public boolean lacksLiveVerdicts() {
     worker.finish();
-    return retention.hasShedSince(deadMillis(), alerts.weights());
+    return retention.hasShedSince(deadMillis(), alerts.weights())
+        || (doubtedUntilMillis > deadMillis()
+            && retention.hasDroppedSince(deadMillis(), alerts.weights()));
   }
 
   /** Whether it has had room for all the reporter's verdicts from that time on. */

@@ -57,6 +57,11 @@ final class Retention {
     logs.values().forEach(this::holdToShare);
   }
 
+  void widenShares(EvidenceBudget budget) {
+    mostOfSeat = Math.max(mostOfSeat, budget.shareOf(0));
+    mostOfGuest = Math.max(mostOfGuest, budget.shareOf(Reporter.FIRST_GUEST));
+  }
+
   long horizonMillis() {
     return horizonMillis;
   }
@@ -130,6 +135,13 @@ final class Retention {
     return shedUntilMillis > millis
         && logs.values().stream()
             .anyMatch(log -> log.shedUntilMillis > millis && weights.of(log.reporter) > 0);
+  }
+
+  /** The same, or for going beyond its share. */
+  boolean hasDroppedSince(long millis, Weights weights) {
+    return highestFloorMillis > millis
+        && logs.values().stream()
+            .anyMatch(log -> log.floorMillis > millis && weights.of(log.reporter) > 0);
   }
 
   /** Whether enough has been dropped to pay for reading every chain. */

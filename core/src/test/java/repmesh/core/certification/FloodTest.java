@@ -12,6 +12,7 @@ import repmesh.core.host.Timing;
 import repmesh.core.log.EvidenceBudget;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.replication.Outcome;
+import repmesh.core.roster.Roster;
 import repmesh.core.testing.Bursts;
 import repmesh.core.wire.MessageType;
 
@@ -108,7 +109,8 @@ class FloodTest {
     Bursts.post(story.mesh, Kind.ATTACK, 1, Bursts.prefixes(0, 50_000), 0);
     story.await(Story::awaitsCertificate);
 
-    stateTheLeastMemory();
+    var least = new EvidenceBudget(withTheLeastMemory());
+    story.honest().forEach(node -> SmallEvidence.shareOut(node.core(), least));
     story.await(node -> !Story.lists(node));
     story.mesh.filter((_, _, _) -> true);
 
@@ -131,7 +133,11 @@ class FloodTest {
   }
 
   private void stateTheLeastMemory() {
-    story.publish(story.mesh.founders().roster().set(Map.of(EvidenceBudget.SETTING, List.of("1"))));
+    story.publish(withTheLeastMemory());
+  }
+
+  private Roster withTheLeastMemory() {
+    return story.mesh.founders().roster().set(Map.of(EvidenceBudget.SETTING, List.of("1")));
   }
 
   private void floodFrom(int from, int to) {

@@ -2,6 +2,7 @@ package repmesh.core.evidence;
 
 import org.assertj.core.util.introspection.FieldSupport;
 import repmesh.core.MeshCore;
+import repmesh.core.log.EvidenceBudget;
 
 /** Lets the tests of other packages fill a node's evidence without gigabytes. */
 public final class SmallEvidence {
@@ -13,8 +14,15 @@ public final class SmallEvidence {
   }
 
   public static void limit(MeshCore core, long bytes) {
-    FieldSupport.EXTRACTION
-        .fieldValue("certification.evidence", EvidenceStore.class, core)
-        .limitTo(bytes);
+    storeOf(core).limitTo(bytes);
+  }
+
+  /** As if that budget had always held, and the seats beyond it were liars. */
+  public static void shareOut(MeshCore core, EvidenceBudget budget) {
+    storeOf(core).shareOut(budget);
+  }
+
+  private static EvidenceStore storeOf(MeshCore core) {
+    return FieldSupport.EXTRACTION.fieldValue("certification.evidence", EvidenceStore.class, core);
   }
 }
