@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.MalformedException;
+import repmesh.core.certification.EvidenceShares;
 import repmesh.core.host.Disk;
 import repmesh.core.legacy.LegacyKeyFiles;
 import repmesh.core.legacy.LegacyValues;
@@ -90,6 +91,10 @@ public final class FolderMigration implements KeyFiles {
       Disk history,
       Executor coreThread) {
     check(directory, data::load);
+    if (fileOf(Name.TAIL).isOfAnEarlierVersion()) {
+      EvidenceShares.noteUnknownQuota(history, System.currentTimeMillis());
+      sync(history, coreThread);
+    }
     int self = directory.placeOf(id).number();
     new Migration(directory, self, rules, verifier, data, history, this, it -> sync(it, coreThread))
         .run(heads());

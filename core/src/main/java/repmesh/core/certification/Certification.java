@@ -98,7 +98,7 @@ public final class Certification {
     Weights first = weightsOf(membership.inForce());
     evidence = new EvidenceStore(rules, first, salt, machine.worker());
     evidence.fitIn(machine.heapBytes());
-    shares = new EvidenceShares(evidence, membership, freshness);
+    shares = new EvidenceShares(evidence, membership, freshness, machine.keyFolder().history());
     CarriedFindings carried = CarriedFindings.in(machine.keyFolder().history());
     carriedMillis = carried.countedMillis();
     carriesFindings = CarriedFindings.areIn(machine.keyFolder().history());

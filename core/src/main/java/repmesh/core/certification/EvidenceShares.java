@@ -1,6 +1,9 @@
 package repmesh.core.certification;
 
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
 import repmesh.core.evidence.EvidenceStore;
+import repmesh.core.host.Disk;
 import repmesh.core.host.Timing;
 import repmesh.core.log.EvidenceBudget;
 import repmesh.core.membership.Membership;
@@ -10,7 +13,9 @@ import repmesh.core.sync.Freshness;
  * Sets each reporter's share of the evidence. A share rises at once, but falls only when all that
  * was written under the higher quota has expired, since an honest seat may have used that quota.
  */
-final class EvidenceShares {
+public final class EvidenceShares {
+  private static final String UNKNOWN_UNTIL = "quota-unknown-until";
+
   private final EvidenceStore evidence;
   private final Membership membership;
   private final Freshness freshness;
@@ -18,13 +23,22 @@ final class EvidenceShares {
   private EvidenceBudget newest;
   private boolean mayFall = true;
 
-  EvidenceShares(EvidenceStore evidence, Membership membership, Freshness freshness) {
+  EvidenceShares(EvidenceStore evidence, Membership membership, Freshness freshness, Disk history) {
     this.evidence = evidence;
     this.membership = membership;
     this.freshness = freshness;
     firstVersion = membership.inForce().version();
     newest = new EvidenceBudget(membership.directory().roster());
     membershipChanged();
+    byte[] saved = history.load(UNKNOWN_UNTIL);
+    if (saved != null) {
+      evidence.doubtSharesUntil(ByteReader.decode(saved, ByteReader::number));
+    }
+  }
+
+  /** Authors may have kept to another quota than the roster's until then. */
+  public static void noteUnknownQuota(Disk history, long untilMillis) {
+    history.save(UNKNOWN_UNTIL, ByteWriter.encode(out -> out.number(untilMillis)));
   }
 
   void membershipChanged() {

@@ -59,16 +59,35 @@ class LowerQuotaTest {
   }
 
   @Test
+  void aConversionIsAChangeThatNoNodeHasSeen() {
+    story.mesh.run(story.mesh.rules().memoryMillis() + 60_000);
+    TestNode node = story.mesh.node(3);
+    node.kill();
+    EvidenceShares.noteUnknownQuota(node.besideKey(), node.wallMillis());
+    node.start();
+    story.awaitReady();
+
+    overdrawAt(node);
+
+    assertThat(node.core().isPartial()).isTrue();
+  }
+
+  @Test
   void theLowerShareHoldsOnceTheChangeIsBehindTheHorizon() {
     story.mesh.run(story.mesh.rules().memoryMillis() + 60_000);
+    TestNode node = story.mesh.node(3);
+
+    overdrawAt(node);
+
+    assertThat(node.core().isPartial()).isFalse();
+  }
+
+  private static void overdrawAt(TestNode node) {
     EvidenceStore evidence =
         FieldSupport.EXTRACTION.fieldValue(
-            "certification.evidence", EvidenceStore.class, story.mesh.node(3).core());
+            "certification.evidence", EvidenceStore.class, node.core());
     long before = evidence.overdrafts();
-
-    evidence.file(1, story.mesh.node(3).wallMillis(), List.of(Story.verdicts(Kind.ATTACK, 50_000)));
-
+    evidence.file(1, node.wallMillis(), List.of(Story.verdicts(Kind.ATTACK, 50_000)));
     assertThat(evidence.overdrafts()).isGreaterThan(before);
-    assertThat(story.mesh.node(3).core().isPartial()).isFalse();
   }
 }

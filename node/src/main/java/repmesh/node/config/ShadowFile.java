@@ -94,10 +94,13 @@ public final class ShadowFile implements SideStorage {
 
   /** Keeps the value, in a file that earlier versions refuse. */
   public void raiseVersion() {
-    byte[] value = beginsWith(header.read(), MAGIC) ? null : read();
-    if (value != null) {
-      replace(value);
+    if (isOfAnEarlierVersion()) {
+      replace(read());
     }
+  }
+
+  public boolean isOfAnEarlierVersion() {
+    return !beginsWith(header.read(), MAGIC) && read() != null;
   }
 
   @Override

@@ -24,13 +24,16 @@ import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Roster;
+import repmesh.node.config.KeyFile;
 import repmesh.node.config.RosterFile;
+import repmesh.node.config.SideFile;
 import repmesh.node.crypto.Ed25519;
 import repmesh.node.http.Served;
 import repmesh.node.proof.ProofCheck;
 import repmesh.node.proof.ProofFile;
 import repmesh.node.store.Archive;
 import repmesh.node.store.ArchivedLog;
+import repmesh.node.store.DataFolder;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -92,6 +95,9 @@ class UpgradeTest {
         checkLog(mesh, author, expected.get("requests"), writes);
       }
     }
+    Path keyFile = folder.resolve("nodes/sensor-0/node.key");
+    assertThat(DataFolder.readValues(SideFile.historyFolder(keyFile, KeyFile.read(keyFile).key())))
+        .containsKey("quota-unknown-until");
   }
 
   @ParameterizedTest
