@@ -304,7 +304,8 @@ class Check:
                     if row and row[3]:
                         self.hold_that("159,218 since is not in the future, nor before the first accusation", min((v[0] for v in votes), default=0) - SLACK <= when(row[3]) <= polls[a]["t1"] + SLACK or polls[a]["stale"], polls[a], prefix, row)
                     if row and not row[1]:
-                        self.hold_that("83 a listed block without a certificate is marked stale", polls[a]["stale"] or row[2], polls[a], prefix, row)
+                        for e in polls[a:b]:
+                            self.hold_that("83 a listed block without a certificate is marked stale", e["stale"] or row[2] or e["t0"] - when(row[3]) < DUE and not within(truth["block"], e["t0"], e["t1"]), e, prefix, row)
                     if before and before[1] and not row and when(before[0]) > polls[a]["t1"] + SLACK and not self.befell(n, polls[a - 1]["t0"], polls[a]["t1"], "wipe", "old"):
                         self.hold_that("37,86 a node keeps its certified blocks, stale or restarted", cleared(math.ceil(polls[a]["t1"] + SLACK)) > when(before[0]) - lasts, polls[a], prefix, before, "stale" * polls[a]["stale"])
                     before, lo, hi = row, bisect_left(fresh[n], a), bisect_left(fresh[n], b)
@@ -595,7 +596,7 @@ class Check:
                             self.hold_that("7,32,85,86 no event ends a due block, stale or not", not within(truth["block"], at, at), e, prefix, state, stale, time)
                 else:
                     listed.update(e["put"])
-                    listed.difference_update(e["gone"])
+                    listed.difference_update(e["gone"], (p for p, is_certified in e["put"].items() if not is_certified))
                     if opened < e["t0"] and not self.befell(n, e["t0"], t) and not self.befell(n, e["t0"], t, "pause"):
                         differ = [p for p in mirror ^ listed if not p.startswith("99.") and touched.get(p, 0) < e["t0"]]
                         self.hold_that("52 a copy kept from events equals the list", not differ, e, len(differ), differ[:3])

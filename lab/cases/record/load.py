@@ -478,7 +478,7 @@ class Run:
             return (200, {"lines": path.read_text().split("\n")}) if path.exists() else (-1, {})
         for work in [self.follow_events(node), self.follow_status(node), self.probe(node), self.reads(node),
                      self.follow_list("pooled", node, "/v1/blocks?allowed=true", 1, lambda got: {b["prefix"]: [b["until"], b.get("certified"), b.get("stale"), b.get("since")] for b in got["blocks"]}),
-                     self.follow_list("blocks", node, "/v1/blocks", 3, lambda got: {b["prefix"] + tag: 1 for part, tag in (("blocks", ""), ("denied", " denied")) for b in got.get(part, [])}),
+                     self.follow_list("blocks", node, "/v1/blocks", 3, lambda got: {b["prefix"] + tag: b.get("certified", True) for part, tag in (("blocks", ""), ("denied", " denied")) for b in got.get(part, [])}),
                      self.follow_list("policy", node, "/v1/policy", 1, lambda got: {f"{e['prefix']} {e['kind']}": 1 for e in got["entries"]}),
                      self.follow_list("allowed", node, "/v1/allowlist", 3, lambda got: {e["prefix"]: 1 for e in got["allowlist"]})]:
             self.spawn(work)
@@ -640,7 +640,7 @@ class Run:
             await mesh.kill(bad)
             if key:
                 config = bad.folder / "node.toml"
-                config.write_text(f'key_file = "{key}"\n' + config.read_text().split("\n", 1)[1])
+                config.write_text(f'key_file = "{key}"\n' + "".join(l for l in config.read_text().splitlines(True) if not l.startswith("key_file")))
             bad.options = ["--hostile=" + ",".join(self.dice.sample(TRICKS, 5))]
             print(f"[{now() - self.began:6.1f}]", bad.options, flush=True)
             mesh.start(bad)
