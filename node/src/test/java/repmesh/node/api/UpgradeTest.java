@@ -95,6 +95,10 @@ class UpgradeTest {
         checkLog(mesh, author, expected.get("requests"), writes);
       }
     }
+    if (!version.startsWith("9")) {
+      // The verdicts of those count toward no new block.
+      return;
+    }
     Path keyFile = folder.resolve("nodes/sensor-0/node.key");
     assertThat(DataFolder.readValues(SideFile.historyFolder(keyFile, KeyFile.read(keyFile).key())))
         .containsKey("quota-unknown-until");
