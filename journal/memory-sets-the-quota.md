@@ -30,6 +30,6 @@ The memory that the manual used to recommend was tried on paper first. Among 3,0
 ## Left
 
 - By flooding, a liar also takes its lies out of the evidence before they are confirmed. Only [late outcomes](late-outcomes.md) then score them. That bears on its weight, and on no promise about blocks.
-- An honest seat that ran near its old quota in the 12 minutes before a roster or an upgrade lowered it loses its oldest minutes, with no mark.
+- An honest seat that ran near its old quota in the 12 minutes before a roster or an upgrade lowered it lost its oldest minutes, with no mark. [That was mended later](trying-blocks-and-floods.md#a-lower-quota-erased-honest-verdicts).
 - The figure covers the usual load, not every honest seat at its quota, nor liars who add the third vote to millions of honest pairs. Such a node is `partial`, as before.
 - No whole node has been run at the full flood for a life. The store alone has, at 16 seats in `RoomForLiarsTest`.

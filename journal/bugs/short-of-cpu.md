@@ -11,3 +11,5 @@
 **Test.** `OverloadedMeshTest`, for the late lifts. `check.py starved --nodes 20` was played once on three cores, where it then stops all nodes for nine tenths of the time. It broke no promise: no false block in 840 cases, no false lift in 1,230, and all 20 copies kept from events equalled their lists. The large meshes have not been run again.
 
 **Cost.** None.
+
+**Later.** On starved nodes, [the wrong answers of fresh ones](../trying-blocks-and-floods.md#short-of-cpu) all came from counting a verdict before its 200.
