@@ -385,6 +385,7 @@ public final class Membership {
     offsetMillis = nowMillis - clock.uptimeMillis();
     isTimeKnown = isKnown;
     unsealedUptimeMillis = isSealed() ? unsealedUptimeMillis : clock.uptimeMillis();
+    listSealedRoster();
     terms.aimAt(newest(), dateMillis());
     if (isKnown) {
       advance(nowMillis);
@@ -395,6 +396,16 @@ public final class Membership {
     confirmInvitations();
     if (saved.save(disk)) {
       disk.syncSoon(() -> {});
+    }
+  }
+
+  /** The seal is kept beside the key, so it can outlast the data folder's copy of its roster. */
+  private void listSealedRoster() {
+    Seal seal = seals.last();
+    if (seal != null
+        && seal.term().version() > newest().roster().version()
+        && displacesNewest(seal.signed().roster())) {
+      list(seal.signed());
     }
   }
 

@@ -66,6 +66,21 @@ class SealTest {
   }
 
   @Test
+  void aSeatThatIsWipedWhileSealedRejoinsAfterTheHandover() {
+    Roster moved = base.move("sensor-1", "elsewhere:7300");
+    sealFor(moved);
+    TestNode wiped = mesh.node(5);
+    wiped.cutPower();
+    wiped.data().wipe();
+    mesh.filter((_, _, _) -> true);
+    mesh.run(5_000);
+
+    wiped.start();
+
+    awaitInForce(sign(moved), 6);
+  }
+
+  @Test
   void justEnoughSeatsHandOverThoughAllHaveRebootedSinceTheSeal() {
     Roster moved = base.move("sensor-1", "elsewhere:7300");
     sealFor(moved);
