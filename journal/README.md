@@ -75,6 +75,7 @@ The core was written three times, and "the third core" is today's. **Start with 
 - [Taking flows straight from routers](sensor-listen.md)
 - [Judging flows by what holds under every reading](sensor-lower-bounds.md)
 - [Real tools' records: versions, counts, relays and tunnels](sensor-real-records.md)
+- [The sensor, the enforcers and the console, tried again](edges-tried-again.md)
 - [The two ends, tried again](ends-tried-again.md)
 
 ### Enforcers

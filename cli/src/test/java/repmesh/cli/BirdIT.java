@@ -3,6 +3,8 @@ package repmesh.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -60,6 +62,23 @@ class BirdIT {
   @BeforeAll
   static void birdIsThere() {
     Daemon.assumeUnpacked();
+  }
+
+  @Test
+  void aBlackholeAroundTheGatewayLeavesItToBeFound() throws IOException {
+    try (var outside = new Outside(ATTACKER_V6, "fd00::7");
+        var edge = new Edge("enforce.bird.mode=enforce");
+        var _ = new Daemon("bird -f -c config -s control", KERNEL + Daemon.documented("bird"));
+        var socket = new DatagramSocket()) {
+      Namespace.shell("nft '" + Daemon.documented("nft") + "'");
+      edge.block("fd00::2/127", "fd00::4/126");
+      outside.awaitDropped("fd00::7");
+
+      Namespace.shell("ip neighbour delete fd00::2 dev wan");
+      socket.send(new DatagramPacket(new byte[1], 1, InetAddress.ofLiteral(ATTACKER_V6), 9));
+      Mesh.within(Mesh.PROMISED)
+          .until(() -> Namespace.shell("ip neighbour show fd00::2").contains("REACHABLE"));
+    }
   }
 
   @Test

@@ -37,6 +37,7 @@ import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.membership.Closing;
+import repmesh.core.membership.LogQuorums;
 import repmesh.core.membership.Membership;
 import repmesh.core.membership.Recall;
 import repmesh.core.membership.SavedMembership;
@@ -459,6 +460,7 @@ public final class MeshCore {
         condition(),
         new SyncStatus(isPartial(), freshness.lagMillis()),
         writeObstacle() == null,
+        hearsWriteQuorum(),
         clock.nowMillis(),
         replication.logAheadMillis(),
         clock.errorMillis(),
@@ -614,11 +616,23 @@ public final class MeshCore {
         ? new byte[0]
         : new StatusSection(
                 condition(),
-                writeObstacle() == null,
+                writeObstacle() == null && hearsWriteQuorum(),
                 freshness.lagMillis(),
                 health,
                 storedLogs.isFetching())
             .toBytes();
+  }
+
+  /** An idle node has no page that goes unstored, so only silence shows that a post would fail. */
+  private boolean hearsWriteQuorum() {
+    Roster inForce = membership.inForce();
+    long heard =
+        inForce.seats().stream()
+            .filter(seat ->
+                seat.number() == peers.self()
+                    || silenceMillis(seat.number()) <= Timing.PROMISE_MILLIS)
+            .count();
+    return heard >= LogQuorums.of(inForce).toProve();
   }
 
   private boolean isFetching(int seat) {

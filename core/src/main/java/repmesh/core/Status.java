@@ -12,6 +12,7 @@ import repmesh.core.status.SyncStatus;
  * A node at a glance.
  *
  * @param writable whether it can log entries: its own tail is settled, and its key may write
+ * @param hearsWriteQuorum whether it has lately heard as many seats as an acknowledgement takes
  * @param logAheadMillis for how long it cannot write because its last stamp is in the future
  * @param clockErrorMillis how far its machine's clock is from the mesh's
  * @param forked the numbers of the reporters that are proven to have forked
@@ -22,10 +23,16 @@ public record Status(
     Condition condition,
     SyncStatus sync,
     boolean writable,
+    boolean hearsWriteQuorum,
     long meshMillis,
     long logAheadMillis,
     long clockErrorMillis,
     List<Integer> forked,
     @Nullable String diskFailure,
     RepairStatus repair,
-    Map<String, Long> counts) {}
+    Map<String, Long> counts) {
+  /** Whether a post would be acknowledged. Operators are shown this as writable. */
+  public boolean takesPosts() {
+    return writable && hearsWriteQuorum;
+  }
+}

@@ -36,7 +36,8 @@ sealed interface Input extends AutoCloseable {
         yield new FromLog(new ReadAhead(log.feed()), intake);
       }
       case RecordSource.Routers routers -> {
-        var decoder = new ExportDecoder(routers.sampling(), new Caveats(notes));
+        var decoder =
+            new ExportDecoder(routers.sampling(), networks.publicHome(), new Caveats(notes));
         yield new FromRouters(new Collector(routers.receiver(), decoder, notes), detectors);
       }
     };

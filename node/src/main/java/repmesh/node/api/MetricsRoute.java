@@ -76,7 +76,7 @@ final class MetricsRoute {
     }
     out.put("lag_seconds", status.sync().lagMillis() / 1e3);
     out.put("evidence_partial", status.sync().partial());
-    out.put("writable", status.writable());
+    out.put("writable", status.takesPosts());
     out.put("repaired", status.repair().repaired());
     out.put("logs_to_repair", status.repair().logsLeft());
     out.put("logs_short_of_copies", status.repair().shortOfCopies().size());

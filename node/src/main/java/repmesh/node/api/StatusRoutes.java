@@ -107,8 +107,9 @@ final class StatusRoutes {
       out.writeStringProperty("roster_waits", at.rosterWaitsFor);
     }
     out.writeBooleanProperty("roster_handed_over", at.isRosterHandedOver);
-    out.writeBooleanProperty("writable", status.writable());
-    out.writeNumberProperty("seats_to_write", LogQuorums.of(at.inForce).toProve());
+    out.writeBooleanProperty("writable", status.takesPosts());
+    int seatsToWrite = LogQuorums.of(at.inForce).toProve();
+    out.writeNumberProperty("seats_to_write", seatsToWrite);
     out.writeBooleanProperty("repaired", status.repair().repaired());
     out.writeNumberProperty("logs_to_repair", status.repair().logsLeft());
     out.writeArrayPropertyStart("short_of_copies");
@@ -129,6 +130,11 @@ final class StatusRoutes {
     enforcers.warnings().forEach(out::writeString);
     warnings(status, at.inForce).forEach(out::writeString);
     at.writeObstacles.forEach(out::writeString);
+    if (status.writable() && !status.hearsWriteQuorum()) {
+      out.writeString(
+          "This node takes no verdicts: it hears fewer than the %d seats that a post needs."
+              .formatted(seatsToWrite));
+    }
     at.warnings.forEach(out::writeString);
     if (at.rosterWaitsFor != null) {
       out.writeString(at.rosterWaitsFor);

@@ -31,10 +31,9 @@ export function showHealth(mesh, status) {
   );
 }
 
-/** A node calls itself writable until a page of its own goes unstored, and an idle one has none. */
 function ownLog({ heard }, { writable, seats_to_write: needed }) {
-  if (heard < needed) return check(false, "bad", "Own log", `needs ${count(needed)} seats, hears ${count(heard)}`);
-  return check(writable, "bad", "Own log", writable ? "takes entries" : "takes no entries");
+  const obstacle = heard < needed ? `needs ${count(needed)} seats, hears ${count(heard)}` : "takes no entries";
+  return check(writable, "bad", "Own log", writable ? "takes entries" : obstacle);
 }
 
 function enforcer({ name, mode, prefixes, over_cap: overCap, problem }) {

@@ -70,7 +70,7 @@ function forget(words, isError) {
 function compare({ reasons, stale }, status) {
   const states = reasons.map((it) => [it.state, it.stale, Boolean(it.overridden_until)]);
   const numbers = reasons.map((it) => [it.reason, it.until, it.overridden_until, percent(it.support), percent(it.clear), it.sites]);
-  present = { states: JSON.stringify([stale, status.partial, states]), numbers: JSON.stringify(numbers), at: status.mesh_time };
+  present = { states: JSON.stringify([stale, status.partial, states]), numbers: JSON.stringify(numbers), at: status.mesh_time, reasons };
   if (!search && needsSearch()) explain();
   if (found) draw();
 }
@@ -80,6 +80,12 @@ const isOutdated = () => found.basis.states !== present.states || found.basis.nu
 function needsSearch() {
   if (found?.basis.states !== present.states) return true;
   return isOutdated() && performance.now() - found.atMs >= PAUSE_MS_PER_SEAT * found.why.seats;
+}
+
+/** A state that came and went between two rounds shows only in the explanation. */
+function contradicts({ state }, { reasons }) {
+  const overriding = (it) => (it === "allowed" || it === "denied" ? it : undefined);
+  return reasons.length > 0 && (!reasons.some((it) => it.state === state) || overriding(reasons[0].state) !== overriding(state));
 }
 
 async function explain() {
@@ -92,7 +98,7 @@ async function explain() {
     if (why instanceof Error) return forget(why.message, true);
     // The node goes on with a search that is open, which may have begun before the last change.
     const isEarlier = Date.parse(why.at) < Date.parse(basis.at);
-    found = { why, basis: isEarlier ? {} : basis, atMs: performance.now(), isGivenUp: performance.now() > giveUpMs };
+    found = { why, basis: isEarlier || contradicts(why, basis) ? {} : basis, atMs: performance.now(), isGivenUp: performance.now() > giveUpMs };
     draw();
     if (why.search.done || found.isGivenUp) return void (search = undefined);
     await sleep(SEARCHING_PAUSE_MS);

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
+import repmesh.node.http.RawClient;
 import repmesh.node.http.Served;
 
 /** The console shows nothing old without a mark, on a mesh of six in which two are a quorum. */
@@ -158,6 +159,60 @@ final class ConsoleAgeTest {
   }
 
   @Test
+  void aLookupDoesNotKeepAnAllowThatCameAndWentBetweenTwoRounds() throws IOException {
+    block("45.3.20.0/24");
+    signIn(mesh);
+    browser.run(
+        """
+        const send = fetch, gate = new Promise((it) => (window.proceed = it));
+        window.fetch = (path, options) =>
+            path.includes('v1/why') ? (window.waits = true, gate.then(() => send(path, options))) : send(path, options);
+        """);
+    browser.enter("#subject", "45.3.20.7");
+    browser.awaitThat("window.waits === true");
+    browser.run("hide(true)");
+    mesh.client(0).post("/v1/allowlist", "{'prefix':'45.3.20.0/24'}");
+    awaitState("45.3.20.0/24", "allowed");
+    browser.run("proceed()");
+    browser.see("#why h2", "ALLOWED");
+    browser.awaitThat("!text('#why').includes('so far')");
+    mesh.client(0).send(RawClient.head("DELETE", "/v1/allowlist/45.3.20.0/24"));
+    awaitState("45.3.20.0/24", "block");
+    browser.run("hide(false)");
+    browser.see("#why h2", "45.3.20.0/24 BLOCKED");
+  }
+
+  @Test
+  void aFilterThatIsChangedDuringASlowListNeverShowsTheOldRows() {
+    block("45.3.21.0/24");
+    signIn(mesh);
+    browser.see(LIVE, "45.3.21.0/24");
+    browser.run("hold('v1/blocks')");
+    browser.awaitThat("held > 0");
+    lift("45.3.21.0/24");
+    browser.enter("#within", "45.3.21.0/24");
+    browser.see("#block-list", "Asking");
+    forbid("text('%s').includes('45.3.21.0/24')".formatted(LIVE));
+    browser.run("release()");
+    browser.see("#block-list", "Nothing in 45.3.21.0/24 is blocked");
+    assertNothingForbiddenWasShown();
+  }
+
+  @Test
+  void lookupsThatKeepCuttingRoundsShortDoNotKeepThePageFresh() {
+    signIn(mesh);
+    browser.run(
+        """
+        hold('v1/status');
+        let host = 0;
+        window.typing = setInterval(() => (skip(1000), (location.hash = `why=45.3.22.${++host}`)), 200);
+        """);
+    browser.see("#banner", "DOES NOT ANSWER");
+    browser.run("clearInterval(typing); release()");
+    browser.see("#condition", "FRESH");
+  }
+
+  @Test
   void aMovingPointerHoldsTheOrderOfRowsButNotWhatTheySay() {
     block("45.3.6.0/24");
     signIn(mesh);
@@ -224,6 +279,12 @@ final class ConsoleAgeTest {
   private void block(String prefix) {
     mesh.say("attack", List.of(prefix), 0, 1);
     Served.await("the certificate", () -> isCertified(prefix));
+  }
+
+  private void awaitState(String prefix, String state) {
+    Served.await(
+        state,
+        () -> mesh.client(0).read("/v1/prefixes/" + prefix).get("state").asString().equals(state));
   }
 
   private boolean isCertified(String prefix) {

@@ -53,6 +53,27 @@ final class FleetTest {
   }
 
   @Test
+  void idleNodesThatHearTooFewSeatsAreNotWritable(@TempDir Path folder) throws IOException {
+    try (var own = new SmallMesh(folder, 4)) {
+      own.startAll();
+      Served.await(
+          "it is writable", () -> own.client(0).read("/v1/status").get("writable").asBoolean());
+      own.stop(2);
+      own.stop(3);
+      own.skip(15_000);
+      Served.await(
+          "it is not", () -> !own.client(0).read("/v1/status").get("writable").asBoolean());
+      assertThat(own.client(0).read("/v1/status").get("warnings").toString())
+          .contains("takes no verdicts");
+      Served.await(
+          "its metric", () -> own.client(0).get("/metrics").body().contains("repmesh_writable 0"));
+      Served.await(
+          "its neighbour hears of that",
+          () -> !own.client(1).read("/v1/fleet").at("/nodes/0/writable").asBoolean(true));
+    }
+  }
+
+  @Test
   void anyNodeTellsOfAnothersSensorAndOfTheDead() {
     Served.await(
         "node 0 hears of the sensor of node 1",

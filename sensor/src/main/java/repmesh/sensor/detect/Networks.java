@@ -3,6 +3,7 @@ package repmesh.sensor.detect;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.decision.state.Allowlist;
@@ -91,6 +92,14 @@ public record Networks(
       return null;
     }
     return pieceWith(address, home.subtractFrom(address.widenedTo(lengthFor(address))));
+  }
+
+  /** Tells our own public addresses. With no home named, any public one may be ours. */
+  public Predicate<Prefix> publicHome() {
+    var unrouted = new Allowlist(PRIVATE);
+    boolean isNamed = !unrouted.coversAll(home);
+    return address ->
+        home.covers(address) ? !unrouted.covers(address) : !isNamed || honeypots.covers(address);
   }
 
   /** Whether it is narrower than what a verdict names. */

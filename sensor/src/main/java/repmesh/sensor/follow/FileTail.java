@@ -267,6 +267,15 @@ final class FileTail implements LineSource {
               unplaced.addAll(files.unplaced());
               return next;
             });
+    if (!isPlaced[0] && live != null) {
+      OpenLog trimmed = RotatedFiles.open(places, files -> files.trimmed(end));
+      if (trimmed != null && trimmed.resumeTrimmed(end, lacksReplay)) {
+        live.close();
+        return trimmed;
+      } else if (trimmed != null) {
+        trimmed.close();
+      }
+    }
     boolean isLost = !isPlaced[0] && !isRecent(caughtUpNanos);
     mayHaveSkipped = isLost || !unplaced.isEmpty();
     if ((live != null || between != null) && !unplaced.isEmpty()) {

@@ -28,6 +28,9 @@ final class RotatedFiles {
   /** An archive may hold years of dated files, and its newest show where it ended. */
   private static final int DATED_PRINTS = 8;
 
+  /** Such a search reads each file, up to the bookmark's offset. */
+  private static final int SEARCHED_FOR_A_TRIM = 3;
+
   private final Places places;
   private final String liveName;
   private final Path home;
@@ -187,6 +190,21 @@ final class RotatedFiles {
       }
     }
     return alike.isEmpty() ? null : alike.getFirst();
+  }
+
+  /** The file of the bookmark, if it lost its first lines before it was rotated. */
+  @Nullable Neighbour trimmed(Bookmark mark) throws IOException {
+    List<Neighbour> newest =
+        neighbours.stream()
+            .filter(other -> names.isNumbered(other) || names.isDated(other))
+            .limit(SEARCHED_FOR_A_TRIM)
+            .toList();
+    for (Neighbour other : newest) {
+      if (passes(other, log -> log.resumeTrimmed(mark, false))) {
+        return other;
+      }
+    }
+    return null;
   }
 
   /** Of those that are named like a rotated log, but for the file with that key. */

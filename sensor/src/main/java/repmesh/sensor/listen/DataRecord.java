@@ -26,6 +26,10 @@ final class DataRecord {
 
   private final long[] values = new long[Element.values().length];
   private final Set<Element> present = EnumSet.noneOf(Element.class);
+
+  /** What was read before a tunnel's inner addresses, until the inner header states its own. */
+  private final Set<Element> ofOuterHeader = EnumSet.noneOf(Element.class);
+
   private @Nullable Prefix source;
   private @Nullable Prefix destination;
   private @Nullable PacketHeader packet;
@@ -36,6 +40,7 @@ final class DataRecord {
 
   void clear() {
     present.clear();
+    ofOuterHeader.clear();
     source = null;
     destination = null;
     packet = null;
@@ -63,7 +68,12 @@ final class DataRecord {
         double share = length == Float.BYTES ? in.getFloat() : in.getDouble();
         put(element, share > 0 ? Math.round(1 / share) : 0, false);
       }
-      case PROTOCOL, SOURCE_PORT, PORT, FLAGS -> put(element, Octets.unsigned(in, length), true);
+      case PROTOCOL, SOURCE_PORT, PORT, FLAGS -> {
+        if (ofOuterHeader.remove(element)) {
+          present.remove(element);
+        }
+        put(element, Octets.unsigned(in, length), true);
+      }
       default -> {
         mayWrap |=
             length <= Integer.BYTES
@@ -84,6 +94,7 @@ final class DataRecord {
   private void readSource(Prefix address) {
     if (source != null && !isZero(source) && !isZero(address) && !address.equals(source)) {
       outerBytes = source.v6() ? V6_BYTES : V4_BYTES;
+      ofOuterHeader.addAll(present);
     }
     source = unlessZero(address, source);
   }

@@ -2,7 +2,9 @@ package repmesh.sensor.listen;
 
 import java.nio.BufferUnderflowException;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import repmesh.core.bytes.MalformedException;
+import repmesh.core.log.entry.Prefix;
 import repmesh.sensor.read.RouterFlows;
 import repmesh.sensor.read.RouterRecord;
 import repmesh.sensor.read.SeenFlows;
@@ -29,6 +31,7 @@ public final class ExportDecoder {
   }
 
   private final int statedRate;
+  private final Predicate<Prefix> isOwnHost;
   private final Consumer<String> caveats;
   private final Ipfix ipfix;
   private final ScopeTable<Stream> streams = new ScopeTable<>();
@@ -40,12 +43,19 @@ public final class ExportDecoder {
   private long missedDatagrams;
   private long missedFlows;
 
+  /** For a sensor that knows no home. */
+  ExportDecoder(int statedRate, Consumer<String> caveats) {
+    this(statedRate, _ -> true, caveats);
+  }
+
   /**
    * @param statedRate the rate of sampling of exporters that state none
+   * @param isOwnHost whether an address is ours in every network, and not only in our own
    * @param caveats hears what limits the use of an exporter's records, perhaps many times
    */
-  public ExportDecoder(int statedRate, Consumer<String> caveats) {
+  public ExportDecoder(int statedRate, Predicate<Prefix> isOwnHost, Consumer<String> caveats) {
     this.statedRate = statedRate;
+    this.isOwnHost = isOwnHost;
     this.caveats = caveats;
     ipfix = new Ipfix(caveats);
   }
@@ -65,8 +75,20 @@ public final class ExportDecoder {
     withoutTemplate += export.lacksTemplate() ? 1 : 0;
     records += export.records().size();
     for (RouterRecord record : export.records()) {
-      stream.flows.read(record, out);
+      if (mayBeOfAPrivateNetwork(record)) {
+        caveats.accept(
+            datagram.exporter()
+                + ": flows within tunnels that have no public end in --home accuse nobody, since a private network may use anyone's addresses");
+      } else {
+        stream.flows.read(record, out);
+      }
     }
+  }
+
+  private boolean mayBeOfAPrivateNetwork(RouterRecord record) {
+    return record.isTunnelled()
+        && !isOwnHost.test(record.source())
+        && !isOwnHost.test(record.destination());
   }
 
   long records() {

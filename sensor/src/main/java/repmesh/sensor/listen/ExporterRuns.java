@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A source port does not show it. A process may restart at its port, a NAT may move it to
  * another, and a relay sends for many from one. So a datagram belongs to the run whose sequence
- * numbers and uptime it continues, and begins a new run if there is none.
+ * numbers and uptime it continues, and begins a new run if there is none. Some routers number their
+ * templates apart from their flows, and then the uptime alone ties the two together.
  */
 final class ExporterRuns {
   private static final long ANY_PORT = -1;
@@ -45,6 +46,8 @@ final class ExporterRuns {
     long run;
     int next;
     long heard;
+    boolean hasTemplates;
+    boolean hasFlows;
 
     /** How long its datagrams wait to be read, as after a pause of the sensor. */
     long lagMillis;
@@ -63,6 +66,7 @@ final class ExporterRuns {
       int step = header.number - last.number;
       boolean fits =
           step >= 0
+              && (header.number != 0 || step == 0)
               && step <= Math.min(MOST_LOSS, LEAST_LOSS + LOST_PER_HEARD * heard)
               && hasClockOf(header);
       return fits ? Math.max(MOST_OVERTAKING, step) : NO_FIT;
@@ -122,11 +126,15 @@ final class ExporterRuns {
           known.stream().filter(it -> it.hasOvertaken(header)).findFirst().orElse(null);
       if (ahead != null && !hasTemplates) {
         current = null;
-        return header.sender.inRun(ahead.run);
+        return header.sender.inRun(runOf(ahead, header, known));
       }
       // Templates that seem late may be another router's, and must not replace any.
       found = ahead == null ? begin(header, known) : new Sequence(header, ++count);
-    } else if (known.indexOf(found) > 0 && known.getFirst().heard > 0 && found.heard > 0) {
+    } else if (known.indexOf(found) > 0
+        && known.getFirst().heard > 0
+        && found.heard > 0
+        && known.getFirst().hasFlows
+        && found.hasFlows) {
       caveats.accept(
           header.sender.exporter()
               + ": several exporters seem to share its port and domain, and only their sequence numbers"
@@ -142,14 +150,30 @@ final class ExporterRuns {
     }
     sequences.put(header.sender, known);
     found.advanceTo(header);
+    found.hasTemplates |= hasTemplates;
     current = found;
-    return header.sender.inRun(found.run);
+    return header.sender.inRun(runOf(found, header, known));
+  }
+
+  /**
+   * Flows that never come with templates are of the run that sends only templates, by the same
+   * uptime. In IPFIX that could as well be an idle router behind the same relay.
+   */
+  private static long runOf(Sequence sequence, Header header, List<Sequence> known) {
+    return sequence.hasTemplates || header.uptimeMillis == null
+        ? sequence.run
+        : known.stream()
+            .filter(it -> it.hasTemplates && !it.hasFlows && it.hasClockOf(header))
+            .findFirst()
+            .orElse(sequence)
+            .run;
   }
 
   /** The datagram that was found last should be followed by that sequence number. */
-  void expect(int next) {
+  void expect(int next, boolean hadFlows) {
     if (current != null) {
       current.next = next;
+      current.hasFlows |= hadFlows;
       // Any process may begin at these.
       if (next != 0 && next != 1) {
         lasts.put(current.last.sender.inRun(ANY_PORT), current);

@@ -107,7 +107,7 @@ final class Ipfix {
       }
     }
     int step = isIpfix ? records : 1;
-    runs.expect(sequence + step);
+    runs.expect(sequence + step, !flows.isEmpty());
     return new Export(domain, sequence, step, isIpfix, lacksTemplate, flows);
   }
 

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -45,6 +46,26 @@ class TrimmedLogTest {
       rewrite(how, lines(10, 103));
       assertThat(requireNonNull(feed.next()).texts()).isEqualTo(lines(100, 103));
     }
+  }
+
+  @Test
+  void alsoIfItWasThenRotated() throws Exception {
+    Files.write(log(), lines(0, 100));
+    Bookmark mark = read(null).getLast().after();
+    rewrite("replaced", lines(10, 105));
+    Files.move(log(), folder.resolve("log.1"));
+    Files.write(log(), lines(105, 108));
+    assertThat(texts(read(mark), false)).isEqualTo(lines(100, 108));
+    assertThat(notes).isEmpty();
+  }
+
+  @Test
+  void withLessThanTheCheckedBytesLeftItIsAnotherLogAndThatIsSaid() throws Exception {
+    Files.write(log(), lines(0, 100));
+    Bookmark mark = read(null).getLast().after();
+    rewrite("replaced", lines(95, 103));
+    assertThat(texts(read(mark), false)).containsAll(lines(96, 103));
+    assertThat(notes).singleElement().asString().contains("cannot be found");
   }
 
   private void rewrite(String how, List<String> lines) throws IOException {

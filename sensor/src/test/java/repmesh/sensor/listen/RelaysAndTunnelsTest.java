@@ -36,7 +36,7 @@ class RelaysAndTunnelsTest {
       set(2, "0100 000e 001b 0010 001c 0010 0007 0002 000b 0002 0004 0001 0006 0001" + FIELDS);
 
   private final List<String> caveats = new ArrayList<>();
-  private final ExportDecoder decoder = new ExportDecoder(Sampling.UNSTATED, caveats::add);
+  private ExportDecoder decoder = new ExportDecoder(Sampling.UNSTATED, caveats::add);
   private final Allowlist none = new Allowlist(List.of());
   private final Detectors detectors =
       new Detectors(
@@ -76,6 +76,36 @@ class RelaysAndTunnelsTest {
           .extracting(Flow::destination)
           .containsExactly(VISITOR);
     }
+  }
+
+  /** The numbers are those of an H3C's and a Huawei's captures. */
+  @ParameterizedTest
+  @CsvSource({"2855,60342277", "29210,129954", "12,133"})
+  void aRouterMayNumberItsTemplatesApartFromItsFlows(int templates, int flows) {
+    netflow9(flows, 500_000, 0, syn());
+    for (int i = 1; i < 5; i++) {
+      netflow9(templates + i, 500_000, 0, set(0, Exports.TEMPLATE));
+      assertThat(netflow9(flows + i, 500_000, 0, syn()))
+          .extracting(Flow::source)
+          .containsExactly(VISITOR);
+    }
+    assertThat(caveats).isEmpty();
+  }
+
+  @Test
+  void theTemplatesOfAnotherRouterAreNotBorrowed() {
+    netflow9(2_855, 86_400_000, 0, set(0, Exports.TEMPLATE));
+    assertThat(netflow9(9_000_000, 500_000, 0, syn())).as("another uptime").isEmpty();
+    netflow9(2_856, 86_400_000, 0, syn());
+    assertThat(netflow9(90_000_000, 86_400_000, 0, syn())).as("it has its own flows").isEmpty();
+    ipfix(2_855, PLAIN);
+    assertThat(ipfix(9_000_000, syn())).as("no uptime").isEmpty();
+  }
+
+  @Test
+  void aRestartShortlyBeforeTheSequenceWrapsEndsTheOldRate() {
+    ipfix(-30_000, PLAIN + RATE);
+    assertThat(ipfix(0, PLAIN + syn())).extracting(Flow::sampling).containsExactly(1);
   }
 
   @Test
@@ -161,6 +191,31 @@ class RelaysAndTunnelsTest {
         .returns(VISITOR, Flow::source)
         .returns(Fate.REFUSED, Flow::fate)
         .returns(60L, Flow::bytes);
+  }
+
+  /** GTP's port reads as the type of a ping, and a later fragment has no ports. */
+  @ParameterizedTest
+  @ValueSource(strings = {"01", "11"})
+  void aTunnelsPortsAreNotThoseOfAnInnerPacketThatHasNone(String protocol) {
+    String answers = ENDS + "0000 0000" + protocol + "00 001e8480 0000000017d78400";
+    assertThat(ipfix(0, SRV6 + set(256, CORE + "c000 0868 11 00" + answers))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "203.0.113.0/24,cb007105,1",
+    "203.0.113.0/24,c0000205,0",
+    "203.0.113.0/24,0a000005,0",
+    "10.0.0.0/8,c0000205,1"
+  })
+  void aFlowWithinATunnelCountsOnlyIfItHasAPublicEndAtHome(String home, String to, int flows) {
+    var own = new Allowlist(Networks.PRIVATE).with(List.of(Prefix.parseAnyLength(home)));
+    decoder =
+        new ExportDecoder(
+            Sampling.UNSTATED, new Networks(own, none, none, 24, 48).publicHome(), caveats::add);
+    String packet = IP_PACKET.replace(ENDS.strip(), "c6336407" + to);
+    assertThat(sampled("04" + packet)).hasSize(flows);
+    assertThat(caveats).hasSize(1 - flows);
   }
 
   @Test
