@@ -72,6 +72,8 @@ class SealTest {
     TestNode wiped = mesh.node(5);
     wiped.cutPower();
     wiped.data().wipe();
+    // Its config still has the first roster.
+    wiped.enrolled(mesh.founders());
     mesh.filter((_, _, _) -> true);
     mesh.run(5_000);
 
