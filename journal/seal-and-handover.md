@@ -73,6 +73,7 @@ It only narrows the race: a liar who waits for the closing still wins it. To end
 
 - The two tests of the known bugs and five new ones (`ThiefAcrossRostersTest`, `KeyReplacementTest.norOneThatComesJustAfterTheChange`, `RosterChangesTest.aRestartJustAfterAGrowthHoldsUpNoBlock`) fail on `44783acd`, and pass now.
 - On real processes `retirement-with-a-stolen-key` and `growth-with-a-stolen-key` hold, and so does `most-seats-lost`, which follows the runbook's forced roster. Two cases that lose most of their seats now force their roster.
+- Seed 28 at 6 nodes failed on `c3fb1f9a`: a seat that was wiped while sealed kept refusing the roster of its seal, and never lifted a block. It now takes that roster from the seal. Later commits moved the seed, so the test is `SealTest.aSeatThatIsWipedWhileSealedRejoinsAfterTheHandover`, which fails without the fix.
 - The pause of posts has not been measured on real processes, nor in a large mesh.
 
 ## The price
