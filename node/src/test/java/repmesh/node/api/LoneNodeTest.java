@@ -61,7 +61,7 @@ final class LoneNodeTest {
   void onceStaleItMarksEveryDecisionAndAcknowledgesNothing() throws IOException {
     try (var mesh = new SmallMesh(folder, 6)) {
       mesh.start(0);
-      mesh.skip(31_000);
+      mesh.skipToNextTurn(0, 31_000);
       CheckedClient client = mesh.client(0);
       assertThat(client.read("/v1/blocks").toString()).isEqualTo("{\"stale\":true,\"blocks\":[]}");
       assertThat(client.read("/v1/blocks/newest").get("stale").asBoolean()).isTrue();

@@ -16,11 +16,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.MeshCore;
 import repmesh.core.decision.state.State;
 import repmesh.core.host.Clock;
 import repmesh.core.host.Disk;
@@ -53,6 +55,7 @@ final class SmallMesh implements AutoCloseable {
   private final Ed25519 enrolmentKey = Ed25519.generate();
   private final List<Config> configs = new ArrayList<>();
   private final Map<Integer, Node> running = new HashMap<>();
+  private final Map<Integer, ClockAndDiskTap> taps = new HashMap<>();
   private final AtomicLong skippedMillis = new AtomicLong();
   private final Map<Integer, String> diskFailures = new ConcurrentHashMap<>();
   private final Roster roster;
@@ -156,7 +159,9 @@ final class SmallMesh implements AutoCloseable {
   }
 
   void start(int seat) throws IOException {
-    running.put(seat, Node.start(configs.get(seat), new ClockAndDiskTap(seat)));
+    var tap = new ClockAndDiskTap(seat);
+    taps.put(seat, tap);
+    running.put(seat, Node.start(configs.get(seat), tap));
   }
 
   /** Starts a seat again at the address that its API had. */
@@ -236,6 +241,19 @@ final class SmallMesh implements AutoCloseable {
     skippedMillis.addAndGet(millis);
   }
 
+  /** As {@link #skip}, and returns once the seat's core has taken its first turn since. */
+  void skipToNextTurn(int seat, long millis) {
+    ClockAndDiskTap tap = Objects.requireNonNull(taps.get(seat));
+    tap.core
+        .thenAcceptAsync(
+            core -> {
+              skip(millis);
+              var _ = core.poll();
+            },
+            tap.thread.join())
+        .join();
+  }
+
   /** Has the seat's disk report this failure, or with null, none. */
   void setDiskFailure(int seat, @Nullable String failure) {
     diskFailures.compute(seat, (_, _) -> failure);
@@ -301,13 +319,21 @@ final class SmallMesh implements AutoCloseable {
 
   private final class ClockAndDiskTap implements Tap {
     private final int seat;
+    private final CompletableFuture<Executor> thread = new CompletableFuture<>();
+    private final CompletableFuture<MeshCore> core = new CompletableFuture<>();
 
     ClockAndDiskTap(int seat) {
       this.seat = seat;
     }
 
     @Override
+    public void attach(MeshCore built) {
+      core.complete(built);
+    }
+
+    @Override
     public Machine machine(Machine real, Executor coreThread) {
+      thread.complete(coreThread);
       var clock =
           new Clock() {
             @Override
