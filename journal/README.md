@@ -596,6 +596,7 @@ Those of the third core:
 - [spared-scan-counts-as-told](bugs/spared-scan-counts-as-told.md)
 - [sparse-rights-never-rest](bugs/sparse-rights-never-rest.md)
 - [split-hidden-at-holders](bugs/split-hidden-at-holders.md)
+- [split-page-forgotten](bugs/split-page-forgotten.md)
 - [split-unreadable](bugs/split-unreadable.md)
 - [marked-page-lost](bugs/marked-page-lost.md)
 - [stale-answers-unmarked](bugs/stale-answers-unmarked.md)

@@ -39,7 +39,7 @@ A limit needs two situations that look the same. These had a known cure, or no s
 
 | id | why it is a bug |
 |---|---|
-| split-page-forgotten | The hashes could be saved with each receipt. With the power cut 0.5 s after the thief's pages, the page was not final 900 s later |
+| split-page-forgotten | The hashes could be saved with each receipt. With the power cut 0.5 s after the thief's pages, the page was not final 900 s later. [Fixed](bugs/split-page-forgotten.md) |
 | forgotten-seal | The seat could [ask others first](attacking-the-rules.md#a-change-of-roster). Among 5 seats with no liar, the closed term gave a 200, after a retirement and after a growth. Those nodes said `stale`, and the page turned final at the heal. No loss was shown |
 | upgrade-without-heads | A start could refuse without them, as it does above 16 seats |
 | retry-logged-twice | A 503 for good would be safe, and a wrong answer ranks above availability |

@@ -250,7 +250,14 @@ final class Line {
         number--) {
       before.add(page.hash());
     }
-    return new SavedMark(mark, before);
+    keepOldest();
+    long firstBefore = mark.number() - before.size();
+    var earlier = new ArrayList<>(oldest.before(firstBefore));
+    // A power cut would take that final head back, and it may be all that two branches share.
+    if (savedFinalHead.number() < finalHead.number() && finalHead.number() < firstBefore) {
+      earlier.addFirst(finalHead);
+    }
+    return new SavedMark(mark, before, earlier);
   }
 
   /** Some page between the final head and the mark, likelier near either. Else the final head. */
@@ -297,10 +304,7 @@ final class Line {
   }
 
   void write(ByteWriter out) {
-    SavedMark newest = toSave();
-    keepOldest();
-    new SavedMark(mark, newest.before(), oldest.before(mark.number() - newest.before().size()))
-        .write(out);
+    toSave().write(out);
     out.optional(finalHead.equals(mark) ? null : finalHead, Head::write);
     out.number(abandoned);
   }

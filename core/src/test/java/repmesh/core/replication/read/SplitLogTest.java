@@ -28,7 +28,6 @@ import repmesh.core.roster.SignedRoster;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
-import repmesh.testing.KnownBug;
 
 /** The thief of seat 0's key gives some seats another page 6. Its helpers are the first seats. */
 class SplitLogTest {
@@ -203,7 +202,6 @@ class SplitLogTest {
   /** Most of 40 seats hold no page of the log, and so know only the hashes that they have kept. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @KnownBug(value = "split-page-forgotten", cases = "true")
   void aThiefWhoLeadsTwoSidesFarBeyondAnAcknowledgedPageMakesNobodyForgetIt(boolean isCutAtOnce) {
     TestMesh mesh = withFinalPast(40);
     mesh.filter((_, _, frame) -> MessageType.of(frame) != MessageType.CHECKPOINT);
