@@ -67,8 +67,15 @@ On real processes, version 8 then took that header for a lost seal, and ran on a
 | `32a8cf83` | no | yes | **Not `fresh` in 300 s.** That release kept certificates only in the data folder, so the wiped seat has forgotten, and four of seven are no wide majority. The heads cannot mend that |
 | `44783acd` | yes | yes | Passed |
 
+## When a start refuses
+
+At first only version 8 above 16 seats refused to start without the heads, and any other mesh could lose a log's last pages (upgrade-without-heads). A disk shows by itself whether it is safe.
+A bare majority must share over f seats with those that end a log, which holds up to 10 seats and at 12 and 14. And the marks of `44783acd` list the logs that still rested on a majority.
+
+To refuse always would have been simpler, but sends every operator to every node for nothing. A merge that lacks three seats' files now stops too, since a page has only three honest copies.
+`MigrationTest` has the sizes and the three kinds of marks.
+
 ## Left
 
-- Without the merged heads, a mesh of version 9, or one of up to 16 seats, can lose the last pages of an author that never returns.
 - If every disk that had a log lies, no merge can know.
 - The merge holds each block's time from each file in memory. It has not been run above 81 files.

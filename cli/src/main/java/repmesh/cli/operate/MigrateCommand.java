@@ -22,6 +22,7 @@ import repmesh.core.bytes.MalformedException;
 import repmesh.core.migration.HeadsMerge;
 import repmesh.core.migration.MergedHeads;
 import repmesh.core.migration.NodeHeads;
+import repmesh.core.roster.RefusedException;
 import repmesh.core.roster.SignedRoster;
 import repmesh.node.FolderMigration;
 import repmesh.node.config.Config;
@@ -79,14 +80,23 @@ public final class MigrateCommand {
               description =
                   "A reporter whose key has forked. Its log is taken only as far as all files agree.")
           @Nullable Set<Integer> split,
+      @Option(
+              names = "--without-absent",
+              description =
+                  "Go on though three seats or more gave no file. What only they have may be lost.")
+          boolean withoutAbsent,
       @Mixin Result result) {
     SignedRoster roster = RosterFile.read(rosterFile);
     roster.check(Ed25519.verifier());
     var merge = new HeadsMerge(roster.roster(), Ed25519.verifier());
     files.forEach(file -> merge.add(file.toString(), read(file)));
     MergedHeads merged = merge.result(split == null ? Set.of() : split);
-    create(out, merged::write);
     List<String> absent = merge.absentSeats();
+    RefusedException.unless(
+        withoutAbsent || !merge.mayLackPages(),
+        "an acknowledged page may be only at %s. Give their files, or add --without-absent if those disks are lost"
+            .formatted(String.join(", ", absent)));
+    create(out, merged::write);
     result.print(
         "%s has the ends of %d logs. Copy it to last-seal/merged-heads beside every key.%s"
             .formatted(

@@ -12,6 +12,7 @@ import repmesh.core.log.Head;
 import repmesh.core.log.PageHeader;
 import repmesh.core.log.StoredPage;
 import repmesh.core.roster.Directory;
+import repmesh.core.roster.Holders;
 import repmesh.core.roster.RefusedException;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
@@ -86,6 +87,12 @@ public final class HeadsMerge {
         .filter(seat -> !fileOfNode.containsKey(seat.number()))
         .map(seat -> seat.name())
         .toList();
+  }
+
+  /** Whether those could have all the honest copies of a page that the marks do not cover. */
+  public boolean mayLackPages() {
+    return absentSeats().size() >= Holders.HONEST_COPIES
+        && !Migration.isMajorityEnough(seats.roster());
   }
 
   /**

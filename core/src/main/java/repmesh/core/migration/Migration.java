@@ -12,11 +12,13 @@ import repmesh.core.legacy.LegacyValues;
 import repmesh.core.log.Page;
 import repmesh.core.log.PageStore;
 import repmesh.core.log.StoredPage;
+import repmesh.core.membership.LogQuorums;
 import repmesh.core.replication.finality.Finality;
 import repmesh.core.replication.finality.MarksFile;
 import repmesh.core.replication.read.Waypoints;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.RefusedException;
+import repmesh.core.roster.Roster;
 import repmesh.core.roster.Rules;
 import repmesh.core.roster.Verifier;
 
@@ -37,9 +39,6 @@ public record Migration(
     Disk history,
     KeyFiles files,
     Consumer<Disk> sync) {
-  /** Up to so many seats, each is a witness of every log. */
-  private static final int MOST_SEATS_WITHOUT_HEADS = 16;
-
   /** A data folder's values with the roster and the members in the present format. */
   public static LegacyValues preview(LegacyValues values, Verifier verifier) {
     Map<String, byte[]> converted = OldMembers.convert(values, verifier);
@@ -58,11 +57,22 @@ public record Migration(
         "the merged heads are of another mesh");
     RefusedException.unless(
         heads != null
-            || directory.roster().seatCount() <= MOST_SEATS_WITHOUT_HEADS
-            || !OldTail.isIn(files, data, self)
-            || hasPresentMarks(files),
-        "this node's folders are of disk version 8 or earlier, and a mesh of over 16 seats"
-            + " converts those only with its merged heads; see repmesh migrate --help");
+            || hasPresentMarks(files)
+            || isMajorityEnough(directory.roster())
+            || !(OldTail.isIn(files, data, self)
+                || OldMarks.restOnMajority(files.load(KeyFiles.Name.MARKS))),
+        "an earlier release may have acknowledged pages on fewer seats than this one counts on; run"
+            + " `repmesh migrate heads` at each stopped node, then `repmesh migrate merge`, and copy"
+            + " the result to last-seal/merged-heads");
+  }
+
+  /**
+   * Releases before {@code 44783acd} acknowledged on a bare majority. Up to 10 seats, and with 12
+   * or 14, that shares an honest seat with any that end a log or make a head final.
+   */
+  static boolean isMajorityEnough(Roster roster) {
+    int seats = roster.seatCount();
+    return seats / 2 + 1 + LogQuorums.of(roster).toEnd() - seats > roster.liarsAtMost();
   }
 
   /** Whether the folder beside the key has been converted, so that no heads are read. */

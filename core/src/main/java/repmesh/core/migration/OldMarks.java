@@ -54,6 +54,15 @@ final class OldMarks {
     }
   }
 
+  /** Whether the file is of a release that acknowledged on a majority, or still counts as one. */
+  static boolean restOnMajority(byte @Nullable [] file) {
+    if (file == null || file.length == 0) {
+      return false;
+    }
+    var in = new ByteReader(file);
+    return in.number() < TAG || in.number() > 0;
+  }
+
   Head finalHead(int log) {
     return row(log).finalHead;
   }

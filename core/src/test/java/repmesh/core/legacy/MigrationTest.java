@@ -15,16 +15,28 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.certification.CarriedFindings;
 import repmesh.core.log.entry.Category;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
+import repmesh.core.migration.HeadsMerge;
+import repmesh.core.migration.KeyFiles;
 import repmesh.core.migration.MemoryMigration;
 import repmesh.core.migration.MergedHeads;
+import repmesh.core.migration.Migration;
+import repmesh.core.migration.NodeHeads;
 import repmesh.core.replication.read.Reading;
 import repmesh.core.roster.RefusedException;
+import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Roster;
+import repmesh.core.roster.Rules;
 import repmesh.core.testing.Attacks;
+import repmesh.core.testing.FakeSigner;
 import repmesh.core.testing.MemoryFolder;
+import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
 
 class MigrationTest {
@@ -104,9 +116,10 @@ class MigrationTest {
     assertThat(old.read(6, 0, 1, 100, false)).isEqualTo(entries(1, 4));
   }
 
-  @Test
-  void aLargeMeshIsNotConvertedWithoutItsHeads() {
-    var old = new OldMesh(17, 3);
+  @ParameterizedTest
+  @ValueSource(ints = {11, 13, 15, 16, 17})
+  void aMeshWhoseMajorityIsTooSmallIsNotConvertedWithoutItsHeads(int seats) {
+    var old = new OldMesh(seats, 3);
     old.store(old.log(0, 3, _ -> true));
     old.mesh.node(0).kill();
     Map<String, String> before = contentOf(old.mesh.node(0));
@@ -116,6 +129,44 @@ class MigrationTest {
         .hasMessageContaining("repmesh migrate");
     old.mesh.node(0).kill();
     assertThat(contentOf(old.mesh.node(0))).isEqualTo(before);
+  }
+
+  /** The marks begin with no tag, with a tag and an inherited log, or with a tag and none. */
+  @ParameterizedTest
+  @CsvSource({"11,-1,true", "11,1,true", "11,0,false", "10,-1,false", "12,1,false", "40,0,false"})
+  void marksOfVersion9NeedTheHeadsOnlyIfTheyRestOnTooSmallAMajority(
+      int seats, int inheritedLogs, boolean isRefused) {
+    TestNode node = new TestMesh(seats, 1, Rules.DEFAULT).node(0);
+    node.cutPower();
+    var marks = new ByteWriter();
+    if (inheritedLogs >= 0) {
+      marks.number(Reporter.LIMIT + 1L);
+      marks.list(IntStream.range(0, inheritedLogs).boxed().toList(), (it, out) -> out.number(it));
+    }
+    marks.number(0);
+    var files = new MemoryMigration(node);
+    files.replace(KeyFiles.Name.MARKS, marks.toBytes());
+
+    if (isRefused) {
+      assertThatThrownBy(() -> files.run(null)).hasMessageContaining("repmesh migrate heads");
+      files.run(MemoryMigration.merge(List.of(node), Set.of()));
+    } else {
+      files.run(null);
+    }
+    assertThat(Migration.hasPresentMarks(files)).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"11,8,true", "11,9,false", "10,1,false"})
+  void aMergeIsShortIfTheAbsentSeatsCouldHaveAllCopiesOfAPage(
+      int seats, int files, boolean isShort) {
+    Roster roster = new TestMesh(seats, 1, Rules.DEFAULT).founders().roster();
+    var merge = new HeadsMerge(roster, FakeSigner.VERIFIER);
+    for (int node = 0; node < files; node++) {
+      merge.add("" + node, new NodeHeads(roster.meshId(), node, List.of(), CarriedFindings.NONE));
+    }
+
+    assertThat(merge.mayLackPages()).isEqualTo(isShort);
   }
 
   @ParameterizedTest

@@ -180,6 +180,8 @@ class UpgradedFindingsTest {
     IntStream.range(0, 8)
         .forEach(
             node -> large.saveQuorums(node, List.of(new LegacyQuorums(TARGET, OLD_MILLIS, 0))));
+    // These files have no blocks, so the holders' own disks must keep them.
+    large.mergeHeads(node -> node >= 8);
     large.start(node -> node >= 8);
 
     for (int step = 0; step < 8 * 60; step++) {

@@ -210,7 +210,7 @@ class UpgradedLogsTest {
 
   @Test
   void aStolenKeyAndALyingHolderRewriteNothing() {
-    var old = new OldMesh(11, 7);
+    var old = new OldMesh(12, 7);
     List<LegacyPage> log = old.log(0, 400, _ -> true);
     old.store(log);
     var forged = new ArrayList<>(log.subList(0, 5));
