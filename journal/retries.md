@@ -29,6 +29,16 @@ The price is that a client must post again. The bundled sensor needs nothing new
 The search runs once, and its result is saved beside the key. Posts with a key wait for it; those without do not, unless they are queued behind one.
 It needs the old log's end, so it waits until the old key no longer counts. At first it waited for that end for good, unless the log had forked. But a log whose holders are gone has no known end either, and the seat would never take a keyed post again. (Five failures of `TakeoverTest` were taken for that case, wrongly: they had another cause.) So once the node has been fresh for 20 s, it reads up to where a client could. A request in a page beyond that is logged anew, and would show twice if that page were proved later. Pages that no holder has with their keys are skipped, by the rule of a repair. A retry of such a request is logged anew.
 
+That was the bug retry-logged-twice. A retry of an unread page looks like a new request, so one of the two must suffer, and a wrong answer ranks above availability.
+
+| what is unread | what is refused |
+|---|---|
+| A page without its request keys | A request whose entries are all in such pages |
+| What follows the proved head of a closed log, which is the usual state after a fork | The same. Any page that was acknowledged or can be proved leads to a mark of one of any W seats, so the branches of those marks are fetched |
+| A page that nobody has, or an end that nobody knows | Every request that is not known |
+
+The refusal ends after an hour of being fresh, since no key is promised for longer. The first plan was a header by which a client says that a request is new. A key that begins with the node's id says the same with no new field, and stays true when the client retries it at the next key.
+
 A thief with the old key can put request keys in its log. It could then make a retry get a 422, or a 200 marked `expired`. On the captured machine it could drop that request anyway.
 
 ## Local blocks across a new key

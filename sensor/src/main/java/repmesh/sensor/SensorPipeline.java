@@ -119,6 +119,7 @@ public final class SensorPipeline {
         tick();
         if (liveness != null) {
           liveness.tick(input.counts().records());
+          outlet.reportAs(liveness.reporter());
           detectors.reportAs(liveness.reporter(), System.currentTimeMillis());
         }
       }

@@ -55,7 +55,7 @@ final class Posting {
       names = "--idempotency-key",
       paramLabel = "KEY",
       description = "A second run with the same key and prefixes logs nothing twice.")
-  private String key = UUID.randomUUID().toString();
+  private @Nullable String key;
 
   // Takes a list as it is. Off, since public blocklists also name private ranges, which may be your
   // own. Use it for a list that you made. Not measured; no journal entry.
@@ -71,6 +71,10 @@ final class Posting {
   void post(String path, ObjectNode fields, boolean accuses)
       throws IOException, InterruptedException {
     List<Prefix> prefixes = prefixes(accuses);
+    if (key == null) {
+      // The id shows a seat's new key that this is no retry from before.
+      key = node.client().getJson("/v1/status").path("id").asString("") + UUID.randomUUID();
+    }
     var receipts = new ArrayList<JsonNode>();
     try (var progress = new Progress("entries", command.commandLine().getErr())) {
       for (int done = 0; done < prefixes.size(); done += BATCH) {
@@ -150,7 +154,7 @@ final class Posting {
   }
 
   private List<Prefix> prefixes(boolean accuses) throws IOException {
-    if (!key.matches("[!-~]{1,200}")) {
+    if (key != null && !key.matches("[!-~]{1,200}")) {
       throw new ParameterException(
           command.commandLine(), "--idempotency-key is 1 to 200 characters with no spaces.");
     }

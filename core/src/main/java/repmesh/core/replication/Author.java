@@ -177,11 +177,12 @@ final class Author {
         break;
       }
       RequestKey key = post.key();
-      if (key != null && !formerRequests.isComplete()) {
+      if (post.mayPrecedeKey() && !formerRequests.isRead()) {
         break;
       }
       queue.removeFirst();
-      if (key != null && (requests.containsKey(key.high()) || hasLogged(key))) {
+      if (key != null
+          && (requests.containsKey(key.high()) || hasLogged(key) || formerRequests.mayHide(post))) {
         repeats.add(post);
         continue;
       }
@@ -201,7 +202,11 @@ final class Author {
               .sorted(Comparator.comparingInt(StoredPage.Request::offset))
               .toList());
     }
-    repeats.forEach(this::joinsEarlierTry);
+    for (Post post : repeats) {
+      if (!joinsEarlierTry(post)) {
+        post.answer(new Outcome.NotDurable(FormerRequests.DOUBT));
+      }
+    }
   }
 
   private void sign(long stampMillis, List<Entry> entries, List<StoredPage.Request> requests) {

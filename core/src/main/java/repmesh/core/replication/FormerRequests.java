@@ -1,13 +1,18 @@
 package repmesh.core.replication;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.Hash;
 import repmesh.core.host.Disk;
+import repmesh.core.log.Page;
 import repmesh.core.log.StoredPage;
+import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.RequestKey;
 import repmesh.core.membership.Membership;
 import repmesh.core.roster.Reporter;
@@ -16,10 +21,17 @@ import repmesh.core.table.Salt;
 /**
  * The last requests that this seat's earlier keys have logged. A client does not know that its node
  * has a new key, so its retry must be found in those logs. They are read once, from their holders,
- * and the result is kept beside the key.
+ * and the result is kept beside the key. While some are not known, a request that may be one of
+ * those is refused.
  */
 public final class FormerRequests {
+  static final String DOUBT =
+      "its seat's earlier key may have logged this request, in a page that cannot be read; for up to"
+          + " an hour, a new request needs an Idempotency-Key that begins with this node's id";
+
   private static final String NAME = "former-requests";
+
+  private static final int MAX_DOUBTFUL_ENTRIES = 1 << 20;
 
   private record Logged(int log, long key, long firstSeq, long digest) {}
 
@@ -28,6 +40,12 @@ public final class FormerRequests {
   private final Membership membership;
   private final Salt salt;
   private final Long2ObjectLinkedOpenHashMap<Logged> byKey = new Long2ObjectLinkedOpenHashMap<>();
+
+  /** The hashes of the entries in pages that are not proved, or came without their keys. */
+  private final LongSet doubtfulEntries = new LongOpenHashSet();
+
+  private boolean isRead;
+  private boolean lacksPages;
   private boolean isComplete;
 
   FormerRequests(int self, Disk disk, Membership membership, Salt salt) {
@@ -56,7 +74,12 @@ public final class FormerRequests {
             .toList();
   }
 
-  /** Until then nothing tells a new request from a retry. */
+  /** Whether the logs have been searched once. Until then, requests that may be retries wait. */
+  boolean isRead() {
+    return isRead || isComplete;
+  }
+
+  /** Whether every request that is not among these is new. */
   public boolean isComplete() {
     return isComplete;
   }
@@ -73,8 +96,22 @@ public final class FormerRequests {
     }
   }
 
+  /** Takes a page that may be in its log, and whose requests are not known. */
+  public void doubt(Page page) {
+    if (doubtfulEntries.size() < MAX_DOUBTFUL_ENTRIES) {
+      page.validEntries().forEach(entry -> doubtfulEntries.add(hashOf(entry)));
+    }
+  }
+
+  /** A search has ended, and has left pages that it could not get at all, or none. */
+  public void searched(boolean hasLeftPages) {
+    isRead = true;
+    lacksPages = hasLeftPages || doubtfulEntries.size() >= MAX_DOUBTFUL_ENTRIES;
+  }
+
   public void complete() {
     isComplete = true;
+    doubtfulEntries.clear();
     var out = new ByteWriter();
     out.number(self);
     out.list(byKey.values(), FormerRequests::write);
@@ -84,6 +121,22 @@ public final class FormerRequests {
 
   boolean has(@Nullable RequestKey key) {
     return key != null && byKey.containsKey(salt.mix(key.high()));
+  }
+
+  /**
+   * Whether the post may be a retry of a request that is not known. A client that names this key in
+   * its idempotency key has not sent that to an earlier one.
+   */
+  boolean mayHide(Post post) {
+    return post.mayPrecedeKey()
+        && !isComplete
+        && (!isRead
+            || lacksPages
+            || post.entries().stream().allMatch(it -> doubtfulEntries.contains(hashOf(it))));
+  }
+
+  private long hashOf(Entry entry) {
+    return salt.mix(Hash.of(ByteWriter.encode(entry::write)).a());
   }
 
   /** Answers the post if it is a retry of one of these, and tells whether it was. */

@@ -6,10 +6,15 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.RequestKey;
 
-/** A client's request, until it has its one answer. */
+/**
+ * A client's request, until it has its one answer.
+ *
+ * @param mayPrecedeKey whether it may be a retry of one that was sent to the seat's earlier key
+ */
 record Post(
     List<Entry> entries,
     @Nullable RequestKey key,
+    boolean mayPrecedeKey,
     boolean confirms,
     long arrivedMillis,
     Consumer<Outcome> done) {
@@ -17,10 +22,15 @@ record Post(
   static final long TIMEOUT_MILLIS = 4_500;
 
   static Post of(
-      List<Entry> entries, @Nullable String key, long uptimeMillis, Consumer<Outcome> done) {
+      List<Entry> entries,
+      @Nullable String key,
+      String ownId,
+      long uptimeMillis,
+      Consumer<Outcome> done) {
     return new Post(
         entries,
         key == null ? null : RequestKey.of(key),
+        key != null && !key.startsWith(ownId),
         entries.stream().anyMatch(entry -> !entry.kind().isVerdict()),
         uptimeMillis,
         done);

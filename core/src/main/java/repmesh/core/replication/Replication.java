@@ -42,6 +42,7 @@ public final class Replication {
 
   private final Machine machine;
   private final int self;
+  private final String id;
   private final Membership membership;
   private final MeshClock clock;
   private final PageStore pages;
@@ -98,6 +99,7 @@ public final class Replication {
 
     this.finality = finality;
     Directory directory = membership.directory();
+    id = directory.get(self).key().toString();
     file = new TailFile(machine, directory.get(self), it -> it.isGenuine(directory, signatures));
     startPage = file.synced().number();
     lostReceipts = new LostReceipts(machine, file, directory, self, diagnostics);
@@ -189,7 +191,7 @@ public final class Replication {
       boolean canBeScored,
       Consumer<Outcome> done) {
     String barred = barredKey();
-    Post post = Post.of(entries, idempotencyKey, clock.uptimeMillis(), done);
+    Post post = Post.of(entries, idempotencyKey, id, clock.uptimeMillis(), done);
     if (barred != null) {
       done.accept(new Outcome.NotDurable(barred));
     } else {
@@ -436,7 +438,7 @@ public final class Replication {
   }
 
   private @Nullable String unreadFormerLogs() {
-    return formerRequests.isComplete()
+    return formerRequests.isRead()
         ? null
         : "it is reading the idempotency keys of its seat's earlier key from that log's holders";
   }

@@ -62,6 +62,7 @@ public final class DurableOutbox implements Outlet {
   private Allowlist allowed = new Allowlist(List.of());
   private List<Prefix> spared = List.of();
   private Map<String, Long> sparedUntilMillis = Map.of();
+  private String reporter = "";
   private boolean keepsUp;
   private boolean awaitsPolicy;
   private boolean isUnsaved;
@@ -106,6 +107,11 @@ public final class DurableOutbox implements Outlet {
       LongFunction<Stream<Map.Entry<String, Long>>> times) {
     toldTimes = times;
     return stateFile == null ? Stream.empty() : stateFile.readToldTimes().entrySet().stream();
+  }
+
+  @Override
+  public void reportAs(String reporter) {
+    this.reporter = reporter;
   }
 
   @Override
@@ -273,7 +279,8 @@ public final class DurableOutbox implements Outlet {
       int to = Math.min(entries.size(), from + BATCH_ENTRIES);
       deliveries.add(
           new Delivery(
-              OutgoingBatch.of(entries.subList(from, to), isForgeable, awaitsPolicy, nowMillis)));
+              OutgoingBatch.of(
+                  reporter, entries.subList(from, to), isForgeable, awaitsPolicy, nowMillis)));
     }
   }
 

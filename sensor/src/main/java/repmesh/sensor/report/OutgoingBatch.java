@@ -43,11 +43,15 @@ record OutgoingBatch(
 
   private static final int MOST_PLAIN_ENTRIES = 4;
 
-  /** {@code entries} are all verdicts or all confirmations. */
-  static OutgoingBatch of(List<Entry> entries, boolean forgeable, boolean unchecked, long nowMillis)
+  /**
+   * @param reporter begins the key, which shows a seat's new key that this is no retry from before
+   * @param entries all verdicts or all confirmations
+   */
+  static OutgoingBatch of(
+      String reporter, List<Entry> entries, boolean forgeable, boolean unchecked, long nowMillis)
       throws IOException {
     return of(
-        UUID.randomUUID().toString(),
+        reporter + UUID.randomUUID(),
         entries.getFirst().kind().isVerdict() ? "/v1/verdicts" : "/v1/confirmations",
         entries.stream().map(OutgoingBatch::json).toList(),
         nowMillis,

@@ -40,6 +40,9 @@ public interface Outlet extends Closeable {
       List<Prefix> allowed, Map<String, Long> untilMillis, Allowlist news, long nowMillis)
       throws IOException {}
 
+  /** The id that the node last gave for its key, or an empty one. */
+  default void reportAs(String reporter) {}
+
   /** Takes all that the log gave up to {@code after}. */
   void add(List<Entry> entries, @Nullable Bookmark after);
 

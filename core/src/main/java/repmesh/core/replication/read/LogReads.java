@@ -3,6 +3,7 @@ package repmesh.core.replication.read;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -68,10 +69,13 @@ final class LogReads {
     }
   }
 
-  /** Finds where the log ends, as a read that has passed all its pages does. Answers once. */
-  void findEnd(int log, Consumer<Anchor> done) {
+  /**
+   * Finds where the log ends, as a read that has passed all its pages does. Answers once, with the
+   * poll if there was one.
+   */
+  void findEnd(int log, BiConsumer<Anchor, @Nullable MarkPoll> done) {
     if (reads.size() >= MAX_READS) {
-      done.accept(new Anchor(finality.finalHead(log), false));
+      done.accept(new Anchor(finality.finalHead(log), false), null);
       return;
     }
     var read = new Read(log, 1, 0, false, _ -> {});
@@ -132,7 +136,7 @@ final class LogReads {
     private @Nullable DisputedBranches branches;
 
     /** Set if only the end is sought. */
-    private @Nullable Consumer<Anchor> endFound;
+    private @Nullable BiConsumer<Anchor, @Nullable MarkPoll> endFound;
 
     /** The first end of its own log that this node has been sure of since the read began. */
     private @Nullable Head ownHead;
@@ -189,13 +193,13 @@ final class LogReads {
       }
     }
 
-    private void seekEnd(Consumer<Anchor> found) {
+    private void seekEnd(BiConsumer<Anchor, @Nullable MarkPoll> found) {
       passed = finality.finalHead(log);
       Anchor anchor = chooseAnchor();
       long ageMillis = machine.clock().uptimeMillis() - deadlineMillis + TIMEOUT_MILLIS;
       if (anchor.isEnd() || ageMillis >= MarkPolls.TIMEOUT_MILLIS) {
         succeed();
-        found.accept(anchor);
+        found.accept(anchor, poll);
       }
     }
 

@@ -157,6 +157,22 @@ final class MarkPoll {
         .toList();
   }
 
+  /** Whether a change of roster has closed the log, so that it never has a known end. */
+  boolean isClosed() {
+    Closing.Row row = finality.unsettledRow(log);
+    return row != null && row.isClosed();
+  }
+
+  /** Whether each page of a closed log that can ever be proved leads to a mark that passes. */
+  boolean isClosedBelow(Predicate<Head> test) {
+    Closing.Row row = finality.unsettledRow(log);
+    return row != null
+        && row.closedBy().stream()
+                .filter(seat -> says(seat, it -> it.remembers() && test.test(it.mark())))
+                .count()
+            >= new LogQuorums(row.closedBy().cardinality()).toEnd();
+  }
+
   /** Whether any node claims a mark beyond this node's. */
   boolean showsMore() {
     long own = finality.mark(log).number();

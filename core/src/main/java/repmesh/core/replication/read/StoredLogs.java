@@ -158,7 +158,7 @@ public final class StoredLogs {
     if (last != null && last.page().stampMillis() > untilMillis) {
       done.accept(new Anchor(settled, true));
     } else {
-      reads.findEnd(log, done);
+      reads.findEnd(log, (anchor, _) -> done.accept(anchor));
     }
   }
 
@@ -401,7 +401,7 @@ public final class StoredLogs {
     heldLogs.clear();
     stretches.forEach(stretch -> heldLogs.add(stretch.log()));
     repair.keep(stretches);
-    formerRequests.review(machine.clock().uptimeMillis() - unfreshMillis);
+    formerRequests.review(isFresh.getAsBoolean());
     // A log that is only being checked, or whose newest pages are on their way, is held.
     isFetching =
         !finality.isReady()

@@ -8,9 +8,13 @@ import static repmesh.lab.scenario.ScriptedMesh.pagesAt;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import repmesh.core.log.KeyRetention;
+import repmesh.core.log.Page;
+import repmesh.core.log.entry.Entry;
 import repmesh.core.replication.Outcome;
 import repmesh.core.replication.read.Reading;
 import repmesh.lab.scenario.ScriptedMesh;
+import repmesh.lab.scenario.StolenLog;
 import repmesh.lab.sim.world.SimulatedMachine;
 
 /** Idempotency keys belong to the seat, and not to its key. */
@@ -124,6 +128,55 @@ class RetryAfterNewKeyTest {
 
     assertInLogOf(old, 1, outcome);
     assertThat(pagesAt(next, next)).isEmpty();
+  }
+
+  @Test
+  void whileAPageIsLostOnlyWhatCannotBeARetryOfItIsLogged() {
+    for (int seq = 1; seq <= 3; seq++) {
+      mesh.post(old, SAID, "key-" + seq);
+    }
+    mesh.pass(PROMISED_MILLIS);
+    for (SimulatedMachine seat : mesh.members()) {
+      seat.kill();
+      seat.disk().lose(old.number(), 2);
+    }
+    mesh.start(mesh.members());
+    mesh.pass(PROMISED_MILLIS);
+    SimulatedMachine next = moveToANewMachine();
+    mesh.pass(6 * PROMISED_MILLIS);
+
+    assertThat(mesh.post(next, SAID, "key-2")).isInstanceOf(Outcome.NotDurable.class);
+    assertInLogOf(old, 3, mesh.post(next, SAID, "key-3"));
+    assertThat(mesh.post(next, SAID, null)).isEqualTo(entry(1));
+    assertThat(mesh.post(next, SAID, idOf(next) + "-new")).isEqualTo(entry(2));
+
+    mesh.pass(KeyRetention.MILLIS - 12 * PROMISED_MILLIS);
+    assertThat(mesh.post(next, SAID, "new")).isInstanceOf(Outcome.NotDurable.class);
+    mesh.pass(12 * PROMISED_MILLIS);
+    assertThat(mesh.post(next, SAID, "new")).isEqualTo(entry(3));
+  }
+
+  @Test
+  void aRetryFromBeyondAForkIsRefusedAndANewRequestIsNot() {
+    mesh.post(old, SAID, "shared");
+    mesh.pass(PROMISED_MILLIS);
+    Page rival = StolenLog.atItsEnd(mesh, old).sign(Entry.confirmation(SAID.prefix(), true));
+    Runnable heal = mesh.cut(mesh.seats(0, 4));
+    assertThat(mesh.post(old, NEVER_SAID, "key")).isInstanceOf(Outcome.NotDurable.class);
+    mesh.seats(4, 7).forEach(seat -> StolenLog.give(old, seat, rival));
+    mesh.pass(1_000);
+    old.kill();
+    heal.run();
+    SimulatedMachine next = moveToANewMachine();
+    mesh.pass(6 * PROMISED_MILLIS);
+
+    assertThat(mesh.post(next, NEVER_SAID, "key")).isInstanceOf(Outcome.NotDurable.class);
+    assertInLogOf(old, 1, mesh.post(next, SAID, "shared"));
+    assertThat(mesh.post(next, SAID, "new")).isEqualTo(entry(1));
+  }
+
+  private static String idOf(SimulatedMachine seat) {
+    return seat.core().directory().get(seat.number()).key().toString();
   }
 
   private SimulatedMachine moveToANewMachine() {
