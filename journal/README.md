@@ -372,6 +372,7 @@ Those of the third core:
 - [late-records-repeat-verdicts](bugs/late-records-repeat-verdicts.md)
 - [late-renewal-undoes-removal](bugs/late-renewal-undoes-removal.md)
 - [liar-splits-a-lift](bugs/liar-splits-a-lift.md)
+- [lift-missed-after-outage](bugs/lift-missed-after-outage.md)
 - [lifted-pieces-stay](bugs/lifted-pieces-stay.md)
 - [limit-becomes-ban](bugs/limit-becomes-ban.md)
 - [limits-evicted](bugs/limits-evicted.md)

@@ -38,12 +38,14 @@ The table in `docs/sizing.md` agrees with the code, but for figures that were ro
 A fresh list does have `certified: false` with no mark, from a quorum's fourth second until its certificate. That is now the rule, and two rules of `record/check.py` were changed to say so.
 Enforcers and `repmesh feed` were not tried.
 
-The checker's other flags were not traced:
+The checker's other flags were traced later, on new records of the same two commands at `cc1d6dde`. The first records were gone, so these are flags of the same kinds, and not the very same. None was a wrong answer.
 
-- After a restart of all, ends were 0.24 s later than any honest verdict that it knew would give.
-- Rows kept their `stale` mark for 75 s with all in reach. Clears of the one that was read were as old as its accusations, within a second or two.
-- `/v1/reporters` gave some log a length beyond what was read of it. The captured seat's may be meant.
-- In a ring of links with one liar, nodes gave 503s and said `stale`.
+| flag | cause |
+|---|---|
+| Ends were later than any honest verdict that it knew would give | The checker. The captured seat had accused too: `support` had a vote of 1.0 that no client posted. The record has no verdict of that seat, so the rule now skips hostile runs. The rule that an end follows a quorum still applies |
+| Rows kept their `stale` mark with all in reach | [A small quorum of clears waits](../docs/limits.md). The one in the new record had clears of 25%, newer accusers of 17%, and a liar that skips pages, whose log could hide the rest |
+| `/v1/reporters` gave a log a length beyond what was read of it | The checker. All 789 were of the captured seat, whose log the recorder never saves. The rule now leaves that seat out |
+| In a ring of links with one liar, nodes gave 503s and said `stale` | [detours-run-out](bugs/detours-run-out.md). In a ring of 7, just W seats are within two links, so one liar among them stops the posts. The `stale` answers that were read were of single prefixes, as in the second row |
 
 ## Short of CPU
 

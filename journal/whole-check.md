@@ -42,7 +42,7 @@ That fits short-of-cpu, but does not prove it: the seed and the commit differ to
 
 ## Simulator seeds
 
-Of the 3,000 that were wanted, 1,075 ran, 960001 to 961075, and 11 failed. None of these was tried on real processes. The README now lists the new kinds as suspension-outlasts-block, lift-missed-after-outage and new-key-roster-waits. The first was later traced to [the judge](three-wrong-judges.md#unseensleep).
+Of the 3,000 that were wanted, 1,075 ran, 960001 to 961075, and 11 failed. None of these was tried on real processes. The README now lists the new kinds as suspension-outlasts-block, lift-missed-after-outage and new-key-roster-waits. The first was later traced to [the judge](three-wrong-judges.md#unseensleep), and [the second has its own page](bugs/lift-missed-after-outage.md).
 
 | seed | what it found | known issue |
 |---|---|---|

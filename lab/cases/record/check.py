@@ -299,7 +299,7 @@ class Check:
                 rows, before = [(0, 0, None), *self.rows.get((n, prefix), ())], None
                 for (a, _, row), (b, _, _) in zip(rows, [*rows[1:], (len(polls), 0, 0)]):
                     until = when(row[0]) if row else 0
-                    if row:
+                    if row and not self.hostile:  # the record lacks a captured seat's verdicts, which can set a quorum's time
                         self.hold_that("34 until is exactly a life and a hold after an accusation", any(-.003 < until - v[0] - lasts < self.fuzz(polls[a]["t1"]) for v in votes if v[3] == "attack"), polls[a], prefix, row)
                     if row and row[3]:
                         self.hold_that("159,218 since is not in the future, nor before the first accusation", min((v[0] for v in votes), default=0) - SLACK <= when(row[3]) <= polls[a]["t1"] + SLACK or polls[a]["stale"], polls[a], prefix, row)
@@ -388,7 +388,7 @@ class Check:
                     self.hold_that("48,104,105 a replaced key acknowledges nothing new", self.log_of[e["got"]["log"]] != x["old"], e, e["got"])
         for e in self.by["reporters"]:
             if e["code"] == 200:
-                self.hold_that("3 no log is said to be longer than it is", all(r[3] <= max(len(self.logs[log]) for log, n in self.author.items() if r[0] == f"sensor-{n}") for r in e["got"]), e, e["got"])
+                self.hold_that("3 no log is said to be longer than it is", all(r[3] <= max(len(self.logs[log]) for log, n in self.author.items() if r[0] == f"sensor-{n}") for r in e["got"] if not (self.hostile and r[0] == f"sensor-{self.liar}")), e, e["got"])
         clocks = {n: [dict(t=0, shift=0), *(c for c in self.by["clock"] if c["n"] == n)] for n in self.all}
         since = {}
         for e in self.by["status"]:

@@ -201,6 +201,8 @@ public final class Freshness {
     }
     touchMillis = reachedByWide(this::heldMillis);
     heardMillis = reachedByWide(seats::stampMillis);
+    // W seats are most seats, and need not make the node fresh: liars may state no ceiling times.
+    touchedMostMillis = touchMillis;
     if (clock.nowMillis() - touchMillis > Timing.SPREAD_MILLIS) {
       Roster roster = membership.inForce();
       touchedMostMillis = Quorums.reachedBy(Quorums.majority(roster), roster, this::heldMillis);

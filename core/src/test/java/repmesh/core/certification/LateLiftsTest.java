@@ -172,6 +172,26 @@ class LateLiftsTest {
     assertThat(story.honest()).noneMatch(Story::lists);
   }
 
+  /** The liar's heartbeats bring the node in touch, but have no ceiling times to make it fresh. */
+  @Test
+  void alsoIfALiarBringsItInTouchAndNoFurther() {
+    Story story = liftWithoutTheLastSeat();
+    story.mesh.nodes().subList(0, 4).forEach(TestNode::kill);
+    Liar liar = story.capture(6);
+    var empty = new Vote(Timing.NEVER, List.of(), List.of(), List.of());
+
+    for (int quarter = 0; quarter < 4 * 22; quarter++) {
+      if (quarter == 4 * 12) {
+        story.mesh.heal();
+      }
+      liar.vote(_ -> true, empty);
+      story.mesh.run(250);
+    }
+
+    assertThat(story.mesh.node(10).core().hasWholeEvidence()).isTrue();
+    assertThat(story.honest()).noneMatch(Story::isFresh).noneMatch(Story::lists);
+  }
+
   @ParameterizedTest
   @CsvSource({"false, 5", "true, 5", "false, 300", "true, 300"})
   void butNotForAMomentIfTheyHaveBlockedAgain(boolean isCertified, int delayMillis) {
@@ -228,6 +248,22 @@ class LateLiftsTest {
     story.mesh.run(30_000);
 
     assertThat(story.honest()).map(node -> node.stateOf(TARGET)).doesNotContain(State.BLOCK);
+  }
+
+  /** Pages that expire in a cut are never heard, so their logs stay out of reach for the lift. */
+  @Test
+  void ifThoseSeatsWrotePagesThatHaveExpiredTheBlockIsLiftedOrMarked() {
+    var story = new Story(11, 3);
+    story.block(0, 3);
+    story.mesh.cut(seat -> seat >= 8);
+    story.say(Kind.CLEAR, TARGET, 3, 6);
+    story.say(Kind.ATTACK, Story.prefix(1), 8, 11);
+    story.mesh.run(780_000);
+
+    story.mesh.heal();
+
+    story.always(30_000, node -> !(Story.isSure(node) && Story.blocks(node)));
+    assertThat(story.honest()).allMatch(Story::isFresh);
   }
 
   @ParameterizedTest

@@ -11,7 +11,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import repmesh.lab.sim.world.EventLog;
-import repmesh.testing.KnownBug;
 
 /** The everyday slice of the seeds. docs/testing.md has the command for more. */
 class SeedSweepTest {
@@ -73,7 +72,6 @@ class SeedSweepTest {
   }
 
   @Test
-  @KnownBug("lift-missed-after-outage")
   void aNodeThatWakesInABareMajorityTakesItsLift() {
     assertThat(simulation(Scenario.RANDOM, null, EventLog.NONE).run(960_030).failure()).isNull();
   }
