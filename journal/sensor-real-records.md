@@ -32,6 +32,16 @@ A loss of over 65,536 numbers at the start of a run, or 16 million later, also l
 
 A rate from another port is not applied, since two probes on one host may sample differently. The sensor says so.
 
+**relay-mixes-routers.** The best fit was still a guess wherever two sequences were near. A run now loses its templates and rates when a datagram fits two live sequences, or when a lower number shows that what it took for a loss may have been another router. A late datagram counts only if it ends exactly at the gap. In IPFIX, a domain with flows of its own lends its rate to no other.
+
+| option | why not |
+|---|---|
+| Read only exact continuations | Every loss would blind the sensor until the next template, and floods cause losses. Exporters that miscount would never be read |
+| Refuse a port that has shown two routers | Those whose numbers are far apart are read rightly |
+| Hold the records after a gap for some seconds | The first router may be idle for longer |
+
+What is left is [a limit](../docs/limits.md#at-the-sensor): until the first router speaks again, the datagrams are those of one router with a loss. The cost is that two swapped datagrams in a row cost a lone router the wait for its templates.
+
 ## Two sampling routers
 
 | option | result |

@@ -7,6 +7,7 @@ import repmesh.core.bytes.MalformedException;
 import repmesh.core.log.entry.Prefix;
 import repmesh.sensor.read.RouterFlows;
 import repmesh.sensor.read.RouterRecord;
+import repmesh.sensor.read.Sampling;
 import repmesh.sensor.read.SeenFlows;
 import repmesh.sensor.read.Sighting;
 
@@ -57,7 +58,7 @@ public final class ExportDecoder {
     this.statedRate = statedRate;
     this.isOwnHost = isOwnHost;
     this.caveats = caveats;
-    ipfix = new Ipfix(caveats);
+    ipfix = new Ipfix(statedRate != Sampling.UNSTATED, caveats);
   }
 
   public void decode(Datagram datagram, Consumer<Sighting> out) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * another, and a relay sends for many from one. So a datagram belongs to the run whose sequence
  * numbers and uptime it continues, and begins a new run if there is none. Some routers number their
  * templates apart from their flows, and then the uptime alone ties the two together.
+ *
+ * <p>A run whose numbers may have been another's loses its templates and rates, so its records are
+ * dropped until they are stated again.
  */
 final class ExporterRuns {
   private static final long ANY_PORT = -1;
@@ -30,7 +34,10 @@ final class ExporterRuns {
   private static final int MOST_LOSS = 1 << 24;
   private static final int LOST_PER_HEARD = 8;
   private static final long LONGEST_SILENCE_MILLIS = 3_600_000;
+  private static final long SHARED_MILLIS = 600_000;
   private static final long NO_FIT = Long.MAX_VALUE;
+  private static final String DROPPED =
+      "records that may be another's are dropped until their templates are stated again";
 
   /**
    * What a datagram says of its sender.
@@ -49,10 +56,25 @@ final class ExporterRuns {
     boolean hasTemplates;
     boolean hasFlows;
 
+    /** How many datagrams of any sender came before its run's first, and before its last. */
+    long firstTurn;
+
+    long lastTurn;
+
+    /** It has taken a datagram that did not have the next number, for a loss or a miscount. */
+    boolean hasGuessed;
+
+    /** The numbers that it skipped last. */
+    int gapStart;
+
+    int gapEnd;
+    boolean isVoided;
+
     /** How long its datagrams wait to be read, as after a pause of the sensor. */
     long lagMillis;
 
-    Sequence(Header first, long run) {
+    Sequence(Header first, long run, long turn) {
+      firstTurn = turn;
       last = first;
       this.run = run;
       next = first.number;
@@ -69,7 +91,7 @@ final class ExporterRuns {
               && (header.number != 0 || step == 0)
               && step <= Math.min(MOST_LOSS, LEAST_LOSS + LOST_PER_HEARD * heard)
               && hasClockOf(header);
-      return fits ? Math.max(MOST_OVERTAKING, step) : NO_FIT;
+      return fits ? 2L + step : NO_FIT;
     }
 
     boolean hasClockOf(Header header) {
@@ -79,7 +101,13 @@ final class ExporterRuns {
               <= Math.max(0, header.atMillis - last.atMillis + lagMillis) + LONGEST_DELAY_MILLIS;
     }
 
-    void advanceTo(Header header) {
+    void advanceTo(Header header, long turn) {
+      lastTurn = turn;
+      if (header.number != next) {
+        hasGuessed = true;
+        gapStart = next;
+        gapEnd = header.number;
+      }
       heard += Math.max(0, header.number - last.number);
       lagMillis = Math.max(0, lagMillis + header.atMillis - last.atMillis - uptimeSince(header));
       last = header;
@@ -91,9 +119,24 @@ final class ExporterRuns {
           : header.uptimeMillis - last.uptimeMillis;
     }
 
-    boolean hasOvertaken(Header header) {
+    boolean hasSkipped(Header header) {
+      return hasTemplates
+          && header.number != 0
+          && last.number - header.number <= MOST_OVERTAKING
+          && header.number - gapStart >= 0
+          && gapEnd - header.number > 0
+          && hasClockOf(header);
+    }
+
+    /** Whether the sender of a lower number may have sent some of what this one took. */
+    boolean mayHaveTakenFrom(Header header) {
       int lead = last.number - header.number;
-      return header.number != 0 && lead > 0 && lead <= MOST_OVERTAKING && hasClockOf(header);
+      return hasGuessed && lead > 0 && lead <= MOST_LOSS && hasClockOf(header);
+    }
+
+    /** Whether both were sending at one time. Otherwise the other may have been this one's past. */
+    boolean isRivalOf(Sequence other) {
+      return heard > 0 && lastTurn > other.firstTurn;
     }
   }
 
@@ -106,11 +149,18 @@ final class ExporterRuns {
   /** By domain, at any port. */
   private final ScopeTable<Sequence> lasts = new ScopeTable<>();
 
+  /** By port, when it last sent for several processes that have no uptimes to tell them apart. */
+  private final ScopeTable<Long> sharedMillis = new ScopeTable<>();
+
   private final Consumer<String> caveats;
   private long count;
+  private long turn;
 
-  /** That of the datagram that is being read, unless it was overtaken. */
+  /** That of the datagram that is being read, unless it seems to have been overtaken. */
   private @Nullable Sequence current;
+
+  /** That which seems to have overtaken it, until the datagram is shown to fill its gap. */
+  private @Nullable Sequence overtaker;
 
   ExporterRuns(Consumer<String> caveats) {
     this.caveats = caveats;
@@ -118,29 +168,36 @@ final class ExporterRuns {
 
   /** Gives the datagram's domain in its run. */
   Scope find(Header header, boolean hasTemplates) {
+    turn++;
+    if (overtaker != null) {
+      voidRun(overtaker);
+      overtaker = null;
+    }
     List<Sequence> known =
         Objects.requireNonNullElseGet(sequences.get(header.sender), ArrayList::new);
     Sequence found = bestFit(known, header);
     if (found == null) {
-      Sequence ahead =
-          known.stream().filter(it -> it.hasOvertaken(header)).findFirst().orElse(null);
-      if (ahead != null && !hasTemplates) {
+      overtaker =
+          known.stream()
+              .filter(it -> !hasTemplates && it.hasSkipped(header))
+              .findFirst()
+              .orElse(null);
+      if (overtaker != null) {
         current = null;
-        return header.sender.inRun(runOf(ahead, header, known));
+        return header.sender.inRun(runOf(overtaker, header, known));
       }
-      // Templates that seem late may be another router's, and must not replace any.
-      found = ahead == null ? begin(header, known) : new Sequence(header, ++count);
-    } else if (known.indexOf(found) > 0
-        && known.getFirst().heard > 0
-        && found.heard > 0
-        && known.getFirst().hasFlows
-        && found.hasFlows) {
-      caveats.accept(
-          header.sender.exporter()
-              + ": several exporters seem to share its port and domain, and only their sequence numbers"
-              + " tell them apart; if it is a relay, have it keep their addresses");
-    } else if (found.equals(known.getFirst())) {
-      joinNewestRun(found, known);
+      known.stream().filter(it -> it.mayHaveTakenFrom(header)).forEach(this::voidRun);
+      found = begin(header, known);
+    } else {
+      voidIfAmbiguous(found, known, header);
+      if (found.equals(known.getFirst())) {
+        joinNewestRun(found, known);
+      } else if (Stream.of(found, known.getFirst()).allMatch(it -> it.heard > 0 && it.hasFlows)) {
+        noteSharing(
+            header,
+            known.getFirst().hasClockOf(header),
+            "only their sequence numbers tell them apart");
+      }
     }
     known.remove(found);
     known.removeIf(it -> header.atMillis - it.last.atMillis > LONGEST_SILENCE_MILLIS);
@@ -149,10 +206,62 @@ final class ExporterRuns {
       known.removeLast();
     }
     sequences.put(header.sender, known);
-    found.advanceTo(header);
+    found.advanceTo(header, turn);
     found.hasTemplates |= hasTemplates;
     current = found;
-    return header.sender.inRun(runOf(found, header, known));
+    long run = runOf(found, header, known);
+    if (found.isVoided && !found.hasTemplates && run == found.run) {
+      noteSharing(header, true, DROPPED);
+    }
+    return header.sender.inRun(run);
+  }
+
+  /** Whether the port's domains may be of different processes, though they are of one run. */
+  boolean isShared(Header header) {
+    Long millis = sharedMillis.get(header.sender.inAllDomains());
+    return millis != null && header.atMillis - millis < SHARED_MILLIS;
+  }
+
+  private void noteSharing(Header header, boolean hasOneClock, String outcome) {
+    if (hasOneClock) {
+      sharedMillis.put(header.sender.inAllDomains(), header.atMillis);
+    }
+    warn(header, outcome);
+  }
+
+  private void warn(Header header, String outcome) {
+    caveats.accept(
+        "%s: several exporters seem to share its port and domain, and %s; if it is a relay, have it keep their addresses"
+            .formatted(header.sender.exporter(), outcome));
+  }
+
+  private void voidIfAmbiguous(Sequence best, List<Sequence> known, Header header) {
+    long least = best.misfit(header);
+    boolean isNext = header.number == best.next;
+    for (Sequence other : known) {
+      if (other.equals(best)) {
+        continue;
+      }
+      if (isNext && other.misfit(header) == least) {
+        // The number after this one may as well be the other's.
+        voidRun(other);
+        voidRun(best);
+      } else if (!isNext && other.misfit(header) != NO_FIT && other.isRivalOf(best)) {
+        voidRun(best);
+      }
+    }
+  }
+
+  private void voidRun(Sequence sequence) {
+    if (sequence.hasTemplates) {
+      sequence.run = ++count;
+      sequence.hasTemplates = false;
+      sequence.hasGuessed = false;
+      sequence.isVoided = true;
+      sequence.firstTurn = turn;
+      sequence.gapStart = sequence.gapEnd;
+      newest.put(sequence.last.sender.inAllDomains(), sequence);
+    }
   }
 
   /**
@@ -169,8 +278,18 @@ final class ExporterRuns {
             .run;
   }
 
-  /** The datagram that was found last should be followed by that sequence number. */
-  void expect(int next, boolean hadFlows) {
+  /**
+   * The datagram that was found last should be followed by that sequence number. False if that
+   * shows that it may be of another run.
+   */
+  boolean expect(int next, boolean hadFlows) {
+    if (overtaker != null) {
+      if (next != overtaker.gapEnd) {
+        warn(overtaker.last, DROPPED);
+        return false;
+      }
+      overtaker = null;
+    }
     if (current != null) {
       current.next = next;
       current.hasFlows |= hadFlows;
@@ -179,6 +298,7 @@ final class ExporterRuns {
         lasts.put(current.last.sender.inRun(ANY_PORT), current);
       }
     }
+    return true;
   }
 
   private static @Nullable Sequence bestFit(List<Sequence> known, Header header) {
@@ -205,9 +325,9 @@ final class ExporterRuns {
       return elsewhere;
     }
     if (sibling != null && mayJoin(sibling, header, known)) {
-      return new Sequence(header, sibling.run);
+      return new Sequence(header, sibling.run, turn);
     }
-    var first = new Sequence(header, ++count);
+    var first = new Sequence(header, ++count, turn);
     newest.put(port, first);
     return first;
   }

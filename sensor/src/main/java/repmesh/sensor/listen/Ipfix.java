@@ -31,7 +31,11 @@ final class Ipfix {
   private final DataRecord record = new DataRecord();
   private final Consumer<String> caveats;
 
-  Ipfix(Consumer<String> caveats) {
+  /** The operator has given a rate for the flows that have none. */
+  private final boolean isRateGiven;
+
+  Ipfix(boolean isRateGiven, Consumer<String> caveats) {
+    this.isRateGiven = isRateGiven;
     this.caveats = caveats;
     runs = new ExporterRuns(caveats);
     rates = new SamplingRates(caveats);
@@ -49,10 +53,9 @@ final class Ipfix {
     long exportMillis = datagram.exportMillis(u32(in));
     int sequence = in.getInt();
     Scope sender = Scope.ofDomain(datagram, version, u32(in));
-    Scope domain =
-        runs.find(
-            new ExporterRuns.Header(sender, sequence, uptimeMillis, datagram.atMillis()),
-            beginsWithTemplates(in));
+    var header = new ExporterRuns.Header(sender, sequence, uptimeMillis, datagram.atMillis());
+    Scope domain = runs.find(header, beginsWithTemplates(in));
+    rates.begin(runs.isShared(header));
     long bootMillis = Objects.requireNonNullElse(boots.get(domain), 0L);
     var flows = new ArrayList<RouterRecord>();
     int records = 0;
@@ -107,7 +110,19 @@ final class Ipfix {
       }
     }
     int step = isIpfix ? records : 1;
-    runs.expect(sequence + step, !flows.isEmpty());
+    if (!runs.expect(sequence + step, !flows.isEmpty())) {
+      flows.clear();
+      lacksTemplate = true;
+    }
+    if (!flows.isEmpty()) {
+      rates.sawFlows(domain);
+    }
+    if (rates.hasBorrowedInDoubt() && !isRateGiven) {
+      caveats.accept(
+          domain.exporter()
+              + ": flows whose rate is stated only in another domain are dropped, since that may be another router's; give --sampling N, or if it is a relay, have it keep the routers' addresses");
+      flows.clear();
+    }
     return new Export(domain, sequence, step, isIpfix, lacksTemplate, flows);
   }
 

@@ -1,5 +1,6 @@
 package repmesh.sensor.listen;
 
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -8,7 +9,8 @@ import repmesh.sensor.read.Sampling;
 /**
  * The rates that exporters state in options records. A rate holds only for a flow that is shown to
  * lie in its scope: a sampler, an interface, a template, a domain or the whole exporter. Samplers
- * and interfaces may be described in another domain than that of the flows.
+ * and interfaces may be described in another domain than that of the flows, but behind a relay that
+ * may be another router's.
  */
 final class SamplingRates {
   /** Apart from the numbers of samplers. */
@@ -22,7 +24,14 @@ final class SamplingRates {
 
   private record Question(Scope domain, int template, long sampler, long port) {}
 
+  /** The domain that has stated a rate for all, and whether another has stated another. */
+  private record Lender(Scope domain, boolean isContested) {}
+
   private final ScopeTable<Integer> rates = new ScopeTable<>();
+  private final ScopeTable<Lender> lenders = new ScopeTable<>();
+  private final ScopeTable<Boolean> domainsWithFlows = new ScopeTable<>();
+  private boolean isPortShared;
+  private boolean hasBorrowedInDoubt;
   private final Consumer<String> caveats;
   private boolean knowsInterfaces;
 
@@ -33,6 +42,22 @@ final class SamplingRates {
 
   SamplingRates(Consumer<String> caveats) {
     this.caveats = caveats;
+  }
+
+  /** Before each datagram. */
+  void begin(boolean isPortShared) {
+    this.isPortShared = isPortShared;
+    hasBorrowedInDoubt = false;
+    lastQuestion = null;
+  }
+
+  void sawFlows(Scope domain) {
+    domainsWithFlows.put(domain, true);
+  }
+
+  /** Whether a flow of this datagram has been refused a rate that may or may not be its own. */
+  boolean hasBorrowedInDoubt() {
+    return hasBorrowedInDoubt;
   }
 
   /** A stated rate of 0 ends the earlier one. */
@@ -90,7 +115,9 @@ final class SamplingRates {
     if (!question.equals(lastQuestion)) {
       lastQuestion = question;
       lastAnswer = lookUp(domain, template, port, flow);
-      if (lastAnswer == Sampling.UNSTATED && rates.get(anywhereAt(domain)) != null) {
+      if (lastAnswer == Sampling.UNSTATED
+          && !hasBorrowedInDoubt
+          && rates.get(anywhereAt(domain)) != null) {
         caveats.accept(
             domain.exporter()
                 + ": some flows lie outside all that it states a rate for, or come from another process; if they are sampled, give --sampling N");
@@ -121,13 +148,39 @@ final class SamplingRates {
   }
 
   private void putInAllDomains(Scope scope, int rate) {
+    Scope all = scope.inAllDomains();
+    Scope domain = scope.wholeDomain();
+    Lender last = lenders.get(all);
+    boolean isContested =
+        last != null
+            && (last.isContested
+                || (!last.domain.equals(domain) && !Objects.equals(rates.get(all), rate)));
+    lenders.put(all, new Lender(domain, isContested));
     rates.put(scope, rate);
-    rates.put(scope.inAllDomains(), rate);
+    rates.put(all, rate);
   }
 
   private int find(Scope scope) {
     Integer rate = rates.get(scope);
-    rate = rate != null ? rate : rates.get(scope.inAllDomains());
-    return rate != null ? rate : Sampling.UNSTATED;
+    if (rate != null) {
+      return rate;
+    }
+    Lender lender = lenders.get(scope.inAllDomains());
+    if (lender == null) {
+      return Sampling.UNSTATED;
+    }
+    if (mayBeAnotherRouter(lender) && scope.id() != ANY_SAMPLER) {
+      hasBorrowedInDoubt = true;
+      return Sampling.UNSTATED;
+    }
+    return Objects.requireNonNullElse(rates.get(scope.inAllDomains()), Sampling.UNSTATED);
+  }
+
+  /** IPFIX has no uptime to tie domains together, so one with flows of its own lends no rate. */
+  private boolean mayBeAnotherRouter(Lender lender) {
+    return isPortShared
+        || lender.isContested
+        || (lender.domain.version() == Ipfix.VERSION
+            && domainsWithFlows.get(lender.domain) != null);
   }
 }

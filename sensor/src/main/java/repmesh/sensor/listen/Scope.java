@@ -21,6 +21,10 @@ record Scope(Prefix exporter, long run, int version, long domain, long id) imple
     return new Scope(exporter, run, version, domain, otherId);
   }
 
+  Scope wholeDomain() {
+    return with(ALL);
+  }
+
   Scope inAllDomains() {
     return new Scope(exporter, run, version, ALL, id);
   }

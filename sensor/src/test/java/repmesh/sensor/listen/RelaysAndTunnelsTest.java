@@ -1,6 +1,7 @@
 package repmesh.sensor.listen;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 import static repmesh.sensor.listen.Exports.ENDS;
 import static repmesh.sensor.listen.Exports.FIELDS;
 import static repmesh.sensor.listen.Exports.FLOW;
@@ -62,6 +63,62 @@ class RelaysAndTunnelsTest {
           .returns(1, Flow::sampling);
     }
     assertThat(caveats).anyMatch(caveat -> caveat.contains("relay"));
+  }
+
+  /** The second router's first datagram looks like the first one's after a loss. */
+  @Test
+  void aRunThatMayHaveTakenAnothersDatagramsIsNotReadUntilItsTemplatesAreStatedAgain() {
+    ipfix(5_000, PLAIN + RATE);
+    ipfix(5_100, SWAPPED);
+    for (int i = 0; i < 3; i++) {
+      assertThat(ipfix(5_001 + i, syn())).isEmpty();
+      assertThat(ipfix(5_100 + i, syn())).isEmpty();
+    }
+    assertThat(caveats).anyMatch(caveat -> caveat.contains("dropped") && caveat.contains("relay"));
+
+    ipfix(5_004, PLAIN + RATE);
+    ipfix(5_103, SWAPPED);
+    assertThat(ipfix(5_005, syn()))
+        .extracting(Flow::source, Flow::sampling)
+        .containsExactly(tuple(VISITOR, 1_000));
+    assertThat(ipfix(5_103, syn()))
+        .extracting(Flow::destination, Flow::sampling)
+        .containsExactly(tuple(VISITOR, 1));
+  }
+
+  @Test
+  void aLowerNumberIsLateOnlyIfItFillsAGap() {
+    ipfix(5_000, PLAIN + RATE);
+    assertThat(ipfix(5_002, syn())).hasSize(1);
+    assertThat(ipfix(5_001, syn())).extracting(Flow::sampling).containsExactly(1_000);
+    assertThat(ipfix(5_003, syn())).hasSize(1);
+    assertThat(caveats).isEmpty();
+    assertThat(ipfix(4_900, syn())).isEmpty();
+  }
+
+  /** The first router's loss takes it past the second, or the two reach one number. */
+  @ParameterizedTest
+  @CsvSource({"5100,5200", "5002,5003"})
+  void aDatagramThatFitsTwoRoutersIsReadAsNeithers(int other, int doubtful) {
+    ipfix(other, SWAPPED);
+    assertThat(ipfix(other, syn())).hasSize(1);
+    ipfix(5_000, PLAIN + RATE);
+    assertThat(ipfix(5_001, syn() + syn())).hasSize(2);
+
+    assertThat(ipfix(doubtful, syn())).isEmpty();
+    assertThat(caveats).anyMatch(caveat -> caveat.contains("dropped"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {Sampling.UNSTATED, 1})
+  void aRoutersRateIsNotLentToTheFlowsOfAnotherDomain(int given) {
+    decoder = new ExportDecoder(given, caveats::add);
+    assertThat(ipfix(0, PLAIN + RATE + syn())).extracting(Flow::sampling).containsExactly(1_000);
+
+    assertThat(decode(Exports.ipfix(2, PLAIN + syn())))
+        .hasSize(given)
+        .allMatch(flow -> flow.sampling() == 1);
+    assertThat(caveats).hasSize(1 - given).allMatch(caveat -> caveat.contains("--sampling"));
   }
 
   @Test
