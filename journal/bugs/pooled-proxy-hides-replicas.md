@@ -18,4 +18,15 @@ The node keeps that, and the count of starts, beside its key. A limit remains wh
 
 What no request shows, the config can now say: with a key in `shared_keys`, no poll is taken for another's, and every answer has two minutes of changes. `DeviceDriftTest.replicasOfASharedKeyEachGetABurstThoughNoneWasSeenToStart` has the old case.
 
-The plan was to demand that of every key, and to delete the counting of starts and the rhythm of polls. Each way of doing so serves some documented setup worse. Taking keys as shared gives a lone firewall bouncer each burst for two minutes, and leaks [21% of packets](proxied-renewals-leak.md) at renewals. Taking them as lone makes replicas that work today miss bans in silence. Refusing every undeclared key stops all firewall bouncers at an upgrade. So the evidence stays, and the undeclared case is [a limit](../../docs/limits.md#at-the-firewall).
+The first plan was to demand that of every key. Each way of doing so serves some documented setup worse, so the undeclared case stayed open, and the node went on guessing. It was then closed:
+
+| option for a key that declares nothing | result |
+|---|---|
+| Refuse it | Stops every lone firewall bouncer at an upgrade, though those are served rightly |
+| Trust only a bouncer whose start was seen | Replicas that start together get a new connection each, and the proxy then shrinks its pool to one |
+| Hold one poll, to see whether another comes | Delays blocks by a slow replica's whole round |
+| **Two minutes of bans and lifts in every answer** | Chosen: it costs time, and never a ban. `lone_keys` brings back the rationed repeats |
+| Two minutes of renewals' deletions too | Leaks [21% of packets](proxied-renewals-leak.md) at a lone bouncer in `nftables` mode |
+| **One deletion, and the addition again when each earlier lease ends** | Chosen: a hidden replica lacks the ban until its next poll, once in a lease. [That is a limit](../../docs/limits.md#at-the-firewall), since the two cases look the same and each answer lets the other's packets pass |
+
+**Cost.** A slow bouncer that is not in `lone_keys` again has [its old delay](bouncer-repeats-delay-blocks.md) after a large burst, though not at reminders. It was not timed again.

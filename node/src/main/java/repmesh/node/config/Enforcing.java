@@ -38,7 +38,7 @@ public record Enforcing(
               EarlyTable.KEYS.stream(),
               keys("nftables", "table"),
               keys("bird", "address", "as"),
-              keys("crowdsec", "keys", "range_keys", "address_keys", "shared_keys"),
+              keys("crowdsec", "keys", "range_keys", "address_keys", "shared_keys", "lone_keys"),
               keys("list", "file", "line", "reload"))
           .flatMap(keys -> keys)
           .toList();
@@ -64,13 +64,18 @@ public record Enforcing(
   /**
    * A bouncer with one of {@code addressKeys} is given each range as its addresses. With one of
    * {@code rangeKeys}, it is known to understand ranges. Each of {@code sharedKeys} is one of the
-   * others, and is used by replicas that nothing in their requests may tell apart.
+   * others, and is used by replicas that nothing in their requests may tell apart. Each of {@code
+   * loneKeys} is used by one bouncer at an address.
    */
   public record ToBouncers(
-      List<String> keys, List<String> rangeKeys, List<String> addressKeys, List<String> sharedKeys)
+      List<String> keys,
+      List<String> rangeKeys,
+      List<String> addressKeys,
+      List<String> sharedKeys,
+      List<String> loneKeys)
       implements Target {
     public ToBouncers(List<String> keys, List<String> rangeKeys, List<String> addressKeys) {
-      this(keys, rangeKeys, addressKeys, List.of());
+      this(keys, rangeKeys, addressKeys, List.of(), List.of());
     }
 
     public List<String> allKeys() {
@@ -191,11 +196,20 @@ public record Enforcing(
             bouncerKeys(in, table + "keys"),
             bouncerKeys(in, table + "range_keys"),
             bouncerKeys(in, table + "address_keys"),
-            bouncerKeys(in, table + "shared_keys"));
+            bouncerKeys(in, table + "shared_keys"),
+            // Spares a slow bouncer two minutes of repeats: after a burst of 10,000, a new block
+            // took a minute with them. Off, since replicas behind a proxy would miss bans. Name
+            // each key that has none. journal/bugs/pooled-proxy-hides-replicas.md.
+            bouncerKeys(in, table + "lone_keys"));
     in.require(
         target.allKeys().containsAll(target.sharedKeys()),
         table + "shared_keys",
         () -> "may name only keys that are also in keys, range_keys or address_keys");
+    in.require(
+        target.allKeys().containsAll(target.loneKeys())
+            && target.loneKeys().stream().noneMatch(target.sharedKeys()::contains),
+        table + "lone_keys",
+        () -> "may name only keys of keys, range_keys or address_keys that are not in shared_keys");
     return target;
   }
 

@@ -37,7 +37,12 @@ final class BouncerRoutesTest {
 
   private final Bouncers bouncers =
       new Bouncers(
-          new Enforcing.ToBouncers(List.of("key", "second-key"), List.of(), List.of("address-key")),
+          new Enforcing.ToBouncers(
+              List.of("key", "second-key"),
+              List.of(),
+              List.of("address-key"),
+              List.of(),
+              List.of("key")),
           3_600_000);
   private final Budget answers = new Budget(1);
   private BouncerLimits limits = limits(new Limiting(1, 1, 1, "captcha"));

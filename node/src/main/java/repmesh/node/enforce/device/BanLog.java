@@ -28,15 +28,29 @@ final class BanLog {
   /** Spread over time, so that no new ban waits behind them all. */
   private final SaltedSet<Prefix> dueRenewals = new SaltedSet<>(SALT);
 
+  /** Each ban and renewal that a bouncer may still hold, oldest first. */
+  private final ArrayDeque<Ban> leases = new ArrayDeque<>();
+
+  private final long leaseMillis;
   private double renewAtMillis;
   private long lastId;
   private long lastChange;
+
+  /** For bouncers that take renewals. */
+  BanLog() {
+    this(0);
+  }
+
+  /** For those too that may hold a ban to the end of an earlier lease. */
+  BanLog(long leaseMillis) {
+    this.leaseMillis = leaseMillis;
+  }
 
   /** One that is banned already is renewed in its turn. */
   void ban(Prefix prefix, long nowMillis) {
     if (!bans.containsKey(prefix)) {
       lifts.remove(prefix);
-      bans.put(prefix, announce(++lastId, prefix, nowMillis));
+      lease(announce(++lastId, prefix, nowMillis));
     } else if (dueRenewals.add(prefix) && dueRenewals.size() == 1) {
       renewAtMillis = nowMillis;
     }
@@ -51,9 +65,7 @@ final class BanLog {
   void renewSome(long roundMillis, long nowMillis) {
     while (!dueRenewals.isEmpty() && renewAtMillis <= nowMillis) {
       Ban old = Objects.requireNonNull(bans.get(dueRenewals.removeFirst()));
-      bans.putAndMoveToLast(
-          old.prefix(),
-          new Ban(old.id(), old.prefix(), nowMillis, ++lastChange, old.firstChange()));
+      lease(new Ban(old.id(), old.prefix(), nowMillis, ++lastChange, old.firstChange()));
       renewAtMillis += Math.min(MOST_MILLIS_PER_RENEWAL, (double) roundMillis / bans.size());
     }
   }
@@ -69,6 +81,18 @@ final class BanLog {
         && (lifts.size() > most || lifts.firstEntry().getValue().changedMillis() < beforeMillis)) {
       lifts.pollFirstEntry();
     }
+    while (!leases.isEmpty()
+        && (leases.size() > most || leases.getFirst().changedMillis() < beforeMillis)) {
+      leases.removeFirst();
+    }
+  }
+
+  /** The bans of which an earlier lease has run out between those times. */
+  Stream<Ban> renewedAndDue(long fromMillis, long toMillis) {
+    return leases.stream()
+        .takeWhile(old -> old.changedMillis() + leaseMillis <= toMillis)
+        .filter(old -> old.changedMillis() + leaseMillis >= fromMillis)
+        .flatMap(old -> Stream.ofNullable(bans.get(old.prefix())));
   }
 
   long lastChange() {
@@ -110,6 +134,13 @@ final class BanLog {
         .mapToObj(bits -> bans.get(inner.widenedTo(inner.length() - bits)))
         .filter(Objects::nonNull)
         .toList();
+  }
+
+  private void lease(Ban ban) {
+    bans.putAndMoveToLast(ban.prefix(), ban);
+    if (leaseMillis > 0) {
+      leases.add(ban);
+    }
   }
 
   private Ban announce(long id, Prefix prefix, long nowMillis) {

@@ -16,8 +16,9 @@ import repmesh.core.table.SaltedSet;
  * acknowledges nothing, so a change is repeated in three ways: always for a short while, for longer
  * as far as the answers stay small, and once more at doubling ages.
  *
- * <p>Replicas share a position, and each must get every change. So only a bouncer that is known to
- * have been sent a change gets its repeats a few at a time, and only if it is a slow one.
+ * <p>Replicas share a position, and behind a proxy they can look like one bouncer. So every answer
+ * has all that the slowest replica may lack, unless the config says that there are none. Only a
+ * slow bouncer that is known to have been sent a change gets its repeats a few at a time.
  */
 final class BouncerPosition {
   /** Covers two lost answers at the usual poll of 10 s. */
@@ -50,6 +51,15 @@ final class BouncerPosition {
   /** More replicas do not poll at even gaps by chance, so further starts were restarts. */
   private static final int MOST_IN_STEP = 8;
 
+  /** What the config says of a key. */
+  enum Replicas {
+    NONE,
+    /** Its polls then decide only how often a renewal's deletion is told. */
+    POSSIBLE,
+    /** Its polls are then taken to show nothing. */
+    CERTAIN
+  }
+
   /** Every answer has had the changes up to this one since that much polling. */
   private record Sent(long change, long pollingMillis) {}
 
@@ -74,8 +84,7 @@ final class BouncerPosition {
 
   private final Bouncers.Client client;
 
-  /** The config says that it has replicas, so its polls are taken to show nothing. */
-  private final boolean isShared;
+  private final Replicas replicas;
 
   private final BouncerStarts starts;
   private final PollRhythm rhythm = new PollRhythm();
@@ -85,14 +94,15 @@ final class BouncerPosition {
   private long polledMillis;
   private long pollingMillis;
 
-  BouncerPosition(Bouncers.Client client, boolean isShared, BouncerStarts starts) {
-    this.isShared = isShared;
+  BouncerPosition(Bouncers.Client client, Replicas replicas, BouncerStarts starts) {
+    this.replicas = replicas;
     this.starts = starts;
     this.client = client;
   }
 
   Bouncers.Poll answer(BanLog log, long connection, boolean startup, long nowMillis) {
-    boolean wasAlone = connections.isAlone();
+    boolean isShared = replicas == Replicas.CERTAIN;
+    boolean wasAlone = isAlone();
     if (startup) {
       starts.add(client, connections.isUsed(connection));
       connections.started(connection);
@@ -104,7 +114,7 @@ final class BouncerPosition {
             log.lastChange(),
             LEAST_BACKLOG_PER_ANSWER,
             nowMillis);
-    if (startup || (wasAlone && !connections.isAlone())) {
+    if (startup || (wasAlone && !isAlone())) {
       heardChange = 0;
       marks.clear();
     }
@@ -143,20 +153,38 @@ final class BouncerPosition {
     }
     told.addAll(log.bansAfter(after));
     told.removeIf(isOwed.negate());
-    Set<Prefix> late = client.isSlow() ? spreadRepeats(told, sent, isNews, log) : Set.of();
+    long sentToAll = replicas == Replicas.NONE ? sent : Math.min(sent, heard);
+    Set<Prefix> late = client.isSlow() ? spreadRepeats(told, sentToAll, isNews, log) : Set.of();
     int owedLifts = (int) told.stream().filter(ban -> !log.isBanned(ban.prefix())).count();
     log.newsSince(nowMillis - NEWS_MILLIS)
         .filter(ban -> !isOwed.test(ban) && !late.contains(ban.prefix()))
         .limit(repeatsAfter(gapMillis))
         .forEach(told::add);
     var poll = new Bouncers.Poll(new ArrayList<>(), new ArrayList<>(), owedLifts, owedAfter);
+    // Packets pass from a deletion until its addition, so that does not wait behind the repeats.
+    Predicate<Ban> isDeletedFirst =
+        ban -> client.ignoresRenewals() && !startup && ban.isRenewal() && ban.change() > renewed;
+    told.stream().filter(isDeletedFirst).forEach(poll.added()::add);
     for (Ban ban : told) {
-      (log.isBanned(ban.prefix()) ? poll.added() : poll.deleted()).add(ban);
-      if (client.ignoresRenewals() && !startup && ban.isRenewal() && ban.change() > renewed) {
-        poll.deleted().add(ban);
-      }
+      boolean isAdded = log.isBanned(ban.prefix()) && !isDeletedFirst.test(ban);
+      (isAdded ? poll.added() : poll.deleted()).add(ban);
+    }
+    if (client.ignoresRenewals() && replicas == Replicas.POSSIBLE) {
+      addLapsed(poll, log, nowMillis);
     }
     return poll;
+  }
+
+  /** A replica that has missed a renewal's deletion takes the ban only once its own has run out. */
+  private static void addLapsed(Bouncers.Poll poll, BanLog log, long nowMillis) {
+    var told = new SaltedSet<>(poll.added().stream().map(Ban::prefix).toList(), SALT);
+    log.renewedAndDue(nowMillis - SHARED_REPEAT_MILLIS, nowMillis)
+        .filter(ban -> told.add(ban.prefix()))
+        .forEach(poll.added()::add);
+  }
+
+  private boolean isAlone() {
+    return replicas == Replicas.NONE && connections.isAlone();
   }
 
   void goBackTo(long change) {
@@ -167,9 +195,9 @@ final class BouncerPosition {
   }
 
   /** Returns the last change that has been in as many answers as bouncers have started. */
-  private long noteAnswer(long change, int replicas) {
+  private long noteAnswer(long change, int started) {
     lastAnswers.add(change);
-    return lastAnswers.size() > Math.max(1, replicas) ? lastAnswers.remove() : 0;
+    return lastAnswers.size() > Math.max(1, started) ? lastAnswers.remove() : 0;
   }
 
   /** A slow bouncer's gap may be long just because it is busy. */
@@ -205,7 +233,7 @@ final class BouncerPosition {
     if (marks.isEmpty() || pollingMillis - marks.getLast().pollingMillis >= MARK_MILLIS) {
       marks.add(new Sent(change, pollingMillis));
     }
-    long repeatMillis = connections.isAlone() ? REPEAT_MILLIS : SHARED_REPEAT_MILLIS;
+    long repeatMillis = isAlone() ? REPEAT_MILLIS : SHARED_REPEAT_MILLIS;
     while (pollingMillis - marks.getFirst().pollingMillis >= repeatMillis) {
       heardChange = marks.remove().change;
     }

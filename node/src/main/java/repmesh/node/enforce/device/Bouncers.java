@@ -11,11 +11,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.entry.Prefix;
 import repmesh.node.config.Enforcing;
+import repmesh.node.enforce.device.BouncerPosition.Replicas;
 
 /** The bans that CrowdSec's bouncers fetch. The enforcer's thread writes, and the API's reads. */
 public final class Bouncers implements Device {
@@ -40,7 +40,7 @@ public final class Bouncers implements Device {
   private static final int CHANGES_PER_LOCK = 256;
 
   private final List<byte[]> keys;
-  private final List<Integer> sharedKeys;
+  private final Enforcing.ToBouncers target;
   private final int firstRangeKey;
   private final int firstAddressKey;
   private final long leaseMillis;
@@ -107,11 +107,7 @@ public final class Bouncers implements Device {
     this.starts = starts;
     this.limits = limits;
     this.keys = target.allKeys().stream().map(key -> key.getBytes(UTF_8)).toList();
-    this.sharedKeys =
-        IntStream.range(0, keys.size())
-            .filter(key -> target.sharedKeys().contains(target.allKeys().get(key)))
-            .boxed()
-            .toList();
+    this.target = target;
     this.firstRangeKey = target.keys().size();
     this.firstAddressKey = firstRangeKey + target.rangeKeys().size();
     this.leaseMillis = leaseMillis;
@@ -258,6 +254,14 @@ public final class Bouncers implements Device {
   @Override
   public void close() {}
 
+  private Replicas replicasOf(Client client) {
+    String key = target.allKeys().stream().skip(client.key()).findFirst().orElse("");
+    if (target.loneKeys().contains(key)) {
+      return Replicas.NONE;
+    }
+    return target.sharedKeys().contains(key) ? Replicas.CERTAIN : Replicas.POSSIBLE;
+  }
+
   private static String refusalOf(Client client) {
     return ("the firewall bouncer at %s is refused, since its key does not say its mode; under"
             + " [enforce.crowdsec], move the key to address_keys = [\"KEY\"] for nftables, or else to"
@@ -267,7 +271,7 @@ public final class Bouncers implements Device {
 
   private BanLog expandFor(Client client, long nowMillis) {
     RangeExpansion bans =
-        expanded == null ? new RangeExpansion(ranges, openedMillis + leaseMillis) : expanded.bans();
+        expanded == null ? new RangeExpansion(ranges, openedMillis, leaseMillis) : expanded.bans();
     if (client.ignoresRenewals() && !positions.containsKey(client)) {
       bans.log().renewAll(nowMillis + 1);
     }
@@ -286,7 +290,7 @@ public final class Bouncers implements Device {
   private BouncerPosition positionOf(Client client) {
     BouncerPosition position =
         positions.computeIfAbsent(
-            client, _ -> new BouncerPosition(client, sharedKeys.contains(client.key()), starts));
+            client, _ -> new BouncerPosition(client, replicasOf(client), starts));
     if (positions.size() > MOST_POSITIONS) {
       positions.pollFirstEntry();
     }

@@ -20,7 +20,7 @@ final class RangeExpansion {
   private static final int MOST_HOST_BITS = 16;
   private static final long MILLIS_PER_OWED_LIFT = 2;
 
-  private final BanLog addresses = new BanLog();
+  private final BanLog addresses;
   private final SaltedSet<Prefix> expanded = new SaltedSet<>(SALT);
 
   /** Oldest first. */
@@ -37,10 +37,11 @@ final class RangeExpansion {
   private boolean hasNewRoom;
   private long liftAtMillis = Long.MIN_VALUE;
 
-  /** By {@code lastRunEndsMillis}, all that the last run banned has run out. */
-  RangeExpansion(BanLog ranges, long lastRunEndsMillis) {
+  /** A lease after {@code openedMillis}, all that the last run banned has run out. */
+  RangeExpansion(BanLog ranges, long openedMillis, long leaseMillis) {
+    this.addresses = new BanLog(leaseMillis);
     this.ranges = ranges;
-    this.lastRunEndsMillis = lastRunEndsMillis;
+    this.lastRunEndsMillis = openedMillis + leaseMillis;
     ranges.liftsAfter(0).forEach(lift -> lift(lift.prefix(), lift.changedMillis()));
     ranges.bansAfter(0).forEach(ban -> ban(ban.prefix(), ban.changedMillis()));
   }

@@ -124,6 +124,7 @@ final class BouncersTest {
 
   @Test
   void aRenewalIsNotRepeatedForSoLong() {
+    Bouncers bouncers = lone();
     bouncers.change(List.of(A), List.of(), 0);
     long told = 0;
     for (long millis = 0; millis <= 6_000_000; millis += 10_000) {
@@ -146,6 +147,7 @@ final class BouncersTest {
 
   @Test
   void ofABurstOnlyTheNewestAreRepeatedForLong() {
+    Bouncers bouncers = lone();
     List<Prefix> burst = networks(1_000);
     bouncers.change(burst, List.of(), 0);
     for (long millis = 0; millis <= 30_000; millis += 10_000) {
@@ -206,6 +208,12 @@ final class BouncersTest {
 
     assertThat(bouncers.poll(NO_RANGES, CONNECTION, false, 1_000).added().getLast().value())
         .isEqualTo("10.0.1.255");
+  }
+
+  private static Bouncers lone() {
+    List<String> key = List.of("key");
+    return new Bouncers(
+        new Enforcing.ToBouncers(key, List.of(), List.of(), List.of(), key), 3_600_000);
   }
 
   private static List<Prefix> networks(int count) {

@@ -13,7 +13,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import repmesh.core.log.entry.Prefix;
 import repmesh.node.config.Enforcing;
-import repmesh.testing.KnownBug;
 
 /** Ways in which a bouncer could come to differ from what the node has decided. */
 final class DeviceDriftTest {
@@ -89,6 +88,7 @@ final class DeviceDriftTest {
 
   @Test
   void aNewBanDoesNotWaitBehindAWholeBurstThatWasSentTwice() {
+    var bouncers = new Bouncers(lone("ranges"), LEASE_MILLIS);
     bouncers.change(networks(10_000), List.of(), 0);
     bouncers.poll(RANGES, CONNECTION, false, 1_000);
     bouncers.poll(RANGES, CONNECTION, false, 21_000);
@@ -149,6 +149,7 @@ final class DeviceDriftTest {
   /** Nor a reminder, nor a renewal. A bouncer may drop its connection after a long answer. */
   @Test
   void aLoneSlowBouncerGetsABurstAgainButNeverAtOnce() {
+    var bouncers = new Bouncers(lone("ranges"), LEASE_MILLIS);
     bouncers.poll(RANGES, CONNECTION, true, 0);
     bouncers.poll(RANGES, CONNECTION, false, 1_000);
     List<Prefix> burst = networks(10_000);
@@ -244,7 +245,6 @@ final class DeviceDriftTest {
 
   @ParameterizedTest
   @CsvSource({"true", "false"})
-  @KnownBug(value = "unseen-replicas", cases = "false")
   void replicasOfASharedKeyEachGetABurstThoughNoneWasSeenToStart(boolean isDeclared) {
     var bouncers = new Bouncers(isDeclared ? keys("ranges") : keys(), LEASE_MILLIS);
     for (int poll = 0; poll < 18; poll++) {
@@ -271,9 +271,45 @@ final class DeviceDriftTest {
     assertThat(deletions).doesNotContain(0);
   }
 
+  /** Nothing shows them, so only one hears a renewal's deletion. */
+  @Test
+  void unseenReplicasThatIgnoreRenewalsGetALapsedBanAtTheirNextPoll() {
+    var endsMillis = new long[6];
+    bouncers.poll(ADDRESSES, CONNECTION, false, 0);
+    bouncers.change(List.of(HOST), List.of(), 5_000);
+    for (long millis = 10_000; millis < 3 * LEASE_MILLIS; millis += 10_000) {
+      if (millis % (LEASE_MILLIS / 3) == 600_000) {
+        bouncers.change(List.of(HOST), List.of(), millis);
+        bouncers.tend(millis);
+      }
+      int replica = (int) (millis / 10_000 % 6);
+      Bouncers.Poll poll = bouncers.poll(ADDRESSES, CONNECTION, false, millis);
+      if (!poll.deleted().isEmpty() || endsMillis[replica] <= millis) {
+        assertThat(poll.added()).as("at %d ms", millis).hasSize(1);
+        endsMillis[replica] = poll.added().getFirst().changedMillis() + LEASE_MILLIS;
+      }
+    }
+  }
+
+  @Test
+  void anyOtherSlowBouncerGetsItAtOnceOnlyUntilEveryReplicaHasPolled() {
+    bouncers.poll(RANGES, CONNECTION, true, 0);
+    bouncers.change(networks(10_000), List.of(), 500);
+    for (long millis = 10_000; millis <= 600_000; millis += 10_000) {
+      int told = bouncers.poll(RANGES, CONNECTION, false, millis).added().size();
+      assertThat(told)
+          .isBetween(millis <= 130_000 ? 10_000 : 0, millis <= 140_000 ? 10_000 : 1_200);
+    }
+  }
+
+  private static Enforcing.ToBouncers lone(String key) {
+    return new Enforcing.ToBouncers(
+        List.of("key"), List.of("ranges"), List.of("addresses"), List.of(), List.of(key));
+  }
+
   private static Enforcing.ToBouncers keys(String... shared) {
     return new Enforcing.ToBouncers(
-        List.of("key"), List.of("ranges"), List.of("addresses"), List.of(shared));
+        List.of("key"), List.of("ranges"), List.of("addresses"), List.of(shared), List.of());
   }
 
   private static List<Prefix> networks(int count) {
