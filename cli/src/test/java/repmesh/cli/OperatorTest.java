@@ -89,16 +89,32 @@ class OperatorTest {
 
     run("key new ./d.key").succeeds();
     run("key new ./b2.key").succeeds();
-    run("roster add ./roster --name d --site far --address d:1 --key " + id("d")).succeeds();
+    run("roster add ./roster --name d --site far --address 192.0.2.4:1 --key " + id("d"))
+        .succeeds();
     run("roster rotate ./roster --name b --key " + id("b2")).succeeds();
-    run("roster move ./roster --name d --address d:2").succeeds();
+    run("roster move ./roster --name d --address 192.0.2.4:2").succeeds();
     run("roster retire ./roster --name a").succeeds();
 
     JsonNode shown = new JsonMapper().readTree(run("roster show ./roster --json").out());
     assertThat(shown.required("version").asInt()).isEqualTo(5);
     assertThat(shown.required("signed").asBoolean()).isFalse();
     assertThat(shown.findValuesAsString("id")).containsExactly(id("c"), id("d"), id("b2"));
-    assertThat(run("roster show ./roster").out()).contains("d:2", "a, site", id("a") + "  retired");
+    assertThat(run("roster show ./roster").out())
+        .contains("192.0.2.4:2", "a, site", id("a") + "  retired");
+  }
+
+  @Test
+  void aHostsNameIsSignedAsItsAddress() throws IOException {
+    assertThat(run("roster move ./roster --name a --address localhost:1").succeeds().err())
+        .contains("localhost:1 is listed as 127.0.0.1:1");
+    run("roster resolve ./roster").failsWith(1, "already");
+
+    Path file = folder.resolve("roster");
+    Files.writeString(file, Files.readString(file).replace("127.0.0.1:1\"", "localhost:2\""));
+    run("roster resolve ./roster").succeeds();
+    assertThat(run("roster sign ./roster --with ./e1.key").succeeds().out())
+        .contains("at 127.0.0.1:2,")
+        .doesNotContain("localhost");
   }
 
   @Test
@@ -111,7 +127,7 @@ class OperatorTest {
     assertThat(run("roster sign ./roster --with ./e1.key").succeeds().out())
         .contains("FORCED", "3 of its own 3 seats", "lost for good");
 
-    run("roster move ./roster --name b --address b:2").succeeds();
+    run("roster move ./roster --name b --address 192.0.2.2:2").succeeds();
     assertThat(run("roster sign ./roster --with ./e1.key").succeeds().out())
         .doesNotContain("FORCED");
   }
@@ -155,7 +171,8 @@ class OperatorTest {
   void aWholeSiteIsRetiredAtOnce() {
     for (String name : List.of("d", "e")) {
       run("key new ./%s.key".formatted(name)).succeeds();
-      run("roster add ./roster --site far --name %s --address %<s:1 --key ".formatted(name)
+      run("roster add ./roster --site far --name %s --address 192.0.2.%d:1 --key "
+                  .formatted(name, (int) name.charAt(0))
               + id(name))
           .succeeds();
     }

@@ -237,6 +237,11 @@ final class PolicyCommandsTest {
   }
 
   @Test
+  void aRosterCannotMoveASeatToAHostsName() {
+    publish(roster.move("a", "localhost:1")).failsWith(1, "repmesh roster resolve");
+  }
+
+  @Test
   void aRosterCannotMoveASeatIntoADeniedNetwork() {
     hold(PolicyChange.DENY, "");
     assertThat(publish(roster.move("a", "198.51.100.7:7300")).status()).as("exit status").isOne();

@@ -35,7 +35,6 @@ import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.Roster.Applicant;
 import repmesh.core.roster.SignedRoster;
-import repmesh.node.config.Address;
 import repmesh.node.config.ConfigException;
 import repmesh.node.config.KeyFile;
 import repmesh.node.config.RosterFile;
@@ -138,12 +137,11 @@ public final class RosterCommand {
         names = "--address",
         required = true,
         paramLabel = "HOST:PORT",
-        description = "Where peers reach the node.")
+        description = "Where peers reach the node. A name is resolved now, for good.")
     private String address;
 
-    String checked() {
-      Address.parse(address);
-      return address;
+    String resolved(Target target) {
+      return HostNames.pin(address, target.result::warn);
     }
   }
 
@@ -175,7 +173,16 @@ public final class RosterCommand {
       throw new ConfigException(target.file + " exists already; remove it or choose another name");
     }
     var charter = new Charter(mesh, enrolmentKeys, needed);
-    write(target, unsigned(Roster.found(charter, SeatsFile.read(seats))));
+    List<Applicant> founders =
+        SeatsFile.read(seats).stream()
+            .map(it ->
+                new Applicant(
+                    it.key(),
+                    it.name(),
+                    it.site(),
+                    HostNames.pin(it.address(), target.result::warn)))
+            .toList();
+    write(target, unsigned(Roster.found(charter, founders)));
   }
 
   @Command(
@@ -226,7 +233,7 @@ public final class RosterCommand {
       @Mixin Place place,
       @Mixin Id id,
       @ArgGroup @Nullable Start start) {
-    var applicant = new Applicant(id.key, seat.name, site, place.checked());
+    var applicant = new Applicant(id.key, seat.name, site, place.resolved(target));
     change(
         target,
         roster -> roster.add(applicant, start == null ? Start.defaultMillis() : start.millis()));
@@ -286,7 +293,24 @@ public final class RosterCommand {
 
   @Command(description = "Give a seat a new address.")
   void move(@Mixin Target target, @Mixin Named seat, @Mixin Place place) {
-    change(target, roster -> roster.move(seat.name, place.checked()));
+    change(target, roster -> roster.move(seat.name, place.resolved(target)));
+  }
+
+  @Command(description = "Move each seat that is listed by a host's name to that name's address.")
+  void resolve(@Mixin Target target) {
+    change(
+        target,
+        roster -> {
+          List<Reporter> named = SeatAddresses.listedByHostName(roster.listed());
+          if (named.isEmpty()) {
+            throw new ConfigException("every seat is listed by its address already");
+          }
+          Roster next = roster;
+          for (Reporter seat : named) {
+            next = next.move(seat.name(), HostNames.pin(seat.address(), target.result::warn));
+          }
+          return next;
+        });
   }
 
   @Command(
@@ -350,17 +374,23 @@ public final class RosterCommand {
     signed.check(Ed25519.verifier());
     JsonNode status = node.getJson("/v1/status");
     Roster current = RosterFile.parse(node.get("/v1/roster")).roster();
+    List<Reporter> named =
+        SeatAddresses.listedByHostName(SeatAddresses.atNewAddresses(signed.roster(), current));
+    if (!again && !named.isEmpty()) {
+      throw new ConfigException(
+          "%s is listed by a host's name, which no firewall can spare; run `repmesh roster resolve %s`, and sign it again"
+              .formatted(named.getFirst().name(), target.file));
+    }
     String checkedTag =
         again
             ? null
             : PolicyKeyOptions.checkNothingIsLost(
                 signed.roster(), current, node, dropPolicy, target.result::warn);
-    // The node checks this too, but looks up no names.
     if (!again
         && !status.required("state").asString().equals("syncing")
         && !SeatAddresses.atNewAddresses(signed.roster(), current).isEmpty()) {
       Set<Prefix> denied = NodePolicy.read(node, null).held().view().denied().keySet();
-      SeatAddresses.checkNewOnes(signed.roster(), current, denied, HostNames::resolve);
+      SeatAddresses.checkNewOnes(signed.roster(), current, denied);
     }
     if (!again && status.required("state").asString().equals("fresh")) {
       checkNotOverdue(

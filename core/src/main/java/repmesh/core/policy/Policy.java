@@ -183,7 +183,7 @@ public final class Policy {
   /** Throws {@code RefusedException} if it cuts off a seat, or brings a removed key back. */
   public void checkRoster(Roster next) {
     Roster current = membership.newest().roster();
-    SeatAddresses.checkNewOnes(next, current, view.denied().keySet(), _ -> List.of());
+    SeatAddresses.checkNewOnes(next, current, view.denied().keySet());
     try {
       PolicyKeys.of(next).checkNoneWasTakenFrom(current);
     } catch (MalformedException _) {

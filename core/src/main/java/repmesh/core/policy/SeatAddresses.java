@@ -31,8 +31,10 @@ public final class SeatAddresses {
     seats.forEach(seat -> visitor.accept(seat.address, seat.name));
   }
 
-  public boolean isEmpty() {
-    return seats.isEmpty();
+  public static List<Reporter> listedByHostName(List<Reporter> listed) {
+    return listed.stream()
+        .filter(seat -> new SeatAddresses(List.of(seat), _ -> List.of()).seats.isEmpty())
+        .toList();
   }
 
   /** Throws {@link RefusedException}. */
@@ -50,12 +52,8 @@ public final class SeatAddresses {
    * Throws {@link RefusedException} if a seat's address is new, and denied. Others pass, or they
    * could hold up a retirement.
    */
-  public static void checkNewOnes(
-      Roster next,
-      Roster current,
-      Collection<Prefix> denied,
-      Function<String, List<Prefix>> resolve) {
-    for (Seat seat : new SeatAddresses(atNewAddresses(next, current), resolve).seats) {
+  public static void checkNewOnes(Roster next, Roster current, Collection<Prefix> denied) {
+    for (Seat seat : new SeatAddresses(atNewAddresses(next, current), _ -> List.of()).seats) {
       for (Prefix network : denied) {
         if (network.contains(seat.address)) {
           throw new RefusedException(

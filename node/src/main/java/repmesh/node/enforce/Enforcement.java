@@ -39,6 +39,10 @@ public final class Enforcement implements AutoCloseable {
   /** A limit may last only a minute, so it should not long outlive the node. */
   private static final long LIMIT_LEASE_MILLIS = 120_000;
 
+  private static final String NO_POLICY =
+      "it adds no block until this new node has been fresh, since the policy may allow what it would"
+          + " block; check the node's links";
+
   private final Executor coreThread;
   private final LiveAllowlist allowlist;
   private final MeshAddresses meshAddresses;
@@ -55,6 +59,9 @@ public final class Enforcement implements AutoCloseable {
 
   /** The versions of the roster in force and of the newest. For the core's thread. */
   private List<Long> rosterVersions = List.of();
+
+  /** For the core's thread. */
+  private List<Reporter> namedSeats = List.of();
 
   private volatile List<SparedAddress> spared = List.of();
 
@@ -87,7 +94,9 @@ public final class Enforcement implements AutoCloseable {
   /** Call off the core's thread. Returns once the core has the allowlist. */
   public void start(Core core) {
     this.core = core;
-    CompletableFuture.runAsync(this::followRosters, coreThread).join();
+    CompletableFuture.runAsync(this::followRosters, coreThread)
+        .thenRunAsync(this::tellWhetherToWait, coreThread)
+        .join();
     allowlist.follow(this::allow);
     enforcers.forEach(Enforcer::start);
   }
@@ -110,7 +119,7 @@ public final class Enforcement implements AutoCloseable {
   public void turnedFresh() {
     if (!policyMark.isSet()) {
       policyMark.set();
-      enforcers.forEach(enforcer -> enforcer.lacksPolicy(false));
+      tellWhetherToWait();
     }
     enforcers.forEach(enforcer -> enforcer.trustPooledBlocksIn(Timing.PROMISE_MILLIS));
   }
@@ -129,12 +138,16 @@ public final class Enforcement implements AutoCloseable {
   /** On the core's thread, which is in the middle of that change. */
   public void membershipChanged() {
     coreThread.execute(() -> {
-      if (core != null && followRosters()) {
+      if (core == null) {
+        return;
+      }
+      if (followRosters()) {
         synchronized (this) {
           tellEnforcers(true);
         }
         tellCore();
       }
+      tellWhetherToWait();
     });
   }
 
@@ -248,21 +261,29 @@ public final class Enforcement implements AutoCloseable {
       return false;
     }
     rosterVersions = versions;
-    if (!policyMark.isSet()) {
-      boolean mayHavePolicy = core().hasPolicyKeys();
-      enforcers.forEach(enforcer -> enforcer.lacksPolicy(mayHavePolicy));
-    }
-    List<Reporter> unspared = MeshAddresses.listedByHostName(newest);
-    if (!unspared.isEmpty() && !enforcers.isEmpty()) {
-      LOG.warn(
-          "a block can cut off the {} seats that the roster lists by a host's name, such as {}; list"
-              + " them by address, or allow their networks",
-          unspared.size(),
-          unspared.getFirst().address());
+    namedSeats = MeshAddresses.listedByHostName(inForce, newest);
+    if (!namedSeats.isEmpty()) {
+      LOG.warn("{}", describeNamedSeats());
     }
     List<SparedAddress> before = spared;
     spared = meshAddresses.under(inForce, newest);
     return !spared.equals(before);
+  }
+
+  /** On the core's thread, once the enforcers have all that is allowed. */
+  private void tellWhetherToWait() {
+    boolean lacksPolicy = !policyMark.isSet() && core != null && core.hasPolicyKeys();
+    String reason =
+        !namedSeats.isEmpty()
+            ? "it adds no block, since " + describeNamedSeats()
+            : lacksPolicy ? NO_POLICY : null;
+    enforcers.forEach(enforcer -> enforcer.waitFor(reason));
+  }
+
+  private String describeNamedSeats() {
+    return ("a block could cut off the %d seats that the roster lists by a host's name, such as %s;"
+            + " fetch the roster, run `repmesh roster resolve FILE`, and sign and publish it")
+        .formatted(namedSeats.size(), namedSeats.getFirst().address());
   }
 
   private void tellEnforcers(boolean isOfMesh) {

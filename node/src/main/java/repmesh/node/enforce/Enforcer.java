@@ -22,7 +22,7 @@ import repmesh.node.enforce.device.Uptime;
  * pooled blocks and denies soon after the node is fresh, since those wait for no evidence.
  *
  * <p>A firewall cannot say stale. So while the node has never had the whole policy, and with it the
- * allows, its decisions wait.
+ * allows, its decisions wait. They also wait while it lacks a seat's address to spare.
  */
 final class Enforcer {
   /** A burst goes to the device in batches, while a lone block goes at once. */
@@ -33,10 +33,6 @@ final class Enforcer {
 
   /** A block is owed within this time, so one step that takes longer is a fault. */
   static final long HUNG_MILLIS = 10_000;
-
-  private static final String NO_POLICY =
-      "it adds no block until this new node has been fresh, since the policy may allow what it would"
-          + " block; check the node's links";
 
   private static final long IDLE = Long.MAX_VALUE;
 
@@ -52,8 +48,8 @@ final class Enforcer {
   private long lapseAtMillis;
   private long trustPooledAtMillis = Long.MAX_VALUE;
   private final boolean hasLedger;
-  private final Map<Prefix, State> awaitingPolicy = new SaltedMap<>(NodeSalt.SALT);
-  private volatile boolean lacksPolicy;
+  private final Map<Prefix, State> waiting = new SaltedMap<>(NodeSalt.SALT);
+  private volatile @Nullable String reasonToWait;
   private volatile boolean sure;
   private volatile Health health;
   private volatile long busySinceMillis = IDLE;
@@ -145,16 +141,16 @@ final class Enforcer {
     mailbox.send(this::becomeSure);
   }
 
-  /** Give it the policy's allows before it hears false. */
-  void lacksPolicy(boolean lacks) {
-    if (lacks) {
-      lacksPolicy = true;
+  /** It adds no block while there is a reason. Give it all allows before it hears of none. */
+  void waitFor(@Nullable String reason) {
+    if (reason != null) {
+      reasonToWait = reason;
     }
     mailbox.send(() -> {
-      lacksPolicy = lacks;
-      if (!lacks) {
-        awaitingPolicy.forEach(this::decide);
-        awaitingPolicy.clear();
+      reasonToWait = reason;
+      if (reason == null) {
+        waiting.forEach(this::decide);
+        waiting.clear();
       }
     });
   }
@@ -256,12 +252,12 @@ final class Enforcer {
   }
 
   private void decide(Prefix prefix, State state) {
-    if (lacksPolicy && state != State.NONE) {
-      awaitingPolicy.put(prefix, state);
+    if (reasonToWait != null && state != State.NONE) {
+      waiting.put(prefix, state);
       return;
     }
-    if (lacksPolicy) {
-      awaitingPolicy.remove(prefix);
+    if (reasonToWait != null) {
+      waiting.remove(prefix);
     }
     selection.decide(prefix, state);
     if (weigher != null) {
@@ -281,13 +277,13 @@ final class Enforcer {
       trustPooledAtMillis = Long.MAX_VALUE;
       selection.disinheritPooled();
     }
-    if (!sure && !lacksPolicy && nowMillis >= sureAtMillis) {
+    if (!sure && reasonToWait == null && nowMillis >= sureAtMillis) {
       becomeSure();
     }
     long weighAtMillis = weigher == null ? Long.MAX_VALUE : weigher.poll(nowMillis);
     long supplyAtMillis = reconciler.poll(sure, nowMillis);
     String problem = reconciler.problem(nowMillis);
-    health = measure(problem == null && !awaitingPolicy.isEmpty() ? NO_POLICY : problem);
+    health = measure(problem == null && !waiting.isEmpty() ? reasonToWait : problem);
     return Math.min(weighAtMillis, supplyAtMillis);
   }
 

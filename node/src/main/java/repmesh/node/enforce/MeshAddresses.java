@@ -48,10 +48,9 @@ final class MeshAddresses {
   }
 
   /** The seats that cannot be spared, since the roster gives only a host's name for them. */
-  static List<Reporter> listedByHostName(Roster roster) {
-    return roster.listed().stream()
-        .filter(seat -> new SeatAddresses(List.of(seat), _ -> List.of()).isEmpty())
-        .toList();
+  static List<Reporter> listedByHostName(Roster inForce, Roster newest) {
+    List<Reporter> named = SeatAddresses.listedByHostName(newest.listed());
+    return named.isEmpty() ? SeatAddresses.listedByHostName(inForce.listed()) : named;
   }
 
   private void add(InetSocketAddress socket, String owner) {

@@ -112,6 +112,20 @@ final class SparedAddressesTest {
         "no address is that seat's", () -> !client.get("/v1/allowlist").body().contains("node-6"));
   }
 
+  @Test
+  void soNoBlockIsAddedUntilTheRosterHasItsAddress() {
+    Roster named = publish(mesh.roster().move("node-6", "localhost:1"));
+    await(
+        "no address is that seat's", () -> !client.get("/v1/allowlist").body().contains("node-6"));
+    mesh.say("attack", List.of(NETWORK), 1, 2, 3);
+    await("it says why", () -> client.get("/v1/status").body().contains("repmesh roster resolve"));
+    assertThat(enforced("crowdsec")).isEmpty();
+
+    publish(named.move("node-6", "127.9.0.99:1"));
+    await("it is enforced", () -> holds(enforced("crowdsec"), "127.9.0.6"));
+    assertThat(holds(enforced("crowdsec"), "127.9.0.99")).isFalse();
+  }
+
   private Roster publish(Roster next) {
     assertThat(client.post("/v1/roster", RosterFile.format(mesh.sign(next))).status())
         .isEqualTo(200);

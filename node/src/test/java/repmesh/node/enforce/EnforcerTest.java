@@ -743,7 +743,8 @@ final class EnforcerTest {
     var ledger = new DeviceLedger(folder.resolve("ledger"), folder.resolve("spare"));
     var enforcer = new Enforcer(plan, device, ledger, 3, new Weigher.Scales(Runnable::run, _ -> 0));
     started.add(enforcer);
-    enforcer.lacksPolicy(true);
+    enforcer.waitFor(
+        "it adds no block until this new node has been fresh, since the policy may allow it");
     List.of(A, B).forEach(prefix -> enforcer.changed(prefix, NONE, BLOCK));
     enforcer.start();
     soon(() -> assertThat(enforcer.health().problem()).contains("policy"));
@@ -752,7 +753,7 @@ final class EnforcerTest {
     assertThat(enforcer.isPartial()).isTrue();
     assertThat(device.held).containsOnly(C);
 
-    enforcer.lacksPolicy(false);
+    enforcer.waitFor(null);
     soonHolds(A);
   }
 
