@@ -119,6 +119,7 @@ The core was written three times, and "the third core" is today's. **Start with 
 - [Why a start of all is slow, and a design to mend it](slow-refill.md)
 - [Room for a flood](room-for-floods.md)
 - [The memory sets the quota](memory-sets-the-quota.md)
+- [Shares of the evidence](shares-of-the-evidence.md)
 - [Trying the cures for blocks and floods](trying-blocks-and-floods.md)
 - [Pauses, and the choice of collector](pauses.md)
 - [Starting a hundred JVMs on one machine](node-start.md)

@@ -98,7 +98,7 @@ public final class Certification {
     Weights first = weightsOf(membership.inForce());
     evidence = new EvidenceStore(rules, first, salt, machine.worker());
     evidence.fitIn(machine.heapBytes());
-    shares = new EvidenceShares(evidence, membership, freshness, machine.keyFolder().history());
+    shares = new EvidenceShares(evidence, membership, machine.keyFolder().history());
     CarriedFindings carried = CarriedFindings.in(machine.keyFolder().history());
     carriedMillis = carried.countedMillis();
     carriesFindings = CarriedFindings.areIn(machine.keyFolder().history());
@@ -326,7 +326,7 @@ public final class Certification {
     clock.forgetBefore(history.floorMillis());
     weigh();
     evidence.expire(certified.countedMillis() - rules.memoryMillis(), horizonMillis());
-    shares.tick();
+    shares.tick(clock.nowMillis());
     attacks.tick(evidence.overdrafts());
     lifts.tick();
     certified.outcomes().review(history.floorMillis(), clock.nowMillis());

@@ -331,6 +331,8 @@ final class Estimator {
         !certified.levels().isEmpty()
             && nowMillis / CertifiedDebts.SLOT_MILLIS > totalledMillis / CertifiedDebts.SLOT_MILLIS;
     totalledMillis = nowMillis;
+    // What they have pushed out of the evidence cannot be scored, so it is taken for lies.
+    evidence.forEachFlooder(key -> verdicts.correct(seats.seatOf(key), minute, Debt.MOST));
     if (!opinions.takeChange()
         && !mayRelieve
         && !verdicts.hasChanged()

@@ -4,6 +4,7 @@ import static repmesh.core.evidence.BlockPool.NONE;
 import static repmesh.core.host.Timing.NEVER;
 
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Timing;
 import repmesh.core.host.Worker;
@@ -11,6 +12,7 @@ import repmesh.core.log.EvidenceBudget;
 import repmesh.core.log.PackedEntries;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Prefix;
+import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Rules;
 import repmesh.core.table.Salt;
 
@@ -105,7 +107,8 @@ public final class EvidenceStore {
     lifeMillis = rules.lifeMillis();
     table = new PrefixTable(salt);
     retention = new Retention();
-    retention.shareOut(new EvidenceBudget(weights.roster()));
+    var budget = new EvidenceBudget(weights.roster());
+    retention.shareOut(budget.shareOf(0), budget.shareOf(Reporter.FIRST_GUEST));
     chains = new VerdictChains(table.records(), retention, lifeMillis);
     loose = new LooseVerdicts(table, retention);
     tally = new Tally(chains, lifeMillis);
@@ -123,16 +126,10 @@ public final class EvidenceStore {
     limitTo(roomIn(heapBytes));
   }
 
-  /** Holds each reporter to its share of that budget from now on. */
-  public void shareOut(EvidenceBudget budget) {
+  /** Holds each reporter to so many verdicts from now on. */
+  public void shareOut(long ofSeat, long ofGuest) {
     worker.finish();
-    retention.shareOut(budget);
-  }
-
-  /** The same, but no share falls. */
-  public void widenShares(EvidenceBudget budget) {
-    worker.finish();
-    retention.widenShares(budget);
+    retention.shareOut(ofSeat, ofGuest);
   }
 
   /** The quota may have been higher until then, so a seat that was beyond its share is no liar. */
@@ -144,6 +141,15 @@ public final class EvidenceStore {
   public long overdrafts() {
     worker.finish();
     return retention.overdrafts();
+  }
+
+  /**
+   * Names each seat's key that has pushed out verdicts which could still be scored, by writing more
+   * than its quota allows. No honest seat does.
+   */
+  public void forEachFlooder(IntConsumer taker) {
+    worker.finish();
+    retention.forEachFlooderSince(Math.max(horizonMillis, doubtedUntilMillis), taker);
   }
 
   /** What is submitted to it runs after the filing of the pages so far. */

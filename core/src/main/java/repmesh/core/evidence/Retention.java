@@ -2,11 +2,14 @@ package repmesh.core.evidence;
 
 import static repmesh.core.host.Timing.NEVER;
 
+import it.unimi.dsi.fastutil.ints.Int2LongAVLTreeMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongRBTreeMap;
 import java.util.Comparator;
 import java.util.PriorityQueue;
+import java.util.function.IntConsumer;
 import repmesh.core.log.EvidenceBudget;
 import repmesh.core.roster.Reporter;
 
@@ -29,6 +32,7 @@ final class Retention {
 
     long verdicts;
     long floorMillis;
+    long newestMillis;
 
     /** The floor that it got for want of memory, while it was within its share. */
     long shedUntilMillis;
@@ -39,6 +43,10 @@ final class Retention {
   }
 
   private final Int2ObjectMap<Log> logs = new Int2ObjectOpenHashMap<>();
+
+  /** By key: when the last minute began that it lost to a flood of its own. */
+  private final Int2LongMap floods = new Int2LongAVLTreeMap();
+
   private long mostOfSeat;
   private long mostOfGuest;
   private long horizonMillis = NEVER;
@@ -51,15 +59,10 @@ final class Retention {
   private long dropped;
   private long expired;
 
-  void shareOut(EvidenceBudget budget) {
-    mostOfSeat = budget.shareOf(0);
-    mostOfGuest = budget.shareOf(Reporter.FIRST_GUEST);
+  void shareOut(long ofSeat, long ofGuest) {
+    mostOfSeat = ofSeat;
+    mostOfGuest = ofGuest;
     logs.values().forEach(this::holdToShare);
-  }
-
-  void widenShares(EvidenceBudget budget) {
-    mostOfSeat = Math.max(mostOfSeat, budget.shareOf(0));
-    mostOfGuest = Math.max(mostOfGuest, budget.shareOf(Reporter.FIRST_GUEST));
   }
 
   long horizonMillis() {
@@ -80,6 +83,7 @@ final class Retention {
     Log log = logs.computeIfAbsent(reporter, Log::new);
     log.minutes.addTo((stampMillis / MINUTE_MILLIS + 1) * MINUTE_MILLIS, verdicts);
     log.verdicts += verdicts;
+    log.newestMillis = Math.max(log.newestMillis, stampMillis);
     held += verdicts;
     if (log.minutes.size() > MOST_MINUTES) {
       long oldest = log.minutes.remove(log.minutes.firstLongKey());
@@ -91,6 +95,14 @@ final class Retention {
   /** How often a seat has lost a minute for going beyond its share. */
   long overdrafts() {
     return overdrafts;
+  }
+
+  void forEachFlooderSince(long millis, IntConsumer taker) {
+    floods.forEach((int key, long fromMillis) -> {
+      if (fromMillis >= millis) {
+        taker.accept(key);
+      }
+    });
   }
 
   /** Tells whether the horizon has moved. */
@@ -171,6 +183,11 @@ final class Retention {
     while (log.verdicts > (isGuest ? mostOfGuest : mostOfSeat)) {
       dropOldest(log);
       overdrafts += isGuest ? 0 : 1;
+      // While the horizon stands still, an honest seat outgrows its share too, but more slowly.
+      long fromMillis = log.floorMillis - MINUTE_MILLIS;
+      if (!isGuest && log.newestMillis - fromMillis <= EvidenceBudget.LEAST_KEPT_MILLIS) {
+        floods.put(log.reporter, fromMillis);
+      }
     }
   }
 

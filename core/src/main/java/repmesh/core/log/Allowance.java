@@ -14,7 +14,7 @@ import repmesh.core.roster.Roster;
 public record Allowance(
     double pageMillis, double rateEntryMillis, double quotaEntryMillis, int divisor) {
   /** Time for a new roster to reach every author, before readers hold them to its smaller share. */
-  private static final long ROSTER_GRACE_MILLIS = 3_600_000;
+  public static final long ROSTER_GRACE_MILLIS = 3_600_000;
 
   /** How far in the past a new seat's time may be when it is published, to leave enough of that. */
   public static final long MOST_BACKDATED_MILLIS = ROSTER_GRACE_MILLIS / 6;

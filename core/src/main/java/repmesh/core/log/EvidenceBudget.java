@@ -13,6 +13,9 @@ public final class EvidenceBudget {
   public static final String SETTING = "evidence_mib";
   public static final long MOST_MIB = 1 << 20;
 
+  /** Whatever the life, a share holds what the quota gives in so long. */
+  public static final long LEAST_KEPT_MILLIS = keptMillis(new Rules(0, 0, 0));
+
   /** A seat can then still post its largest request. */
   private static final int LEAST_QUOTA_PER_SECOND = 50;
 
@@ -63,9 +66,9 @@ public final class EvidenceBudget {
     quotaPerSecond = least;
   }
 
-  @SuppressWarnings("ReferenceEquality") // The newest roster is one object.
-  public boolean isOf(Roster newest) {
-    return roster == newest;
+  @SuppressWarnings("ReferenceEquality") // The roster in force is one object.
+  public boolean isOf(Roster inForce) {
+    return roster == inForce;
   }
 
   /** What each node must have. It is more than the roster states, if that is too little for any. */
@@ -77,9 +80,13 @@ public final class EvidenceBudget {
     return quotaPerSecond;
   }
 
-  /** What an author keeps to. */
   public Allowance allowanceOf(int reporter) {
-    return Allowance.toWrite(roster, reporter).withQuotaUpTo(quotaPerSecond);
+    return allowanceOf(reporter, roster);
+  }
+
+  /** What an author keeps to while this roster is in force. The newest may have more seats. */
+  public Allowance allowanceOf(int reporter, Roster newest) {
+    return Allowance.toWrite(newest, reporter).withQuotaUpTo(quotaPerSecond);
   }
 
   /** A reporter that keeps to its allowance has no more verdicts than this that still matter. */

@@ -252,10 +252,10 @@ final class Author {
   }
 
   private Allowance allowance() {
-    Roster roster = membership.directory().roster();
+    Roster roster = membership.inForce();
     if (budget == null || !budget.isOf(roster)) {
       budget = new EvidenceBudget(roster);
     }
-    return budget.allowanceOf(self);
+    return budget.allowanceOf(self, membership.directory().roster());
   }
 }

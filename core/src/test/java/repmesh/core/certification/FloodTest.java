@@ -5,15 +5,18 @@ import static repmesh.core.certification.Story.TARGET;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import repmesh.core.evidence.SmallEvidence;
+import repmesh.core.evidence.Weights;
 import repmesh.core.host.Timing;
 import repmesh.core.log.EvidenceBudget;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.replication.Outcome;
 import repmesh.core.roster.Roster;
 import repmesh.core.testing.Bursts;
+import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
 
 /**
@@ -117,6 +120,27 @@ class FloodTest {
     story.awaitReady();
     story.always(20_000, node -> Story.isFresh(node) && !node.core().isPartial());
     story.block(3, 4);
+  }
+
+  @Test
+  void aSeatThatFloodsItsOwnVerdictsOutOfTheEvidenceLosesItsWeightAndARestartDoesNotMendThat() {
+    story.honest().forEach(node -> SmallEvidence.limit(node.core(), Long.MAX_VALUE));
+    var least = new EvidenceBudget(withTheLeastMemory());
+    story.honest().forEach(node -> SmallEvidence.shareOut(node.core(), least));
+    story.say(Kind.ATTACK, TARGET, 0, 1);
+
+    Bursts.post(story.mesh, Kind.ATTACK, 1, Bursts.prefixes(0, 50_000), 0);
+    Bursts.post(story.mesh, Kind.ATTACK, 1, Bursts.prefixes(0, (int) least.shareOf(1)), 1);
+
+    Predicate<TestNode> onlyItHasSunk =
+        node ->
+            SmallEvidence.weightsOf(node.core()).of(0) < Weights.FULL / 100
+                && SmallEvidence.weightsOf(node.core()).of(1) == Weights.FULL;
+    story.await(onlyItHasSunk);
+    story.mesh.run(story.mesh.rules().memoryMillis() + 120_000);
+    story.restartAll(1_000);
+    story.awaitReady();
+    story.always(30_000, onlyItHasSunk);
   }
 
   @Test

@@ -90,6 +90,22 @@ class RoomForLiarsTest {
   }
 
   @Test
+  void aSeatThatKeepsToItsQuotaIsNoFlooderThoughTheHorizonStandsStill() {
+    EvidenceStore store = store();
+    int perStep = (int) (budget.quotaPerSecond() * STEP_MILLIS / 1_000);
+    store.file(0, START_MILLIS, accusations(0, 14 * perStep));
+    store.file(1, START_MILLIS, accusations(0, (int) budget.shareOf(1) + 1));
+    for (int step = 0; step < 200; step++) {
+      store.file(0, START_MILLIS + step * STEP_MILLIS, accusations(0, perStep));
+    }
+
+    var flooders = new ArrayList<Integer>();
+    store.forEachFlooder(flooders::add);
+    assertThat(store.hasKept(0, START_MILLIS)).isFalse();
+    assertThat(flooders).containsExactly(1);
+  }
+
+  @Test
   void moreThanTheUsualLoadOfAllCostsTheOldestVerdictsAndIsMarked() {
     EvidenceStore store = store();
     store.limitTo(4 << 20);

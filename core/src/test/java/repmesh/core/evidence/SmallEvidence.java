@@ -3,6 +3,7 @@ package repmesh.core.evidence;
 import org.assertj.core.util.introspection.FieldSupport;
 import repmesh.core.MeshCore;
 import repmesh.core.log.EvidenceBudget;
+import repmesh.core.roster.Reporter;
 
 /** Lets the tests of other packages fill a node's evidence without gigabytes. */
 public final class SmallEvidence {
@@ -19,10 +20,14 @@ public final class SmallEvidence {
 
   /** As if that budget had always held, and the seats beyond it were liars. */
   public static void shareOut(MeshCore core, EvidenceBudget budget) {
-    storeOf(core).shareOut(budget);
+    storeOf(core).shareOut(budget.shareOf(0), budget.shareOf(Reporter.FIRST_GUEST));
   }
 
-  private static EvidenceStore storeOf(MeshCore core) {
+  public static Weights weightsOf(MeshCore core) {
+    return FieldSupport.EXTRACTION.fieldValue("certification.tallies.weights", Weights.class, core);
+  }
+
+  public static EvidenceStore storeOf(MeshCore core) {
     return FieldSupport.EXTRACTION.fieldValue("certification.evidence", EvidenceStore.class, core);
   }
 }
