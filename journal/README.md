@@ -306,6 +306,7 @@ Those of the third core:
 - [followed-pipe-ends](bugs/followed-pipe-ends.md)
 - [followed-pipe-keeps-no-outbox](bugs/followed-pipe-keeps-no-outbox.md)
 - [forged-old-mark](bugs/forged-old-mark.md)
+- [forgotten-seal](bugs/forgotten-seal.md)
 - [forged-scan](bugs/forged-scan.md)
 - [forgotten-syncs](bugs/forgotten-syncs.md)
 - [fork-alert-waits-an-hour](bugs/fork-alert-waits-an-hour.md)

@@ -48,6 +48,9 @@
 #ifndef WIPES
 #define WIPES false /* every copy of a page can be lost, while the marks beside the keys stay */
 #endif
+#ifndef FORGETS
+#define FORGETS 0 /* the seats that can lose both folders, once, after they have signed a closing */
+#endif
 
 /* The rules. Each can be broken. */
 #ifndef NEEDS_OLD_SEATS
@@ -79,6 +82,15 @@
 #endif
 #ifndef AWAITS_RIVALS_SEATS
 #define AWAITS_RIVALS_SEATS true
+#endif
+#ifndef WITNESSES_SHORT_BY
+#define WITNESSES_SHORT_BY 0 /* of those that a seat asks which has lost its seals */
+#endif
+#ifndef ONLY_SURE_WITNESSES
+#define ONLY_SURE_WITNESSES true
+#endif
+#ifndef OUTWAITS_OWN_WORDS
+#define OUTWAITS_OWN_WORDS true
 #endif
 
 #define TRUE 1
@@ -120,6 +132,9 @@ byte from1To2;
 /* By term, a bit for each row with which it has a proof. */
 byte proofs[3];
 
+byte forgot;
+byte doubting; /* have lost their seals, and act as sealed */
+
 bool lost;
 byte confirmed;
 bool silent;
@@ -129,7 +144,7 @@ hidden byte no_rival_confirmed, no_early_end, no_made_up_page, no_deadlock;
 #define HELD(s, t) (HAS(ofTrue[t], s) * TRUE + HAS(ofForged[t], s) * FORGED + HAS(ofClosed[t], s) * CLOSED)
 #define PLEDGERS(page, t) ((page) == TRUE -> ofTrue[t] : ofForged[t])
 #define ANY_PLEDGE(t) (ofTrue[t] | ofForged[t] | ofClosed[t])
-#define IS_SEALED(s) (aim[s] > term[s])
+#define IS_SEALED(s) (aim[s] > term[s] || HAS(doubting, s))
 
 /* A signer can check a page that it has or can fetch, or that an honest seat says it has pledged. */
 #define CAN_CHECK(page, t) \
@@ -204,7 +219,7 @@ inline begin(t, row) {
   && !(SEAL_STOPS_RECEIPTS && IS_SEALED(s)))
 /* Seats of the same terms are alike, so they may as well leave term 0 in the order of their numbers. */
 #define TERMS(s) (HAS(R0, s) + 2 * HAS(R1, s) + 4 * HAS(R2, s))
-#define IS_NEXT (s == 0 || TERMS(s) != TERMS(s - 1) || aim[s - 1] > 0)
+#define IS_NEXT (s == 0 || TERMS(s) != TERMS(s - 1) || aim[s - 1] > 0 || HAS(forgot, s - 1))
 #define MAY_SEAL(t) (ROSTER(t) && IS_NEXT && HAS(ROSTER(term[s]) | (t == 2 -> R1 : 0), s) && aim[s] < (t) && (MOVES_ON || !IS_SEALED(s)))
 #define MAY_BEGIN(t, row) (term[s] < (t) && IS_NEXT && HAS(ROSTER(t), s) && HAS(proofs[t], row))
 #define BEGINS(t, row) :: d_step { MAY_BEGIN(t, row) -> begin(t, row) }
@@ -223,6 +238,29 @@ inline prove() {
   i = 0
 }
 
+/* Lost marks count among the f, so only the seal is lost here. The seat goes by term 0 again. */
+inline forget() {
+  forgot = forgot | BIT(s);
+  doubting = doubting | BIT(s);
+  unsealed[term[s]] = unsealed[term[s]] & ~BIT(s);
+  term[s] = 0;
+  aim[s] = 0;
+  /* Nobody signs an old turn's closing, so after the wait its word completes no further one. */
+  from0To1 = from0To1 & ~(OUTWAITS_OWN_WORDS -> BIT(s) : 0)
+}
+
+/* A liar always says that it has no seal. */
+#define WITNESSES (unsealed[term[s]] | (ONLY_SURE_WITNESSES -> 0 : doubting & ~BIT(s)))
+#define MAY_END_DOUBT (HAS(doubting, s) && aim[s] == term[s] \
+  && COUNT(WITNESSES, term[s]) >= seats[term[s]] - W(term[s]) + F(term[s]) + 1 - WITNESSES_SHORT_BY)
+
+inline endDoubt() {
+  doubting = doubting & ~BIT(s);
+  acting[term[s]] = acting[term[s]] | BIT(s);
+  unsealed[term[s]] = unsealed[term[s]] | BIT(s);
+  check()
+}
+
 proctype Seat(byte s) {
   byte i;
   do
@@ -234,6 +272,8 @@ proctype Seat(byte s) {
   :: d_step { aim[s] == 2 && term[s] == 0 && !HAS(from0To2, s) &&
       (!AWAITS_RIVALS_SEATS || !HAS(sealedFor1, s) || IS_WIDE(left1, 1)) -> from0To2 = from0To2 | BIT(s); prove() }
   :: d_step { aim[s] == 2 && term[s] == 1 && !HAS(from1To2, s) -> from1To2 = from1To2 | BIT(s); prove() }
+  :: d_step { HAS(FORGETS & from0To1 & ~forgot, s) -> forget() }
+  :: d_step { MAY_END_DOUBT -> endDoubt() }
   BEGINS(1, 0) BEGINS(1, 1) BEGINS(1, 2) BEGINS(1, 3) BEGINS(1, 4)
   BEGINS(2, 0) BEGINS(2, 1) BEGINS(2, 2) BEGINS(2, 3) BEGINS(2, 4)
   od

@@ -138,6 +138,7 @@ public final class Certification {
             findings,
             this::onClaim);
     replica.load(signatures);
+    membership.judgeSeals(replica.hasForgotten());
     term = membership.term();
     isNew = history.newestTurnMillis() == NEVER;
     clock.atLeast(history.newestTurnMillis());
@@ -162,7 +163,7 @@ public final class Certification {
   public boolean attestHistory() {
     boolean wasWaiting = replica.hasForgotten();
     replica.caughtUp();
-    return wasWaiting;
+    return membership.attestSeals() || wasWaiting;
   }
 
   public QuorumTimes certified(Prefix prefix) {

@@ -204,7 +204,7 @@ public final class Handover {
           Objects.requireNonNullElseGet(now.sealedClaims, certification::claimsToHandOver);
       propose(now);
       now.turns
-          .tailMap(clock.nowMillis() - 2 * Timing.SPREAD_MILLIS)
+          .tailMap(clock.nowMillis() - Membership.WORD_MILLIS)
           .values()
           .forEach(it -> judge(now, it));
     }

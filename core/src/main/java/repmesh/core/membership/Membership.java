@@ -51,6 +51,9 @@ public final class Membership {
 
   private record Spreading(long untilUptimeMillis, Runnable done) {}
 
+  /** A seat signs no closing that is older, and goes by no older word on a rival. */
+  public static final long WORD_MILLIS = 2 * Timing.SPREAD_MILLIS;
+
   private static final String FIRST_KEY = "first-key";
 
   private final SavedMembership saved;
@@ -65,6 +68,8 @@ public final class Membership {
   private final Seals seals;
   private final SeatWords words;
   private final RosterChange change;
+  private final LostSeals lostSeals;
+  private final long startUptimeMillis;
   private final boolean hasNewDisk;
   private final MembershipExchange exchange;
   private final GuestPlaces places;
@@ -116,6 +121,8 @@ public final class Membership {
     seals = new Seals(machine, saved.roster(), terms.proven());
     words = new SeatWords(signatures);
     change = new RosterChange(peers.self(), signatures, terms, seals, words, successor);
+    lostSeals = new LostSeals(peers.self(), terms, seals, words);
+    startUptimeMillis = clock.uptimeMillis();
     relist(saved.roster());
     saved.records().filter(saved::accuses).forEach(record -> forkers.set(record.number()));
     exchange = new MembershipExchange(peers, saved, terms, seals, machine.random());
@@ -170,7 +177,26 @@ public final class Membership {
    * begins.
    */
   public boolean isSealed() {
-    return seals.last() != null || (terms.proof() == null && newest().roster().version() > 1);
+    return seals.last() != null
+        || mayLackSeals()
+        || (terms.proof() == null && newest().roster().version() > 1);
+  }
+
+  /** Whether it has lost the folder beside its key, and has yet to learn that no seal was there. */
+  public boolean mayLackSeals() {
+    return seals.areInDoubt();
+  }
+
+  /** Once, at the start. Only the other files beside the key tell a new folder from a lost one. */
+  public void judgeSeals(boolean hasLostHistory) {
+    seals.judge(hasLostHistory && !Reporter.isGuest(peers.self()));
+  }
+
+  /** Takes an operator's word that no seal is lost, and tells whether it was waiting for that. */
+  public boolean attestSeals() {
+    boolean wasWaiting = mayLackSeals();
+    seals.endDoubt();
+    return wasWaiting;
   }
 
   /** For how long this node has been sealed without a break, or 0. */
@@ -189,7 +215,7 @@ public final class Membership {
 
   /** Whether this seat may sign a closing for its {@link #openSeal}. */
   public boolean mayClose() {
-    return change.mayClose(directory().roster());
+    return change.mayClose(directory().roster(), nowMillis());
   }
 
   /** Takes a closing for the {@link #openSeal} whose signatures have been checked. */
@@ -261,6 +287,11 @@ public final class Membership {
   /** Why the newest roster is not in force, in sentences for an operator, or null if it is. */
   public @Nullable String waitsFor() {
     return change.waitsFor(nowMillis());
+  }
+
+  /** Why this node is sealed, in sentences for an operator. */
+  public @Nullable String sealReason() {
+    return mayLackSeals() ? lostSeals.waitsFor() : waitsFor();
   }
 
   /**
@@ -419,6 +450,7 @@ public final class Membership {
       begin(proof);
     }
     noteTerm();
+    lostSeals.review(startUptimeMillis + offsetMillis);
     change.review(nowMillis, hasAsked(), saved.isUpgraded());
   }
 

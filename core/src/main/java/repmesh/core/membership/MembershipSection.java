@@ -19,6 +19,8 @@ import repmesh.core.roster.Reporter;
  * @param recall what it could sign of a closing, while a term is due
  * @param sealed the term below which it has synced that it no longer acts, or none
  * @param holding its word that it holds the closing which {@code sealed} names
+ * @param hasOtherSeals whether it holds any but {@code sealed}
+ * @param mayLackSeals whether it has lost the folder beside its key, and is still asking the others
  */
 record MembershipSection(
     Term inForce,
@@ -27,10 +29,12 @@ record MembershipSection(
     BitSet forkers,
     Recall recall,
     Stage sealed,
-    @Nullable Readiness holding) {
+    @Nullable Readiness holding,
+    boolean hasOtherSeals,
+    boolean mayLackSeals) {
   static final MembershipSection SILENT =
       new MembershipSection(
-          Term.NONE, Term.NONE, null, new BitSet(), Recall.NONE, Stage.NONE, null);
+          Term.NONE, Term.NONE, null, new BitSet(), Recall.NONE, Stage.NONE, null, false, false);
 
   static MembershipSection of(Heartbeat heartbeat) {
     return Objects.requireNonNullElse(
@@ -47,14 +51,17 @@ record MembershipSection(
                 in.remaining() > 0 ? in.upTo(Math.ceilDiv(Reporter.FIRST_GUEST, Byte.SIZE)) : 0)),
         in.remaining() > 0 ? in.oneOf(List.of(Recall.values())) : Recall.NONE,
         in.remaining() > 0 ? Stage.read(in) : Stage.NONE,
-        in.remaining() > 0 ? in.optional(Readiness::read) : null);
+        in.remaining() > 0 ? in.optional(Readiness::read) : null,
+        in.remaining() > 0 && in.flag(),
+        in.remaining() > 0 && in.flag());
   }
 
   void write(ByteWriter out) {
     inForce.write(out);
     due.write(out);
     out.optional(readiness, Readiness::write);
-    boolean isChanging = recall != Recall.NONE || !sealed.equals(Stage.NONE);
+    boolean isChanging =
+        recall != Recall.NONE || !sealed.equals(Stage.NONE) || hasOtherSeals || mayLackSeals;
     if (isChanging || !forkers.isEmpty()) {
       out.bytes(forkers.toByteArray());
     }
@@ -62,6 +69,8 @@ record MembershipSection(
       out.number(recall.ordinal());
       sealed.write(out);
       out.optional(holding, Readiness::write);
+      out.flag(hasOtherSeals);
+      out.flag(mayLackSeals);
     }
   }
 }

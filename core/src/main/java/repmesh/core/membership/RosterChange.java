@@ -115,12 +115,14 @@ final class RosterChange {
    * Whether this seat may sign a closing. Liars may hold a proof of any term that it has passed
    * over, so W seats of each must have sealed for the same later one without beginning it.
    */
-  boolean mayClose(Roster directory) {
+  boolean mayClose(Roster directory, long nowMillis) {
     Seal last = seals.last();
     return last != null
         && seals.synced().equals(last.term())
         && (isForced(last.signed().roster())
-            || seals.passedOver().stream().allMatch(it -> isGivenUp(it, last, directory)));
+            || ((terms.proof() == null || !seals.areInDoubt())
+                && seals.passedOver().stream()
+                    .allMatch(it -> isGivenUp(it, last, directory, nowMillis))));
   }
 
   MembershipSection section(BitSet forkers) {
@@ -132,7 +134,9 @@ final class RosterChange {
         forkers,
         recall,
         isSynced ? seals.stage() : Stage.NONE,
-        holding.word);
+        holding.word,
+        !isSynced || !seals.passedOver().isEmpty(),
+        seals.areInDoubt());
   }
 
   /** Whether the section has changed so that others wait for it. True once for each change. */
@@ -308,7 +312,7 @@ final class RosterChange {
     return said.inForce().isAfter(Term.NONE);
   }
 
-  private boolean isGivenUp(Seal passed, Seal last, Roster directory) {
+  private boolean isGivenUp(Seal passed, Seal last, Roster directory, long nowMillis) {
     Roster roster = passed.roster();
     List<Reporter> known = directory.rows();
     return roster.seats().stream()
@@ -317,7 +321,7 @@ final class RosterChange {
             .filter(it ->
                 words.says(
                     it.number(),
-                    Timing.NEVER,
+                    nowMillis - Membership.WORD_MILLIS,
                     said ->
                         said.sealed().term().equals(last.term())
                             && passed.term().isAfter(said.inForce())))

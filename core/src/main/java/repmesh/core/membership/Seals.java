@@ -2,7 +2,6 @@ package repmesh.core.membership;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
@@ -27,18 +26,45 @@ final class Seals {
 
   private @Nullable SignedClosing closing;
   private Term synced = Term.NONE;
+  private boolean areInDoubt;
+
+  /** Until then a start that has found no record beside the key writes none. */
+  private boolean isJudged;
 
   Seals(Machine machine, SignedRoster given, Term proven) {
     besideKey = machine.keyFolder().history();
     disk = machine.disk();
     byte[] own = besideKey.load(SAVED);
     byte[] saved = own != null ? own : disk.load(SAVED);
+    isJudged = own != null;
     if (saved != null) {
       var in = new ByteReader(saved);
       seals.addAll(in.list(Integer.MAX_VALUE, Seal::read));
       closing = in.optional(SignedClosing::read);
+      areInDoubt = isJudged && in.remaining() > 0 && in.flag();
       seals.removeIf(it -> !it.signed().roster().meshId().equals(given.roster().meshId()));
       began(proven);
+    }
+  }
+
+  /** The data folder's copy ends no doubt, since it may have been rolled back. */
+  void judge(boolean hasLostFolder) {
+    if (!isJudged) {
+      isJudged = true;
+      areInDoubt = hasLostFolder;
+      save();
+    }
+  }
+
+  /** Whether the seat may have had seals that are not here. */
+  boolean areInDoubt() {
+    return areInDoubt;
+  }
+
+  void endDoubt() {
+    if (areInDoubt) {
+      areInDoubt = false;
+      save();
     }
   }
 
@@ -94,7 +120,7 @@ final class Seals {
       closing = null;
     }
     // Seals that are void stay on disk, in case the proof that ends them is lost in a crash.
-    if (hadAny && !seals.isEmpty()) {
+    if (isJudged && hadAny && !seals.isEmpty()) {
       save();
     }
   }
@@ -104,8 +130,9 @@ final class Seals {
         ByteWriter.encode(out -> {
           out.list(seals, Seal::write);
           out.optional(closing, SignedClosing::write);
+          out.flag(areInDoubt);
         });
-    Term term = Objects.requireNonNull(last()).term();
+    Term term = stage().term();
     disk.save(SAVED, bytes);
     disk.sync(() -> {});
     besideKey.save(SAVED, bytes);

@@ -272,7 +272,7 @@ public final class Replication {
             this::barredKey,
             this::diskFailure,
             clock::obstacle,
-            () -> membership.sealedMillis() >= LATE_MILLIS ? membership.waitsFor() : null,
+            () -> membership.sealedMillis() >= LATE_MILLIS ? membership.sealReason() : null,
             recovery::obstacle,
             this::delay,
             this::unreadFormerLogs,

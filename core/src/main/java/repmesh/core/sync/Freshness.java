@@ -122,7 +122,7 @@ public final class Freshness {
         condition == Condition.FRESH
             ? "still fetching its evidence"
             : condition.name().toLowerCase(Locale.ROOT);
-    String obstacle = pageObstacle();
+    String obstacle = membership.mayLackSeals() ? membership.sealReason() : pageObstacle();
     return "the node is " + state + (obstacle == null ? "" : ": " + obstacle);
   }
 
@@ -231,6 +231,7 @@ public final class Freshness {
    */
   public boolean mayDecideAsTheMesh() {
     return isCurrent()
+        && !membership.mayLackSeals()
         && (status.reviewed() == Condition.FRESH
             ? isWithinPromise(policy.keptUpMillis())
             : policy.metMillis() >= Math.max(meshWatermarkMillis, startedMillis())

@@ -338,8 +338,10 @@ class StolenKeyTest {
       node.data().wipe();
       MemoryFolder.Content files = node.besideKey().backup();
       files.values().remove("marks");
-      node.besideKey()
-          .restore(keepOtherFiles && node.number() > 0 ? files : MemoryFolder.Content.empty());
+      // A seat that has lost its seals too gives no receipt at all in such a cut.
+      MemoryFolder.Content seals = MemoryFolder.Content.empty();
+      seals.values().put("seals", files.values().get("seals"));
+      node.besideKey().restore(keepOtherFiles && node.number() > 0 ? files : seals);
       node.start();
     }
     mesh.run(FINAL_MILLIS);
