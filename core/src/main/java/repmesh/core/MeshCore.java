@@ -58,6 +58,8 @@ import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.Rules;
 import repmesh.core.roster.SignedRoster;
+import repmesh.core.route.Router;
+import repmesh.core.route.RunKeys;
 import repmesh.core.status.Condition;
 import repmesh.core.status.HostHealth;
 import repmesh.core.status.StatusSection;
@@ -106,6 +108,7 @@ public final class MeshCore {
   private final MeshClock clock;
   private final PageIndex pageIndex;
   private final Gossip gossip;
+  private final Router router;
   private final Finality finality;
   private final Replication replication;
   private final StoredLogs storedLogs;
@@ -173,6 +176,7 @@ public final class MeshCore {
             this::horizonMillis,
             new Heard());
 
+    router = new Router(machine, peers, membership, clock, gossip);
     finality =
         new Finality(machine, peers, signatures, membership, clock, pages, gossip, diagnostics);
 
@@ -185,6 +189,7 @@ public final class MeshCore {
             clock,
             pages,
             gossip,
+            router,
             finality,
             diagnostics,
             this::sectionsToSign,
@@ -270,6 +275,7 @@ public final class MeshCore {
     if (hasMore || peers.backlogMillis() <= Timing.TICK_MILLIS) {
       hasMore = pool.step();
     }
+    dueMillis = Math.min(dueMillis, router.poll());
     return peers.deliverOwn() || hasMore ? uptimeMillis : dueMillis;
   }
 
@@ -527,7 +533,7 @@ public final class MeshCore {
     certification.save();
   }
 
-  /** What a heartbeat of this node would say now, but for a ceiling that it has made. */
+  /** What a heartbeat of this node would say now, but for its run key and its own ceiling. */
   public Sections sections() {
     boolean votes = !Reporter.isGuest(peers.self());
     return Sections.NONE
@@ -570,8 +576,15 @@ public final class MeshCore {
     return ceilings.ceilingOf(turn);
   }
 
+  /** For the lab's liars, which tag frames of their own. */
+  public RunKeys runKeys() {
+    return router.keys();
+  }
+
   private Sections sectionsToSign() {
-    return sections().with(Sections.Tag.CEILING, ceilings.ceilingSection());
+    return sections()
+        .with(Sections.Tag.CEILING, ceilings.ceilingSection())
+        .with(Sections.Tag.RUN_KEY, router.keys().section());
   }
 
   private void tick() {
@@ -579,6 +592,7 @@ public final class MeshCore {
     membership.tick(clock.nowMillis(), clock.isKnown());
     gossip.certified(certification.newestTurnMillis());
     gossip.tick();
+    router.tick();
     if (clock.isKnown()) {
       ceilings.tick();
     }
@@ -720,6 +734,7 @@ public final class MeshCore {
 
     @Override
     public void heartbeat(Heartbeat heartbeat) {
+      router.keys().heard(heartbeat);
       membership.heard(heartbeat);
       ceilings.heard(heartbeat);
       handover.heard(heartbeat);

@@ -14,6 +14,7 @@ import repmesh.core.roster.RefusedException;
 import repmesh.core.roster.Verifier;
 import repmesh.node.config.Config;
 import repmesh.node.config.ShadowFile;
+import repmesh.node.crypto.X25519Tagging;
 import repmesh.node.net.Network;
 import repmesh.node.seam.Core;
 import repmesh.node.seam.RunningRules;
@@ -48,6 +49,7 @@ final class CoreStart {
             keyFolder,
             own.key(),
             parts.verifier(),
+            new X25519Tagging(),
             new SecureRandom(),
             new ThreadWorker(),
             Runtime.getRuntime().maxMemory());

@@ -17,6 +17,7 @@ public record Machine(
     KeyFolder keyFolder,
     Signer signer,
     Verifier verifier,
+    Tagging tagging,
     RandomGenerator random,
     Worker worker,
     long heapBytes) {
@@ -32,6 +33,7 @@ public record Machine(
       KeyFolder keyFolder,
       Signer signer,
       Verifier verifier,
+      Tagging tagging,
       RandomGenerator random) {
     this(
         clock,
@@ -41,6 +43,7 @@ public record Machine(
         keyFolder,
         signer,
         verifier,
+        tagging,
         random,
         Worker.AT_ONCE,
         USUAL_HEAP_BYTES);

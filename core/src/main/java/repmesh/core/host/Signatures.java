@@ -15,7 +15,7 @@ public record Signatures(Hash mesh, Signer signer, Verifier verifier) {
     HEARTBEAT,
     CLAIM,
     CHECKPOINT,
-    FORWARD,
+
     POLICY,
     TIME,
     CLOSING

@@ -17,6 +17,7 @@ import repmesh.core.log.StoredPage;
 import repmesh.core.membership.Closing;
 import repmesh.core.membership.Membership;
 import repmesh.core.replication.finality.Finality;
+import repmesh.core.route.Router;
 import repmesh.core.wire.MessageType;
 
 /** Tells an author that has started what this node knows of its log's end. */
@@ -35,7 +36,7 @@ final class EndAnswers {
   private final KeptPages kept;
   private final LostReceipts lostReceipts;
   private final TailFile file;
-  private final Detours detours;
+  private final Router router;
 
   /**
    * When this node last found its tail to be an old copy. It has lost receipts from before then.
@@ -52,7 +53,7 @@ final class EndAnswers {
       KeptPages kept,
       LostReceipts lostReceipts,
       TailFile file,
-      Detours detours) {
+      Router router) {
     this.clock = machine.clock();
     this.disk = machine.disk();
     this.peers = peers;
@@ -63,7 +64,7 @@ final class EndAnswers {
     this.kept = kept;
     this.lostReceipts = lostReceipts;
     this.file = file;
-    this.detours = detours;
+    this.router = router;
     byte[] noted = disk.load(PUT_BACK);
     putBackMillis = noted == null ? Timing.NEVER : new ByteReader(noted).number();
     peers.on(MessageType.ASK_END, AskEnd::read, this::onAskEnd);
@@ -94,7 +95,7 @@ final class EndAnswers {
             newest == null ? null : newest.signed(),
             next);
     peers.charge(peer, answer.toFrame().length);
-    detours.answer(peer, answer);
+    router.answer(peer, answer);
   }
 
   /** The highest page of a log of which this node has checked a signature. */

@@ -7,6 +7,7 @@ import repmesh.core.gossip.Gossip;
 import repmesh.core.host.Clock;
 import repmesh.core.host.Peers;
 import repmesh.core.membership.LogQuorums;
+import repmesh.core.route.Router;
 
 /**
  * The author's side of the second path. While a page has too few marks to be acknowledged, it asks
@@ -14,7 +15,7 @@ import repmesh.core.membership.LogQuorums;
  */
 final class FinalRequests {
   private final Peers peers;
-  private final Detours detours;
+  private final Router router;
   private final Clock clock;
   private final Gossip gossip;
   private final Placement placement;
@@ -30,13 +31,13 @@ final class FinalRequests {
 
   FinalRequests(
       Peers peers,
-      Detours detours,
+      Router router,
       Clock clock,
       Gossip gossip,
       Placement placement,
       ReceiptTally tally) {
     this.peers = peers;
-    this.detours = detours;
+    this.router = router;
     this.clock = clock;
     this.gossip = gossip;
     this.placement = placement;
@@ -66,13 +67,13 @@ final class FinalRequests {
                 >= (gossip.isBehind() ? Post.TIMEOUT_MILLIS : patienceMillis);
     boolean wasLate = tally.tookFinalHeads() && !gossip.isBehind();
     if (nowMillis >= dueMillis && (isLate || wasLate || hearsTooFewToAcknowledge())) {
-      dueMillis = nowMillis + Detours.GAP_MILLIS;
+      dueMillis = nowMillis + Router.GAP_MILLIS;
       askedPage = lastPage;
       IntList seats = others(seat -> !tally.hasAsFinal(seat, lastPage));
       peers.send(seats, question());
       // It may be the next maker itself.
       peers.send(peers.self(), question());
-      detours.send(seats.intStream(), question(), repeats++);
+      router.send(seats.intStream(), question(), repeats++);
     }
   }
 

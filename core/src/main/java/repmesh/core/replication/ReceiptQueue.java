@@ -13,6 +13,7 @@ import repmesh.core.host.Timing;
 import repmesh.core.membership.Membership;
 import repmesh.core.replication.finality.Finality;
 import repmesh.core.replication.finality.SavedMark;
+import repmesh.core.route.Router;
 
 /**
  * Holds receipts back until the pages, and the list beside the key with their marks, are synced.
@@ -28,7 +29,7 @@ final class ReceiptQueue {
 
   private final Disk disk;
   private final Clock clock;
-  private final Detours detours;
+  private final Router router;
   private final Membership membership;
   private final Finality finality;
   private final KeptPages kept;
@@ -41,10 +42,10 @@ final class ReceiptQueue {
   private long syncDueMillis;
 
   ReceiptQueue(
-      Machine machine, Detours detours, Membership membership, Finality finality, KeptPages kept) {
+      Machine machine, Router router, Membership membership, Finality finality, KeptPages kept) {
     this.disk = machine.disk();
     this.clock = machine.clock();
-    this.detours = detours;
+    this.router = router;
     this.membership = membership;
     this.finality = finality;
     this.kept = kept;
@@ -121,7 +122,7 @@ final class ReceiptQueue {
     if (receipt.synced().hasMark()) {
       finality.markSaved(log, receipt.page());
     }
-    detours.answer(log, receipt);
+    router.answer(log, receipt);
   }
 
   /** False if the key has forked, and so gets no receipt. */

@@ -24,6 +24,7 @@ import repmesh.core.membership.LogQuorums;
 import repmesh.core.membership.Membership;
 import repmesh.core.membership.Quorums;
 import repmesh.core.roster.RefusedException;
+import repmesh.core.route.Router;
 import repmesh.core.wire.MessageType;
 
 /**
@@ -67,7 +68,7 @@ final class Recovery {
   private final TailFile file;
   private final Placement placement;
   private final Rounds rounds;
-  private final Detours.Repeats repeats;
+  private final Router.Repeats repeats;
   private final Diagnostics diagnostics;
   private final IntSet answered = new IntOpenHashSet();
   private final IntSet agreeing = new IntOpenHashSet();
@@ -93,7 +94,7 @@ final class Recovery {
       TailFile file,
       Placement placement,
       Rounds rounds,
-      Detours detours,
+      Router router,
       Diagnostics diagnostics) {
     this.clock = machine.clock();
     this.peers = peers;
@@ -106,7 +107,7 @@ final class Recovery {
     this.file = file;
     this.placement = placement;
     this.rounds = rounds;
-    repeats = detours.new Repeats();
+    repeats = router.new Repeats();
     this.diagnostics = diagnostics;
     provenPage = file.markedPage();
     if (provenPage > lastPage()) {

@@ -29,6 +29,7 @@ import repmesh.core.membership.Membership;
 import repmesh.core.replication.finality.Finality;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Holders;
+import repmesh.core.route.Router;
 import repmesh.core.table.Salt;
 import repmesh.core.time.MeshClock;
 
@@ -51,7 +52,7 @@ public final class Replication {
   private final KeptPages kept;
   private final LostReceipts lostReceipts;
   private final Finality finality;
-  private final Detours detours;
+  private final Router router;
   private final ReceiptQueue receipts;
   private final MarkReceipts markReceipts;
   private final FinalReceipts finalReceipts;
@@ -84,6 +85,7 @@ public final class Replication {
       MeshClock clock,
       PageStore pages,
       Gossip gossip,
+      Router router,
       Finality finality,
       Diagnostics diagnostics,
       Supplier<Sections> sections,
@@ -108,8 +110,8 @@ public final class Replication {
     if (machine.keyFolder().keptPages().load() == null) {
       machine.disk().sync(kept::saveIfMissing);
     }
-    detours = new Detours(peers, signatures, membership, clock, gossip, machine.random());
-    receipts = new ReceiptQueue(machine, detours, membership, finality, kept);
+    this.router = router;
+    receipts = new ReceiptQueue(machine, router, membership, finality, kept);
     markReceipts = new MarkReceipts(peers, finality, receipts);
     finalReceipts =
         new FinalReceipts(machine, peers, pages, gossip, finality, markReceipts, receipts);
@@ -128,7 +130,7 @@ public final class Replication {
             wanted,
             diagnostics);
     placement = new Placement(peers, membership);
-    rounds = new Rounds(peers, detours, machine.clock(), gossip, placement, holder, diagnostics);
+    rounds = new Rounds(peers, router, machine.clock(), gossip, placement, holder, diagnostics);
     recovery =
         new Recovery(
             machine,
@@ -146,11 +148,11 @@ public final class Replication {
                 kept,
                 lostReceipts,
                 file,
-                detours),
+                router),
             file,
             placement,
             rounds,
-            detours,
+            router,
             diagnostics);
     rounds.beginTerm(membership.countingTerm());
     archivedElsewhere = new ArchivedElsewhere(machine.disk());
@@ -253,8 +255,8 @@ public final class Replication {
     return archivedElsewhere;
   }
 
-  public Detours detours() {
-    return detours;
+  public Router router() {
+    return router;
   }
 
   public WantedPages wanted() {

@@ -21,6 +21,7 @@ import repmesh.core.host.Timing;
 import repmesh.core.log.Head;
 import repmesh.core.log.Sections;
 import repmesh.core.log.StoredPage;
+import repmesh.core.route.Router;
 import repmesh.core.wire.MessageType;
 
 /**
@@ -84,7 +85,7 @@ final class Rounds {
   }
 
   private final Peers peers;
-  private final Detours detours;
+  private final Router router;
   private final Clock clock;
   private final Gossip gossip;
   private final Placement placement;
@@ -117,21 +118,21 @@ final class Rounds {
 
   Rounds(
       Peers peers,
-      Detours detours,
+      Router router,
       Clock clock,
       Gossip gossip,
       Placement placement,
       Holder holder,
       Diagnostics diagnostics) {
     this.peers = peers;
-    this.detours = detours;
+    this.router = router;
     this.clock = clock;
     this.gossip = gossip;
     this.placement = placement;
     this.holder = holder;
     this.diagnostics = diagnostics;
     tally = new ReceiptTally(peers.self());
-    finalRequests = new FinalRequests(peers, detours, clock, gossip, placement, tally);
+    finalRequests = new FinalRequests(peers, router, clock, gossip, placement, tally);
     peers.on(MessageType.RECEIPT, Receipt::read, this::onReceipt);
   }
 
@@ -195,7 +196,7 @@ final class Rounds {
    */
   long paceMillis() {
     if (needsDetour) {
-      return Detours.GAP_MILLIS;
+      return Router.GAP_MILLIS;
     }
     Round oldest = rounds.get(storedThrough + 1);
     double millis =
@@ -417,7 +418,7 @@ final class Rounds {
       askForMarks(round, markers, sent);
     }
     if (needsDetour || round.timeouts > 1) {
-      detours.send(
+      router.send(
           IntStream.concat(round.copies.silent(), round.marks.silent()).distinct(),
           bare,
           round.detours++);

@@ -38,6 +38,7 @@ import repmesh.core.roster.Directory;
 import repmesh.core.roster.Invitation;
 import repmesh.core.roster.Roster;
 import repmesh.core.testing.FakeSigner;
+import repmesh.core.testing.FakeTagging;
 import repmesh.core.testing.MemoryFolder;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.time.MeshClock;
@@ -122,6 +123,7 @@ final class GossipNode implements Gossip.Listener, Clock, PeerLinks {
                 unused),
             key,
             FakeSigner.VERIFIER,
+            new FakeTagging(),
             mesh.random.split());
     var diagnostics = new Diagnostics(_ -> {});
     var peers = new Peers(number, this, this, diagnostics);

@@ -4,16 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import repmesh.core.bytes.ByteReader;
-import repmesh.core.host.Signatures;
+import repmesh.core.host.Tagging.Tagger;
 import repmesh.core.log.entry.Category;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.replication.read.Reading;
-import repmesh.core.testing.FakeSigner;
+import repmesh.core.route.Forward;
+import repmesh.core.route.TaggedFrame;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.wire.MessageType;
 
@@ -21,6 +23,8 @@ import repmesh.core.wire.MessageType;
 class DetoursTest {
   private static final Entry VERDICT =
       new Entry(Kind.ATTACK, Prefix.v4(0x2d000001, 32), Category.SCAN, 80);
+
+  private record Withheld(int sender, TaggedFrame tagged) {}
 
   private final TestMesh mesh = TestMesh.ready(7, 3);
 
@@ -96,11 +100,11 @@ class DetoursTest {
 
   @Test
   void answersToAnEarlierRunSayNothingOfWhereItsLogEnds() {
-    List<Forward> answers = new ArrayList<>();
+    List<Withheld> answers = new ArrayList<>();
     withholdAnswers(answers);
     reboot(0);
     mesh.await(20_000, () -> answers.size() >= 4);
-    List<Forward> old = List.copyOf(answers);
+    List<Withheld> old = List.copyOf(answers);
 
     reboot(0);
     mesh.await(9_000, () -> answers.size() >= 8);
@@ -115,14 +119,14 @@ class DetoursTest {
   @Test
   void norDoAnswersToTheSeatInBetween() {
     mesh.connect((one, other) -> Math.min(one, other) > 1 || Math.max(one, other) <= 2);
-    List<Forward> answers = new ArrayList<>();
+    List<Withheld> answers = new ArrayList<>();
     withholdAnswers(answers);
     reboot(0);
     mesh.run(10_000);
     reboot(1);
     mesh.run(10_000);
 
-    List<Forward> toTheLiar = answers.stream().filter(it -> it.to().contains(1)).toList();
+    List<Withheld> toTheLiar = answers.stream().filter(it -> it.tagged.node() == 1).toList();
     toTheLiar.forEach(this::passToSeatZero);
     mesh.run(3_000);
 
@@ -130,29 +134,46 @@ class DetoursTest {
     assertThat(mesh.node(0).core().status().writable()).isFalse();
   }
 
-  private void withholdAnswers(List<Forward> answers) {
+  @Test
+  void aQuestionThatIsPassedOnAgainIsNotAnsweredAgain() {
+    var questions = new ArrayList<Forward>();
+    mesh.filter((_, to, frame) ->
+        to != 3 || !Writes.is(MessageType.FORWARD, frame) || questions.add(forwardIn(frame)));
+    reboot(0);
+    Writes.awaitWritable(mesh, 0);
+    mesh.run(1_000);
+    List<Withheld> answers = new ArrayList<>();
+    withholdAnswers(answers);
+
+    questions.forEach(it -> mesh.inject(1, 3, it));
+    mesh.run(1_000);
+
+    assertThat(questions).isNotEmpty();
+    assertThat(answers).isEmpty();
+  }
+
+  private static Forward forwardIn(byte[] frame) {
+    var in = new ByteReader(frame);
+    in.skip(1);
+    return Forward.read(in);
+  }
+
+  private void withholdAnswers(List<Withheld> answers) {
     mesh.filter((from, _, frame) -> {
       if (from <= 2 || MessageType.of(frame) != MessageType.FORWARD) {
         return true;
       }
-      var in = new ByteReader(frame);
-      in.skip(1);
-      Forward forward = Forward.read(in);
-      return !(MessageType.of(forward.frame()) == MessageType.LOG_END && answers.add(forward));
+      List<TaggedFrame> ends =
+          forwardIn(frame).frames().stream()
+              .filter(it -> Writes.is(MessageType.LOG_END, it.frame()))
+              .toList();
+      ends.forEach(it -> answers.add(new Withheld(from, it)));
+      return ends.isEmpty();
     });
   }
 
-  private void passToSeatZero(Forward it) {
-    mesh.inject(
-        1,
-        0,
-        new Forward(
-            it.origin(),
-            it.stampMillis(),
-            it.frame(),
-            it.signature(),
-            List.of(),
-            it.askedMillis()));
+  private void passToSeatZero(Withheld it) {
+    mesh.inject(1, 0, new Forward(true, List.of(it.tagged.from(it.sender))));
   }
 
   private void reboot(int seat) {
@@ -173,21 +194,11 @@ class DetoursTest {
                 mesh.node(0).core().term())
             .toFrame();
     for (int seat = 3; seat < 7; seat++) {
-      byte[] signed =
-          Signatures.message(
-              mesh.founders().roster().meshId(),
-              Signatures.Use.FORWARD,
-              Forward.subject(seat, mesh.nowMillis(), receipt, 0, mesh.nowMillis()));
-      mesh.inject(
-          1,
-          0,
-          new Forward(
-              seat,
-              mesh.nowMillis(),
-              receipt,
-              FakeSigner.numbered(1).sign(signed),
-              List.of(),
-              mesh.nowMillis()));
+      for (int keyOf : List.of(0, seat)) {
+        Tagger liars = Objects.requireNonNull(mesh.node(1).core().runKeys().with(keyOf));
+        passToSeatZero(
+            new Withheld(seat, TaggedFrame.of(liars, seat, 0, mesh.nowMillis(), receipt)));
+      }
     }
     mesh.run(3_000);
 

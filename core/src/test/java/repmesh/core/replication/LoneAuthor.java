@@ -27,6 +27,7 @@ import repmesh.core.roster.Rules;
 import repmesh.core.roster.SignedRoster;
 import repmesh.core.status.Condition;
 import repmesh.core.testing.FakeSigner;
+import repmesh.core.testing.FakeTagging;
 import repmesh.core.testing.MemoryFolder;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.time.Certainty;
@@ -84,6 +85,7 @@ final class LoneAuthor implements Clock, PeerLinks, MeshCore.Listener {
             keyFolder,
             FakeSigner.numbered(self),
             FakeSigner.VERIFIER,
+            new FakeTagging(),
             new SplittableRandom(self));
     core = new MeshCore(machine, Rules.DEFAULT, ROSTER, null, this);
     runUntil(10_000, () -> core.writeObstacle() == null);

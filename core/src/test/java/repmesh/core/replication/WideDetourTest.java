@@ -11,8 +11,8 @@ import repmesh.core.wire.MessageType;
 class WideDetourTest {
   /** Or in a mesh of hundreds a post would time out before enough seats had been asked. */
   @Test
-  void onceADetourIsAnsweredTheNextReachesMoreSeatsThanOneFrameNames() {
-    int seats = Forward.MAX_TARGETS + 6;
+  void oneDetourReachesEverySeat() {
+    int seats = 70;
     TestMesh mesh = TestMesh.ready(seats, 1);
     mesh.connect((one, other) -> Math.min(one, other) > 0 || Math.max(one, other) == 1);
     mesh.run(3_000);

@@ -149,7 +149,16 @@ public final class TestNode implements MeshCore.Listener, Clock, PeerLinks {
             besideKey,
             bootScoped.sideRecord("marker"));
     var machine =
-        new Machine(this, this, data, data, keyFolder, signer, this::verify, mesh.random().split());
+        new Machine(
+            this,
+            this,
+            data,
+            data,
+            keyFolder,
+            signer,
+            this::verify,
+            new FakeTagging(),
+            mesh.random().split());
     core = new MeshCore(machine, mesh.rules(), roster, invitation, this);
     pollDueMillis = Long.MAX_VALUE;
     pollAt(mesh.nowMillis());

@@ -58,7 +58,8 @@ final class HeartbeatLies {
     }
     for (int peer : liar.peers()) {
       Sections sections = Sections.NONE;
-      for (Sections.Tag tag : List.of(Sections.Tag.MEMBERSHIP, Sections.Tag.FINALITY)) {
+      for (Sections.Tag tag :
+          List.of(Sections.Tag.MEMBERSHIP, Sections.Tag.FINALITY, Sections.Tag.RUN_KEY)) {
         byte[] section = model.sections().get(tag, in -> in.raw(in.remaining()));
         if (tag == Sections.Tag.FINALITY && liar.plays(Move.FALSE_CHECKPOINTS)) {
           section = liar.adversary().checkpoints().sectionFor(peer);

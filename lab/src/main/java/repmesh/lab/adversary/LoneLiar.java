@@ -62,6 +62,7 @@ public final class LoneLiar {
         real.keyFolder(),
         real.signer(),
         real.verifier(),
+        real.tagging(),
         real.random());
   }
 

@@ -55,6 +55,7 @@ public final class SelfishRelay implements Tap {
         real.keyFolder(),
         real.signer(),
         real.verifier(),
+        real.tagging(),
         real.random(),
         real.worker(),
         real.heapBytes());

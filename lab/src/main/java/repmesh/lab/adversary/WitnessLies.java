@@ -15,7 +15,7 @@ import repmesh.core.log.StoredPage;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.replication.LogEnd;
 import repmesh.core.replication.read.MarkReport;
-import repmesh.core.roster.Reporter;
+import repmesh.core.route.Forward;
 import repmesh.core.time.Certainty;
 import repmesh.core.time.Echo;
 import repmesh.core.wire.MessageType;
@@ -111,7 +111,7 @@ final class WitnessLies {
       }
       case CLAIMS, CERTIFICATE -> serves(Bridge.Load.CERTIFICATES) ? frame : null;
       case PROOF -> serves(Bridge.Load.ALL) ? frame : null;
-      case FORWARD -> forwards(in, peer) ? frame : null;
+      case FORWARD -> forwarded(Forward.read(in), peer).toFrame();
       case MEMBERSHIP_DIGEST, MEMBERSHIP_UPDATE -> hidesRosters ? null : frame;
       case ECHO -> liar.plays(Move.FAKE_TIME) ? falsified(Echo.read(in)).toFrame() : frame;
       case LOG_END -> liesAboutEnds ? falsified(LogEnd.read(in)).toFrame() : frame;
@@ -121,13 +121,16 @@ final class WitnessLies {
   }
 
   /** In a ring it lets answers through, so that pages are acknowledged by those who get them. */
-  private boolean forwards(ByteReader forward, int peer) {
+  private Forward forwarded(Forward forward, int peer) {
     Bridge bridge = liar.adversary().bridge();
-    int origin = Reporter.readNumber(forward);
-    var _ = forward.number();
-    return bridge.carries(Bridge.Load.ALL)
-        || bridge.ringCarries(origin, peer)
-        || (bridge.ring() > 0 && MessageType.of(forward.bytes()) == MessageType.RECEIPT);
+    return new Forward(
+        forward.isLastHop(),
+        forward.frames().stream()
+            .filter(it ->
+                bridge.carries(Bridge.Load.ALL)
+                    || bridge.ringCarries(forward.isLastHop() ? it.node() : liar.seat(), peer)
+                    || (bridge.ring() > 0 && MessageType.of(it.frame()) == MessageType.RECEIPT))
+            .toList());
   }
 
   private boolean serves(Bridge.Load load) {

@@ -45,6 +45,7 @@ import repmesh.core.sync.Ceilings;
 import repmesh.core.wire.Message;
 import repmesh.core.wire.MessageType;
 import repmesh.node.ThreadWorker;
+import repmesh.node.crypto.X25519Tagging;
 
 /**
  * What every simulated seat knows: one real core, on a thread of its own, which hears each message
@@ -114,6 +115,7 @@ final class SharedCore implements AutoCloseable {
             keyFolder,
             cast.key(self),
             ofNodeOnly,
+            new X25519Tagging(),
             new SplittableRandom(),
             new ThreadWorker(),
             Runtime.getRuntime().maxMemory() / 2);

@@ -15,6 +15,7 @@ import repmesh.core.gossip.GossipMessage;
 import repmesh.core.gossip.Item;
 import repmesh.core.replication.LogEnd;
 import repmesh.core.replication.read.MarkReport;
+import repmesh.core.route.Forward;
 import repmesh.core.time.Echo;
 import repmesh.core.wire.Message;
 import repmesh.core.wire.MessageType;
@@ -104,6 +105,7 @@ public final class Tampering {
     var in = new ByteReader(frame);
     in.skip(1);
     return switch (type) {
+      case FORWARD -> Forward.read(in);
       case RELAY -> GossipMessage.Relay.read(in);
       case OFFER -> GossipMessage.Offer.read(in);
       case PULLED -> GossipMessage.Pulled.read(in);

@@ -167,6 +167,7 @@ final class RecordedMesh implements AutoCloseable, Tap {
             new NoBootMarker(coreThread)),
         real.signer(),
         real.verifier(),
+        real.tagging(),
         real.random());
   }
 

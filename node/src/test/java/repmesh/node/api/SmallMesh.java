@@ -363,6 +363,7 @@ final class SmallMesh implements AutoCloseable {
           real.keyFolder(),
           real.signer(),
           real.verifier(),
+          real.tagging(),
           real.random(),
           real.worker(),
           real.heapBytes());

@@ -28,6 +28,7 @@ import repmesh.core.roster.Rules;
 import repmesh.core.roster.SignedRoster;
 import repmesh.core.status.Condition;
 import repmesh.core.wire.MessageType;
+import repmesh.node.crypto.X25519Tagging;
 
 /** The {@link FuzzSeats} as real nodes on one thread. It runs the same way every time. */
 public final class MemoryMesh implements Clock, MeshCore.Listener {
@@ -70,6 +71,7 @@ public final class MemoryMesh implements Clock, MeshCore.Listener {
               keyFolder(),
               keys.signer(FuzzSeats.key(seat)),
               keys,
+              new X25519Tagging(),
               random);
       nodes.add(new MeshCore(host, Rules.DEFAULT, FuzzSeats.SIGNED, null, this));
     }

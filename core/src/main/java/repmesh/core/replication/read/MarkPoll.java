@@ -23,9 +23,9 @@ import repmesh.core.log.Head;
 import repmesh.core.membership.Closing;
 import repmesh.core.membership.LogQuorums;
 import repmesh.core.membership.Membership;
-import repmesh.core.replication.Detours;
 import repmesh.core.replication.finality.Finality;
 import repmesh.core.roster.Roster;
+import repmesh.core.route.Router;
 
 /**
  * What other nodes say of one log's end, beyond its final head.
@@ -119,7 +119,7 @@ final class MarkPoll {
     return waiting.size() - before;
   }
 
-  void askBy(Detours.Repeats detours) {
+  void askBy(Router.Repeats detours) {
     detours.sendIfDue(seats.intStream(), new AskMark(id, log, sought));
   }
 

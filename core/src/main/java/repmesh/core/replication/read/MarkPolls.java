@@ -10,9 +10,9 @@ import repmesh.core.host.Peers;
 import repmesh.core.host.Timing;
 import repmesh.core.log.Head;
 import repmesh.core.membership.Membership;
-import repmesh.core.replication.Detours;
 import repmesh.core.replication.Replication;
 import repmesh.core.replication.finality.Finality;
+import repmesh.core.route.Router;
 import repmesh.core.wire.MessageType;
 
 /** Runs this node's polls of marks, and answers those of others. */
@@ -38,7 +38,7 @@ final class MarkPolls {
   }
 
   private record Running(
-      Purpose purpose, MarkPoll poll, Runnable changed, Detours.Repeats detours) {}
+      Purpose purpose, MarkPoll poll, Runnable changed, Router.Repeats detours) {}
 
   private final Peers peers;
   private final Clock clock;
@@ -89,7 +89,7 @@ final class MarkPolls {
     var poll =
         new MarkPoll(random.nextLong(), log, sought, membership, peers, clock, sources, finality);
 
-    var running = new Running(purpose, poll, changed, replication.detours().new Repeats());
+    var running = new Running(purpose, poll, changed, replication.router().new Repeats());
     polls.put(poll.id(), running);
 
     ask(running);
@@ -134,7 +134,7 @@ final class MarkPolls {
           ask.sought().number() <= mark.number()
               && ask.sought().equals(finality.onLine(log, ask.sought().number()));
       replication
-          .detours()
+          .router()
           .answer(
               peer,
               new MarkReport(

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
+import repmesh.core.host.Tagging;
 import repmesh.core.roster.Key;
 import repmesh.core.roster.Signer;
 import repmesh.core.roster.Verifier;
@@ -15,7 +16,7 @@ import repmesh.core.roster.Verifier;
  * Fast signatures: a checksum keyed with a secret that only this class and the key's signer know. A
  * hostile peer is handed its own signer and no other, so it cannot forge.
  */
-final class Keys implements Verifier {
+final class Keys implements Verifier, Tagging {
   private final Map<Key, Long> secrets = new HashMap<>();
   private final RandomGenerator random;
 
@@ -50,12 +51,29 @@ final class Keys implements Verifier {
     return secret != null && Arrays.equals(signature, signature(secret, message));
   }
 
+  /** Any two keys give their sum, which no liar in here works out for others. */
+  @Override
+  public Key publicKey(byte[] privateKey) {
+    return new Key(privateKey);
+  }
+
+  @Override
+  public Tagger agree(byte[] privateKey, Key theirs) {
+    long secret =
+        ByteBuffer.wrap(privateKey).getLong() + ByteBuffer.wrap(theirs.toBytes()).getLong();
+    return message -> checksum(secret, message);
+  }
+
   private static byte[] signature(long secret, byte[] message) {
+    return ByteBuffer.allocate(Signer.SIGNATURE_BYTES).putLong(checksum(secret, message)).array();
+  }
+
+  private static long checksum(long secret, byte[] message) {
     var in = ByteBuffer.wrap(message);
     long sum = secret + message.length;
     while (in.hasRemaining()) {
       sum = HashCommon.murmurHash3(sum ^ (in.remaining() >= Long.BYTES ? in.getLong() : in.get()));
     }
-    return ByteBuffer.allocate(Signer.SIGNATURE_BYTES).putLong(sum ^ secret).array();
+    return sum ^ secret;
   }
 }

@@ -194,6 +194,7 @@ public final class SimulatedMachine {
             keyFolder.folder(),
             signedPages,
             world.keys(),
+            world.keys(),
             random.split());
     var node =
         new MeshCore(host, world.rules(), rosterAtStart(), config.invitation, new Onlooker());

@@ -10,13 +10,10 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import repmesh.core.bytes.ByteReader;
-import repmesh.core.bytes.ByteWriter;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.replication.Outcome;
-import repmesh.core.roster.Reporter;
-import repmesh.core.wire.Message;
+import repmesh.core.route.Forward;
 import repmesh.core.wire.MessageType;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.Tampering;
@@ -96,8 +93,8 @@ class BridgedGroupsTest {
         Tampering.tamper(
             liar,
             (to, message) ->
-                message.type() == MessageType.FORWARD
-                    ? (mayTakeDetour(message, to) ? message : null)
+                message instanceof Forward detour
+                    ? withShownPages(detour, to)
                     : RelayedHeartbeatsTest.only(page -> isShown(page.reporter(), to), message)));
     List<Runnable> heals =
         List.of(
@@ -111,12 +108,15 @@ class BridgedGroupsTest {
     return heals;
   }
 
-  private static boolean mayTakeDetour(Message detour, SimulatedMachine to) {
-    var in = new ByteReader(ByteWriter.encode(detour::write));
-    int origin = Reporter.readNumber(in);
-    var _ = in.number();
-    MessageType type = MessageType.of(in.bytes());
-    return type != MessageType.STORE || isShown(origin, to);
+  private static Forward withShownPages(Forward detour, SimulatedMachine to) {
+    return new Forward(
+        detour.isLastHop(),
+        detour.frames().stream()
+            .filter(it ->
+                MessageType.of(it.frame()) != MessageType.STORE
+                    || !detour.isLastHop()
+                    || isShown(it.node(), to))
+            .toList());
   }
 
   private static boolean isShown(int author, SimulatedMachine to) {

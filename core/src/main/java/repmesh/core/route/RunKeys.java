@@ -1,0 +1,77 @@
+package repmesh.core.route;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.host.Clock;
+import repmesh.core.host.Tagging;
+import repmesh.core.host.Tagging.Tagger;
+import repmesh.core.host.Timing;
+import repmesh.core.log.Heartbeat;
+import repmesh.core.log.Sections;
+import repmesh.core.roster.Key;
+
+/**
+ * The key that this node has made at its start, and those that the others' heartbeats name. No tag
+ * outlives either end's run.
+ */
+public final class RunKeys {
+  /** A liar can name a new key in each heartbeat, and an agreement costs as much as a signature. */
+  private static final long AGREEMENT_GAP_MILLIS = Timing.SPREAD_MILLIS;
+
+  private static final class Named {
+    Key key;
+    @Nullable Tagger tagger;
+    long agreeAtMillis = Long.MIN_VALUE;
+
+    Named(Key key) {
+      this.key = key;
+    }
+  }
+
+  private final Tagging tagging;
+  private final Clock clock;
+  private final byte[] privateKey = new byte[Tagging.PRIVATE_KEY_BYTES];
+  private final Key publicKey;
+  private final Int2ObjectMap<Named> named = new Int2ObjectOpenHashMap<>();
+
+  public RunKeys(Tagging tagging, Clock clock, RandomGenerator random) {
+    this.tagging = tagging;
+    this.clock = clock;
+    random.nextBytes(privateKey);
+    publicKey = tagging.publicKey(privateKey);
+  }
+
+  public byte[] section() {
+    return publicKey.toBytes();
+  }
+
+  /** Takes a node's newest heartbeat, and tells whether that node has started again. */
+  public boolean heard(Heartbeat heartbeat) {
+    Key key = heartbeat.sections().get(Sections.Tag.RUN_KEY, Key::read);
+    if (key == null) {
+      return false;
+    }
+    Named known = named.computeIfAbsent(heartbeat.reporter(), _ -> new Named(key));
+    if (known.key.equals(key)) {
+      return false;
+    }
+    known.key = key;
+    known.tagger = null;
+    return true;
+  }
+
+  /** Null while this node shares no secret with that one. */
+  public @Nullable Tagger with(int node) {
+    Named known = named.get(node);
+    if (known == null) {
+      return null;
+    }
+    if (known.tagger == null && clock.uptimeMillis() >= known.agreeAtMillis) {
+      known.agreeAtMillis = clock.uptimeMillis() + AGREEMENT_GAP_MILLIS;
+      known.tagger = tagging.agree(privateKey, known.key);
+    }
+    return known.tagger;
+  }
+}
