@@ -49,6 +49,7 @@ final class RigFigures {
     json.put("pages_per_s", Math.round(work.pages() / seconds));
     json.put("items_per_s", Math.round(work.items() / seconds));
     json.put("peers_refused", work.refused());
+    json.put("links", work.mostLinks());
     json.put("relay_p99_ms", work.relays().p99Millis());
 
     ObjectNode messages = json.putObject("messages");

@@ -31,6 +31,7 @@ public final class Rig implements AutoCloseable {
    *
    * @param items the verdicts, confirmations and notices in the news
    * @param refused entries that met a dead seat or a spent allowance
+   * @param mostLinks the node's, from its first start on
    * @param relays from the seal of a page that the real node witnesses to a cellmate's getting it
    */
   public record Work(
@@ -39,6 +40,7 @@ public final class Rig implements AutoCloseable {
       long newsBytes,
       long headerBytes,
       long refused,
+      int mostLinks,
       Wait scribesLate,
       Wait wireLate,
       Wait viewLate,

@@ -2,6 +2,7 @@ package repmesh.lab.rig;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
@@ -24,6 +25,9 @@ final class RigHealth {
   final Recorder wireLate = new Recorder(3);
   final Recorder viewLate = new Recorder(3);
   final Recorder relayWait = new Recorder(3);
+
+  /** The most seats to which the node has had a link at one time, since the rig began. */
+  final AtomicInteger mostLinks = new AtomicInteger();
 
   private final List<String> problems = new ArrayList<>();
 
@@ -55,6 +59,7 @@ final class RigHealth {
         newsBytes.sumThenReset(),
         headerBytes.sumThenReset(),
         refused.sumThenReset(),
+        mostLinks.get(),
         take(scribesLate),
         take(wireLate),
         take(viewLate),

@@ -18,6 +18,7 @@ import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -71,6 +72,7 @@ final class SeatSockets implements AutoCloseable {
   private final TimedExecutor wire;
   private final List<Station> stations;
   private final SeatConnection.Listener listener;
+  private final BitSet linked = new BitSet();
 
   SeatSockets(RigSeats cast, RigHealth pulse, SeatConnection.Listener listener) {
     this.cast = cast;
@@ -218,6 +220,8 @@ final class SeatSockets implements AutoCloseable {
 
     @Override
     public void up(SeatConnection line) {
+      linked.set(line.seat);
+      wire.pulse().mostLinks.accumulateAndGet(linked.cardinality(), Math::max);
       listener.up(line);
       List<Consumer<SeatConnection>> waited = List.copyOf(station.waiting);
       station.waiting.clear();
@@ -227,6 +231,7 @@ final class SeatSockets implements AutoCloseable {
     void down(SeatConnection line) {
       station.lines.remove(line);
       if (station.lines.isEmpty()) {
+        linked.clear(line.seat);
         station.waiting.clear();
       }
     }
