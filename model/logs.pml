@@ -6,7 +6,8 @@
  * pages are bit masks. There are no channels: a page that was ever sent can reach any seat at
  * any time, and a receipt or endorsement that was ever given can be counted at any time. So every
  * cut is covered, into any number of sides. Liars have no state. They give every receipt and
- * endorsement, and know of no page when asked.
+ * endorsement, and know of no page when asked. They may be every relay, which then delays, repeats
+ * or drops whatever it carries. A seat may give a receipt for any page on its line, unasked.
  *
  * An answer to a reader's poll says what an endorsement says, and is counted alike. So `final` is
  * also all that a read can give, local or not.
@@ -124,6 +125,15 @@
 #ifndef COUNTS_LATER_FINALS
 #define COUNTS_LATER_FINALS true
 #endif
+#ifndef CHECKS_TAGS
+#define CHECKS_TAGS true
+#endif
+#ifndef TAGS_END_WITH_THE_ASKERS_RUN
+#define TAGS_END_WITH_THE_ASKERS_RUN true
+#endif
+#ifndef RECEIPTS_END_WITH_THE_SEATS_RUN
+#define RECEIPTS_END_WITH_THE_SEATS_RUN true
+#endif
 #ifndef REFUSES_RIVALS
 #define REFUSES_RIVALS true
 #endif
@@ -156,7 +166,7 @@ byte final_head[HONEST], final_receipt[HONEST];
 bool answered[HONEST], lost_disk[HONEST];
 
 /* What only the checks know. The owner goes on acknowledging after a theft. */
-byte acknowledged, final, wipes, author_snapshots, holder_snapshots;
+byte ever_stored, acknowledged, final, wipes, author_snapshots, holder_snapshots;
 bool stolen;
 
 /* Scratch, which is zero between steps. */
@@ -236,6 +246,11 @@ inline store() {
   if
   :: j >= TO_MARK && (MARKS_ONLY
       || (1 + count >= TO_COVER && (count + more >= TO_PROVE || more >= LYING_KEEPERS + 2))) ->
+    /* A disk that is lost from now on is excused, and one that is gone already is not. */
+    count = 0;
+    for (i : 0 .. HONEST - 1) { count = count + HAS(disk[i], page) }
+    demand(no_loss, count >= 2 || wipes == 0 || HAS(ever_stored, page) || MARKS_ONLY);
+    ever_stored = (WIPES > 0 -> ever_stored | BIT(page) : 0);
     stored = page
   :: else
   fi
@@ -324,7 +339,10 @@ inline endorse() {
 inline start_author() {
   tail = saved_tail;
   stored = saved_stored;
-  forget_answers()
+  if
+  :: TAGS_END_WITH_THE_ASKERS_RUN -> forget_answers()
+  :: else
+  fi
 }
 
 inline check() {
@@ -403,7 +421,9 @@ active proctype mesh() {
     STEP(page == 0 && mark[seat] != saved_mark[seat], mark[seat] = saved_mark[seat])
     STEP(page == 0 && !RECEIPT_SYNCS_FINAL, final_head[seat] = 0; mark[seat] = saved_mark[seat])
     STEP(page == 0 && wipes < WIPES && disk[seat] != 0,
-      wipes++; disk[seat] = 0; lost_disk[seat] = true; mark[seat] = saved_mark[seat])
+      wipes++; disk[seat] = 0; lost_disk[seat] = true; mark[seat] = saved_mark[seat];
+      receipts[seat] = (RECEIPTS_END_WITH_THE_SEATS_RUN -> receipts[seat] & ever_stored : receipts[seat]))
+    STEP(page > 0 && !CHECKS_TAGS && !HAS(receipts[seat], page), receipts[seat] = receipts[seat] | BIT(page))
     STEP(holder_snapshots < HOLDER_SNAPSHOTS && FOLLOWS(saved_mark[seat], page) && page != saved_mark[seat],
       holder_snapshots++; disk[seat] = disk[seat] & line[page]; lost_disk[seat] = true;
       mark[seat] = page; saved_mark[seat] = page)
