@@ -373,6 +373,7 @@ Those of the third core:
 - [late-rate-hides-flood](bugs/late-rate-hides-flood.md)
 - [late-records-repeat-verdicts](bugs/late-records-repeat-verdicts.md)
 - [late-renewal-undoes-removal](bugs/late-renewal-undoes-removal.md)
+- [liar-says-it-slept](bugs/liar-says-it-slept.md)
 - [liar-splits-a-lift](bugs/liar-splits-a-lift.md)
 - [lift-missed-after-outage](bugs/lift-missed-after-outage.md)
 - [lifted-pieces-stay](bugs/lifted-pieces-stay.md)

@@ -336,7 +336,10 @@ public final class MeshClock {
     if (areAll
         && liars.isExceededBy(keepers)
         && FirstTime.mayHaveSlept(keepers, liars, Doubt.MOST_MILLIS)) {
-      long gainedMillis = Math.max(0, offset - liars.highest(keepers));
+      // Among fewer than 2f + 1 keepers the first figure may be a liar's, however far behind.
+      long theirs = Math.max(liars.highest(keepers), liars.lowest(keepers, TimeReading::offset));
+      boolean haveLagged = liars.lowest(keepers, TimeReading::latestOffset) < offset;
+      long gainedMillis = haveLagged ? Math.max(0, offset - theirs) : 0;
       long lostMillis = Math.max(0, wallOffset - offset);
       doubt = doubt.or(new Doubt(uptimeMillis + offset, gainedMillis, lostMillis));
     }

@@ -10,6 +10,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -395,17 +396,22 @@ class MeshClockTest {
 
   /** The first so many seats name a time that is off by so much, for each asker. */
   private void lie(int liars, IntToLongFunction errorMillis) {
+    answer(
+        liars,
+        (askedMillis, to) -> {
+          long time = mesh.nowMillis() + errorMillis.applyAsLong(to);
+          return new Echo(askedMillis, time, time, Certainty.KEPT, false, Echo.LAST_TERM);
+        });
+  }
+
+  private void answer(int liars, BiFunction<Long, Integer, Echo> answerTo) {
     mesh.filter((from, to, frame) -> {
       if (from >= liars || MessageType.of(frame) != MessageType.ECHO) {
         return true;
       }
       var in = new ByteReader(frame);
       in.skip(1);
-      long time = mesh.nowMillis() + errorMillis.applyAsLong(to);
-      mesh.inject(
-          from,
-          to,
-          new Echo(Echo.read(in).askedMillis(), time, time, Certainty.KEPT, false, Echo.LAST_TERM));
+      mesh.inject(from, to, answerTo.apply(Echo.read(in).askedMillis(), to));
       return false;
     });
   }
@@ -448,6 +454,31 @@ class MeshClockTest {
 
   private static long timeOf(TestNode node) {
     return node.core().status().meshMillis();
+  }
+
+  @Test
+  void oneKeeperAndALiarWhoSaysThatItSleptProlongNoBlock() {
+    block(mesh, 1);
+    long untilMillis = mesh.node(0).core().decisions().blocks().getFirst().untilMillis();
+    nodes(2, 7).forEach(TestNode::kill);
+    mesh.run(15_000);
+    answer(
+        1,
+        (askedMillis, _) ->
+            new Echo(
+                askedMillis,
+                mesh.nowMillis(),
+                mesh.nowMillis() - 24 * 60 * MINUTE,
+                Certainty.DOUBTED,
+                true,
+                Echo.LAST_TERM));
+
+    nodes(2, 7).forEach(TestNode::start);
+
+    mesh.awaitAll(20_000, Attacks::isFresh);
+    assertThat(mesh.running())
+        .map(node -> node.core().decisions().blocks().getFirst().untilMillis())
+        .containsOnly(untilMillis);
   }
 
   @Test
