@@ -15,7 +15,7 @@
 | A closing's heads turn final | [They are pledged](seal-and-handover.md) | Two closings of one roster can both be signed, and differ in length |
 | W seals of a rival term show that it confirmed nothing | The word that a seat never entered it | A rival that had run behind a cut would have lost its pages |
 | Wait some seconds for a split log to settle, and then close it | The old roster's marks go on counting | No wait tells the two branches apart |
-| A seat gives a receipt only once it has synced every page above its final head | Not built | [marked-page-lost](bugs/marked-page-lost.md) is open |
+| A seat gives a receipt only once it has synced every page above its final head | Built later | [marked-page-lost](bugs/marked-page-lost.md) |
 
 So most of the draft's mechanisms were wrong, and its one shared invariant was right. The reader's first pass came before the code, and was the cheapest step: it named 25 faults.
 

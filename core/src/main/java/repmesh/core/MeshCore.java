@@ -727,6 +727,10 @@ public final class MeshCore {
         confidenceHeard += PackedEntries.of(entries).totalConfidence();
       }
       pool.heard(page, entries);
+    }
+
+    @Override
+    public void spooled(Page page) {
       finality.heard(page);
       replication.heard(page);
       storedLogs.heard(page);

@@ -5,10 +5,13 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.util.ArrayList;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.host.SideRecord;
@@ -22,7 +25,10 @@ final class FileSideRecord implements SideRecord, AutoCloseable {
   private static final Logbook LOG = Logbook.of(FileSideRecord.class);
   private static final long HUNG_SECONDS = 10;
 
+  private record Save(byte[] value, Runnable whenDurable) {}
+
   private final SideStorage file;
+  private final BlockingQueue<Save> waiting = new LinkedBlockingQueue<>();
   private final Executor coreThread;
   private final CountDownLatch closed = new CountDownLatch(1);
   private final ExecutorService writer =
@@ -48,18 +54,8 @@ final class FileSideRecord implements SideRecord, AutoCloseable {
   @Override
   public void save(byte[] next, Runnable whenDurable) {
     value = next;
-    writer.execute(() -> {
-      try {
-        while (!tryWrite(next)) {
-          if (closed.await(1, SECONDS)) {
-            return;
-          }
-        }
-        coreThread.execute(whenDurable);
-      } catch (InterruptedException | RejectedExecutionException _) {
-        // The node has stopped, so nobody waits.
-      }
-    });
+    waiting.add(new Save(next, whenDurable));
+    writer.execute(this::writeWaiting);
   }
 
   @Override
@@ -83,6 +79,24 @@ final class FileSideRecord implements SideRecord, AutoCloseable {
       channel.close();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** All that wait share one write. */
+  private void writeWaiting() {
+    var saves = new ArrayList<Save>();
+    if (waiting.drainTo(saves) == 0) {
+      return;
+    }
+    try {
+      while (!tryWrite(saves.getLast().value)) {
+        if (closed.await(1, SECONDS)) {
+          return;
+        }
+      }
+      saves.forEach(save -> coreThread.execute(save.whenDurable));
+    } catch (InterruptedException | RejectedExecutionException _) {
+      // The node has stopped, so nobody waits.
     }
   }
 

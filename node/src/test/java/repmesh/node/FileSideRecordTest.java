@@ -80,10 +80,8 @@ class FileSideRecordTest {
     byte[] before = Files.readAllBytes(oldSectors);
 
     try (var store = new FileSideRecord(sealFile(), Runnable::run)) {
-      var durable = new CompletableFuture<Boolean>();
-      store.save(new byte[2_000], () -> {});
-      store.save(new byte[] {2}, () -> durable.complete(true));
-      durable.orTimeout(60, SECONDS).join();
+      save(store, new byte[2_000]);
+      save(store, new byte[] {2});
     }
 
     assertThat(oldSectors).hasBinaryContent(before);
@@ -96,10 +94,14 @@ class FileSideRecordTest {
 
   private static void save(SideFile file, byte[] value) {
     try (var store = new FileSideRecord(file, Runnable::run)) {
-      var durable = new CompletableFuture<Boolean>();
-      store.save(value, () -> durable.complete(true));
-      durable.orTimeout(60, SECONDS).join();
+      save(store, value);
     }
+  }
+
+  private static void save(FileSideRecord store, byte[] value) {
+    var durable = new CompletableFuture<Boolean>();
+    store.save(value, () -> durable.complete(true));
+    durable.orTimeout(60, SECONDS).join();
   }
 
   private byte @Nullable [] load() {

@@ -122,7 +122,7 @@ public final class AwaitedPages {
   }
 
   /** The horizon stands still while the mesh is stale, but no block outlasts a life and a hold. */
-  private long expiredMillis() {
+  long expiredMillis() {
     Doubt doubt = clock.widestDoubt();
     long gainedMillis = Math.max(doubt.gainedMillis(), doubt.firstGainedMillis());
     return Math.max(logs.horizonMillis(), clock.nowMillis() - gainedMillis - spanMillis);

@@ -38,6 +38,9 @@ public final class Gossip {
      */
     void page(Page page, List<Entry> entries);
 
+    /** Follows, unless the spool has no room. The disk's next sync makes that page durable. */
+    default void spooled(Page page) {}
+
     /**
      * A heartbeat that is newer than any before from its reporter, after the page that it came
      * with.
@@ -261,7 +264,7 @@ public final class Gossip {
     replay();
     holdings.feed().advance(clock.uptimeMillis());
     holdings.cache().expire(clock.uptimeMillis());
-    holdings.saved().expire(logs.horizonMillis());
+    holdings.saved().expire(logs.horizonMillis(), awaited.expiredMillis());
     if (isBehind()) {
       diagnostics.count("ticks_behind");
     }

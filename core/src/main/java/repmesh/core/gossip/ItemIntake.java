@@ -236,9 +236,12 @@ final class ItemIntake {
     logs.changed(log);
     if (source != Source.SAVED) {
       holdings.cache().add(page, clock.uptimeMillis());
-      holdings.saved().add(page, clock.nowMillis());
     }
+    boolean isSpooled = source == Source.SAVED || holdings.saved().add(page, clock.nowMillis());
     listener.page(page, entriesOf(page));
+    if (isSpooled) {
+      listener.spooled(page);
+    }
     return true;
   }
 

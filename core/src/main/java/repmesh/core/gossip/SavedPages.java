@@ -17,8 +17,8 @@ import repmesh.core.roster.Domain;
  * Every page that this node has tallied, on its disk until the horizon. So it can serve whatever
  * its findings rest on, and a start fetches only what was missed.
  *
- * <p>It is only a cache: what is not here is a gap like any other. In place of the signature, a
- * start checks a tag that only this node can make, over the page and its author's key.
+ * <p>What is not here is a gap like any other. In place of the signature, a start checks a tag that
+ * only this node can make, over the page and its author's key.
  */
 final class SavedPages {
   private static final long SEGMENT_MILLIS = 60_000;
@@ -31,6 +31,7 @@ final class SavedPages {
   private final Signatures signatures;
   private final Hash secret;
   private long firstSegment;
+  private long firstAwaitedSegment;
 
   SavedPages(Spool spool, Membership membership, Signatures signatures) {
     this.spool = spool;
@@ -40,12 +41,13 @@ final class SavedPages {
     secret = Hash.of(signatures.signer().sign(subject));
   }
 
-  void add(Page page, long nowMillis) {
+  /** False if there is no room for it. */
+  boolean add(Page page, long nowMillis) {
     var out = new ByteWriter(Item.wireBytes(page));
     page.write(out);
     out.fixed64(tagOf(page));
     long segment = Math.max(nowMillis, page.stampMillis()) / SEGMENT_MILLIS;
-    spool.put(segment, page.reporter(), page.number(), out.toBytes());
+    return spool.put(segment, page.reporter(), page.number(), out.toBytes());
   }
 
   /** The highest number of a saved page that is at most this one, or 0. */
@@ -79,10 +81,13 @@ final class SavedPages {
     return true;
   }
 
-  void expire(long horizonMillis) {
-    if (horizonMillis / SEGMENT_MILLIS > firstSegment) {
+  /** A page that is still awaited may be marked, and on no other disk. */
+  void expire(long horizonMillis, long awaitedSinceMillis) {
+    if (horizonMillis / SEGMENT_MILLIS > firstSegment
+        || awaitedSinceMillis / SEGMENT_MILLIS > firstAwaitedSegment) {
       firstSegment = horizonMillis / SEGMENT_MILLIS;
-      spool.dropBefore(firstSegment);
+      firstAwaitedSegment = awaitedSinceMillis / SEGMENT_MILLIS;
+      spool.dropBefore(firstSegment, firstAwaitedSegment);
     }
   }
 

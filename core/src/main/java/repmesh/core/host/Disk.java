@@ -12,7 +12,7 @@ public interface Disk {
   /** Whole pages, kept until an operator archives them. Covered by {@link #sync}. */
   Shelf vault();
 
-  /** The cache of heard pages. A node asks for it once, at its start. */
+  /** Covered by {@link #sync}. A node asks for it once, at its start. */
   default Spool spool() {
     return Spool.NONE;
   }

@@ -3,15 +3,17 @@ package repmesh.core.host;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A cache of pages in the data folder, in numbered segments that are dropped whole. Nothing is
- * synced, and no method throws. Any record may be lost at any time, and none can be read at once.
+ * The pages that were heard, in numbered segments of the data folder that are dropped whole. {@link
+ * Disk#sync} covers them, and a failed write fails the disk. No method throws.
  */
 public interface Spool {
-  /** Keeps nothing. */
+  /** Keeps nothing, which will do for a node that never starts again. */
   Spool NONE =
       new Spool() {
         @Override
-        public void put(long segment, int reporter, long number, byte[] record) {}
+        public boolean put(long segment, int reporter, long number, byte[] record) {
+          return true;
+        }
 
         @Override
         public long floor(int reporter, long number) {
@@ -34,10 +36,11 @@ public interface Spool {
         }
 
         @Override
-        public void dropBefore(long segment) {}
+        public void dropBefore(long segment, long ifShortOfRoom) {}
       };
 
-  void put(long segment, int reporter, long number, byte[] record);
+  /** False if it is short of room. The record can be read only after a sync. */
+  boolean put(long segment, int reporter, long number, byte[] record);
 
   /** The highest number held that is at most this one, or 0. */
   long floor(int reporter, long number);
@@ -49,5 +52,6 @@ public interface Spool {
 
   boolean hasMoreOfEarlierRuns();
 
-  void dropBefore(long segment);
+  /** It drops no later segment than these, and refuses new records instead. */
+  void dropBefore(long segment, long ifShortOfRoom);
 }

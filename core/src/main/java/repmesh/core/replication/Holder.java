@@ -88,6 +88,10 @@ final class Holder {
     peers.on(MessageType.STORE, Store::read, this::onStore);
   }
 
+  long syncMillis() {
+    return receipts.syncMillis();
+  }
+
   /** Takes a page whose signature has been checked. */
   void hold(Store message) {
     Page page = message.stored().page();

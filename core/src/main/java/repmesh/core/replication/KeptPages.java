@@ -103,11 +103,15 @@ public final class KeptPages {
 
   void saveIfMissing() {
     if (file.load() == null) {
-      save(_ -> SavedMark.NONE, () -> {});
+      save(encode(_ -> SavedMark.NONE), () -> {});
     }
   }
 
-  void save(IntFunction<SavedMark> markOf, Runnable whenDurable) {
+  void save(byte[] encoded, Runnable whenDurable) {
+    file.save(encoded, whenDurable);
+  }
+
+  byte[] encode(IntFunction<SavedMark> markOf) {
     var out = new ByteWriter();
     for (var logs = byLog.entrySet().iterator(); logs.hasNext(); ) {
       Map.Entry<Integer, List<Stretch>> log = logs.next();
@@ -125,6 +129,6 @@ public final class KeptPages {
             to.number(stretch.last);
           });
     }
-    file.save(out.toBytes(), whenDurable);
+    return out.toBytes();
   }
 }

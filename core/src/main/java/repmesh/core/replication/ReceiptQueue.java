@@ -1,8 +1,6 @@
 package repmesh.core.replication;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -22,7 +20,7 @@ final class ReceiptQueue {
   /** Receipts that may wait for the disk, for each log. Its author asks again for any others. */
   private static final int MAX_WAITING = 128;
 
-  private static final int MAX_BATCHES = 32;
+  private static final int MAX_BATCHES = 64;
 
   /** Between two syncs. It leaves the other half for the relay, the disk and the way back. */
   private static final long MOST_GAP_MILLIS = Rounds.PATIENCE_MILLIS / 2;
@@ -33,13 +31,10 @@ final class ReceiptQueue {
   private final Membership membership;
   private final Finality finality;
   private final KeptPages kept;
-  private final Deque<Map<Integer, List<Receipt>>> syncing = new ArrayDeque<>();
   private Map<Integer, List<Receipt>> unsynced = new TreeMap<>();
-  private long batchesSynced;
-  private long batchesListed;
-  private long batchesAnswered;
-  private boolean isSavingList;
+  private int batchesSyncing;
   private long syncDueMillis;
+  private long syncMillis;
 
   ReceiptQueue(
       Machine machine, Router router, Membership membership, Finality finality, KeptPages kept) {
@@ -71,7 +66,7 @@ final class ReceiptQueue {
   /** Begins one sync for all that waits, and returns the uptime at which to call again. */
   long poll() {
     if (unsynced.isEmpty()
-        || syncing.size() >= MAX_BATCHES
+        || batchesSyncing >= MAX_BATCHES
         || finality.isCutOff()
         || membership.isSealed()) {
       return Long.MAX_VALUE;
@@ -86,36 +81,27 @@ final class ReceiptQueue {
     unsynced
         .values()
         .forEach(receipts -> receipts.replaceAll(it -> it.under(membership.countingTerm())));
-    syncing.add(unsynced);
+    Map<Integer, List<Receipt>> batch = unsynced;
     unsynced = new TreeMap<>();
+    batchesSyncing++;
+    // The pages come first: a start takes each saved mark for a receipt, and waits for its page.
+    byte[] list = kept.encode(this::markBeyondFinal);
+    long beganMillis = clock.uptimeMillis();
     disk.sync(() -> {
-      batchesSynced++;
-      send();
+      syncMillis = clock.uptimeMillis() - beganMillis;
+      kept.save(list, () -> synced(batch));
     });
-    saveList();
     return Long.MAX_VALUE;
   }
 
-  /** The disk shares its syncs by itself. The list does not, so one save covers all that came. */
-  private void saveList() {
-    long begun = batchesAnswered + syncing.size();
-    if (!isSavingList && batchesListed < begun) {
-      isSavingList = true;
-      kept.save(
-          this::markBeyondFinal,
-          () -> {
-            isSavingList = false;
-            batchesListed = begun;
-            send();
-            saveList();
-          });
-    }
+  /** What the last sync of pages took. */
+  long syncMillis() {
+    return syncMillis;
   }
 
-  private void send() {
-    for (; batchesAnswered < Math.min(batchesSynced, batchesListed); batchesAnswered++) {
-      syncing.remove().forEach((log, receipts) -> receipts.forEach(it -> send(log, it)));
-    }
+  private void synced(Map<Integer, List<Receipt>> batch) {
+    batchesSyncing--;
+    batch.forEach((log, receipts) -> receipts.forEach(it -> send(log, it)));
   }
 
   private void send(int log, Receipt receipt) {

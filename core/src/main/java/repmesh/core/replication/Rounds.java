@@ -203,7 +203,9 @@ final class Rounds {
         Math.max(
             storingMillis,
             oldest == null ? 0 : (double) (clock.uptimeMillis() - oldest.beganMillis));
-    return Math.min(MAX_PACE_MILLIS, Math.round(2 * (millis - PATIENCE_MILLIS)));
+    // A receipt takes two syncs in a row. Pages share them, so fewer would not shorten that.
+    return Math.min(
+        MAX_PACE_MILLIS, Math.round(2 * (millis - holder.syncMillis() - PATIENCE_MILLIS)));
   }
 
   long storedEntries() {

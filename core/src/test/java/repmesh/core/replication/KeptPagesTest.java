@@ -22,7 +22,7 @@ class KeptPagesTest {
     long[] pages = mesh.random().longs(200, 1, 1_000_000).toArray();
     Arrays.stream(pages).forEach(page -> kept.add(7, page));
     var mark = new SavedMark(new Head(5, Hash.of(new byte[1])), List.of(Hash.NONE));
-    kept.save(_ -> mark, () -> {});
+    kept.save(kept.encode(_ -> mark), () -> {});
 
     var marks = new TreeMap<Integer, SavedMark>();
     var loaded = new KeptPages(file, marks::put);

@@ -61,6 +61,8 @@ public final class MemoryFolder implements Disk, Shelf, SegmentLog {
   private boolean isUnreadable;
   private boolean isSlow;
   private boolean isReplayHung;
+  private boolean isSpoolFull;
+  private boolean areSyncsHung;
   private @Nullable MemorySpool spool;
   private Runnable onReplay = () -> {};
   private Runnable beforeWrite = () -> {};
@@ -166,6 +168,19 @@ public final class MemoryFolder implements Disk, Shelf, SegmentLog {
     isReplayHung = true;
   }
 
+  public void setSpoolFull(boolean isFull) {
+    isSpoolFull = isFull;
+  }
+
+  boolean isSpoolFull() {
+    return isSpoolFull;
+  }
+
+  /** A sync that begins meanwhile never ends. */
+  public void setSyncsHung(boolean areHung) {
+    areSyncsHung = areHung;
+  }
+
   boolean isReplayHung() {
     return isReplayHung;
   }
@@ -186,6 +201,9 @@ public final class MemoryFolder implements Disk, Shelf, SegmentLog {
 
   @Override
   public void syncWithin(long millis, Runnable done) {
+    if (areSyncsHung) {
+      return;
+    }
     long covered = writes;
     afterSync.accept(() -> {
       flushUpTo(covered);

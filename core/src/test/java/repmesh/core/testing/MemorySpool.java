@@ -31,10 +31,14 @@ final class MemorySpool implements Spool {
   }
 
   @Override
-  public void put(long segment, int reporter, long number, byte[] record) {
+  public boolean put(long segment, int reporter, long number, byte[] record) {
+    if (folder.isSpoolFull()) {
+      return false;
+    }
     var spooled = new MemoryFolder.Spooled(segment, new Place(reporter, number), record);
     known.put(spooled.place(), spooled);
     folder.write(content -> content.spooled().add(spooled));
+    return true;
   }
 
   @Override
@@ -69,7 +73,7 @@ final class MemorySpool implements Spool {
   }
 
   @Override
-  public void dropBefore(long segment) {
+  public void dropBefore(long segment, long ifShortOfRoom) {
     known.values().removeIf(it -> it.segment() < segment);
     earlier.removeIf(it -> it.segment() < segment);
     folder.write(content -> content.spooled().removeIf(it -> it.segment() < segment));

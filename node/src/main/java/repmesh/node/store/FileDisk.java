@@ -96,8 +96,8 @@ public final class FileDisk implements Disk, AutoCloseable {
     try {
       StoreFolder store = StoreFolder.in(dataDir, drive);
       var disk = new FileDisk(dataDir, lock, store, sizes, coreThread, reads);
-      disk.threads.execute(() ->
-          disk.journal.commitUntilStopped(disk.segments::awaitCommitted, disk::callBackIfDue));
+      disk.threads.execute(
+          () -> disk.journal.commitUntilStopped(disk::prepareCommit, disk::callBackIfDue));
       return disk;
     } catch (IOException e) {
       lock.close();
@@ -127,7 +127,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     journalScrub = new JournalScrub(journal, reads, cache);
     segments = new FileSegmentLog(store);
-    spool = new FileSpool(store, reads, cache);
+    spool = new FileSpool(store, reads, cache, journal::putElsewhere);
   }
 
   /** It makes no file and no thread until it is used. */
@@ -254,12 +254,19 @@ public final class FileDisk implements Disk, AutoCloseable {
     } catch (JournalFiles.GoneException e) {
       journal.giveUp(String.valueOf(e.getMessage()));
     }
+    spool.makeRoom();
     journalScrub.run(scrubBytes);
     volumes.retryUnreadable();
     upkeep.scrub(scrubBytes);
     if (journal.failure() == null && journal.readFailure() == null) {
       upkeep.emptyJournal();
     }
+  }
+
+  private void prepareCommit() throws IOException {
+    segments.awaitCommitted();
+    files.requireGrowingInPlace();
+    spool.commit();
   }
 
   private void callWhenDurable(long ticket, Runnable done) {

@@ -3,7 +3,6 @@ package repmesh.node.store;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -11,32 +10,33 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Spool;
 import repmesh.node.logbook.Logbook;
 
 /**
- * A file for each segment. One thread writes in batches, and another reads the earlier runs' files
- * ahead of the core. No failure here is a failure of the disk: it only loses records.
+ * A file for each segment. Each commit of the {@link Journal} first syncs what waits here, and
+ * fails if that does. A thread reads the earlier runs' files ahead of the core.
  */
 final class FileSpool implements Spool, AutoCloseable {
   private static final Logbook LOG = Logbook.of(FileSpool.class);
   private static final String SUFFIX = ".pages";
-  private static final long WRITE_MILLIS = 250;
-  private static final long LAST_WRITE_MILLIS = 1_000;
   private static final int MOST_WAITING_BYTES = 64 << 20;
   private static final int READ_AHEAD_BYTES = 16 << 20;
 
-  /** The horizon can stand still for days. Beyond either of these the oldest segments go. */
+  /**
+   * The horizon can stand still for days. Beyond either of these the oldest segments go, if they
+   * may.
+   */
   private static final int MOST_SEGMENTS = 128;
 
   private static final long MOST_BYTES = 16L << 30;
@@ -47,20 +47,29 @@ final class FileSpool implements Spool, AutoCloseable {
   private final KernelPageCache cache;
   private final SpoolIndex index = new SpoolIndex();
   private final SpoolShares shares = new SpoolShares();
-  private final ScheduledExecutorService threads =
-      Executors.newScheduledThreadPool(2, Thread.ofPlatform().name("spool-", 0).daemon().factory());
+  private final Runnable afterPut;
+
+  /** Guards the files. It is not the core's lock, which must never wait for the disk. */
+  private final Object writing = new Object();
 
   private final Queue<byte[]> readAhead = new ConcurrentLinkedQueue<>();
   private final Semaphore roomAhead = new Semaphore(READ_AHEAD_BYTES);
   private volatile boolean isReading;
 
-  private NavigableMap<Long, List<StoredRecord>> waiting = new TreeMap<>();
+  private final NavigableMap<Long, List<StoredRecord>> waiting = new TreeMap<>();
   private long waitingBytes;
   private volatile long firstKept;
-  private boolean hasWarned;
-  private long mostBytes;
+  private volatile long firstAwaited;
+  private volatile long roomBytes = MOST_BYTES;
+  private volatile boolean isFull;
+  private volatile boolean isClosed;
+  private long warnedSegment = -1;
 
-  FileSpool(StoreFolder store, WatchedReads reads, KernelPageCache cache) {
+  /** The last segment whose name this run has synced. */
+  private long namedSegment = -1;
+
+  FileSpool(StoreFolder store, WatchedReads reads, KernelPageCache cache, Runnable afterPut) {
+    this.afterPut = afterPut;
     this.store = store;
     this.folder = store.root().resolve("heard");
     this.reads = reads;
@@ -69,17 +78,16 @@ final class FileSpool implements Spool, AutoCloseable {
 
   void start() {
     isReading = true;
-    threads.execute(this::readEarlierRuns);
-    var _ = threads.scheduleWithFixedDelay(this::flush, WRITE_MILLIS, WRITE_MILLIS, MILLISECONDS);
+    Thread.ofPlatform().name("spool").daemon().start(this::readEarlierRuns);
   }
 
   @Override
-  public synchronized void put(long segment, int reporter, long number, byte[] record) {
-    if (waitingBytes < MOST_WAITING_BYTES) {
-      var item = new StoredRecord(RecordLabel.page(reporter, number), record);
-      waitingBytes += item.size();
-      waiting.computeIfAbsent(segment, _ -> new ArrayList<>()).add(item);
+  public boolean put(long segment, int reporter, long number, byte[] record) {
+    if (!admit(segment, new StoredRecord(RecordLabel.page(reporter, number), record))) {
+      return false;
     }
+    afterPut.run();
+    return true;
   }
 
   @Override
@@ -123,79 +131,98 @@ final class FileSpool implements Spool, AutoCloseable {
   }
 
   @Override
-  public void dropBefore(long segment) {
+  public void dropBefore(long segment, long ifShortOfRoom) {
     firstKept = segment;
+    firstAwaited = ifShortOfRoom;
   }
 
-  /** Writes what waits, unless the disk hangs. */
   @Override
   public void close() {
-    if (threads.isShutdown()) {
-      return;
-    }
-    threads.execute(this::flush);
-    threads.shutdown();
-    roomAhead.release(READ_AHEAD_BYTES);
-    try {
-      var _ = threads.awaitTermination(LAST_WRITE_MILLIS, MILLISECONDS);
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
+    if (!isClosed) {
+      isClosed = true;
+      roomAhead.release(READ_AHEAD_BYTES);
     }
   }
 
-  /** Its lock is not the core's, which must never wait for the disk. */
-  void flush() {
-    synchronized (threads) {
-      NavigableMap<Long, List<StoredRecord>> batch = takeWaiting();
-      try {
-        if (!batch.isEmpty() || index.hasAnyBefore(firstKept)) {
-          makeRoom();
+  /** Makes all that was put durable. What it cannot write waits for the next call. */
+  void commit() throws IOException {
+    synchronized (writing) {
+      for (Map.Entry<Long, List<StoredRecord>> batch : copyWaiting().entrySet()) {
+        if (batch.getKey() >= firstKept) {
+          write(batch.getKey(), batch.getValue());
         }
-        for (var segment : batch.tailMap(firstKept).entrySet()) {
-          write(segment.getKey(), segment.getValue());
-          hasWarned = false;
-        }
-      } catch (IOException e) {
-        if (!hasWarned) {
-          LOG.warn("cannot write to {} ({}), so the next start is slower", folder, e.getMessage());
-        }
-        hasWarned = true;
+        written(batch.getKey(), batch.getValue().size());
       }
     }
   }
 
-  private synchronized NavigableMap<Long, List<StoredRecord>> takeWaiting() {
-    NavigableMap<Long, List<StoredRecord>> batch = waiting;
-    waiting = new TreeMap<>();
-    waitingBytes = 0;
+  /** It takes no more than it leaves free, so it stops growing before the disk is full. */
+  void makeRoom() throws IOException {
+    synchronized (writing) {
+      NavigableSet<Long> segments = present();
+      long bytes = segments.stream().mapToLong(this::sizeOf).sum();
+      roomBytes = Math.min(MOST_BYTES, (bytes + store.drive().freeBytes(store.root())) / 2);
+      while (!segments.isEmpty()
+          && (segments.first() < firstKept
+              || (segments.first() < firstAwaited
+                  && (segments.size() > MOST_SEGMENTS || bytes > roomBytes)))) {
+        long oldest = segments.removeFirst();
+        bytes -= sizeOf(oldest);
+        index.drop(oldest);
+        Files.deleteIfExists(pathOf(oldest));
+      }
+      index.dropBefore(firstKept);
+      isFull = bytes > roomBytes;
+    }
+  }
+
+  private synchronized boolean admit(long segment, StoredRecord item) {
+    if (waitingBytes >= MOST_WAITING_BYTES
+        || isFull
+        || !shares.admits(segment, item.label().reporter(), item.size(), roomBytes)) {
+      if (segment > warnedSegment) {
+        warnedSegment = segment;
+        LOG.warn("{} has no room for some pages, so this node does not vouch for them", folder);
+      }
+      return false;
+    }
+    waitingBytes += item.size();
+    waiting.computeIfAbsent(segment, _ -> new ArrayList<>()).add(item);
+    return true;
+  }
+
+  private synchronized Map<Long, List<StoredRecord>> copyWaiting() {
+    var batch = new TreeMap<Long, List<StoredRecord>>();
+    waiting.forEach((segment, items) -> batch.put(segment, List.copyOf(items)));
     return batch;
   }
 
-  /** It takes no more than it leaves free, so it is gone before the disk is full. */
-  private void makeRoom() throws IOException {
+  private synchronized void written(long segment, int count) {
+    List<StoredRecord> items = Objects.requireNonNull(waiting.get(segment));
+    waitingBytes -= items.stream().limit(count).mapToLong(StoredRecord::size).sum();
+    items.subList(0, count).clear();
+    waiting.remove(segment, List.of());
+  }
+
+  private void write(long segment, List<StoredRecord> items) throws IOException {
     if (Files.notExists(folder)) {
       // Not its parents: a data folder that was emptied under the node must stay so.
       Files.createDirectory(folder);
     }
-    NavigableSet<Long> segments = present();
-    long bytes = segments.stream().mapToLong(this::sizeOf).sum();
-    mostBytes = Math.min(MOST_BYTES, (bytes + store.drive().freeBytes(folder)) / 2);
-    while (!segments.isEmpty()
-        && (segments.first() < firstKept || segments.size() > MOST_SEGMENTS || bytes > mostBytes)) {
-      long oldest = segments.removeFirst();
-      bytes -= sizeOf(oldest);
-      index.drop(oldest);
-      Files.deleteIfExists(pathOf(oldest));
-    }
-    index.dropBefore(firstKept);
-  }
-
-  private void write(long segment, List<StoredRecord> items) throws IOException {
-    items.removeIf(
-        item -> !shares.admits(segment, item.label().reporter(), item.size(), mostBytes));
     try (RecordFile file = store.open(pathOf(segment), CREATE, WRITE)) {
       long offset = file.end();
-      file.write(items, offset);
+      try {
+        file.write(items, offset);
+        file.sync();
+        if (offset == 0 || segment > namedSegment) {
+          store.drive().syncFolder(folder);
+          store.drive().syncFolder(store.root());
+          namedSegment = segment;
+        }
+      } catch (IOException e) {
+        file.cutBack(offset);
+        throw e;
+      }
       for (StoredRecord item : items) {
         index.put(segment, item.label(), offset);
         offset += item.size();
@@ -216,7 +243,7 @@ final class FileSpool implements Spool, AutoCloseable {
   private void readEarlierRuns() {
     try {
       for (long segment : present()) {
-        if (segment >= firstKept && !threads.isShutdown()) {
+        if (segment >= firstKept && !isClosed) {
           readAhead(segment);
         }
       }
@@ -229,8 +256,11 @@ final class FileSpool implements Spool, AutoCloseable {
 
   private void readAhead(long segment) {
     try (RecordFile file = store.open(pathOf(segment), READ)) {
+      // A killed process leaves records that can be read, and so marked, but are not yet durable.
+      file.sync();
+      store.drive().syncFolder(folder);
       file.scan((item, offset) -> {
-        if (threads.isShutdown() || segment < firstKept) {
+        if (isClosed || segment < firstKept) {
           throw new InterruptedIOException();
         }
         roomAhead.acquireUninterruptibly(roomFor(item.content()));

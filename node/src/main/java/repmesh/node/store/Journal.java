@@ -35,6 +35,11 @@ final class Journal {
 
   record Place(RecordFile file, long offset, int size) {}
 
+  /** What comes before a batch is written. If it fails, so does the commit. */
+  interface Preparation {
+    void run() throws IOException;
+  }
+
   private record Batch(List<StoredRecord> items, long ticket) {}
 
   private final Path root;
@@ -93,6 +98,12 @@ final class Journal {
     if (!gaveUp) {
       note(item);
     }
+  }
+
+  /** Something has been put that the next commit's {@link Preparation} makes durable. */
+  synchronized void putElsewhere() {
+    lastTicket++;
+    commitWithin(UNASKED_MILLIS);
   }
 
   synchronized byte @Nullable [] get(RecordLabel label) throws IOException {
@@ -235,11 +246,13 @@ final class Journal {
    * The committing thread's whole life. Calls {@code prepare} before it writes a batch, and {@code
    * committed} after each success.
    */
-  void commitUntilStopped(Runnable prepare, Runnable committed) {
+  void commitUntilStopped(Preparation prepare, Runnable committed) {
     for (Batch batch; (batch = nextBatch()) != null; ) {
       try {
         prepare.run();
-        long liveBytes = finish(batch, files.append(batch.items));
+        long liveBytes =
+            finish(
+                batch, batch.items.isEmpty() && failure == null ? null : files.append(batch.items));
         committed.run();
         files.closeAt(sizes.journalBytes() + 2 * liveBytes);
       } catch (JournalFiles.GoneException e) {
@@ -265,7 +278,7 @@ final class Journal {
     while (!stopped && (gaveUp || nowNanos() < dueNanos)) {
       await(gaveUp ? NEVER : dueNanos);
     }
-    if (stopped && (failure != null || backlog.isEmpty())) {
+    if (stopped && (failure != null || (backlog.isEmpty() && lastTicket == durableTicket))) {
       return null;
     }
     committingSinceNanos = nowNanos();
@@ -274,10 +287,10 @@ final class Journal {
     return new Batch(List.copyOf(backlog.values()), lastTicket);
   }
 
-  private synchronized long finish(Batch batch, JournalFiles.Place start) {
-    long offset = start.offset();
+  private synchronized long finish(Batch batch, JournalFiles.@Nullable Place start) {
+    long offset = start == null ? 0 : start.offset();
     for (StoredRecord item : batch.items) {
-      place(item, new Place(start.file(), offset, item.size()));
+      place(item, new Place(Objects.requireNonNull(start).file(), offset, item.size()));
       offset += item.size();
       recent.add(item);
       if (backlog.remove(item.label(), item)) {

@@ -47,10 +47,6 @@ final class SpoolIndex {
     }
   }
 
-  synchronized boolean hasAnyBefore(long segment) {
-    return segments.lowerKey(segment) != null;
-  }
-
   synchronized void drop(long segment) {
     segments.remove(segment);
   }

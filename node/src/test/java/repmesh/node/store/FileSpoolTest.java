@@ -1,19 +1,25 @@
 package repmesh.node.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import repmesh.core.host.Spool;
 
 class FileSpoolTest {
   @TempDir Path folder;
@@ -24,7 +30,7 @@ class FileSpoolTest {
       spool.put(10, 1, 200, new byte[] {1});
       spool.put(9, 1, 63, new byte[] {2});
       spool.put(10, 1, 64, new byte[] {3});
-      spool.flush();
+      flush(spool);
 
       assertThat(List.of(62L, 63L, 64L, 199L, Long.MAX_VALUE).stream().map(n -> spool.floor(1, n)))
           .containsExactly(0L, 63L, 64L, 64L, 200L);
@@ -34,8 +40,8 @@ class FileSpoolTest {
       assertThat(replay(spool)).containsExactly(2, 1, 3);
       assertThat(spool.get(1, 64)).containsExactly(3);
 
-      spool.dropBefore(10);
-      spool.flush();
+      spool.dropBefore(10, 10);
+      flush(spool);
       assertThat(spool.floor(1, 63)).isZero();
       assertThat(fileOf(9)).doesNotExist();
     }
@@ -46,7 +52,7 @@ class FileSpoolTest {
     try (var spool = open(new Drive())) {
       spool.put(1, 1, 1, new byte[] {1});
       spool.put(1, 1, 2, new byte[] {2});
-      spool.flush();
+      flush(spool);
       byte[] bytes = Files.readAllBytes(fileOf(1));
       bytes[StoredRecord.HEADER_BYTES] ^= 8;
       Files.write(fileOf(1), bytes);
@@ -65,16 +71,17 @@ class FileSpoolTest {
     try (var spool = open(drive)) {
       drive.full = true;
       spool.put(1, 1, 1, new byte[] {1});
-      spool.flush();
+      assertThatIOException().isThrownBy(spool::commit);
       assertThat(spool.floor(1, 1)).isZero();
 
       drive.full = false;
       spool.put(1, 1, 2, new byte[] {2});
-      spool.flush();
+      flush(spool);
+      assertThat(spool.get(1, 1)).containsExactly(1);
       Files.delete(fileOf(1));
       Files.delete(fileOf(1).resolveSibling(""));
       spool.put(1, 1, 3, new byte[] {3});
-      spool.flush();
+      flush(spool);
 
       assertThat(spool.get(1, 2)).isNull();
       assertThat(spool.get(1, 3)).containsExactly(3);
@@ -92,14 +99,79 @@ class FileSpoolTest {
         };
     try (var spool = open(nearlyFull)) {
       for (int segment = 1; segment <= 3; segment++) {
+        spool.dropBefore(0, segment);
         spool.put(segment, 1, segment, new byte[1_000]);
-        spool.flush();
+        flush(spool);
       }
 
       assertThat(fileOf(1)).doesNotExist();
       assertThat(spool.floor(1, 1)).isZero();
       assertThat(spool.get(1, 3)).isNotNull();
     }
+  }
+
+  @Test
+  void shortOfRoomItRefusesNewRecordsAndDropsNoneThatIsAwaited() throws IOException {
+    var nearlyFull =
+        new Drive() {
+          @Override
+          long freeBytes(Path path) {
+            return 500;
+          }
+        };
+    try (var spool = open(nearlyFull)) {
+      assertThat(spool.put(1, 1, 1, new byte[1_000])).isTrue();
+      flush(spool);
+
+      assertThat(spool.put(2, 1, 2, new byte[1_000])).isFalse();
+      assertThat(spool.get(1, 1)).isNotNull();
+    }
+  }
+
+  @Test
+  void aFailedSyncOfTheSpoolFailsTheDiskAndIsMadeAgainInFull() throws IOException {
+    var drive = new FaultyDrive();
+    try (var small = new SmallDisk(folder, drive)) {
+      Spool spool = small.disk.spool();
+      drive.syncsFail = true;
+      spool.put(1, 1, 1, new byte[] {7});
+      assertThat(small.trySync()).isFalse();
+
+      drive.syncsFail = false;
+      small.runCoreUntil(() -> small.disk.failure() == null);
+      small.sync();
+      drive.callsUntilPowerCut = 0;
+      small.close();
+      drive.loseUnsynced(folder, new SplittableRandom(0));
+      small.start();
+      assertThat(replayed(small.disk.spool())).containsExactly(7);
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("calls")
+  void aPowerCutAtAnyCallLosesNoRecordThatASyncHasCovered(int call) throws IOException {
+    var drive = new FaultyDrive();
+    try (var small = new SmallDisk(folder, drive)) {
+      Spool spool = small.disk.spool();
+      replayed(spool);
+      drive.callsUntilPowerCut = call;
+      int next = 0;
+      do {
+        next++;
+        spool.put(next / 3, 1, next, new byte[] {(byte) next});
+      } while (small.trySync());
+      small.close();
+      drive.loseUnsynced(folder, new SplittableRandom(call));
+      small.start();
+
+      assertThat(replayed(small.disk.spool()))
+          .containsAll(IntStream.range(1, next).boxed().toList());
+    }
+  }
+
+  static IntStream calls() {
+    return IntStream.rangeClosed(1, 24);
   }
 
   @Test
@@ -115,10 +187,10 @@ class FileSpoolTest {
       for (int minute = 1; minute <= 12; minute++) {
         for (int page = 0; page < 20; page++) {
           spool.put(minute, 0, 100L * minute + page, new byte[5_000]);
-          spool.flush();
+          flush(spool);
         }
         spool.put(minute, 1, minute, new byte[100]);
-        spool.flush();
+        flush(spool);
       }
 
       assertThat(IntStream.rangeClosed(1, 12)).allMatch(minute -> spool.get(1, minute) != null);
@@ -131,7 +203,7 @@ class FileSpoolTest {
   void aFileThatHangsHoldsUpNeitherTheCoreNorNewRecords() throws IOException {
     try (var spool = open(new Drive())) {
       spool.put(1, 1, 1, new byte[] {1});
-      spool.flush();
+      flush(spool);
     }
     var mended = new Semaphore(0);
     var hung =
@@ -149,7 +221,8 @@ class FileSpoolTest {
       assertThat(spool.nextOfEarlierRuns()).isNull();
       assertThat(spool.get(1, 1)).isNull();
       spool.put(2, 1, 2, new byte[] {2});
-      Awaitility.await().until(() -> spool.floor(1, 2) == 2);
+      spool.commit();
+      assertThat(spool.floor(1, 2)).isEqualTo(2);
     } finally {
       mended.release(1_000);
     }
@@ -158,7 +231,12 @@ class FileSpoolTest {
   private FileSpool open(Drive drive) throws IOException {
     StoreFolder store = StoreFolder.in(folder, drive);
     var reads = new WatchedReads(Sizes.READ_OVERDUE_MILLIS, Runnable::run);
-    return new FileSpool(store, reads, new KernelPageCache(store));
+    return new FileSpool(store, reads, new KernelPageCache(store), () -> {});
+  }
+
+  private static void flush(FileSpool spool) throws IOException {
+    spool.commit();
+    spool.makeRoom();
   }
 
   private Path fileOf(long segment) throws IOException {
@@ -166,9 +244,14 @@ class FileSpoolTest {
   }
 
   private static List<Integer> replay(FileSpool spool) {
-    var firstBytes = new ArrayList<Integer>();
     spool.start();
+    return replayed(spool);
+  }
+
+  private static List<Integer> replayed(Spool spool) {
+    var firstBytes = new ArrayList<Integer>();
     Awaitility.await()
+        .pollInterval(Duration.ofMillis(1))
         .until(() -> {
           for (byte[] record; (record = spool.nextOfEarlierRuns()) != null; ) {
             firstBytes.add((int) record[0]);

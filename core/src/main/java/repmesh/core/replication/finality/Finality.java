@@ -279,7 +279,10 @@ public final class Finality {
     marks.saveSoon();
   }
 
-  /** Any page whose signature was checked, in any order, and perhaps again. */
+  /**
+   * Any page whose signature was checked, in any order, and perhaps again. It must have been put on
+   * the disk, or be marked by an honest seat.
+   */
   public void heard(Page page) {
     marks.heard(page);
     if (membership.hasForked(page.reporter())) {

@@ -276,7 +276,9 @@ final class Marks {
       line.write(out);
       saving.add(new Saving(line, line.mark(), line.finalHead()));
     }
-    file.save(out.toBytes(), () -> saved(saving));
+    // A start takes each saved mark for a receipt, and waits for its page.
+    byte[] encoded = out.toBytes();
+    disk.sync(() -> file.save(encoded, () -> saved(saving)));
   }
 
   private void saved(List<Saving> lines) {

@@ -49,7 +49,8 @@ public final class SimulatedDisk implements Disk, SegmentLog {
   private int slowerMillis;
   private boolean full;
   private @Nullable String failure;
-  private final SimulatedSpool spool = new SimulatedSpool(() -> full);
+  private final SimulatedSpool spool =
+      new SimulatedSpool(() -> full, synced -> write(new Write(_ -> {}, synced)));
 
   SimulatedDisk(World world, SimulatedMachine machine, RandomGenerator random) {
     this.world = world;
@@ -193,9 +194,8 @@ public final class SimulatedDisk implements Disk, SegmentLog {
     unsynced.removeIf(_ -> random.nextDouble() < odds);
     if (powerLost) {
       flush(writes);
-      spool.lose(() -> random.nextDouble() < odds);
     }
-    spool.restart();
+    spool.crash(() -> random.nextDouble() < odds);
     cache.copyFrom(medium);
     unsynced.forEach(write -> write.apply.accept(cache));
   }

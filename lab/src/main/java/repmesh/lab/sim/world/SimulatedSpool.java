@@ -9,31 +9,40 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Spool;
 
-/** The cache of heard pages on a {@link SimulatedDisk}, which decides what it loses. */
+/** The heard pages on a {@link SimulatedDisk}, which decides what it loses. */
 final class SimulatedSpool implements Spool {
   private record Spooled(long segment, int reporter, long number, byte[] record) {}
 
   private final BooleanSupplier isFull;
+  private final Consumer<Runnable> afterNextSync;
+  private final Deque<Spooled> unsynced = new ArrayDeque<>();
   private final List<Spooled> all = new ArrayList<>();
   private final Deque<Spooled> earlier = new ArrayDeque<>();
 
   /** What this run has put or replayed, by reporter and number. */
   private final Map<Integer, NavigableMap<Long, Spooled>> known = new TreeMap<>();
 
-  SimulatedSpool(BooleanSupplier isFull) {
+  SimulatedSpool(BooleanSupplier isFull, Consumer<Runnable> afterNextSync) {
+    this.afterNextSync = afterNextSync;
     this.isFull = isFull;
   }
 
   @Override
-  public void put(long segment, int reporter, long number, byte[] record) {
-    if (!isFull.getAsBoolean()) {
-      all.add(new Spooled(segment, reporter, number, record));
-      logOf(reporter).put(number, all.getLast());
+  public boolean put(long segment, int reporter, long number, byte[] record) {
+    if (isFull.getAsBoolean()) {
+      return false;
     }
+    var spooled = new Spooled(segment, reporter, number, record);
+    all.add(spooled);
+    unsynced.add(spooled);
+    afterNextSync.accept(() -> unsynced.remove(spooled));
+    logOf(reporter).put(number, spooled);
+    return true;
   }
 
   @Override
@@ -63,14 +72,25 @@ final class SimulatedSpool implements Spool {
   }
 
   @Override
-  public void dropBefore(long segment) {
+  public void dropBefore(long segment, long ifShortOfRoom) {
     all.removeIf(it -> it.segment < segment);
     earlier.removeIf(it -> it.segment < segment);
     known.values().forEach(log -> log.values().removeIf(it -> it.segment < segment));
   }
 
-  /** The process is gone. */
-  void restart() {
+  /** The process is gone, and with it any of the records that no sync had covered. */
+  void crash(BooleanSupplier isLost) {
+    while (!unsynced.isEmpty()) {
+      Spooled last = unsynced.removeLast();
+      int at = all.lastIndexOf(last);
+      if (isLost.getAsBoolean() && at >= 0) {
+        all.remove(at);
+      }
+    }
+    restart();
+  }
+
+  private void restart() {
     known.clear();
     earlier.clear();
     earlier.addAll(all);
