@@ -64,6 +64,7 @@ The core was written three times, and "the third core" is today's. **Start with 
 - [An honest seat's weight must not hang on the order of its outcomes](order-of-outcomes.md)
 - [One rule for weights](one-rule-for-weights.md)
 - [Opinions stay, under a cap that liars cannot fill](opinions-stay.md)
+- [Opinions follow from the set, and no table forgets a lie](opinions-from-the-set.md)
 
 ### Sensors
 

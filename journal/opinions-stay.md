@@ -52,6 +52,8 @@ That errors which are left out could wait for the next round, like right claims.
 
 ## Left
 
+All of this was [replaced later](opinions-from-the-set.md).
+
 **Only the cap is independent of order.** Within it the charge is not: with 12% errors among 500 seats, a seat ends at 0.001 in two orders and 0.07 in the third.
 A seat can be down until a pass has reached it, and passes were not timed at 3,000 seats. A pass counts 65,536 right claims of one debtor, and 262,144 allegations.
 The bounded tables of [old votes](bugs/restart-forgets-old-votes.md) and [late quorums](bugs/quorums-push-out-debts.md) are no part of opinions. They are unchanged, and now in [the manual's limits](../docs/credibility.md#limits).

@@ -2,13 +2,14 @@ package repmesh.core.certification;
 
 import static repmesh.core.host.Timing.NEVER;
 
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.credibility.CertifiedDebts;
@@ -29,15 +30,10 @@ final class CertifiedOutcomes {
   /** So many of the last day are kept only to tell where the next on their prefix begins. */
   private static final int MOST_RECENT = 8_192;
 
-  private static final int MOST_THAT_JUDGE = 4_096;
+  /** So many are kept whomever they judge, and older ones for as long as a debt rests on them. */
+  private static final int NEWEST_THAT_JUDGE = 4_096;
 
-  /**
-   * Older ones beside those, if they make up a debt. They include the debtor's right verdicts, and
-   * no error of another seat, whose right verdicts are lapsing.
-   */
-  private static final int MOST_OF_DEBTORS = 4_096;
-
-  /** With those that are left to lapse. */
+  /** With those that are left to lapse, and without those that judge. */
   private static final int MOST_HELD = 32_768;
 
   private static final Comparator<Finding.Confirmed> BY_PREFIX =
@@ -54,20 +50,19 @@ final class CertifiedOutcomes {
   private final Set<Finding.Confirmed> toLapse = new TreeSet<>(BY_PREFIX);
   private final ConfirmedQuorums seen;
   private final LateScores scores;
-  private final IntPredicate isDebtor;
 
   private final long restateMillis;
 
   /** Quorums before this time may be forgotten, and with them what they have scored. */
   private long rememberedMillis = NEVER;
 
+  private int judging;
   private long reviewedMinute;
   private long version;
 
   CertifiedOutcomes(Rules rules, Credibility credibility) {
     seen = credibility.quorums();
     scores = credibility.lateScores();
-    isDebtor = credibility::owesLate;
     restateMillis = restateMillis(rules);
   }
 
@@ -107,7 +102,7 @@ final class CertifiedOutcomes {
     Long stated = statedMillis.get(finding);
     return stated != null
         ? turnMillis - stated >= restateMillis
-        : statedMillis.size() < MOST_HELD
+        : statedMillis.size() - judging < MOST_HELD
             && finding.millis() > rememberedMillis
             && finding.millis() > lastMillis(finding.prefix()) + Timing.PROMISE_MILLIS;
   }
@@ -145,29 +140,38 @@ final class CertifiedOutcomes {
     toLapse.clear();
     rememberedMillis = NEVER;
     int recent = 0;
-    int judging = 0;
-    int ofDebtors = 0;
+    var kept = new ArrayList<Finding.Confirmed>();
     for (Finding.Confirmed held : newestFirst) {
       long ageMillis = nowMillis - held.millis();
-      boolean matters;
-      if (ageMillis < LateOutcome.DAY_MILLIS && recent < MOST_RECENT) {
+      boolean isRecent = ageMillis < LateOutcome.DAY_MILLIS && recent < MOST_RECENT;
+      if (isRecent) {
         rememberedMillis = ++recent == MOST_RECENT ? held.millis() : NEVER;
-        matters = true;
-      } else {
-        matters =
-            ageMillis < LateOutcome.LIFE_MILLIS
-                && mayJudge(held)
-                && (judging++ < MOST_THAT_JUDGE
-                    || (scores.concernsOnly(outcomeOf(held), isDebtor)
-                        && ofDebtors++ < MOST_OF_DEBTORS));
       }
-      if (!matters) {
+      if (isRecent || (ageMillis < LateOutcome.LIFE_MILLIS && mayJudge(held))) {
+        kept.add(held);
+      } else {
         toLapse.add(held);
-      } else if (isNew(held, nowMillis)) {
-        toRestate.add(held);
       }
     }
-    if (statedMillis.size() >= MOST_HELD && scores.isSettled()) {
+    // Until its own scores are settled, a node lets none lapse that may judge.
+    int newest = scores.isSettled() ? recent + NEWEST_THAT_JUDGE : kept.size();
+    BitSet needed =
+        kept.size() <= newest
+            ? new BitSet()
+            : scores.neededAmong(
+                kept.stream().map(CertifiedOutcomes::outcomeOf).toList(), newest, nowMillis);
+    judging = 0;
+    for (int place = 0; place < kept.size(); place++) {
+      if (place >= newest && !needed.get(place)) {
+        toLapse.add(kept.get(place));
+        continue;
+      }
+      judging += place >= recent ? 1 : 0;
+      if (isNew(kept.get(place), nowMillis)) {
+        toRestate.add(kept.get(place));
+      }
+    }
+    if (statedMillis.size() - judging >= MOST_HELD && scores.isSettled()) {
       makeRoom();
     }
   }
@@ -177,6 +181,7 @@ final class CertifiedOutcomes {
     newestFirst.clear();
     toRestate.clear();
     toLapse.clear();
+    judging = 0;
     version++;
   }
 
@@ -184,7 +189,7 @@ final class CertifiedOutcomes {
   private void makeRoom() {
     newestFirst.stream()
         .filter(toLapse::contains)
-        .limit(statedMillis.size() - MOST_HELD / 2)
+        .limit(statedMillis.size() - judging - MOST_HELD / 2)
         .forEach(statedMillis::remove);
     newestFirst.retainAll(statedMillis.keySet());
     version++;

@@ -77,8 +77,12 @@ public final class CertifiedDebts {
     return peaks;
   }
 
+  int newestMinute() {
+    return minutes.isEmpty() ? 0 : minutes.last().intValue();
+  }
+
   Int2IntMap newestPeaks() {
-    return peaksAt(minutes.isEmpty() ? 0 : minutes.last() * MINUTE_MILLIS);
+    return peaksAt(newestMinute() * MINUTE_MILLIS);
   }
 
   /** Faded, as of the end of that time's minute. */

@@ -20,7 +20,6 @@ final class ConfirmationTable {
   // With what scoring keeps of them.
   private static final int PREFIX_BYTES = 400;
   private static final int CONFIRMATION_BYTES = 24;
-  private static final int QUEUED_BYTES = 100;
 
   /** The room for which seats get one more confirmation between them. */
   private static final int SHARED_BYTES = 1 << 10;
@@ -46,7 +45,6 @@ final class ConfirmationTable {
   private final Int2IntOpenHashMap heldBySeat = new Int2IntOpenHashMap();
   private final long roomBytes;
   private long held;
-  private long queued;
   private long horizonMillis = NEVER;
   private @Nullable Prefix nextToSweep;
 
@@ -58,11 +56,6 @@ final class ConfirmationTable {
   boolean mayAcknowledge(int seat, int confirmations, int seatCount) {
     return takenBytes() < roomBytes / 2
         || heldBySeat.get(seat) + confirmations <= shareOf(seatCount) / 2;
-  }
-
-  /** So many wait to be scored, and take room too. */
-  void noteQueued(long confirmations) {
-    queued = confirmations;
   }
 
   Filing add(Prefix prefix, int seat, Stance stance, long stampMillis, int seatCount) {
@@ -117,9 +110,7 @@ final class ConfirmationTable {
   }
 
   private long takenBytes() {
-    return (long) byPrefix.size() * PREFIX_BYTES
-        + held * CONFIRMATION_BYTES
-        + queued * QUEUED_BYTES;
+    return (long) byPrefix.size() * PREFIX_BYTES + held * CONFIRMATION_BYTES;
   }
 
   /** In confirmations. A seat keeps so many even when the room is full. */

@@ -46,6 +46,26 @@ final class Confirmers {
     return true;
   }
 
+  /** Takes the other's too, keeps those from that time on, and tells whether that changed any. */
+  boolean addAll(Confirmers other, long fromMillis) {
+    long[] all = new long[count + other.count];
+    int size = 0;
+    for (int own = 0, theirs = 0; own < count || theirs < other.count; ) {
+      boolean isOwn = theirs == other.count || (own < count && packed[own] <= other.packed[theirs]);
+      long next = isOwn ? packed[own++] : other.packed[theirs++];
+      if ((next & STAMP_MASK) >= fromMillis) {
+        size -= size > 0 && (all[size - 1] ^ next) <= STAMP_MASK ? 1 : 0;
+        all[size++] = next;
+      }
+    }
+    if (Arrays.equals(all, 0, size, packed, 0, count)) {
+      return false;
+    }
+    packed = Arrays.copyOf(all, size);
+    count = size;
+    return true;
+  }
+
   void forEach(Visitor visitor) {
     for (int i = 0; i < count; i++) {
       Stance stance = packed[i] >= ATTACK ? Stance.ATTACK : Stance.CLEAR;

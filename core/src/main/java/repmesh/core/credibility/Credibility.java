@@ -10,11 +10,10 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
-import repmesh.core.credibility.ConfirmationQueue.Confirmation;
 import repmesh.core.credibility.ConfirmationTable.Filing;
 import repmesh.core.evidence.EvidenceStore;
 import repmesh.core.evidence.Stance;
@@ -102,12 +101,10 @@ public final class Credibility {
       if (!packed.kind(i).isVerdict()) {
         Entry entry = packed.get(i);
         Stance stance = entry.kind() == Kind.CONFIRM_ATTACK ? Stance.ATTACK : Stance.CLEAR;
-        Filing filing = table.add(entry.prefix(), seat, stance, stampMillis, roster.seatCount());
-        if (estimator != null && filing != Filing.NO_ROOM) {
-          estimator.confirmed(
-              new Confirmation(seat, entry.prefix(), stance, stampMillis),
-              filing == Filing.REPEAT,
-              nowMillis);
+        if (table.add(entry.prefix(), seat, stance, stampMillis, roster.seatCount())
+                != Filing.NO_ROOM
+            && estimator != null) {
+          estimator.confirmed(entry.prefix(), nowMillis);
         }
       }
     }
@@ -131,32 +128,29 @@ public final class Credibility {
   }
 
   /**
-   * The old verdicts that have tipped a prefix and are not scored yet, or null while that is not
-   * known. A scored one is left out, since a restart forgets that it was.
+   * Hands over at most one numbered batch of the old verdicts that have tipped a prefix. A scored
+   * one is left out, since a restart forgets that it was.
    */
-  public byte @Nullable [] unscoredOldVerdicts() {
+  public void saveOldVerdicts(ObjIntConsumer<byte[]> saver) {
     Estimator live = estimator;
-    if (live == null || !live.isLive()) {
-      return null;
+    int number = oldVerdicts.dueBatch();
+    if (live != null && live.isLive() && number >= 0) {
+      evidence.worker().finish();
+      saver.accept(
+          ByteWriter.encode(
+              out -> oldVerdicts.write(number, out, (prefix, old) -> !isScored(live, prefix, old))),
+          number);
     }
-    evidence.worker().finish();
-    return ByteWriter.encode(
-        out -> oldVerdicts.write(out, (prefix, old) -> !isScored(live, prefix, old)));
   }
 
-  /** Takes the {@link #unscoredOldVerdicts} of the last run, before the first step. */
-  public void restoreOldVerdicts(byte[] saved) {
-    oldVerdicts.restore(new ByteReader(saved));
+  /** Takes the batches of the last run, before the first step. */
+  public void restoreOldVerdicts(List<byte[]> saved) {
+    oldVerdicts.restore(saved);
   }
 
   private static boolean isScored(Estimator live, Prefix prefix, OldVerdicts.Verdict old) {
     int slot = Slots.of(old.stampMillis() + OldVerdicts.SHIFT_MILLIS);
     return live.scoredOn(prefix).has(live.seats().seatOf(old.reporter()), old.stance(), slot);
-  }
-
-  /** Whether late outcomes have given the seat a certified debt. */
-  public boolean owesLate(int seat) {
-    return certified.levels().get(Account.LATE.of(seat)) > 0;
   }
 
   /**
@@ -165,7 +159,6 @@ public final class Credibility {
    */
   public boolean step(long nowMillis, boolean isWhole) {
     evidence.worker().finish();
-    table.noteQueued(estimator == null ? 0 : estimator.queued());
     boolean isExpiring = table.expire(evidence.horizonMillis());
     if (!isWhole) {
       estimator = null;
@@ -188,10 +181,6 @@ public final class Credibility {
       estimatePlaces(estimator.seats().shared(), nowMillis);
     }
     return hasMore || isExpiring;
-  }
-
-  long sparseRounds() {
-    return estimator == null ? 0 : estimator.sparseRounds();
   }
 
   /** Every confirmation heard by this time has been scored, or NEVER. Evidence waits for it. */

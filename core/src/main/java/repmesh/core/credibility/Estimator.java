@@ -4,11 +4,7 @@ import static repmesh.core.host.Timing.NEVER;
 
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import java.util.Arrays;
-import java.util.BitSet;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.credibility.ConfirmationQueue.Confirmation;
 import repmesh.core.evidence.EvidenceStore;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.roster.Reporter;
@@ -18,8 +14,7 @@ import repmesh.core.table.Salt;
  * All that a node has scored since its evidence last became whole.
  *
  * <pre>
- * QUEUEING --every confirmation of the refill is queued--> REPLAYING --and scored--> COUNTING
- * COUNTING --the debtors' sparse rights are counted--> LIVE
+ * QUEUEING --every confirmation of the refill is queued--> REPLAYING --and scored--> LIVE
  * </pre>
  *
  * It estimates nothing before it is live. To restate the certified debts meanwhile would let
@@ -29,7 +24,6 @@ final class Estimator {
   private enum Phase {
     QUEUEING,
     REPLAYING,
-    COUNTING,
     LIVE
   }
 
@@ -46,24 +40,11 @@ final class Estimator {
   private final Reconciliation ofConfirmations;
   private final Ledger verdicts;
   private final Ledger confirmations;
-
-  /** What each seat would owe if every confirmer that blamed it were a quorum. */
-  private final Ledger alleged;
-
-  private final Allegations allegations;
   private final RightVerdicts rights;
   private final PacedRights pacedRights;
   private final Outcomes outcomes;
   private final Opinions opinions;
-  private final SparseClaims sparseClaims;
   private final long beganMillis;
-
-  /**
-   * The most that opinions have held against each seat, less an error for each minute since. They
-   * depend on the order of the confirmations, so they are capped by {@link #alleged}, which does
-   * not.
-   */
-  private int[] charges;
 
   /** Null until it is asked for after a step. A list of all seats asks once for each. */
   private @Nullable Places places;
@@ -102,15 +83,9 @@ final class Estimator {
         new Reconciliation(Account.CONFIRMATIONS, certified, horizonMillis, seats.rows());
     verdicts = ofVerdicts.ledger();
     confirmations = ofConfirmations.ledger();
-    alleged = verdicts.withTheSameWriteOffs();
-    allegations = new Allegations(alleged, evidence, salt);
     outcomes =
         new Outcomes(table, evidence, oldVerdicts, quorums, this::scorer, this::rescored, salt);
-    opinions =
-        new Opinions(
-            table, evidence, allegations, outcomes, ofVerdicts.settledUntilMillis(), seats, salt);
-    sparseClaims = new SparseClaims(table, evidence, outcomes, allegations, alleged);
-    charges = new int[seats.rows()];
+    opinions = new Opinions(table, evidence, outcomes, seats, salt, nowMillis);
     nextToQueue = table.first();
     for (int ran : certified.minutesFrom(Minutes.firstOpen(horizonMillis))) {
       meshRanIn(Math.min(ran, Minutes.of(nowMillis)));
@@ -120,20 +95,14 @@ final class Estimator {
   void weigh(Seats next) {
     seats = next;
     places = null;
-    charges = Arrays.copyOf(charges, next.rows());
     opinions.weigh(next);
   }
 
   /** Takes a confirmation that is in the table now. */
-  void confirmed(Confirmation confirmation, boolean isRepeat, long nowMillis) {
-    sparseClaims.confirmed();
-    if (nextToQueue == null || confirmation.prefix().compareTo(nextToQueue) < 0) {
-      outcomes.confirmed(confirmation.prefix(), seats, nowMillis);
-      if (isRepeat) {
-        opinions.repeated(confirmation);
-      } else {
-        opinions.confirmed(confirmation, nowMillis);
-      }
+  void confirmed(Prefix prefix, long nowMillis) {
+    if (nextToQueue == null || prefix.compareTo(nextToQueue) < 0) {
+      outcomes.confirmed(prefix, seats, nowMillis);
+      opinions.confirmed(prefix, nowMillis);
     }
   }
 
@@ -146,7 +115,6 @@ final class Estimator {
       return true;
     }
     pacedRights.closeBefore(Minutes.firstOpen(evidence.horizonMillis()));
-    alleged.closeBefore(Minutes.firstOpen(evidence.horizonMillis()), seats);
     verdicts.closeBefore(Minutes.firstOpen(evidence.horizonMillis()), seats);
     confirmations.closeBefore(Minutes.firstOpen(evidence.horizonMillis()), seats);
     boolean hasMore =
@@ -156,13 +124,6 @@ final class Estimator {
     long waitingSinceMillis =
         Math.min(outcomes.waitingSinceMillis(), opinions.waitingSinceMillis());
     if (phase == Phase.REPLAYING && waitingSinceMillis > beganMillis) {
-      // The certified debts are net of these rights, which must not come off them again.
-      Int2IntMap levels = certified.levels();
-      countClaimsOf(seat -> levels.get(Account.OPINIONS.of(seat)) > 0);
-      phase = Phase.COUNTING;
-    }
-    hasMore |= sparseClaims.step(seats, phase == Phase.COUNTING, nowMillis);
-    if (phase == Phase.COUNTING && !sparseClaims.isCounting()) {
       goLive(nowMillis);
     }
     // Halfway through a batch a debt can be higher than before or after, so busy steps total less.
@@ -170,7 +131,9 @@ final class Estimator {
     if (phase == Phase.LIVE
         && nowMillis / periodMillis - totalledMillis / periodMillis > (hasMore ? 2 : 0)) {
       total(nowMillis);
-      scoredUntilMillis = Math.max(scoredUntilMillis, Math.min(nowMillis, waitingSinceMillis) - 1);
+      long unreadMillis = Math.max(beganMillis, oldVerdicts.waitingSinceMillis());
+      long untilMillis = Math.min(nowMillis, Math.min(waitingSinceMillis, unreadMillis));
+      scoredUntilMillis = Math.max(scoredUntilMillis, untilMillis - 1);
     }
     return hasMore;
   }
@@ -185,14 +148,6 @@ final class Estimator {
 
   ScoredClaims scoredOn(Prefix prefix) {
     return outcomes.scoredOn(prefix);
-  }
-
-  long queued() {
-    return opinions.queued();
-  }
-
-  long sparseRounds() {
-    return sparseClaims.rounds();
   }
 
   Seats seats() {
@@ -216,7 +171,7 @@ final class Estimator {
             guest != null
                 ? guest.errors()
                 : Math.max(verdicts.debt(seat) - refund(seat), lateLevel * Debt.LEVEL) - shared),
-        errors(seat < charges.length ? charges[seat] - refund(seat) - shared : 0),
+        errors(guest != null ? 0 : opinions.debt(seat) - refund(seat) - shared),
         errors(guest != null ? guest.dues() : 0),
         verdicts.lately(seat, true),
         verdicts.lately(seat, false),
@@ -241,7 +196,7 @@ final class Estimator {
     return errors(
         Math.max(
             verdicts.writtenOff() + places().mostExcused(),
-            opinions.debt(OpinionMatrix.FLEET) - Debt.FREE));
+            opinions.debt(SparseClaims.FLEET) - Debt.FREE));
   }
 
   private int refund(int seat) {
@@ -256,7 +211,7 @@ final class Estimator {
               seats.shared(),
               seat ->
                   Math.max(
-                      Math.max(verdicts.debt(seat), charges[seat]) - refund(seat),
+                      Math.max(verdicts.debt(seat), opinions.debt(seat)) - refund(seat),
                       levels.get(Account.LATE.of(seat)) * Debt.LEVEL));
     }
     return places;
@@ -268,19 +223,20 @@ final class Estimator {
         phase == Phase.LIVE ? of.ledger()::add : of.scorer(confirmedMillis);
     return (score, lag, sign) -> {
       scorer.add(score, lag, sign);
-      if (account == Account.OUTCOMES
-          && !Score.isWrong(score)
-          && !Reporter.isGuest(Score.seat(score))) {
-        alleged.add(score, lag, sign);
-        pacedRights.add(Score.seat(score), Score.slot(score), sign);
+      if (account == Account.OUTCOMES && !Reporter.isGuest(Score.seat(score))) {
+        if (lag == ScoredClaims.UNSHARED) {
+          opinions.scored(score, sign);
+        }
+        if (!Score.isWrong(score)) {
+          pacedRights.add(Score.seat(score), Score.slot(score), sign);
+        }
       }
     };
   }
 
   private void rescored(Prefix prefix) {
-    if (allegations.areOn(prefix)) {
-      allegations.add(prefix, outcomes.scoredOn(prefix).scores(), seats);
-    }
+    opinions.rescored(prefix);
+    oldVerdicts.rescored(prefix);
   }
 
   private void meshRanIn(int next) {
@@ -288,21 +244,16 @@ final class Estimator {
       minute = next;
       verdicts.meshRanIn(next);
       confirmations.meshRanIn(next);
-      alleged.meshRanIn(next);
       opinions.meshRanIn(next);
       rights.offer();
-      Arrays.setAll(charges, seat -> Math.max(0, charges[seat] - Debt.ERROR));
     }
   }
 
   private void queueRefill() {
     for (int queued = 0; nextToQueue != null && queued < WorkBudget.PER_STEP / 10; queued++) {
       Prefix prefix = nextToQueue;
-      Confirmers confirmers = table.of(prefix);
       outcomes.confirmed(prefix, seats, beganMillis);
-      confirmers.forEach((seat, stance, stampMillis) ->
-          opinions.refilled(new Confirmation(seat, prefix, stance, stampMillis), beganMillis));
-      queued += confirmers.count();
+      opinions.confirmed(prefix, beganMillis);
       nextToQueue = table.after(prefix);
     }
     if (nextToQueue == null) {
@@ -313,15 +264,13 @@ final class Estimator {
   private void goLive(long nowMillis) {
     ofVerdicts.finish(certified, seats, nowMillis);
     ofConfirmations.finish(certified, seats, nowMillis);
-    Int2IntMap levels = certified.levels();
-    // Less the fall of the minute that may have begun, or restarts would keep them up.
-    Arrays.setAll(
-        charges,
-        seat -> Math.max(0, Debt.under(levels.get(Account.OPINIONS.of(seat))) - Debt.ERROR));
-    alleged.total(seats);
-    for (int seat = 0; seat < charges.length; seat++) {
-      alleged.correct(seat, Minutes.of(nowMillis), Math.max(0, charges[seat] - alleged.debt(seat)));
-    }
+    certified
+        .levels()
+        .forEach((int account, int level) -> {
+          if (Account.OPINIONS.has(account)) {
+            opinions.takeOver(Account.seatOf(account), certified.newestMinute(), Debt.under(level));
+          }
+        });
     rights.resume(nowMillis);
     phase = Phase.LIVE;
   }
@@ -343,36 +292,22 @@ final class Estimator {
     totalledVersion = certified.version();
     verdicts.total(seats);
     confirmations.total(seats);
-    alleged.total(seats);
     estimates = new Int2IntOpenHashMap();
     for (Reporter key : seats.listed()) {
       int seat = key.seat();
-      long opined = Math.min(Debt.MOST, opinions.debt(seat));
-      charges[seat] = (int) Math.min(alleged.debt(seat), Math.max(charges[seat], opined));
-      if (opined > charges[seat]) {
-        sparseClaims.capBinds(seat);
-      }
       estimate(Account.OUTCOMES.of(seat), verdicts.debt(seat));
-      estimate(Account.OPINIONS.of(seat), charges[seat]);
+      estimate(Account.OPINIONS.of(seat), opinions.debt(seat));
       estimate(Account.CONFIRMATIONS.of(seat), confirmations.debt(seat));
       certified.relieve(
           Account.OUTCOMES.of(seat), Debt.level(verdicts.debt(seat)), estimates, nowMillis);
       certified.relieve(
-          Account.OPINIONS.of(seat), Debt.level(alleged.debt(seat)), estimates, nowMillis);
+          Account.OPINIONS.of(seat), Debt.level(opinions.debt(seat)), estimates, nowMillis);
       certified.relieve(
           Account.CONFIRMATIONS.of(seat),
           Debt.level(confirmations.debt(seat)),
           estimates,
           nowMillis);
     }
-    // Charged or not: a slot that closes without its rights leaves its errors in the cap.
-    countClaimsOf(seat -> alleged.debt(seat) > Debt.FREE);
-  }
-
-  private void countClaimsOf(IntPredicate isDebtor) {
-    var debtors = new BitSet();
-    seats.listed().stream().mapToInt(Reporter::seat).filter(isDebtor).forEach(debtors::set);
-    sparseClaims.countFor(debtors);
   }
 
   private void estimate(int account, int debt) {

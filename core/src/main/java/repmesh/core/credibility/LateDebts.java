@@ -117,13 +117,23 @@ final class LateDebts {
     return next;
   }
 
+  /** A day's errors less what its right verdicts make good, before any fading. */
+  double owed(Period period, int seat, SeatDay day, long nowMillis) {
+    int late = day.usefulRights();
+    int right = late + promptRights(period, seat, day, late, nowMillis);
+    return day.wrong.count - (double) right / Debt.RIGHTS_PER_ERROR;
+  }
+
+  /** How much of an error under that outcome has yet to fade. */
+  static double left(LateOutcome outcome, long nowMillis) {
+    return StrictMath.pow(2, (outcome.datedMillis() - nowMillis) / HALF_LIFE_MILLIS);
+  }
+
   private Ledger fill(Ledger ledger, boolean withOldDays, Seats seats, long nowMillis) {
     double kept = 1 / weightOf(nowMillis);
     days.forEach((period, bySeat) ->
         bySeat.forEach((seat, day) -> {
-          int late = day.usefulRights();
-          int right = late + promptRights(period, seat, day, late, nowMillis);
-          double owed = day.wrong.count - (double) right / Debt.RIGHTS_PER_ERROR;
+          double owed = owed(period, seat, day, nowMillis);
           double claims =
               owed > 0
                   ? owed * day.wrong.meanWeight()

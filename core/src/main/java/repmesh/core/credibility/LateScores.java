@@ -16,7 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.IntPredicate;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import repmesh.core.evidence.Stance;
 import repmesh.core.log.entry.Prefix;
@@ -228,7 +228,8 @@ public final class LateScores {
   public Judged judgedBy(LateOutcome given) {
     var wrong = new BitSet();
     var right = new BitSet();
-    boolean counts = collect(given, wrong, right);
+    forEachLate(given, (_, it) -> (it.isWrong() ? wrong : right).set(it.seat()));
+    boolean counts = partsOf(given).anyMatch(held -> held.getValue().counts);
     return new Judged(
         wrong.cardinality(),
         right.cardinality(),
@@ -236,32 +237,35 @@ public final class LateScores {
         wrong.stream().limit(SEATS_NAMED).boxed().toList());
   }
 
-  /** Whether it has judged one of those seats, and has found no other wrong. */
-  public boolean concernsOnly(LateOutcome given, IntPredicate seats) {
-    var wrong = new BitSet();
-    var right = new BitSet();
-    var _ = collect(given, wrong, right);
-    return wrong.isEmpty() ? right.stream().anyMatch(seats) : wrong.stream().allMatch(seats);
+  /** The places of those quorums that late debts rest on, and of so many of the newest. */
+  public BitSet neededAmong(List<LateOutcome> newestFirst, int newestKept, long nowMillis) {
+    return NeededOutcomes.among(
+        newestFirst.stream()
+            .<NeededOutcomes.Judged>map(given -> visitor -> forEachLate(given, visitor))
+            .toList(),
+        newestKept,
+        debts,
+        nowMillis);
   }
 
-  /** Tells whether any of the parts is in the debts. */
-  private boolean collect(LateOutcome given, BitSet wrong, BitSet right) {
-    boolean counts = false;
-    for (var held : partsOn(given.prefix()).toList()) {
-      LateOutcome part = held.getKey();
-      if (held.getValue().stands
-          && part.truth() == given.truth()
-          && part.isSigned() == given.isSigned()
-          && part.fromMillis() <= given.toMillis()
-          && part.toMillis() >= given.fromMillis()) {
-        counts |= held.getValue().counts;
-        held.getValue()
-            .all()
-            .filter(it -> isLate(part, it))
-            .forEach(it -> (it.isWrong() ? wrong : right).set(it.seat()));
-      }
-    }
-    return counts;
+  private void forEachLate(LateOutcome given, BiConsumer<LateOutcome, JudgedVerdict> visitor) {
+    partsOf(given)
+        .forEach(held ->
+            held.getValue()
+                .all()
+                .filter(it -> isLate(held.getKey(), it))
+                .forEach(it -> visitor.accept(held.getKey(), it)));
+  }
+
+  /** Those that stand for it. */
+  private Stream<Map.Entry<LateOutcome, Verdicts>> partsOf(LateOutcome given) {
+    return partsOn(given.prefix())
+        .filter(held ->
+            held.getValue().stands
+                && held.getKey().truth() == given.truth()
+                && held.getKey().isSigned() == given.isSigned()
+                && held.getKey().fromMillis() <= given.toMillis()
+                && held.getKey().toMillis() >= given.fromMillis());
   }
 
   /** Whether a verdict under that part makes the mistake that the quorum's part has found. */

@@ -8,7 +8,6 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectRBTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import repmesh.core.evidence.Stance;
 import repmesh.core.roster.Reporter;
 
@@ -36,9 +35,7 @@ final class Ledger {
   private final Int2ObjectSortedMap<Slot> open = new Int2ObjectRBTreeMap<>();
   private final Int2ObjectMap<OpenClaims> claims = new Int2ObjectOpenHashMap<>();
 
-  /** The one whose write-offs this takes. Mostly itself. */
-  private Ledger writingOff = this;
-
+  private boolean writesOff = true;
   private int firstOpen;
 
   /** Of guests, and of the seats that owe anything. */
@@ -57,17 +54,9 @@ final class Ledger {
   }
 
   static Ledger withoutWriteOffs(int firstOpenMinute) {
-    return new Ledger(firstOpenMinute, new int[0]).withTheSameWriteOffs();
-  }
-
-  /**
-   * For errors that liars can make up, against so many seats that they would seem shared. It is
-   * excused only what this one is, and must be closed before this one, and totalled after.
-   */
-  Ledger withTheSameWriteOffs() {
-    var follower = new Ledger(firstOpen / Slots.PER_MINUTE, new int[0]);
-    follower.writingOff = this;
-    return follower;
+    var ledger = new Ledger(firstOpenMinute, new int[0]);
+    ledger.writesOff = false;
+    return ledger;
   }
 
   /** Scores claims, or with a negative number takes them back. A closed slot stays as it is. */
@@ -100,8 +89,7 @@ final class Ledger {
 
   void closeBefore(int minute, Seats seats) {
     if (minute * Slots.PER_MINUTE > firstOpen) {
-      writingOff.total(seats);
-      takeSlots();
+      total(seats);
       firstOpen = minute * Slots.PER_MINUTE;
       hasChanged = true;
       closed = after(open.headMap(firstOpen), seats);
@@ -121,7 +109,6 @@ final class Ledger {
 
   /** Works out every debt anew. The methods below answer as of the last call. */
   void total(Seats seats) {
-    takeSlots();
     balances = after(open, seats);
     hasChanged = false;
   }
@@ -157,12 +144,6 @@ final class Ledger {
     return claims.containsKey(seat) ? claims.get(seat).countFrom(firstOpen, areWrong) : 0;
   }
 
-  private void takeSlots() {
-    for (int number : writingOff.open.tailMap(firstOpen).keySet().toIntArray()) {
-      open.computeIfAbsent(number, _ -> new Slot());
-    }
-  }
-
   private Slot change(int slot) {
     hasChanged = true;
     return open.computeIfAbsent(slot, _ -> new Slot());
@@ -193,27 +174,21 @@ final class Ledger {
         }
         balance.enter(number, own.owedIn(number), own.spareIn(number));
       }
-      writeOff(slot, writingOff.open.get(number), all, seats.shared());
+      if (writesOff) {
+        writeOff(slot, all, seats.shared());
+      }
       slot.corrections.forEach((int seat, int amount) -> all.get(seat).add(amount));
     }
     return all;
   }
 
-  private void writeOff(
-      Slot slot, @Nullable Slot model, Int2ObjectMap<Balance> all, SharedDebt shared) {
-    if (model == null) {
-      return;
-    }
-    if (model.equals(slot)) {
-      slot.sharedGain = shared.among(all.keySet(), seat -> Debt.FREE + all.get(seat).gain());
-    }
-    if (model.sharedGain > 0) {
-      all.values().forEach(balance -> balance.excuse(model.sharedGain));
+  private static void writeOff(Slot slot, Int2ObjectMap<Balance> all, SharedDebt shared) {
+    slot.sharedGain = shared.among(all.keySet(), seat -> Debt.FREE + all.get(seat).gain());
+    if (slot.sharedGain > 0) {
+      all.values().forEach(balance -> balance.excuse(slot.sharedGain));
     }
     slot.sharedDebt =
-        model.equals(slot)
-            ? shared.among(all.keySet(), seat -> shared.holdsPlace(seat) ? 0 : all.get(seat).debt())
-            : model.sharedDebt;
+        shared.among(all.keySet(), seat -> shared.holdsPlace(seat) ? 0 : all.get(seat).debt());
     if (slot.sharedDebt > 0) {
       all.forEach((seat, balance) -> balance.add(shared.holdsPlace(seat) ? 0 : -slot.sharedDebt));
     }

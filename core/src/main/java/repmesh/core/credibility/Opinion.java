@@ -1,58 +1,216 @@
 package repmesh.core.credibility;
 
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
+import it.unimi.dsi.fastutil.ints.IntSortedSet;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import repmesh.core.credibility.TrimmedCount.Claim;
+import repmesh.core.evidence.Stance;
+
 /**
- * What one confirmer thinks of one reporter. There are millions, so each is a {@code char}, and 0
- * is no opinion. It holds a grudge, in right claims owed; how many finds (see {@link Stakes}) this
- * confirmer made against the reporter; and the minute in which it last changed.
+ * What single confirmers hold against one seat: the most that its claims of any 11 minutes come to,
+ * less what has been repaid since. Windows never add up, or liars could use each honest
+ * confirmation to vouch for their slander in window after window.
+ *
+ * <p>It is worked out anew from the claims. Only a window whose minutes have closed is kept as a
+ * number, and nothing that is heard can change that one.
  */
 final class Opinion {
-  static final char NONE = 0;
-  static final int MOST_FINDS = 15;
+  /** Among fewer claims than this for each liar, the f confirmers that are left out have most. */
+  private static final int CLAIMS_PER_LIAR = 40;
 
-  private static final int PER_ERROR = Debt.RIGHTS_PER_ERROR;
-  private static final int MINUTES = 16;
+  private static final int FREE_ERRORS = Debt.FREE / Debt.ERROR;
+  private static final int RIGHT = Debt.ERROR / Debt.RIGHTS_PER_ERROR;
 
-  private Opinion() {}
+  private final int seat;
+  private final List<SparseClaims> prefixes = new ArrayList<>();
 
-  static char afterRight(char opinion, int mostFinds, int minute) {
-    return pack(Math.max(grudge(opinion) - 1, leastGrudge(mostFinds)), finds(opinion), minute);
+  /** By slot, the right claims that quorums found and their errors leave over. */
+  private final Int2IntOpenHashMap byQuorums = new Int2IntOpenHashMap(0);
+
+  private int closedMinute;
+  private int closedDebt;
+
+  // What the mesh had certified at this node's start, if the refill does not explain it.
+  private int certifiedMinute;
+  private int certifiedDebt;
+
+  private int debt;
+  private boolean isSuspect;
+
+  Opinion(int seat, int closedMinute) {
+    this.seat = seat;
+    this.closedMinute = closedMinute;
   }
 
-  /** The opinion of a spotless reporter, which one more right claim leaves as it is. */
-  static char best(int mostFinds, int minute) {
-    return pack(leastGrudge(mostFinds), 0, minute);
+  int debt() {
+    return debt;
   }
 
-  static char afterWrong(char opinion, boolean isFind, int mostFinds, int minute) {
-    int grudge = Math.min(grudge(opinion) + PER_ERROR, mostFinds * PER_ERROR);
-    return pack(grudge, finds(opinion) + (isFind ? 1 : 0), minute);
+  /** Whether right claims can change the debt. */
+  boolean isSuspect() {
+    return isSuspect;
   }
 
-  static int finds(char opinion) {
-    return (opinion >>> 4) & MOST_FINDS;
+  /** Claims from this minute on are still needed. */
+  int firstMinute() {
+    return closedMinute - Minutes.JUDGED;
   }
 
-  /** Only finds count against a reporter: one error is one error, however many confirm it. */
-  static int weight(char opinion) {
-    return Math.min(grudge(opinion), finds(opinion) * PER_ERROR);
+  void add(SparseClaims prefix) {
+    prefixes.add(prefix);
   }
 
-  /** Must be asked at least every five minutes, since the minute is kept modulo 16. */
-  static boolean hasLapsed(char opinion, int minute) {
-    return Math.floorMod(minute - opinion, MINUTES) >= Minutes.JUDGED;
+  /** Returns that slot's count. */
+  int addByQuorum(int slot, int rights) {
+    return byQuorums.addTo(slot, rights) + rights;
   }
 
-  /** Goodwill is capped lower than a grudge, so that liars can do little for a friend. */
-  private static int leastGrudge(int mostFinds) {
-    return -Math.min(mostFinds * PER_ERROR / 2, PER_ERROR - 1);
+  void raiseByQuorum(int slot, int rights) {
+    byQuorums.mergeInt(slot, rights, Math::max);
   }
 
-  private static int grudge(char opinion) {
-    int bits = opinion >>> 8;
-    return bits > MOST_FINDS * PER_ERROR ? bits - 256 : bits;
+  void takeOver(int minute, int certified) {
+    if (certified > debt + Debt.ERROR) {
+      certifiedMinute = minute;
+      certifiedDebt = certified;
+    }
   }
 
-  private static char pack(int grudge, int finds, int minute) {
-    return (char) (grudge << 8 | finds << 4 | (minute & (MINUTES - 1)));
+  /**
+   * Returns the work done.
+   *
+   * @param ran the minutes in which the mesh ran. A debt falls in no other
+   */
+  long update(int nextClosedMinute, IntSortedSet ran, Seats seats, TrimmedCount trimmed) {
+    // The fleet's alert lasts only while its minutes are open.
+    int fromSlot =
+        (seat == SparseClaims.FLEET ? nextClosedMinute + 3 : firstMinute()) * Slots.PER_MINUTE;
+    var distinct = new LinkedHashSet<>(prefixes);
+    prefixes.clear();
+    distinct.stream().filter(it -> it.has(seat)).forEach(prefixes::add);
+    byQuorums.keySet().removeIf((int slot) -> slot < fromSlot);
+
+    var reckoning = new Reckoning(fromSlot, ran, seats, trimmed);
+    if (nextClosedMinute > closedMinute) {
+      closedDebt = reckoning.debtAt(nextClosedMinute);
+      closedMinute = nextClosedMinute;
+      certifiedDebt = certifiedMinute <= closedMinute ? 0 : certifiedDebt;
+    }
+    debt = reckoning.debtAt(Integer.MAX_VALUE - 1);
+    isSuspect = debt > 0 || reckoning.errors.size() > FREE_ERRORS;
+    return distinct.size() + reckoning.work / WorkBudget.GLANCES_PER_WORK;
+  }
+
+  /** The seat's claims as they stand. */
+  private final class Reckoning {
+    final List<Claim> errors;
+    final IntSortedSet ran;
+    final Seats seats;
+    final TrimmedCount trimmed;
+    final IntSortedSet erredMinutes = new IntAVLTreeSet();
+    final Int2IntOpenHashMap rights = new Int2IntOpenHashMap(0);
+
+    /** By minute, in right claims. */
+    final Int2IntOpenHashMap spare = new Int2IntOpenHashMap(0);
+
+    long work;
+
+    Reckoning(int fromSlot, IntSortedSet ran, Seats seats, TrimmedCount trimmed) {
+      this.ran = ran;
+      this.seats = seats;
+      this.trimmed = trimmed;
+      errors = collect(true, fromSlot);
+      Int2IntMap wrong =
+          errors.size() > FREE_ERRORS ? countErrors(errors) : new Int2IntOpenHashMap();
+      if (wrong.values().intStream().sum() > FREE_ERRORS) {
+        errors.forEach(error -> erredMinutes.add(error.slot() / Slots.PER_MINUTE));
+      } else if (closedDebt + certifiedDebt == 0) {
+        return;
+      }
+      byQuorums.forEach((int slot, int count) -> rights.put(slot, Math.max(0, count)));
+      countRights(collect(false, fromSlot));
+      rights.forEach((int slot, int count) -> spare.addTo(slot / Slots.PER_MINUTE, count));
+      wrong.forEach((int slot, int count) ->
+          spare.addTo(slot / Slots.PER_MINUTE, -count * Debt.RIGHTS_PER_ERROR));
+    }
+
+    /** At the end of that minute. The newest window goes first, as it mostly outweighs the rest. */
+    int debtAt(int minute) {
+      int most = closedDebt - repaid(closedMinute, minute);
+      if (certifiedDebt > 0 && certifiedMinute <= minute) {
+        most = Math.max(most, certifiedDebt - repaid(certifiedMinute, minute));
+      }
+      int[] ends = erredMinutes.subSet(closedMinute + 1, minute + 1).toIntArray();
+      for (int i = ends.length - 1; i >= 0; i--) {
+        int endSlot = (ends[i] + 1) * Slots.PER_MINUTE;
+        List<Claim> window =
+            errors.stream()
+                .filter(it -> it.slot() < endSlot && it.slot() >= endSlot - Slots.JUDGED)
+                .toList();
+        int repaid = repaid(ends[i], minute);
+        if (Math.min(Debt.MOST, (long) window.size() * Debt.ERROR) - repaid > most) {
+          most = Math.max(most, debtOf(window, endSlot) - repaid);
+        }
+      }
+      return Math.max(0, most);
+    }
+
+    /** An error a minute, or as much as right claims repay. */
+    int repaid(int afterMinute, int untilMinute) {
+      return ran.subSet(afterMinute + 1, untilMinute + 1)
+          .intStream()
+          .map(it ->
+              Math.clamp((long) spare.get(it) * RIGHT, Debt.ERROR, Debt.MOST_REPAID_PER_MINUTE))
+          .sum();
+    }
+
+    /** By the rule for quorums. */
+    int debtOf(List<Claim> window, int endSlot) {
+      var claims = new OpenClaims();
+      countErrors(window)
+          .forEach((int slot, int count) ->
+              claims.add(Score.of(0, Stance.ATTACK, slot, true), ScoredClaims.UNSHARED, count));
+      rights.forEach((int slot, int count) ->
+          claims.add(Score.right(0, Stance.ATTACK, slot), ScoredClaims.UNSHARED, count));
+      var balance = new Balance();
+      for (int slot = claims.net() ? window.getFirst().slot() : endSlot; slot < endSlot; slot++) {
+        balance.enter(slot, claims.owedIn(slot), claims.spareIn(slot));
+      }
+      work += (long) WorkBudget.GLANCES_PER_WORK * (rights.size() + Slots.JUDGED);
+      long most = balance.debt() == 0 ? 0 : trimmed.mostChargedFor(window, seats);
+      return (int) Math.min(balance.debt(), most * Debt.ERROR);
+    }
+
+    Int2IntMap countErrors(List<Claim> claims) {
+      claims.forEach(claim -> work += 5L * claim.confirmers().length);
+      return trimmed.ofErrors(claims, seats);
+    }
+
+    /** In stretches of a minute or more, so that friends can move few to the time of a lie. */
+    void countRights(List<Claim> claims) {
+      int least = Math.max(1, CLAIMS_PER_LIAR * seats.liarsAtMost());
+      for (int from = 0, to = 0; from < claims.size(); from = to) {
+        to = Math.min(claims.size(), from + least);
+        int lastSlot = Math.max(claims.get(to - 1).slot(), claims.get(from).slot() + Slots.NEAR);
+        while (to < claims.size() && claims.get(to).slot() <= lastSlot) {
+          to++;
+        }
+        to = claims.size() - to < least ? claims.size() : to;
+        trimmed.ofRights(claims.subList(from, to), seats).forEach(rights::addTo);
+      }
+    }
+
+    List<Claim> collect(boolean areWrong, int fromSlot) {
+      var claims = new ArrayList<Claim>();
+      prefixes.forEach(prefix -> prefix.collect(seat, areWrong, fromSlot, seats, claims));
+      claims.sort(Comparator.comparingInt(Claim::slot));
+      claims.forEach(claim -> work += WorkBudget.GLANCES_PER_WORK + 4L * claim.confirmers().length);
+      return claims;
+    }
   }
 }

@@ -5,7 +5,6 @@ import static repmesh.core.host.Timing.NEVER;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Iterator;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -18,26 +17,10 @@ import repmesh.core.table.SaltedMap;
 /**
  * Scores claims against the outcomes that a quorum confirmed after them. A quorum always holds an
  * honest seat, so liars alone score nobody.
- *
- * <p>A prefix is judged when a confirmation comes, and again and again while its confirmations
- * last. That picks up verdicts that arrived after the confirmations which judge them.
  */
 final class Outcomes {
   /** A verdict may be stamped a little after it was given, and clocks differ. */
   static final long SLACK_MILLIS = 5_000;
-
-  private static final int WORK_PER_MILLI = 1_200;
-  private static final int REVIEW_WORK_PER_MILLI = 40;
-  private static final int WORK_PER_PREFIX = 30;
-
-  /** Few verdicts come late, so the more prefixes there are, the more seldom each is reviewed. */
-  private static final long REVIEW_MILLIS_PER_PREFIX = 50;
-
-  private static final long LEAST_REVIEW_MILLIS = 500;
-  private static final long MOST_REVIEW_MILLIS = 10_000;
-
-  /** Judging costs as much as there are claims, so a crowded prefix rests in between. */
-  private static final int CONFIRMERS_PER_MILLI_OF_REST = 2;
 
   /** Receives scores. */
   interface Scorers {
@@ -49,8 +32,6 @@ final class Outcomes {
     final ScoredClaims verdicts = new ScoredClaims();
     final ScoredClaims confirmations = new ScoredClaims();
     Confirmed seen = new Confirmed(NEVER, NEVER);
-    long atMillis;
-    long restsUntilMillis;
   }
 
   /** When a quorum last confirmed each outcome. */
@@ -83,15 +64,10 @@ final class Outcomes {
   private final Scorers scorers;
   private final Consumer<Prefix> onRescored;
 
-  /** Since when each prefix has waited, the longest first. */
-  private final SaltedMap<Prefix, Long> waiting;
-
-  /** The one that was judged longest ago comes first. */
+  private final PrefixQueue queue;
   private final SaltedMap<Prefix, Judged> judged;
 
   private final Int2ObjectMap<Conduct.Mistake> lastMistakes = new Int2ObjectOpenHashMap<>();
-  private final WorkBudget budget = new WorkBudget(WORK_PER_MILLI);
-  private final WorkBudget reviewBudget = new WorkBudget(REVIEW_WORK_PER_MILLI);
   private long work;
 
   Outcomes(
@@ -108,20 +84,20 @@ final class Outcomes {
     this.quorums = quorums;
     this.scorers = scorers;
     this.onRescored = onRescored;
-    this.waiting = new SaltedMap<>(salt);
+    this.queue = new PrefixQueue(salt);
     this.judged = new SaltedMap<>(salt);
   }
 
   /** Liars cannot queue a prefix by themselves. */
   void confirmed(Prefix prefix, Seats seats, long nowMillis) {
-    if (!waiting.containsKey(prefix) && table.of(prefix).count() > seats.liarsAtMost()) {
-      waiting.put(prefix, nowMillis);
+    if (table.of(prefix).count() > seats.liarsAtMost()) {
+      queue.add(prefix, nowMillis);
     }
   }
 
   /** When the oldest confirmation that still waits was heard, or {@link Long#MAX_VALUE}. */
   long waitingSinceMillis() {
-    return waiting.isEmpty() ? Long.MAX_VALUE : waiting.firstEntry().getValue();
+    return queue.waitingSinceMillis();
   }
 
   /** What quorums have made of the verdicts on it so far. */
@@ -136,44 +112,18 @@ final class Outcomes {
 
   /** Tells whether there is more to do now. */
   boolean step(Seats seats, long nowMillis) {
-    work = 0;
-    long periodMillis =
-        Math.clamp(
-            REVIEW_MILLIS_PER_PREFIX * judged.size(), LEAST_REVIEW_MILLIS, MOST_REVIEW_MILLIS);
-    long allowed = reviewBudget.forStep(nowMillis);
-    while (work < allowed
-        && !judged.isEmpty()
-        && nowMillis - judged.firstEntry().getValue().atMillis >= periodMillis) {
-      judge(judged.firstKey(), seats, nowMillis);
-    }
-    reviewBudget.spend(work);
-
-    work = 0;
-    allowed = budget.forStep(nowMillis);
-    for (Iterator<Prefix> queue = waiting.keySet().iterator();
-        work < allowed && queue.hasNext(); ) {
-      Prefix prefix = queue.next();
-      Judged before = judged.get(prefix);
-      if (before == null || nowMillis >= before.restsUntilMillis) {
-        queue.remove();
-        judge(prefix, seats, nowMillis);
-      }
-    }
-    budget.spend(work);
-    return work >= WorkBudget.PER_STEP;
+    return queue.step(nowMillis, prefix -> judge(prefix, seats));
   }
 
-  private void judge(Prefix prefix, Seats seats, long nowMillis) {
+  private long judge(Prefix prefix, Seats seats) {
     Confirmers confirmers = table.of(prefix);
-    work += WORK_PER_PREFIX + confirmers.count();
+    work = confirmers.count();
     Judged scored = Objects.requireNonNullElseGet(judged.remove(prefix), Judged::new);
     int firstOpen = Slots.firstOpen(evidence.horizonMillis());
     if (confirmers.count() == 0 && !mayBeFoundAgain(prefix, scored.verdicts, firstOpen)) {
-      return;
+      return -1;
     }
     judged.put(prefix, scored);
-    scored.atMillis = nowMillis;
-    scored.restsUntilMillis = nowMillis + confirmers.count() / CONFIRMERS_PER_MILLI_OF_REST;
     var confirmed =
         new Confirmed(
             confirmers.quorumMillis(Stance.ATTACK, seats),
@@ -197,6 +147,7 @@ final class Outcomes {
               firstOpen,
               scorers.of(Account.CONFIRMATIONS, newestMillis));
     }
+    return work;
   }
 
   /** Old verdicts and repeats outlast the confirmations that scored their claims. */

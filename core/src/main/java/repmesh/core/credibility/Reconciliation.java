@@ -41,7 +41,7 @@ final class Reconciliation {
   }
 
   /** What was confirmed before this time is in the certified debts. */
-  long settledUntilMillis() {
+  private long settledUntilMillis() {
     return settledMillis - Timing.PROMISE_MILLIS;
   }
 

@@ -36,10 +36,6 @@ final class ScoredClaims {
     return scores;
   }
 
-  void forEach(Scorer scorer) {
-    passOn(scores, lags, new long[0], new byte[0], 1, scorer);
-  }
-
   /** Tells whether the scores have changed. */
   boolean merge(long[] found, Seats seats, int firstOpen, Scorer scorer) {
     long[] next = withoutRepeats(found, firstOpen - 2 * Slots.JUDGED);
@@ -52,14 +48,6 @@ final class ScoredClaims {
     scores = next;
     lags = nextLags;
     return true;
-  }
-
-  /** Whether a verdict of that slot is, or repeats, a claim that was right. */
-  boolean isRight(int seat, Stance stance, int slot) {
-    long asked = Score.right(seat, stance, slot);
-    int found = Arrays.binarySearch(scores, asked);
-    int last = found >= 0 ? found : ~found - 1;
-    return last >= 0 && !Score.isWrong(scores[last]) && repeats(asked, scores[last]);
   }
 
   /** Whether a verdict of that slot is, or repeats, a claim that has been scored. */

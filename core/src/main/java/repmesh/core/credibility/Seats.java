@@ -1,6 +1,7 @@
 package repmesh.core.credibility;
 
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -55,6 +56,12 @@ final class Seats {
 
   int say(int seat) {
     return says[seat];
+  }
+
+  boolean hasTheSaysOf(Seats other) {
+    return Arrays.equals(says, other.says)
+        && counting.equals(other.counting)
+        && liarsAtMost() == other.liarsAtMost();
   }
 
   /** The bar is set by the number of seats, so sinking others brings liars no closer to it. */

@@ -111,7 +111,7 @@ public final class LateOutcomes {
     list = new FindList(peers, new PageStore(machine.disk().vault()));
     search = new DiskSearch(machine.disk(), index, membership, clock, list, salt);
     proofs = new LineProofs(logs, scores, membership, machine);
-    savedVotes = new SavedVotes(machine.disk(), certification.credibility());
+    savedVotes = new SavedVotes(machine, certification.credibility());
     peers.on(MessageType.FINDS, Finds::read, this::onFinds);
   }
 
@@ -136,7 +136,7 @@ public final class LateOutcomes {
 
   public void tick(boolean isFresh, boolean isBehind) {
     long nowMillis = clock.nowMillis();
-    savedVotes.tick(clock.uptimeMillis());
+    savedVotes.tick();
     freshSinceMillis = isFresh ? Math.min(freshSinceMillis, nowMillis) : Long.MAX_VALUE;
     if (!isFresh) {
       scores.foundUntil(NEVER, false);

@@ -1,40 +1,41 @@
 package repmesh.core.outcome;
 
-import java.util.Arrays;
-import java.util.Objects;
+import java.util.ArrayList;
+import java.util.stream.Stream;
 import repmesh.core.credibility.Credibility;
 import repmesh.core.host.Disk;
-import repmesh.core.host.Every;
+import repmesh.core.host.Machine;
 
 /**
- * Keeps on disk the old verdicts that have tipped a prefix and await its outcome. They have left
- * the evidence, so no refill brings them back.
+ * Keeps the old verdicts that have tipped a prefix and await its outcome. They have left the
+ * evidence, so no refill brings them back, and they lie beside the key, so no wipe takes them.
  */
 final class SavedVotes {
   private static final String NAME = "old-votes";
-  private static final long SAVE_EVERY_MILLIS = 10_000;
 
-  /** No votes. A node that never has any writes nothing. */
-  private static final byte[] NONE = {0};
-
-  private final Disk disk;
+  private final Disk besideKey;
   private final Credibility credibility;
-  private final Every saves = new Every(SAVE_EVERY_MILLIS);
-  private byte[] saved;
 
-  SavedVotes(Disk disk, Credibility credibility) {
-    this.disk = disk;
+  SavedVotes(Machine machine, Credibility credibility) {
     this.credibility = credibility;
-    saved = Objects.requireNonNullElse(disk.load(NAME), NONE);
-    credibility.restoreOldVerdicts(saved);
+    besideKey = machine.keyFolder().history();
+    var batches = new ArrayList<byte[]>();
+    for (byte[] next; (next = besideKey.load(nameOf(batches.size()))) != null; ) {
+      batches.add(next);
+    }
+    // Earlier releases kept one batch, with the data.
+    credibility.restoreOldVerdicts(
+        batches.isEmpty() ? Stream.ofNullable(machine.disk().load(NAME)).toList() : batches);
   }
 
-  void tick(long uptimeMillis) {
-    byte[] votes = saves.isDue(uptimeMillis) ? credibility.unscoredOldVerdicts() : null;
-    if (votes != null && !Arrays.equals(votes, saved)) {
-      saved = votes;
-      disk.save(NAME, votes);
-      disk.syncSoon(() -> {});
-    }
+  void tick() {
+    credibility.saveOldVerdicts((votes, number) -> {
+      besideKey.save(nameOf(number), votes);
+      besideKey.syncSoon(() -> {});
+    });
+  }
+
+  private static String nameOf(int batch) {
+    return NAME + "-" + batch;
   }
 }

@@ -15,6 +15,7 @@ import repmesh.core.log.entry.Category;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
+import repmesh.core.roster.Roster;
 import repmesh.core.roster.Rules;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
@@ -69,6 +70,34 @@ class CertifiedOutcomesTest {
 
     assertThat(IntStream.range(0, 4).mapToObj(it -> table.holds(quorum(it, START + it))))
         .containsExactly(true, true, false, false);
+  }
+
+  /** The debtor's friend lies in 20,000 newer quorums, and an honest seat errs in 1 of 33. */
+  @Test
+  void norDoThoseOfAnotherDebtorOrThatFindASecondSeatWrong() {
+    TestMesh mesh = withALateDebtOfSeatZero();
+    Credibility credibility = mesh.node(3).core().credibility();
+    var table = new CertifiedOutcomes(Rules.DEFAULT, credibility);
+    long nowMillis = START + 3_600_000;
+    IntStream.range(0, 20_000).forEach(it -> table.certified(quorum(it, START + it), nowMillis));
+    LateScores scores = credibility.lateScores();
+    Roster roster = new TestMesh(11, 1, Rules.DEFAULT).founders().roster();
+    for (LateOutcome part : scores.follow(table.outcomes().toList(), nowMillis)) {
+      long number = part.datedMillis() - START;
+      if (number >= 0) {
+        scores.add(part, new JudgedVerdict(number < 1 ? 0 : 5, true, 0), roster);
+      }
+      if (number >= 0 && number < 33) {
+        scores.add(part, new JudgedVerdict(4, number == 0, 0), roster);
+      }
+    }
+
+    table.review(START, nowMillis);
+
+    assertThat(IntStream.range(0, 1_000).filter(it -> table.holds(quorum(it, START + it))))
+        .as("the debtor's error, and the 16 right verdicts that make the honest seat's good")
+        .hasSize(17)
+        .contains(0);
   }
 
   private static TestMesh withALateDebtOfSeatZero() {

@@ -5,8 +5,9 @@ import static repmesh.core.host.Timing.NEVER;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import repmesh.core.evidence.EvidenceStore;
@@ -39,7 +40,7 @@ final class Observer {
   long nowMillis = START_MILLIS;
 
   private final Set<Integer> forkers = new TreeSet<>();
-  private byte[] savedVotes = {0};
+  private final Map<Integer, byte[]> savedVotes = new TreeMap<>();
   private Directory directory;
   private Weights weights;
   private EvidenceStore evidence;
@@ -104,10 +105,9 @@ final class Observer {
   /** Every node loses all but what it saves, and is down for so long. */
   void restartAfterMinutes(int minutes) {
     nowMillis += minutes * Minutes.MILLIS;
-    savedVotes = Objects.requireNonNullElse(credibility.unscoredOldVerdicts(), savedVotes);
     evidence = new EvidenceStore(Rules.DEFAULT, weights, new Salt(0));
     credibility = newCredibility();
-    credibility.restoreOldVerdicts(savedVotes);
+    credibility.restoreOldVerdicts(List.copyOf(savedVotes.values()));
     expire();
     logs.reversed().forEach(this::file);
   }
@@ -172,6 +172,7 @@ final class Observer {
   private void step(boolean isWhole) {
     for (boolean hasMore = true; hasMore; ) {
       hasMore = credibility.step(nowMillis, isWhole);
+      credibility.saveOldVerdicts((votes, number) -> savedVotes.put(number, votes));
     }
   }
 

@@ -11,6 +11,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -56,6 +59,67 @@ class OrderOfOpinionsTest {
             .map(it -> credibility(seats, errorsPerSlot, Liars.NOTHING, it))
             .toList();
     assertThat(all).allMatch(credibility -> credibility < 0.1);
+  }
+
+  /** Two nodes hear the same pages of any age, each in an order and at a pace of its own. */
+  @Property(tries = 40, seed = "1")
+  void debtsDoNotDependOnTheOrderOfHearing(
+      @ForAll @IntRange(min = 11, max = 120) int seats, @ForAll long seed) {
+    var random = new Random(seed);
+    List<Observer.Told> pages = anySparseRecord(seats, random);
+    List<Observer> nodes = List.of(new Observer(seats), new Observer(seats));
+    for (Observer node : nodes) {
+      node.passMinutes(6);
+      Collections.shuffle(pages, random);
+      for (Observer.Told page : pages) {
+        node.hear(page);
+        node.scoreUncertified(random.nextInt(60));
+      }
+      while (node.nowMillis < Observer.START_MILLIS + 9 * Minutes.MILLIS) {
+        node.scoreUncertified(250 - node.nowMillis % 250);
+      }
+    }
+    assertThat(nodes.getFirst().conduct(0).charges()).isPositive();
+    for (int minutes : new int[] {0, 6, 6, 6, 20}) {
+      nodes.forEach(node -> node.passMinutes(minutes));
+      assertThat(nodes.getFirst().credibility().estimates())
+          .isEqualTo(nodes.getLast().credibility().estimates());
+    }
+  }
+
+  /** Seat 0 errs in a quarter of its verdicts, and seats 1 and 2 in fewer. None has a quorum. */
+  private static List<Observer.Told> anySparseRecord(int seats, Random random) {
+    var pages = new ArrayList<Observer.Told>();
+    for (int first = 0; first < 600; first += 4) {
+      boolean isAttack = first % 16 != 0;
+      long stampMillis = Observer.START_MILLIS + random.nextInt(200_000);
+      for (int times = 0; times < 3; times++) {
+        int seat = times == 0 ? 0 : random.nextInt(isAttack ? 3 : 2);
+        pages.add(new Observer.Told(seat, stampMillis + random.nextInt(30_000), ATTACK, first, 4));
+      }
+      for (int times = random.nextInt(2); times >= 0; times--) {
+        Kind kind = isAttack == (random.nextInt(20) > 0) ? CONFIRM_ATTACK : CONFIRM_BENIGN;
+        pages.add(
+            new Observer.Told(
+                random.nextInt(3, seats), stampMillis + random.nextInt(150_000), kind, first, 4));
+      }
+    }
+    return pages;
+  }
+
+  /** Honest seats find 19 errors. Slander uses them to get past the trim. */
+  @Test
+  void slanderOfManyMinutesDoesNotAddUp() {
+    var node = new Observer(100);
+    for (int minute = 0; minute < 25; minute++) {
+      node.tell(0, ATTACK, 100 * minute, 100);
+      for (int liar = 1; liar < 20; liar++) {
+        node.tell(liar, CONFIRM_BENIGN, 100 * minute + liar, 1);
+        node.tell(20 + liar, CONFIRM_BENIGN, 100 * minute + 20 + liar, minute == 11 ? 1 : 0);
+      }
+      node.passMinutes(1);
+      assertThat(node.level(0)).isLessThanOrEqualTo(19);
+    }
   }
 
   @Test

@@ -58,22 +58,16 @@ class SparseRightsTest {
   }
 
   @Test
-  void anOldDebtorIsCountedOnceInTenSecondsAndANewOneAtOnce() {
-    node.tell(0, ATTACK, 0, 270);
+  void anOldDebtorsRightVerdictsCountAtOnce() {
+    node.tell(0, ATTACK, 0, 8_270);
     confirm(2, 100, CONFIRM_BENIGN, 0, 270);
-    node.passSeconds(60);
-    long before = node.credibility().sparseRounds();
+    node.passSeconds(120);
+    assertThat(node.credibilityOf(0)).isLessThan(0.1);
 
-    for (int second = 0; second < 32; second++) {
-      confirm(2, 100, CONFIRM_ATTACK, 1_000 + second, 1);
-      node.passSeconds(1);
-    }
-    assertThat(node.credibility().sparseRounds() - before).isEqualTo(4);
+    confirm(2, 100, CONFIRM_ATTACK, 270, 8_000);
+    node.passSeconds(1);
 
-    node.tell(1, ATTACK, 2_000, 270);
-    confirm(2, 100, CONFIRM_BENIGN, 2_000, 270);
-    node.passSeconds(7);
-    assertThat(node.credibility().sparseRounds() - before).isGreaterThan(4);
+    assertThat(node.conduct(0).charges()).isZero();
   }
 
   @Test

@@ -47,6 +47,23 @@ class UnpaidLiesTest {
   }
 
   @Test
+  void norDoHalfAMillionNewerOldVotesPushItOut() {
+    node.tellAll(0, 2, ATTACK, 0, 100);
+    node.hear(new Observer.Told(19, node.nowMillis - 595_000, ATTACK, 0, 100));
+    for (int seat = 2; seat < 17; seat++) {
+      node.hear(new Observer.Told(seat, node.nowMillis - 595_000, ATTACK, 100, 36_000));
+    }
+    node.tip(36_100);
+    node.passMinutes(2);
+    node.restartAfterMinutes(0);
+
+    node.tellAll(4, 12, CONFIRM_BENIGN, 0, 100);
+    node.passSeconds(2);
+
+    assertThat(node.conduct(19).wrongLately()).isEqualTo(100);
+  }
+
+  @Test
   void anOldVoteThatIsScoredInItsOwnMinuteIsNotScoredAgain() {
     node.hear(new Observer.Told(19, node.nowMillis - 400_000, ATTACK, 0, 1));
     node.tip(1);

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.credibility.Standing;
@@ -42,15 +41,16 @@ class ScoredOnceTest {
     assertThat(standing(0).credibility()).isBetween(0.5, 0.53);
   }
 
-  @Test
-  void anOldVoteThatTippedAPrefixIsScoredAfterARestartOfAll() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOldVoteThatTippedAPrefixIsScoredAfterARestartOfAll(boolean areMostWiped) {
     mesh = ready(Rules.DEFAULT);
     post(0, Kind.ATTACK, 0, 30);
     mesh.run(580_000);
     IntStream.range(0, 3).forEach(i -> post(1 + i, Kind.ATTACK, 10 * i, 10 * i + 10));
     mesh.awaitAll(10_000, node -> node.stateOf(prefix(29)) == State.BLOCK);
     mesh.run(3 * MINUTE);
-    restartAll();
+    restartAll(areMostWiped ? 4 : 0);
 
     IntStream.of(4, 5).forEach(seat -> post(seat, Kind.CONFIRM_BENIGN, 0, 30));
     mesh.run(20_000);
@@ -65,8 +65,9 @@ class ScoredOnceTest {
     return started;
   }
 
-  private void restartAll() {
+  private void restartAll(int wiped) {
     mesh.nodes().forEach(TestNode::kill);
+    IntStream.range(0, wiped).forEach(seat -> mesh.node(seat).data().wipe());
     mesh.nodes().forEach(TestNode::start);
     mesh.awaitAll(MINUTE, node -> node.core().unreadyReason() == null);
   }

@@ -28,7 +28,8 @@ public final class TestNode implements MeshCore.Listener, Clock, PeerLinks {
   /** A change that the node announced. */
   public record Change(long atMillis, Prefix prefix, State from, State to) {}
 
-  private static final String HISTORY_VALUES = "certificates-.*|inherited-tips|forks|is-complete";
+  private static final String HISTORY_VALUES =
+      "certificates-.*|inherited-tips|forks|is-complete|old-votes-.*";
 
   private final TestMesh mesh;
   private final int number;
