@@ -2,10 +2,12 @@ package repmesh.node;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
@@ -13,6 +15,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.host.SideRecord;
 import repmesh.node.config.SideStorage;
@@ -25,7 +28,7 @@ final class FileSideRecord implements SideRecord, AutoCloseable {
   private static final Logbook LOG = Logbook.of(FileSideRecord.class);
   private static final long HUNG_SECONDS = 10;
 
-  private record Save(byte[] value, Runnable whenDurable) {}
+  private record Save(byte[] bytes, boolean isWhole, Runnable whenDurable) {}
 
   private final SideStorage file;
   private final BlockingQueue<Save> waiting = new LinkedBlockingQueue<>();
@@ -35,26 +38,39 @@ final class FileSideRecord implements SideRecord, AutoCloseable {
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("side-record").daemon().factory());
 
   private volatile FileChannel channel;
-  private byte @Nullable [] value;
+
+  /** The value, and what was appended to it. */
+  private final List<byte[]> parts = new ArrayList<>();
+
   private volatile @Nullable String error;
   private volatile @Nullable Long writingSinceNanos;
 
   FileSideRecord(SideStorage file, Executor coreThread) {
     this.file = file;
     this.coreThread = coreThread;
-    this.value = file.read();
+    Stream.ofNullable(file.read()).forEach(parts::add);
     this.channel = file.open();
   }
 
   @Override
   public byte @Nullable [] load() {
-    return value;
+    return parts.isEmpty() ? null : joined(parts);
   }
 
   @Override
   public void save(byte[] next, Runnable whenDurable) {
-    value = next;
-    waiting.add(new Save(next, whenDurable));
+    parts.clear();
+    write(new Save(next, true, whenDurable));
+  }
+
+  @Override
+  public void append(byte[] more, Runnable whenDurable) {
+    write(new Save(more, false, whenDurable));
+  }
+
+  private void write(Save save) {
+    parts.add(save.bytes);
+    waiting.add(save);
     writer.execute(this::writeWaiting);
   }
 
@@ -88,8 +104,13 @@ final class FileSideRecord implements SideRecord, AutoCloseable {
     if (waiting.drainTo(saves) == 0) {
       return;
     }
+    int first = saves.size() - 1;
+    while (first > 0 && !saves.get(first).isWhole) {
+      first--;
+    }
+    byte[] bytes = joined(saves.stream().skip(first).map(Save::bytes).toList());
     try {
-      while (!tryWrite(saves.getLast().value)) {
+      while (!tryWrite(bytes, saves.get(first).isWhole)) {
         if (closed.await(1, SECONDS)) {
           return;
         }
@@ -100,10 +121,19 @@ final class FileSideRecord implements SideRecord, AutoCloseable {
     }
   }
 
-  private boolean tryWrite(byte[] next) {
+  private static byte[] joined(List<byte[]> parts) {
+    if (parts.size() == 1) {
+      return parts.getFirst();
+    }
+    var whole = new ByteArrayOutputStream();
+    parts.forEach(whole::writeBytes);
+    return whole.toByteArray();
+  }
+
+  private boolean tryWrite(byte[] next, boolean isWhole) {
     writingSinceNanos = System.nanoTime();
     try {
-      channel = file.save(channel, next);
+      channel = isWhole ? file.save(channel, next) : file.append(channel, next);
       error = null;
     } catch (IOException e) {
       error = "cannot write " + file + ": " + e.getMessage();

@@ -60,6 +60,9 @@ public final class ShadowFile implements SideStorage {
 
   private @Nullable Extent current;
 
+  /** Of the current value, or null if that is to be summed again. */
+  private @Nullable CRC32C running;
+
   private ShadowFile(SideFile header, UnaryOperator<byte[]> ofLastSeal) {
     this.ofLastSeal = ofLastSeal;
     this.header = header;
@@ -106,6 +109,7 @@ public final class ShadowFile implements SideStorage {
   @Override
   public byte @Nullable [] read() {
     current = null;
+    running = null;
     byte[] legacy = legacyValue();
     if (legacy != null) {
       return legacy;
@@ -141,15 +145,48 @@ public final class ShadowFile implements SideStorage {
         old == null || old.length == 0 || BLOCK_BYTES + value.length <= old.offset
             ? BLOCK_BYTES
             : Math.ceilDiv(old.end(), BLOCK_BYTES) * BLOCK_BYTES;
-    Extent next =
-        value.length == 0 ? Extent.EMPTY : new Extent(offset, value.length, checksum(value));
-    for (ByteBuffer bytes = ByteBuffer.wrap(value); bytes.hasRemaining(); ) {
-      channel.write(bytes, (long) offset + bytes.position());
+    return write(channel, new Extent(offset, 0, 0), new CRC32C(), value);
+  }
+
+  /** The value grows where it is, so the old one is whole until the header names only the new. */
+  @Override
+  public FileChannel append(FileChannel channel, byte[] more) throws IOException {
+    Extent old = current;
+    if (old == null || old.length == 0) {
+      return save(channel, more);
     }
-    writeHeader(channel, old == null ? List.of(next) : List.of(next, old));
+    CRC32C sum = running;
+    if (sum == null) {
+      sum = new CRC32C();
+      sum.update(Files.readAllBytes(header.path()), old.offset, old.length);
+      if (sum.getValue() != old.checksum) {
+        throw new IOException("it is damaged");
+      }
+    }
+    return write(channel, old, sum, more);
+  }
+
+  private FileChannel write(FileChannel channel, Extent before, CRC32C sum, byte[] more)
+      throws IOException {
+    running = null;
+    sum.update(more);
+    int length = before.length + more.length;
+    Extent next = length == 0 ? Extent.EMPTY : new Extent(before.offset, length, sum.getValue());
+    for (ByteBuffer bytes = ByteBuffer.wrap(more); bytes.hasRemaining(); ) {
+      channel.write(bytes, (long) before.end() + bytes.position());
+    }
+    writeHeader(channel, current == null ? List.of(next) : List.of(next, current));
     channel.force(false);
+    Extent old = current;
     current = next;
-    writeHeader(channel, List.of(next));
+    try {
+      writeHeader(channel, List.of(next));
+    } catch (IOException e) {
+      // The write is tried again, and must not be added twice.
+      current = before.length > 0 ? old : next;
+      throw e;
+    }
+    running = sum;
     return channel;
   }
 

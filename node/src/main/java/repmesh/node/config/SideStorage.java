@@ -18,4 +18,9 @@ public interface SideStorage {
    * @param channel from {@link #open}, or from the last call
    */
   FileChannel save(FileChannel channel, byte[] value) throws IOException;
+
+  /** The same for the value with those bytes at its end. */
+  default FileChannel append(FileChannel channel, byte[] more) throws IOException {
+    throw new IOException("it takes only whole values");
+  }
 }

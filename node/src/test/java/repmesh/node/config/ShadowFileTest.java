@@ -51,6 +51,25 @@ class ShadowFileTest {
     assertThat(tail().read()).isNull();
   }
 
+  @Test
+  void aValueGrowsInPlaceAndAnAppendThatIsTornLeavesTheOldOne() throws IOException {
+    save(new byte[] {1});
+    ShadowFile tail = tail();
+    byte[] header;
+    try (FileChannel channel = tail.open()) {
+      tail.append(channel, new byte[] {2, 3});
+      tail.append(channel, new byte[] {4});
+      header = Arrays.copyOf(Files.readAllBytes(file()), 512);
+      long size = Files.size(file());
+      tail.append(channel, new byte[] {5});
+      assertThat(Files.size(file())).isEqualTo(size + 1);
+    }
+    assertThat(tail().read()).containsExactly(1, 2, 3, 4, 5);
+
+    Files.write(file(), header, StandardOpenOption.WRITE);
+    assertThat(tail().read()).containsExactly(1, 2, 3, 4);
+  }
+
   private void save(byte[] value) throws IOException {
     ShadowFile tail = tail();
     try (FileChannel channel = tail.open()) {
