@@ -121,6 +121,7 @@ The core was written three times, and "the third core" is today's. **Start with 
 - [Room for a flood](room-for-floods.md)
 - [The memory sets the quota](memory-sets-the-quota.md)
 - [Shares of the evidence](shares-of-the-evidence.md)
+- [Evidence in sorted runs](sorted-runs.md)
 - [Trying the cures for blocks and floods](trying-blocks-and-floods.md)
 - [Pauses, and the choice of collector](pauses.md)
 - [Starting a hundred JVMs on one machine](node-start.md)

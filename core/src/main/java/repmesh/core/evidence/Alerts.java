@@ -16,7 +16,7 @@ final class Alerts {
   static final long MOST_DEFERRED_MILLIS = 1_000;
 
   // In a record.
-  private static final int FLAGS = VerdictChains.END;
+  private static final int FLAGS = SortedVerdicts.END;
   private static final int MARGIN = FLAGS + 2;
   private static final int SLACK = MARGIN + 2;
 
@@ -51,7 +51,7 @@ final class Alerts {
 
   private final PrefixTable table;
   private final BlockPool records;
-  private final VerdictChains chains;
+  private final SortedVerdicts verdicts;
   private final Tally tally;
   private final ReviewQueue prompt;
   private final ReviewQueue deferred;
@@ -66,14 +66,14 @@ final class Alerts {
   private long reviews;
   private int watches;
 
-  Alerts(PrefixTable table, VerdictChains chains, Tally tally, Weights weights) {
+  Alerts(PrefixTable table, SortedVerdicts verdicts, Tally tally, Weights weights) {
     this.table = table;
     this.records = table.records();
-    this.chains = chains;
+    this.verdicts = verdicts;
     this.tally = tally;
     this.weights = weights;
-    prompt = new ReviewQueue(chains);
-    deferred = new ReviewQueue(chains);
+    prompt = new ReviewQueue();
+    deferred = new ReviewQueue();
   }
 
   Weights weights() {
@@ -99,19 +99,27 @@ final class Alerts {
     return Math.min(prompt.sinceMillis(), deferred.sinceMillis());
   }
 
-  /** Whether the record may be removed once it has no verdicts. */
+  /** Whether no tally or watch needs the record. */
   boolean isIdle(int record) {
     return !has(record, QUEUED | WATCHED);
   }
 
-  /** The record has no verdicts that count, and is about to get one. */
-  void open(int record) {
+  boolean asksForAny(int record) {
+    return records.get48(record, ALERT_AFTER) == NEVER;
+  }
+
+  /** The record is new, or its verdicts have all expired. At most so many count. */
+  void open(int record, int count) {
+    long slack = Math.min(weights.watchBar(), weights.findBar()) - count * Weights.FULL_VOTE;
     records.put48(record, ALERT_AFTER, NEVER);
-    records.putInt(record, SLACK, units(Math.min(weights.watchBar(), weights.findBar())));
+    records.putInt(record, SLACK, units(slack));
+    if (count > weights.mostWithoutNews()) {
+      request(record);
+    }
   }
 
   void filed(int record, long support) {
-    if (support > 0 && takeSlack(record, units(support))) {
+    if (support > 0 && takeSlack(record, units(support)) && mayBeNews(record)) {
       request(record);
     }
   }
@@ -123,7 +131,7 @@ final class Alerts {
 
   /** No tally has risen or fallen by more than so much. Reviews the record if that may matter. */
   void reweighed(int record, long rise, long fall, EvidenceStore.Listener listener) {
-    boolean isDue = rise > 0 && takeSlack(record, units(rise));
+    boolean isDue = rise > 0 && takeSlack(record, units(rise)) && mayBeNews(record);
     if (fall > 0 && has(record, TIMED)) {
       long margin = records.getChar(record, MARGIN) - Math.ceilDiv(fall, MARGIN_UNIT);
       records.putChar(record, MARGIN, (char) Math.max(0, margin));
@@ -183,6 +191,10 @@ final class Alerts {
     }
   }
 
+  private boolean mayBeNews(int record) {
+    return verdicts.count(record) > weights.mostWithoutNews();
+  }
+
   /** Tells whether it is all gone. */
   private boolean takeSlack(int record, int units) {
     int left = Math.max(0, records.getInt(record, SLACK) - units);
@@ -218,13 +230,13 @@ final class Alerts {
     boolean wasWatched = has(record, WATCHED);
     long slack = Long.MAX_VALUE;
     // No life of its verdicts comes to more.
-    long most = chains.count(record) * Weights.FULL_VOTE;
+    long most = verdicts.count(record) * Weights.FULL_VOTE;
     if (stance == Stance.ATTACK && !has(record, TIMED)) {
       set(record, WATCHED, false);
       slack = weights.watchBar() - most;
-      if (slack <= 0 && chains.count(record) >= Weights.WATCH_SITES) {
+      if (slack <= 0 && verdicts.count(record) >= Weights.WATCH_SITES) {
         Tally.Live live = tally.live(record, nowMillis, weights, 3 * weights.watchBar());
-        most = live.verdicts() == chains.count(record) ? live.sum() : most;
+        most = live.verdicts() == verdicts.count(record) ? live.sum() : most;
         slack = reviewWatch(record, live);
       }
     }

@@ -88,7 +88,7 @@ final class BlockPool {
     lowestWithRoom = Math.min(lowestWithRoom, block >>> indexBits);
   }
 
-  /** Gives back the slabs that are empty, so that they can serve blocks of another size. */
+  /** Gives back the slabs that are empty, as after a flood. */
   void shrink() {
     for (int slab = 0; slab < slabs.length; slab++) {
       if (uses[slab].taken == 0) {

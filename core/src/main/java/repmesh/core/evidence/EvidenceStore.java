@@ -44,10 +44,21 @@ public final class EvidenceStore {
   private static final int WORK_PER_STEP = 100_000;
 
   private static final int WORK_PER_RECORD = 8;
-  private static final int WORK_PER_VERDICT_PURGED = 3;
 
-  /** A trim only frees memory, and visits every record. A busy mesh's horizon moves often. */
-  private static final int TRIMS_PER_LIFE = 20;
+  /** The {@link Sealer} copies so many ints in the time that it takes to read a verdict. */
+  private static final int COPIED_PER_READ = 32;
+
+  /** What each new verdict gives to a round that is under way. */
+  private static final int COPIED_PER_FILED = 128;
+
+  /** A round frees memory, and merges every shard. A busy mesh's horizon moves often. */
+  private static final int ROUNDS_PER_LIFE = 20;
+
+  /** More than the usual load of the largest mesh brings between two rounds. */
+  private static final long MOST_UNSEALED_BYTES = 192 << 20;
+
+  /** A watch's timer, and what the listener keeps of it. */
+  private static final int WATCH_BYTES = 64;
 
   /** What a pass over all records has to do. */
   private static final class Pass {
@@ -56,10 +67,13 @@ public final class EvidenceStore {
     boolean trims;
     boolean purges;
 
-    /** Fewer verdicts than before can be news, so some loose ones may need records. */
+    /** It begins with a round of seals, which has ended once there have been so many. */
+    long untilRounds;
+
+    /** Fewer verdicts than before can be news, so more keys may need records. */
     boolean gathers;
 
-    /** The loose verdicts come first, so that their new records are visited too. */
+    /** Those come first, so that their new records are visited too. */
     int nextShard;
 
     long owedSinceMillis = Long.MAX_VALUE;
@@ -80,14 +94,15 @@ public final class EvidenceStore {
   private final Worker worker;
   private final PrefixTable table;
   private final Retention retention;
-  private final VerdictChains chains;
-  private final LooseVerdicts loose;
+  private final PageTable pages = new PageTable();
+  private final SortedVerdicts verdicts;
+  private final Sealer sealer;
   private final Tally tally;
   private final Alerts alerts;
   private final VerdictFiler filer;
 
   /** Null while a visitor has it, which may ask for other verdicts meanwhile. */
-  private VerdictChains.@Nullable Reader spareReader;
+  private SortedVerdicts.@Nullable Reader spareReader;
 
   private long mostBytes = Long.MAX_VALUE;
   private Pass pass = new Pass();
@@ -109,11 +124,11 @@ public final class EvidenceStore {
     retention = new Retention();
     var budget = new EvidenceBudget(weights.roster());
     retention.shareOut(budget.shareOf(0), budget.shareOf(Reporter.FIRST_GUEST));
-    chains = new VerdictChains(table.records(), retention, lifeMillis);
-    loose = new LooseVerdicts(table, retention);
-    tally = new Tally(chains, lifeMillis);
-    alerts = new Alerts(table, chains, tally, weights);
-    filer = new VerdictFiler(table, chains, loose, retention, alerts);
+    verdicts = new SortedVerdicts(table, pages, retention);
+    tally = new Tally(verdicts, lifeMillis);
+    alerts = new Alerts(table, verdicts, tally, weights);
+    sealer = new Sealer(table, verdicts, pages, retention, alerts, lifeMillis, salt);
+    filer = new VerdictFiler(table, verdicts, pages, sealer, retention, alerts);
   }
 
   /** What it may take of such a heap. A quarter is left to the rest of the node. */
@@ -160,7 +175,22 @@ public final class EvidenceStore {
   /** Files the verdicts of one page, whatever its reporter weighs. */
   public void file(int reporter, long stampMillis, List<Entry> entries) {
     PackedEntries packed = PackedEntries.of(entries);
-    worker.submit(() -> filer.file(reporter, stampMillis, packed));
+    worker.submit(() -> fileNow(reporter, stampMillis, packed));
+  }
+
+  /** Filing pays for its own seals, so that no replay or flood outruns them. */
+  private void fileNow(int reporter, long stampMillis, PackedEntries entries) {
+    int filed = filer.file(reporter, stampMillis, entries);
+    if (pages.size() > PageTable.MOST_PAGES && !sealer.isInRound()) {
+      retention.shedUpTo(pages.middleMillis());
+      nextPass.fall = Weights.ANY_TALLY;
+      sealer.beginRound();
+    }
+    if (sealer.unsealedBytes()
+        > Math.min(mostBytes / 16, MOST_UNSEALED_BYTES + sealer.takenBytes() / 16)) {
+      sealer.beginRound();
+    }
+    var _ = sealer.advance((filed + 64L) * COPIED_PER_FILED);
   }
 
   /** Alerts and {@link #support} go by these from now on. The tallying is left to {@link #step}. */
@@ -168,7 +198,7 @@ public final class EvidenceStore {
     worker.finish();
     Weights before = alerts.weights();
     alerts.weigh(next);
-    nextPass.gathers |= VerdictFiler.mostLoose(next) < VerdictFiler.mostLoose(before);
+    nextPass.gathers |= next.mostWithoutNews() < before.mostWithoutNews();
     oweReview(next.mostGainedSince(before), before.mostGainedSince(next));
   }
 
@@ -232,41 +262,19 @@ public final class EvidenceStore {
 
   private void forEachVerdictSince(long sinceMillis, Prefix prefix, Visitor visitor) {
     worker.finish();
-    VerdictChains.Reader reader = spareReader != null ? spareReader : chains.new Reader();
+    SortedVerdicts.Reader reader = spareReader != null ? spareReader : verdicts.new Reader();
     spareReader = null;
     for (Stance stance : Stance.values()) {
-      int record = table.find(prefix, stance);
-      VerdictBuffer verdicts = reader.open(record);
-      reader.readRest(NEVER);
-      for (int i = 0; i < verdicts.size(); i++) {
-        if (verdicts.stampMillis(i) >= sinceMillis) {
-          visitor.verdict(
-              verdicts.reporter(i), stance, verdicts.confidence(i), verdicts.stampMillis(i));
-        }
-      }
-      if (record == NONE && !loose.isEmpty()) {
-        forEachLooseSince(sinceMillis, prefix, stance, visitor);
+      int tag = PrefixTable.tagOf(prefix.shape(), stance);
+      long hash = table.hash(prefix.high(), prefix.low(), tag);
+      VerdictBuffer read =
+          reader.open(table.find(hash, prefix.low(), tag), hash, prefix.low(), tag);
+      reader.readRest(sinceMillis);
+      for (int i = 0; i < read.size(); i++) {
+        visitor.verdict(read.reporter(i), stance, read.confidence(i), read.stampMillis(i));
       }
     }
     spareReader = reader;
-  }
-
-  private void forEachLooseSince(long sinceMillis, Prefix prefix, Stance stance, Visitor visitor) {
-    int tag = PrefixTable.tagOf(prefix.shape(), stance);
-    loose.forEach(
-        prefix.high(),
-        prefix.low(),
-        tag,
-        table.hash(prefix.high(), prefix.low(), tag),
-        (vote, stampMillis) -> {
-          if (stampMillis >= sinceMillis) {
-            visitor.verdict(
-                VerdictBuffer.reporterOf(vote),
-                stance,
-                VerdictBuffer.confidenceOf(vote),
-                stampMillis);
-          }
-        });
   }
 
   /** Older verdicts are no longer scored. */
@@ -288,8 +296,7 @@ public final class EvidenceStore {
   public void expire(long millis, long keptMillis) {
     worker.finish();
     horizonMillis = Math.max(horizonMillis, millis);
-    long trimMillis = Math.ceilDiv(lifeMillis, TRIMS_PER_LIFE);
-    nextPass.trims |= keptMillis / trimMillis > keptFromMillis() / trimMillis;
+    nextPass.trims |= roundOf(keptMillis) > roundOf(keptFromMillis());
     if (retention.expire(keptMillis)) {
       if (keptMillis > nowMillis - lifeMillis) {
         oweReview(0, Weights.ANY_TALLY);
@@ -303,6 +310,7 @@ public final class EvidenceStore {
    */
   public boolean step(long nowMillis, Listener listener) {
     worker.finish();
+    nextPass.trims |= roundOf(nowMillis) > roundOf(this.nowMillis) && sealer.unsealedBytes() > 0;
     this.nowMillis = nowMillis;
     alerts.advanceTo(nowMillis);
     continuePass(listener);
@@ -344,18 +352,31 @@ public final class EvidenceStore {
 
   void limitTo(long bytes) {
     mostBytes = bytes;
-    filer.limitTo(bytes);
+  }
+
+  /** Seals all that has come, at once. */
+  void seal() {
+    worker.finish();
+    var _ = sealer.advance(Long.MAX_VALUE);
+    sealer.beginRound();
+    var _ = sealer.advance(Long.MAX_VALUE);
   }
 
   /** What its verdicts and watches take. */
   public long takenBytes() {
     worker.finish();
-    return filer.takenBytes();
+    return sealer.takenBytes()
+        + (long) table.records().taken() * Sealer.RECORD_BYTES
+        + (long) alerts.watches() * WATCH_BYTES;
   }
 
   /** In verdicts read so far. */
   long work() {
     return alerts.work();
+  }
+
+  private long roundOf(long millis) {
+    return millis / Math.ceilDiv(lifeMillis, ROUNDS_PER_LIFE);
   }
 
   private void oweReview(long rise, long fall) {
@@ -371,12 +392,20 @@ public final class EvidenceStore {
     if (!pass.hasWork() && nextPass.hasWork()) {
       pass = nextPass;
       pass.frees = pass.trims || pass.purges ? retention.expired() : 0;
+      pass.untilRounds =
+          pass.trims || pass.purges ? sealer.rounds() + (sealer.isInRound() ? 2 : 1) : 0;
       nextPass = new Pass();
     }
     long untilWork = alerts.work() + WORK_PER_STEP;
     while (pass.hasWork() && alerts.work() < untilWork) {
-      if (pass.nextShard < LooseVerdicts.SHARDS && !loose.isEmpty()) {
-        untilWork -= visitShard(pass.nextShard++);
+      if (sealer.rounds() < pass.untilRounds) {
+        sealer.beginRound();
+        untilWork -=
+            sealer.advance((untilWork - alerts.work()) * COPIED_PER_READ) / COPIED_PER_READ;
+        continue;
+      }
+      if (pass.gathers && pass.nextShard < PrefixTable.SHARDS) {
+        untilWork -= filer.gather(pass.nextShard++);
         continue;
       }
       passedRecord = table.records().after(passedRecord);
@@ -385,9 +414,7 @@ public final class EvidenceStore {
         retention.trimmed(pass.frees);
         pass = new Pass();
         table.records().shrink();
-        chains.shrink();
       } else if (table.isInUse(passedRecord)) {
-        untilWork -= pass.purges ? (long) WORK_PER_VERDICT_PURGED * chains.count(passedRecord) : 0;
         visit(passedRecord, listener);
       }
     }
@@ -397,8 +424,8 @@ public final class EvidenceStore {
   private void purgeWhileOverfull(Listener listener) {
     long beforeBytes = Long.MAX_VALUE;
     while (takenBytes() - mostBytes > mostBytes / 32 && takenBytes() < beforeBytes) {
-      // The rest of a purge that is under way may free nothing.
-      beforeBytes = pass.purges ? Long.MAX_VALUE : takenBytes();
+      // The rest of a purge that is under way may free nothing, and so may one that only seals.
+      beforeBytes = pass.purges || sealer.unsealedBytes() > 0 ? Long.MAX_VALUE : takenBytes();
       do {
         continuePass(listener);
       } while (pass.purges || nextPass.purges);
@@ -410,32 +437,20 @@ public final class EvidenceStore {
       return;
     }
     boolean isFull = takenBytes() > mostBytes;
-    if (isFull) {
+    if (isFull && takenBytes() - sealer.unsealedBytes() > mostBytes - mostBytes / 32) {
       retention.shed(deadMillis(), alerts.weights());
     }
     if (isFull || retention.isPurgeDue()) {
-      retention.purgeBegins();
       nextPass.purges = true;
-      nextPass.fall = Weights.ANY_TALLY;
+      nextPass.fall = retention.purgeBegins() ? Weights.ANY_TALLY : nextPass.fall;
     }
-  }
-
-  /** Returns the work done. */
-  private long visitShard(int shard) {
-    int most = VerdictFiler.mostLoose(alerts.weights());
-    long searched = pass.gathers ? loose.forEachKeyOver(shard, most, filer::addRecord) : 0;
-    return searched * WORK_PER_RECORD + (pass.trims || pass.purges ? loose.trim(shard) : 0);
   }
 
   private void visit(int record, Listener listener) {
-    if (pass.purges) {
-      chains.compact(record);
-    } else if (pass.trims) {
-      chains.trim(record);
-    }
     alerts.reweighed(record, pass.rise, pass.fall, listener);
-    if (chains.count(record) == 0 && alerts.isIdle(record)) {
-      table.remove(record);
+    if ((pass.trims || pass.purges) && alerts.isIdle(record) && verdicts.inTail(record) == 0) {
+      verdicts.recount(record);
+      sealer.dropIfNeedless(record);
     }
   }
 }

@@ -6,10 +6,12 @@ import repmesh.core.table.Salt;
 
 /**
  * One record of a cache line for each prefix and stance, under a number that never changes. This
- * class owns the key, {@link VerdictChains} the next bytes, and {@link Alerts} the last.
+ * class owns the key, {@link SortedVerdicts} the next bytes, and {@link Alerts} the last.
  */
 final class PrefixTable {
-  private static final int HIGH = 0;
+  /** It stands for the upper half of the address, which the rest of the key gives back. */
+  private static final int HASH = 0;
+
   private static final int LOW = 8;
 
   /** The family and the length. It is 0 in a free record. */
@@ -17,10 +19,15 @@ final class PrefixTable {
 
   private static final int STANCE = 17;
   static final int END = 18;
-  private static final int RECORD_BYTES = 64;
+  static final int RECORD_BYTES = 64;
+
+  private static final int SHARD_BITS = 12;
+
+  /** Of the verdicts, by the top bits of the hash. */
+  static final int SHARDS = 1 << SHARD_BITS;
 
   /** Small tables grow without a long pause. */
-  private static final int SHARDS = 256;
+  private static final int INDEXES = 256;
 
   private static final long[] EMPTY = {0};
 
@@ -28,13 +35,13 @@ final class PrefixTable {
   private final BlockPool records = new BlockPool(RECORD_BYTES);
 
   /** Open addressing. A slot has the upper half of the hash, and the record. */
-  private final long[][] shards = new long[SHARDS][];
+  private final long[][] indexes = new long[INDEXES][];
 
-  private final int[] sizes = new int[SHARDS];
+  private final int[] sizes = new int[INDEXES];
 
   PrefixTable(Salt salt) {
     this.salt = salt;
-    Arrays.fill(shards, EMPTY);
+    Arrays.fill(indexes, EMPTY);
   }
 
   BlockPool records() {
@@ -47,63 +54,83 @@ final class PrefixTable {
   }
 
   long hash(long high, long low, int tag) {
-    return salt.mix(salt.mix(high, low) + tag);
+    return salt.mix(high + offsetOf(low, tag));
+  }
+
+  static int shardOf(long hash) {
+    return (int) (hash >>> (Long.SIZE - SHARD_BITS));
+  }
+
+  /** With the lower half of the address, this is a whole key within its shard. */
+  static long orderOf(long hash, int tag) {
+    return hash << SHARD_BITS | tag;
+  }
+
+  static long hashIn(int shard, long order) {
+    return (long) shard << (Long.SIZE - SHARD_BITS) | order >>> SHARD_BITS;
+  }
+
+  static int tagIn(long order) {
+    return (int) order & (SHARDS - 1);
+  }
+
+  long hashOf(int record) {
+    return records.getLong(record, HASH);
+  }
+
+  long low(int record) {
+    return records.getLong(record, LOW);
+  }
+
+  int tag(int record) {
+    return records.getChar(record, SHAPE);
   }
 
   /** For each hash, the first record whose slot fits it, or NONE. */
   void findLikely(long[] hashes, int count, int[] likely) {
     // This loop does little else than load, so that its misses overlap.
     for (int i = 0; i < count; i++) {
-      long[] slots = shards[shardOf(hashes[i])];
+      long[] slots = indexes[indexOf(hashes[i])];
       likely[i] = (int) slots[home(hashes[i], slots)];
     }
     for (int i = 0; i < count; i++) {
-      long[] slots = shards[shardOf(hashes[i])];
+      long[] slots = indexes[indexOf(hashes[i])];
       likely[i] = (int) slots[probe(slots, home(hashes[i], slots), hashes[i])];
     }
   }
 
-  int find(Prefix prefix, Stance stance) {
-    int tag = tagOf(prefix.shape(), stance);
-    return find(prefix.high(), prefix.low(), tag, hash(prefix.high(), prefix.low(), tag));
-  }
-
-  int find(long high, long low, int tag, long hash) {
-    long[] slots = shards[shardOf(hash)];
+  int find(long hash, long low, int tag) {
+    long[] slots = indexes[indexOf(hash)];
     int at = probe(slots, home(hash, slots), hash);
-    while (slots[at] != 0 && !isOf((int) slots[at], high, low, tag)) {
+    while (slots[at] != 0 && !isOf((int) slots[at], hash, low, tag)) {
       at = probe(slots, next(at, slots), hash);
     }
     return (int) slots[at];
   }
 
   /** For a key that is not there. */
-  int add(long high, long low, int tag, long hash) {
+  int add(long hash, long low, int tag) {
     int record = records.take();
-    records.putLong(record, HIGH, high);
+    records.putLong(record, HASH, hash);
     records.putLong(record, LOW, low);
     records.putChar(record, SHAPE, (char) tag);
-    int shard = shardOf(hash);
-    if (++sizes[shard] * 4L > shards[shard].length * 3L) {
-      long[] larger = new long[2 * shards[shard].length];
-      for (long slot : shards[shard]) {
+    int index = indexOf(hash);
+    if (++sizes[index] * 4L > indexes[index].length * 3L) {
+      long[] larger = new long[2 * indexes[index].length];
+      for (long slot : indexes[index]) {
         if (slot != 0) {
           insert(larger, slot);
         }
       }
-      shards[shard] = larger;
+      indexes[index] = larger;
     }
-    insert(shards[shard], (hash >>> Integer.SIZE) << Integer.SIZE | record);
+    insert(indexes[index], (hash >>> Integer.SIZE) << Integer.SIZE | record);
     return record;
   }
 
   void remove(int record) {
-    long hash =
-        hash(
-            records.getLong(record, HIGH),
-            records.getLong(record, LOW),
-            records.getChar(record, SHAPE));
-    long[] slots = shards[shardOf(hash)];
+    long hash = hashOf(record);
+    long[] slots = indexes[indexOf(hash)];
     int hole = home(hash, slots);
     while ((int) slots[hole] != record) {
       hole = next(hole, slots);
@@ -116,7 +143,7 @@ final class PrefixTable {
       }
     }
     slots[hole] = 0;
-    sizes[shardOf(hash)]--;
+    sizes[indexOf(hash)]--;
     records.free(record);
   }
 
@@ -127,8 +154,8 @@ final class PrefixTable {
   Prefix prefix(int record) {
     return Prefix.ofShape(
         records.getByte(record, SHAPE),
-        records.getLong(record, HIGH),
-        records.getLong(record, LOW));
+        salt.unmix(hashOf(record)) - offsetOf(low(record), tag(record)),
+        low(record));
   }
 
   Stance stance(int record) {
@@ -137,12 +164,16 @@ final class PrefixTable {
         : Stance.CLEAR;
   }
 
-  boolean isOf(int record, long high, long low, int tag) {
+  boolean isOf(int record, long hash, long low, int tag) {
     byte[] slab = records.slab(record);
     int at = records.offset(record);
-    return BlockPool.getLong(slab, at + HIGH) == high
+    return BlockPool.getLong(slab, at + HASH) == hash
         && BlockPool.getLong(slab, at + LOW) == low
         && (char) BlockPool.getInt(slab, at + SHAPE) == tag;
+  }
+
+  private long offsetOf(long low, int tag) {
+    return salt.mix(salt.mix(low) + tag);
   }
 
   private static int probe(long[] slots, int from, long hash) {
@@ -161,8 +192,8 @@ final class PrefixTable {
     slots[at] = slot;
   }
 
-  private static int shardOf(long hash) {
-    return (int) hash & (SHARDS - 1);
+  private static int indexOf(long hash) {
+    return (int) hash & (INDEXES - 1);
   }
 
   private static int home(long hashOrSlot, long[] slots) {

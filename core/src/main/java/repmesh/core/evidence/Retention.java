@@ -50,6 +50,7 @@ final class Retention {
   private long mostOfSeat;
   private long mostOfGuest;
   private long horizonMillis = NEVER;
+  private long commonFloorMillis = NEVER;
   private long highestFloorMillis = NEVER;
   private long shedUntilMillis = NEVER;
   private long overdrafts;
@@ -77,6 +78,12 @@ final class Retention {
   /** For a verdict that is not behind the horizon. */
   boolean keeps(int reporter, long stampMillis) {
     return stampMillis >= highestFloorMillis || stampMillis >= floorMillis(reporter);
+  }
+
+  /** Of a row of the {@link PageTable}. */
+  boolean counts(long row) {
+    long stampMillis = PageTable.stampMillisIn(row);
+    return stampMillis >= horizonMillis && keeps(PageTable.reporterIn(row), stampMillis);
   }
 
   void add(int reporter, long stampMillis, int verdicts) {
@@ -133,20 +140,30 @@ final class Retention {
           && dropped + expired >= held / EvidenceBudget.SPARE_ONE_IN) {
         return;
       }
-      dropOldest(log);
-      log.shedUntilMillis = log.floorMillis;
-      shedUntilMillis = Math.max(shedUntilMillis, log.floorMillis);
+      shedOldest(log);
       if (!log.minutes.isEmpty()) {
         queue.add(log);
       }
     }
   }
 
+  /** There are too many pages to number. Nothing up to that time counts any more. */
+  void shedUpTo(long millis) {
+    commonFloorMillis = Math.max(commonFloorMillis, (millis / MINUTE_MILLIS + 1) * MINUTE_MILLIS);
+    highestFloorMillis = Math.max(highestFloorMillis, commonFloorMillis);
+    for (Log log : logs.values()) {
+      while (!log.minutes.isEmpty() && log.minutes.firstLongKey() <= commonFloorMillis) {
+        shedOldest(log);
+      }
+    }
+  }
+
   /** Whether a reporter with weight has lost a verdict that may be so new, for want of memory. */
   boolean hasShedSince(long millis, Weights weights) {
-    return shedUntilMillis > millis
-        && logs.values().stream()
-            .anyMatch(log -> log.shedUntilMillis > millis && weights.of(log.reporter) > 0);
+    return commonFloorMillis > millis
+        || (shedUntilMillis > millis
+            && logs.values().stream()
+                .anyMatch(log -> log.shedUntilMillis > millis && weights.of(log.reporter) > 0));
   }
 
   /** The same, or for going beyond its share. */
@@ -156,13 +173,16 @@ final class Retention {
             .anyMatch(log -> log.floorMillis > millis && weights.of(log.reporter) > 0);
   }
 
-  /** Whether enough has been dropped to pay for reading every chain. */
+  /** Whether enough has been dropped to pay for a round of seals. */
   boolean isPurgeDue() {
     return dropped > held / 4;
   }
 
-  void purgeBegins() {
+  /** Tells whether any were dropped since the last. */
+  boolean purgeBegins() {
+    boolean hasDropped = dropped > 0;
     dropped = 0;
+    return hasDropped;
   }
 
   /** The verdicts behind the horizon whose memory no pass has freed yet. */
@@ -193,7 +213,13 @@ final class Retention {
 
   private long floorMillis(int reporter) {
     Log log = logs.get(reporter);
-    return log == null ? NEVER : log.floorMillis;
+    return Math.max(commonFloorMillis, log == null ? NEVER : log.floorMillis);
+  }
+
+  private void shedOldest(Log log) {
+    dropOldest(log);
+    log.shedUntilMillis = log.floorMillis;
+    shedUntilMillis = Math.max(shedUntilMillis, log.floorMillis);
   }
 
   private void dropOldest(Log log) {

@@ -5,21 +5,8 @@ import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 
 /** Records that wait for a tally, and since when. A record is in at most one queue, once. */
 final class ReviewQueue {
-  private static final int BATCH = 32;
-
-  private final VerdictChains chains;
   private final IntArrayFIFOQueue records = new IntArrayFIFOQueue();
   private final LongArrayFIFOQueue times = new LongArrayFIFOQueue();
-
-  /** The first records have moved here, so that they wait for memory together. */
-  private final int[] batch = new int[BATCH];
-
-  private int batchSize;
-  private int next;
-
-  ReviewQueue(VerdictChains chains) {
-    this.chains = chains;
-  }
 
   void add(int record, long nowMillis) {
     records.enqueue(record);
@@ -28,15 +15,7 @@ final class ReviewQueue {
 
   int remove() {
     times.dequeueLong();
-    if (next == batchSize) {
-      next = 0;
-      batchSize = Math.min(BATCH, records.size());
-      for (int i = 0; i < batchSize; i++) {
-        batch[i] = records.dequeueInt();
-      }
-      chains.touchNewest(batch, batchSize);
-    }
-    return batch[next++];
+    return records.dequeueInt();
   }
 
   boolean isEmpty() {

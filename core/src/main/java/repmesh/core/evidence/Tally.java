@@ -5,9 +5,7 @@ import static repmesh.core.host.Timing.NEVER;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 
-/**
- * Adds up the verdicts of one chain at a time. A reporter counts once, at its highest confidence.
- */
+/** Adds up the verdicts of one key at a time. A reporter counts once, at its highest confidence. */
 final class Tally {
   private static final int NOBODY = -1;
   private static final int AGE_BUCKETS = 32;
@@ -25,8 +23,8 @@ final class Tally {
    */
   record Live(long sum, int sites, long sitesUntilMillis, int verdicts) {}
 
-  private final VerdictChains.Reader reader;
-  private final VerdictChains chains;
+  private final SortedVerdicts.Reader reader;
+  private final SortedVerdicts held;
   private final long lifeMillis;
   private VerdictBuffer verdicts = new VerdictBuffer();
 
@@ -45,9 +43,9 @@ final class Tally {
   private final long[] gainByAge = new long[AGE_BUCKETS];
   private final long[] oldestByAge = new long[AGE_BUCKETS];
 
-  Tally(VerdictChains chains, long lifeMillis) {
-    this.chains = chains;
-    this.reader = chains.new Reader();
+  Tally(SortedVerdicts held, long lifeMillis) {
+    this.held = held;
+    this.reader = held.new Reader();
     this.lifeMillis = lifeMillis;
   }
 
@@ -71,7 +69,7 @@ final class Tally {
       oldestMillis = Math.min(oldestMillis, verdicts.stampMillis(i));
     }
     // If what has been read is a quorum, nothing older than it can matter.
-    boolean isOneLife = chains.newestMillis(record) < oldestMillis + lifeMillis;
+    boolean isOneLife = held.newestMillis(record) < oldestMillis + lifeMillis;
     reader.readRest(isOneLife ? oldestMillis : fromMillis);
     close();
     if (isOneLife) {
@@ -83,7 +81,7 @@ final class Tally {
 
   /** Whether there is such a quorum. It mostly takes no sorting. */
   boolean hasQuorum(int record, long fromMillis, Weights weights, long bar) {
-    if (chains.newestMillis(record) >= fromMillis + lifeMillis) {
+    if (held.newestMillis(record) >= fromMillis + lifeMillis) {
       return quorum(record, fromMillis, weights, bar).millis() != NEVER;
     }
     open(record, weights);

@@ -29,6 +29,7 @@ public final class Weights {
   private final int[] siteByKey;
   private final int siteCount;
   private final int seatCount;
+  private final int mostWithoutNews;
   private final long thresholdBasisPoints;
 
   /** {@code byKey} is by reporter number, and must be 0 for any key that does not count. */
@@ -41,6 +42,8 @@ public final class Weights {
     siteByKey = roster.rows().stream().mapToInt(row -> sites.getOrDefault(row.site(), 0)).toArray();
     siteCount = sites.size();
     seatCount = roster.seatCount();
+    long underWatch = Math.max(WATCH_SITES - 1, (watchBar() - 1) / FULL_VOTE);
+    mostWithoutNews = (int) Math.min((findBar() - 1) / FULL_VOTE, underWatch);
   }
 
   public Roster roster() {
@@ -95,8 +98,7 @@ public final class Weights {
 
   /** So many verdicts make neither a quorum nor a watch, whatever their reporters weigh. */
   int mostWithoutNews() {
-    long underWatch = Math.max(WATCH_SITES - 1, (watchBar() - 1) / FULL_VOTE);
-    return (int) Math.min((findBar() - 1) / FULL_VOTE, underWatch);
+    return mostWithoutNews;
   }
 
   /** For loops over many verdicts. Not to be changed. */

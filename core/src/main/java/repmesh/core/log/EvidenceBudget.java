@@ -31,10 +31,12 @@ public final class EvidenceBudget {
   /** Full evidence makes room only if that frees this part, so so much may be dead weight. */
   public static final int SPARE_ONE_IN = 12;
 
-  // The most that a verdict takes alone, and what one takes that shares its prefix's record.
-  private static final int LOOSE_BYTES = 36;
-  private static final int SHARED_BYTES = 8;
-  private static final int RECORD_BYTES = 144;
+  // What the evidence takes. Only a prefix with enough verdicts to be news has a record.
+  private static final int VERDICT_BYTES = 4;
+  private static final int PAGE_BYTES = 8;
+  private static final int PREFIX_BYTES = 20;
+  private static final int RECORD_BYTES = 80;
+  private static final int WATCH_BYTES = 64;
 
   private final Roster roster;
   private final long keptMillis;
@@ -94,10 +96,17 @@ public final class EvidenceBudget {
     return allowanceOf(reporter).mostEntriesIn(keptMillis);
   }
 
-  /** However liars choose their prefixes. A watch is dearest where the fewest verdicts make one. */
+  /**
+   * Whoever gives it, and whatever others say of its prefix: one liar's vote can turn honest ones
+   * into a watch. That is dearest where the fewest verdicts make one.
+   */
   public int mostBytesPerVerdict() {
-    int accusers = Math.max(3, Math.ceilDiv(roster.seatCount(), 100));
-    return liars() < accusers ? LOOSE_BYTES : Math.max(LOOSE_BYTES, 12 + 174 / accusers);
+    int forWatch = Math.max(3, Math.ceilDiv(roster.seatCount(), 100));
+    int forRecord = Math.min(forWatch, Math.ceilDiv(roster.seatCount(), 5));
+    return VERDICT_BYTES
+        + Math.max(
+            Math.max(PREFIX_BYTES, Math.ceilDiv(PREFIX_BYTES + RECORD_BYTES, forRecord)),
+            Math.ceilDiv(PREFIX_BYTES + RECORD_BYTES + WATCH_BYTES, forWatch));
   }
 
   private long defaultBytes(int mostQuota) {
@@ -109,10 +118,18 @@ public final class EvidenceBudget {
   }
 
   private long bytesFor(int quota, long millis) {
-    long flood = liars() * Allowance.toWrite(roster, 0).withQuotaUpTo(quota).mostEntriesIn(millis);
-    long usual = millis * roster.listed().size() * Math.min(quota, USUAL_PER_SECOND) / 1_000;
+    Allowance allowance = Allowance.toWrite(roster, 0).withQuotaUpTo(quota);
+    int honest = roster.listed().size() - liars();
+    long flood = liars() * allowance.mostEntriesIn(millis);
+    long usual = millis * honest * Math.min(quota, USUAL_PER_SECOND) / 1_000;
+    long pages =
+        (long) (liars() * millis / allowance.pageMillis())
+            + honest * millis / allowance.pageGapMillis();
     return (flood + (flood + usual) / SPARE_ONE_IN) * mostBytesPerVerdict()
-        + Math.min(usual * LOOSE_BYTES, usual * SHARED_BYTES + USUAL_PREFIXES * RECORD_BYTES);
+        + pages * PAGE_BYTES
+        + Math.min(
+            usual * mostBytesPerVerdict(),
+            usual * VERDICT_BYTES + USUAL_PREFIXES * (PREFIX_BYTES + RECORD_BYTES + WATCH_BYTES));
   }
 
   private int liars() {

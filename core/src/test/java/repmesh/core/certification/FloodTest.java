@@ -25,7 +25,7 @@ import repmesh.core.wire.MessageType;
  */
 class FloodTest {
   /** The flood takes a third more. */
-  private static final int BYTES = 1 << 18;
+  private static final int BYTES = 180_000;
 
   private final Story story = new Story(10, 1);
 

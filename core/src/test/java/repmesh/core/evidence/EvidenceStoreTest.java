@@ -63,12 +63,13 @@ class EvidenceStoreTest {
   }
 
   @Property(tries = 200, seed = "2", shrinking = ShrinkingMode.OFF)
-  void doesSoWithLooseVerdictsToo(@ForAll long seed) {
+  void doesSoWithManyRarePrefixesAndSealsAtAnyMoment(@ForAll long seed) {
     compareWithPlainLists(seed, true);
   }
 
   private static void compareWithPlainLists(long seed, boolean isCrowded) {
     var random = new SplittableRandom(seed);
+    var sealing = new SplittableRandom(~seed);
     int seats = List.of(3, 7, 20, 60, 400).get(random.nextInt(5));
     int prefixes = 1 + random.nextInt(isCrowded ? 60 : 12);
     int speakers = 1 + random.nextInt(seats);
@@ -80,9 +81,6 @@ class EvidenceStoreTest {
     int[] byKey = full(seats);
     var weights = new Weights(roster(seats), rules.threshold(), byKey);
     var packed = new EvidenceStore(rules, weights, new Salt(seed), new LatestWorker());
-    if (isCrowded) {
-      SmallEvidence.crowd(packed);
-    }
     var plain = new PlainEvidenceStore(rules, weights, new Salt(seed));
     var ofPacked = new Heard();
     var ofPlain = new Heard();
@@ -95,6 +93,9 @@ class EvidenceStoreTest {
             (now + 2_000 - random.nextLong(random.nextInt(4) == 0 ? 3 * LIFE_MILLIS : 4_000))
                 / unit
                 * unit;
+        if (isCrowded && sealing.nextInt(4) == 0) {
+          packed.seal();
+        }
         switch (random.nextInt(14)) {
           case 0 -> {
             long horizon = time - (random.nextInt(8) == 0 ? 0 : rules.memoryMillis());
@@ -147,7 +148,7 @@ class EvidenceStoreTest {
       ofPlain.quorums.clear();
 
       if (isCrowded) {
-        // Each question moves a prefix's verdicts to a record, so each gets its own.
+        // Each question gives a prefix a record, so each gets its own.
         Prefix one = prefix(random.nextInt(prefixes));
         assertThat(packed.hasAttackSince(one, 1, weights, 1))
             .isEqualTo(plain.quorumMillis(one, Stance.ATTACK, weights, 1) != NEVER);
@@ -296,22 +297,23 @@ class EvidenceStoreTest {
   /** The sizing rests on this. Each prefix gets so many verdicts, each from another liar. */
   @ParameterizedTest
   @CsvSource({
-    "3000, 1, 36",
-    "3000, 4, 36",
-    "3000, 5, 36",
-    "3000, 9, 36",
-    "3000, 30, 36",
-    "700, 7, 36",
-    "600, 6, 41",
-    "500, 5, 46",
-    "400, 4, 55",
-    "100, 1, 36",
-    "100, 2, 36",
-    "100, 3, 70"
+    "3000, 1, 24",
+    "3000, 4, 24",
+    "3000, 5, 24",
+    "3000, 9, 24",
+    "3000, 30, 24",
+    "900, 9, 24",
+    "700, 7, 28",
+    "600, 6, 32",
+    "500, 5, 37",
+    "400, 4, 45",
+    "100, 1, 24",
+    "100, 2, 24",
+    "100, 3, 59",
+    "9, 2, 54"
   })
   void noShapeOfFloodTakesOverSoManyBytesAVerdict(int seats, int accusers, int mostBytes) {
     var store = new EvidenceStore(RULES, weights(seats), new Salt(1));
-    SmallEvidence.crowd(store);
     int prefixes = 180_000 / accusers;
     for (int first = 0; first < prefixes; first += 100) {
       for (int seat = 0; seat < accusers; seat++) {
@@ -321,7 +323,7 @@ class EvidenceStoreTest {
     store.expire(START_MILLIS);
     settle(store, START_MILLIS, heard);
 
-    assertThat(store.takenBytes()).isLessThanOrEqualTo(180_000L * mostBytes);
+    assertThat(store.takenBytes()).isLessThanOrEqualTo(180_000L * mostBytes + 1_800 * Long.BYTES);
     assertThat(new EvidenceBudget(roster(seats)).mostBytesPerVerdict())
         .isGreaterThanOrEqualTo(mostBytes);
     assertThat(IntStream.range(0, prefixes))
@@ -335,12 +337,12 @@ class EvidenceStoreTest {
   }
 
   @Test
-  void looseVerdictsThatASmallerRosterMakesAQuorumRaiseItsAlertBeforeNoneIsOwed() {
+  void verdictsWithoutARecordThatASmallerRosterMakesAQuorumRaiseItsAlertBeforeNoneIsOwed() {
     var store = new EvidenceStore(RULES, weights(10), new Salt(1));
-    SmallEvidence.crowd(store);
     store.file(0, START_MILLIS, accusations(0, 20_000));
     store.file(1, START_MILLIS, accusations(0, 10_000));
     settle(store, START_MILLIS, heard);
+    store.seal();
     assertThat(heard.quorums).isEmpty();
 
     store.weigh(weights(9));
@@ -373,6 +375,7 @@ class EvidenceStoreTest {
     store.file(1, START_MILLIS, accusations(10_000, 1_000));
     long now = START_MILLIS + LIFE_MILLIS + 120_000;
     store.file(0, now, accusations(0, 8_000));
+    store.seal();
 
     store.limitTo(store.takenBytes() - 1);
     settle(store, now, heard);

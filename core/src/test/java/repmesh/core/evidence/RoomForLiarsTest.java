@@ -72,6 +72,32 @@ class RoomForLiarsTest {
   }
 
   @Test
+  void liarsWhoAddTheThirdVoteToEveryHonestPairCostNoVerdict() {
+    EvidenceStore store = store();
+    int usual = budget.quotaPerSecond() * 10;
+    int next = 0;
+    long nowMillis = START_MILLIS;
+    for (int step = 0; step < 90; step++, nowMillis += STEP_MILLIS) {
+      for (int liar = 0; liar < LIARS; liar++) {
+        // They are at three sites.
+        store.file(liar + 6, nowMillis, accusations(next + liar * usual, usual));
+        store.file(liar + 12, nowMillis, accusations(next + liar * usual, usual));
+        store.file(liar, nowMillis, accusations(next + liar * usual, usual));
+      }
+      next += LIARS * usual;
+      for (int seat : List.of(3, 4, 5, 9, 10, 11, 15)) {
+        store.file(seat, nowMillis, accusations(next, usual));
+        next += seat == 3 || seat == 4 || seat == 9 || seat == 10 ? 0 : usual;
+      }
+      store.expire(nowMillis - Rules.DEFAULT.memoryMillis());
+      settle(store, nowMillis);
+
+      assertThat(store.lacksLiveVerdicts()).isFalse();
+      assertThat(store.takenBytes()).isLessThanOrEqualTo(budget.bytes());
+    }
+  }
+
+  @Test
   void whatASeatLosesBeyondItsShareDoesNotDependOnTheOrderOfItsPages() {
     int perPage = (int) (budget.shareOf(0) / 20);
     var pages = new ArrayList<>(IntStream.range(0, 60).boxed().toList());

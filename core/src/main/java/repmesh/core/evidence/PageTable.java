@@ -1,0 +1,127 @@
+package repmesh.core.evidence;
+
+import static repmesh.core.host.Timing.NEVER;
+
+/**
+ * The reporter and stamp of each page that has verdicts here, numbered in the order of arrival. A
+ * packed verdict is the low bits of that number, and a confidence.
+ */
+final class PageTable {
+  private static final int ID_BITS = Integer.SIZE - VerdictBuffer.CONFIDENCE_BITS;
+  private static final int ID_MASK = (1 << ID_BITS) - 1;
+  private static final int CHUNK_BITS = 12;
+  private static final int CHUNK_MASK = (1 << CHUNK_BITS) - 1;
+  private static final int REPORTER_BITS = 20;
+
+  /** The rest of the numbers are for the pages that come until a seal has freed some. */
+  static final int MOST_PAGES = 3 << (ID_BITS - 2);
+
+  /** The pages that no longer count, as of some moment. None is {@code limit} after the first. */
+  record Dead(long first, long[] bits, int limit) {
+    static final Dead NONE = new Dead(0, new long[0], 0);
+
+    /** The place of the verdict's page after the first. */
+    int placeOf(int verdict) {
+      return ((verdict >>> VerdictBuffer.CONFIDENCE_BITS) - (int) first) & ID_MASK;
+    }
+
+    boolean has(int place) {
+      return place < limit && (bits[place >>> 6] >>> place & 1) != 0;
+    }
+  }
+
+  private static final class Chunk {
+    long oldestMillis = Long.MAX_VALUE;
+
+    /** No page of this chunk or an earlier one is newer. */
+    long ceilingMillis;
+  }
+
+  private final long[][] rows = new long[1 << (ID_BITS - CHUNK_BITS)][];
+  private final Chunk[] chunks = new Chunk[rows.length];
+  private long first;
+  private long next;
+  private long newestMillis = NEVER;
+
+  static int pack(long page, int confidence) {
+    return (int) page << VerdictBuffer.CONFIDENCE_BITS | confidence;
+  }
+
+  static int reporterIn(long row) {
+    return (int) row & ((1 << REPORTER_BITS) - 1);
+  }
+
+  static long stampMillisIn(long row) {
+    return row >>> REPORTER_BITS;
+  }
+
+  long add(int reporter, long stampMillis) {
+    int index = chunkOf(next);
+    if (rows[index] == null) {
+      rows[index] = new long[1 << CHUNK_BITS];
+      chunks[index] = new Chunk();
+    }
+    rows[index][(int) next & CHUNK_MASK] = stampMillis << REPORTER_BITS | reporter;
+    newestMillis = Math.max(newestMillis, stampMillis);
+    chunks[index].oldestMillis = Math.min(chunks[index].oldestMillis, stampMillis);
+    chunks[index].ceilingMillis = newestMillis;
+    return next++;
+  }
+
+  /** The number that the next page will get. */
+  long next() {
+    return next;
+  }
+
+  long size() {
+    return next - first;
+  }
+
+  long rowOf(int verdict) {
+    int page = verdict >>> VerdictBuffer.CONFIDENCE_BITS;
+    return rows[page >>> CHUNK_BITS][page & CHUNK_MASK];
+  }
+
+  /** No verdict that came with this one or before it is newer. */
+  long ceilingMillisOf(int verdict) {
+    return chunks[verdict >>> (VerdictBuffer.CONFIDENCE_BITS + CHUNK_BITS)].ceilingMillis;
+  }
+
+  /** The same for the older half of the pages. */
+  long middleMillis() {
+    return chunks[chunkOf(first + size() / 2)].ceilingMillis;
+  }
+
+  boolean cameBefore(int verdict, long page) {
+    return (((verdict >>> VerdictBuffer.CONFIDENCE_BITS) - (int) first) & ID_MASK) < page - first;
+  }
+
+  Dead findDead(Retention retention) {
+    long sureMillis = Math.max(retention.horizonMillis(), retention.highestFloorMillis());
+    long[] bits = new long[(int) Math.ceilDiv(size(), Long.SIZE)];
+    int limit = 0;
+    for (long page = first; page < next; page++) {
+      if (chunks[chunkOf(page)].oldestMillis >= sureMillis) {
+        page |= CHUNK_MASK;
+      } else if (!retention.counts(rowOf(pack(page, 0)))) {
+        int place = (int) (page - first);
+        bits[place >>> 6] |= 1L << place;
+        limit = place + 1;
+      }
+    }
+    return new Dead(first, bits, limit);
+  }
+
+  /** No verdict names any of those now. */
+  void forget(Dead dead) {
+    for (int place = 0; dead.has(place); place++) {
+      if ((++first & CHUNK_MASK) == 0) {
+        rows[chunkOf(first - 1)] = null;
+      }
+    }
+  }
+
+  private static int chunkOf(long page) {
+    return ((int) page & ID_MASK) >>> CHUNK_BITS;
+  }
+}
