@@ -33,6 +33,7 @@ import repmesh.core.log.PageHeader;
 import repmesh.core.log.PageIndex;
 import repmesh.core.log.PageStore;
 import repmesh.core.log.Sections;
+import repmesh.core.log.StoredPage;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
@@ -654,11 +655,13 @@ public final class MeshCore {
     return said != null && said.fetching();
   }
 
-  private void stored(Page page) {
+  private void stored(StoredPage stored) {
+    Page page = stored.page();
     pageIndex.stored(page);
     // The tail may be stored while this is still being built, and the first search covers that.
     if (lateOutcomes != null) {
       lateOutcomes.stored(page);
+      storedLogs.stored(stored);
     }
   }
 

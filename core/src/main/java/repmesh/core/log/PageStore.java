@@ -7,7 +7,7 @@ import repmesh.core.bytes.ByteWriter;
 import repmesh.core.host.Shelf;
 
 /** The pages on this node's disk. Only pages whose signatures were checked are put here. */
-public record PageStore(Shelf shelf, Consumer<Page> afterPut) {
+public record PageStore(Shelf shelf, Consumer<StoredPage> afterPut) {
   public PageStore(Shelf shelf) {
     this(shelf, _ -> {});
   }
@@ -15,7 +15,7 @@ public record PageStore(Shelf shelf, Consumer<Page> afterPut) {
   /** In place of any with that number. It is durable after the disk's next sync. */
   public void put(StoredPage stored) {
     shelf.put(stored.page().reporter(), stored.page().number(), ByteWriter.encode(stored::write));
-    afterPut.accept(stored.page());
+    afterPut.accept(stored);
   }
 
   /** Whether an operator has moved the page off this disk. */

@@ -7,10 +7,13 @@ import repmesh.core.bytes.Hash;
 import repmesh.core.log.entry.RequestKey;
 
 /**
- * A page as its holders keep it: with the idempotency keys of its requests. Those can be longer
- * than the entries, and only the author needs them, so they are not relayed.
+ * A page as its holders keep it. The idempotency keys of its requests can be longer than the
+ * entries, and only the author needs them. So they are not relayed, and only the author and the
+ * witnesses keep them.
  */
 public record StoredPage(Page page, List<Request> requests) {
+  private static final Hash NO_REQUESTS = hashOf(List.of());
+
   /** An old page has its requests within it. */
   public StoredPage {
     requests = page.header().isLegacy() ? page.legacy().requests(Request::read) : requests;
@@ -40,7 +43,9 @@ public record StoredPage(Page page, List<Request> requests) {
 
   /** False if the page has requests, but its holder only heard it and so lacks them. */
   public boolean isWhole() {
-    return page.header().isLegacy() || hashOf(requests).equals(page.header().requestsHash());
+    return page.header().isLegacy()
+        || !requests.isEmpty()
+        || NO_REQUESTS.equals(page.header().requestsHash());
   }
 
   public static StoredPage read(ByteReader in) {
@@ -59,7 +64,10 @@ public record StoredPage(Page page, List<Request> requests) {
                 ? List.of()
                 : in.list(page.header().entryCount(), Request::read));
     ByteReader.require(
-        stored.requests.isEmpty() || stored.isWhole(), "the requests do not match the header");
+        stored.requests.isEmpty()
+            || page.header().isLegacy()
+            || hashOf(stored.requests).equals(page.header().requestsHash()),
+        "the requests do not match the header");
     return stored;
   }
 

@@ -27,8 +27,9 @@ import repmesh.core.roster.Directory;
 import repmesh.core.wire.MessageType;
 
 /**
- * Stores the pages that their authors send, this node's own too. A receipt says that the page is
- * synced, and that the list beside the key has it. It is for the mark too once that has reached it.
+ * Stores the pages that are relayed or sent to it, this node's own too. A receipt says that the
+ * page is synced, and that the list beside the key has it. It is for the mark too once that has
+ * reached it.
  */
 final class Holder {
   /** By how much pages that were held up together may overdraw their author's allowance. */
@@ -95,31 +96,44 @@ final class Holder {
   /** Takes a page whose signature has been checked. */
   void hold(Store message) {
     Page page = message.stored().page();
-    int log = page.reporter();
     // No ceiling could list it, so its mark would hold this seat's ceiling times back.
-    if (gossip.isFromTheFuture(page)) {
-      return;
+    if (!gossip.isFromTheFuture(page)) {
+      gossip.fromAuthor(page, message.sections());
+      keep(message.stored());
     }
-    gossip.fromAuthor(page, message.sections());
-    if (conflictsWithDisk(page) || finality.isRival(page) || membership.hasForked(log)) {
+  }
+
+  /**
+   * Keeps a page that gossip has brought, without its requests' keys, and tells whether a receipt
+   * follows. A page that gossip has just spooled is not written again.
+   */
+  boolean keep(Page page) {
+    return keep(new StoredPage(page, List.of()));
+  }
+
+  private boolean keep(StoredPage stored) {
+    Page page = stored.page();
+    int log = page.reporter();
+    boolean isNext = isNextOnDisk(page);
+    if ((!isNext && (conflictsWithDisk(page) || finality.isRival(page)))
+        || membership.hasForked(log)) {
       diagnostics.count("pages_refused_as_rivals");
-      return;
+      return false;
     }
     var receipt = new Receipt(page.head(), Receipt.Synced.COPY_AND_MARK);
     if (!receipts.takes(log, receipt)) {
-      return;
+      return false;
     }
-    if (pages.getWhole(log, page.number()) == null && !pages.isArchived(log, page.number())) {
-      if (!spend(page)) {
+    if (isNext || isLacking(stored)) {
+      if (!spend(page, isNext)) {
         diagnostics.count("pages_over_allowance");
-        return;
+        return false;
       }
       if (needsProof(page)) {
-        wanted.add(
-            new WantedPages.Wanted(log, page.number(), it -> holdIfSame(message, it.page())));
-        return;
+        wanted.add(new WantedPages.Wanted(log, page.number(), it -> keepIfSame(stored, it.page())));
+        return false;
       }
-      pages.put(message.stored());
+      pages.put(stored);
       peers.refund(log, page.content().length);
     }
     finality.heard(page);
@@ -130,6 +144,22 @@ final class Holder {
       marks.await(log, page.head());
     }
     marks.review(log);
+    return true;
+  }
+
+  /** The usual case, which needs no read: it is on the line, and follows all that the disk has. */
+  private boolean isNextOnDisk(Page page) {
+    int log = page.reporter();
+    return page.head().equals(finality.inMemory(log, page.number()))
+        && finality.agreesWithDiskFrom(log, page.number() - 1)
+        && pages.shelf().highest(log) == page.number() - 1;
+  }
+
+  private boolean isLacking(StoredPage stored) {
+    Page page = stored.page();
+    StoredPage held = pages.get(page.reporter(), page.number());
+    return (held == null || (stored.isWhole() && !held.isWhole()))
+        && !pages.isArchived(page.reporter(), page.number());
   }
 
   /** A thief's page looks like the retry of an old one, to a node that lacks the way down to it. */
@@ -140,10 +170,10 @@ final class Holder {
         && !pages.holds(page);
   }
 
-  private void holdIfSame(Store message, Page proved) {
-    if (!conflict(proved, message.stored().page())) {
-      pages.put(message.stored());
-      hold(message);
+  private void keepIfSame(StoredPage stored, Page proved) {
+    if (!conflict(proved, stored.page())) {
+      pages.put(stored);
+      keep(stored);
     }
   }
 
@@ -206,11 +236,6 @@ final class Holder {
   /** A page on this disk may have been acknowledged, so no rival ever takes its place. */
   private boolean conflictsWithDisk(Page page) {
     int log = page.reporter();
-    if (page.head().equals(finality.mark(log))
-        && pages.shelf().highest(log) == page.number() - 1
-        && finality.agreesWithDiskFrom(log, page.number() - 1)) {
-      return false;
-    }
     long before = Math.min(page.number() - 1, pages.shelf().highest(log));
     for (long number : new long[] {before, pages.shelf().ceiling(log, page.number())}) {
       StoredPage stored = number == 0 ? null : pages.get(log, number);
@@ -258,13 +283,14 @@ final class Holder {
     return true;
   }
 
-  private boolean spend(Page page) {
+  private boolean spend(Page page, boolean isNext) {
     long uptimeMillis = clock.uptimeMillis();
     int entries = page.chargedEntries();
     Allowance allowance = Allowance.toWrite(membership.directory().roster(), page.reporter());
     Allowance.Usage used = usage.getOrDefault(page.reporter(), Allowance.Usage.NONE);
+    boolean mayBeginAVolume = !isNext || page.number() % Shelf.VOLUME_PAGES == 0;
     if (allowance.waitMillis(used, uptimeMillis, entries) > allowance.divisor() * SLACK_MILLIS
-        || !spendVolume(page, allowance)) {
+        || (mayBeginAVolume && !spendVolume(page, allowance))) {
       return false;
     }
     usage.put(page.reporter(), allowance.after(used, uptimeMillis, entries));

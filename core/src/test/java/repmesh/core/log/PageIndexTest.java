@@ -25,7 +25,7 @@ class PageIndexTest {
 
   private final MemoryFolder shelf = new MemoryFolder(Runnable::run);
   private final PageIndex index = new PageIndex(shelf, new Salt(7));
-  private final PageStore store = new PageStore(shelf, index::stored);
+  private final PageStore store = new PageStore(shelf, it -> index.stored(it.page()));
   private final SplittableRandom random = new SplittableRandom(1);
   private final List<Page> log = sign();
 

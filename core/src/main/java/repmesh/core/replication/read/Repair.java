@@ -1,5 +1,7 @@
 package repmesh.core.replication.read;
 
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -100,6 +102,9 @@ final class Repair {
    */
   private final Map<Integer, Long> passedOver = new TreeMap<>();
 
+  /** For a log, the page after which all were put with their requests' keys, in this run. */
+  private final Int2LongMap keyedAfter = new Int2LongOpenHashMap();
+
   private final Every saves = new Every(SAVE_MILLIS);
   private byte[] saved;
   private int running;
@@ -163,6 +168,21 @@ final class Repair {
     startPasses();
   }
 
+  void stored(StoredPage stored) {
+    int log = stored.page().reporter();
+    if (keepsKeysOf(log)) {
+      if (!stored.isWhole() || !keyedAfter.containsKey(log)) {
+        keyedAfter.put(log, pages.shelf().highest(log));
+      }
+    } else {
+      keyedAfter.remove(log);
+    }
+  }
+
+  private boolean keepsKeysOf(int log) {
+    return Finality.holdsWhole(membership.directory(), self, log);
+  }
+
   /** The logs of which pages are still waited for. */
   List<Integer> lacking() {
     takeDoubts();
@@ -198,7 +218,6 @@ final class Repair {
         duties.values().stream()
             .filter(Duty::isDue)
             .sorted(Comparator.comparingLong(it -> it.log == self ? Long.MIN_VALUE : it.passMillis))
-            // Even a pass that finds all reads the log's new pages back.
             .limit(searches.hasSpareTime() ? duties.size() : MAX_RUNNING)
             .toList();
     for (Duty duty : due) {
@@ -384,13 +403,18 @@ final class Repair {
       this.log = duty.log;
       this.settled = finality.finalHead(log);
       this.mark = mark;
-      this.copies = new RepairedCopies(log, parts, duty.keySearches, this::lacksKeys);
+      this.copies =
+          new RepairedCopies(log, parts, keepsKeysOf(log), duty.keySearches, this::lacksKeys);
       this.provedThrough = Math.min(duty.last, settled.number());
       long before = proved.getOrDefault(duty.start, duty.start.page - 1);
       this.provedBefore =
           log != self
                   && finality.agreesWithDiskFrom(log, before + 1)
-                  && copies.haveKeys(before + 1, Math.min(duty.last, provable()))
+                  && copies.haveKeys(
+                      before + 1,
+                      Math.min(
+                          Math.min(duty.last, provable()),
+                          keyedAfter.getOrDefault(log, Long.MAX_VALUE)))
               ? Math.max(before, mark.number())
               : before;
     }

@@ -13,7 +13,10 @@ import repmesh.core.log.PageStore;
 import repmesh.core.log.StoredPage;
 import repmesh.core.replication.finality.Finality;
 
-/** Stores what one pass of {@link Repair} has proved, and completes it with its requests' keys. */
+/**
+ * Stores what one pass of {@link Repair} has proved, and at a witness completes it with its
+ * requests' keys.
+ */
 final class RepairedCopies {
   /** It waits for a sync after so much, or a disk that stalls would run out of memory. */
   private static final int MAX_UNSYNCED_BYTES = 1 << 20;
@@ -40,10 +43,12 @@ final class RepairedCopies {
   private long unsyncedBytes;
 
   /** Pages are acknowledged in order, so none was after one whose keys no holder has. */
-  private boolean seeksKeys = true;
+  private boolean seeksKeys;
 
   /** {@code keysMayExist} is told of a page whose keys only silent holders can have. */
-  RepairedCopies(int log, Parts parts, Backoff wideSearches, LongConsumer keysMayExist) {
+  RepairedCopies(
+      int log, Parts parts, boolean keepsKeys, Backoff wideSearches, LongConsumer keysMayExist) {
+    this.seeksKeys = keepsKeys;
     this.wideSearches = wideSearches;
     this.log = log;
     this.parts = parts;
@@ -57,9 +62,10 @@ final class RepairedCopies {
 
   /** Of those pages, the ones that are here. False too if that takes more than a glance. */
   boolean haveKeys(long first, long last) {
-    return last - first < Proof.MAX_PAGES
-        && LongStream.rangeClosed(first, last)
-            .noneMatch(it -> pages.shelf().isSlow() || lacksKeys(it));
+    return !seeksKeys
+        || (last - first < Proof.MAX_PAGES
+            && LongStream.rangeClosed(first, last)
+                .noneMatch(it -> pages.shelf().isSlow() || lacksKeys(it)));
   }
 
   boolean isSigned(StoredPage stored) {

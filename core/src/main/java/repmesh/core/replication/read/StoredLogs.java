@@ -202,6 +202,11 @@ public final class StoredLogs {
     }
   }
 
+  /** A page has been put on the disk. */
+  public void stored(StoredPage stored) {
+    repair.stored(stored);
+  }
+
   public void membershipChanged() {
     Reporter own = membership.directory().get(self);
     // A seat fetches what it will hold, since the old seats may leave as soon as it counts.
