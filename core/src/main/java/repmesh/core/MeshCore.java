@@ -673,7 +673,8 @@ public final class MeshCore {
   private boolean isOverloaded() {
     return gossip.isBehind()
         || (hasWholeEvidence()
-            && (freshness.lagMillis() > Timing.PROMISE_MILLIS / 2 + Ceilings.DELAY_MILLIS
+            && (clock.nowMillis() - freshness.completeMillis()
+                    > Timing.PROMISE_MILLIS / 2 + Ceilings.DELAY_MILLIS
                 || certification.blockWaitMillis() > Timing.SPREAD_MILLIS));
   }
 

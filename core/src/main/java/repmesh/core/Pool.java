@@ -9,6 +9,7 @@ import repmesh.core.decision.Decisions;
 import repmesh.core.decision.FirstTries;
 import repmesh.core.decision.FormerLife;
 import repmesh.core.decision.RecalledVerdicts;
+import repmesh.core.decision.ReviewQueue;
 import repmesh.core.decision.state.State;
 import repmesh.core.gossip.Gossip;
 import repmesh.core.host.Every;
@@ -45,8 +46,8 @@ final class Pool implements Certification.Listener {
   private final FirstTries firstTries;
   private final RecalledVerdicts recalled;
 
-  /** Reviewed together, so that a history that is taken whole shows only its outcome. */
-  private final SaltedSet<Prefix> changed;
+  /** Reviewed afterwards, so that a history that is taken whole shows only its outcome. */
+  private final ReviewQueue changed;
 
   /** Reviewed before the time was first known, and so to be reviewed again. */
   private final SaltedSet<Prefix> guessed;
@@ -73,7 +74,7 @@ final class Pool implements Certification.Listener {
     this.freshness = freshness;
     this.listener = listener;
     Salt salt = Salt.draw(machine.random());
-    changed = new SaltedSet<>(salt);
+    changed = new ReviewQueue(salt, this::isNews);
     guessed = new SaltedSet<>(salt);
     firstTries = new FirstTries(salt);
     certification =
@@ -141,7 +142,9 @@ final class Pool implements Certification.Listener {
     expireFreshness();
     if (freshness.hasSyncedInVain()) {
       decide(false);
-      freshness.stopSyncing();
+      if (changed.isEmpty()) {
+        freshness.stopSyncing();
+      }
     }
     if (clock.isKnown()) {
       certification.tick();
@@ -155,7 +158,9 @@ final class Pool implements Certification.Listener {
     boolean isTallied = !tally();
     decide(isTallied);
     decisions.tick(isTallied);
-    if (hasOwnVerdicts) {
+    // While reviews wait, the last conclusion stands until its deadline.
+    if (hasOwnVerdicts
+        && (!hasBacklog() || (condition() == Condition.FRESH && !freshness.mayDecideAsTheMesh()))) {
       freshness.conclude(!decisions.hasUnsureBlock());
     }
     noteCatchingUp(isTallied);
@@ -163,11 +168,13 @@ final class Pool implements Certification.Listener {
 
   /** Does a few milliseconds of work, and tells whether there is more. */
   boolean step() {
-    boolean hasMore = tally();
+    // What is known goes before what may yet be found. Each tick still tallies.
+    boolean hasMore = (mayDecide() && hasBacklog()) || tally();
     if (mayDecide()) {
       decide(!hasMore);
+      decisions.reviewOverdue(!hasMore);
       expireFreshness();
-      hasMore |= recalled.hasMore();
+      hasMore |= recalled.hasMore() || hasBacklog();
     }
     boolean isScoring =
         clock.isKnown()
@@ -178,7 +185,19 @@ final class Pool implements Certification.Listener {
 
   /** One that holds the mesh's findings may still be syncing, for its own sensor's verdicts. */
   private boolean mayDecide() {
-    return condition() != Condition.SYNCING || firstFreshUptimeMillis != Long.MAX_VALUE;
+    return condition() != Condition.SYNCING
+        || firstFreshUptimeMillis != Long.MAX_VALUE
+        || freshness.hasSyncedInVain();
+  }
+
+  private boolean hasBacklog() {
+    return !changed.isEmpty() || decisions.hasOverdue();
+  }
+
+  /** The saved history is told while this is still being built. */
+  private boolean isNews(Prefix prefix) {
+    return certification != null
+        && certification.newestQuorumMillis(prefix) > clock.nowMillis() - Timing.PROMISE_MILLIS;
   }
 
   private void expireFreshness() {
@@ -192,22 +211,23 @@ final class Pool implements Certification.Listener {
   private void decide(boolean isTallied) {
     if (!hasKnownTheTime && clock.isKnown()) {
       hasKnownTheTime = true;
-      changed.addAll(guessed);
+      guessed.forEach(changed::add);
       guessed.clear();
       recalled.startOver();
-    } else if (!hasKnownTheTime) {
-      guessed.addAll(changed);
     }
     if (!clock.doubt().prolongsAs(doubt)) {
       doubt = clock.doubt();
-      changed.addAll(certification.certifiedPrefixes());
+      certification.certifiedPrefixes().forEach(changed::add);
       if (hasKnownTheTime) {
         recalled.startOver();
       }
     }
-    while (!changed.isEmpty()) {
-      decisions.review(changed.removeFirst(), isTallied);
-    }
+    changed.step(prefix -> {
+      if (!hasKnownTheTime) {
+        guessed.add(prefix);
+      }
+      decisions.review(prefix, isTallied);
+    });
     recalled.step();
     hasOwnVerdicts =
         hasOwnVerdicts
@@ -220,6 +240,7 @@ final class Pool implements Certification.Listener {
   private void noteCatchingUp(boolean isTallied) {
     long freshMillis = clock.uptimeMillis() - firstFreshUptimeMillis;
     if (!hasCaughtUp
+        && !hasBacklog()
         && condition() == Condition.FRESH
         && (gossip.heardUntilMillis(self) != NEVER || freshMillis >= Timing.PROMISE_MILLIS)
         && decisions.hasOwnBlocksBack(isTallied && freshness.isWhole(), freshMillis)) {

@@ -170,6 +170,13 @@ public final class Certification {
     return certified.of(prefix);
   }
 
+  /** Of either stance, certified or only found. */
+  public long newestQuorumMillis(Prefix prefix) {
+    QuorumTimes times = certified.of(prefix);
+    return Math.max(
+        attacks.waitingMillis(prefix), Math.max(times.attackMillis(), times.clearMillis()));
+  }
+
   public Set<Prefix> certifiedPrefixes() {
     return certified.prefixes();
   }
@@ -353,7 +360,8 @@ public final class Certification {
    */
   public boolean tally() {
     weigh();
-    return tallies.step(clock.nowMillis(), alerts);
+    boolean hasMore = tallies.step(clock.nowMillis(), alerts);
+    return attacks.step() || hasMore;
   }
 
   /** Whether no seat has any claim or proof that this node lacks, so that to wait is of no use. */

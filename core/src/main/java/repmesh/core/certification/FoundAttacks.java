@@ -2,8 +2,6 @@ package repmesh.core.certification;
 
 import static repmesh.core.host.Timing.NEVER;
 
-import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -12,9 +10,9 @@ import repmesh.core.evidence.Stance;
 import repmesh.core.host.Every;
 import repmesh.core.host.Timing;
 import repmesh.core.log.entry.Prefix;
+import repmesh.core.table.KeyWalk;
 import repmesh.core.table.Salt;
 import repmesh.core.table.SaltedMap;
-import repmesh.core.table.SaltedSet;
 import repmesh.core.time.MeshClock;
 
 /**
@@ -34,12 +32,23 @@ public final class FoundAttacks {
    * A quorum that awaits its certificate.
    *
    * @param sinceMillis it was not yet in this node's reach then
+   * @param weighing how often the weights had changed when it was last tallied
    */
-  public record Found(long quorumMillis, long foundMillis, long sinceMillis) {
-    Found withQuorum(long millis) {
-      return new Found(millis, foundMillis, sinceMillis);
+  public record Found(long quorumMillis, long foundMillis, long sinceMillis, int weighing) {
+    Found(long quorumMillis, long foundMillis, long sinceMillis) {
+      this(quorumMillis, foundMillis, sinceMillis, 0);
+    }
+
+    Found with(long millis, int newWeighing) {
+      return new Found(millis, foundMillis, sinceMillis, newWeighing);
     }
   }
+
+  /** What a tally costs, in looks at a quorum that needs none. */
+  private static final int TALLY_WORK = 8;
+
+  /** So many of the newest go ahead of a backlog that would fill the claim. */
+  private static final int NEWEST_PER_CLAIM = Claim.MAX_FINDINGS / 8;
 
   private final BlockSpan span;
   private final Tallies tallies;
@@ -53,9 +62,15 @@ public final class FoundAttacks {
   /** Far more often than a renewal may wait, and at once after a pause. */
   private final Every queueReviews = new Every(Timing.PROMISE_MILLIS);
 
-  /** The renewals that have not been tallied since the weights changed. */
-  private final SaltedSet<Prefix> unweighed;
+  private final KeyWalk<Prefix> dueWalk;
+  private final KeyWalk<Prefix> queueWalk;
+  private final KeyWalk<Prefix> renewalsToWeigh;
 
+  /** No quorum that is due is older, or ends sooner. So until then none can have lapsed. */
+  private long oldestDueMillis = Long.MAX_VALUE;
+
+  private long firstEndMillis = Long.MAX_VALUE;
+  private int weighing;
   private long talliedOverdrafts;
 
   FoundAttacks(
@@ -74,7 +89,9 @@ public final class FoundAttacks {
     this.changed = changed;
     this.due = new SaltedMap<>(salt);
     this.renewals = new SaltedMap<>(salt);
-    this.unweighed = new SaltedSet<>(salt);
+    dueWalk = new KeyWalk<>(due);
+    queueWalk = new KeyWalk<>(renewals);
+    renewalsToWeigh = new KeyWalk<>(renewals);
   }
 
   public @Nullable Found of(Prefix prefix) {
@@ -133,7 +150,11 @@ public final class FoundAttacks {
   void certified(Prefix prefix, Stance stance) {
     Found found = inEvidence(prefix);
     if (found != null && stance == Stance.ATTACK) {
-      file(prefix, found.quorumMillis);
+      if (found.quorumMillis > certified.of(prefix).attackMillis() && isUnweighed(found)) {
+        refresh(prefix);
+      } else {
+        file(prefix, found.quorumMillis);
+      }
     } else {
       refresh(prefix);
     }
@@ -141,8 +162,10 @@ public final class FoundAttacks {
 
   /** Until its certificate a quorum follows the present weights, as if no others had been. */
   void weighed() {
-    List.copyOf(due.keySet()).forEach(this::refresh);
-    unweighed.addAll(renewals.keySet());
+    weighing++;
+    dueWalk.ask();
+    renewalsToWeigh.ask();
+    step();
   }
 
   /** A seat that goes beyond its share of the evidence takes back its oldest votes. */
@@ -151,30 +174,87 @@ public final class FoundAttacks {
       talliedOverdrafts = overdrafts;
       weighed();
     }
-    due.entrySet().stream()
-        .filter(each -> hasLapsed(each.getKey(), each.getValue()))
-        .map(Map.Entry::getKey)
-        .toList()
-        .forEach(this::lookAgain);
+    if (!dueWalk.hasMore() && mayHaveLapsed()) {
+      oldestDueMillis = Long.MAX_VALUE;
+      firstEndMillis = Long.MAX_VALUE;
+      dueWalk.ask();
+    }
     // The queue holds no watermark back, and stands still while the mesh does.
-    if (queueReviews.isDue(clock.nowMillis())) {
-      oldRenewals()
-          .filter(each -> !mayWait(each.getValue().quorumMillis) || !outlastsAWait(each.getKey()))
-          .map(Map.Entry::getKey)
-          .toList()
-          .forEach(this::refresh);
+    if (queueReviews.isDue(clock.nowMillis()) && oldRenewals().findAny().isPresent()) {
+      queueWalk.ask();
     }
-    for (int left = Math.min(unweighed.size(), tallies.reviewsPerTick()); left > 0; left--) {
-      refresh(unweighed.removeFirst());
-    }
+    step();
+    renewalsToWeigh.step(
+        tallies.reviewsPerTick(),
+        prefix -> {
+          refresh(prefix);
+          return 1;
+        });
   }
 
-  /** All that is due, and then the renewals whose turn it is. */
+  /** Does a few milliseconds of the reviews that are asked for, and tells whether there is more. */
+  boolean step() {
+    dueWalk.step(tallies.reviewsPerTick() * TALLY_WORK, this::review);
+    queueWalk.step(tallies.reviewsPerTick() * TALLY_WORK, this::reviewRenewal);
+    return dueWalk.hasMore() || queueWalk.hasMore();
+  }
+
+  /** What is due, and then the renewals whose turn it is. */
   Stream<Finding> toClaim() {
-    long share = Math.clamp(oldRenewals().count(), pace().leastPerClaim(), Claim.MAX_FINDINGS / 2);
+    int most = Claim.MAX_FINDINGS / 2;
+    long share = Math.clamp(oldRenewals().limit(most).count(), pace().leastPerClaim(), most);
     renewals.keySet().stream().limit(share).toList().forEach(this::refresh);
-    return Stream.concat(due.entrySet().stream(), renewals.entrySet().stream().limit(share))
-        .map(each -> findingOf(each.getKey(), each.getValue().quorumMillis));
+    if (dueWalk.hasMore()) {
+      dueToClaim().toList().forEach(this::review);
+    }
+    return Stream.concat(dueToClaim(), renewals.keySet().stream().limit(share))
+        .map(prefix -> findingOf(prefix, waitingMillis(prefix)));
+  }
+
+  private Stream<Prefix> dueToClaim() {
+    int newest = due.size() > Claim.MAX_FINDINGS / 2 ? NEWEST_PER_CLAIM : 0;
+    return Stream.concat(
+        due.lastKeys(newest).stream(),
+        due.keySet().stream().limit(Math.min(due.size(), Claim.MAX_FINDINGS) - newest));
+  }
+
+  /** Brings a quorum that is due up to the present weights and time, and returns the work done. */
+  private int review(Prefix prefix) {
+    Found found = due.get(prefix);
+    if (found == null) {
+      return 1;
+    } else if (hasLapsed(prefix, found)) {
+      lookAgain(prefix);
+    } else if (isUnweighed(found)) {
+      refresh(prefix);
+    } else {
+      noteLapseOf(prefix, found);
+      return 1;
+    }
+    return TALLY_WORK;
+  }
+
+  private int reviewRenewal(Prefix prefix) {
+    Found found = renewals.get(prefix);
+    if (found == null || !isOld(found) || (mayWait(found.quorumMillis) && outlastsAWait(prefix))) {
+      return 1;
+    }
+    refresh(prefix);
+    return TALLY_WORK;
+  }
+
+  private boolean isUnweighed(Found found) {
+    return found.weighing != weighing;
+  }
+
+  private void noteLapseOf(Prefix prefix, Found found) {
+    oldestDueMillis = Math.min(oldestDueMillis, found.quorumMillis);
+    firstEndMillis = Math.min(firstEndMillis, endMillis(prefix, found.quorumMillis));
+  }
+
+  private boolean mayHaveLapsed() {
+    return oldestDueMillis != Long.MAX_VALUE
+        && (clock.nowMillis() >= firstEndMillis || tallies.isTooLateToFind(oldestDueMillis));
   }
 
   private Finding findingOf(Prefix prefix, long millis) {
@@ -197,6 +277,9 @@ public final class FoundAttacks {
         || isSpent(prefix, quorumMillis)
         || quorumMillis < inherited.millisOf(prefix, Stance.CLEAR)) {
       return false;
+    }
+    if (dueWalk.hasMore()) {
+      review(prefix);
     }
     if (due.containsKey(prefix) && quorumMillis <= dueMillis(prefix)) {
       return true;
@@ -224,7 +307,7 @@ public final class FoundAttacks {
   /** A quorum that is still there has been due all along, and keeps its place. */
   private void lookAgain(Prefix prefix) {
     long quorumMillis = tallies.quorumMillis(prefix, Stance.ATTACK);
-    due.computeIfPresent(prefix, (_, found) -> found.withQuorum(NEVER));
+    due.computeIfPresent(prefix, (_, found) -> found.with(NEVER, weighing));
     alerted(prefix, quorumMillis);
   }
 
@@ -245,19 +328,20 @@ public final class FoundAttacks {
           prefix, Math.max(talliedMillis, Math.max(times.attackMillis(), times.clearMillis() - 1)));
       return;
     }
-    Found found = due.getOrDefault(prefix, foundNow(quorumMillis)).withQuorum(quorumMillis);
+    Found found = due.getOrDefault(prefix, foundNow(quorumMillis)).with(quorumMillis, weighing);
 
     boolean isRenewal =
         outlastsAWait(prefix) && tallies.quorumMillis(prefix, Stance.CLEAR) <= times.attackMillis();
     long stepMillis = times.attackMillis() + pace().leastGainMillis();
     if (isRenewal && mayWait(quorumMillis)) {
       due.remove(prefix);
-      renewals.put(prefix, renewals.getOrDefault(prefix, found).withQuorum(quorumMillis));
+      renewals.put(prefix, renewals.getOrDefault(prefix, found).with(quorumMillis, weighing));
     } else if (isRenewal && quorumMillis <= stepMillis) {
       drop(prefix, Math.max(talliedMillis, stepMillis));
     } else {
       renewals.remove(prefix);
       due.put(prefix, found);
+      noteLapseOf(prefix, found);
     }
     changed.accept(prefix);
   }
@@ -286,10 +370,12 @@ public final class FoundAttacks {
             && tallies.attackMillisBetween(prefix, quorumMillis, formerEndMillis) != NEVER);
   }
 
-  private Stream<Map.Entry<Prefix, Found>> oldRenewals() {
-    long longAgoMillis = clock.nowMillis() - pace().waitMillis();
-    return renewals.entrySet().stream()
-        .takeWhile(each -> each.getValue().foundMillis <= longAgoMillis);
+  private Stream<Found> oldRenewals() {
+    return renewals.values().stream().takeWhile(this::isOld);
+  }
+
+  private boolean isOld(Found renewal) {
+    return renewal.foundMillis <= clock.nowMillis() - pace().waitMillis();
   }
 
   /** By the clock, since a watermark that has stood still can catch up with it in one step. */
@@ -311,9 +397,10 @@ public final class FoundAttacks {
   }
 
   private void drop(Prefix prefix, long alertAfterMillis) {
-    due.remove(prefix);
-    renewals.remove(prefix);
+    boolean wasFound = due.remove(prefix) != null || renewals.remove(prefix) != null;
     tallies.alertAfter(prefix, Stance.ATTACK, alertAfterMillis);
-    changed.accept(prefix);
+    if (wasFound) {
+      changed.accept(prefix);
+    }
   }
 }

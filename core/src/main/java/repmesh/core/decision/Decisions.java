@@ -2,9 +2,11 @@ package repmesh.core.decision;
 
 import static repmesh.core.host.Timing.NEVER;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -75,6 +77,7 @@ public final class Decisions {
   private final SaltedSet<Prefix> onlyAllowed;
 
   private final UnannouncedAllows unannounced;
+  private final Deque<Prefix> overdue = new ArrayDeque<>();
   private RepeatOffenders repeats;
   private List<Prefix> allowedHere = List.of();
   private List<Prefix> allowedByPolicy = List.of();
@@ -218,12 +221,12 @@ public final class Decisions {
 
   /** The pooled blocks that have been certified, less what is allowed. */
   public List<Block> blocks() {
-    return lessAllowed(pooledAmong(pooled.after(null)));
+    return lessAllowed(pooledAmong(pooled.all()).sorted(Comparator.comparing(Block::prefix)));
   }
 
-  /** The same, with what this node's allowlist overrides. */
+  /** The same in no order, with what this node's allowlist overrides. */
   public List<Block> blocksAllowedOrNot() {
-    return pooledAmong(pooled.after(null)).filter(this::holds).toList();
+    return pooledAmong(pooled.all()).filter(this::holds).toList();
   }
 
   /** What only this node blocks, less what is allowed. */
@@ -446,13 +449,27 @@ public final class Decisions {
     expire(possible, rules.lifeMillis());
     expire(likely, rules.lifeMillis());
     expire(suspected, SUSPICION_MILLIS);
-    for (Prefix prefix : pooled.dueForReview(clock.nowMillis())) {
-      certification.attacks().refresh(prefix);
-      review(prefix, isTallied);
+    if (overdue.isEmpty()) {
+      overdue.addAll(pooled.dueForReview(clock.nowMillis()));
     }
+    reviewOverdue(isTallied);
     if (early != null) {
       long nowMillis = clock.nowMillis();
       early.forEachDue(nowMillis, prefix -> change(prefix, () -> reviewEarly(prefix, nowMillis)));
+    }
+  }
+
+  /** Whether a tick has left reviews to {@link #reviewOverdue}. */
+  public boolean hasOverdue() {
+    return !overdue.isEmpty();
+  }
+
+  /** Does a few milliseconds of them. */
+  public void reviewOverdue(boolean isTallied) {
+    for (int left = ReviewQueue.PER_STEP; left > 0 && hasOverdue(); left--) {
+      Prefix prefix = overdue.remove();
+      certification.attacks().refresh(prefix);
+      review(prefix, isTallied);
     }
   }
 
@@ -495,7 +512,7 @@ public final class Decisions {
     if (!changed.isEmpty()) {
       unannounced.flip(
           Stream.of(
-                  pooled.after(null).map(PooledBlocks.Shown::prefix),
+                  pooled.all().map(PooledBlocks.Shown::prefix),
                   certain.snapshot().stream(),
                   watched.stream(),
                   onlyAllowed.stream(),

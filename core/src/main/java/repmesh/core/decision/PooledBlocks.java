@@ -57,8 +57,8 @@ final class PooledBlocks {
     return blocks.get(prefix);
   }
 
-  Stream<Shown> after(@Nullable Prefix prefix) {
-    return blocks.after(prefix);
+  Stream<Shown> all() {
+    return blocks.all();
   }
 
   Set<Prefix> snapshot() {

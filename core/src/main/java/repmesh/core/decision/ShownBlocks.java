@@ -1,37 +1,50 @@
 package repmesh.core.decision;
 
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.Set;
-import java.util.Spliterator;
-import java.util.Spliterators;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.stream.Stream;
-import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.decision.PooledBlocks.Shown;
+import repmesh.core.host.Timing;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.table.Salt;
 import repmesh.core.table.SaltedMap;
 
 /**
- * The pooled blocks, by prefix and by their ends. Each step down a large tree waits for memory, so
- * a block enters the two trees once, and is looked up, certified and renewed without them.
+ * The pooled blocks, by prefix and by the tick in which they end. Each step down a large tree waits
+ * for memory, so only the ticks are in one.
  */
 final class ShownBlocks {
-  private static final class Row implements Comparable<Row> {
+  /** A link in the ring of the blocks that are filed under one tick. */
+  private static class Link {
+    Link previous = this;
+    Link next = this;
+
+    void unlink() {
+      previous.next = next;
+      next.previous = previous;
+    }
+
+    void linkBefore(Link other) {
+      previous = other.previous;
+      next = other;
+      previous.next = this;
+      other.previous = this;
+    }
+  }
+
+  private static final class Row extends Link {
     final Prefix prefix;
     long quorumMillis;
     long endMillis;
     long sinceMillis;
     boolean isLocal;
 
-    /** Its place by time. It is never after its end, and catches up when it is reached. */
-    long filedMillis = Long.MAX_VALUE;
+    /** It is never after its end, and catches up when it is reached. */
+    long filedTick = Long.MAX_VALUE;
 
     Row(Prefix prefix) {
       this.prefix = prefix;
@@ -40,17 +53,10 @@ final class ShownBlocks {
     Shown shown() {
       return new Shown(prefix, quorumMillis, endMillis, sinceMillis, isLocal);
     }
-
-    @Override
-    public int compareTo(Row other) {
-      int order = Long.compare(filedMillis, other.filedMillis);
-      return order != 0 ? order : prefix.compareTo(other.prefix);
-    }
   }
 
   private final SaltedMap<Prefix, Row> rows;
-  private final NavigableMap<Prefix, Row> inOrder = new TreeMap<>();
-  private final NavigableSet<Row> byTime = new TreeSet<>();
+  private final NavigableMap<Long, Link> byTick = new TreeMap<>();
 
   ShownBlocks(Salt salt) {
     rows = new SaltedMap<>(salt);
@@ -66,15 +72,12 @@ final class ShownBlocks {
     if (row == null) {
       row = new Row(shown.prefix());
       rows.put(row.prefix, row);
-      inOrder.put(row.prefix, row);
-    } else if (shown.endMillis() < row.filedMillis) {
-      byTime.remove(row);
     }
     row.quorumMillis = shown.quorumMillis();
     row.endMillis = shown.endMillis();
     row.sinceMillis = shown.sinceMillis();
     row.isLocal = shown.isLocal();
-    if (row.endMillis < row.filedMillis) {
+    if (tickOf(row.endMillis) < row.filedTick) {
       file(row);
     }
   }
@@ -82,8 +85,7 @@ final class ShownBlocks {
   void remove(Prefix prefix) {
     Row row = rows.remove(prefix);
     if (row != null) {
-      inOrder.remove(prefix);
-      byTime.remove(row);
+      row.unlink();
     }
   }
 
@@ -91,35 +93,40 @@ final class ShownBlocks {
     return rows.keySnapshot();
   }
 
-  /** In the order of the prefixes. */
-  Stream<Shown> after(@Nullable Prefix prefix) {
-    // A stream of the view itself would first count it.
-    Iterator<Row> rest =
-        (prefix == null ? inOrder : inOrder.tailMap(prefix, false)).values().iterator();
-    return StreamSupport.stream(
-            Spliterators.spliteratorUnknownSize(rest, Spliterator.ORDERED), false)
-        .map(Row::shown);
+  /** In the order in which they began here. */
+  Stream<Shown> all() {
+    return rows.values().stream().map(Row::shown);
   }
 
-  /** Those that end by then, in that order. */
+  /** Those that end by then. */
   List<Shown> endingBy(long millis) {
-    var old = new ArrayList<Shown>();
-    Row next = byTime.isEmpty() ? null : byTime.first();
-    for (Row last = null; next != null && next.filedMillis <= millis; ) {
-      if (next.filedMillis < next.endMillis) {
-        byTime.remove(next);
-        file(next);
-      } else {
-        old.add(next.shown());
-        last = next;
+    var ending = new ArrayList<Shown>();
+    for (var each = byTick.firstEntry();
+        each != null && each.getKey() <= tickOf(millis);
+        each = byTick.higherEntry(each.getKey())) {
+      Link ring = each.getValue();
+      for (Link link = ring.next; link instanceof Row row; ) {
+        link = row.next;
+        if (row.filedTick < tickOf(row.endMillis)) {
+          file(row);
+        } else if (row.endMillis <= millis) {
+          ending.add(row.shown());
+        }
       }
-      next = last == null ? byTime.first() : byTime.higher(last);
+      if (!(ring.next instanceof Row)) {
+        byTick.remove(each.getKey());
+      }
     }
-    return old;
+    return ending;
   }
 
   private void file(Row row) {
-    row.filedMillis = row.endMillis;
-    byTime.add(row);
+    row.unlink();
+    row.filedTick = tickOf(row.endMillis);
+    row.linkBefore(byTick.computeIfAbsent(row.filedTick, _ -> new Link()));
+  }
+
+  private static long tickOf(long millis) {
+    return millis / Timing.TICK_MILLIS;
   }
 }

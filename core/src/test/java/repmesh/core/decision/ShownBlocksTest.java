@@ -2,7 +2,6 @@ package repmesh.core.decision;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Comparator;
 import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -23,21 +22,17 @@ class ShownBlocksTest {
         plain.remove(prefix);
       } else {
         boolean isLocal = random.nextBoolean();
-        var shown = new Shown(prefix, -step, random.nextInt(40), step, isLocal);
+        var shown = new Shown(prefix, -step, random.nextInt(4_000), step, isLocal);
         blocks.put(shown);
         plain.put(prefix, shown);
       }
 
-      long millis = random.nextInt(1 + random.nextInt(45));
+      long millis = random.nextInt(1 + random.nextInt(4_500));
       assertThat(blocks.get(prefix)).isEqualTo(plain.get(prefix));
-      assertThat(blocks.after(prefix))
-          .containsExactlyElementsOf(plain.tailMap(prefix, false).values());
+      assertThat(blocks.all()).containsExactlyInAnyOrderElementsOf(plain.values());
       assertThat(blocks.endingBy(millis))
-          .isEqualTo(
-              plain.values().stream()
-                  .filter(shown -> shown.endMillis() <= millis)
-                  .sorted(Comparator.comparingLong(Shown::endMillis))
-                  .toList());
+          .containsExactlyInAnyOrderElementsOf(
+              plain.values().stream().filter(shown -> shown.endMillis() <= millis).toList());
     }
   }
 }
