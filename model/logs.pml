@@ -60,9 +60,6 @@
 #ifndef PAGES
 #define PAGES 2
 #endif
-#ifndef WINDOW
-#define WINDOW 2 /* pages in the tail that are not stored */
-#endif
 #ifndef WIPES
 #define WIPES 0 /* of holders' data folders. The author's may be wiped at any time */
 #endif
@@ -100,6 +97,9 @@
 #endif
 #ifndef TAIL_KEEPS_UNSTORED
 #define TAIL_KEEPS_UNSTORED true
+#endif
+#ifndef KEEPS_FOLLOWED_PAGES
+#define KEEPS_FOLLOWED_PAGES true /* a tail has any length, so a later page does not show one to be stored */
 #endif
 #ifndef IN_ORDER
 #define IN_ORDER true
@@ -399,15 +399,14 @@ active proctype mesh() {
     select (seat : 0 .. HONEST - 1);
     select (page : 0 .. signed_pages);
     if
-    STEP(seat == 0 && page == tail && settled && signed_pages < PAGES
-        && number[tail] - number[stored] < WINDOW,
-      sign())
+    STEP(seat == 0 && page == tail && settled && signed_pages < PAGES, sign())
     STEP(seat == 0 && page > 0 && FOLLOWS(tail, page)
         && (IN_ORDER -> parent[page] == stored : number[page] > number[stored]),
       store())
     STEP(seat == 0 && page > 0 && FOLLOWS(stored, page) && (settled || !ACKNOWLEDGES_ONCE_SETTLED),
       acknowledge())
-    STEP(seat == 0 && page > 0 && !settled && parent[page] == tail, tail = page)
+    STEP(seat == 0 && page > 0 && !settled && parent[page] == tail,
+      tail = page; stored = (KEEPS_FOLLOWED_PAGES -> stored : parent[page]))
     STEP(page == 0 && !settled && !answered[seat], answer())
     STEP(page > 0 && !FOLLOWS(mark[seat], page) && !MARKS_ONLY, hear())
     STEP(page > 0 && FOLLOWS(page, mark[seat]) && MARKS_ONLY, hear(); give_mark(); endorse())

@@ -15,7 +15,7 @@ import repmesh.core.log.entry.RequestKey;
 
 /** The requests whose entries are signed. Each gets its numbers once its page is stored. */
 final class Acknowledgements {
-  private static final int MAX_ENTRIES = 2 * Tail.MAX_UNSTORED * PageHeader.MAX_ENTRIES;
+  private static final int MAX_ENTRIES = 2 * TailWindow.PAGES * PageHeader.MAX_ENTRIES;
 
   private record Signed(Post post, long page, long firstSeq, long stampMillis) {}
 
@@ -136,13 +136,12 @@ final class Acknowledgements {
 
   /** False while the page is not at hand. */
   private boolean find(Retry retry) {
-    StoredPage stored =
-        retry.page > file.synced().number() ? null : pages.getWhole(self, retry.page);
-    if (stored == null) {
-      return isArchived.test(retry.page) && answerFromIndex(retry);
-    }
     if (!rounds.hasRoomFor(retry.page)) {
       return false;
+    }
+    StoredPage stored = pages.getWhole(self, retry.page);
+    if (stored == null) {
+      return isArchived.test(retry.page) && answerFromIndex(retry);
     }
     Post post = retry.post;
     for (StoredPage.Request request : stored.requests()) {
@@ -190,7 +189,12 @@ final class Acknowledgements {
   private boolean expires(Retry retry, long uptimeMillis) {
     boolean isLate = retry.post.hasTimedOut(uptimeMillis);
     if (isLate) {
-      String reason = "an earlier try is in page " + retry.page + ", which is not on this disk";
+      String reason =
+          "an earlier try is in page "
+              + retry.page
+              + (retry.page > rounds.storedThrough()
+                  ? ", which waits for earlier ones to be stored"
+                  : ", which is not on this disk");
       answer(retry.post, new Outcome.NotDurable(reason));
     }
     return isLate;

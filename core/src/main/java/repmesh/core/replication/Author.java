@@ -39,6 +39,7 @@ final class Author {
   private final MeshClock clock;
   private final TailFile file;
   private final Rounds rounds;
+  private final TailWindow window;
   private final Acknowledgements acknowledgements;
   private final Supplier<Sections> sections;
   private final BooleanSupplier isFresh;
@@ -47,11 +48,6 @@ final class Author {
   private final FormerRequests formerRequests;
   private final Consumer<List<Entry>> signing;
   private long pageMillis = Long.MIN_VALUE;
-
-  /** The last page that another run has signed, as of this run's latest. */
-  private long inheritedPage;
-
-  private long signedPage = -1;
   private @Nullable EvidenceBudget budget;
 
   Author(
@@ -61,6 +57,7 @@ final class Author {
       MeshClock clock,
       TailFile file,
       Rounds rounds,
+      TailWindow window,
       Acknowledgements acknowledgements,
       PostQueue queue,
       Backpressure backpressure,
@@ -74,6 +71,7 @@ final class Author {
     this.clock = clock;
     this.file = file;
     this.rounds = rounds;
+    this.window = window;
     this.acknowledgements = acknowledgements;
     this.queue = queue;
     this.backpressure = backpressure;
@@ -127,9 +125,7 @@ final class Author {
   /** Signs a page if one is due, and returns the uptime at which one may be. */
   long poll() {
     backpressure.stored(rounds.storedEntries(), clock.uptimeMillis());
-    if (queue.entries() == 0
-        || file.isSaving()
-        || file.tail().head().number() - rounds.storedThrough() >= Tail.MAX_UNSTORED) {
+    if (queue.entries() == 0 || file.isSaving()) {
       return Long.MAX_VALUE;
     }
     if (clock.uptimeMillis() >= pageDueMillis()) {
@@ -157,7 +153,9 @@ final class Author {
 
   private long pageDueMillis() {
     boolean isFull = queue.entries() >= PageHeader.MAX_ENTRIES / 2;
-    return pageMillis + Math.max(gapMillis(), isFull ? 0 : rounds.paceMillis());
+    long paceMillis = isFull ? 0 : rounds.paceMillis();
+    return pageMillis
+        + Math.max(gapMillis(), window.isFull() ? Rounds.MAX_PACE_MILLIS : paceMillis);
   }
 
   private long gapMillis() {
@@ -211,8 +209,6 @@ final class Author {
 
   private void sign(long stampMillis, List<Entry> entries, List<StoredPage.Request> requests) {
     Tail tail = file.tail();
-    inheritedPage = tail.head().number() == signedPage ? inheritedPage : tail.head().number();
-    signedPage = tail.head().number() + 1;
     byte[] content = Page.encode(entries);
     var header =
         new PageHeader(
@@ -230,8 +226,8 @@ final class Author {
             new byte[0]);
     var heartbeat = Heartbeat.sign(signatures, self, stampMillis, header.head(), sections.get());
     var stored = new StoredPage(new Page(header, content, heartbeat.signed()), requests);
-    file.append(stored, rounds.storedThrough());
-    file.save(() -> rounds.begin(stored, heartbeat.sections()));
+    file.append(
+        List.of(stored), rounds.storedThrough(), () -> window.send(stored, heartbeat.sections()));
   }
 
   private boolean joinsEarlierTry(Post post) {

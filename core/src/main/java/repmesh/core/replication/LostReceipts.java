@@ -26,7 +26,7 @@ public final class LostReceipts {
     this.self = self;
     KeyFolder folder = machine.keyFolder();
     byte[] note = disk.load(NOTE);
-    boolean hasRun = folder.marks().load() != null || !tail.tail().unstored().isEmpty();
+    boolean hasRun = folder.marks().load() != null || !tail.tail().pages().isEmpty();
     boolean hasLostList = hasRun && folder.keptPages().load() == null;
     if (hasLostList) {
       diagnostics.warn(

@@ -11,7 +11,7 @@ import repmesh.core.wire.MessageType;
 
 /** Gives receipts for marks, once the pages that were asked about are on this node's line. */
 final class MarkReceipts {
-  private static final int MAX_AWAITED = 2 * Tail.MAX_UNSTORED;
+  private static final int MAX_AWAITED = 2 * TailWindow.PAGES;
 
   private final Peers peers;
 
@@ -50,7 +50,7 @@ final class MarkReceipts {
     Standing owed = standing.get(log);
     if (owed != null) {
       long last = Math.min(owed.last, finality.mark(log).number());
-      for (owed.first = Math.max(owed.first, last - Tail.MAX_UNSTORED + 1);
+      for (owed.first = Math.max(owed.first, last - TailWindow.PAGES + 1);
           owed.first <= last;
           owed.first++) {
         Head page = finality.inMemory(log, owed.first);

@@ -13,7 +13,7 @@ import repmesh.core.table.Salt;
 
 /** The requests that wait for a page, in the order in which they came. */
 final class PostQueue {
-  private static final int MAX_ENTRIES = Tail.MAX_UNSTORED * PageHeader.MAX_ENTRIES;
+  private static final int MAX_ENTRIES = TailWindow.PAGES * PageHeader.MAX_ENTRIES;
 
   /** Behind a backlog that is this old, a request might time out. */
   static final long BACKLOG_MILLIS = Post.TIMEOUT_MILLIS / 4;

@@ -14,7 +14,7 @@ import repmesh.core.membership.LogQuorums;
  */
 final class ReceiptTally {
   /** A receipt covers all earlier pages, so one for a page that is forgotten can be spared. */
-  private static final int REMEMBERED_PAGES = 1_024;
+  private static final int REMEMBERED_PAGES = Tail.MAX_PAGES + 1_024;
 
   private final int self;
 

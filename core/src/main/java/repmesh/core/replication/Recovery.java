@@ -67,7 +67,7 @@ final class Recovery {
   private final EndAnswers answers;
   private final TailFile file;
   private final Placement placement;
-  private final Rounds rounds;
+  private final TailWindow window;
   private final Router.Repeats repeats;
   private final Diagnostics diagnostics;
   private final IntSet answered = new IntOpenHashSet();
@@ -93,7 +93,7 @@ final class Recovery {
       EndAnswers answers,
       TailFile file,
       Placement placement,
-      Rounds rounds,
+      TailWindow window,
       Router router,
       Diagnostics diagnostics) {
     this.clock = machine.clock();
@@ -106,7 +106,7 @@ final class Recovery {
     this.spare = new SpareTail(machine.disk());
     this.file = file;
     this.placement = placement;
-    this.rounds = rounds;
+    this.window = window;
     repeats = router.new Repeats();
     this.diagnostics = diagnostics;
     provenPage = file.markedPage();
@@ -171,7 +171,8 @@ final class Recovery {
     Tail copy = spareTail();
     if (copy != null && !isForAnswers) {
       StoredPage last = pages.getWhole(peers.self(), copy.head().number());
-      file.resumeFrom(copy.withUnstored(Stream.ofNullable(last).toList()));
+      Stream.ofNullable(last).forEach(copy::offerLastPage);
+      file.resumeFrom(copy);
     }
     isVouchedFor = isForAnswers;
     phase = Phase.ASKING;
@@ -212,7 +213,7 @@ final class Recovery {
   void tick() {
     notice(answers.provenEnd(peers.self()));
     if (phase == Phase.SETTLED && !file.isSaving()) {
-      spare.tick(file.tail(), rounds.storedThrough(), clock.uptimeMillis());
+      spare.tick(file.tail(), window.storedThrough(), clock.uptimeMillis());
       if (provenPage > lastPage()) {
         phase = Phase.ASKING;
       }
@@ -245,7 +246,7 @@ final class Recovery {
     settleAtMillis = Long.MAX_VALUE;
     file.save(() -> {
       phase = Phase.SETTLED;
-      rounds.resume(file.tail());
+      window.resume();
     });
   }
 
@@ -275,7 +276,8 @@ final class Recovery {
 
   private boolean isOffOwnLine(Head mark) {
     StoredPage own = mark.number() == 0 ? null : pages.get(peers.self(), mark.number());
-    return Stream.concat(file.tail().unstored().stream(), Stream.ofNullable(own))
+    return Stream.of(file.tail().page(mark.number()), own)
+        .filter(Objects::nonNull)
         .map(it -> it.page().head())
         .anyMatch(head -> head.number() == mark.number() && !head.equals(mark));
   }
@@ -367,13 +369,13 @@ final class Recovery {
 
   /** Without its requests a page could not be stored again, and a retry would be logged twice. */
   private void follow(StoredPage stored) {
-    file.offerLastPage(stored);
     Tail tail = file.tail();
+    tail.offerLastPage(stored);
     if (stored.isWhole() && stored.page().header().follows(tail.last(), tail.head().hash())) {
       if (pages.getWhole(peers.self(), stored.page().number()) == null) {
         pages.put(stored);
       }
-      file.append(stored, 0);
+      file.add(stored);
       diagnostics.count("own_pages_followed");
     }
   }

@@ -61,6 +61,7 @@ public final class Replication {
   private final Holder holder;
   private final Placement placement;
   private final Rounds rounds;
+  private final TailWindow window;
   private final Recovery recovery;
   private final Acknowledgements acknowledgements;
   private final Author author;
@@ -131,6 +132,7 @@ public final class Replication {
             diagnostics);
     placement = new Placement(peers, membership);
     rounds = new Rounds(peers, router, machine.clock(), gossip, placement, holder, diagnostics);
+    window = new TailWindow(machine.clock(), membership, file, rounds, gossip, pages);
     recovery =
         new Recovery(
             machine,
@@ -151,7 +153,7 @@ public final class Replication {
                 router),
             file,
             placement,
-            rounds,
+            window,
             router,
             diagnostics);
     rounds.beginTerm(membership.countingTerm());
@@ -177,6 +179,7 @@ public final class Replication {
             clock,
             file,
             rounds,
+            window,
             acknowledgements,
             queue,
             new Backpressure(isOverloaded),
@@ -347,9 +350,12 @@ public final class Replication {
     // Gossip drops a page that seems to be from the future, so the tail waits for the time.
     if (!hasStarted && clock.isKnown()) {
       hasStarted = true;
-      rounds.resume(file.tail());
+      window.resume();
     }
     recovery.tick();
+    if (recovery.isSettled()) {
+      file.stored(rounds.storedThrough());
+    }
     rounds.tick();
     finalReceipts.tick();
     archivedElsewhere.save();
@@ -367,6 +373,7 @@ public final class Replication {
   public long poll() {
     holder.takeReceived();
     rounds.poll();
+    window.poll();
     if (recovery.isSettled()) {
       acknowledgements.poll();
     }
@@ -436,6 +443,9 @@ public final class Replication {
     if (finality.isLongCutOff(clock.nowMillis())) {
       return "it has long been cut off from most seats, and may not know the newest roster";
     }
+    if (file.tail().isFull()) {
+      return "its tail is full of pages that too few seats have stored, so it logs nothing until more are in reach";
+    }
     return knowsKeys() ? null : "it is reading its idempotency keys back from its log";
   }
 
@@ -449,13 +459,16 @@ public final class Replication {
     if (file.savingMillis() >= LATE_MILLIS) {
       return "its disk has not synced its last page yet";
     }
-    IntList awaited = rounds.awaited(rounds.provable().number() < startPage ? 0 : LATE_MILLIS);
+    long donePage = Math.min(rounds.provable().number(), rounds.storedThrough());
+    IntList awaited = rounds.awaited(donePage < startPage || window.hasBacklog() ? 0 : LATE_MILLIS);
     int seats = membership.inForce().seatCount();
-    return awaited.isEmpty()
-        ? null
-        : "too few seats have stored its last page, which takes %d of the %d; it waits for "
-                .formatted(new LogQuorums(seats).toProve(), seats)
-            + RecoveryQuorum.names(
-                awaited.intStream().mapToObj(membership.directory()::get).toList());
+    if (awaited.isEmpty()) {
+      return window.hasBacklog()
+          ? "it is sending the pages that it signed while too few seats could store them"
+          : null;
+    }
+    return "too few seats have stored its last page, which takes %d of the %d; it waits for "
+            .formatted(new LogQuorums(seats).toProve(), seats)
+        + RecoveryQuorum.names(awaited.intStream().mapToObj(membership.directory()::get).toList());
   }
 }

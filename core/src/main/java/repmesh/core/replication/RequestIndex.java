@@ -21,13 +21,14 @@ import repmesh.core.table.Salt;
 
 /**
  * Where the last requests with idempotency keys are in this node's log. It is kept beside the key,
- * so a node with no pages can still tell that a request is new. Most are in a file that is written
- * now and then. The rest are saved with the tail, so no page is sent whose keys are in neither.
+ * so a node with no pages can still tell that a request is new. Most are in a file that they are
+ * appended to now and then. The rest are saved with the tail, so no page is sent whose keys are in
+ * neither.
  */
 final class RequestIndex {
   static final int MAX_KEYS = 250_000;
 
-  private static final int LEAST_KEYS_PER_SAVE = 64;
+  private static final int KEYS_PER_SAVE = 64;
   private static final int PAGES_PER_STEP = 256;
 
   /**
@@ -45,6 +46,9 @@ final class RequestIndex {
   private long indexedThrough;
   private boolean isSaving;
 
+  /** So many more may be appended before the file is written anew, as the first time in a run. */
+  private int roomInFile;
+
   /** How far down the old pages have been read, and how much of the key window those take up. */
   private long legacyUnread = Long.MAX_VALUE;
 
@@ -58,9 +62,10 @@ final class RequestIndex {
   void load(byte @Nullable [] bytes, ByteReader inTail, long lastPage) {
     indexedThrough = inTail.number();
     if (bytes != null && bytes.length > 0) {
-      var in = new ByteReader(bytes);
-      savedThrough = Math.min(lastPage, in.number());
-      read(in, savedThrough);
+      for (var in = new ByteReader(bytes); in.remaining() > 0; ) {
+        savedThrough = Math.min(lastPage, in.number());
+        read(in, savedThrough);
+      }
     }
     if (inTail.number() <= indexedThrough) {
       read(inTail, inTail.number());
@@ -146,26 +151,27 @@ final class RequestIndex {
     }
   }
 
-  /**
-   * Call it only while every page added is synced. Each page writes the unsaved keys again and each
-   * save writes all, so the sum is least near the square root.
-   */
+  /** Call it only while every page added is synced. */
   void saveIfDue(SideRecord file) {
     int count = unsaved.size();
-    if (isSaving || count < Math.max(LEAST_KEYS_PER_SAVE, 2 * Math.sqrt(byKey.size()))) {
+    if (isSaving || count < Math.clamp(byKey.size() / 8, KEYS_PER_SAVE, 16 * KEYS_PER_SAVE)) {
       return;
     }
     isSaving = true;
     long through = indexedThrough;
-    var out = new ByteWriter();
-    write(out, byKey.values());
-    file.save(
-        out.toBytes(),
+    Runnable saved =
         () -> {
           isSaving = false;
           savedThrough = through;
           unsaved.subList(0, count).clear();
-        });
+        };
+    roomInFile -= count;
+    if (roomInFile >= 0) {
+      file.append(ByteWriter.encode(out -> write(out, unsaved)), saved);
+    } else {
+      roomInFile = byKey.size();
+      file.save(ByteWriter.encode(out -> write(out, byKey.values())), saved);
+    }
   }
 
   /** The log may have gone on since the upgrade, if this machine was put back to before it. */

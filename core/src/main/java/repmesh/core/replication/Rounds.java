@@ -34,7 +34,7 @@ final class Rounds {
   private static final int MAX_DOUBLINGS = 2;
 
   /** A post may wait so long for its page, and as long again for that to be stored. */
-  private static final long MAX_PACE_MILLIS = Post.TIMEOUT_MILLIS / 2;
+  static final long MAX_PACE_MILLIS = Post.TIMEOUT_MILLIS / 2;
 
   /** Those of the tail, and old pages whose requests are retried. */
   private static final int MAX_ROUNDS = 64;
@@ -98,7 +98,6 @@ final class Rounds {
   /** A stored page whose late receipts still show who is silent. */
   private @Nullable Round watched;
 
-  private List<Head> resumed = List.of();
   private long term;
   private long storedThrough;
   private long lastPage;
@@ -136,19 +135,16 @@ final class Rounds {
     peers.on(MessageType.RECEIPT, Receipt::read, this::onReceipt);
   }
 
-  /**
-   * Sends the pages of a tail that an earlier run has signed, unless this run has sent just those.
-   */
-  void resume(Tail tail) {
-    List<Head> pages = tail.unstored().stream().map(stored -> stored.page().head()).toList();
-    if (!pages.isEmpty() && pages.equals(resumed)) {
-      return;
-    }
-    resumed = pages;
-    tally.signed(tail.head());
-    lastPage = tail.head().number();
-    storedThrough = lastPage - tail.unstored().size();
-    tail.unstored().forEach(stored -> begin(stored, null));
+  /** The log goes on from a tail that an earlier run has signed, and is stored up to that page. */
+  void resumeAfter(long storedPage) {
+    rounds.tailMap(storedPage, false).clear();
+    lastPage = storedPage;
+    storedThrough = storedPage;
+  }
+
+  /** A seat may give its receipt for this page in place of an earlier one. */
+  void signed(Head page) {
+    tally.signed(page);
   }
 
   /** The log's next page, or any earlier one. Nothing happens if it is on its way already. */
@@ -162,8 +158,9 @@ final class Rounds {
     }
   }
 
+  /** Whether the page has had its turn, and can be sent again. */
   boolean hasRoomFor(long page) {
-    return rounds.size() < MAX_ROUNDS || rounds.containsKey(page);
+    return page <= lastPage && (rounds.size() < MAX_ROUNDS || rounds.containsKey(page));
   }
 
   /** This page and all before it are stored. */

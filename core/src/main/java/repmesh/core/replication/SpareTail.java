@@ -1,6 +1,5 @@
 package repmesh.core.replication;
 
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
@@ -48,7 +47,7 @@ final class SpareTail {
       next = null;
     }
     if (next == null && tail.head().number() > savedPage && !tail.last().isLegacy()) {
-      next = tail.withUnstored(List.of());
+      next = tail.withoutPages();
     }
   }
 }

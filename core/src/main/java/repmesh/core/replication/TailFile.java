@@ -19,6 +19,8 @@ import repmesh.core.table.Salt;
 /**
  * Keeps the {@link Tail} beside the key, with the newest idempotency keys, and the boot marker.
  *
+ * <p>Each page is appended to the file, which is written anew only once most of it is stored.
+ *
  * <p>The marker names a page, and says that no later one has left this machine. It lasts only as
  * long as the boot, so a tail that agrees with it has not been put back.
  */
@@ -31,6 +33,8 @@ final class TailFile {
     ANOTHER_LOG
   }
 
+  private static final int LEAST_WASTED_BYTES = 128 << 10;
+
   private final Clock clock;
   private final KeyFolder folder;
   private final RequestIndex requests;
@@ -39,6 +43,11 @@ final class TailFile {
   private Tail tail;
   private Head synced;
   private @Nullable Head marker;
+
+  /** The file's length, or 0 if it is to be written anew, as the first time in a run. */
+  private long fileBytes;
+
+  private long savedStoredThrough;
   private boolean isSaving;
   private long savingSinceMillis;
 
@@ -60,9 +69,14 @@ final class TailFile {
       if (isOwn) {
         tail = saved;
         requests.load(folder.requestKeys().load(), in, tail.head().number());
+        while (in.remaining() > 0) {
+          in.list(1, StoredPage::read).forEach(this::add);
+          tail.dropThrough(in.number());
+        }
       }
     }
     synced = tail.head();
+    savedStoredThrough = tail.storedThrough();
     byte[] marked = folder.bootMarker().load();
     if (marked != null) {
       marker = marked.length == 0 ? Head.NONE : Head.read(new ByteReader(marked));
@@ -84,13 +98,6 @@ final class TailFile {
 
   RequestIndex requests() {
     return requests;
-  }
-
-  /** Takes the page if it is the tail's last, and the tail lacks it. */
-  void offerLastPage(StoredPage stored) {
-    if (tail.lacksLastPage() && stored.page().head().equals(tail.head())) {
-      tail = tail.withUnstored(List.of(stored));
-    }
   }
 
   boolean isSaving() {
@@ -124,15 +131,50 @@ final class TailFile {
     tail = spare;
   }
 
-  void append(StoredPage next, long storedThrough) {
-    tail = tail.with(next, storedThrough);
+  /** It is durable after the next {@link #save}. */
+  void add(StoredPage next) {
+    tail.add(next);
     requests.add(next);
   }
 
-  /** One save at a time, and no {@link #append} during it. */
+  /** So that a start does not send a backlog again, the file learns of that between pages too. */
+  void stored(long throughPage) {
+    tail.dropThrough(throughPage);
+    if (!isSaving && tail.storedThrough() > savedStoredThrough + TailWindow.PAGES) {
+      append(List.of(), throughPage, () -> {});
+    }
+  }
+
+  /** Adds and saves one page, or none. */
+  void append(List<StoredPage> next, long storedThrough, Runnable done) {
+    next.forEach(this::add);
+    tail.dropThrough(storedThrough);
+    if (fileBytes == 0 || fileBytes > 2 * tail.bytes() + LEAST_WASTED_BYTES) {
+      save(done);
+      return;
+    }
+    var out = new ByteWriter();
+    out.list(next, StoredPage::write);
+    out.number(storedThrough);
+    byte[] bytes = out.toBytes();
+    fileBytes += bytes.length;
+    folder.tail().append(bytes, beginSave(done));
+  }
+
+  /** One save at a time, and no {@link #add} during it. */
   void save(Runnable done) {
+    var out = new ByteWriter();
+    tail.write(out);
+    requests.writeUnsaved(out);
+    byte[] bytes = out.toBytes();
+    fileBytes = requests.indexedThrough() == tail.head().number() ? bytes.length : 0;
+    folder.tail().save(bytes, beginSave(done));
+  }
+
+  private Runnable beginSave(Runnable done) {
     isSaving = true;
     savingSinceMillis = clock.uptimeMillis();
+    savedStoredThrough = tail.storedThrough();
     Head head = tail.head();
     Runnable marked =
         () -> {
@@ -141,10 +183,7 @@ final class TailFile {
           requests.saveIfDue(folder.requestKeys());
           done.run();
         };
-    var out = new ByteWriter();
-    tail.write(out);
-    requests.writeUnsaved(out);
-    folder.tail().save(out.toBytes(), () -> mark(head, marked));
+    return () -> mark(head, marked);
   }
 
   private void mark(Head head, Runnable done) {

@@ -12,10 +12,7 @@ import repmesh.core.log.entry.Category;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
 
-/**
- * The side that stayed in touch waits only briefly for the other's pages. That is enough because an
- * author that is cut off signs only a few, however much it is given.
- */
+/** The side that stayed in touch gets the other's backlog in time, the oldest page too. */
 class BusyHealTest {
   private static final Entry[] WEAK =
       IntStream.range(0, MeshCore.MAX_REQUEST)
@@ -35,7 +32,7 @@ class BusyHealTest {
       story.mesh.run(1_000);
     }
     assertThat(story.honest()).noneMatch(Story::lists);
-    assertThat(story.mesh.node(0).core().lastPage(0).number()).isLessThanOrEqualTo(4);
+    assertThat(story.mesh.node(0).core().lastPage(0).number()).isGreaterThan(12);
 
     story.mesh.heal();
     story.mesh.run(Timing.PROMISE_MILLIS);

@@ -14,11 +14,17 @@ import static repmesh.core.replication.Writes.verdicts;
 import static repmesh.core.replication.Writes.write;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.core.log.entry.Category;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.Kind;
+import repmesh.core.log.entry.Prefix;
 import repmesh.core.roster.Roster;
 import repmesh.core.status.Condition;
 import repmesh.core.testing.TestMesh;
@@ -80,10 +86,10 @@ class PostingTest {
   }
 
   @Test
-  void aPageThatWasSignedInACutAppearsOnceAndOneThatWasNotNever() {
+  void everyPageThatWasSignedInACutAppearsOnce() {
     TestMesh mesh = TestMesh.ready(5, 4);
     mesh.cut(seat -> seat == 0);
-    for (int i = 1; i <= Tail.MAX_UNSTORED + 1; i++) {
+    for (int i = 1; i <= 3 * TailWindow.PAGES; i++) {
       assertThat(post(mesh, 0, null, verdict(i))).isInstanceOf(Outcome.NotDurable.class);
     }
     assertThat(refusal(mesh, 0)).contains("waits for sensor-1, sensor-2");
@@ -93,7 +99,51 @@ class PostingTest {
     mesh.node(0).start();
     awaitWritable(mesh, 0);
 
-    assertThat(entriesAt(mesh.node(1), 0)).containsExactly(verdicts(1, Tail.MAX_UNSTORED));
+    assertThat(entriesAt(mesh.node(1), 0))
+        .startsWith(verdicts(1, 3 * TailWindow.PAGES))
+        .hasSize(3 * TailWindow.PAGES + 1)
+        .endsWith(verdict(0));
+  }
+
+  @Test
+  void aFullTailRefusesAPostForGoodAndLosesNoPage() {
+    TestMesh mesh = TestMesh.ready(3, 4);
+    mesh.cut(seat -> seat == 0);
+    var large = new Entry[2_400];
+    Arrays.setAll(
+        large,
+        i ->
+            new Entry(Kind.ATTACK, new Prefix(true, 0x2001_0db8L << 32, i, 128), Category.SCAN, 1));
+    long posts = 0;
+    while (!((Outcome.NotDurable) post(mesh, 0, null, large)).reason().contains("tail is full")) {
+      posts++;
+    }
+    assertThat(refusal(mesh, 0)).contains("tail is full");
+    long pages = mesh.node(0).core().lastPage(0).number();
+    assertThat(pages).isEqualTo(posts + 1).isGreaterThan(Tail.MAX_BYTES / large.length / 24);
+    mesh.node(0).kill();
+    mesh.node(0).data().wipe();
+    mesh.heal();
+    mesh.node(0).start();
+    mesh.await(120_000, () -> mesh.node(0).core().status().writable());
+
+    long next = pages * large.length + 1;
+    assertThat(post(mesh, 0, null, verdict(1))).isEqualTo(numbers(next, next));
+    assertThat(mesh.node(1).data().firstMissing(0, 1)).isGreaterThan(pages);
+  }
+
+  @Test
+  void aPageIsAppendedToALongTail() {
+    TestMesh mesh = TestMesh.ready(3, 4);
+    mesh.cut(seat -> seat == 0);
+    post(mesh, 0, "first", verdict(0));
+    for (int i = 1; i <= 50; i++) {
+      byte[] before = Objects.requireNonNull(mesh.node(0).besideKey().load("tail"));
+      post(mesh, 0, "key-" + i, verdict(i));
+      assertThat(mesh.node(0).besideKey().load("tail"))
+          .startsWith(before)
+          .hasSizeLessThan(before.length + 400);
+    }
   }
 
   @Test

@@ -1,7 +1,9 @@
 package repmesh.lab.sim;
 
+import static repmesh.lab.sim.check.Invariant.A_QUORUM_BLOCKS_WITHIN_TEN_SECONDS;
 import static repmesh.lab.sim.check.Invariant.ONLY_EXPIRY_OR_A_QUORUM_LIFTS;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import repmesh.core.decision.state.State;
@@ -9,6 +11,7 @@ import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
 import repmesh.lab.adversary.Bridge;
 import repmesh.lab.sim.world.SimulatedMachine;
+import repmesh.lab.sim.world.SimulatedNetwork.Way;
 import repmesh.lab.sim.world.World;
 
 /** The scenarios in which liars use a cut, or dead seats, against the certificates. */
@@ -158,6 +161,35 @@ final class CutScript {
       cast.pass(2_000, 2_000);
     }
     heal.run();
+  }
+
+  /** Neither half can acknowledge. Both go on posting, through a restart, and owe their quorums. */
+  void cutInHalves() {
+    run.stories().stop();
+    cast.pass(3_000, 3_000);
+    List<List<SimulatedMachine>> sides = split(honest.size() / 2);
+    var first = new ArrayList<>(sides.getFirst());
+    first.addAll(cast.liars().subList(0, cast.liars().size() / 2));
+    Runnable heal = world.network().cut(first, Way.BOTH);
+    for (int left = run.random().nextInt(10, 60); left > 0; left--) {
+      honest.forEach(seat -> run.clients().post(seat, List.of()));
+      if (left == 9) {
+        honest.getLast().kill();
+      } else if (left == 8) {
+        honest.getLast().start();
+      }
+      cast.pass(2_000, 3_000);
+    }
+    for (List<SimulatedMachine> side : sides) {
+      Prefix prefix = cast.attack(side, ScriptSeats.BARE);
+      cast.pass(10_000, 10_000);
+      if (!side.stream()
+          .allMatch(it -> blocks(it, prefix) || it.core().awaitsCertificate(prefix))) {
+        throw A_QUORUM_BLOCKS_WITHIN_TEN_SECONDS.broken(
+            "not all of " + side + " enforce their quorum on " + prefix);
+      }
+    }
+    run.inject("join " + sides, heal);
   }
 
   /** Each way takes up to 0.6 s, which is as slow as a connected node may be. */

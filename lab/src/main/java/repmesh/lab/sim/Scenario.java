@@ -56,6 +56,7 @@ public enum Scenario {
   OUTGROWN_ROSTER,
   SPLIT_QUORUM,
   QUIET_CUT,
+  EVEN_CUT,
   LIARS_DECIDE,
   OUTGROWN_LIARS,
   ANY_ROSTER,
@@ -120,6 +121,7 @@ public enum Scenario {
       case HIDDEN_RENEWAL -> new CutScript(run)::hideARenewal;
       case SPLIT_VOTE -> new CutScript(run)::splitAVote;
       case LIFT_PAST_THE_DEAD -> new CutScript(run)::liftPastTheDead;
+      case EVEN_CUT -> new CutScript(run)::cutInHalves;
       case LATE_HEAL -> new CutScript(run)::healLate;
       case ONE_WAY_BRIDGE -> new CutScript(run)::relayOneWay;
       case THREE_ISLANDS -> new CutScript(run)::relayBetweenIslands;

@@ -28,7 +28,7 @@ final class Delivery {
   /** Whether forged packets could have caused it. */
   final boolean isForgeable;
 
-  private boolean isOverAllowance;
+  private int status;
   private boolean isShortened;
   private boolean isLogged;
   private @Nullable CompletableFuture<Answer> sent;
@@ -46,7 +46,12 @@ final class Delivery {
 
   /** Whether the last answer was a 429. */
   boolean isOverAllowance() {
-    return isOverAllowance;
+    return status == 429;
+  }
+
+  /** Whether the last answer was a 503. The node counts such a batch, and pools it if it can. */
+  boolean isUnacknowledged() {
+    return status == 503;
   }
 
   boolean isRetry() {
@@ -95,7 +100,7 @@ final class Delivery {
       isLogged = true;
       return null;
     }
-    isOverAllowance = answer.status() == 429;
+    status = answer.status();
     long backOffMillis = Math.clamp(2 * pauseMillis, FIRST_PAUSE_MILLIS, LONGEST_PAUSE_MILLIS);
     pauseMillis = Math.max(backOffMillis, answer.retryAfterMillis());
     dueMillis = nowMillis + pauseMillis;

@@ -37,6 +37,9 @@ public final class DurableOutbox implements Outlet {
 
   static final int MAX_ENTRIES = 50_000;
 
+  /** Besides those, in a cut: a whole life of five times a sensor's usual rate. */
+  static final int MAX_UNACKNOWLEDGED_ENTRIES = 450_000;
+
   /** Of a live source: a burst of 400,000 prefixes on top of a whole life's ordinary verdicts. */
   static final int MAX_WEAK_ENTRIES = 600_000;
 
@@ -212,7 +215,13 @@ public final class DurableOutbox implements Outlet {
 
   @Override
   public boolean hasRoom() {
-    return waiting() - (keepsUp ? forgeable() : 0) < MAX_ENTRIES;
+    int unacknowledged =
+        deliveries.stream()
+            .filter(next -> next.isUnacknowledged() && !(keepsUp && next.isForgeable))
+            .mapToInt(next -> next.batch.size())
+            .sum();
+    return waiting() - (keepsUp ? forgeable() : 0)
+        < MAX_ENTRIES + Math.min(unacknowledged, MAX_UNACKNOWLEDGED_ENTRIES);
   }
 
   @Override

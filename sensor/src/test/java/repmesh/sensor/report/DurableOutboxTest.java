@@ -124,6 +124,16 @@ class DurableOutboxTest {
   }
 
   @Test
+  void batchesThatACutOffNodeHasHeardLeaveRoomForNewOnes() throws IOException {
+    node.answerPostsWith(503);
+    try (DurableOutbox outbox = open()) {
+      outbox.add(verdicts(DurableOutbox.MAX_ENTRIES), MARK);
+      tickUntil(outbox, outbox::hasRoom);
+      assertThat(outbox.waiting()).isEqualTo(DurableOutbox.MAX_ENTRIES);
+    }
+  }
+
+  @Test
   void aFloodOfWeakVerdictsNeitherStopsALiveLogNorTakesTheAllowanceFromOthers() throws IOException {
     node.answerPostsWith(429);
     Prefix proven = Prefix.parse("198.51.100.0/24");

@@ -19,8 +19,8 @@ final class Isolation {
   private static final long REVIEW_MILLIS = 500;
   private static final long LINKED = Long.MAX_VALUE;
 
-  /** Well within the time for which readers admit the allowance of the roster before. */
-  private static final long LONG_CUT_MILLIS = Allowance.MOST_BACKDATED_MILLIS;
+  /** Readers admit the allowance of the roster before for five times that time at least. */
+  private static final long LONG_CUT_MILLIS = 4 * Allowance.MOST_BACKDATED_MILLIS;
 
   private final Peers peers;
   private final Membership membership;

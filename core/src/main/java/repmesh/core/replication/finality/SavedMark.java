@@ -17,7 +17,7 @@ import repmesh.core.log.Head;
 public record SavedMark(Head head, List<Hash> before, List<Head> oldest) {
   public static final SavedMark NONE = new SavedMark(Head.NONE, List.of());
 
-  /** As many pages as an author can have signed and not stored. */
+  /** As many pages as an author has on their way while it is not catching up. */
   public static final int MAX_BEFORE = 4;
 
   /** Added to the count of hashes by disk version 9, if receipts beyond the mark follow. */

@@ -14,6 +14,7 @@ import repmesh.core.log.entry.Kind;
 import repmesh.core.replication.Outcome;
 import repmesh.core.roster.Rules;
 import repmesh.core.testing.TestMesh;
+import repmesh.core.wire.MessageType;
 
 /** Requests that are tried again a life after their first try. */
 class LateRetriesTest {
@@ -22,19 +23,11 @@ class LateRetriesTest {
     var mesh = new TestMesh(7, 2, new Rules(0.21, 60_000, 60_000));
     mesh.awaitAll(20_000, node -> node.core().unreadyReason() == null);
     var sure = new Entry(Kind.ATTACK, verdict(1).prefix(), Category.SCAN, 99);
-    mesh.cut(seat -> seat == 0);
-    for (int page = 2; page < 8; page++) {
-      var _ = mesh.node(0).post(null, verdict(page));
-      mesh.run(4_000);
-    }
-    var _ = mesh.node(0).post("key", sure);
-    mesh.run(70_000);
-    mesh.heal();
-    mesh.run(10_000);
+    tryALifeAgoWhileItSignsNothing(mesh, sure);
 
     var answer = mesh.node(0).post("key", sure);
     mesh.run(2_000);
-    assertThat(answer).containsExactly(new Outcome.Acknowledged(5, 5));
+    assertThat(answer).containsExactly(new Outcome.Acknowledged(1, 1));
     assertThat(mesh.node(0).stateOf(sure.prefix())).isEqualTo(State.LOCAL);
   }
 
@@ -43,15 +36,7 @@ class LateRetriesTest {
     var mesh = new TestMesh(7, 2, new Rules(0.21, 60_000, 60_000));
     mesh.awaitAll(20_000, node -> node.core().unreadyReason() == null);
     var sure = new Entry(Kind.ATTACK, verdict(1).prefix(), Category.SCAN, 99);
-    mesh.cut(seat -> seat == 0);
-    for (int page = 2; page < 8; page++) {
-      var _ = mesh.node(0).post(null, verdict(page));
-      mesh.run(4_000);
-    }
-    var _ = mesh.node(0).post("key", sure);
-    mesh.run(70_000);
-    mesh.heal();
-    mesh.run(10_000);
+    tryALifeAgoWhileItSignsNothing(mesh, sure);
     mesh.cut(seat -> seat == 0);
 
     var answer = mesh.node(0).post("key", sure);
@@ -95,5 +80,21 @@ class LateRetriesTest {
     var _ = author.post("new key", sure);
     mesh.run(3_000);
     assertThat(author.stateOf(sure.prefix())).isEqualTo(State.LOCAL);
+  }
+
+  private static void tryALifeAgoWhileItSignsNothing(TestMesh mesh, Entry sure) {
+    mesh.filter((_, _, frame) ->
+        MessageType.of(frame) != MessageType.ASK_END
+            && MessageType.of(frame) != MessageType.FORWARD);
+    mesh.node(0).cutPower();
+    mesh.node(0).start();
+    mesh.run(10_000);
+    var _ = mesh.node(0).post("key", sure);
+    mesh.run(5_000);
+    assertThat(mesh.node(0).stateOf(sure.prefix())).isEqualTo(State.LOCAL);
+    mesh.run(65_000);
+    mesh.filter((_, _, _) -> true);
+    mesh.run(10_000);
+    assertThat(mesh.node(0).stateOf(sure.prefix())).isEqualTo(State.NONE);
   }
 }
