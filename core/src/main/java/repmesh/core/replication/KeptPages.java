@@ -1,17 +1,22 @@
 package repmesh.core.replication;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.Hash;
 import repmesh.core.host.SideRecord;
 import repmesh.core.replication.finality.SavedMark;
 import repmesh.core.roster.Reporter;
@@ -19,6 +24,9 @@ import repmesh.core.roster.Reporter;
 /**
  * The pages for which this node has given receipts. No roster says whose keeper or stand-in it has
  * been, and their authors may be gone, so the list is beside the key, where a wipe spares it.
+ *
+ * <p>It has the marks of those receipts too. Each round of receipts appends the logs that it names,
+ * mostly as one hash each, and the file is written anew once it has grown to a few times its size.
  */
 public final class KeptPages {
   /** A shorter gap is filled, which costs some pages and keeps the list short. */
@@ -27,34 +35,48 @@ public final class KeptPages {
   /** Past this, the shortest gap of a log is filled too. */
   private static final int MAX_STRETCHES = 4;
 
+  private static final int TIMES_ITS_SIZE = 5;
+  private static final int LEAST_BYTES_TO_REWRITE = 64 << 10;
+
+  /** Added to a log's number if its row has only the hashes that follow its last row's mark. */
+  private static final int STEPS = Reporter.LIMIT;
+
   /** The pages of a log from {@code first} to {@code last}. */
   public record Stretch(int log, long first, long last) {}
 
   private final SideRecord file;
-  private final Map<Integer, List<Stretch>> byLog;
+  private final Int2ObjectMap<List<Stretch>> byLog = new Int2ObjectOpenHashMap<>();
+
+  /** What may still be appended. A run begins by writing the file anew. */
+  private long roomBytes;
 
   /** Gives {@code marked} each mark that was saved. */
   KeptPages(SideRecord file, BiConsumer<Integer, SavedMark> marked) {
     this.file = file;
-    byLog = read(Objects.requireNonNullElse(file.load(), new byte[0]), marked);
-  }
-
-  static Map<Integer, List<Stretch>> read(byte[] saved, BiConsumer<Integer, SavedMark> marked) {
-    var byLog = new TreeMap<Integer, List<Stretch>>();
-    var in = new ByteReader(saved);
+    var marks = new TreeMap<Integer, SavedMark>();
+    var steps = new TreeMap<Integer, List<Hash>>();
+    var in = new ByteReader(Objects.requireNonNullElse(file.load(), new byte[0]));
     while (in.remaining() > 0) {
-      int log = Reporter.readNumber(in);
-      marked.accept(log, SavedMark.read(in));
+      int row = in.upTo(2 * STEPS - 1);
+      int log = row % STEPS;
+      if (row < STEPS) {
+        marks.put(log, SavedMark.read(in));
+        steps.put(log, new ArrayList<>());
+      } else {
+        Objects.requireNonNull(steps.get(log)).addAll(in.list(in.remaining(), Hash::read));
+      }
       byLog.put(
           log,
           new ArrayList<>(
               in.list(in.remaining(), it -> new Stretch(log, it.number(), it.number()))));
     }
-    return byLog;
+    marks.forEach(
+        (log, mark) -> marked.accept(log, mark.after(steps.getOrDefault(log, List.of()))));
   }
 
+  /** By log and number. */
   List<Stretch> stretches() {
-    return byLog.values().stream().flatMap(List::stream).toList();
+    return logs().mapToObj(byLog::get).flatMap(List::stream).toList();
   }
 
   /** Exactly the highest page with a receipt, or 0. */
@@ -63,23 +85,18 @@ public final class KeptPages {
     return stretches.isEmpty() ? 0 : stretches.getLast().last;
   }
 
-  private boolean has(int log, long page) {
-    return byLog.getOrDefault(log, List.of()).stream()
-        .anyMatch(it -> it.first <= page && page <= it.last);
-  }
-
   /** Has the log's mark saved with the list, until it is final. */
   void addMarkOf(int log) {
     byLog.computeIfAbsent(log, _ -> new ArrayList<>());
   }
 
   void add(int log, long page) {
-    if (has(log, page)) {
+    List<Stretch> stretches = byLog.computeIfAbsent(log, _ -> new ArrayList<>());
+    if (!stretches.isEmpty() && stretches.getLast().last == page - 1) {
+      stretches.set(stretches.size() - 1, new Stretch(log, stretches.getLast().first, page));
       return;
     }
-    List<Stretch> stretches = byLog.computeIfAbsent(log, _ -> new ArrayList<>());
-    if (stretches.size() == 1 && stretches.getFirst().last == page - 1) {
-      stretches.set(0, new Stretch(log, stretches.getFirst().first, page));
+    if (stretches.stream().anyMatch(it -> it.first <= page && page <= it.last)) {
       return;
     }
     stretches.add(new Stretch(log, page, page));
@@ -103,32 +120,57 @@ public final class KeptPages {
 
   void saveIfMissing() {
     if (file.load() == null) {
-      save(encode(_ -> SavedMark.NONE), () -> {});
+      file.save(new byte[0], () -> {});
     }
   }
 
-  void save(byte[] encoded, Runnable whenDurable) {
-    file.save(encoded, whenDurable);
-  }
-
-  byte[] encode(IntFunction<SavedMark> markOf) {
+  /**
+   * Encodes those logs as they are now, and returns what saves them and then calls back. Saves must
+   * begin in the order in which they were prepared.
+   *
+   * @param stepsOf the hashes since a log's last row, or null if it needs {@code markOf}
+   */
+  Consumer<Runnable> prepare(
+      Collection<Integer> changed,
+      IntFunction<SavedMark> markOf,
+      IntFunction<@Nullable List<Hash>> stepsOf) {
     var out = new ByteWriter();
-    for (var logs = byLog.entrySet().iterator(); logs.hasNext(); ) {
-      Map.Entry<Integer, List<Stretch>> log = logs.next();
-      SavedMark mark = markOf.apply(log.getKey());
-      if (log.getValue().isEmpty() && mark.equals(SavedMark.NONE)) {
-        logs.remove();
-        continue;
+    if (roomBytes <= 0) {
+      for (int log : logs().toArray()) {
+        SavedMark mark = markOf.apply(log);
+        if (byLog.get(log).isEmpty() && mark.equals(SavedMark.NONE)) {
+          byLog.remove(log);
+        } else {
+          writeRow(out, log, log, mark::write);
+        }
       }
-      out.number(log.getKey());
-      mark.write(out);
-      out.list(
-          log.getValue(),
-          (stretch, to) -> {
-            to.number(stretch.first);
-            to.number(stretch.last);
-          });
+      roomBytes = Math.max(LEAST_BYTES_TO_REWRITE, (TIMES_ITS_SIZE - 1L) * out.size());
+      return whenDurable -> file.save(out.toBytes(), whenDurable);
     }
-    return out.toBytes();
+    for (int log : changed) {
+      List<Hash> steps = stepsOf.apply(log);
+      if (steps == null) {
+        writeRow(out, log, log, markOf.apply(log)::write);
+      } else {
+        writeRow(out, log, STEPS + log, to -> to.list(steps, Hash::write));
+      }
+    }
+    roomBytes -= out.size();
+    return whenDurable -> file.append(out.toBytes(), whenDurable);
+  }
+
+  private void writeRow(ByteWriter out, int log, int row, Consumer<ByteWriter> mark) {
+    out.number(row);
+    mark.accept(out);
+    out.list(
+        byLog.getOrDefault(log, List.of()),
+        (stretch, to) -> {
+          to.number(stretch.first);
+          to.number(stretch.last);
+        });
+  }
+
+  private IntStream logs() {
+    return byLog.keySet().intStream().sorted();
   }
 }

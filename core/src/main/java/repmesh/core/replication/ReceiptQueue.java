@@ -4,13 +4,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import repmesh.core.host.Clock;
 import repmesh.core.host.Disk;
 import repmesh.core.host.Machine;
 import repmesh.core.host.Timing;
 import repmesh.core.membership.Membership;
 import repmesh.core.replication.finality.Finality;
-import repmesh.core.replication.finality.SavedMark;
 import repmesh.core.route.Router;
 
 /**
@@ -85,11 +85,12 @@ final class ReceiptQueue {
     unsynced = new TreeMap<>();
     batchesSyncing++;
     // The pages come first: a start takes each saved mark for a receipt, and waits for its page.
-    byte[] list = kept.encode(this::markBeyondFinal);
+    Consumer<Runnable> saveList =
+        kept.prepare(batch.keySet(), finality::markToList, finality::stepsToList);
     long beganMillis = clock.uptimeMillis();
     disk.sync(() -> {
       syncMillis = clock.uptimeMillis() - beganMillis;
-      kept.save(list, () -> synced(batch));
+      saveList.accept(() -> synced(batch));
     });
     return Long.MAX_VALUE;
   }
@@ -116,11 +117,5 @@ final class ReceiptQueue {
     return receipt.synced().hasMark()
         ? finality.pledgeReceipt(log, receipt.page())
         : !membership.hasForked(log);
-  }
-
-  private SavedMark markBeyondFinal(int log) {
-    return finality.mark(log).number() > finality.savedFinalHead(log).number()
-        ? finality.markToSave(log)
-        : SavedMark.NONE;
   }
 }

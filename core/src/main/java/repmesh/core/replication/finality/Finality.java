@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.Hash;
 import repmesh.core.gossip.Gossip;
 import repmesh.core.host.Clock;
 import repmesh.core.host.Diagnostics;
@@ -256,8 +257,14 @@ public final class Finality {
     marks.resume(reporter, mark);
   }
 
-  public SavedMark markToSave(int reporter) {
-    return marks.line(reporter).toSave();
+  /** The whole mark, for the list of receipts. */
+  public SavedMark markToList(int reporter) {
+    return marks.line(reporter).toList();
+  }
+
+  /** The pages that were marked since either call, or null if the list needs the whole mark. */
+  public @Nullable List<Hash> stepsToList(int reporter) {
+    return marks.line(reporter).stepsToList();
   }
 
   /** The list of receipts has saved the mark at that page. */

@@ -1,6 +1,7 @@
 package repmesh.core.replication.finality;
 
 import java.util.ArrayList;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -66,6 +67,12 @@ final class Line {
 
   /** No later page on the disk has this node's receipt. */
   private long receiptedThrough;
+
+  /** The mark as the list of receipts has it. */
+  private Head listed = Head.NONE;
+
+  /** If that list leaves out some pages below its mark, the first that was not proved. Else 0. */
+  private long listedFrom;
 
   private boolean hasRetreated;
 
@@ -254,10 +261,34 @@ final class Line {
     long firstBefore = mark.number() - before.size();
     var earlier = new ArrayList<>(oldest.before(firstBefore));
     // A power cut would take that final head back, and it may be all that two branches share.
-    if (savedFinalHead.number() < finalHead.number() && finalHead.number() < firstBefore) {
+    if (savedFinalHead.number() < finalHead.number()
+        && finalHead.number() + 1
+            == (earlier.isEmpty() ? firstBefore : earlier.getFirst().number())) {
       earlier.addFirst(finalHead);
     }
     return new SavedMark(mark, before, earlier);
+  }
+
+  /** For a list of receipts that is written anew. The file of marks has a saved final head. */
+  SavedMark toList() {
+    SavedMark saved = mark.number() > savedFinalHead.number() ? toSave() : SavedMark.NONE;
+    listed = saved.head();
+    listedFrom = saved.hasGap() ? firstUnproved() : 0;
+    return saved;
+  }
+
+  /** The hashes that take the list's mark to this one, or null if it needs {@link #toList}. */
+  @Nullable List<Hash> stepsToList() {
+    if (!listed.equals(recent.get(listed.number()))
+        || listed.number() == 0
+        || (listedFrom > 0 && listedFrom != firstUnproved())) {
+      return null;
+    }
+    var steps = new ArrayList<Hash>(2);
+    for (Head next; (next = recent.get(listed.number() + 1)) != null; listed = next) {
+      steps.add(next.hash());
+    }
+    return steps;
   }
 
   /** Some page between the final head and the mark, likelier near either. Else the final head. */
@@ -309,8 +340,12 @@ final class Line {
     out.number(abandoned);
   }
 
+  private long firstUnproved() {
+    return Math.max(finalHead.number() + 1, proved.number());
+  }
+
   private void keepOldest() {
-    long first = Math.max(finalHead.number() + 1, proved.number());
+    long first = firstUnproved();
     oldest.dropBefore(first);
     Head page = oldest.size() == 0 ? recent.ceiling(first) : recent.get(oldest.next());
     for (; page != null && oldest.size() < oldestRoom; page = recent.get(oldest.next())) {

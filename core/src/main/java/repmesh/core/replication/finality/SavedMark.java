@@ -1,5 +1,6 @@
 package repmesh.core.replication.finality;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import repmesh.core.bytes.ByteReader;
@@ -32,6 +33,27 @@ public record SavedMark(Head head, List<Hash> before, List<Head> oldest) {
 
   public SavedMark(Head head) {
     this(head, List.of());
+  }
+
+  /** The mark after those further pages. It keeps all that have no gap before them. */
+  public SavedMark after(List<Hash> steps) {
+    var pages = new ArrayList<>(before.reversed());
+    pages.add(head.hash());
+    pages.addAll(steps);
+    int older = Math.max(0, pages.size() - 1 - MAX_BEFORE);
+    var earlier = new ArrayList<>(oldest);
+    for (int i = 0; i < older && !hasGap(); i++) {
+      earlier.add(new Head(head.number() - before.size() + i, pages.get(i)));
+    }
+    return new SavedMark(
+        new Head(head.number() + steps.size(), pages.getLast()),
+        List.copyOf(pages.subList(older, pages.size() - 1).reversed()),
+        earlier);
+  }
+
+  /** Whether it leaves out pages between the oldest and the newest. */
+  boolean hasGap() {
+    return !oldest.isEmpty() && oldest.getLast().number() + 1 < head.number() - before.size();
   }
 
   public static SavedMark read(ByteReader in) {
