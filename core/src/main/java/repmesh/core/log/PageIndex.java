@@ -1,18 +1,18 @@
 package repmesh.core.log;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Deque;
-import java.util.List;
 import java.util.TreeMap;
 import java.util.function.IntConsumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
@@ -23,7 +23,8 @@ import repmesh.core.table.Salt;
 /**
  * Finds the pages on this disk that may name a prefix. Each log is cut into segments, and one whose
  * pages are all here gets a hash table on the shelf: a header, and buckets of fingerprints with
- * their pages. Any of it may be missing, and then the pages themselves are read.
+ * their pages. Any of it may be missing, and then the pages themselves are read. The table is
+ * gathered as the pages come. Only those that came out of order or before a start are read back.
  */
 public final class PageIndex {
   /** A log's index is on the shelf under this number plus the log's. */
@@ -37,8 +38,18 @@ public final class PageIndex {
   /** The header and the most buckets. */
   private static final int SEGMENT_SLOTS = 64;
 
+  /** Each divides the most, so an entry's bucket among the most gives its bucket among any. */
+  private static final int[] BUCKET_COUNTS = {SEGMENT_SLOTS - 1, 21, 9, 7, 3, 1};
+
   private static final int BUCKET_ENTRIES = 400;
   private static final int FINGERPRINT_BITS = 16;
+
+  /** Of a fingerprint with its page's offset. */
+  private static final int ITEM_BITS = FINGERPRINT_BITS + 8;
+
+  /** In all drafts, at four bytes each. */
+  private static final int MOST_GATHERED = 16 << 20;
+
   private static final int BUILD_BYTES_PER_TICK = 256 << 10;
   private static final int MOST_DUE = 1 << 10;
   private static final byte[] VOID = {0};
@@ -62,6 +73,34 @@ public final class PageIndex {
     }
   }
 
+  /** The table of a segment's first pages: for each entry its bucket, and then its item. */
+  private final class Draft {
+    final Segment segment;
+    final IntArrayList items = new IntArrayList();
+    long nextPage;
+
+    Draft(Segment segment) {
+      this.segment = segment;
+      nextPage = segment.firstPage();
+    }
+
+    /** Writes the table after the last page, and tells whether it has. */
+    boolean add(Page page) {
+      int offset = (int) (nextPage++ - segment.firstPage());
+      PackedEntries entries = PackedEntries.of(page.validEntries());
+      for (int i = 0; i < entries.size(); i++) {
+        long hash = hash(entries.prefix(i), salt);
+        items.add(
+            bucket(hash, BUCKET_COUNTS[0]) << ITEM_BITS
+                | (fingerprint(hash) * SEGMENT_PAGES + offset));
+      }
+      if (page.number() == segment.lastPage()) {
+        write(segment, items.toIntArray());
+      }
+      return page.number() == segment.lastPage();
+    }
+  }
+
   private final PageStore pages;
   private final Shelf shelf;
   private final Salt salt;
@@ -69,8 +108,12 @@ public final class PageIndex {
   /** The first is being read. */
   private final Deque<Segment> due = new ArrayDeque<>();
 
-  /** Of each page of that segment so far, the hashes of its prefixes. */
-  private final List<long[]> hashes = new ArrayList<>();
+  private @Nullable Draft reading;
+
+  /** For each log, that of its newest segment, if all its pages have come in order. */
+  private final Int2ObjectMap<Draft> arriving = new Int2ObjectOpenHashMap<>();
+
+  private long gathered;
 
   public PageIndex(Shelf shelf, Salt salt) {
     this.shelf = shelf;
@@ -95,15 +138,14 @@ public final class PageIndex {
   /** A page has been put on the shelf, perhaps in place of another. */
   public void stored(Page page) {
     Segment segment = Segment.of(page.reporter(), page.number());
-
-    if (shelf.highest(segment.log) < segment.lastPage()) {
+    if (gather(page, segment) || shelf.highest(segment.log) < segment.lastPage()) {
       return;
     }
     if (header(segment) != null) {
       shelf.put(FIRST_SHELF + segment.log, segment.placeOf(0), VOID);
     }
     if (segment.equals(due.peek())) {
-      hashes.clear();
+      reading = null;
     }
     queueIfWhole(segment);
   }
@@ -111,20 +153,12 @@ public final class PageIndex {
   public void tick() {
     for (long bytes = 0; bytes < BUILD_BYTES_PER_TICK && !due.isEmpty() && !shelf.isSlow(); ) {
       Segment segment = due.element();
-      StoredPage stored = pages.get(segment.log, segment.firstPage() + hashes.size());
+      reading = reading == null ? new Draft(segment) : reading;
+      StoredPage stored = pages.get(segment.log, reading.nextPage);
       bytes += PrefixScan.costOf(stored);
-      if (stored != null) {
-        hashes.add(
-            stored.page().validEntries().stream()
-                .mapToLong(it -> hash(it.prefix(), salt))
-                .toArray());
-      }
-      if (hashes.size() == SEGMENT_PAGES) {
-        write(segment);
-      }
-      if (stored == null || hashes.size() == SEGMENT_PAGES) {
+      if (stored == null || reading.add(stored.page())) {
         due.remove();
-        hashes.clear();
+        reading = null;
       }
     }
   }
@@ -168,6 +202,33 @@ public final class PageIndex {
     return offsets;
   }
 
+  private boolean gather(Page page, Segment segment) {
+    if (page.number() == segment.firstPage() && shelf.highest(segment.log) == page.number()) {
+      dropDraft(segment.log);
+      arriving.put(segment.log, new Draft(segment));
+    }
+    Draft draft = arriving.get(segment.log);
+    if (draft == null || !draft.segment.equals(segment)) {
+      return false;
+    }
+    if (draft.nextPage != page.number() || gathered > MOST_GATHERED) {
+      dropDraft(segment.log);
+      return false;
+    }
+    gathered -= draft.items.size();
+    boolean isWritten = draft.add(page);
+    gathered += draft.items.size();
+    if (isWritten) {
+      dropDraft(segment.log);
+    }
+    return true;
+  }
+
+  private void dropDraft(int log) {
+    Draft dropped = arriving.remove(log);
+    gathered -= dropped == null ? 0 : dropped.items.size();
+  }
+
   private void queueIfWhole(Segment segment) {
     if (due.size() < MOST_DUE
         && shelf.firstMissing(segment.log, segment.firstPage()) > segment.lastPage()
@@ -181,38 +242,32 @@ public final class PageIndex {
     return bytes == null || Arrays.equals(bytes, VOID) ? null : new ByteReader(bytes);
   }
 
-  private void write(Segment segment) {
-    int entries = hashes.stream().mapToInt(page -> page.length).sum();
-    List<IntArrayList> buckets =
-        Stream.generate(IntArrayList::new)
-            .limit(Math.clamp(entries / BUCKET_ENTRIES, 1, SEGMENT_SLOTS - 1))
-            .toList();
-    for (int offset = 0; offset < SEGMENT_PAGES; offset++) {
-      for (long hash : hashes.get(offset)) {
-        buckets.get(bucket(hash, buckets.size())).add(fingerprint(hash) * SEGMENT_PAGES + offset);
+  private void write(Segment segment, int[] items) {
+    int buckets =
+        Arrays.stream(BUCKET_COUNTS)
+            .filter(it -> it <= items.length / BUCKET_ENTRIES)
+            .findFirst()
+            .orElse(1);
+    int itemMask = (1 << ITEM_BITS) - 1;
+    Arrays.setAll(
+        items, i -> (items[i] >> ITEM_BITS) % buckets << ITEM_BITS | (items[i] & itemMask));
+    IntArrays.radixSort(items);
+    for (int bucket = 0, at = 0; bucket < buckets; bucket++) {
+      // The salt, which ties it to its header, and then the gaps between its items.
+      var out = new ByteWriter();
+      out.fixed64(salt.secret());
+      for (int last = 0; at < items.length && items[at] >> ITEM_BITS == bucket; at++) {
+        if (at == 0 || items[at] > items[at - 1]) {
+          out.number((items[at] & itemMask) - last);
+          last = items[at] & itemMask;
+        }
       }
-    }
-    for (int i = 0; i < buckets.size(); i++) {
-      shelf.put(FIRST_SHELF + segment.log, segment.placeOf(1 + i), encode(buckets.get(i)));
+      shelf.put(FIRST_SHELF + segment.log, segment.placeOf(1 + bucket), out.toBytes());
     }
     var header = new ByteWriter();
-    header.u8(buckets.size());
+    header.u8(buckets);
     header.fixed64(salt.secret());
     shelf.put(FIRST_SHELF + segment.log, segment.placeOf(0), header.toBytes());
-  }
-
-  /** The salt, which ties it to its header, and then the gaps between its sorted items. */
-  private byte[] encode(IntArrayList bucket) {
-    int[] items = bucket.toIntArray();
-    Arrays.sort(items);
-    var out = new ByteWriter();
-    out.fixed64(salt.secret());
-    for (int i = 0; i < items.length; i++) {
-      if (i == 0 || items[i] > items[i - 1]) {
-        out.number(items[i] - (i == 0 ? 0 : items[i - 1]));
-      }
-    }
-    return out.toBytes();
   }
 
   private static long hash(Prefix prefix, Salt salt) {

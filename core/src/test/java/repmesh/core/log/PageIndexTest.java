@@ -66,6 +66,27 @@ class PageIndexTest {
   }
 
   @Test
+  void pagesThatComeInOrderAreNeverReadBack() {
+    put(log);
+
+    assertThat(shelf.highest(PageIndex.FIRST_SHELF)).isPositive();
+    assertThat(shelf.pageReads()).isZero();
+  }
+
+  @Test
+  void aPageThatIsReplacedBeforeItsSegmentIsWholeIsFound() {
+    put(log.subList(0, 100));
+    Page other = sign().get(50);
+    put(List.of(other));
+    put(log.subList(100, PageIndex.SEGMENT_PAGES));
+
+    Prefix prefix = other.entries().getFirst().prefix();
+    List<Page> read = read(index.scan(0, List.of(prefix), 0, Long.MAX_VALUE, 0)).toList();
+    assertThat(naming(prefix, read.stream())).contains(51L);
+    assertThat(read).hasSizeLessThan(20);
+  }
+
+  @Test
   void aPageThatReplacesAnIndexedOneIsFound() {
     put(log);
     Page other = sign().get(300);
