@@ -10,6 +10,7 @@ import repmesh.core.log.PageStore;
 import repmesh.core.log.SignedHead;
 import repmesh.core.log.StoredPage;
 import repmesh.core.table.Salt;
+import repmesh.core.time.MeshClock;
 
 /** What this node has heard, and all that it can serve from. */
 record Holdings(
@@ -22,6 +23,13 @@ record Holdings(
   /** Whether a page that seems to be missing may be on the disk. */
   boolean mayHidePages() {
     return isUnreadable.getAsBoolean();
+  }
+
+  /** Takes a page that has just been heard, and tells whether the spool had room for it. */
+  boolean add(Page page, MeshClock clock) {
+    byte[] record = saved.recordOf(page);
+    cache.add(page, record, clock.uptimeMillis());
+    return saved.add(page, record, clock.nowMillis());
   }
 
   /** The signed head of a heard page, if it is still in memory. */

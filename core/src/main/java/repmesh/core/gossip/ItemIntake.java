@@ -234,10 +234,7 @@ final class ItemIntake {
     }
     logs.count(page, allowanceFor(page));
     logs.changed(log);
-    if (source != Source.SAVED) {
-      holdings.cache().add(page, clock.uptimeMillis());
-    }
-    boolean isSpooled = source == Source.SAVED || holdings.saved().add(page, clock.nowMillis());
+    boolean isSpooled = source == Source.SAVED || holdings.add(page, clock);
     listener.page(page, entriesOf(page));
     if (isSpooled) {
       listener.spooled(page);

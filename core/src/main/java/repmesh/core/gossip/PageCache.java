@@ -61,17 +61,17 @@ final class PageCache {
     return recentBytes < FULL_BYTES || log == null || log.recentBytes < BUSY_BYTES / logs.size();
   }
 
-  void add(Page page, long uptimeMillis) {
+  /** {@code record} begins with the page. */
+  void add(Page page, byte[] record, long uptimeMillis) {
     OfLog log = logOf(page.reporter());
-    var out = new ByteWriter(page.content().length + (int) PAGE_BYTES);
-    page.signed().write(out);
-    int headLength = out.size();
-    page.write(out);
+    byte[] head = ByteWriter.encode(page.signed()::write);
+    long position = encoded.add(head);
+    encoded.add(record);
     var arrival =
         new Arrival(
-            encoded.add(out.toBytes()),
-            headLength,
-            out.size(),
+            position,
+            head.length,
+            head.length + record.length,
             page.reporter(),
             page.number(),
             bytesOf(page),

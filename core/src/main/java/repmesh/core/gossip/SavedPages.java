@@ -1,5 +1,6 @@
 package repmesh.core.gossip;
 
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
@@ -9,6 +10,7 @@ import repmesh.core.bytes.MalformedException;
 import repmesh.core.host.Signatures;
 import repmesh.core.host.Spool;
 import repmesh.core.log.Page;
+import repmesh.core.log.StoredPage;
 import repmesh.core.membership.Membership;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Domain;
@@ -41,13 +43,18 @@ final class SavedPages {
     secret = Hash.of(signatures.signer().sign(subject));
   }
 
-  /** False if there is no room for it. */
-  boolean add(Page page, long nowMillis) {
+  /** The page as a holder keeps it without its requests' keys, and then its tag. */
+  byte[] recordOf(Page page) {
     var out = new ByteWriter(Item.wireBytes(page));
-    page.write(out);
+    new StoredPage(page, List.of()).write(out);
     out.fixed64(tagOf(page));
+    return out.toBytes();
+  }
+
+  /** False if there is no room for it. */
+  boolean add(Page page, byte[] record, long nowMillis) {
     long segment = Math.max(nowMillis, page.stampMillis()) / SEGMENT_MILLIS;
-    return spool.put(segment, page.reporter(), page.number(), out.toBytes());
+    return spool.put(segment, page.reporter(), page.number(), record);
   }
 
   /** The highest number of a saved page that is at most this one, or 0. */
@@ -96,6 +103,8 @@ final class SavedPages {
     try {
       var in = new ByteReader(record);
       Page page = Page.read(in);
+      // Version 9 has nothing between the page and its tag.
+      in.skip(Math.max(0, in.remaining() - Spool.TAG_BYTES));
       Directory directory = membership.directory();
       return directory.find(page.reporter()) != null
               && (in.fixed64() == tagOf(page) || page.signed().isGenuine(directory, signatures))

@@ -7,6 +7,12 @@ import org.jspecify.annotations.Nullable;
  * Disk#sync} covers them, and a failed write fails the disk. No method throws.
  */
 public interface Spool {
+  /**
+   * A record is a page as the vault would hold it, and a tag of this length. If the vault is given
+   * that page before the next sync, a disk need not write it twice.
+   */
+  int TAG_BYTES = Long.BYTES;
+
   /** Keeps nothing, which will do for a node that never starts again. */
   Spool NONE =
       new Spool() {

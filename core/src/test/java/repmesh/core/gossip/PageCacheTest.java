@@ -3,6 +3,7 @@ package repmesh.core.gossip;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import repmesh.core.bytes.ByteWriter;
 import repmesh.core.host.Timing;
 import repmesh.core.log.Page;
 import repmesh.core.roster.Roster;
@@ -26,12 +27,16 @@ class PageCacheTest {
 
   /** One small page of log 1, and as many of the largest of log 0 as fit. */
   private void flood() {
-    cache.add(new PageSigner(roster, 1).next(TestMesh.START_MILLIS, 1), 0);
+    add(new PageSigner(roster, 1).next(TestMesh.START_MILLIS, 1));
     var liar = new PageSigner(roster, 0);
     byte[] content = new byte[320_000];
     for (int i = 0; i < 1_000 && cache.hasRoomFor(0); i++) {
       Page page = liar.next(TestMesh.START_MILLIS, 1);
-      cache.add(new Page(page.header(), content, page.signed()), 0);
+      add(new Page(page.header(), content, page.signed()));
     }
+  }
+
+  private void add(Page page) {
+    cache.add(page, ByteWriter.encode(page::write), 0);
   }
 }

@@ -27,6 +27,10 @@ import repmesh.node.store.WatchedReads.HungException;
 public final class FileDisk implements Disk, AutoCloseable {
   private static final Logbook LOG = Logbook.of(FileDisk.class);
   private static final long UPKEEP_MILLIS = 5_000;
+
+  /** Each time costs a sync for each log, and a start reads what was spooled since. */
+  private static final long SHELVE_MILLIS = 60_000;
+
   private static final long SCRUB_BYTES_PER_UPKEEP = 5 << 20;
 
   /** Past this a failed disk stays so, since it can no longer call back all who wait. */
@@ -52,6 +56,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   private final FileSegmentLog segments;
   private final FileSpool spool;
+  private final SpooledPages spooled;
   private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean callbackQueued = new AtomicBoolean();
   private int waiterCount;
@@ -122,12 +127,13 @@ public final class FileDisk implements Disk, AutoCloseable {
     var cache = new KernelPageCache(store);
     journal = new Journal(dataDir, files, sizes, reads, cache);
     volumes = new Volumes(store, sizes.volumePages(), reads, cache);
-    vault = new Vault(journal, volumes);
-    upkeep = new Upkeep(store, files, vault, volumes);
+    spool = new FileSpool(store, reads, cache, journal::putElsewhere);
+    spooled = new SpooledPages(spool, journal, volumes);
+    vault = new Vault(journal, spool, spooled, volumes);
+    upkeep = new Upkeep(store, files, vault, spooled, volumes);
 
     journalScrub = new JournalScrub(journal, reads, cache);
     segments = new FileSegmentLog(store);
-    spool = new FileSpool(store, reads, cache, journal::putElsewhere);
   }
 
   /** It makes no file and no thread until it is used. */
@@ -177,13 +183,17 @@ public final class FileDisk implements Disk, AutoCloseable {
           .formatted(dataDir);
     }
     failure = failure == null ? journal.readFailure() : failure;
+    failure = failure == null ? spooled.readFailure() : failure;
     failure = failure == null ? segments.failure() : failure;
     return failure == null ? volumes.failure() : failure;
   }
 
   @Override
   public boolean mayHidePages() {
-    return journal.readFailure() != null || volumes.failure() != null || reads.isHung();
+    return journal.readFailure() != null
+        || spooled.readFailure() != null
+        || volumes.failure() != null
+        || reads.isHung();
   }
 
   /**
@@ -245,6 +255,18 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   void startChores() {
     every(UPKEEP_MILLIS, () -> doChores(SCRUB_BYTES_PER_UPKEEP));
+    every(SHELVE_MILLIS, this::shelveSpool);
+  }
+
+  /** It replays nothing. */
+  FileSpool unstartedSpool() {
+    return spool;
+  }
+
+  void shelveSpool() throws IOException {
+    if (journal.failure() == null) {
+      upkeep.shelveSpool();
+    }
   }
 
   void doChores(long scrubBytes) throws IOException {
@@ -257,6 +279,9 @@ public final class FileDisk implements Disk, AutoCloseable {
     spool.makeRoom();
     journalScrub.run(scrubBytes);
     volumes.retryUnreadable();
+    if (spooled.readFailure() != null) {
+      attempt(this::shelveSpool);
+    }
     upkeep.scrub(scrubBytes);
     if (journal.failure() == null && journal.readFailure() == null) {
       upkeep.emptyJournal();

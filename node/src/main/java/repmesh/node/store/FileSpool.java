@@ -1,51 +1,44 @@
 package repmesh.node.store;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Spool;
 import repmesh.node.logbook.Logbook;
+import repmesh.node.store.SpoolRecord.Kind;
 
 /**
- * A file for each segment. Each commit of the {@link Journal} first syncs what waits here, and
- * fails if that does. A thread reads the earlier runs' files ahead of the core.
+ * The pages that were heard, and those of them that the {@link Vault} keeps, until they are in its
+ * volumes. Each commit of the {@link Journal} first syncs what waits here, and fails if that does.
+ * A thread reads the earlier runs' files ahead of the core.
  */
 final class FileSpool implements Spool, AutoCloseable {
   private static final Logbook LOG = Logbook.of(FileSpool.class);
-  private static final String SUFFIX = ".pages";
   private static final int MOST_WAITING_BYTES = 64 << 20;
   private static final int READ_AHEAD_BYTES = 16 << 20;
 
-  /**
-   * The horizon can stand still for days. Beyond either of these the oldest segments go, if they
-   * may.
-   */
+  /** The horizon can stand still for days. Beyond either of these old segments go, if they may. */
   private static final int MOST_SEGMENTS = 128;
 
   private static final long MOST_BYTES = 16L << 30;
 
-  private final StoreFolder store;
-  private final Path folder;
-  private final WatchedReads reads;
-  private final KernelPageCache cache;
+  /** A page counts as just heard until so many others have been. */
+  private static final int JUST_HEARD = 256;
+
+  private final SpoolFiles files;
   private final SpoolIndex index = new SpoolIndex();
+  private final KeptRecords kept = new KeptRecords();
   private final SpoolShares shares = new SpoolShares();
   private final Runnable afterPut;
 
@@ -56,24 +49,18 @@ final class FileSpool implements Spool, AutoCloseable {
   private final Semaphore roomAhead = new Semaphore(READ_AHEAD_BYTES);
   private volatile boolean isReading;
 
-  private final NavigableMap<Long, List<StoredRecord>> waiting = new TreeMap<>();
+  private final List<SpoolRecord> waiting = new ArrayList<>();
   private long waitingBytes;
+  private long warnedSegment = -1;
   private volatile long firstKept;
   private volatile long firstAwaited;
   private volatile long roomBytes = MOST_BYTES;
   private volatile boolean isFull;
   private volatile boolean isClosed;
-  private long warnedSegment = -1;
-
-  /** The last segment whose name this run has synced. */
-  private long namedSegment = -1;
 
   FileSpool(StoreFolder store, WatchedReads reads, KernelPageCache cache, Runnable afterPut) {
+    this.files = new SpoolFiles(store, reads, cache);
     this.afterPut = afterPut;
-    this.store = store;
-    this.folder = store.root().resolve("heard");
-    this.reads = reads;
-    this.cache = cache;
   }
 
   void start() {
@@ -83,7 +70,7 @@ final class FileSpool implements Spool, AutoCloseable {
 
   @Override
   public boolean put(long segment, int reporter, long number, byte[] record) {
-    if (!admit(segment, new StoredRecord(RecordLabel.page(reporter, number), record))) {
+    if (!admit(new SpoolRecord(segment, reporter, number, Kind.HEARD, record), record.length)) {
       return false;
     }
     afterPut.run();
@@ -97,23 +84,22 @@ final class FileSpool implements Spool, AutoCloseable {
 
   @Override
   public byte @Nullable [] get(int reporter, long number) {
-    var label = RecordLabel.page(reporter, number);
-    SpoolIndex.Place place = index.find(label);
-    if (place == null) {
+    SpoolRecord record = index.find(reporter, number);
+    if (record == null) {
       return null;
     }
-    Optional<byte[]> record;
+    Optional<byte[]> content;
     try {
-      record = read(pathOf(place.segment()), place.offset(), label);
+      content = files.read(record.segment, record.offset, record.label());
     } catch (WatchedReads.HungException _) {
       return null;
     } catch (IOException _) {
-      record = Optional.empty();
+      content = Optional.empty();
     }
-    if (record.isEmpty()) {
-      index.remove(place.segment(), label);
+    if (content.isEmpty()) {
+      index.remove(record);
     }
-    return record.orElse(null);
+    return content.orElse(null);
   }
 
   @Override
@@ -144,14 +130,71 @@ final class FileSpool implements Spool, AutoCloseable {
     }
   }
 
+  SpoolFiles files() {
+    return files;
+  }
+
+  KeptRecords kept() {
+    return kept;
+  }
+
+  /** Finds the vault's pages that earlier runs left here. Throws if it cannot read them all. */
+  void findKept() throws IOException {
+    for (long segment : files.present()) {
+      if (!files.isShelved(segment)) {
+        files.scan(
+            segment,
+            (item, offset) -> {
+              SpoolRecord record = SpoolRecord.found(segment, item.label(), offset);
+              if (record != null && record.kind != Kind.HEARD) {
+                kept.add(record);
+              }
+            });
+      }
+    }
+  }
+
+  /** Takes a page for the vault, if it has just been heard and is new there. */
+  boolean keep(int reporter, long number, byte[] page, BooleanSupplier isNew) {
+    SpoolRecord heard = justHeard(reporter, number);
+    if (heard == null || !isNew.getAsBoolean()) {
+      return false;
+    }
+    synchronized (this) {
+      if (heard.canStandFor(page)) {
+        heard.kind = Kind.BOTH;
+        kept.add(heard);
+        return true;
+      }
+      var record = new SpoolRecord(heard.segment, reporter, number, Kind.KEPT, page);
+      waiting.add(record);
+      waitingBytes += page.length;
+      kept.add(record);
+    }
+    afterPut.run();
+    return true;
+  }
+
   /** Makes all that was put durable. What it cannot write waits for the next call. */
   void commit() throws IOException {
     synchronized (writing) {
-      for (Map.Entry<Long, List<StoredRecord>> batch : copyWaiting().entrySet()) {
-        if (batch.getKey() >= firstKept) {
-          write(batch.getKey(), batch.getValue());
+      List<SpoolRecord> batch = takeWaiting();
+      while (!batch.isEmpty()) {
+        long segment = batch.getFirst().segment;
+        write(segment, batch.stream().filter(it -> it.segment == segment).toList());
+        batch.removeIf(it -> it.segment == segment);
+      }
+    }
+  }
+
+  /** The pages that those segments had then are all durable elsewhere. */
+  void shelved(Map<Long, Long> segments) throws IOException {
+    synchronized (writing) {
+      kept.release(segments);
+      for (long segment : files.present()) {
+        if (!kept.needs(segment)) {
+          files.noteShelved(segment);
         }
-        written(batch.getKey(), batch.getValue().size());
       }
     }
   }
@@ -159,118 +202,110 @@ final class FileSpool implements Spool, AutoCloseable {
   /** It takes no more than it leaves free, so it stops growing before the disk is full. */
   void makeRoom() throws IOException {
     synchronized (writing) {
-      NavigableSet<Long> segments = present();
-      long bytes = segments.stream().mapToLong(this::sizeOf).sum();
-      roomBytes = Math.min(MOST_BYTES, (bytes + store.drive().freeBytes(store.root())) / 2);
-      while (!segments.isEmpty()
-          && (segments.first() < firstKept
-              || (segments.first() < firstAwaited
-                  && (segments.size() > MOST_SEGMENTS || bytes > roomBytes)))) {
-        long oldest = segments.removeFirst();
-        bytes -= sizeOf(oldest);
-        index.drop(oldest);
-        Files.deleteIfExists(pathOf(oldest));
+      NavigableSet<Long> segments = files.present();
+      long bytes = segments.stream().mapToLong(files::sizeOf).sum();
+      roomBytes = Math.min(MOST_BYTES, (bytes + files.freeBytes()) / 2);
+      for (long segment : List.copyOf(segments)) {
+        boolean isShort = segments.size() > MOST_SEGMENTS || bytes > roomBytes;
+        if ((segment < firstKept || (segment < firstAwaited && isShort)) && !kept.needs(segment)) {
+          segments.remove(segment);
+          bytes -= files.sizeOf(segment);
+          index.drop(segment);
+          files.delete(segment);
+        }
       }
       index.dropBefore(firstKept);
       isFull = bytes > roomBytes;
     }
   }
 
-  private synchronized boolean admit(long segment, StoredRecord item) {
+  private synchronized boolean admit(SpoolRecord record, int bytes) {
     if (waitingBytes >= MOST_WAITING_BYTES
         || isFull
-        || !shares.admits(segment, item.label().reporter(), item.size(), roomBytes)) {
-      if (segment > warnedSegment) {
-        warnedSegment = segment;
-        LOG.warn("{} has no room for some pages, so this node does not vouch for them", folder);
+        || !shares.admits(
+            record.segment, record.reporter, StoredRecord.HEADER_BYTES + bytes, roomBytes)) {
+      if (record.segment > warnedSegment) {
+        warnedSegment = record.segment;
+        LOG.warn(
+            "{} has no room for some pages, so this node does not vouch for them", files.folder());
       }
       return false;
     }
-    waitingBytes += item.size();
-    waiting.computeIfAbsent(segment, _ -> new ArrayList<>()).add(item);
-    return true;
+    waitingBytes += bytes;
+    return waiting.add(record);
   }
 
-  private synchronized Map<Long, List<StoredRecord>> copyWaiting() {
-    var batch = new TreeMap<Long, List<StoredRecord>>();
-    waiting.forEach((segment, items) -> batch.put(segment, List.copyOf(items)));
-    return batch;
-  }
-
-  private synchronized void written(long segment, int count) {
-    List<StoredRecord> items = Objects.requireNonNull(waiting.get(segment));
-    waitingBytes -= items.stream().limit(count).mapToLong(StoredRecord::size).sum();
-    items.subList(0, count).clear();
-    waiting.remove(segment, List.of());
-  }
-
-  private void write(long segment, List<StoredRecord> items) throws IOException {
-    if (Files.notExists(folder)) {
-      // Not its parents: a data folder that was emptied under the node must stay so.
-      Files.createDirectory(folder);
-    }
-    try (RecordFile file = store.open(pathOf(segment), CREATE, WRITE)) {
-      long offset = file.end();
-      try {
-        file.write(items, offset);
-        file.sync();
-        if (offset == 0 || segment > namedSegment) {
-          store.drive().syncFolder(folder);
-          store.drive().syncFolder(store.root());
-          namedSegment = segment;
-        }
-      } catch (IOException e) {
-        file.cutBack(offset);
-        throw e;
-      }
-      for (StoredRecord item : items) {
-        index.put(segment, item.label(), offset);
-        offset += item.size();
+  private synchronized @Nullable SpoolRecord justHeard(int reporter, long number) {
+    int first = waitingBytes < MOST_WAITING_BYTES ? waiting.size() - JUST_HEARD : waiting.size();
+    for (int i = waiting.size() - 1; i >= Math.max(0, first); i--) {
+      if (waiting.get(i).reporter == reporter && waiting.get(i).number == number) {
+        return waiting.get(i);
       }
     }
+    return null;
   }
 
-  private Optional<byte[]> read(Path path, long offset, RecordLabel label) throws IOException {
-    return reads.run(
-        () -> cache.read(path, offset, label),
-        _ -> {
-          try (RecordFile file = store.open(path, READ)) {
-            return Optional.ofNullable(file.read(offset, label));
-          }
-        });
+  private synchronized List<SpoolRecord> takeWaiting() {
+    waiting.forEach(record -> record.isTaken = true);
+    return new ArrayList<>(waiting);
+  }
+
+  private void write(long segment, List<SpoolRecord> records) throws IOException {
+    List<StoredRecord> items =
+        records.stream()
+            .map(it -> new StoredRecord(it.label(), Objects.requireNonNull(it.content)))
+            .toList();
+    long offset = files.append(segment, items);
+    long bytes = 0;
+    for (int i = 0; i < records.size(); i++) {
+      SpoolRecord record = records.get(i);
+      record.offset = offset;
+      record.content = null;
+      if (record.kind != Kind.KEPT) {
+        index.put(record);
+      }
+      offset += items.get(i).size();
+      bytes += items.get(i).content().length;
+    }
+    synchronized (this) {
+      waiting.removeIf(it -> it.content == null);
+      waitingBytes -= bytes;
+    }
   }
 
   private void readEarlierRuns() {
     try {
-      for (long segment : present()) {
+      for (long segment : files.present()) {
         if (segment >= firstKept && !isClosed) {
           readAhead(segment);
         }
       }
     } catch (IOException e) {
-      warnUnread(folder, e);
+      warnUnread(files.folder(), e);
     } finally {
       isReading = false;
     }
   }
 
   private void readAhead(long segment) {
-    try (RecordFile file = store.open(pathOf(segment), READ)) {
-      // A killed process leaves records that can be read, and so marked, but are not yet durable.
-      file.sync();
-      store.drive().syncFolder(folder);
-      file.scan((item, offset) -> {
-        if (isClosed || segment < firstKept) {
-          throw new InterruptedIOException();
-        }
-        roomAhead.acquireUninterruptibly(roomFor(item.content()));
-        index.put(segment, item.label(), offset);
-        readAhead.add(item.content());
-      });
+    try {
+      files.scan(
+          segment,
+          (item, offset) -> {
+            if (isClosed || segment < firstKept) {
+              throw new InterruptedIOException();
+            }
+            SpoolRecord record = SpoolRecord.found(segment, item.label(), offset);
+            if (record != null && record.kind != Kind.KEPT) {
+              roomAhead.acquireUninterruptibly(roomFor(item.content()));
+              index.put(record);
+              readAhead.add(item.content());
+            }
+          });
     } catch (InterruptedIOException _) {
       // Nobody wants the rest.
     } catch (IOException e) {
-      warnUnread(pathOf(segment), e);
+      warnUnread(files.pathOf(segment), e);
     }
   }
 
@@ -280,17 +315,5 @@ final class FileSpool implements Spool, AutoCloseable {
 
   private static int roomFor(byte[] record) {
     return Math.min(record.length, READ_AHEAD_BYTES);
-  }
-
-  private NavigableSet<Long> present() throws IOException {
-    return StoreFolder.numbered(StoreFolder.names(folder), SUFFIX);
-  }
-
-  private long sizeOf(long segment) {
-    return pathOf(segment).toFile().length();
-  }
-
-  private Path pathOf(long segment) {
-    return folder.resolve(segment + SUFFIX);
   }
 }

@@ -64,19 +64,28 @@ final class RecordFile implements AutoCloseable {
     var buffer = ByteBuffer.allocate((int) Math.min(total, CALL_BYTES));
     long written = offset;
     for (StoredRecord item : items) {
+      if (item.size() < buffer.remaining()) {
+        item.encode(buffer, mark, written + buffer.position());
+        continue;
+      }
       byte[] encoded = item.encode(mark, written + buffer.position());
       for (int done = 0; done < encoded.length; ) {
         int part = Math.min(encoded.length - done, buffer.remaining());
         buffer.put(encoded, done, part);
         done += part;
-        if (!buffer.hasRemaining() || written + buffer.position() == offset + total) {
-          drive.write(path, channel, buffer.flip(), written);
-          written += buffer.limit();
-          buffer.clear();
+        if (!buffer.hasRemaining()) {
+          written = flush(buffer, written);
         }
       }
     }
-    return written;
+    return buffer.position() == 0 ? written : flush(buffer, written);
+  }
+
+  private long flush(ByteBuffer buffer, long offset) throws IOException {
+    long end = offset + buffer.position();
+    drive.write(path, channel, buffer.flip(), offset);
+    buffer.clear();
+    return end;
   }
 
   void sync() throws IOException {
@@ -105,6 +114,13 @@ final class RecordFile implements AutoCloseable {
       return null;
     }
     return item.content();
+  }
+
+  boolean endsWith(StoredRecord item) throws IOException {
+    long offset = channel.size() - item.size();
+    return offset >= 0
+        && bytesAt(offset, item.size(), item.size())
+            .equals(ByteBuffer.wrap(item.encode(mark, offset)));
   }
 
   /**

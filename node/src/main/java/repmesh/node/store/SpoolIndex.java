@@ -6,25 +6,27 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Where the records of a {@link FileSpool} lie. Any thread may call it. */
+/** Where the heard pages of a {@link FileSpool} lie. Any thread may call it. */
 final class SpoolIndex {
-  record Place(long segment, long offset) {}
+  /** An offset is a multiple of eight, so it leaves room for the record's kind. */
+  private static final int OFFSET_UNIT = StoredRecord.ALIGNMENT / 2;
 
   private final NavigableMap<Long, Int2ObjectMap<Places>> segments = new TreeMap<>();
 
-  synchronized void put(long segment, RecordLabel label, long offset) {
+  synchronized void put(SpoolRecord record) {
     segments
-        .computeIfAbsent(segment, _ -> new Int2ObjectOpenHashMap<>())
-        .computeIfAbsent(label.reporter(), _ -> new Places())
-        .put(label.number(), (int) (offset / StoredRecord.ALIGNMENT));
+        .computeIfAbsent(record.segment, _ -> new Int2ObjectOpenHashMap<>())
+        .computeIfAbsent(record.reporter, _ -> new Places())
+        .put(record.number, (int) (record.offset / OFFSET_UNIT + record.kind.ordinal()));
   }
 
-  synchronized @Nullable Place find(RecordLabel label) {
+  synchronized @Nullable SpoolRecord find(int reporter, long number) {
     for (var segment : segments.reversed().entrySet()) {
-      Places places = segment.getValue().get(label.reporter());
-      long place = places == null ? -1 : places.get(label.number());
+      Places places = segment.getValue().get(reporter);
+      long place = places == null ? -1 : places.get(number);
       if (place >= 0) {
-        return new Place(segment.getKey(), place * StoredRecord.ALIGNMENT);
+        RecordLabel label = SpoolRecord.Kind.of((int) (place % 2)).labelOf(reporter, number);
+        return SpoolRecord.found(segment.getKey(), label, (place - place % 2) * OFFSET_UNIT);
       }
     }
     return null;
@@ -39,11 +41,11 @@ final class SpoolIndex {
     return highest;
   }
 
-  synchronized void remove(long segment, RecordLabel label) {
-    Int2ObjectMap<Places> logs = segments.get(segment);
-    Places places = logs == null ? null : logs.get(label.reporter());
+  synchronized void remove(SpoolRecord record) {
+    Int2ObjectMap<Places> logs = segments.get(record.segment);
+    Places places = logs == null ? null : logs.get(record.reporter);
     if (places != null) {
-      places.remove(label.number());
+      places.remove(record.number);
     }
   }
 

@@ -21,6 +21,7 @@ record StoredRecord(RecordLabel label, byte[] content) {
   static final int MAX_BYTES = 64 << 20;
 
   private static final long MAX_PAGE_NUMBER = (1L << 48) - 1;
+  private static final byte[] PADDING = new byte[ALIGNMENT];
   private static final int CHECKSUM_AT = 8;
   private static final int LENGTH_AT = 12;
 
@@ -39,12 +40,19 @@ record StoredRecord(RecordLabel label, byte[] content) {
   }
 
   byte[] encode(long mark, long offset) {
+    var out = ByteBuffer.allocate(size());
+    encode(out, mark, offset);
+    return out.array();
+  }
+
+  void encode(ByteBuffer out, long mark, long offset) {
     byte[] name = label.nameBytes();
     int length = HEADER_BYTES + name.length + content.length;
-    var out = ByteBuffer.allocate(size());
+    int start = out.position();
     out.putLong(mark).putInt(0).putInt(length).putInt(label.reporter());
     out.putLong(label.isPage() ? label.number() : name.length).put(name).put(content);
-    return out.putInt(CHECKSUM_AT, checksum(out.slice(0, length), offset)).array();
+    out.put(PADDING, 0, (int) align(length) - length);
+    out.putInt(start + CHECKSUM_AT, checksum(out.slice(start, length), offset));
   }
 
   /** The length of the record that seems to start at {@code at}, or 0 if none does. */

@@ -33,11 +33,14 @@ final class Upkeep {
   private final StoreFolder store;
   private final JournalFiles files;
   private final Vault vault;
+  private final SpooledPages spooled;
   private final Volumes volumes;
   private Volume scrubbed;
   private long scrubCreditBytes;
 
-  Upkeep(StoreFolder store, JournalFiles files, Vault vault, Volumes volumes) {
+  Upkeep(
+      StoreFolder store, JournalFiles files, Vault vault, SpooledPages spooled, Volumes volumes) {
+    this.spooled = spooled;
     this.store = store;
     this.files = files;
     this.vault = vault;
@@ -54,6 +57,15 @@ final class Upkeep {
         vault.empty(file);
         files.delete(file);
       }
+    } finally {
+      turn.unlock();
+    }
+  }
+
+  void shelveSpool() throws IOException {
+    turn.lock();
+    try {
+      spooled.shelve();
     } finally {
       turn.unlock();
     }

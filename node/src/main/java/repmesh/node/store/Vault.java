@@ -10,8 +10,9 @@ import repmesh.node.store.Volumes.Volume;
 import repmesh.node.store.WatchedReads.HungException;
 
 /**
- * The pages in the journal and those in volumes, as one shelf. A page joins its volume before it
- * leaves the journal, so looking in the journal first never misses one that is on the move.
+ * The pages in the journal, the spool and the volumes, as one shelf. A log's newest page stays
+ * where it was spooled, and any other goes to the journal. A page joins its volume before it leaves
+ * either, so looking there last never misses one that is on the move.
  */
 final class Vault implements Shelf {
   /** The most that is held in memory while a journal file is emptied. */
@@ -19,16 +20,34 @@ final class Vault implements Shelf {
 
   private final Journal journal;
   private final Volumes volumes;
+  private final FileSpool spool;
+  private final KeptRecords kept;
+  private final SpooledPages spooled;
   private final ReadBudget budget = new ReadBudget(System.nanoTime());
 
-  Vault(Journal journal, Volumes volumes) {
+  Vault(Journal journal, FileSpool spool, SpooledPages spooled, Volumes volumes)
+      throws IOException {
     this.journal = journal;
+    this.spool = spool;
+    this.kept = spool.kept();
+    this.spooled = spooled;
     this.volumes = volumes;
+    spool.findKept();
+    // The spool takes only a number that is new, so any other record of it is as late or later.
+    for (int log : kept.logs()) {
+      kept.remove(kept.of(log).stream().filter(this::isElsewhere).toList());
+    }
   }
 
   @Override
   public void put(int reporter, long number, byte[] page) {
-    journal.put(new StoredRecord(RecordLabel.page(reporter, number), page));
+    if (!spool.keep(reporter, number, page, () -> number > highest(reporter))) {
+      journal.put(new StoredRecord(RecordLabel.page(reporter, number), page));
+      SpoolRecord replaced = kept.get(reporter, number);
+      if (replaced != null) {
+        kept.remove(List.of(replaced));
+      }
+    }
   }
 
   @Override
@@ -36,6 +55,7 @@ final class Vault implements Shelf {
     long fromNanos = System.nanoTime();
     try {
       byte[] page = journal.get(RecordLabel.page(reporter, number));
+      page = page != null ? page : spooled.get(reporter, number);
       return page != null ? page : volumes.get(reporter, number);
     } catch (HungException | IOException _) {
       // The disk now says that it may hide pages.
@@ -52,22 +72,26 @@ final class Vault implements Shelf {
 
   @Override
   public long highest(int reporter) {
-    return Math.max(journal.highest(reporter), unlessHung(() -> volumes.highest(reporter), 0));
+    return Math.max(
+        Math.max(journal.highest(reporter), kept.highest(reporter)),
+        unlessHung(() -> volumes.highest(reporter), 0));
   }
 
   @Override
   public long ceiling(int reporter, long from) {
     long start = Math.max(from, 1);
-    long inJournal = journal.ceiling(reporter, start);
-    long inVolumes = inJournal == start ? 0 : unlessHung(() -> volumes.ceiling(reporter, start), 0);
-    return inJournal == 0 || (inVolumes != 0 && inVolumes < inJournal) ? inVolumes : inJournal;
+    long recent = lower(journal.ceiling(reporter, start), kept.ceiling(reporter, start));
+    return recent == start
+        ? start
+        : lower(recent, unlessHung(() -> volumes.ceiling(reporter, start), 0));
   }
 
   @Override
   public long firstMissing(int reporter, long from) {
     for (long number = Math.max(from, 1); ; ) {
       long notInJournal = journal.firstMissing(reporter, number);
-      number = unlessHung(() -> volumes.firstMissing(reporter, notInJournal), notInJournal);
+      long notInSpool = kept.firstMissing(reporter, notInJournal);
+      number = unlessHung(() -> volumes.firstMissing(reporter, notInSpool), notInSpool);
       if (number == notInJournal) {
         return number;
       }
@@ -113,6 +137,17 @@ final class Vault implements Shelf {
       pages.forEach(page -> journal.release(page.label(), from));
       pages.clear();
     }
+  }
+
+  private boolean isElsewhere(SpoolRecord record) {
+    long number = record.number;
+    return journal.firstMissing(record.reporter, number) > number
+        || unlessHung(() -> volumes.firstMissing(record.reporter, number), number) > number;
+  }
+
+  /** Of two numbers, where 0 is none. */
+  private static long lower(long one, long other) {
+    return one == 0 || (other != 0 && other < one) ? other : one;
   }
 
   /** The disk then says that it may hide pages. */

@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import repmesh.core.bytes.Hash;
+import repmesh.core.host.Spool;
 import repmesh.core.log.Allowance;
 import repmesh.core.log.Page;
 import repmesh.core.log.PageHeader;
@@ -78,6 +80,12 @@ final class SmallDisk implements AutoCloseable {
     return disk.archive(archive, age, Long.MAX_VALUE, (_, _) -> Long.MAX_VALUE);
   }
 
+  /** As gossip does before a holder keeps the page. */
+  void hear(long segment, int reporter, long number, byte[] page) {
+    byte[] record = Arrays.copyOf(page, page.length + Spool.TAG_BYTES);
+    assertThat(disk.unstartedSpool().put(segment, reporter, number, record)).isTrue();
+  }
+
   void restart() throws IOException {
     close();
     start();
@@ -98,6 +106,7 @@ final class SmallDisk implements AutoCloseable {
   /** Leaves every page in a volume. */
   void settle() throws IOException {
     restart();
+    disk.shelveSpool();
     disk.doChores(0);
   }
 
