@@ -1,7 +1,10 @@
 package repmesh.core.gossip;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import repmesh.core.host.Timing;
@@ -18,6 +21,9 @@ final class ArrivalFeed {
    * What came by relay is offered only after this long, since it is on its way to the others too.
    */
   static final long FLIGHT_MILLIS = 2 * Timing.TICK_MILLIS;
+
+  /** What came earlier is in no {@link ItemSums}. */
+  static final long RECENT_MILLIS = 5 * FLIGHT_MILLIS;
 
   /** A cursor that no feed knows. */
   static final long NO_CURSOR = 0;
@@ -91,6 +97,19 @@ final class ArrivalFeed {
     return inFlight.stream();
   }
 
+  /** What is in flight, and then the last that were offered. */
+  List<Arrival> recent(long uptimeMillis) {
+    var recent = new ArrayList<>(inFlight);
+    for (var older = offered.descendingIterator(); older.hasNext(); ) {
+      Arrival arrival = older.next();
+      if (arrival.dueMillis + RECENT_MILLIS < uptimeMillis + FLIGHT_MILLIS) {
+        break;
+      }
+      recent.add(arrival);
+    }
+    return recent;
+  }
+
   /** This node has pages that it never offered, so each partner is told where every log stands. */
   void startOver() {
     cursor += MAX_ARRIVALS + 1;
@@ -104,12 +123,28 @@ final class ArrivalFeed {
     return earlier <= cursor && cursor - earlier <= offered.size();
   }
 
-  /** The newest first. For a cursor that is not known, those that may still be spreading. */
-  Stream<Arrival> since(long earlier, long uptimeMillis) {
-    Stream<Arrival> all = offered.reversed().stream();
-    return knows(earlier)
-        ? all.limit(cursor - earlier)
-        : all.takeWhile(arrival -> arrival.dueMillis + Timing.SPREAD_MILLIS >= uptimeMillis);
+  /**
+   * What the asker may lack, the newest first. For a cursor that is not known, that is of those
+   * that may still be spreading.
+   *
+   * @param recent as {@link #recent} gives them now
+   */
+  List<Arrival> since(long earlier, ItemSums sums, List<Arrival> recent, long uptimeMillis) {
+    Predicate<Arrival> askerHas = sums.hasAmong(recent);
+    int summed = recent.size() - inFlight.size();
+    long count = knows(earlier) ? cursor - earlier : offered.size();
+    var news = new ArrayList<Arrival>();
+    var older = offered.descendingIterator();
+    for (int i = 0; i < count; i++) {
+      Arrival arrival = older.next();
+      if (!knows(earlier) && arrival.dueMillis + Timing.SPREAD_MILLIS < uptimeMillis) {
+        break;
+      }
+      if (i >= summed || !askerHas.test(arrival)) {
+        news.add(arrival);
+      }
+    }
+    return news;
   }
 
   private void offer(Arrival arrival) {

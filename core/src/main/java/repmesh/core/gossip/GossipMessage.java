@@ -27,14 +27,19 @@ public sealed interface GossipMessage extends Message {
   }
 
   /**
-   * Asks what the partner has got since a cursor.
+   * Asks what the partner has got since a cursor, but for what the sums show to be here.
    *
    * @param nonce also salts the answer's fingerprints
    * @param wantsReturn whether the sender chose this partner, and asks to be swept in return
    */
-  record Sweep(long nonce, long cursor, boolean wantsReturn) implements GossipMessage {
+  record Sweep(long nonce, long cursor, boolean wantsReturn, ItemSums sums)
+      implements GossipMessage {
+    public Sweep(long nonce, long cursor, boolean wantsReturn) {
+      this(nonce, cursor, wantsReturn, ItemSums.NONE);
+    }
+
     public static Sweep read(ByteReader in) {
-      return new Sweep(in.fixed64(), in.number(), in.flag());
+      return new Sweep(in.fixed64(), in.number(), in.flag(), ItemSums.read(in));
     }
 
     @Override
@@ -42,6 +47,7 @@ public sealed interface GossipMessage extends Message {
       out.fixed64(nonce);
       out.number(cursor);
       out.flag(wantsReturn);
+      sums.write(out);
     }
   }
 

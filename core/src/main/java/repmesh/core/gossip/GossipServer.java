@@ -53,9 +53,10 @@ final class GossipServer {
       return;
     }
     List<ItemRef> refs = feed.knows(sweep.cursor()) ? new ArrayList<>() : listLogs(salt);
-    feed.since(sweep.cursor(), clock.uptimeMillis())
+    List<ArrivalFeed.Arrival> recent = feed.recent(clock.uptimeMillis());
+    feed.since(sweep.cursor(), sweep.sums(), recent, clock.uptimeMillis())
         .forEach(arrival -> refs.add(arrival.ref(salt)));
-    peers.charge(peer, (long) REF_BYTES * refs.size());
+    peers.charge(peer, (long) REF_BYTES * refs.size() + recent.size());
     int count = Math.min(refs.size(), GossipMessage.Offer.MAX_REFS);
     peers.send(peer, new GossipMessage.Offer(sweep.nonce(), feed.cursor(), refs.subList(0, count)));
   }

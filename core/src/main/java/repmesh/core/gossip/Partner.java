@@ -88,6 +88,10 @@ final class Partner {
     return roundTripMillis;
   }
 
+  boolean hasBeenAsked() {
+    return open != null || offeredMillis != NEVER;
+  }
+
   long unansweredMillis(long nowMillis) {
     return open == null ? 0 : nowMillis - open.askedMillis;
   }
@@ -103,7 +107,8 @@ final class Partner {
   }
 
   /** The next question, the last one again if it seems lost, or null. */
-  GossipMessage.@Nullable Sweep ask(MeshClock clock, Patience patience, RandomGenerator random) {
+  GossipMessage.@Nullable Sweep ask(
+      MeshClock clock, Patience patience, RandomGenerator random, ItemSums sums) {
     if (open == null && wanted.awaitsRelay()) {
       return null;
     } else if (open == null) {
@@ -116,7 +121,7 @@ final class Partner {
       return null;
     }
     sentMillis = patience.nowMillis();
-    return new GossipMessage.Sweep(open.nonce, cursor, role != Role.RETURNED);
+    return new GossipMessage.Sweep(open.nonce, cursor, role != Role.RETURNED, sums);
   }
 
   /** An offer that does not fit in the queue is taken in part, and is asked for again. */

@@ -99,11 +99,14 @@ final class Sweeps {
     if (isDue()) {
       partners.review();
       open.add(new Sweep(clock.nowMillis(), patience.nowMillis()));
+      ItemSums sums =
+          ItemSums.of(
+              holdings.feed().recent(clock.uptimeMillis()), random.nextLong(), clock.nowMillis());
       for (Partner partner : partners.all()) {
         if (partner.role() == Partner.Role.DRAWN) {
           peers.refund(partner.peer(), DRAWN_BYTES);
         }
-        GossipMessage.Sweep sweep = partner.ask(clock, patience, random);
+        GossipMessage.Sweep sweep = partner.ask(clock, patience, random, sums);
         if (sweep != null) {
           peers.send(partner.peer(), sweep);
         }
@@ -132,7 +135,8 @@ final class Sweeps {
   private boolean isOver(Sweep sweep) {
     long offered = countPartners(partner -> partner.offeredMillis() >= sweep.meshMillis);
     long swept = countPartners(partner -> partner.sweptMillis() >= sweep.meshMillis);
-    int all = partners.all().size();
+    // One that has only just chosen this node has no part in the sweeps so far.
+    long all = countPartners(Partner::hasBeenAsked);
     // A node that is behind gives up a few partners, but no offer of one that serves.
     long serving =
         countPartners(partner ->
@@ -146,7 +150,7 @@ final class Sweeps {
                 || (holdings.logs().isBehind()
                     && clock.nowMillis() - sweep.meshMillis >= Timing.SPREAD_MILLIS));
     return offered > 0
-        && (swept == all
+        && (swept >= all
             || mostWillDo
             || patience.hasTimedOut(Math.max(sweep.startMillis, behindMillis)));
   }

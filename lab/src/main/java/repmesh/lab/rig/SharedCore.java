@@ -21,6 +21,7 @@ import repmesh.core.certification.ClaimMessage;
 import repmesh.core.certification.Turns;
 import repmesh.core.decision.state.State;
 import repmesh.core.gossip.GossipMessage;
+import repmesh.core.gossip.ItemSums;
 import repmesh.core.host.KeyFolder;
 import repmesh.core.host.Machine;
 import repmesh.core.host.PeerLinks;
@@ -70,6 +71,7 @@ final class SharedCore implements AutoCloseable {
   private final MeshCore core;
   private final Deque<Runnable> replies = new ArrayDeque<>();
   private volatile Sections sections;
+  private volatile ItemSums sums = ItemSums.NONE;
 
   /** By maker, the ceilings that heartbeats carry now. */
   private final Map<Integer, byte[]> ceilings = new ConcurrentHashMap<>();
@@ -126,6 +128,11 @@ final class SharedCore implements AutoCloseable {
 
   void start() {
     strand.after(0, this::keepPolling);
+  }
+
+  /** Those of its latest sweep. Any thread may ask. */
+  ItemSums sums() {
+    return sums;
   }
 
   /** What the seat's heartbeat says now. Any thread may ask. */
@@ -286,12 +293,11 @@ final class SharedCore implements AutoCloseable {
       }
       switch (MessageType.of(frame)) {
         case PROBE -> reply(peer, Frames.echo(frame, cast.clock));
-        case SWEEP ->
-            reply(
-                peer,
-                new GossipMessage.Offer(
-                        Frames.read(frame, GossipMessage.Sweep::read).nonce(), 1, List.of())
-                    .toFrame());
+        case SWEEP -> {
+          GossipMessage.Sweep sweep = Frames.read(frame, GossipMessage.Sweep::read);
+          sums = sweep.sums();
+          reply(peer, new GossipMessage.Offer(sweep.nonce(), 1, List.of()).toFrame());
+        }
         case CLAIM, CHECKPOINT -> {
           if (!Arrays.equals(frame, published)) {
             published = frame;

@@ -79,7 +79,7 @@ final class SimulatedSeats implements AutoCloseable, SeatConnection.Listener {
   void start() {
     exchange.start();
     core.start();
-    sweeping.start();
+    sweeping.start(core::sums);
     for (int seat : draw(TIME_SAMPLE)) {
       exchange.wire().every(random.nextLong(PROBE_MILLIS), PROBE_MILLIS, () -> probe(seat));
     }

@@ -3,13 +3,16 @@ package repmesh.lab.rig;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import repmesh.core.gossip.GossipMessage;
+import repmesh.core.gossip.ItemSums;
 import repmesh.core.host.Timing;
 
 /** The seats that sweep the real node: as many as it draws itself, and those that it has drawn. */
 final class SweepingSeats {
   private static final int DRAWN = 6;
   private static final long PERIOD_MILLIS = 2 * Timing.TICK_MILLIS;
+  private static final long LOOK_MILLIS = 10;
   private static final long ROTATE_MILLIS = 10_000;
   private static final long RETURNED_MILLIS = 1_500;
   private static final long TIMEOUT_MILLIS = 2 * PERIOD_MILLIS;
@@ -26,6 +29,7 @@ final class SweepingSeats {
   private final int[] seats;
   private final SplittableRandom random = new SplittableRandom();
   private final Map<Integer, Follower> followers = new HashMap<>();
+  private long lastSalt;
 
   SweepingSeats(RigSeats cast, SeatSockets exchange) {
     this.cast = cast;
@@ -33,12 +37,12 @@ final class SweepingSeats {
     seats = cast.simulated().toArray();
   }
 
-  void start() {
+  void start(Supplier<ItemSums> sums) {
     for (int i = 1; i < DRAWN; i++) {
       drawNodeFor(i * ROTATE_MILLIS);
     }
     exchange.wire().every(0, ROTATE_MILLIS, () -> drawNodeFor(DRAWN * ROTATE_MILLIS));
-    exchange.wire().every(0, PERIOD_MILLIS, this::sweep);
+    exchange.wire().every(0, LOOK_MILLIS, () -> sweep(sums.get()));
   }
 
   void swept(int seat, GossipMessage.Sweep sweep) {
@@ -65,7 +69,12 @@ final class SweepingSeats {
     return follower;
   }
 
-  private void sweep() {
+  /** They sweep when the core that they share does, since its sums are of that moment. */
+  private void sweep(ItemSums sums) {
+    if (sums.salt() == lastSalt) {
+      return;
+    }
+    lastSalt = sums.salt();
     long now = cast.clock.uptimeMillis();
     followers.values().removeIf(follower -> follower.untilMillis <= now);
     followers.forEach((seat, follower) -> {
@@ -73,7 +82,7 @@ final class SweepingSeats {
         follower.dueMillis = now + TIMEOUT_MILLIS;
         exchange.send(
             seat,
-            new GossipMessage.Sweep(random.nextLong(), follower.cursor, follower.hasDrawnNode)
+            new GossipMessage.Sweep(random.nextLong(), follower.cursor, follower.hasDrawnNode, sums)
                 .toFrame());
       }
     });
