@@ -326,7 +326,11 @@ class StolenKeyTest {
     write(mesh, 0, 6, 6);
     mesh.await(FINAL_MILLIS, () -> mesh.node(1).core().finalHead(0).number() == 6);
     if (keepOtherFiles) {
-      // The list of receipts drops its copy of a final mark when it is next saved.
+      // The list of receipts drops its copy of a final mark when it is written anew, as after a
+      // start.
+      mesh.run(2_000);
+      mesh.nodes().subList(3, 5).forEach(TestNode::kill);
+      mesh.nodes().subList(3, 5).forEach(TestNode::start);
       mesh.run(2_000);
       write(mesh, 1, 1, 1);
     }
