@@ -51,11 +51,8 @@ final class LogRoutes {
   private final CompletableFuture<LogId> ownId;
   private final Budget answers;
   private final LongConsumer acknowledgedInNanos;
-  private final Runnable gatherRequests;
 
-  LogRoutes(
-      CoreCalls core, Budget answers, LongConsumer acknowledgedInNanos, Runnable gatherRequests) {
-    this.gatherRequests = gatherRequests;
+  LogRoutes(CoreCalls core, Budget answers, LongConsumer acknowledgedInNanos) {
     this.core = core;
     this.ownId = core.ask(node -> LogId.of(node.status().self()));
     this.answers = answers;
@@ -79,7 +76,6 @@ final class LogRoutes {
     }
     List<Entry> entries = parser.apply(request.body());
     var unmatched = new ArrayList<Entry>();
-    gatherRequests.run();
     return core.<Outcome>awaitUnhurried(
             (node, done) -> {
               if (!entries.getFirst().kind().isVerdict()) {

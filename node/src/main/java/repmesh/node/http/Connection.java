@@ -30,6 +30,7 @@ import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.MalformedException;
 import repmesh.node.logbook.Logbook;
+import repmesh.node.net.CpuWait;
 
 /**
  * One client's requests, answered in the order they came.
@@ -38,11 +39,15 @@ import repmesh.node.logbook.Logbook;
  * all before it are answered, so it sees their effect, and one long answer is held at a time.
  * Nothing behind a GET is parsed until it is answered, so a client that may only read has one
  * request in memory at a time.
+ *
+ * <p>Each wake-up starts with cold caches, and costs more than a small post. So while a client has
+ * several posts unanswered, its next ones gather in the socket for a moment.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, which we hear.
 final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private static final Logbook LOG = Logbook.of(Connection.class);
   private static final AtomicLong COUNT = new AtomicLong();
+  private static final long GATHER_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
   /** Decides what a connection may take up, by the token that it shows. */
   interface Admission {
@@ -58,6 +63,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private final Limits limits;
   private final IntConsumer statusSent;
   private final Admission admission;
+  private final CpuWait cpuWait;
   private final long number = COUNT.incrementAndGet();
   private final RequestDecoder decoder = new RequestDecoder(this::nextInput, this::throttle);
   private final ArrayDeque<Exchange> unanswered = new ArrayDeque<>();
@@ -69,6 +75,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private boolean takesRequests = true;
   private boolean clientFinished;
   private boolean sendScheduled;
+  private boolean isGathering;
   private int ticksReading;
   private int ticksStalled;
 
@@ -77,7 +84,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       Router router,
       Limits limits,
       IntConsumer statusSent,
-      Admission admission) {
+      Admission admission,
+      CpuWait cpuWait) {
+    this.cpuWait = cpuWait;
     this.channel = channel;
     this.router = router;
     this.limits = limits;
@@ -130,6 +139,16 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       }
     }
     throttle();
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    if (!isGathering && incoming == null && unanswered.size() > 1) {
+      isGathering = true;
+      throttle();
+      long nanos = GATHER_NANOS + cpuWait.restNanos(System.nanoTime());
+      channel.eventLoop().schedule(this::endGathering, nanos, TimeUnit.NANOSECONDS);
+    }
   }
 
   @Override
@@ -258,7 +277,13 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   /** Nothing is read from a client that is not taking its answers, or whose input still waits. */
   private void throttle() {
     boolean takesAnswers = channel.isWritable() || channel.isOutputShutdown();
-    channel.config().setAutoRead(takesAnswers && !decoder.isHolding());
+    boolean gathers = isGathering && !unanswered.isEmpty();
+    channel.config().setAutoRead(takesAnswers && !decoder.isHolding() && !gathers);
+  }
+
+  private void endGathering() {
+    isGathering = false;
+    throttle();
   }
 
   private void refuseIncoming(Problem problem) {

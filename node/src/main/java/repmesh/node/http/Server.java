@@ -21,7 +21,6 @@ import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -34,9 +33,6 @@ import repmesh.node.net.PendingHandshakes;
 public // Timers and channels end with the thread.
 final class Server implements Executor, AutoCloseable {
   private static final Logbook LOG = Logbook.of(Server.class);
-
-  /** A shorter rest would only add a wake-up. */
-  private static final long LEAST_REST_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final EventLoopGroup group =
       new MultiThreadIoEventLoopGroup(
@@ -59,11 +55,9 @@ final class Server implements Executor, AutoCloseable {
   private final Set<Connection> sheltered = new LinkedHashSet<>();
 
   private final CpuWait cpuWait = new CpuWait();
-  private final Semaphore tasksHanded = new Semaphore(0);
   private final Limits limits;
   private final Budget requests;
   private final Budget readersRequests;
-  private boolean isRestDue;
 
   public Server(Limits limits) {
     this.limits = limits;
@@ -124,18 +118,6 @@ final class Server implements Executor, AutoCloseable {
     loop.scheduleWithFixedDelay(survivor, millis, millis, TimeUnit.MILLISECONDS);
   }
 
-  /**
-   * Where cores are short, lets further requests gather in the sockets once those at hand are read.
-   * A task from another thread ends that, so no answer waits. Call on this thread.
-   */
-  public void gatherRequests() {
-    if (!isRestDue && cpuWait.restNanos(System.nanoTime()) >= LEAST_REST_NANOS) {
-      isRestDue = true;
-      tasksHanded.drainPermits();
-      loop.schedule(this::rest, 0, TimeUnit.NANOSECONDS);
-    }
-  }
-
   public int connectionCount() {
     return connections.size();
   }
@@ -144,9 +126,6 @@ final class Server implements Executor, AutoCloseable {
   public void execute(Runnable task) {
     try {
       loop.execute(task);
-      if (tasksHanded.availablePermits() == 0) {
-        tasksHanded.release();
-      }
     } catch (RejectedExecutionException _) {
       // The core outlives the API, and may answer a client whose connection has been closed.
     }
@@ -162,15 +141,6 @@ final class Server implements Executor, AutoCloseable {
     group.terminationFuture().awaitUninterruptibly(2, TimeUnit.SECONDS);
   }
 
-  private void rest() {
-    isRestDue = false;
-    try {
-      tasksHanded.tryAcquire(cpuWait.restNanos(System.nanoTime()), TimeUnit.NANOSECONDS);
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-    }
-  }
-
   private void accept(
       SocketChannel channel, @Nullable Https https, Router router, IntConsumer statusSent) {
     // Half the room is kept from other machines, so that they cannot shut out the local sensor.
@@ -178,7 +148,7 @@ final class Server implements Executor, AutoCloseable {
       channel.close();
       return;
     }
-    var connection = new Connection(channel, router, limits, statusSent, new Rooms());
+    var connection = new Connection(channel, router, limits, statusSent, new Rooms(), cpuWait);
     connections.add(connection);
     channel
         .closeFuture()
