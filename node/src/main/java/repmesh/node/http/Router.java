@@ -8,11 +8,12 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.security.MessageDigest;
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
-import java.util.stream.Stream;
 import repmesh.node.config.Tokens;
 
 /** Checks a request's token and finds its route, before any of its body is kept. */
@@ -23,14 +24,26 @@ public final class Router {
   /** The scheme in which OASIS's TAXII client sends a token. */
   private static final String TOKEN = "Token ";
 
-  private final Tokens tokens;
+  private final List<Token> tokens = new ArrayList<>();
   private final List<Route> routes;
+
+  /** By their paths, those that most requests name as they are: no parameter, query or escape. */
+  private final Map<String, List<Route>> byPlainPath = new HashMap<>();
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Token(byte[] text, Access access) {}
 
   public record Match(Route route, String subject, Map<String, List<String>> query) {}
 
   public Router(Tokens tokens, List<Route> routes) {
-    this.tokens = tokens;
     this.routes = routes;
+    admit(tokens.full(), Access.FULL);
+    admit(tokens.sensor(), Access.SENSOR);
+    admit(tokens.read(), Access.READ);
+    for (Route route : routes) {
+      byPlainPath.computeIfAbsent(
+          route.path(), path -> routes.stream().filter(it -> it.subjectOf(path) != null).toList());
+    }
   }
 
   Access checkToken(HttpRequest head) {
@@ -48,14 +61,11 @@ public final class Router {
           "Send the node's token in the header 'Authorization: Bearer TOKEN'.", takesPassword);
     }
     byte[] shown = given.substring(SCHEME.length()).strip().getBytes(UTF_8);
-    if (isAmong(shown, tokens.full())) {
-      return Access.FULL;
-    }
-    if (isAmong(shown, tokens.sensor())) {
-      return Access.SENSOR;
-    }
-    if (isAmong(shown, tokens.read())) {
-      return Access.READ;
+    for (Token token : tokens) {
+      // The time that a miss takes depends only on the length of what was shown.
+      if (MessageDigest.isEqual(shown, token.text)) {
+        return token.access;
+      }
     }
     throw unauthorized(
         "The token is wrong. Use one from [api] in this node's config.", takesPassword);
@@ -67,32 +77,42 @@ public final class Router {
         && (HttpUtil.isTransferEncodingChunked(head) || HttpUtil.getContentLength(head, 0L) > 0)) {
       return false;
     }
-    return openRoutes(head).findAny().isPresent();
+    return !openRoutes(head).isEmpty();
   }
 
   boolean knowsKey(HttpRequest head) {
-    return openRoutes(head).anyMatch(route -> route.knowsKey().test(head.headers()));
+    return openRoutes(head).stream().anyMatch(route -> route.knowsKey().test(head.headers()));
   }
 
-  private Stream<Route> openRoutes(HttpRequest head) {
-    String path = new QueryStringDecoder(head.uri()).rawPath();
-    return routes.stream()
-        .filter(route ->
-            route.open()
-                && route.method().equals(head.method().name())
-                && route.subjectOf(path) != null);
+  private List<Route> openRoutes(HttpRequest head) {
+    List<Route> plain = byPlainPath.get(head.uri());
+    String path = plain != null ? head.uri() : new QueryStringDecoder(head.uri()).rawPath();
+    var open = new ArrayList<Route>();
+    for (Route route : plain != null ? plain : routes) {
+      if (route.open()
+          && route.method().equals(head.method().name())
+          && route.subjectOf(path) != null) {
+        open.add(route);
+      }
+    }
+    return open;
   }
 
   public Match match(HttpRequest head) {
-    String path;
-    Map<String, List<String>> query;
+    List<Route> plain = byPlainPath.get(head.uri());
+    if (plain != null) {
+      return match(head, plain, head.uri(), Map.of());
+    }
     try {
       var target = new QueryStringDecoder(head.uri());
-      path = target.path();
-      query = target.parameters();
+      return match(head, routes, target.path(), target.parameters());
     } catch (IllegalArgumentException _) {
       throw Problem.badRequest("The URL has a '%' that two hexadecimal digits do not follow.");
     }
+  }
+
+  private static Match match(
+      HttpRequest head, List<Route> routes, String path, Map<String, List<String>> query) {
     var allowed = new StringJoiner(", ");
     for (Route route : routes) {
       String subject = route.subjectOf(path);
@@ -110,9 +130,8 @@ public final class Router {
         .withHeader("Allow", allowed.toString());
   }
 
-  /** The time that a miss takes depends only on the length of what was shown. */
-  private static boolean isAmong(byte[] shown, List<String> tokens) {
-    return tokens.stream().anyMatch(token -> MessageDigest.isEqual(shown, token.getBytes(UTF_8)));
+  private void admit(List<String> texts, Access access) {
+    texts.forEach(text -> tokens.add(new Token(text.getBytes(UTF_8), access)));
   }
 
   /** Some clients send a password only when the challenge asks for one. */

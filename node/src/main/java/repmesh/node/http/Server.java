@@ -2,16 +2,14 @@ package repmesh.node.http;
 
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.ServerChannel;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.LinkedHashSet;
@@ -27,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 import repmesh.node.logbook.Logbook;
 import repmesh.node.net.CpuWait;
 import repmesh.node.net.PendingHandshakes;
+import repmesh.node.net.Transport;
 
 /** The API's thread, its listening sockets and its connections. */
 @SuppressWarnings("FutureReturnValueIgnored")
@@ -34,9 +33,7 @@ public // Timers and channels end with the thread.
 final class Server implements Executor, AutoCloseable {
   private static final Logbook LOG = Logbook.of(Server.class);
 
-  private final EventLoopGroup group =
-      new MultiThreadIoEventLoopGroup(
-          1, new DefaultThreadFactory("api", true), NioIoHandler.newFactory());
+  private final EventLoopGroup group = Transport.newThread("api", true);
   private final EventLoop loop = group.next();
   private final List<Channel> listeners = new CopyOnWriteArrayList<>();
   private final Set<Connection> connections = new LinkedHashSet<>();
@@ -76,10 +73,11 @@ final class Server implements Executor, AutoCloseable {
   public InetSocketAddress listen(
       InetSocketAddress address, @Nullable Https https, Router router, IntConsumer statusSent)
       throws IOException {
+    ChannelFactory<ServerChannel> serverSockets = Transport::newServerSocket;
     ChannelFuture bound =
         new ServerBootstrap()
             .group(group)
-            .channel(NioServerSocketChannel.class)
+            .channelFactory(serverSockets)
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.SO_BACKLOG, limits.connections())
             .childOption(ChannelOption.TCP_NODELAY, true)

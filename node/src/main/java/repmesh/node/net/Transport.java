@@ -14,13 +14,13 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 
 /** Epoll where its native library loads, and NIO elsewhere. */
-final class Transport {
+public final class Transport {
   private Transport() {}
 
-  static EventLoopGroup newThread(String name) {
+  public static EventLoopGroup newThread(String name, boolean isDaemon) {
     return new MultiThreadIoEventLoopGroup(
         1,
-        new DefaultThreadFactory(name),
+        new DefaultThreadFactory(name, isDaemon),
         Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
   }
 
@@ -28,7 +28,7 @@ final class Transport {
     return Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
   }
 
-  static ServerSocketChannel newServerSocket() {
+  public static ServerSocketChannel newServerSocket() {
     return Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
   }
 }
