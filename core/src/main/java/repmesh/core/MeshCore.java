@@ -741,6 +741,14 @@ public final class MeshCore {
     }
 
     @Override
+    public boolean mayPassOver(int log, long number) {
+      return log != peers.self()
+          && number < finality.mark(log).number()
+          && certification.evidence().hasLoaded(log, number)
+          && !storedLogs.lacks(log, number);
+    }
+
+    @Override
     public void heartbeat(Heartbeat heartbeat) {
       router.keys().heard(heartbeat);
       membership.heard(heartbeat);

@@ -7,7 +7,9 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.Hash;
 import repmesh.core.credibility.CertifiedDebts;
 import repmesh.core.credibility.Credibility;
 import repmesh.core.credibility.DebtWeights;
@@ -26,6 +28,8 @@ import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.membership.Closing;
 import repmesh.core.membership.Membership;
+import repmesh.core.roster.Domain;
+import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.Rules;
 import repmesh.core.sync.EvidenceState;
@@ -95,8 +99,13 @@ public final class Certification {
     this.freshness = freshness;
     this.listener = listener;
     Salt salt = Salt.draw(machine.random());
+    Hash secret =
+        Hash.of(
+            signatures
+                .signer()
+                .sign(Domain.SAMPLE.message(signatures.mesh(), out -> out.text("runs"))));
     Weights first = weightsOf(membership.inForce());
-    evidence = new EvidenceStore(rules, first, salt, machine.worker());
+    evidence = new EvidenceStore(rules, first, EvidenceStore.saltOf(secret), machine.worker());
     evidence.fitIn(machine.heapBytes());
     shares = new EvidenceShares(evidence, membership, machine.keyFolder().history());
     CarriedFindings carried = CarriedFindings.in(machine.keyFolder().history());
@@ -144,6 +153,12 @@ public final class Certification {
     clock.atLeast(history.newestTurnMillis());
     weigh();
     lifts.load();
+    evidence.load(
+        machine.disk(),
+        secret,
+        this::keyDigestOf,
+        (reporter, stampMillis, entries) ->
+            credibility.heard(reporter, stampMillis, entries, NEVER));
   }
 
   /** A node that has lost the history beside its key may lack any debt or fork, however old. */
@@ -241,7 +256,7 @@ public final class Certification {
   }
 
   public void heard(Page page, List<Entry> entries) {
-    evidence.file(page.reporter(), page.stampMillis(), entries);
+    evidence.file(page.reporter(), page.number(), page.stampMillis(), entries);
     credibility.heard(page.reporter(), page.stampMillis(), entries, clock.nowMillis());
   }
 
@@ -387,6 +402,13 @@ public final class Certification {
       tallies.weigh(next, clock.nowMillis());
       attacks.weighed();
     }
+  }
+
+  private long keyDigestOf(int number) {
+    Reporter reporter = membership.directory().find(number);
+    return reporter == null
+        ? 0
+        : new ByteReader(ByteWriter.encode(reporter.key()::write)).fixed64();
   }
 
   private Weights weightsOf(Roster roster) {

@@ -113,9 +113,6 @@ final class Alerts {
     long slack = Math.min(weights.watchBar(), weights.findBar()) - count * Weights.FULL_VOTE;
     records.put48(record, ALERT_AFTER, NEVER);
     records.putInt(record, SLACK, units(slack));
-    if (count > weights.mostWithoutNews()) {
-      request(record);
-    }
   }
 
   void filed(int record, long support) {

@@ -5,7 +5,10 @@ import static repmesh.core.host.Timing.NEVER;
 
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.Hash;
+import repmesh.core.host.Disk;
 import repmesh.core.host.Timing;
 import repmesh.core.host.Worker;
 import repmesh.core.log.EvidenceBudget;
@@ -40,6 +43,11 @@ public final class EvidenceStore {
     void verdict(int reporter, Stance stance, int confidence, long stampMillis);
   }
 
+  /** Receives the confirmations of one page that was loaded. */
+  public interface Confirmations {
+    void heard(int reporter, long stampMillis, List<Entry> entries);
+  }
+
   /** In verdicts read: about 2 ms. */
   private static final int WORK_PER_STEP = 100_000;
 
@@ -56,6 +64,8 @@ public final class EvidenceStore {
 
   /** More than the usual load of the largest mesh brings between two rounds. */
   private static final long MOST_UNSEALED_BYTES = 192 << 20;
+
+  private static final int MOST_LISTED_BYTES = 16 << 20;
 
   /** A watch's timer, and what the listener keeps of it. */
   private static final int WATCH_BYTES = 64;
@@ -100,6 +110,8 @@ public final class EvidenceStore {
   private final Tally tally;
   private final Alerts alerts;
   private final VerdictFiler filer;
+  private final RunLoader loader;
+  private @Nullable RunWriter writer;
 
   /** Null while a visitor has it, which may ask for other verdicts meanwhile. */
   private SortedVerdicts.@Nullable Reader spareReader;
@@ -109,6 +121,7 @@ public final class EvidenceStore {
   private Pass nextPass = new Pass();
   private int passedRecord = NONE;
   private long nowMillis = NEVER;
+  private long sealedMillis = NEVER;
   private long horizonMillis = NEVER;
   private long doubtedUntilMillis = NEVER;
 
@@ -129,6 +142,7 @@ public final class EvidenceStore {
     alerts = new Alerts(table, verdicts, tally, weights);
     sealer = new Sealer(table, verdicts, pages, retention, alerts, lifeMillis, salt);
     filer = new VerdictFiler(table, verdicts, pages, sealer, retention, alerts);
+    loader = new RunLoader(pages, sealer, retention);
   }
 
   /** What it may take of such a heap. A quarter is left to the rest of the node. */
@@ -172,15 +186,61 @@ public final class EvidenceStore {
     return worker;
   }
 
-  /** Files the verdicts of one page, whatever its reporter weighs. */
+  /**
+   * Loads what earlier runs have saved, and saves from now on. It comes before any filing, and
+   * waits for the disk. The store's salt must be {@link #saltOf} that secret.
+   *
+   * @param keyOf a digest of a reporter's key, or 0
+   */
+  public void load(Disk disk, Hash secret, IntToLongFunction keyOf, Confirmations confirmations) {
+    writer =
+        loader.load(
+            new RunFormat(secret, keyOf),
+            disk.runs(),
+            disk::syncSoon,
+            () -> sealer.takenBytes() > mostBytes,
+            confirmations);
+    sealer.writeTo(writer);
+    if (pages.size() > 0) {
+      nextPass.gathers = true;
+      oweReview(Weights.ANY_TALLY, 0);
+    }
+  }
+
+  public static Salt saltOf(Hash secret) {
+    return new Salt(Hash.of(secret.toBytes()).a());
+  }
+
+  /** Whether {@link #load} has brought that page's verdicts and confirmations. */
+  public boolean hasLoaded(int reporter, long number) {
+    return loader.has(reporter, number);
+  }
+
+  /** For a store that is never saved. */
   public void file(int reporter, long stampMillis, List<Entry> entries) {
+    file(reporter, 0, stampMillis, entries);
+  }
+
+  /** Files the verdicts of one page, whatever its reporter weighs. */
+  public void file(int reporter, long number, long stampMillis, List<Entry> entries) {
     PackedEntries packed = PackedEntries.of(entries);
-    worker.submit(() -> fileNow(reporter, stampMillis, packed));
+    worker.submit(() -> fileNow(reporter, number, stampMillis, packed));
   }
 
   /** Filing pays for its own seals, so that no replay or flood outruns them. */
-  private void fileNow(int reporter, long stampMillis, PackedEntries entries) {
+  private void fileNow(int reporter, long number, long stampMillis, PackedEntries entries) {
+    if (stampMillis < retention.horizonMillis() || !retention.keeps(reporter, stampMillis)) {
+      return;
+    }
     int filed = filer.file(reporter, stampMillis, entries);
+    // To file a page twice changes no tally, but it would count twice toward the share.
+    retention.add(reporter, stampMillis, hasLoaded(reporter, number) ? 0 : filed);
+    if (writer != null) {
+      writer.filed(reporter, number, stampMillis, filed, entries);
+      if (writer.listedBytes() > MOST_LISTED_BYTES) {
+        sealer.beginRound();
+      }
+    }
     if (pages.size() > PageTable.MOST_PAGES && !sealer.isInRound()) {
       retention.shedUpTo(pages.middleMillis());
       nextPass.fall = Weights.ANY_TALLY;
@@ -310,11 +370,17 @@ public final class EvidenceStore {
    */
   public boolean step(long nowMillis, Listener listener) {
     worker.finish();
-    nextPass.trims |= roundOf(nowMillis) > roundOf(this.nowMillis) && sealer.unsealedBytes() > 0;
+    if (sealer.unsealedBytes() == 0 || sealedMillis == NEVER) {
+      sealedMillis = nowMillis;
+    }
+    nextPass.trims |= nowMillis - sealedMillis >= lifeMillis / ROUNDS_PER_LIFE;
     this.nowMillis = nowMillis;
     alerts.advanceTo(nowMillis);
     continuePass(listener);
     purgeWhileOverfull(listener);
+    if (writer != null) {
+      writer.flush(retention.horizonMillis());
+    }
     return alerts.step(alerts.work() + WORK_PER_STEP, listener)
         || pass.isUrgent()
         || nextPass.isUrgent();
@@ -352,6 +418,7 @@ public final class EvidenceStore {
 
   void limitTo(long bytes) {
     mostBytes = bytes;
+    sealer.limitTo(bytes);
   }
 
   /** Seals all that has come, at once. */
@@ -394,6 +461,7 @@ public final class EvidenceStore {
       pass.frees = pass.trims || pass.purges ? retention.expired() : 0;
       pass.untilRounds =
           pass.trims || pass.purges ? sealer.rounds() + (sealer.isInRound() ? 2 : 1) : 0;
+      sealedMillis = pass.trims ? nowMillis : sealedMillis;
       nextPass = new Pass();
     }
     long untilWork = alerts.work() + WORK_PER_STEP;
@@ -448,7 +516,12 @@ public final class EvidenceStore {
 
   private void visit(int record, Listener listener) {
     alerts.reweighed(record, pass.rise, pass.fall, listener);
-    if ((pass.trims || pass.purges) && alerts.isIdle(record) && verdicts.inTail(record) == 0) {
+    if ((pass.trims || pass.purges)
+        && (!sealer.isRoomy()
+            || verdicts.newestMillis(record) < retention.horizonMillis()
+            || pass.purges)
+        && alerts.isIdle(record)
+        && verdicts.inTail(record) == 0) {
       verdicts.recount(record);
       sealer.dropIfNeedless(record);
     }

@@ -73,6 +73,18 @@ final class PageTable {
     return next;
   }
 
+  long newestMillis() {
+    return newestMillis;
+  }
+
+  /** The verdicts of those pages never count. */
+  void strike(long from, long until) {
+    for (long page = from; page < until; page++) {
+      rows[chunkOf(page)][(int) page & CHUNK_MASK] = 0;
+      chunks[chunkOf(page)].oldestMillis = NEVER;
+    }
+  }
+
   long size() {
     return next - first;
   }

@@ -49,7 +49,7 @@ final class Retention {
 
   private long mostOfSeat;
   private long mostOfGuest;
-  private long horizonMillis = NEVER;
+  private long horizonMillis = NEVER + 1;
   private long commonFloorMillis = NEVER;
   private long highestFloorMillis = NEVER;
   private long shedUntilMillis = NEVER;
@@ -87,6 +87,9 @@ final class Retention {
   }
 
   void add(int reporter, long stampMillis, int verdicts) {
+    if (verdicts == 0 || !keeps(reporter, stampMillis)) {
+      return;
+    }
     Log log = logs.computeIfAbsent(reporter, Log::new);
     log.minutes.addTo((stampMillis / MINUTE_MILLIS + 1) * MINUTE_MILLIS, verdicts);
     log.verdicts += verdicts;

@@ -12,6 +12,11 @@ final class Run {
 
   private static final int END = 4;
 
+  /** May shorten the verdicts of the last key, before that is ended. */
+  interface Joined {
+    void key(int newerKey, int start);
+  }
+
   private int[] keys = {};
   private int[] verdicts = {};
   private int keyCount;
@@ -62,6 +67,61 @@ final class Run {
   void resize(int nextKeyCount, int nextSize) {
     keyCount = nextKeyCount;
     size = nextSize;
+  }
+
+  /** Becomes both, less the dead pages. {@code joined} is told of each key of the newer. */
+  void merge(Run older, Run newer, PageTable.Dead dead, Joined joined) {
+    clear(older.keyCount + newer.keyCount, older.size + newer.size);
+    int next = 0;
+    for (int key = 0; key < newer.keyCount; key++) {
+      long order = newer.order(key);
+      long low = newer.low(key);
+      int same = next;
+      while (same < older.keyCount && compare(older.order(same), older.low(same), order, low) < 0) {
+        same++;
+      }
+      carryOver(older, next, same, dead);
+      next = same;
+      int start = size;
+      if (next < older.keyCount && older.order(next) == order && older.low(next) == low) {
+        append(older, next++, dead);
+      }
+      append(newer, key, dead);
+      joined.key(key, start);
+      endKey(order, low);
+    }
+    carryOver(older, next, older.keyCount, dead);
+  }
+
+  /** Becomes that run's verdicts of those pages. */
+  void copyBetween(Run run, PageTable pages, long firstPage, long untilPage) {
+    clear(run.keyCount, run.size);
+    for (int key = 0; key < run.keyCount; key++) {
+      int start = run.start(key);
+      int at = run.end(key);
+      while (at > start && !pages.cameBefore(run.verdicts[at - 1], firstPage)) {
+        at--;
+      }
+      for (; at < run.end(key) && pages.cameBefore(run.verdicts[at], untilPage); at++) {
+        verdicts[size++] = run.verdicts[at];
+      }
+      endKey(run.order(key), run.low(key));
+    }
+  }
+
+  /** Adds to the number of each verdict's page. */
+  void renumber(long pages) {
+    int shift = PageTable.pack(pages, 0);
+    for (int at = 0; at < size; at++) {
+      verdicts[at] += shift;
+    }
+  }
+
+  private void carryOver(Run from, int firstKey, int untilKey, PageTable.Dead dead) {
+    for (int key = firstKey; key < untilKey; key++) {
+      append(from, key, dead);
+      endKey(from.order(key), from.low(key));
+    }
   }
 
   /** Appends the verdicts of another run's key, but for those of dead pages. */

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import org.jspecify.annotations.Nullable;
 import repmesh.core.table.Salt;
 
 /**
@@ -20,6 +21,9 @@ final class Sealer {
 
   /** Readers pass over a tail, so a long one is sealed by itself. */
   private static final int LEAST_LONG_TAIL_INTS = 8_192;
+
+  private static final int ROOMY_ONE_IN = 32;
+  private static final int MOST_ROOMY_RECORDS = 3_500_000;
 
   private static final int MOST_SPARE_BLOCKS = 1_024;
 
@@ -50,9 +54,11 @@ final class Sealer {
   /** Open addressing, from a record to its group plus one. */
   private int[] slots = {};
 
+  private @Nullable RunWriter writer;
   private PageTable.Dead dead = PageTable.Dead.NONE;
   private long roundUntilPage;
   private int nextShard = PrefixTable.SHARDS;
+  private long roomyRecords = MOST_ROOMY_RECORDS;
   private long rounds;
   private long merges;
   private long runInts;
@@ -103,14 +109,23 @@ final class Sealer {
   }
 
   void recordAdded() {
-    newRecords++;
+    newRecords += isRoomy() ? 0 : 1;
+  }
+
+  void limitTo(long bytes) {
+    roomyRecords = Math.min(MOST_ROOMY_RECORDS, bytes / ROOMY_ONE_IN / RECORD_BYTES);
+  }
+
+  /** To make a record costs a search of the run, so all are kept while they take so little. */
+  boolean isRoomy() {
+    return table.records().taken() < roomyRecords;
   }
 
   /** The shard's tail has got one more verdict. Records may be dropped. */
   void filed(Shard shard) {
     tailInts += 2;
     if (shard.tailInts() >= LEAST_LONG_TAIL_INTS && shard.tailInts() >= shard.runInts() / 4) {
-      var _ = seal(shard, pages.next(), PageTable.Dead.NONE);
+      var _ = seal(shard, false);
     }
   }
 
@@ -120,6 +135,9 @@ final class Sealer {
       dead = pages.findDead(retention);
       roundUntilPage = pages.next();
       nextShard = 0;
+      if (writer != null) {
+        writer.beginRound(dead);
+      }
       earlierRecords = newRecords;
       newRecords = 0;
     }
@@ -130,7 +148,11 @@ final class Sealer {
     long work = 0;
     while (isInRound() && work < mostWork) {
       earlierRecords -= earlierRecords / (PrefixTable.SHARDS - nextShard);
-      work += seal(verdicts.shard(nextShard++), roundUntilPage, dead);
+      work += seal(verdicts.shard(nextShard), true);
+      if (writer != null && writer.hasFile()) {
+        writer.sealed(nextShard, merged);
+      }
+      nextShard++;
       if (!isInRound()) {
         pages.forget(dead);
         dead = PageTable.Dead.NONE;
@@ -140,17 +162,33 @@ final class Sealer {
     return work;
   }
 
-  private long seal(Shard shard, long untilPage, PageTable.Dead gone) {
+  /** Gives an empty shard what was loaded. Files have repeats that were dropped only later. */
+  void fill(int index, Run loaded) {
+    old.clear(0, 0);
+    merged.merge(
+        old, loaded, PageTable.Dead.NONE, (_, start) -> compactLastKey(start, merged.size()));
+    replace(verdicts.shard(index));
+  }
+
+  void writeTo(RunWriter next) {
+    writer = next;
+  }
+
+  /** It leaves the new run in {@link #merged}. */
+  private long seal(Shard shard, boolean isRound) {
+    long untilPage = isRound ? roundUntilPage : pages.next();
+    PageTable.Dead gone = isRound ? dead : PageTable.Dead.NONE;
     int ints = shard.tailInts();
     while (ints > 0 && !pages.cameBefore(shard.tail()[ints - 1], untilPage)) {
       ints -= 2;
     }
     if (ints == 0 && (gone.limit() == 0 || shard.runInts() == 0)) {
-      shard.dropFromTail(0);
-      return 1;
+      shard.dropFromTail(0, isRound);
+      shard.copyTo(merged);
+      return 1L + shard.runInts();
     }
     sort(shard.tail(), ints);
-    shard.dropFromTail(ints);
+    shard.dropFromTail(ints, isRound);
     tailInts -= ints;
     merge(shard, gone);
     for (int key = 0; key < sorted.keyCount(); key++) {
@@ -165,7 +203,7 @@ final class Sealer {
   /** Too few verdicts to be news under any weights need no alert, and so no record. */
   void dropIfNeedless(int record) {
     int count = verdicts.count(record);
-    if (count <= alerts.weights().mostWithoutNews()
+    if (count <= (isRoomy() ? 0 : alerts.weights().mostWithoutNews())
         && verdicts.inTail(record) == 0
         && alerts.isIdle(record)
         && (count == 0 || alerts.asksForAny(record))) {
@@ -227,42 +265,31 @@ final class Sealer {
 
   private void merge(Shard shard, PageTable.Dead gone) {
     shard.copyTo(old);
-    merged.clear(old.keyCount() + sorted.keyCount(), old.size() + sorted.size());
-    int next = 0;
-    for (int key = 0; key < sorted.keyCount(); key++) {
-      long order = sorted.order(key);
-      long low = sorted.low(key);
-      int side = -1;
-      while (next < old.keyCount()
-          && (side = Run.compare(old.order(next), old.low(next), order, low)) < 0) {
-        carryOver(next++, gone);
-      }
-      int start = merged.size();
-      if (side == 0) {
-        merged.append(old, next++, gone);
-      }
-      merged.append(sorted, key, gone);
-      int added = sorted.end(key) - sorted.start(key);
-      if (isWorthCompacting(merged.size() - start, added)) {
-        merged.resize(merged.keyCount(), repeats.drop(merged.verdicts(), start, merged.size()));
-      }
-      merged.endKey(order, low);
-      verdicts.sealed(groupRecords[groupsByKey[key]], added, merged.size() - start);
+    merged.merge(
+        old,
+        sorted,
+        gone,
+        (key, start) -> {
+          int added = sorted.end(key) - sorted.start(key);
+          compactLastKey(start, added);
+          verdicts.sealed(groupRecords[groupsByKey[key]], added, merged.size() - start);
+        });
+    replace(shard);
+  }
+
+  private void compactLastKey(int start, int added) {
+    if (isWorthCompacting(merged.size() - start, added)) {
+      merged.resize(merged.keyCount(), repeats.drop(merged.verdicts(), start, merged.size()));
     }
-    while (next < old.keyCount()) {
-      carryOver(next++, gone);
-    }
+  }
+
+  private void replace(Shard shard) {
     runInts -= shard.runInts();
     shard.replaceWith(merged, spareBlocks);
     runInts += shard.runInts();
     while (spareBlocks.size() > MOST_SPARE_BLOCKS) {
       spareBlocks.removeLast();
     }
-  }
-
-  private void carryOver(int key, PageTable.Dead gone) {
-    merged.append(old, key, gone);
-    merged.endKey(old.order(key), old.low(key));
   }
 
   /**

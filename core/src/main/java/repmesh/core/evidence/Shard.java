@@ -27,6 +27,7 @@ final class Shard {
   private int[] tail = IntArrays.EMPTY_ARRAY;
 
   private int tailInts;
+  private int mostTailInts;
 
   int keyCount() {
     return keyCount;
@@ -46,15 +47,23 @@ final class Shard {
 
   void add(int record, int verdict) {
     if (tailInts == tail.length) {
-      tail = Arrays.copyOf(tail, tailInts + 8 + (tailInts / 8) * 2);
+      tail = Arrays.copyOf(tail, tailInts + 8 + (tailInts / 4) * 2);
     }
     tail[tailInts] = record;
     tail[tailInts + 1] = verdict;
     tailInts += 2;
   }
 
-  void dropFromTail(int ints) {
-    boolean isKept = tailInts >= Math.max(LEAST_KEPT_INTS, tail.length / 2);
+  /** As {@link BlockPool#touch}, of where the next verdict will go. */
+  int touchTail() {
+    return tailInts < tail.length ? tail[tailInts] : 0;
+  }
+
+  /** It keeps its room, unless it has not needed a third of that since the last round. */
+  void dropFromTail(int ints, boolean isRound) {
+    mostTailInts = Math.max(mostTailInts, tailInts);
+    boolean isKept = !isRound || mostTailInts >= Math.max(LEAST_KEPT_INTS, tail.length / 3);
+    mostTailInts = isRound ? 0 : mostTailInts;
     int[] next = isKept || tail.length == 0 ? tail : new int[tailInts - ints];
     tailInts -= ints;
     System.arraycopy(tail, ints, next, 0, tailInts);

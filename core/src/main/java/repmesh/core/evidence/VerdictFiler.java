@@ -1,7 +1,6 @@
 package repmesh.core.evidence;
 
 import static repmesh.core.evidence.BlockPool.NONE;
-import static repmesh.core.host.Timing.NEVER;
 
 import repmesh.core.log.PackedEntries;
 import repmesh.core.log.entry.Kind;
@@ -25,6 +24,7 @@ final class VerdictFiler {
   private final int[] tags = new int[BATCH];
   private final long[] hashes = new long[BATCH];
   private final int[] records = new int[BATCH];
+  private final Shard[] shards = new Shard[BATCH];
 
   @SuppressWarnings("UnusedVariable") // See BlockPool.touch.
   private long touched;
@@ -44,13 +44,8 @@ final class VerdictFiler {
     this.alerts = alerts;
   }
 
-  /** Returns how many verdicts it took. */
+  /** Returns how many verdicts it has. */
   int file(int reporter, long stampMillis, PackedEntries entries) {
-    if (stampMillis == NEVER
-        || stampMillis < retention.horizonMillis()
-        || !retention.keeps(reporter, stampMillis)) {
-      return 0;
-    }
     long page = pages.add(reporter, stampMillis);
     int count = 0;
     for (int i = 0; i < entries.size(); i++) {
@@ -61,10 +56,7 @@ final class VerdictFiler {
         }
       }
     }
-    if (count > 0) {
-      fileBatch(page, reporter, stampMillis, entries, count % BATCH);
-      retention.add(reporter, stampMillis, count);
-    }
+    fileBatch(page, reporter, stampMillis, entries, count % BATCH);
     return count;
   }
 
@@ -113,6 +105,10 @@ final class VerdictFiler {
     // Short loops of independent loads overlap their misses.
     table.findLikely(hashes, size, records);
     touched += table.records().touch(records, size);
+    for (int i = 0; i < size; i++) {
+      shards[i] = verdicts.shardOf(hashes[i]);
+      touched += shards[i].touchTail();
+    }
     long weight = alerts.weights().of(reporter);
     for (int i = 0; i < size; i++) {
       long low = entries.low(batch[i]);
@@ -127,10 +123,9 @@ final class VerdictFiler {
         alerts.open(record, 0);
       }
       int confidence = entries.confidence(batch[i]);
-      Shard shard = verdicts.shardOf(hashes[i]);
-      verdicts.add(shard, record, PageTable.pack(page, confidence), stampMillis);
+      verdicts.add(shards[i], record, PageTable.pack(page, confidence), stampMillis);
       alerts.filed(record, weight * confidence);
-      sealer.filed(shard);
+      sealer.filed(shards[i]);
     }
   }
 }

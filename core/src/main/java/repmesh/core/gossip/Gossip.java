@@ -41,6 +41,11 @@ public final class Gossip {
     /** Follows, unless the spool has no room. The disk's next sync makes that page durable. */
     default void spooled(Page page) {}
 
+    /** Whether it has all that it needs of that saved page, so that a replay may leave it out. */
+    default boolean mayPassOver(int log, long number) {
+      return false;
+    }
+
     /**
      * A heartbeat that is newer than any before from its reporter, after the page that it came
      * with.
@@ -56,6 +61,7 @@ public final class Gossip {
   private final HeardLogs logs;
   private final Holdings holdings;
   private final ItemIntake intake;
+  private final PassedPages passed;
   private final Routes routes;
   private final Relayer relayer;
   private final Patience patience = new Patience();
@@ -98,6 +104,7 @@ public final class Gossip {
         new Holdings(
             logs, new PageCache(), saved, new ArrivalFeed(random), pages, disk::mayHidePages);
     intake = new ItemIntake(peers, signatures, membership, clock, holdings, diagnostics, listener);
+    passed = new PassedPages(logs, listener, this::hearSaved);
     routes = new Routes(peers, membership::directory, seat -> !logs.isSilent(seat), random);
     relayer = new Relayer(peers, membership, routes, holdings, intake);
     partners = new Partners(peers, membership, clock, logs, patience, random);
@@ -297,17 +304,21 @@ public final class Gossip {
     if (isReplayed || loaded.isEmpty() || !clock.isKnown()) {
       return false;
     }
-    boolean hasMore =
-        holdings
-            .saved()
-            .replayStep(
-                page -> intake.take(peers.self(), Item.of(page, null), ItemIntake.Source.SAVED));
+    boolean hasMore = holdings.saved().replayStep(passed);
     isReplayed = holdings.saved().isReplayed();
     refill.yieldToReplay(hasMore && !isReplayed);
     if (isReplayed) {
+      passed.finish();
       holdings.feed().startOver();
     }
     return hasMore;
+  }
+
+  private void hearSaved(byte[] record) {
+    Page page = holdings.saved().checked(record);
+    if (page != null) {
+      intake.take(peers.self(), Item.of(page, null), ItemIntake.Source.SAVED);
+    }
   }
 
   /** A node that has not looked at its disk yet would say that it has nothing. */

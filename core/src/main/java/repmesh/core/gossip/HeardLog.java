@@ -78,6 +78,11 @@ final class HeardLog {
     markEnd();
   }
 
+  void join(long first, long last) {
+    runs.join(first, last);
+    markEnd();
+  }
+
   /** The page came too late for its entries to be read. */
   void skipped(Page page) {
     skippedMillis = Math.max(skippedMillis, page.stampMillis());

@@ -139,6 +139,16 @@ final class PageRuns {
     put(above == null ? run : new Run(run.first, above.last, above.untilMillis));
   }
 
+  /** All pages between those two count as heard, if both are. */
+  void join(long first, long last) {
+    if (has(first) && has(last)) {
+      Run lower = atOrBelow(first);
+      Run upper = atOrBelow(last);
+      runs.subMap(lower.firstNumber, true, upper.firstNumber, true).clear();
+      put(new Run(lower.first, upper.last, upper.untilMillis));
+    }
+  }
+
   /** Takes the author's word that its log ended at that page at that time. */
   void endedAt(long number, long stampMillis) {
     Run run = atOrBelow(number);

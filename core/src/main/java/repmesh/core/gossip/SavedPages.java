@@ -1,7 +1,6 @@
 package repmesh.core.gossip;
 
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
@@ -27,6 +26,8 @@ final class SavedPages {
 
   /** About 20 ms of filing. */
   private static final int BYTES_PER_STEP = 512 << 10;
+
+  private static final int BYTES_PER_PASSED = 16;
 
   private final Spool spool;
   private final Membership membership;
@@ -72,18 +73,16 @@ final class SavedPages {
     return !spool.hasMoreOfEarlierRuns();
   }
 
-  /** Gives some pages of earlier runs, and tells whether the disk was quicker than their taker. */
-  boolean replayStep(Consumer<Page> taker) {
+  /**
+   * Gives some records of earlier runs, and tells whether the disk was quicker than their taker.
+   */
+  boolean replayStep(PassedPages taker) {
     for (int bytes = 0; bytes < BYTES_PER_STEP; ) {
       byte[] record = spool.nextOfEarlierRuns();
       if (record == null) {
         return false;
       }
-      bytes += record.length;
-      Page page = checked(record);
-      if (page != null) {
-        taker.accept(page);
-      }
+      bytes += taker.take(record) ? BYTES_PER_PASSED : record.length;
     }
     return true;
   }
@@ -99,7 +98,7 @@ final class SavedPages {
   }
 
   /** What an earlier key of this node saved has other tags. */
-  private @Nullable Page checked(byte[] record) {
+  @Nullable Page checked(byte[] record) {
     try {
       var in = new ByteReader(record);
       Page page = Page.read(in);

@@ -17,6 +17,11 @@ public interface Disk {
     return Spool.NONE;
   }
 
+  /** The evidence, so that a start need not replay all of the spool. */
+  default RunFiles runs() {
+    return RunFiles.NONE;
+  }
+
   /** Replaces a named value, atomically. Covered by {@link #sync}. One of 64 MiB fails the disk. */
   void save(String name, byte[] value);
 

@@ -50,8 +50,8 @@ public final class PackedEntries extends AbstractList<Entry> implements RandomAc
         KINDS[sort % KINDS.length], Prefix.read(in), CATEGORIES[sort / KINDS.length], confidence);
   }
 
-  /** Accepts just what {@link #read} does, and leaves all but valid IPv4 entries to it. */
-  static PackedEntries decode(byte[] content, int count) {
+  /** Accepts just what {@code read} does, and leaves all but valid IPv4 entries to it. */
+  public static PackedEntries decode(byte[] content, int count) {
     ByteReader.require(count <= content.length, "cut short");
     var entries = new PackedEntries(count);
     var in = new ByteReader(content);

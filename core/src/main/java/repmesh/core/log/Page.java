@@ -20,6 +20,21 @@ import repmesh.core.roster.Signer;
 public record Page(PageHeader header, byte[] content, SignedHead signed) {
   private static final int MAX_BYTES_PER_ENTRY = 32;
 
+  /** Which page some bytes say they are. */
+  public record Label(int reporter, long number, long stampMillis) {}
+
+  /** Of what {@link #write} has written. It hashes and checks nothing. Null for an old page. */
+  public static @Nullable Label peek(byte[] written) {
+    try {
+      var in = new ByteReader(written);
+      int length = in.integer();
+      in.skip(length);
+      return length == 0 ? null : new Label(in.integer(), in.number(), in.number() + in.number());
+    } catch (MalformedException _) {
+      return null;
+    }
+  }
+
   public static Page of(LegacyPage old) {
     return new Page(
         PageHeader.of(old.header()), ByteWriter.encode(old::write), SignedHead.of(old.seal()));

@@ -82,10 +82,12 @@ final class EvidenceBenchmark implements EvidenceStore.Listener {
     var weights = new Weights(roster, Rules.DEFAULT.threshold(), byKey);
     var store = new EvidenceStore(Rules.DEFAULT, weights, new Salt(1));
     long verdicts = 0;
+    long workBefore = 0;
     for (long millis = 0; millis < 14 * MINUTE; millis += TICK_MILLIS) {
       long now = START_MILLIS + millis;
       if (millis == 11 * MINUTE) {
         verdicts = 0;
+        workBefore = store.work();
         Arrays.fill(nanos, 0);
         Arrays.fill(longestNanos, 0);
       }
@@ -119,6 +121,8 @@ final class EvidenceBenchmark implements EvidenceStore.Listener {
           "%s: %.1f ns a verdict, longest %.1f ms%n",
           stage, (double) nanos[stage.ordinal()] / verdicts, longestNanos[stage.ordinal()] / 1e6);
     }
+    System.out.printf(
+        "%.1f read for each verdict%n", (store.work() - workBefore) / (double) verdicts);
     System.gc();
     System.out.printf(
         "%d verdicts a second, %d watched, %d alerts, %d MB taken, %d MB of heap%n",

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.core.bytes.Hash;
 import repmesh.core.host.Worker;
 import repmesh.core.log.EvidenceBudget;
 import repmesh.core.log.entry.Category;
@@ -33,6 +34,7 @@ import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.Rules;
 import repmesh.core.table.Salt;
+import repmesh.core.testing.MemoryFolder;
 
 class EvidenceStoreTest {
   private static final long START_MILLIS = 1_800_000_000_000L;
@@ -59,15 +61,41 @@ class EvidenceStoreTest {
 
   @Property(tries = 80, seed = "1", shrinking = ShrinkingMode.OFF)
   void doesWhatPlainListsDo(@ForAll long seed) {
-    compareWithPlainLists(seed, false);
+    compareWithPlainLists(seed, false, false);
   }
 
   @Property(tries = 200, seed = "2", shrinking = ShrinkingMode.OFF)
   void doesSoWithManyRarePrefixesAndSealsAtAnyMoment(@ForAll long seed) {
-    compareWithPlainLists(seed, true);
+    compareWithPlainLists(seed, true, false);
   }
 
-  private static void compareWithPlainLists(long seed, boolean isCrowded) {
+  @Property(tries = 60, seed = "3", shrinking = ShrinkingMode.OFF)
+  void doesSoAcrossRestartsThatFindFilesDamaged(@ForAll long seed) {
+    compareWithPlainLists(seed, true, true);
+  }
+
+  private record Filed(int reporter, long number, long stampMillis, List<Entry> entries) {
+    void into(EvidenceStore store) {
+      store.file(reporter, number, stampMillis, entries);
+    }
+  }
+
+  /** Loses a file, cuts one short, flips a bit, or leaves all as it is. */
+  private static void damage(MemoryFolder disk, SplittableRandom random) {
+    List<List<byte[]>> files = List.copyOf(disk.runs().files().values());
+    List<byte[]> file = files.isEmpty() ? List.of() : files.get(random.nextInt(files.size()));
+    if (!file.isEmpty()) {
+      int at = random.nextInt(file.size());
+      switch (random.nextInt(5)) {
+        case 0 -> file.clear();
+        case 1 -> file.subList(at, file.size()).clear();
+        case 2 -> file.get(at)[random.nextInt(file.get(at).length)] ^= 1;
+        default -> {}
+      }
+    }
+  }
+
+  private static void compareWithPlainLists(long seed, boolean isCrowded, boolean restarts) {
     var random = new SplittableRandom(seed);
     var sealing = new SplittableRandom(~seed);
     int seats = List.of(3, 7, 20, 60, 400).get(random.nextInt(5));
@@ -81,11 +109,34 @@ class EvidenceStoreTest {
     int[] byKey = full(seats);
     var weights = new Weights(roster(seats), rules.threshold(), byKey);
     var packed = new EvidenceStore(rules, weights, new Salt(seed), new LatestWorker());
+    if (isCrowded) {
+      SmallEvidence.crowd(packed);
+    }
     var plain = new PlainEvidenceStore(rules, weights, new Salt(seed));
     var ofPacked = new Heard();
     var ofPlain = new Heard();
+    var disk = new MemoryFolder(Runnable::run);
+    var filed = new ArrayList<Filed>();
     long clock = START_MILLIS;
     for (int round = 0; round < 100; round++) {
+      if (restarts && (round == 0 || sealing.nextInt(12) == 0)) {
+        long horizon = packed.horizonMillis();
+        damage(disk, sealing);
+        packed = new EvidenceStore(rules, weights, new Salt(seed), new LatestWorker());
+        SmallEvidence.crowd(packed);
+        packed.load(disk, Hash.NONE, reporter -> reporter, (_, _, _) -> {});
+        plain = new PlainEvidenceStore(rules, weights, new Salt(seed));
+        packed.expire(horizon);
+        plain.expire(horizon);
+        for (Filed page : filed) {
+          if (!packed.hasLoaded(page.reporter, page.number) || sealing.nextInt(20) == 0) {
+            page.into(packed);
+          }
+          plain.file(page.reporter, page.stampMillis, page.entries);
+        }
+        ofPacked.watched.clear();
+        ofPlain.watched.clear();
+      }
       clock += random.nextInt(60) == 0 ? random.nextLong(20 * LIFE_MILLIS) : random.nextLong(pace);
       long now = clock / unit * unit;
       for (int moves = random.nextInt(8); moves > 0; moves--) {
@@ -135,7 +186,8 @@ class EvidenceStoreTest {
                       Category.SCAN,
                       random.nextInt(mostConfidence + 1)));
             }
-            packed.file(reporter, time, entries);
+            filed.add(new Filed(reporter, filed.size() + 1, time, entries));
+            filed.getLast().into(packed);
             plain.file(reporter, time, entries);
           }
         }
@@ -157,9 +209,11 @@ class EvidenceStoreTest {
             .isEqualTo(plain.quorumMillis(other, Stance.ATTACK, weights, 1));
       }
       Prefix prefix = prefix(random.nextInt(prefixes));
+      EvidenceStore store = packed;
+      PlainEvidenceStore lists = plain;
       long liveFrom = Math.max(packed.horizonMillis(), now - LIFE_MILLIS);
-      assertThat(highestInLife(visitor -> packed.forEachVerdict(prefix, visitor), liveFrom))
-          .isEqualTo(highestInLife(visitor -> plain.forEachVerdict(prefix, visitor), liveFrom));
+      assertThat(highestInLife(visitor -> store.forEachVerdict(prefix, visitor), liveFrom))
+          .isEqualTo(highestInLife(visitor -> lists.forEachVerdict(prefix, visitor), liveFrom));
       assertThat(packed.support(prefix, now)).isEqualTo(plain.support(prefix, now));
       long bar = 1 + random.nextLong(2 * weights.findBar());
       for (Stance stance : Stance.values()) {
@@ -172,8 +226,8 @@ class EvidenceStoreTest {
         assertThat(packed.hasAttackSince(prefix, since, weights, bar))
             .isEqualTo(attackMillis >= since);
       }
-      assertThat(highestInLife(visitor -> packed.forEachVerdict(prefix, visitor), from))
-          .isEqualTo(highestInLife(visitor -> plain.forEachVerdict(prefix, visitor), from));
+      assertThat(highestInLife(visitor -> store.forEachVerdict(prefix, visitor), from))
+          .isEqualTo(highestInLife(visitor -> lists.forEachVerdict(prefix, visitor), from));
     }
   }
 
@@ -314,6 +368,7 @@ class EvidenceStoreTest {
   })
   void noShapeOfFloodTakesOverSoManyBytesAVerdict(int seats, int accusers, int mostBytes) {
     var store = new EvidenceStore(RULES, weights(seats), new Salt(1));
+    SmallEvidence.crowd(store);
     int prefixes = 180_000 / accusers;
     for (int first = 0; first < prefixes; first += 100) {
       for (int seat = 0; seat < accusers; seat++) {
@@ -339,6 +394,7 @@ class EvidenceStoreTest {
   @Test
   void verdictsWithoutARecordThatASmallerRosterMakesAQuorumRaiseItsAlertBeforeNoneIsOwed() {
     var store = new EvidenceStore(RULES, weights(10), new Salt(1));
+    SmallEvidence.crowd(store);
     store.file(0, START_MILLIS, accusations(0, 20_000));
     store.file(1, START_MILLIS, accusations(0, 10_000));
     settle(store, START_MILLIS, heard);

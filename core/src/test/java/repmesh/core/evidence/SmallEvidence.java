@@ -9,6 +9,11 @@ import repmesh.core.roster.Reporter;
 public final class SmallEvidence {
   private SmallEvidence() {}
 
+  /** As if a flood had taken the room for records. */
+  static void crowd(EvidenceStore store) {
+    FieldSupport.EXTRACTION.fieldValue("sealer", Sealer.class, store).limitTo(0);
+  }
+
   public static void limit(MeshCore core, long bytes) {
     storeOf(core).limitTo(bytes);
   }

@@ -52,6 +52,7 @@ public final class MemoryFolder implements Disk, Shelf, SegmentLog {
   private final Consumer<Runnable> afterSync;
   private final Deque<Consumer<Content>> unsynced = new ArrayDeque<>();
   private final List<Map.Entry<Long, byte[]>> uncommitted = new ArrayList<>();
+  private final MemoryRunFiles runs = new MemoryRunFiles();
   private Content visible = Content.empty();
   private Content durable = Content.empty();
   private final Map<Integer, Long> archivedThrough = new TreeMap<>();
@@ -77,6 +78,7 @@ public final class MemoryFolder implements Disk, Shelf, SegmentLog {
   }
 
   public void restore(Content backup) {
+    runs.files().clear();
     unsynced.clear();
     durable = backup.copy();
     visible = backup.copy();
@@ -148,6 +150,11 @@ public final class MemoryFolder implements Disk, Shelf, SegmentLog {
   @Override
   public Shelf vault() {
     return this;
+  }
+
+  @Override
+  public MemoryRunFiles runs() {
+    return runs;
   }
 
   @Override

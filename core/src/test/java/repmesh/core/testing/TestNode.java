@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.MeshCore;
 import repmesh.core.decision.state.State;
@@ -192,7 +193,9 @@ public final class TestNode implements MeshCore.Listener, Clock, PeerLinks {
 
   /** Loses what was not synced, and the boot marker. */
   public void cutPower() {
+    var runs = new TreeMap<>(data.runs().files());
     data.restore(data.backup());
+    data.runs().files().putAll(runs);
     besideKey.restore(besideKey.backup());
     bootScoped.wipe();
     kill();

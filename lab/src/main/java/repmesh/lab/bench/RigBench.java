@@ -38,6 +38,7 @@ import repmesh.lab.traffic.Sensor;
 import repmesh.lab.traffic.Trace;
 import repmesh.lab.traffic.Workload;
 import repmesh.node.config.RosterFile;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -115,11 +116,13 @@ public final class RigBench {
     CompletableFuture<SupportCheck> support = started.thenApplyAsync(_ -> askSupport(), background);
     CompletableFuture<Optional<Throttle.Outcome>> throttling =
         started.thenApplyAsync(_ -> throttle(), background);
+    CompletableFuture<Double> restarting = started.thenApplyAsync(_ -> timeRestart(), background);
     var _ = started.thenRunAsync(() -> notePeersWeights(rig), background);
     var problems = new ArrayList<String>();
     Recording recording;
     Optional<SupportCheck> check;
     Optional<Throttle.Outcome> throttled;
+    double toWholeSeconds;
     var console = new ConsoleTraffic(cluster.api(node.name()));
     try (rig;
         console;
@@ -131,6 +134,7 @@ public final class RigBench {
       recording = driver.drive(() -> begin(rig)).withOpinions(List.copyOf(peersWeights));
       check = awaitSupport(support, problems);
       throttled = throttling.join();
+      toWholeSeconds = restarting.join();
       // A node that is stopped cleanly writes out its flight recording.
       cluster.down();
     } finally {
@@ -149,6 +153,7 @@ public final class RigBench {
       Report.put(more, "wiped_to_fresh_s", secondsToFresh(Fault.Action.WIPE, recording, problems));
       Report.put(
           more, "restarted_to_fresh_s", secondsToFresh(Fault.Action.KILL, recording, problems));
+      Report.put(more, "restarted_to_whole_s", toWholeSeconds);
       throttled.ifPresent(outcome -> more.set("throttle", outcome.figures(report, problems)));
       more.setAll(console.figures());
       check.ifPresent(counted -> more.set("support", counted.figures()));
@@ -227,6 +232,31 @@ public final class RigBench {
       }
     }
     return new SupportCheck(sample, api, cluster.members(), clock, terms);
+  }
+
+  /** From when the node is started again until it is fresh with all its evidence. */
+  private double timeRestart() {
+    Optional<Fault> kill =
+        plan.kills(node.number()).stream().filter(it -> it.action() == Fault.Action.KILL).findAny();
+    if (kill.isEmpty()) {
+      return Double.NaN;
+    }
+    long fromMillis = kill.get().atMillis() + kill.get().durationMillis();
+    long pid = cluster.member(node.name()).pid();
+    clock.sleepUntil(fromMillis);
+    Api api = cluster.api(node.name());
+    return clock.await(() -> cluster.member(node.name()).pid() != pid && isWhole(api), READY_MILLIS)
+        ? (clock.millis() - fromMillis) / 1000.0
+        : Double.POSITIVE_INFINITY;
+  }
+
+  private static boolean isWhole(Api api) {
+    try {
+      JsonNode status = api.get("/v1/status").body();
+      return status.path("state").asString().equals("fresh") && !status.path("partial").asBoolean();
+    } catch (ClusterException _) {
+      return false;
+    }
   }
 
   private Optional<Throttle.Outcome> throttle() {

@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.ToLongBiFunction;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Disk;
+import repmesh.core.host.RunFiles;
 import repmesh.core.host.SegmentLog;
 import repmesh.core.host.Shelf;
 import repmesh.core.host.Spool;
@@ -57,6 +58,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   private final FileSegmentLog segments;
   private final FileSpool spool;
   private final SpooledPages spooled;
+  private final FileRuns runs;
   private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean callbackQueued = new AtomicBoolean();
   private int waiterCount;
@@ -134,6 +136,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     journalScrub = new JournalScrub(journal, reads, cache);
     segments = new FileSegmentLog(store);
+    runs = new FileRuns(store);
   }
 
   /** It makes no file and no thread until it is used. */
@@ -144,6 +147,11 @@ public final class FileDisk implements Disk, AutoCloseable {
   @Override
   public Shelf vault() {
     return vault;
+  }
+
+  @Override
+  public RunFiles runs() {
+    return runs;
   }
 
   @Override
@@ -232,6 +240,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     journal.stop();
     segments.close();
     spool.close();
+    runs.close();
     threads.shutdown();
     try {
       while (!threads.awaitTermination(50, MILLISECONDS)) {

@@ -101,7 +101,7 @@ class UpgradeTest {
     }
     Path keyFile = folder.resolve("nodes/sensor-0/node.key");
     assertThat(DataFolder.readValues(SideFile.historyFolder(keyFile, KeyFile.read(keyFile).key())))
-        .containsKey("quota-unknown-until");
+        .containsKey("evidence-shares");
   }
 
   @ParameterizedTest

@@ -195,6 +195,11 @@ public final class StoredLogs {
     return repair.isShort(self);
   }
 
+  /** Whether it should hold that page, and does not. */
+  public boolean lacks(int log, long number) {
+    return wholeLogs.contains(log) && pages.shelf().ceiling(log, number) != number;
+  }
+
   /** A page that gossip has checked. */
   public void heard(Page page) {
     if (page.reporter() != self && wholeLogs.contains(page.reporter())) {

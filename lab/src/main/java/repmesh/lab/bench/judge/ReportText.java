@@ -43,7 +43,7 @@ final class ReportText {
       disk                      {disk/gib_per_day} GiB a day, and {disk/rolling_mib} MiB that roll
       resident MiB              {series/rss_mib}
       cores                     {series/cores}
-      from a wipe to fresh      {wiped_to_fresh_s} s (from a restart {restarted_to_fresh_s})
+      from a wipe to fresh      {wiped_to_fresh_s} s (from a restart {restarted_to_fresh_s}, and {restarted_to_whole_s} to all its evidence)
       throttled                 to {throttle/cores} cores: blocks within {throttle/blocks/max_ms} ms, \
       lifts within {throttle/lifts/max_ms}; recovered in {throttle/recovered_s} s
       the rig kept up           {rig/kept_up} (late at p99: authors {rig/authors_late_p99_ms} ms, \

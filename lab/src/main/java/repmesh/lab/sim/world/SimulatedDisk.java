@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.host.Disk;
+import repmesh.core.host.RunFiles;
 import repmesh.core.host.SegmentLog;
 import repmesh.core.host.Shelf;
 import repmesh.core.host.Spool;
@@ -49,6 +50,7 @@ public final class SimulatedDisk implements Disk, SegmentLog {
   private int slowerMillis;
   private boolean full;
   private @Nullable String failure;
+  private final SimulatedRunFiles runs = new SimulatedRunFiles();
   private final SimulatedSpool spool =
       new SimulatedSpool(() -> full, synced -> write(new Write(_ -> {}, synced)));
 
@@ -61,6 +63,11 @@ public final class SimulatedDisk implements Disk, SegmentLog {
   @Override
   public Shelf vault() {
     return cache.vault;
+  }
+
+  @Override
+  public RunFiles runs() {
+    return runs;
   }
 
   @Override
@@ -137,6 +144,7 @@ public final class SimulatedDisk implements Disk, SegmentLog {
     lostMillis = world.nowMillis();
     medium.vault.lose(() -> random.nextDouble() < odds);
     spool.lose(() -> random.nextDouble() < odds);
+    runs.lose(odds);
     medium.values.values().removeIf(_ -> random.nextDouble() < odds);
     cache.copyFrom(medium);
     unsynced.forEach(write -> write.apply.accept(cache));
@@ -172,6 +180,7 @@ public final class SimulatedDisk implements Disk, SegmentLog {
     Runnable restoreSpool = spool.backUp();
     return () -> {
       restoreSpool.run();
+      runs.lose(1);
       lostMillis = world.nowMillis();
       unsynced.clear();
       medium.copyFrom(copy);
@@ -196,6 +205,7 @@ public final class SimulatedDisk implements Disk, SegmentLog {
       flush(writes);
     }
     spool.crash(() -> random.nextDouble() < odds);
+    runs.lose(powerLost ? odds / 4 : 0);
     cache.copyFrom(medium);
     unsynced.forEach(write -> write.apply.accept(cache));
   }

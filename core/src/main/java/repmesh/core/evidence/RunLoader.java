@@ -1,0 +1,156 @@
+package repmesh.core.evidence;
+
+import static repmesh.core.host.Timing.NEVER;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.nio.IntBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import repmesh.core.host.RunFiles;
+
+/**
+ * Fills an empty store from the files of earlier runs, a few shards of all files at a time. A file
+ * counts whole or not at all, and the pages of one that does not are heard again like any other.
+ */
+final class RunLoader {
+  /** The horizon can stand still for days. */
+  static final int MOST_FILES = 128;
+
+  private static final class Source {
+    final long file;
+    final byte[] list;
+    final long firstPage;
+    long untilPage;
+    boolean isSound = true;
+    IntBuffer record = IntBuffer.allocate(0);
+
+    Source(long file, byte[] list, long firstPage) {
+      this.file = file;
+      this.list = list;
+      this.firstPage = firstPage;
+    }
+  }
+
+  private final PageTable pages;
+  private final Sealer sealer;
+  private final Retention retention;
+
+  /** By reporter, the first page of each stretch that was loaded, and its last. */
+  private final Int2ObjectMap<NavigableMap<Long, long[]>> loaded = new Int2ObjectOpenHashMap<>();
+
+  private final Run piece = new Run();
+  private Run merged = new Run();
+  private Run spare = new Run();
+
+  RunLoader(PageTable pages, Sealer sealer, Retention retention) {
+    this.pages = pages;
+    this.sealer = sealer;
+    this.retention = retention;
+  }
+
+  boolean has(int reporter, long number) {
+    NavigableMap<Long, long[]> stretches = loaded.get(reporter);
+    Map.Entry<Long, long[]> below = stretches == null ? null : stretches.floorEntry(number);
+    return below != null && below.getValue()[0] >= number;
+  }
+
+  /** Returns the writer of the next files. */
+  RunWriter load(
+      RunFormat format,
+      RunFiles files,
+      Consumer<Runnable> afterSync,
+      BooleanSupplier isFull,
+      EvidenceStore.Confirmations confirmations) {
+    List<Long> numbers = files.earlier();
+    var sources = new ArrayList<Source>();
+    for (long file : numbers.subList(Math.max(0, numbers.size() - MOST_FILES), numbers.size())) {
+      byte[] list = pages.size() < PageTable.MOST_PAGES / 2 ? files.read(file, 0) : null;
+      if (list != null && format.isSound(file, 0, list)) {
+        var source = new Source(file, list, pages.next());
+        PageList.read(
+            list,
+            format.keyOf(),
+            false,
+            (reporter, _, stampMillis, _, _, isKept) -> {
+              var _ = pages.add(reporter, isKept ? stampMillis : NEVER);
+            });
+        source.untilPage = pages.next();
+        sources.add(source);
+      }
+    }
+    for (int index = 1; index < RunFormat.RECORDS && !sources.isEmpty(); index++) {
+      for (Source source : sources) {
+        byte[] record =
+            source.isSound && !isFull.getAsBoolean() ? files.read(source.file, index) : null;
+        source.isSound = format.isSound(source.file, index, record);
+        source.record = record == null ? source.record : RunFormat.intsOf(record);
+      }
+      for (int i = 0; i < RunFormat.SHARDS_PER_RECORD; i++) {
+        loadShard((index - 1) * RunFormat.SHARDS_PER_RECORD + i, sources);
+      }
+    }
+    var writer =
+        new RunWriter(format, files, afterSync, pages, numbers.isEmpty() ? 0 : numbers.getLast());
+    for (Source source : sources) {
+      if (source.isSound) {
+        writer.keep(source.file, admit(source, format, confirmations));
+      } else {
+        pages.strike(source.firstPage, source.untilPage);
+      }
+    }
+    return writer;
+  }
+
+  private void loadShard(int shard, List<Source> sources) {
+    merged.clear(0, 0);
+    for (Source source : sources) {
+      if (source.isSound) {
+        RunFormat.read(source.record, source.firstPage, piece);
+        Run before = merged;
+        spare.merge(before, piece, PageTable.Dead.NONE, (_, _) -> {});
+        merged = spare;
+        spare = before;
+      }
+    }
+    sealer.fill(shard, merged);
+  }
+
+  /** Returns the newest stamp. */
+  private long admit(Source source, RunFormat format, EvidenceStore.Confirmations confirmations) {
+    long[] newestMillis = {NEVER};
+    PageList.read(
+        source.list,
+        format.keyOf(),
+        true,
+        (reporter, number, stampMillis, verdicts, entries, isKept) -> {
+          if (isKept && add(reporter, number)) {
+            newestMillis[0] = Math.max(newestMillis[0], stampMillis);
+            retention.add(reporter, stampMillis, verdicts);
+            if (!entries.isEmpty()) {
+              confirmations.heard(reporter, stampMillis, entries);
+            }
+          }
+        });
+    return newestMillis[0];
+  }
+
+  /** False if another file had it too. */
+  private boolean add(int reporter, long number) {
+    NavigableMap<Long, long[]> stretches = loaded.computeIfAbsent(reporter, _ -> new TreeMap<>());
+    Map.Entry<Long, long[]> below = stretches.floorEntry(number);
+    if (below == null || below.getValue()[0] < number - 1) {
+      stretches.put(number, new long[] {number});
+    } else if (below.getValue()[0] == number - 1) {
+      below.getValue()[0] = number;
+    } else {
+      return false;
+    }
+    return true;
+  }
+}
