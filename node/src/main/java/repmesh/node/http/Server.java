@@ -2,14 +2,16 @@ package repmesh.node.http;
 
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.ServerChannel;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.LinkedHashSet;
@@ -25,7 +27,6 @@ import org.jspecify.annotations.Nullable;
 import repmesh.node.logbook.Logbook;
 import repmesh.node.net.CpuWait;
 import repmesh.node.net.PendingHandshakes;
-import repmesh.node.net.Transport;
 
 /** The API's thread, its listening sockets and its connections. */
 @SuppressWarnings("FutureReturnValueIgnored")
@@ -33,7 +34,11 @@ public // Timers and channels end with the thread.
 final class Server implements Executor, AutoCloseable {
   private static final Logbook LOG = Logbook.of(Server.class);
 
-  private final EventLoopGroup group = Transport.newThread("api", true);
+  /** Not epoll: when a client ends its input, that reads all of it, whatever the throttle says. */
+  private final EventLoopGroup group =
+      new MultiThreadIoEventLoopGroup(
+          1, new DefaultThreadFactory("api", true), NioIoHandler.newFactory());
+
   private final EventLoop loop = group.next();
   private final List<Channel> listeners = new CopyOnWriteArrayList<>();
   private final Set<Connection> connections = new LinkedHashSet<>();
@@ -73,11 +78,10 @@ final class Server implements Executor, AutoCloseable {
   public InetSocketAddress listen(
       InetSocketAddress address, @Nullable Https https, Router router, IntConsumer statusSent)
       throws IOException {
-    ChannelFactory<ServerChannel> serverSockets = Transport::newServerSocket;
     ChannelFuture bound =
         new ServerBootstrap()
             .group(group)
-            .channelFactory(serverSockets)
+            .channel(NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.SO_BACKLOG, limits.connections())
             .childOption(ChannelOption.TCP_NODELAY, true)

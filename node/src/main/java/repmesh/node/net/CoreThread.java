@@ -34,7 +34,7 @@ public final class CoreThread implements Executor, AutoCloseable {
   /** The beat is so many times as long as a usual turn, up to the longest. */
   private static final int TURNS_PER_BEAT = 32;
 
-  private final EventLoopGroup group = Transport.newThread("core", false);
+  private final EventLoopGroup group = Transport.newThread("core");
   private final EventLoop loop = group.next();
   private final long startNanos = System.nanoTime();
   private final Consumer<Throwable> fatal;

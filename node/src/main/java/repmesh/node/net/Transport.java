@@ -14,13 +14,13 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 
 /** Epoll where its native library loads, and NIO elsewhere. */
-public final class Transport {
+final class Transport {
   private Transport() {}
 
-  public static EventLoopGroup newThread(String name, boolean isDaemon) {
+  static EventLoopGroup newThread(String name) {
     return new MultiThreadIoEventLoopGroup(
         1,
-        new DefaultThreadFactory(name, isDaemon),
+        new DefaultThreadFactory(name),
         Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
   }
 
@@ -28,7 +28,7 @@ public final class Transport {
     return Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
   }
 
-  public static ServerSocketChannel newServerSocket() {
+  static ServerSocketChannel newServerSocket() {
     return Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
   }
 }
