@@ -1,20 +1,18 @@
 package repmesh.core.certification;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.EnumMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.certification.SeatVouchers.Voucher;
 import repmesh.core.evidence.Weights;
 import repmesh.core.log.Heartbeat;
 import repmesh.core.log.Sections;
@@ -24,40 +22,36 @@ import repmesh.core.wire.MessageType;
 
 /** The heartbeats that vouch for findings of one claim. */
 final class Ballot {
-  /** An honest seat's mask only grows, except across a restart, so one heartbeat is the rule. */
   private static final int MAX_HEARTBEATS_PER_SEAT = 4;
 
   private static final int SIGNED_HEAD_BYTES = 128;
 
-  private record Voucher(Heartbeat heartbeat, SeatSupport support) {}
-
-  private record Count(Roster roster, Map<Backing, SignerCount> counters) {
+  private static final class Count {
     private static final List<Backing> ALL = List.of(Backing.values());
 
+    final Roster roster;
+    private final SignerCount[] counters = new SignerCount[ALL.size()];
+
     Count(Roster roster, int findings) {
-      this(roster, new EnumMap<>(Backing.class));
-      ALL.forEach(
-          each -> counters.put(each, new SignerCount(findings, roster, each.seats(roster))));
+      this.roster = roster;
+      Arrays.setAll(
+          counters, each -> new SignerCount(findings, roster, ALL.get(each).seats(roster)));
     }
 
     /** Tells whether more may be certified now. */
     boolean add(SeatSupport support, boolean hasForked) {
       boolean certifiesMore = false;
-      for (Backing backing : ALL) {
-        BitSet mask = backing.in(support);
-        if (!mask.isEmpty() && counterOf(backing).add(mask, hasForked)) {
-          certifiesMore |= Backing.CERTIFYING.contains(backing);
+      for (int each = 0; each < counters.length; each++) {
+        BitSet mask = ALL.get(each).in(support);
+        if (!mask.isEmpty() && counters[each].add(mask, hasForked)) {
+          certifiesMore |= Backing.CERTIFYING.contains(ALL.get(each));
         }
       }
       return certifiesMore;
     }
 
     BitSet with(Backing backing) {
-      return counterOf(backing).enough();
-    }
-
-    private SignerCount counterOf(Backing backing) {
-      return Objects.requireNonNull(counters.get(backing));
+      return counters[backing.ordinal()].enough();
     }
 
     BitSet certified() {
@@ -70,14 +64,15 @@ final class Ballot {
   private final Claim claim;
   private final long openedUptimeMillis;
   private final IntPredicate hasForked;
-  private final Int2ObjectMap<List<Voucher>> bySeat = new Int2ObjectLinkedOpenHashMap<>();
+  private SeatVouchers vouchers;
 
   /** For the roster last asked about. */
   private @Nullable Count count;
 
   private long raisedMillis;
 
-  Ballot(Claim claim, long uptimeMillis, IntPredicate hasForked) {
+  Ballot(Claim claim, int seats, long uptimeMillis, IntPredicate hasForked) {
+    vouchers = new SeatVouchers(seats);
     this.hasForked = hasForked;
     this.claim = claim;
     raisedMillis = claim.turnMillis();
@@ -101,32 +96,25 @@ final class Ballot {
     raisedMillis = Math.max(raisedMillis, nowMillis);
   }
 
-  Set<Integer> voters() {
-    return bySeat.keySet();
+  IntStream voters() {
+    return vouchers.seats();
   }
 
   /** Tells whether {@link #certifiedBy} now gives more, for the roster last asked about. */
-  boolean add(Heartbeat heartbeat, Vote vote, int mostBytesPerSeat) {
-    return add(
-        new Voucher(heartbeat, SeatSupport.of(vote, claim)),
-        MAX_HEARTBEATS_PER_SEAT,
-        mostBytesPerSeat);
+  boolean add(Heartbeat heartbeat, SeatSupport support) {
+    return add(heartbeat, support, MAX_HEARTBEATS_PER_SEAT);
   }
 
   /** Takes a certificate whole, or a liar could spoil it by having used up its heartbeats here. */
   void addAll(Ballot certificate) {
-    certificate
-        .bySeat
-        .values()
-        .forEach(vouchers ->
-            vouchers.forEach(voucher -> add(voucher, Integer.MAX_VALUE, Integer.MAX_VALUE)));
+    addAll(certificate.vouchers, _ -> true);
   }
 
   void retain(Predicate<Heartbeat> stays) {
-    bySeat.replaceAll(
-        (_, vouchers) -> vouchers.stream().filter(each -> stays.test(each.heartbeat)).toList());
-    bySeat.values().removeIf(List::isEmpty);
+    SeatVouchers before = vouchers;
+    vouchers = new SeatVouchers(0);
     count = null;
+    addAll(before, stays);
   }
 
   /** Another key has forked. */
@@ -145,13 +133,11 @@ final class Ballot {
   /** Whether each of those findings has been counted by seats that cannot all be liars. */
   boolean isCountedByAFifth(BitSet findings, Weights weights) {
     long[] sums = new long[findings.length()];
-    bySeat.forEach((seat, vouchers) -> {
-      if (counts(weights.roster(), seat)) {
-        union(vouchers).counted().stream()
-            .takeWhile(finding -> finding < sums.length)
-            .forEach(finding -> sums[finding] += weights.of(seat));
-      }
-    });
+    seatedIn(weights.roster())
+        .forEach(seat ->
+            vouchers.supportOf(seat).counted().stream()
+                .takeWhile(finding -> finding < sums.length)
+                .forEach(finding -> sums[finding] += weights.of(seat)));
     return findings.stream().allMatch(finding -> weights.isAFifth(sums[finding]));
   }
 
@@ -167,12 +153,16 @@ final class Ballot {
     }
     var count = new Count(roster, claim.findingCount());
     Iterator<List<Voucher>> seats =
-        seatedIn(roster).sorted(Comparator.comparingInt(Ballot::bytesOf)).iterator();
+        seatedIn(roster)
+            .mapToObj(vouchers::of)
+            .sorted(Comparator.comparingInt(Ballot::bytesOf))
+            .iterator();
     var heartbeats = new ArrayList<Heartbeat>();
     while (!count.certified().equals(certified)) {
-      List<Voucher> vouchers = seats.next();
-      count.add(union(vouchers), isOfAForker(vouchers.getFirst()));
-      vouchers.forEach(voucher -> heartbeats.add(voucher.heartbeat));
+      List<Voucher> ofSeat = seats.next();
+      int seat = ofSeat.getFirst().heartbeat().reporter();
+      count.add(vouchers.supportOf(seat), hasForked.test(seat));
+      ofSeat.forEach(voucher -> heartbeats.add(voucher.heartbeat()));
     }
     return heartbeats;
   }
@@ -185,7 +175,7 @@ final class Ballot {
     BitSet first = wanted.get(0, wanted.nextSetBit(0) + 1);
     List<Voucher> part = shortestProof(roster, first);
     var count = new Count(roster, claim.findingCount());
-    part.forEach(voucher -> count.add(voucher.support, isOfAForker(voucher)));
+    part.forEach(voucher -> count.add(voucher.support(), isOfAForker(voucher)));
     wanted.andNot(first);
     wanted.andNot(part.isEmpty() ? (BitSet) wanted.clone() : count.certified());
     return part.stream().map(Voucher::heartbeat).toList();
@@ -202,10 +192,10 @@ final class Ballot {
   }
 
   private List<Voucher> shortestProof(Roster roster, BitSet findings, Backing backing) {
-    Comparator<Voucher> bySize = Comparator.comparingInt(voucher -> bytesOf(voucher.heartbeat));
+    Comparator<Voucher> bySize = Comparator.comparingInt(voucher -> bytesOf(voucher.heartbeat()));
     List<Voucher> signers =
         seatedIn(roster)
-            .map(all -> shortestOf(all, findings, backing))
+            .mapToObj(seat -> shortestOf(vouchers.of(seat), findings, backing))
             .filter(Objects::nonNull)
             .sorted(bySize)
             .toList();
@@ -225,49 +215,48 @@ final class Ballot {
   private @Nullable Voucher shortestOf(List<Voucher> ofSeat, BitSet findings, Backing backing) {
     Voucher shortest = null;
     for (Voucher each : ofSeat) {
-      if ((shortest == null || bytesOf(each.heartbeat) < bytesOf(shortest.heartbeat))
-          && isWithin(findings, backing.in(each.support))) {
+      if ((shortest == null || bytesOf(each.heartbeat()) < bytesOf(shortest.heartbeat()))
+          && isWithin(findings, backing.in(each.support()))) {
         shortest = each;
       }
     }
     return shortest;
   }
 
-  private Stream<List<Voucher>> seatedIn(Roster roster) {
-    return bySeat.values().stream()
-        .filter(vouchers -> counts(roster, vouchers.getFirst().heartbeat.reporter()));
+  private IntStream seatedIn(Roster roster) {
+    return vouchers.seats().filter(seat -> counts(roster, seat));
   }
 
   @SuppressWarnings("ReferenceEquality")
   private Count countBy(Roster roster) {
     if (count == null || count.roster != roster) {
       var all = new Count(roster, claim.findingCount());
-      seatedIn(roster)
-          .forEach(vouchers -> all.add(union(vouchers), isOfAForker(vouchers.getFirst())));
+      seatedIn(roster).forEach(seat -> all.add(vouchers.supportOf(seat), hasForked.test(seat)));
       count = all;
     }
     return count;
   }
 
-  private boolean add(Voucher voucher, int mostPerSeat, int mostBytesPerSeat) {
-    int seat = voucher.heartbeat.reporter();
-    List<Voucher> before = bySeat.getOrDefault(seat, List.of());
-    SeatSupport added = voucher.support.beyond(union(before));
-    if (added.isEmpty()) {
-      return false;
-    }
-    var vouchers = new ArrayList<>(before);
-    vouchers.removeIf(older -> older.support.beyond(voucher.support).isEmpty());
-    vouchers.add(voucher);
-    if (vouchers.size() > mostPerSeat || bytesOf(voucher.heartbeat) > mostBytesPerSeat) {
-      return false;
-    }
-    bySeat.put(seat, List.copyOf(vouchers));
-    return count != null && counts(count.roster, seat) && count.add(added, hasForked.test(seat));
+  private void addAll(SeatVouchers others, Predicate<Heartbeat> such) {
+    others
+        .seats()
+        .mapToObj(others::of)
+        .flatMap(List::stream)
+        .filter(voucher -> such.test(voucher.heartbeat()))
+        .forEach(voucher -> add(voucher.heartbeat(), voucher.support(), Integer.MAX_VALUE));
+  }
+
+  private boolean add(Heartbeat heartbeat, SeatSupport support, int mostPerSeat) {
+    int seat = heartbeat.reporter();
+    SeatSupport added = vouchers.add(heartbeat, support, mostPerSeat);
+    return !added.isEmpty()
+        && count != null
+        && counts(count.roster, seat)
+        && count.add(added, hasForked.test(seat));
   }
 
   private boolean isOfAForker(Voucher voucher) {
-    return hasForked.test(voucher.heartbeat.reporter());
+    return hasForked.test(voucher.heartbeat().reporter());
   }
 
   private boolean isWithin(BitSet some, BitSet all) {
@@ -284,12 +273,6 @@ final class Ballot {
     return reporter < roster.rows().size() && roster.rows().get(reporter).isSeated();
   }
 
-  private static SeatSupport union(List<Voucher> vouchers) {
-    return vouchers.size() == 1
-        ? vouchers.getFirst().support
-        : vouchers.stream().map(Voucher::support).reduce(SeatSupport.NONE, SeatSupport::and);
-  }
-
   static int bytesOf(Heartbeat heartbeat) {
     return SIGNED_HEAD_BYTES + heartbeat.sections().bytes().length;
   }
@@ -297,7 +280,7 @@ final class Ballot {
   private static int bytesOf(List<Voucher> vouchers) {
     int bytes = 0;
     for (Voucher voucher : vouchers) {
-      bytes += bytesOf(voucher.heartbeat);
+      bytes += bytesOf(voucher.heartbeat());
     }
     return bytes;
   }

@@ -41,6 +41,9 @@ final class Ballots {
 
   private final ClosedClaims closed = new ClosedClaims();
 
+  /** The seats whose newest vote is for something that is not held, and had no ballot. */
+  private final BitSet awaitingBallots = new BitSet();
+
   /** What the old seats' signatures on a closing certify. */
   private Map<ClaimId, BitSet> handedOver = Map.of();
 
@@ -67,12 +70,8 @@ final class Ballots {
     return open.computeIfAbsent(
         claim.id(),
         id -> {
-          var ballot = new Ballot(claim, clock.uptimeMillis(), membership::hasForked);
-          votes.forEachNewest(signed -> {
-            if (signed.vote().maskFor(id) != null) {
-              add(signed, ballot);
-            }
-          });
+          Ballot ballot = emptyBallot(claim);
+          awaitingBallots.stream().forEach(seat -> addEarlier(votes.newestOf(seat), ballot));
           if (!certified(ballot).isEmpty()) {
             unsettled.add(id);
           }
@@ -106,13 +105,21 @@ final class Ballots {
 
   /** Tells whether the vote has completed a certificate. */
   boolean count(SeatVotes.Signed signed) {
+    List<ClaimRef> refs = signed.shared().refs();
+    boolean counts = counts(signed);
     boolean completes = false;
-    for (ClaimRef ref : signed.vote().vouchedFor()) {
+    awaitingBallots.clear(signed.reporter());
+    for (int index = 0; index < refs.size(); index++) {
+      ClaimRef ref = refs.get(index);
       Ballot ballot = open.get(ref.id());
+      if (ballot == null && !history.holds(ref)) {
+        awaitingBallots.set(signed.reporter());
+      }
       // A tip goes on gathering votes, since a new roster will need other signers.
       if (ballot != null
+          && counts
           && (history.isTip(ref.id()) || !history.holds(ref))
-          && add(signed, ballot)) {
+          && ballot.add(signed.heartbeat(), signed.shared().supportAt(index, ballot.claim()))) {
         unsettled.add(ref.id());
         if (history.holdsAll(ballot.claim().parents())) {
           settle(ref.id(), new TreeMap<>());
@@ -138,11 +145,11 @@ final class Ballots {
   }
 
   private Ballot ballotOf(ClaimMessage.Certificate certificate) {
-    var ballot = new Ballot(certificate.claim(), clock.uptimeMillis(), membership::hasForked);
+    Ballot ballot = emptyBallot(certificate.claim());
     for (Heartbeat heartbeat : certificate.heartbeats()) {
       Vote vote = heartbeat.sections().get(Sections.Tag.CERTIFICATION, Vote::read);
-      if (vote != null && counts(heartbeat)) {
-        ballot.add(heartbeat, vote, Integer.MAX_VALUE);
+      if (vote != null && heartbeat.reporter() < rows() && counts(heartbeat)) {
+        ballot.add(heartbeat, SeatSupport.of(vote, certificate.claim()));
       }
     }
     return ballot;
@@ -248,6 +255,7 @@ final class Ballots {
   /** Empties the history. What the seats that count now vouch for comes back as it is settled. */
   void emptyHistory() {
     history.clear().forEach(claim -> stage(claim, true));
+    votes.forEachNewest(signed -> awaitingBallots.set(signed.reporter()));
   }
 
   /** A key may have forked. That changes no count until more have than a certificate may have. */
@@ -263,10 +271,26 @@ final class Ballots {
     unsettled.addAll(open.keySet());
   }
 
-  private boolean add(SeatVotes.Signed signed, Ballot ballot) {
-    return counts(signed.heartbeat())
-        && ballot.add(
-            signed.heartbeat(), signed.vote(), Ballot.mostBytesPerSeat(membership.inForce()));
+  private Ballot emptyBallot(Claim claim) {
+    return new Ballot(claim, rows(), clock.uptimeMillis(), membership::hasForked);
+  }
+
+  private int rows() {
+    return membership.directory().roster().rows().size();
+  }
+
+  private void addEarlier(SeatVotes.Signed signed, Ballot ballot) {
+    List<ClaimRef> refs = signed.shared().refs();
+    for (int index = 0; index < refs.size(); index++) {
+      if (refs.get(index).id().equals(ballot.claim().id()) && counts(signed)) {
+        ballot.add(signed.heartbeat(), signed.shared().supportAt(index, ballot.claim()));
+      }
+    }
+  }
+
+  private boolean counts(SeatVotes.Signed signed) {
+    return Ballot.bytesOf(signed.heartbeat()) <= Ballot.mostBytesPerSeat(membership.inForce())
+        && counts(signed.heartbeat());
   }
 
   private void settle(ClaimId id, Map<ClaimId, Long> lacking) {

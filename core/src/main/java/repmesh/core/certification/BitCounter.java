@@ -21,17 +21,16 @@ final class BitCounter {
   }
 
   /** Tells whether some bit has become enough. */
-  boolean add(BitSet mask) {
+  boolean add(long[] words) {
     long gained = 0;
-    long[] words = mask.toLongArray();
     for (int word = 0; word < Math.min(words.length, enough.length); word++) {
-      long carry = words[word];
+      long carry = words[word] & ~enough[word];
       for (int plane = 0; plane < planes.length && carry != 0; plane++) {
         long before = planes[plane][word];
         planes[plane][word] = before ^ carry;
         carry &= before;
       }
-      gained |= carry & ~enough[word];
+      gained |= carry;
       enough[word] |= carry;
     }
     return gained != 0;

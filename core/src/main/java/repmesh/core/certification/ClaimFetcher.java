@@ -91,7 +91,7 @@ final class ClaimFetcher {
 
   void heard(SeatVotes.Signed signed) {
     boolean lacksAny = false;
-    for (ClaimRef ref : signed.vote().vouchedFor()) {
+    for (ClaimRef ref : signed.shared().refs()) {
       lacksAny |= lacks(ref);
     }
     vouchersOfLacking.set(signed.heartbeat().reporter(), lacksAny);
@@ -116,7 +116,7 @@ final class ClaimFetcher {
     var vouchers = new TreeMap<ClaimId, BitSet>();
     long nowMillis = clock.nowMillis();
     votes.forEachNewest(signed -> {
-      for (ClaimRef ref : signed.vote().vouchedFor()) {
+      for (ClaimRef ref : signed.shared().refs()) {
         if (lacks(ref) && isRecent(signed, nowMillis) && Ballot.counts(roster, signed.reporter())) {
           vouchersOfLacking.set(signed.reporter());
           vouchers.computeIfAbsent(ref.id(), _ -> new BitSet()).set(signed.reporter());
@@ -156,7 +156,7 @@ final class ClaimFetcher {
         .forEach((id, waiting) -> {
           if (served.add(waiting.claim().id())) {
             long heldMillis = history.before(id).findFirst().map(Claim::turnMillis).orElse(NEVER);
-            ask(id, heldMillis, waiting.voters().stream());
+            ask(id, heldMillis, waiting.voters().boxed());
           }
         });
   }

@@ -133,11 +133,10 @@ final class HistoryReplica {
 
   /** Returns its vote, if it has one. */
   SeatVotes.@Nullable Signed heard(Heartbeat heartbeat) {
-    Vote vote = Reporter.isGuest(heartbeat.reporter()) ? null : reader.of(heartbeat);
-    if (vote == null) {
+    SeatVotes.Signed signed = Reporter.isGuest(heartbeat.reporter()) ? null : reader.of(heartbeat);
+    if (signed == null) {
       return null;
     }
-    var signed = new SeatVotes.Signed(heartbeat, vote);
     votes.heard(signed);
     fetcher.heard(signed);
     if (ballots.count(signed)) {

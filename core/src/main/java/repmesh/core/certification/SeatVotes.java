@@ -5,6 +5,7 @@ import static repmesh.core.host.Timing.NEVER;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -14,13 +15,12 @@ import repmesh.core.sync.SeatProgress;
 
 /** Each seat's newest vote, and up to when this node holds all that the seat has named. */
 final class SeatVotes {
-  /** A vote, with the heartbeat that proves it. */
-  record Signed(Heartbeat heartbeat, Vote vote, int reporter, long stampMillis) {
-    /** Copies what is asked most, since each step to the heartbeat would miss the cache. */
-    Signed(Heartbeat heartbeat, Vote vote) {
-      this(heartbeat, vote, heartbeat.reporter(), heartbeat.stampMillis());
-    }
-  }
+  /**
+   * A vote, with the heartbeat that proves it. It copies what is asked most, since each step to the
+   * heartbeat would miss the cache.
+   */
+  record Signed(
+      Heartbeat heartbeat, Vote vote, SharedVote shared, int reporter, long stampMillis) {}
 
   private static final class Seat {
     Signed newest;
@@ -88,6 +88,11 @@ final class SeatVotes {
         visitor.accept(seat.newest);
       }
     }
+  }
+
+  /** Only of a seat that has voted. */
+  Signed newestOf(int reporter) {
+    return Objects.requireNonNull(seats.get(reporter)).newest;
   }
 
   void forEachNewest(Consumer<Signed> visitor) {

@@ -29,8 +29,9 @@ final class SignerCount {
 
   /** Tells whether {@link #enough} may now give more. */
   boolean add(BitSet mask, boolean hasForked) {
-    boolean hasGained = all.add(mask);
-    return (!hasForked && unforked.add(mask)) || hasGained;
+    long[] words = mask.toLongArray();
+    boolean hasGained = all.add(words);
+    return (!hasForked && unforked.add(words)) || hasGained;
   }
 
   BitSet enough() {

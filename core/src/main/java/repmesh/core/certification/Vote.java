@@ -1,6 +1,5 @@
 package repmesh.core.certification;
 
-import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -159,23 +158,10 @@ public record Vote(
 
   /** To name or count a finding is to vouch for it too. */
   List<ClaimRef> vouchedFor() {
-    return new AbstractList<>() {
-      @Override
-      public ClaimRef get(int index) {
-        int beyond = index - named.size();
-        if (beyond < 0) {
-          return named.get(index);
-        }
-        return beyond < endorsed.size()
-            ? endorsed.get(beyond)
-            : counted.get(beyond - endorsed.size());
-      }
-
-      @Override
-      public int size() {
-        return named.size() + endorsed.size() + counted.size();
-      }
-    };
+    var all = new ArrayList<>(named);
+    all.addAll(endorsed);
+    all.addAll(counted);
+    return all;
   }
 
   /** All that it vouches for in that claim, or null if nothing. The mask is never changed. */

@@ -12,31 +12,30 @@ import repmesh.core.log.Sections;
  * lists. There is one place for each hash code, so votes that are made to collide only go unshared.
  */
 final class VoteReader {
-  private record Known(byte[] refs, Vote vote) {}
+  private record Known(byte[] refs, SharedVote vote) {}
 
   private final @Nullable Known[] places = new Known[256];
 
   /** Null if it has none, or a malformed one. */
-  @Nullable Vote of(Heartbeat heartbeat) {
-    return heartbeat.sections().get(Sections.Tag.CERTIFICATION, this::read);
+  SeatVotes.@Nullable Signed of(Heartbeat heartbeat) {
+    return heartbeat.sections().get(Sections.Tag.CERTIFICATION, in -> read(heartbeat, in));
   }
 
-  private Vote read(ByteReader in) {
+  private SeatVotes.Signed read(Heartbeat heartbeat, ByteReader in) {
     long watermarkMillis = in.number();
     byte[] refs = in.raw(in.remaining());
     int place = Math.floorMod(HashCommon.mix(Arrays.hashCode(refs)), places.length);
     Known known = places[place];
     if (known == null || !Arrays.equals(known.refs, refs)) {
-      known = new Known(refs, Vote.readAfter(watermarkMillis, new ByteReader(refs)));
+      known =
+          new Known(refs, new SharedVote(Vote.readAfter(watermarkMillis, new ByteReader(refs))));
       places[place] = known;
     }
-    Vote same = known.vote;
-    return new Vote(
-        watermarkMillis,
-        same.named(),
-        same.endorsed(),
-        same.counted(),
-        same.namedAtMillis(),
-        same.hasForgotten());
+    return new SeatVotes.Signed(
+        heartbeat,
+        known.vote.with(watermarkMillis),
+        known.vote,
+        heartbeat.reporter(),
+        heartbeat.stampMillis());
   }
 }

@@ -26,7 +26,7 @@ class MasksTest {
       int[] counts = new int[bits];
       for (int masks = random.nextInt(200); masks > 0; masks--) {
         BitSet mask = mask(bits);
-        counter.add(mask);
+        counter.add(mask.toLongArray());
         mask.stream().forEach(bit -> counts[bit]++);
       }
 
