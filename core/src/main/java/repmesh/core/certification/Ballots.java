@@ -195,7 +195,10 @@ final class Ballots {
     return missing;
   }
 
-  /** Moves into the history whatever is certified and has its ancestors. */
+  /**
+   * Moves into the history whatever is certified and has its ancestors. A ballot holds a heartbeat
+   * of each seat, so it closes as soon as a child's certificate proves all of its claim.
+   */
   void settle() {
     missing.clear();
     followRoster();
@@ -209,7 +212,7 @@ final class Ballots {
     long oldestMillis = clock.uptimeMillis() - OPEN_MILLIS;
     List<Claim> closing =
         open.values().stream()
-            .filter(ballot -> ballot.openedUptimeMillis() < oldestMillis)
+            .filter(it -> it.openedUptimeMillis() < oldestMillis || history.coversAllOf(it.claim()))
             .map(Ballot::claim)
             .filter(claim -> !history.isTip(claim.id()))
             .toList();

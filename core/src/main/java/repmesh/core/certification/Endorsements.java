@@ -70,7 +70,10 @@ final class Endorsements {
   }
 
   void tick(long nowMillis) {
-    open.values().removeIf(each -> isLate(each, nowMillis) && hasSpread(each, nowMillis));
+    open.values()
+        .removeIf(each ->
+            history.coversAllOf(each.claim)
+                || (isLate(each, nowMillis) && hasSpread(each, nowMillis)));
     open.values().forEach(each -> settle(each, nowMillis));
     open.values().forEach(each -> read(each, nowMillis));
   }
