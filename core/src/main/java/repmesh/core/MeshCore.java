@@ -276,7 +276,7 @@ public final class MeshCore {
     if (hasMore || peers.backlogMillis() <= Timing.TICK_MILLIS) {
       hasMore = pool.step();
     }
-    dueMillis = Math.min(dueMillis, router.poll());
+    dueMillis = Math.min(dueMillis, Math.min(certification.poll(), router.poll()));
     return peers.deliverOwn() || hasMore ? uptimeMillis : dueMillis;
   }
 

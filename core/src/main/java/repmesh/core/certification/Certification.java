@@ -283,6 +283,10 @@ public final class Certification {
     if (replica.cannotSave() || !replica.restsOnThisTerm()) {
       return ByteWriter.encode(Vote.NONE::write);
     }
+    // What the last tick could not endorse or count would otherwise wait for the next heartbeat.
+    if (clock.isKnown()) {
+      reviewClaims();
+    }
     int mostBytes = Vote.mostBytes(membership.inForce());
     Vote names = named.vote(mostBytes, freshness.watermarkMillis(), clock.nowMillis());
     // To name a finding says the rest, but a vote that is short of room names not all that is held.
@@ -362,11 +366,12 @@ public final class Certification {
     }
     named.tick(
         Vote.mostBytes(membership.inForce()), freshness.watermarkMillis(), clock.nowMillis());
-    counted.tick(clock.nowMillis(), !membership.isSealed());
-    if (mayVouch()) {
-      turns.tick();
-    }
-    endorsements.tick(clock.nowMillis());
+    reviewClaims();
+  }
+
+  /** Claims if a turn of this seat has begun, and returns the uptime at which its next does. */
+  public long poll() {
+    return clock.isKnown() && mayVouch() ? turns.poll() : Long.MAX_VALUE;
   }
 
   /**
@@ -384,6 +389,11 @@ public final class Certification {
     long sinceMillis = clock.nowMillis() - Timing.PROMISE_MILLIS;
     return membership.newest().roster().listed().stream()
         .allMatch(seat -> votes.holdsAllOf(seat.number(), sinceMillis));
+  }
+
+  private void reviewClaims() {
+    counted.tick(clock.nowMillis(), !membership.isSealed());
+    endorsements.tick(clock.nowMillis());
   }
 
   private void weigh() {

@@ -45,6 +45,7 @@ public final class Turns {
   private final ClaimPulls pulls;
   private final Set<Slot> filled = new HashSet<>();
   private long lastTurnMillis = NEVER;
+  private boolean isNext;
 
   Turns(
       Peers peers,
@@ -79,18 +80,29 @@ public final class Turns {
     }
   }
 
-  void tick() {
-    long turnMillis = clock.nowMillis() - clock.nowMillis() % TURN_MILLIS;
-    if (turnMillis == lastTurnMillis) {
-      return;
+  /** Returns the uptime at which this seat is next the first. The others need no alarm. */
+  long poll() {
+    long nowMillis = clock.nowMillis();
+    long turnMillis = nowMillis - nowMillis % TURN_MILLIS;
+    if (turnMillis != lastTurnMillis) {
+      lastTurnMillis = turnMillis;
+      isNext = firstIn(turnMillis + TURN_MILLIS) == peers.self();
+      takeTurn(turnMillis);
     }
-    lastTurnMillis = turnMillis;
+    return isNext ? clock.uptimeMillis() + turnMillis + TURN_MILLIS - clock.nowMillis() : Long.MAX_VALUE;
+  }
+
+  private void takeTurn(long turnMillis) {
     filled.removeIf(slot -> !isOpen(slot.turnMillis));
     pulls.forgetBefore(turnMillis - Timing.PROMISE_MILLIS);
     Claim claim = claimOf(peers.self(), turnMillis);
     if (claim != null) {
       take(peers.self(), ClaimMessage.SignedClaim.sign(claim, signatures));
     }
+  }
+
+  private int firstIn(long turnMillis) {
+    return TurnOrder.first(1, membership.inForce(), turnMillis).getInt(0);
   }
 
   /** What that seat would claim in the turn, if it knew what this node knows. */

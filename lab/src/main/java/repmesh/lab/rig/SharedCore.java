@@ -79,6 +79,7 @@ final class SharedCore implements AutoCloseable {
   /** Set while the core handles a question of the real node's. */
   private @Nullable Consumer<byte[]> asker;
 
+  private long lastClaimMillis;
   private long lastTurnMillis;
   private long polledMillis;
 
@@ -228,11 +229,15 @@ final class SharedCore implements AutoCloseable {
       replies.remove().run();
     }
     sections = core.sections();
-    // A node takes its turn at its first tick in it.
+    long claimMillis = cast.clock.wallMillis() / Turns.TURN_MILLIS * Turns.TURN_MILLIS;
+    if (claimMillis > lastClaimMillis) {
+      lastClaimMillis = claimMillis;
+      claim(claimMillis);
+    }
+    // A node takes its other turns at its first tick in them.
     long tickMillis = cast.clock.wallMillis() - cast.clock.uptimeMillis() % Timing.TICK_MILLIS;
     long turnMillis = tickMillis - tickMillis % Turns.TURN_MILLIS;
     if (turnMillis > lastTurnMillis) {
-      claim(turnMillis);
       ceiling(turnMillis / Ceilings.TURN_MILLIS);
       if (turnMillis / Checkpoints.FULL_GAP_MILLIS > lastTurnMillis / Checkpoints.FULL_GAP_MILLIS) {
         checkpoint(turnMillis / Checkpoints.TURN_MILLIS);
