@@ -2,6 +2,7 @@ package repmesh.core.certification;
 
 import static repmesh.core.host.Timing.NEVER;
 
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -255,6 +256,13 @@ public final class FoundAttacks {
   private boolean mayHaveLapsed() {
     return oldestDueMillis != Long.MAX_VALUE
         && (clock.nowMillis() >= firstEndMillis || tallies.isTooLateToFind(oldestDueMillis));
+  }
+
+  /** Those of the newest so many that were found since then. */
+  Stream<Finding> dueSince(long sinceMillis, int most) {
+    return due.lastKeys(Math.min(most, due.size())).stream()
+        .filter(prefix -> Objects.requireNonNull(due.get(prefix)).foundMillis >= sinceMillis)
+        .map(prefix -> findingOf(prefix, waitingMillis(prefix)));
   }
 
   private Finding findingOf(Prefix prefix, long millis) {

@@ -73,6 +73,13 @@ final class OwnFindings {
         .toList();
   }
 
+  /** Those of the last two turns. Seats seldom differ on those, so most endorse them whole. */
+  List<Finding> newestBlocks(long turnMillis, int most) {
+    return freshness.isWhole() && !awaitsWeights(turnMillis)
+        ? attacks.dueSince(turnMillis - 2 * Turns.TURN_MILLIS, most).toList()
+        : List.of();
+  }
+
   /** The few kinds come first, so that a burst of blocks cannot crowd them out. */
   private List<Finding> news(long turnMillis) {
     Predicate<Finding> isNew = finding -> certified.isNew(finding, turnMillis);

@@ -24,7 +24,13 @@ import repmesh.core.wire.MessageType;
 public final class Turns {
   public static final long TURN_MILLIS = 250;
 
+  /** Halfway through each turn comes a spare one, for one seat and only the newest blocks. */
+  public static final long STEP_MILLIS = TURN_MILLIS / 2;
+
   public static final int MOST_SLOTS = 64;
+
+  /** Every mask of so few is brief, so spare turns give liars no long ones. */
+  private static final int MOST_SPARE_FINDINGS = 128;
 
   /** How many seats besides the first are to claim in a turn with more slots. */
   private static final int VOLUNTEERS = 2;
@@ -83,13 +89,15 @@ public final class Turns {
   /** Returns the uptime at which this seat is next the first. The others need no alarm. */
   long poll() {
     long nowMillis = clock.nowMillis();
-    long turnMillis = nowMillis - nowMillis % TURN_MILLIS;
+    long turnMillis = nowMillis - nowMillis % STEP_MILLIS;
     if (turnMillis != lastTurnMillis) {
       lastTurnMillis = turnMillis;
-      isNext = firstIn(turnMillis + TURN_MILLIS) == peers.self();
+      isNext = firstIn(turnMillis + STEP_MILLIS) == peers.self();
       takeTurn(turnMillis);
     }
-    return isNext ? clock.uptimeMillis() + turnMillis + TURN_MILLIS - clock.nowMillis() : Long.MAX_VALUE;
+    return isNext
+        ? clock.uptimeMillis() + turnMillis + STEP_MILLIS - clock.nowMillis()
+        : Long.MAX_VALUE;
   }
 
   private void takeTurn(long turnMillis) {
@@ -107,19 +115,8 @@ public final class Turns {
 
   /** What that seat would claim in the turn, if it knew what this node knows. */
   @Nullable Claim claimOf(int seat, long turnMillis) {
-    if (!findings.mayClaim() || !isTurnOf(seat, turnMillis)) {
-      return null;
-    }
-    List<Finding> found = findings.toClaim(turnMillis);
-    // Usually the names of W seats show within a heartbeat that all hold a claim.
-    if (counted.unevenSinceMillis()
-            < turnMillis - Timing.HEARTBEAT_MILLIS - freshness.heartbeatLagMillis()
-        && freshness.isWhole()) {
-      found =
-          Stream.concat(Stream.of(Finding.Progress.NONE), found.stream())
-              .limit(Claim.MAX_FINDINGS)
-              .toList();
-    }
+    List<Finding> found =
+        isSpare(turnMillis) ? inSpareTurn(seat, turnMillis) : inTurn(seat, turnMillis);
     if (found.isEmpty()) {
       return null;
     }
@@ -129,6 +126,42 @@ public final class Turns {
       parents = parents.subList(0, parents.size() / 2);
     }
     return Claim.of(seat, turnMillis, history.dueFloorMillis(), parents, found);
+  }
+
+  private List<Finding> inTurn(int seat, long turnMillis) {
+    if (!findings.mayClaim() || !isTurnOf(seat, turnMillis)) {
+      return List.of();
+    }
+    List<Finding> found = findings.toClaim(turnMillis);
+    // Usually the names of W seats show within a heartbeat that all hold a claim.
+    boolean needsAChild =
+        counted.unevenSinceMillis()
+            < turnMillis - Timing.HEARTBEAT_MILLIS - freshness.heartbeatLagMillis();
+    return needsAChild && freshness.isWhole()
+        ? Stream.concat(Stream.of(Finding.Progress.NONE), found.stream())
+            .limit(Claim.MAX_FINDINGS)
+            .toList()
+        : found;
+  }
+
+  /** Only a mesh that is prompt, and has nothing overdue, can afford more claims. */
+  private List<Finding> inSpareTurn(int seat, long turnMillis) {
+    return firstIn(turnMillis) == seat
+            && paceMillis() == TURN_MILLIS
+            && slots(turnMillis).size() == 1
+        ? findings.newestBlocks(turnMillis, MOST_SPARE_FINDINGS)
+        : List.of();
+  }
+
+  private static boolean isSpare(long turnMillis) {
+    return turnMillis % TURN_MILLIS != 0;
+  }
+
+  private boolean hasSlot(Claim claim) {
+    return isSpare(claim.turnMillis())
+        ? claim.findingCount() <= MOST_SPARE_FINDINGS
+            && firstIn(claim.turnMillis()) == claim.maker()
+        : slots(claim.turnMillis()).contains(claim.maker());
   }
 
   /** The lot is private, so liars cannot know whom to silence. */
@@ -160,7 +193,7 @@ public final class Turns {
 
   private boolean isOpen(long turnMillis) {
     long ageMillis = clock.nowMillis() - turnMillis;
-    return turnMillis % TURN_MILLIS == 0
+    return turnMillis % STEP_MILLIS == 0
         && ageMillis >= -Timing.SPREAD_MILLIS
         && ageMillis <= Timing.PROMISE_MILLIS;
   }
@@ -170,7 +203,7 @@ public final class Turns {
     if (!clock.isKnown()
         || !isOpen(claim.turnMillis())
         || filled.contains(new Slot(claim.turnMillis(), claim.maker()))
-        || !slots(claim.turnMillis()).contains(claim.maker())) {
+        || !hasSlot(claim)) {
       return;
     }
     peers.chargeSignatures(peer, 1);

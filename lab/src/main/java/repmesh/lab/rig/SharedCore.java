@@ -229,7 +229,7 @@ final class SharedCore implements AutoCloseable {
       replies.remove().run();
     }
     sections = core.sections();
-    long claimMillis = cast.clock.wallMillis() / Turns.TURN_MILLIS * Turns.TURN_MILLIS;
+    long claimMillis = cast.clock.wallMillis() / Turns.STEP_MILLIS * Turns.STEP_MILLIS;
     if (claimMillis > lastClaimMillis) {
       lastClaimMillis = claimMillis;
       claim(claimMillis);
