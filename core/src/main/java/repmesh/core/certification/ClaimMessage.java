@@ -5,6 +5,7 @@ import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.host.Signatures;
 import repmesh.core.log.Heartbeat;
+import repmesh.core.log.SectionsRun;
 import repmesh.core.roster.Key;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Signer;
@@ -115,7 +116,9 @@ public sealed interface ClaimMessage extends Message {
   /** A claim, and the heartbeats that vouch for findings of it. Anyone can count them. */
   record Certificate(Claim claim, List<Heartbeat> heartbeats) implements ClaimMessage {
     public static Certificate read(ByteReader in) {
-      return new Certificate(Claim.read(in), in.list(Reporter.FIRST_GUEST, Heartbeat::read));
+      var run = new SectionsRun();
+      return new Certificate(
+          Claim.read(in), in.list(Reporter.FIRST_GUEST, each -> Heartbeat.read(each, run)));
     }
 
     @Override
@@ -126,7 +129,8 @@ public sealed interface ClaimMessage extends Message {
     @Override
     public void write(ByteWriter out) {
       claim.write(out);
-      out.list(heartbeats, Heartbeat::write);
+      var run = new SectionsRun();
+      out.list(heartbeats, (heartbeat, to) -> heartbeat.write(to, run));
     }
   }
 }

@@ -17,12 +17,12 @@ public sealed interface GossipMessage extends Message {
     public static final Relay EMPTY = new Relay(List.of());
 
     public static Relay read(ByteReader in) {
-      return new Relay(in.list(MAX_ITEMS, Item::read));
+      return new Relay(Item.readAll(in, MAX_ITEMS));
     }
 
     @Override
     public void write(ByteWriter out) {
-      out.list(items, Item::write);
+      Item.writeAll(items, out);
     }
   }
 
@@ -82,13 +82,13 @@ public sealed interface GossipMessage extends Message {
   /** What the sender has of the first {@code answered} items. */
   record Pulled(int answered, List<Item> items) implements GossipMessage {
     public static Pulled read(ByteReader in) {
-      return new Pulled(in.upTo(MAX_ITEMS), in.list(2 * MAX_ITEMS, Item::read));
+      return new Pulled(in.upTo(MAX_ITEMS), Item.readAll(in, 2 * MAX_ITEMS));
     }
 
     @Override
     public void write(ByteWriter out) {
       out.number(answered);
-      out.list(items, Item::write);
+      Item.writeAll(items, out);
     }
   }
 

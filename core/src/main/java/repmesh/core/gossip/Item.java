@@ -1,11 +1,13 @@
 package repmesh.core.gossip;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.log.Heartbeat;
 import repmesh.core.log.Page;
 import repmesh.core.log.Sections;
+import repmesh.core.log.SectionsRun;
 import repmesh.core.log.SignedHead;
 
 /** What one signature covers: a page, a heartbeat, both, or only the head that they name. */
@@ -38,24 +40,35 @@ public record Item(SignedHead signed, @Nullable Page page, @Nullable Sections se
     return signed.reporter();
   }
 
-  static Item read(ByteReader in) {
+  static List<Item> readAll(ByteReader in, int most) {
+    var run = new SectionsRun();
+    return in.list(most, each -> read(each, run));
+  }
+
+  static void writeAll(List<Item> items, ByteWriter out) {
+    var run = new SectionsRun();
+    out.list(items, (item, to) -> item.write(to, run));
+  }
+
+  private static Item read(ByteReader in, SectionsRun run) {
     if (!in.flag()) {
-      return in.flag() ? of(Heartbeat.read(in)) : of(SignedHead.read(in));
+      return in.flag() ? of(Heartbeat.read(in, run)) : of(SignedHead.read(in));
     }
-    Sections sections = in.optional(Sections::read);
+    Sections sections = in.optional(run::read);
     Page page = Page.read(in, sections);
     ByteReader.require(
         sections == null || !page.header().isLegacy(), "an old page has no sections");
     return of(page, sections);
   }
 
-  void write(ByteWriter out) {
+  private void write(ByteWriter out, SectionsRun run) {
     out.flag(page != null);
     if (page != null) {
-      out.optional(sections, Sections::write);
+      out.optional(sections, run::write);
       page.write(out, sections);
     } else if (sections != null) {
-      out.optional(new Heartbeat(signed, sections), Heartbeat::write);
+      out.flag(true);
+      new Heartbeat(signed, sections).write(out, run);
     } else {
       out.flag(false);
       signed.write(out);

@@ -26,8 +26,8 @@ public record Heartbeat(SignedHead signed, Sections sections) {
     return signed.head();
   }
 
-  public static Heartbeat read(ByteReader in) {
-    Sections sections = Sections.read(in);
+  public static Heartbeat read(ByteReader in, SectionsRun run) {
+    Sections sections = run.read(in);
     return new Heartbeat(
         new SignedHead(
             Reporter.readNumber(in),
@@ -38,8 +38,8 @@ public record Heartbeat(SignedHead signed, Sections sections) {
         sections);
   }
 
-  public void write(ByteWriter out) {
-    sections.write(out);
+  public void write(ByteWriter out, SectionsRun run) {
+    run.write(sections, out);
     out.number(reporter());
     out.number(stampMillis());
     head().write(out);

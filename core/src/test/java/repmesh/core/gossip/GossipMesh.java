@@ -208,6 +208,7 @@ final class GossipMesh {
     }
     var in = new ByteReader(frame);
     in.skip(1);
-    return in.number() > 0 && Item.read(in).reporter() != from;
+    List<Item> items = GossipMessage.Relay.read(in).items();
+    return !items.isEmpty() && items.getFirst().reporter() != from;
   }
 }
