@@ -19,6 +19,9 @@ public final class LookaheadVerifier implements Verifier {
   /** Fewer are not worth waking a further thread. */
   private static final int CHECKS_PER_THREAD = 24;
 
+  /** To wake a thread costs as much as a check or two, so a few are checked in turn. */
+  private static final int LEAST_CHECKS = 12;
+
   private record Pending(Check check, FutureTask<Boolean> answer, @Nullable Pending next) {
     boolean isOf(Key key, byte[] message) {
       return check.key().equals(key) && Arrays.equals(check.message(), message);
@@ -55,9 +58,14 @@ public final class LookaheadVerifier implements Verifier {
 
   @Override
   public void expecting(Supplier<List<Check>> checks, Runnable work) {
+    List<Check> wanted = checks.get();
+    if (wanted.size() < LEAST_CHECKS) {
+      work.run();
+      return;
+    }
     var all = new ArrayDeque<Pending>();
     var bySignature = new IdentityHashMap<byte[], Pending>();
-    for (Check check : checks.get().reversed()) {
+    for (Check check : wanted.reversed()) {
       var answer =
           new FutureTask<>(() -> verifier.verify(check.key(), check.message(), check.signature()));
       all.addFirst(new Pending(check, answer, all.peekFirst()));
