@@ -299,7 +299,7 @@ public final class Membership {
    * of more forks.
    */
   public boolean holdsRosterOf(Heartbeat heartbeat) {
-    var theirs = MembershipSection.of(heartbeat);
+    var theirs = words.sectionOf(heartbeat);
     return terms.proof() != null
         && theirs.due().version() <= newest().roster().version()
         && knowsAll(theirs.forkers())
@@ -308,12 +308,12 @@ public final class Membership {
 
   /** Whether its signer went by the term in force here. No word counts in another. */
   public boolean isOfThisTerm(Heartbeat heartbeat) {
-    return MembershipSection.of(heartbeat).inForce().equals(terms.proven());
+    return words.sectionOf(heartbeat).inForce().equals(terms.proven());
   }
 
   /** The same, but that a mesh's founders write before each of them has its first proof. */
   public boolean pledgesInThisTerm(Heartbeat heartbeat) {
-    var theirs = MembershipSection.of(heartbeat);
+    var theirs = words.sectionOf(heartbeat);
     return theirs
         .inForce()
         .orFounding(theirs.due())

@@ -23,17 +23,30 @@ final class SeatWords {
     /** The word of it whose signature has been checked. */
     @Nullable Readiness checked;
 
-    Said(Heartbeat heartbeat) {
-      stampMillis = heartbeat.stampMillis();
-      section = MembershipSection.of(heartbeat);
+    Said(long stampMillis, MembershipSection section) {
+      this.stampMillis = stampMillis;
+      this.section = section;
     }
   }
 
   private final Signatures signatures;
   private final Int2ObjectMap<Said> byKey = new Int2ObjectRBTreeMap<>();
 
+  private @Nullable Heartbeat lastRead;
+  private MembershipSection lastSection = MembershipSection.SILENT;
+
   SeatWords(Signatures signatures) {
     this.signatures = signatures;
+  }
+
+  /** Each part of the node asks about a new heartbeat, so the last is decoded only once. */
+  @SuppressWarnings("ReferenceEquality")
+  MembershipSection sectionOf(Heartbeat heartbeat) {
+    if (heartbeat != lastRead) {
+      lastRead = heartbeat;
+      lastSection = MembershipSection.of(heartbeat);
+    }
+    return lastSection;
   }
 
   void heard(Heartbeat heartbeat) {
@@ -41,7 +54,7 @@ final class SeatWords {
     Said before = byKey.get(key);
     if (!Reporter.isGuest(key)
         && (before == null || heartbeat.stampMillis() > before.stampMillis)) {
-      byKey.put(key, new Said(heartbeat));
+      byKey.put(key, new Said(heartbeat.stampMillis(), sectionOf(heartbeat)));
     }
   }
 
