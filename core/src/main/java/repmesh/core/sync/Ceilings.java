@@ -225,8 +225,7 @@ public final class Ceilings {
   }
 
   private void followMarks(long nowMillis) {
-    var now = new long[membership.directory().roster().rows().size()];
-    Arrays.setAll(now, finality::answeredFor);
+    long[] now = finality.answeredFor(membership.directory().roster().rows().size());
     marks.note(now, nowMillis);
     pages.followMarks(now);
   }

@@ -1,6 +1,6 @@
 package repmesh.node.store;
 
-import java.util.Map;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -16,17 +16,21 @@ final class SpoolShares {
   private static final int OPEN_SEGMENTS = 2;
 
   private static final class Use {
-    final Map<Integer, Long> bytesByLog = new TreeMap<>();
+    final Int2LongOpenHashMap bytesByLog = new Int2LongOpenHashMap();
     long bytes;
   }
 
   private final NavigableMap<Long, Use> uses = new TreeMap<>();
 
   boolean admits(long segment, int log, int bytes, long roomBytes) {
-    uses.headMap(segment - OPEN_SEGMENTS).clear();
-    Use use = uses.computeIfAbsent(segment, _ -> new Use());
+    Use use = uses.get(segment);
+    if (use == null) {
+      uses.headMap(segment - OPEN_SEGMENTS).clear();
+      use = new Use();
+      uses.put(segment, use);
+    }
     long partBytes = roomBytes / SEGMENTS;
-    long ofLog = use.bytesByLog.computeIfAbsent(log, _ -> 0L);
+    long ofLog = use.bytesByLog.addTo(log, 0);
     boolean fits = use.bytes <= partBytes || ofLog <= partBytes / 4 / use.bytesByLog.size();
     if (fits) {
       use.bytes += bytes;

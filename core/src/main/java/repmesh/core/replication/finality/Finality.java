@@ -131,11 +131,18 @@ public final class Finality {
     return Math.max(finalHead(reporter).number(), marks.handedOver().lastPage(reporter));
   }
 
-  /** The last page that this seat has marked, or that the term's closing may have acknowledged. */
-  public long answeredFor(int reporter) {
-    Closing.Row row = unsettledRow(reporter);
-    long handedOver = row == null ? 0 : row.heads().mapToLong(Head::number).max().orElseThrow();
-    return Math.max(mark(reporter).number(), handedOver);
+  /**
+   * For so many rows of the roster, the last page that this seat has marked, or that the term's
+   * closing may have acknowledged.
+   */
+  public long[] answeredFor(int rows) {
+    long[] pages = marks.marked(rows);
+    for (Closing.Row row : marks.handedOver().unsettled()) {
+      if (row.log() < rows) {
+        pages[row.log()] = row.heads().mapToLong(Head::number).reduce(pages[row.log()], Math::max);
+      }
+    }
+    return pages;
   }
 
   /** Comes at a start, once the saved marks are read, and whenever the membership changes. */

@@ -2,6 +2,7 @@ package repmesh.core.replication.finality;
 
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
@@ -39,6 +40,11 @@ final class HandedOverLogs {
       return null;
     }
     return row;
+  }
+
+  List<Closing.Row> unsettled() {
+    unsettled.values().removeIf(this::isMet);
+    return List.copyOf(unsettled.values());
   }
 
   /** The number of the head that the closing has for the log. */

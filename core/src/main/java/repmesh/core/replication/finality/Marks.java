@@ -2,14 +2,18 @@ package repmesh.core.replication.finality;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.objects.ObjectArrays;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.host.Clock;
@@ -47,6 +51,12 @@ final class Marks {
   private final PageStore pages;
   private final Membership membership;
   private final Int2ObjectMap<Line> lines = new Int2ObjectOpenHashMap<>();
+
+  /** The seats' lines again, and their marks' numbers, which are all read many times a second. */
+  private @Nullable Line[] ofSeat = {};
+
+  private long[] markedOfSeat = {};
+
   private final Deque<Waiter> waiters = new ArrayDeque<>();
 
   /**
@@ -92,7 +102,9 @@ final class Marks {
       var in = new ByteReader(saved);
       unlearnt.addAll(MarksFile.readUnlearnt(in));
       while (in.remaining() > 0) {
-        line(Reporter.readNumber(in)).read(in, clock.uptimeMillis());
+        int log = Reporter.readNumber(in);
+        line(log).read(in, clock.uptimeMillis());
+        moved(log);
       }
     } else if (!own.isFounder() || own.seat() != self || hasLostMarks) {
       membership.directory().reporters().forEach(log -> unlearnt.add(log.number()));
@@ -104,7 +116,13 @@ final class Marks {
 
   /** To look at. Changes that the file must have go through this class. */
   Line line(int log) {
-    return lines.computeIfAbsent(log, _ -> new Line(log, pages));
+    Line line = Reporter.isGuest(log) ? lines.get(log) : log < ofSeat.length ? ofSeat[log] : null;
+    return line != null ? line : newLine(log);
+  }
+
+  /** The number of each mark, for so many rows of the roster. */
+  long[] marked(int rows) {
+    return Arrays.copyOf(markedOfSeat, rows);
   }
 
   List<Integer> logsWhere(Predicate<Line> test) {
@@ -190,7 +208,7 @@ final class Marks {
   void learn(int log, Head head) {
     if (unlearnt.remove(log)) {
       markVersion = ++version;
-      line(log).join(head, clock.uptimeMillis());
+      change(log, line -> line.join(head, clock.uptimeMillis()));
     }
   }
 
@@ -257,7 +275,25 @@ final class Marks {
     change.accept(line);
     if (!line.mark().equals(before)) {
       markVersion = ++version;
+      moved(log);
     }
+  }
+
+  private void moved(int log) {
+    if (!Reporter.isGuest(log)) {
+      markedOfSeat[log] = line(log).mark().number();
+    }
+  }
+
+  private Line newLine(int log) {
+    var line = new Line(log, pages);
+    lines.put(log, line);
+    if (!Reporter.isGuest(log)) {
+      ofSeat = ObjectArrays.grow(ofSeat, log + 1);
+      markedOfSeat = LongArrays.grow(markedOfSeat, log + 1);
+      ofSeat[log] = line;
+    }
+    return line;
   }
 
   private void save() {
