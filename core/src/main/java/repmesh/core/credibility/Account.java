@@ -1,5 +1,7 @@
 package repmesh.core.credibility;
 
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.function.IntUnaryOperator;
 import repmesh.core.roster.Reporter;
 
@@ -69,6 +71,17 @@ public enum Account {
 
   static int seatOf(int account) {
     return account % Reporter.FIRST_GUEST;
+  }
+
+  /** Of the seats that have any of these levels, the debts at their {@code levelOfSeat}. */
+  static Int2IntMap debtsBySeat(Int2IntMap levels, IntUnaryOperator levelOfSeat) {
+    var debts = new Int2IntOpenHashMap();
+    levels
+        .keySet()
+        .forEach((int account) ->
+            debts.computeIfAbsent(
+                seatOf(account), (int seat) -> Debt.under(levelOfSeat.applyAsInt(seat))));
+    return debts;
   }
 
   /** The same errors may be known in three ways, so the largest count stands, and not the sum. */

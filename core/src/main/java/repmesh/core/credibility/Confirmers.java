@@ -39,15 +39,15 @@ final class Confirmers {
       return false;
     }
     if (count == packed.length) {
-      packed = Arrays.copyOf(packed, count + 1 + count / 8);
+      packed = Arrays.copyOf(packed, count + 1 + count / 2);
     }
     System.arraycopy(packed, at, packed, at + 1, count++ - at);
     packed[at] = confirmation;
     return true;
   }
 
-  /** Takes the other's too, keeps those from that time on, and tells whether that changed any. */
-  boolean addAll(Confirmers other, long fromMillis) {
+  /** Those of both, from that time on. */
+  Confirmers with(Confirmers other, long fromMillis) {
     long[] all = new long[count + other.count];
     int size = 0;
     for (int own = 0, theirs = 0; own < count || theirs < other.count; ) {
@@ -58,12 +58,19 @@ final class Confirmers {
         all[size++] = next;
       }
     }
-    if (Arrays.equals(all, 0, size, packed, 0, count)) {
-      return false;
-    }
-    packed = Arrays.copyOf(all, size);
-    count = size;
-    return true;
+    var both = new Confirmers();
+    both.packed = Arrays.copyOf(all, size);
+    both.count = size;
+    return both;
+  }
+
+  boolean isLike(Confirmers other) {
+    return Arrays.equals(packed, 0, count, other.packed, 0, other.count);
+  }
+
+  /** Whether more seats than that have confirmed one outcome. */
+  boolean areOver(int seats) {
+    return count > seats && Math.max(firstFrom(ATTACK), count - firstFrom(ATTACK)) > seats;
   }
 
   void forEach(Visitor visitor) {
@@ -89,7 +96,11 @@ final class Confirmers {
   }
 
   long newestMillis() {
-    return Arrays.stream(packed, 0, count).map(each -> each & STAMP_MASK).max().orElse(NEVER);
+    long newestMillis = NEVER;
+    for (int i = 0; i < count; i++) {
+      newestMillis = Math.max(newestMillis, packed[i] & STAMP_MASK);
+    }
+    return newestMillis;
   }
 
   /** The latest time from which confirmations of the outcome make a quorum, or NEVER. */

@@ -36,8 +36,7 @@ public final class DebtWeights {
   /** What each seat's record is worth, to whichever key holds it. */
   static IntUnaryOperator bySeat(CertifiedDebts debts, Roster inForce, IntPredicate hasForked) {
     Int2IntMap levels = debts.levels();
-    IntUnaryOperator debtOfSeat =
-        seat -> Math.min(Debt.MOST, Account.ofVerdicts(seat, levels) * Debt.LEVEL);
-    return new Places(new SharedDebt(inForce, hasForked, levels), debtOfSeat)::credibility;
+    Int2IntMap bySeat = Account.debtsBySeat(levels, seat -> Account.ofVerdicts(seat, levels));
+    return new Places(new SharedDebt(inForce, hasForked, levels), bySeat)::credibility;
   }
 }

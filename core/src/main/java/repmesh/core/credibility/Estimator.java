@@ -30,7 +30,7 @@ final class Estimator {
   /** Debts are totalled so often, and in a large mesh at the cost of as many seats a second. */
   private static final long TOTAL_EVERY_MILLIS = 250;
 
-  private static final int ROWS_TOTALLED_PER_MILLI = 6;
+  private static final int ROWS_TOTALLED_PER_MILLI = 3;
 
   private final ConfirmationTable table;
   private final EvidenceStore evidence;
@@ -147,7 +147,7 @@ final class Estimator {
   }
 
   ScoredClaims scoredOn(Prefix prefix) {
-    return outcomes.scoredOn(prefix);
+    return outcomes.on(prefix).verdicts;
   }
 
   Seats seats() {
@@ -206,13 +206,12 @@ final class Estimator {
   private Places places() {
     if (places == null) {
       Int2IntMap levels = certified.levels();
-      places =
-          new Places(
-              seats.shared(),
-              seat ->
-                  Math.max(
-                      Math.max(verdicts.debt(seat), opinions.debt(seat)) - refund(seat),
-                      levels.get(Account.LATE.of(seat)) * Debt.LEVEL));
+      var debts = new Int2IntOpenHashMap();
+      for (int seat = 0; seat < seats.rows(); seat++) {
+        int prompt = Math.max(verdicts.debt(seat), opinions.debt(seat)) - refund(seat);
+        debts.put(seat, Math.max(prompt, levels.get(Account.LATE.of(seat)) * Debt.LEVEL));
+      }
+      places = new Places(seats.shared(), debts);
     }
     return places;
   }

@@ -1,6 +1,5 @@
 package repmesh.core.credibility;
 
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -25,14 +24,6 @@ public record LateOutcome(
 
   /** How far back an outcome can reach, and how long it then counts. */
   public static final long LIFE_MILLIS = 30 * DAY_MILLIS;
-
-  private static final Comparator<LateOutcome> ORDER =
-      Comparator.comparing(LateOutcome::prefix)
-          .thenComparing(outcome -> !outcome.isSigned)
-          .thenComparingLong(LateOutcome::datedMillis)
-          .thenComparingLong(LateOutcome::fromMillis)
-          .thenComparingLong(LateOutcome::toMillis)
-          .thenComparing(LateOutcome::truth);
 
   /**
    * Cuts outcomes so that no verdict is under two. A signed one corrects those that were signed
@@ -68,7 +59,12 @@ public record LateOutcome(
 
   @Override
   public int compareTo(LateOutcome other) {
-    return ORDER.compare(this, other);
+    int order = prefix.compareTo(other.prefix);
+    order = order != 0 ? order : Boolean.compare(other.isSigned, isSigned);
+    order = order != 0 ? order : Long.compare(datedMillis, other.datedMillis);
+    order = order != 0 ? order : Long.compare(fromMillis, other.fromMillis);
+    order = order != 0 ? order : Long.compare(toMillis, other.toMillis);
+    return order != 0 ? order : truth.compareTo(other.truth);
   }
 
   public static LateOutcome read(ByteReader in) {

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectRBTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
+import java.util.Arrays;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import repmesh.core.evidence.Stance;
@@ -35,6 +36,11 @@ final class Ledger {
   private final Int2ObjectSortedMap<Slot> open = new Int2ObjectRBTreeMap<>();
   private final Int2ObjectMap<OpenClaims> claims = new Int2ObjectOpenHashMap<>();
 
+  private final SlotCounts rights = new SlotCounts();
+
+  /** The slot of the last right claim, which is open. Most come by the thousand. */
+  private int lastSlot = -1;
+
   private boolean writesOff = true;
   private int firstOpen;
 
@@ -61,11 +67,22 @@ final class Ledger {
 
   /** Scores claims, or with a negative number takes them back. A closed slot stays as it is. */
   void add(long score, int lag, int count) {
-    if (Score.slot(score) >= firstOpen) {
+    int slot = Score.slot(score);
+    if (slot < firstOpen) {
+      return;
+    }
+    hasChanged = true;
+    if (Score.isWrong(score)) {
       // What is shared can change for as long as an error is within a minute.
-      for (int after = Score.isWrong(score) ? Slots.NEAR : 0; after >= 0; after--) {
-        change(Score.slot(score) + after);
+      IntStream.rangeClosed(slot, slot + Slots.NEAR).forEach(this::change);
+    } else {
+      if (slot != lastSlot) {
+        change(slot);
+        lastSlot = slot;
       }
+      var _ = rights.add(slot, Score.seat(score), count);
+    }
+    if (Score.isWrong(score) || count < 0 || Reporter.isGuest(Score.seat(score))) {
       claimsOf(Score.seat(score)).add(score, lag, count);
     }
   }
@@ -89,9 +106,8 @@ final class Ledger {
 
   void closeBefore(int minute, Seats seats) {
     if (minute * Slots.PER_MINUTE > firstOpen) {
-      total(seats);
-      firstOpen = minute * Slots.PER_MINUTE;
       hasChanged = true;
+      firstOpen = minute * Slots.PER_MINUTE;
       closed = after(open.headMap(firstOpen), seats);
       closed
           .keySet()
@@ -99,6 +115,7 @@ final class Ledger {
               !Reporter.isGuest(it) && closed.get(it).debt() + closed.get(it).gain() == 0);
       open.headMap(firstOpen).clear();
       claims.values().forEach(each -> each.closeBefore(firstOpen));
+      rights.dropBefore(firstOpen - Slots.NEAR);
     }
   }
 
@@ -141,7 +158,9 @@ final class Ledger {
 
   /** The wrong claims, or the right ones, of all open slots. */
   int lately(int seat, boolean areWrong) {
-    return claims.containsKey(seat) ? claims.get(seat).countFrom(firstOpen, areWrong) : 0;
+    return areWrong
+        ? claimsOf(seat).errors()
+        : open.keySet().intStream().map(slot -> rights.get(slot, seat)).sum();
   }
 
   private Slot change(int slot) {
@@ -150,29 +169,30 @@ final class Ledger {
   }
 
   private OpenClaims claimsOf(int seat) {
-    return claims.computeIfAbsent(seat, _ -> new OpenClaims());
+    return claims.computeIfAbsent(seat, _ -> new OpenClaims(slot -> rights.get(slot, seat)));
   }
 
   private Int2ObjectMap<Balance> after(Int2ObjectSortedMap<Slot> slots, Seats seats) {
     Int2ObjectMap<Balance> all = new Int2ObjectOpenHashMap<>();
     closed.forEach((seat, balance) -> all.put((int) seat, balance.copy()));
     IntConsumer include = seat -> all.computeIfAbsent(seat, _ -> new Balance());
-    claims
-        .keySet()
-        .intStream()
-        .filter(it -> claimsOf(it).net() || Reporter.isGuest(it))
-        .forEach(include);
+    claims.forEach((seat, own) -> {
+      if (!own.isMadeGood() || Reporter.isGuest(seat)) {
+        include.accept(seat);
+      }
+    });
     slots.values().forEach(slot -> slot.corrections.keySet().forEach(include));
     int[] debtors = all.keySet().toIntArray();
+    Balance[] owing = Arrays.stream(debtors).mapToObj(all::get).toArray(Balance[]::new);
+    OpenClaims[] own = Arrays.stream(debtors).mapToObj(this::claimsOf).toArray(OpenClaims[]::new);
+    Arrays.stream(own).forEach(OpenClaims::net);
     for (int number : slots.keySet()) {
       Slot slot = slots.get(number);
-      for (int seat : debtors) {
-        Balance balance = all.get(seat);
-        OpenClaims own = claimsOf(seat);
+      for (int i = 0; i < debtors.length; i++) {
         if (slot.fades) {
-          balance.fade();
+          owing[i].fade();
         }
-        balance.enter(number, own.owedIn(number), own.spareIn(number));
+        owing[i].enter(number, own[i].owedIn(number), own[i].spareIn(number));
       }
       if (writesOff) {
         writeOff(slot, all, seats.shared());

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
 
 /** One reporter's claims of the open slots, and what is left when right ones make errors good. */
 final class OpenClaims {
@@ -21,40 +22,46 @@ final class OpenClaims {
   private final NavigableMap<Errors, Integer> wrong = new TreeMap<>(Errors.ORDER);
 
   // By slot, and in right claims.
-  private final Int2IntOpenHashMap right = new Int2IntOpenHashMap(0);
+  private final IntUnaryOperator right;
   private final Int2IntOpenHashMap usedByClosed = new Int2IntOpenHashMap(0);
   private final Int2IntOpenHashMap used = new Int2IntOpenHashMap(0);
   private final Int2IntOpenHashMap lacking = new Int2IntOpenHashMap(0);
 
-  private boolean isNetted = true;
+  /** Whether every error is made good, as it stays while only right claims are added. */
+  private boolean isMadeGood = true;
 
+  OpenClaims(IntUnaryOperator rightBySlot) {
+    right = rightBySlot;
+  }
+
+  /** Takes errors, and is told of right claims that are taken back. */
   void add(long score, int lag, int claims) {
-    isNetted = false;
+    isMadeGood = false;
     int slot = Score.slot(score);
     if (Score.isWrong(score)) {
       var errors = new Errors(slot, Score.grace(score), slot - Math.max(0, lag));
       wrong.merge(errors, claims, Integer::sum);
       wrong.remove(errors, 0);
-    } else {
-      right.addTo(slot, claims);
     }
+  }
+
+  boolean isMadeGood() {
+    return isMadeGood;
   }
 
   /** Tells whether any error is left. The next two methods answer as of the last call. */
   boolean net() {
-    if (!isNetted) {
-      isNetted = true;
-      lacking.clear();
-      used.clear();
-      used.putAll(usedByClosed);
-      wrong.forEach((errors, count) -> {
-        int left = makeGood(errors, count, used);
-        if (left > 0) {
-          lacking.addTo(errors.owedSlot, left);
-        }
-      });
-    }
-    return !lacking.isEmpty();
+    lacking.clear();
+    used.clear();
+    used.putAll(usedByClosed);
+    wrong.forEach((errors, count) -> {
+      int left = makeGood(errors, count, used);
+      if (left > 0) {
+        lacking.addTo(errors.owedSlot, left);
+      }
+    });
+    isMadeGood = lacking.isEmpty();
+    return !isMadeGood;
   }
 
   /** As a debt. */
@@ -64,30 +71,29 @@ final class OpenClaims {
 
   /** What the right claims that no error needed could repay. */
   long spareIn(int slot) {
-    return (long) Math.max(0, right.get(slot) - used.get(slot)) * RIGHT;
+    return (long) Math.max(0, right.applyAsInt(slot) - used.get(slot)) * RIGHT;
   }
 
-  int countFrom(int firstSlot, boolean areWrong) {
-    return areWrong
-        ? wrong.values().stream().mapToInt(count -> count).sum()
-        : right.keySet().intStream().filter(slot -> slot >= firstSlot).map(right::get).sum();
+  int errors() {
+    return wrong.values().stream().mapToInt(count -> count).sum();
   }
 
   void closeBefore(int firstOpen) {
-    isNetted = false;
     while (!wrong.isEmpty() && wrong.firstKey().slot < firstOpen) {
       Map.Entry<Errors, Integer> oldest = wrong.pollFirstEntry();
       var _ = makeGood(oldest.getKey(), oldest.getValue(), usedByClosed);
     }
-    right.keySet().removeIf((int slot) -> slot < firstOpen - Slots.NEAR);
-    usedByClosed.keySet().retainAll(right.keySet());
+    usedByClosed.keySet().removeIf((int slot) -> slot < firstOpen - Slots.NEAR);
   }
 
   /** Takes the oldest right claims first, and returns how many more it would take. */
   private int makeGood(Errors errors, int count, Int2IntOpenHashMap taken) {
     int needed = count * Debt.RIGHTS_PER_ERROR;
-    for (int slot = errors.slot - Slots.NEAR; slot <= errors.slot + errors.grace; slot++) {
-      int share = Math.min(needed, right.get(slot) - taken.get(slot));
+    for (int slot = errors.slot - Slots.NEAR;
+        needed > 0 && slot <= errors.slot + errors.grace;
+        slot++) {
+      int rights = right.applyAsInt(slot);
+      int share = rights > 0 ? Math.min(needed, rights - taken.get(slot)) : 0;
       if (share > 0) {
         taken.addTo(slot, share);
         needed -= share;

@@ -5,8 +5,8 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
 import java.util.List;
 import repmesh.core.credibility.TrimmedCount.Claim;
 import repmesh.core.evidence.Stance;
@@ -23,14 +23,43 @@ final class Opinion {
   /** Among fewer claims than this for each liar, the f confirmers that are left out have most. */
   private static final int CLAIMS_PER_LIAR = 40;
 
+  /** So many pairs of a claim and a confirmer are passed at the cost of one claim. */
+  private static final int STEPS_PER_WORK = 32;
+
   private static final int FREE_ERRORS = Debt.FREE / Debt.ERROR;
   private static final int RIGHT = Debt.ERROR / Debt.RIGHTS_PER_ERROR;
 
-  private final int seat;
-  private final List<SparseClaims> prefixes = new ArrayList<>();
+  /** Some of the seat's claims: each a prefix, and a place among its claims. */
+  private static final class Listed {
+    SparseClaims[] prefixes = {};
+    int[] places = {};
+    int size;
 
-  /** By slot, the right claims that quorums found and their errors leave over. */
-  private final Int2IntOpenHashMap byQuorums = new Int2IntOpenHashMap(0);
+    void add(SparseClaims prefix, int place) {
+      if (size == places.length) {
+        dropReplaced();
+      }
+      prefixes[size] = prefix;
+      places[size++] = place;
+    }
+
+    /** Leaves room for half as many again. */
+    void dropReplaced() {
+      int kept = 0;
+      for (int i = 0; i < size; i++) {
+        prefixes[kept] = prefixes[i];
+        places[kept] = places[i];
+        kept += prefixes[i].isReplaced() ? 0 : 1;
+      }
+      size = kept;
+      prefixes = Arrays.copyOf(prefixes, size + size / 2 + 8);
+      places = Arrays.copyOf(places, prefixes.length);
+    }
+  }
+
+  private final int seat;
+  private final Listed wrong = new Listed();
+  private final Listed right = new Listed();
 
   private int closedMinute;
   private int closedDebt;
@@ -61,17 +90,13 @@ final class Opinion {
     return closedMinute - Minutes.JUDGED;
   }
 
-  void add(SparseClaims prefix) {
-    prefixes.add(prefix);
-  }
-
-  /** Returns that slot's count. */
-  int addByQuorum(int slot, int rights) {
-    return byQuorums.addTo(slot, rights) + rights;
-  }
-
-  void raiseByQuorum(int slot, int rights) {
-    byQuorums.mergeInt(slot, rights, Math::max);
+  void add(SparseClaims prefix, int place) {
+    if (prefix.mayBe(place, true)) {
+      wrong.add(prefix, place);
+    }
+    if (prefix.mayBe(place, false)) {
+      right.add(prefix, place);
+    }
   }
 
   void takeOver(int minute, int certified) {
@@ -86,24 +111,26 @@ final class Opinion {
    *
    * @param ran the minutes in which the mesh ran. A debt falls in no other
    */
-  long update(int nextClosedMinute, IntSortedSet ran, Seats seats, TrimmedCount trimmed) {
+  long update(
+      int nextClosedMinute,
+      SlotCounts byQuorums,
+      IntSortedSet ran,
+      Seats seats,
+      TrimmedCount trimmed) {
     // The fleet's alert lasts only while its minutes are open.
     int fromSlot =
         (seat == SparseClaims.FLEET ? nextClosedMinute + 3 : firstMinute()) * Slots.PER_MINUTE;
-    var distinct = new LinkedHashSet<>(prefixes);
-    prefixes.clear();
-    distinct.stream().filter(it -> it.has(seat)).forEach(prefixes::add);
-    byQuorums.keySet().removeIf((int slot) -> slot < fromSlot);
-
-    var reckoning = new Reckoning(fromSlot, ran, seats, trimmed);
+    var reckoning = new Reckoning(fromSlot, byQuorums, ran, seats, trimmed);
     if (nextClosedMinute > closedMinute) {
       closedDebt = reckoning.debtAt(nextClosedMinute);
       closedMinute = nextClosedMinute;
+      wrong.dropReplaced();
+      right.dropReplaced();
       certifiedDebt = certifiedMinute <= closedMinute ? 0 : certifiedDebt;
     }
     debt = reckoning.debtAt(Integer.MAX_VALUE - 1);
-    isSuspect = debt > 0 || reckoning.errors.size() > FREE_ERRORS;
-    return distinct.size() + reckoning.work / WorkBudget.GLANCES_PER_WORK;
+    isSuspect = debt > 0 || !reckoning.erredMinutes.isEmpty();
+    return reckoning.work / STEPS_PER_WORK;
   }
 
   /** The seat's claims as they stand. */
@@ -120,22 +147,27 @@ final class Opinion {
 
     long work;
 
-    Reckoning(int fromSlot, IntSortedSet ran, Seats seats, TrimmedCount trimmed) {
+    Reckoning(
+        int fromSlot, SlotCounts byQuorums, IntSortedSet ran, Seats seats, TrimmedCount trimmed) {
       this.ran = ran;
       this.seats = seats;
       this.trimmed = trimmed;
       errors = collect(true, fromSlot);
-      Int2IntMap wrong =
+      Int2IntMap counted =
           errors.size() > FREE_ERRORS ? countErrors(errors) : new Int2IntOpenHashMap();
-      if (wrong.values().intStream().sum() > FREE_ERRORS) {
+      if (counted.values().intStream().sum() > FREE_ERRORS) {
         errors.forEach(error -> erredMinutes.add(error.slot() / Slots.PER_MINUTE));
       } else if (closedDebt + certifiedDebt == 0) {
         return;
       }
-      byQuorums.forEach((int slot, int count) -> rights.put(slot, Math.max(0, count)));
+      byQuorums
+          .slots()
+          .filter(slot -> slot >= fromSlot)
+          .forEach(slot -> rights.put(slot, Math.max(0, byQuorums.get(slot, seat))));
+      work += (long) STEPS_PER_WORK * rights.size();
       countRights(collect(false, fromSlot));
       rights.forEach((int slot, int count) -> spare.addTo(slot / Slots.PER_MINUTE, count));
-      wrong.forEach((int slot, int count) ->
+      counted.forEach((int slot, int count) ->
           spare.addTo(slot / Slots.PER_MINUTE, -count * Debt.RIGHTS_PER_ERROR));
     }
 
@@ -171,17 +203,15 @@ final class Opinion {
 
     /** By the rule for quorums. */
     int debtOf(List<Claim> window, int endSlot) {
-      var claims = new OpenClaims();
+      var claims = new OpenClaims(rights);
       countErrors(window)
           .forEach((int slot, int count) ->
               claims.add(Score.of(0, Stance.ATTACK, slot, true), ScoredClaims.UNSHARED, count));
-      rights.forEach((int slot, int count) ->
-          claims.add(Score.right(0, Stance.ATTACK, slot), ScoredClaims.UNSHARED, count));
       var balance = new Balance();
       for (int slot = claims.net() ? window.getFirst().slot() : endSlot; slot < endSlot; slot++) {
         balance.enter(slot, claims.owedIn(slot), claims.spareIn(slot));
       }
-      work += (long) WorkBudget.GLANCES_PER_WORK * (rights.size() + Slots.JUDGED);
+      work += (long) STEPS_PER_WORK * (errors.size() + Slots.JUDGED);
       long most = balance.debt() == 0 ? 0 : trimmed.mostChargedFor(window, seats);
       return (int) Math.min(balance.debt(), most * Debt.ERROR);
     }
@@ -207,9 +237,18 @@ final class Opinion {
 
     List<Claim> collect(boolean areWrong, int fromSlot) {
       var claims = new ArrayList<Claim>();
-      prefixes.forEach(prefix -> prefix.collect(seat, areWrong, fromSlot, seats, claims));
+      Listed listed = areWrong ? wrong : right;
+      for (int i = 0; i < listed.size; i++) {
+        work += STEPS_PER_WORK / 4;
+        if (!listed.prefixes[i].isReplaced()) {
+          Claim claim = listed.prefixes[i].at(listed.places[i], areWrong, seats);
+          work += STEPS_PER_WORK + 3L * claim.confirmers().length;
+          if (claim.slot() >= fromSlot && claim.confirmers().length > 0) {
+            claims.add(claim);
+          }
+        }
+      }
       claims.sort(Comparator.comparingInt(Claim::slot));
-      claims.forEach(claim -> work += WorkBudget.GLANCES_PER_WORK + 4L * claim.confirmers().length);
       return claims;
     }
   }

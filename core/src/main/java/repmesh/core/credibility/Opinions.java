@@ -5,7 +5,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSortedSet;
-import java.util.Objects;
+import java.util.BitSet;
 import repmesh.core.evidence.EvidenceStore;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.table.Salt;
@@ -17,11 +17,14 @@ import repmesh.core.table.SaltedMap;
  * they concern. Neither keeps anything that depends on the order of hearing.
  */
 final class Opinions {
-  private static final int WORK_PER_MILLI = 2_400;
+  private static final int WORK_PER_MILLI = 400;
   private static final int WORK_PER_SEAT = 4;
 
   /** A seat waits so long for the rest of a batch of confirmations, which may make it good. */
   private static final long MOST_WAIT_MILLIS = 1_000;
+
+  /** In a large mesh a quorum takes seconds to form, and then leaves single seats nothing. */
+  private static final long PATIENCE_MILLIS_PER_LIAR = 4;
 
   private final ConfirmationTable table;
   private final EvidenceStore evidence;
@@ -35,6 +38,12 @@ final class Opinions {
 
   /** Since when each seat's opinion has been out of date, the longest first. */
   private final Int2LongLinkedOpenHashMap outdated = new Int2LongLinkedOpenHashMap();
+
+  /** The right claims that quorums found, and their errors leave over. */
+  private final SlotCounts byQuorums = new SlotCounts();
+
+  /** The seats whose debts right claims can change. */
+  private final BitSet suspects = new BitSet();
 
   private final IntSortedSet ran = new IntAVLTreeSet();
   private final TrimmedCount trimmed = new TrimmedCount();
@@ -58,16 +67,16 @@ final class Opinions {
     this.outcomes = outcomes;
     this.seats = seats;
     this.nowMillis = nowMillis;
-    queue = new PrefixQueue(salt);
+    queue = new PrefixQueue(salt, () -> PATIENCE_MILLIS_PER_LIAR * this.seats.liarsAtMost());
     byPrefix = new SaltedMap<>(salt);
     closedMinute = lastClosedMinute();
   }
 
   void weigh(Seats next) {
-    if (!next.hasTheSaysOf(seats)) {
+    if (!next.hasTheRoughSaysOf(seats)) {
+      seats = next;
       outdateAll();
     }
-    seats = next;
   }
 
   void confirmed(Prefix prefix, long heardMillis) {
@@ -83,11 +92,14 @@ final class Opinions {
 
   /** Takes a quorum's {@link Score} of a seat, whose right claims make good any errors. */
   void scored(long score, int sign) {
-    Opinion opinion = of(Score.seat(score));
+    int slot = Score.slot(score);
     int rights = sign * (Score.isWrong(score) ? -Debt.RIGHTS_PER_ERROR : 1);
-    of(SparseClaims.FLEET)
-        .raiseByQuorum(Score.slot(score), opinion.addByQuorum(Score.slot(score), rights));
-    if (opinion.isSuspect()) {
+    int count = byQuorums.add(slot, Score.seat(score), rights);
+    // The fleet has as many as its best seat.
+    if (count > byQuorums.get(slot, SparseClaims.FLEET)) {
+      var _ = byQuorums.add(slot, SparseClaims.FLEET, 1);
+    }
+    if (suspects.get(Score.seat(score))) {
       outdated.putIfAbsent(Score.seat(score), nowMillis);
     }
   }
@@ -146,36 +158,44 @@ final class Opinions {
   private long update(int seat) {
     outdated.remove(seat);
     int before = debt(seat);
-    long work = of(seat).update(closedMinute, ran, seats, trimmed);
+    long work = of(seat).update(closedMinute, byQuorums, ran, seats, trimmed);
+    suspects.set(seat, of(seat).isSuspect());
     hasChanged |= debt(seat) != before;
     return work;
   }
 
   private long judge(Prefix prefix, long sinceMillis) {
     Confirmers current = table.of(prefix);
-    SparseClaims claims = Objects.requireNonNullElseGet(byPrefix.get(prefix), SparseClaims::new);
-    long work =
-        claims.update(
-            prefix,
-            current,
-            evidence,
-            outcomes.scoredOn(prefix),
-            seats,
-            keptFromMillis,
-            (seat, isNew, mayBeWrong) -> {
-              if (isNew) {
-                of(seat).add(claims);
-              }
-              if (mayBeWrong || of(seat).isSuspect()) {
-                outdated.putIfAbsent(seat, sinceMillis);
-              }
-            });
-    if (claims.isEmpty()) {
-      byPrefix.remove(prefix);
-    } else {
-      byPrefix.put(prefix, claims);
+    SparseClaims before = byPrefix.get(prefix);
+    if (before != null && current.count() == 0 && before.isAnyConfirmedSince(keptFromMillis)) {
+      return 0;
     }
-    return claims.isEmpty() && current.count() == 0 ? -1 : work;
+    var next =
+        new SparseClaims(
+            prefix, before, current, evidence, outcomes.on(prefix), seats, keptFromMillis);
+    if (before == null || !next.isLike(before)) {
+      if (before != null) {
+        byPrefix.remove(prefix);
+        outdate(before, sinceMillis);
+        before.replace();
+      }
+      for (int place = 0; place < next.size(); place++) {
+        of(next.seatAt(place)).add(next, place);
+      }
+      outdate(next, sinceMillis);
+      if (next.size() > 0) {
+        byPrefix.put(prefix, next);
+      }
+    }
+    return next.size() == 0 && current.count() == 0 ? -1 : next.work();
+  }
+
+  private void outdate(SparseClaims claims, long sinceMillis) {
+    for (int place = 0; place < claims.size(); place++) {
+      if (claims.mayBe(place, true) || suspects.get(claims.seatAt(place))) {
+        outdated.putIfAbsent(claims.seatAt(place), sinceMillis);
+      }
+    }
   }
 
   /** Claims are dropped only behind the opinions, since the horizon jumps after an outage. */
@@ -187,6 +207,7 @@ final class Opinions {
     }
     keptFromMillis = firstMinute * Minutes.MILLIS;
     ran.headSet(firstMinute).clear();
+    byQuorums.dropBefore(firstMinute * Slots.PER_MINUTE);
   }
 
   /** The right claims of the minute after it, which can make its errors good, are closed too. */

@@ -28,10 +28,16 @@ final class Outcomes {
     ScoredClaims.Scorer of(Account account, long confirmedMillis);
   }
 
-  private static final class Judged {
+  /** What quorums have made of a prefix so far. */
+  static final class Judged {
     final ScoredClaims verdicts = new ScoredClaims();
-    final ScoredClaims confirmations = new ScoredClaims();
-    Confirmed seen = new Confirmed(NEVER, NEVER);
+    private final ScoredClaims confirmations = new ScoredClaims();
+    private Confirmed seen = new Confirmed(NEVER, NEVER);
+
+    /** When one last confirmed that, or NEVER. */
+    long quorumMillis(Stance stance) {
+      return seen.millisFor(stance);
+    }
   }
 
   /** When a quorum last confirmed each outcome. */
@@ -84,13 +90,13 @@ final class Outcomes {
     this.quorums = quorums;
     this.scorers = scorers;
     this.onRescored = onRescored;
-    this.queue = new PrefixQueue(salt);
+    this.queue = new PrefixQueue(salt, () -> 0);
     this.judged = new SaltedMap<>(salt);
   }
 
   /** Liars cannot queue a prefix by themselves. */
   void confirmed(Prefix prefix, Seats seats, long nowMillis) {
-    if (table.of(prefix).count() > seats.liarsAtMost()) {
+    if (table.of(prefix).areOver(seats.liarsAtMost())) {
       queue.add(prefix, nowMillis);
     }
   }
@@ -100,10 +106,8 @@ final class Outcomes {
     return queue.waitingSinceMillis();
   }
 
-  /** What quorums have made of the verdicts on it so far. */
-  ScoredClaims scoredOn(Prefix prefix) {
-    Judged scored = judged.get(prefix);
-    return scored == null ? new ScoredClaims() : scored.verdicts;
+  Judged on(Prefix prefix) {
+    return Objects.requireNonNullElseGet(judged.get(prefix), Judged::new);
   }
 
   Conduct.@Nullable Mistake lastMistake(int seat) {
@@ -129,16 +133,20 @@ final class Outcomes {
             confirmers.quorumMillis(Stance.ATTACK, seats),
             confirmers.quorumMillis(Stance.CLEAR, seats));
     long newestMillis = confirmers.newestMillis();
+    boolean hasChanged = false;
     if (confirmed.isAny()) {
       quorums.saw(prefix, confirmed.attackMillis, confirmed.benignMillis);
       long[] found = new Judgement(prefix, confirmed, seats, firstOpen).ofVerdicts();
-      if (scored.verdicts.merge(
-          found, seats, firstOpen, scorers.of(Account.OUTCOMES, newestMillis))) {
-        onRescored.accept(prefix);
-      }
+      hasChanged =
+          scored.verdicts.merge(
+              found, seats, firstOpen, scorers.of(Account.OUTCOMES, newestMillis));
     }
     // A quorum that has cost one of its own confirmers its say still judges those that follow.
-    scored.seen = scored.seen.with(confirmed, evidence.horizonMillis());
+    Confirmed before = scored.seen;
+    scored.seen = before.with(confirmed, evidence.horizonMillis());
+    if (hasChanged || !scored.seen.equals(before)) {
+      onRescored.accept(prefix);
+    }
     if (scored.seen.isAny()) {
       var _ =
           scored.confirmations.merge(

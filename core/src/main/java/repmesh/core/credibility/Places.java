@@ -1,9 +1,9 @@
 package repmesh.core.credibility;
 
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Comparator;
-import java.util.function.IntUnaryOperator;
 
 /**
  * Which debts count, since at most f seats may be under full weight. A discredited seat holds its
@@ -12,16 +12,22 @@ import java.util.function.IntUnaryOperator;
  */
 final class Places {
   private final SharedDebt debtors;
-  private final IntUnaryOperator debtOfSeat;
+  private final Int2IntMap debts;
   private final int shared;
   private final IntSet unplaced = new IntOpenHashSet();
 
-  Places(SharedDebt debtors, IntUnaryOperator debtOfSeat) {
+  /** The debts are by seat. */
+  Places(SharedDebt debtors, Int2IntMap debts) {
     this.debtors = debtors;
-    this.debtOfSeat = debtOfSeat;
-    shared = debtors.in(seat -> debtors.holdsPlace(seat) ? 0 : debtOfSeat.applyAsInt(seat));
-    debtors
-        .seats()
+    this.debts = debts;
+    shared = debtors.among(debts.keySet(), seat -> debtors.holdsPlace(seat) ? 0 : debts.get(seat));
+    if (debts.size() <= debtors.places()) {
+      return;
+    }
+    debts
+        .keySet()
+        .intStream()
+        .filter(debtors::counts)
         .filter(seat -> owed(seat) > Debt.FREE)
         .boxed()
         .sorted(
@@ -34,7 +40,7 @@ final class Places {
 
   /** Less what is shared. */
   int owed(int seat) {
-    return debtOfSeat.applyAsInt(seat) - sharedBy(seat);
+    return debts.get(seat) - sharedBy(seat);
   }
 
   int sharedBy(int seat) {

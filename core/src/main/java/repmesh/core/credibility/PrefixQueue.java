@@ -1,6 +1,7 @@
 package repmesh.core.credibility;
 
-import java.util.Iterator;
+import java.util.Map;
+import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.table.Salt;
@@ -12,7 +13,7 @@ import repmesh.core.table.SaltedMap;
  */
 final class PrefixQueue {
   private static final int WORK_PER_MILLI = 1_200;
-  private static final int REVIEW_WORK_PER_MILLI = 40;
+  private static final int REVIEW_WORK_PER_MILLI = 20;
   private static final int WORK_PER_PREFIX = 30;
 
   /** Few verdicts come late, so the more prefixes there are, the more seldom each is reviewed. */
@@ -22,14 +23,23 @@ final class PrefixQueue {
   private static final long MOST_REVIEW_MILLIS = 10_000;
 
   /** Judging costs as much as there are claims, so a crowded prefix rests in between. */
-  private static final int WORK_PER_MILLI_OF_REST = 4;
+  private static final int WORK_PER_MILLI_OF_REST = 1;
 
-  private static final long MOST_REST_MILLIS = 1_000;
+  private static final long MOST_REST_MILLIS = 3_000;
+
+  /** Confirmations that have paused for so long are taken to have ended. */
+  private static final long PAUSE_MILLIS = 250;
+
+  private static final class Waiting {
+    long sinceMillis;
+    long lastMillis;
+    long restsUntilMillis;
+  }
 
   private record Judged(long atMillis, long restsUntilMillis) {}
 
-  /** Since when each prefix has waited, the longest first. */
-  private final SaltedMap<Prefix, Long> waiting;
+  /** The one that has waited longest comes first. */
+  private final SaltedMap<Prefix, Waiting> waiting;
 
   /** The one that was judged longest ago comes first. */
   private final SaltedMap<Prefix, Judged> judged;
@@ -37,20 +47,36 @@ final class PrefixQueue {
   private final WorkBudget budget = new WorkBudget(WORK_PER_MILLI);
   private final WorkBudget reviewBudget = new WorkBudget(REVIEW_WORK_PER_MILLI);
 
-  PrefixQueue(Salt salt) {
+  private final LongSupplier patienceMillis;
+
+  /** No prefix is due before then. */
+  private long dueMillis;
+
+  /**
+   * @param patienceMillis how long a prefix waits while its confirmations keep coming
+   */
+  PrefixQueue(Salt salt, LongSupplier patienceMillis) {
+    this.patienceMillis = patienceMillis;
     waiting = new SaltedMap<>(salt);
     judged = new SaltedMap<>(salt);
   }
 
   void add(Prefix prefix, long nowMillis) {
-    if (!waiting.containsKey(prefix)) {
-      waiting.put(prefix, nowMillis);
+    Waiting wait = waiting.get(prefix);
+    if (wait == null) {
+      Judged before = judged.get(prefix);
+      wait = new Waiting();
+      wait.sinceMillis = nowMillis;
+      wait.restsUntilMillis = before == null ? 0 : before.restsUntilMillis;
+      waiting.put(prefix, wait);
     }
+    wait.lastMillis = nowMillis;
+    dueMillis = Math.min(dueMillis, dueMillisOf(wait));
   }
 
   /** When the prefix that has waited longest was added, or {@link Long#MAX_VALUE}. */
   long waitingSinceMillis() {
-    return waiting.isEmpty() ? Long.MAX_VALUE : waiting.firstEntry().getValue();
+    return waiting.isEmpty() ? Long.MAX_VALUE : waiting.firstEntry().getValue().sinceMillis;
   }
 
   /**
@@ -73,17 +99,30 @@ final class PrefixQueue {
 
     work = 0;
     allowed = budget.forStep(nowMillis);
-    for (Iterator<Prefix> queue = waiting.keySet().iterator();
-        work < allowed && queue.hasNext(); ) {
-      Prefix prefix = queue.next();
-      Judged before = judged.get(prefix);
-      if (before == null || nowMillis >= before.restsUntilMillis) {
-        queue.remove();
-        work += judge(prefix, nowMillis, judge);
+    if (nowMillis >= dueMillis) {
+      dueMillis = Long.MAX_VALUE;
+      for (var queue = waiting.entrySet().iterator(); queue.hasNext(); ) {
+        Map.Entry<Prefix, Waiting> next = queue.next();
+        Prefix prefix = next.getKey();
+        if (work >= allowed) {
+          dueMillis = 0;
+          break;
+        } else if (nowMillis < dueMillisOf(next.getValue())) {
+          dueMillis = Math.min(dueMillis, dueMillisOf(next.getValue()));
+        } else {
+          queue.remove();
+          work += judge(prefix, nowMillis, judge);
+        }
       }
     }
     budget.spend(work);
     return work >= WorkBudget.PER_STEP;
+  }
+
+  private long dueMillisOf(Waiting wait) {
+    return Math.max(
+        wait.restsUntilMillis,
+        Math.min(wait.lastMillis + PAUSE_MILLIS, wait.sinceMillis + patienceMillis.getAsLong()));
   }
 
   private long judge(Prefix prefix, long nowMillis, ToLongFunction<Prefix> judge) {

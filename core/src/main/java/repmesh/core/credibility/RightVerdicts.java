@@ -28,6 +28,10 @@ public final class RightVerdicts {
 
   private final Map<Period, IntList> offered = new TreeMap<>();
 
+  // Of the last verdict that was added since an offer. Most come by the thousand.
+  private int lastSlot = -1;
+  private IntList lastCounts = IntList.of();
+
   public static int countOf(int seat, IntList counts) {
     return seat < counts.size() ? counts.getInt(seat) : 0;
   }
@@ -75,18 +79,24 @@ public final class RightVerdicts {
 
   /** The refill is about to be scored. */
   void recount() {
+    lastSlot = -1;
     own.clear();
     offered.clear();
   }
 
   /** With a sign of -1, takes one back. */
   void add(int seat, int slot, int sign) {
-    Period hour = Period.hourOf(slot * Slots.MILLIS);
-    set(own, hour, seat, Math.max(0, countOf(seat, own.getOrDefault(hour, IntList.of())) + sign));
-    offersLeft.put(hour, 2);
-    if (own.size() > OWN_HOURS) {
-      own.pollFirstEntry();
+    if (slot != lastSlot) {
+      Period hour = Period.hourOf(slot * Slots.MILLIS);
+      lastSlot = slot;
+      lastCounts = own.computeIfAbsent(hour, _ -> new IntArrayList());
+      offersLeft.put(hour, 2);
+      if (own.size() > OWN_HOURS) {
+        own.pollFirstEntry();
+      }
     }
+    lastCounts.size(Math.max(lastCounts.size(), seat + 1));
+    lastCounts.set(seat, Math.max(0, lastCounts.getInt(seat) + sign));
   }
 
   /** The refill is scored. Certificates may cover part of it, so the count goes on from either. */
@@ -101,6 +111,7 @@ public final class RightVerdicts {
   }
 
   void offer() {
+    lastSlot = -1;
     offered.clear();
     offersLeft.keySet().retainAll(own.keySet());
     offersLeft.keySet().forEach(hour -> offered.put(hour, new IntArrayList(own.get(hour))));

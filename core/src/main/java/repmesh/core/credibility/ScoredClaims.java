@@ -31,11 +31,6 @@ final class ScoredClaims {
 
   private byte[] lags = {};
 
-  /** Not to be changed. */
-  long[] scores() {
-    return scores;
-  }
-
   /** Tells whether the scores have changed. */
   boolean merge(long[] found, Seats seats, int firstOpen, Scorer scorer) {
     long[] next = withoutRepeats(found, firstOpen - 2 * Slots.JUDGED);

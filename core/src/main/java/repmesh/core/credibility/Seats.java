@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
-import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import repmesh.core.evidence.Weights;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
@@ -25,11 +25,12 @@ final class Seats {
     shared = new SharedDebt(inForce, hasForked, levels);
     seatByKey = newest.rows().stream().mapToInt(Reporter::seat).toArray();
     says = new int[seatByKey.length];
-    IntUnaryOperator debtOfSeat = seat -> levels.get(Account.CONFIRMATIONS.of(seat)) * Debt.LEVEL;
-    int excused = shared.in(debtOfSeat);
+    Int2IntMap debts =
+        Account.debtsBySeat(levels, seat -> levels.get(Account.CONFIRMATIONS.of(seat)));
+    int excused = shared.among(debts.keySet(), debts);
     for (Reporter key : inForce.seats()) {
       long weight = weights.of(key.number());
-      int credibility = Debt.credibility(debtOfSeat.applyAsInt(key.seat()) - excused);
+      int credibility = Debt.credibility(debts.get(key.seat()) - excused);
       says[key.seat()] = (int) (weight * credibility / Weights.FULL);
       counting.set(key.seat(), weight > 0);
     }
@@ -58,10 +59,16 @@ final class Seats {
     return says[seat];
   }
 
-  boolean hasTheSaysOf(Seats other) {
-    return Arrays.equals(says, other.says)
+  /** Rounded down to a sixteenth, so that it seldom changes, and discredited seats have none. */
+  int roughSay(int seat) {
+    return says[seat] & -(Weights.FULL / 16);
+  }
+
+  boolean hasTheRoughSaysOf(Seats other) {
+    return liarsAtMost() == other.liarsAtMost()
+        && Arrays.equals(seatByKey, other.seatByKey)
         && counting.equals(other.counting)
-        && liarsAtMost() == other.liarsAtMost();
+        && IntStream.range(0, rows()).allMatch(seat -> roughSay(seat) == other.roughSay(seat));
   }
 
   /** The bar is set by the number of seats, so sinking others brings liars no closer to it. */

@@ -2,12 +2,12 @@ package repmesh.core.credibility;
 
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
-import java.util.stream.IntStream;
+import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 
 /**
@@ -15,20 +15,26 @@ import repmesh.core.roster.Roster;
  * fooled or faulty fleet, and counting it would stop real blocks too.
  */
 final class SharedDebt {
-  private final IntSet seats = new IntOpenHashSet();
-  private final IntSet holders = new IntOpenHashSet();
+  private final BitSet seats = new BitSet();
+  private final BitSet holders = new BitSet();
   private final int mostDebtors;
 
   /** A key that weighs nothing, whatever it owes, takes one of the debtors' places. */
   SharedDebt(Roster roster, IntPredicate weighsNothing, Int2IntMap levels) {
-    roster.seats().stream()
-        .filter(reporter -> !weighsNothing.test(reporter.number()))
-        .forEach(reporter -> seats.add(reporter.seat()));
-    seats()
-        .filter(seat -> levels.get(Account.PLACE.of(seat)) > 0)
+    for (Reporter key : roster.seats()) {
+      if (!weighsNothing.test(key.number())) {
+        seats.set(key.seat());
+      }
+    }
+    levels
+        .keySet()
+        .intStream()
+        .filter(Account.PLACE::has)
+        .map(Account::seatOf)
         .filter(seat -> Debt.under(Account.ofVerdicts(seat, levels)) >= Debt.DISCREDITED)
-        .forEach(holders::add);
-    mostDebtors = Math.max(0, mostDebtors(roster) - (roster.seatCount() - seats.size()));
+        .forEach(holders::set);
+    holders.and(seats);
+    mostDebtors = Math.max(0, mostDebtors(roster) - (roster.seatCount() - seats.cardinality()));
   }
 
   /** How many seats may be under full credibility. */
@@ -36,8 +42,8 @@ final class SharedDebt {
     return Math.max(1, roster.liarsAtMost());
   }
 
-  IntStream seats() {
-    return seats.intStream();
+  boolean counts(int seat) {
+    return seats.get(seat);
   }
 
   int places() {
@@ -45,23 +51,21 @@ final class SharedDebt {
   }
 
   boolean holdsPlace(int seat) {
-    return holders.contains(seat);
+    return holders.get(seat);
   }
 
   /**
    * The least that must come off every debt to leave only so many debtors. It never moves by more
    * than some debt does, so nodes that differ a little on the debts differ as little on this.
    */
-  int in(IntUnaryOperator debtOfSeat) {
-    return among(seats, debtOfSeat);
-  }
-
-  /** The same, if only those reporters owe anything. */
   int among(IntSet debtors, IntUnaryOperator debtOfSeat) {
+    if (debtors.size() <= mostDebtors) {
+      return 0;
+    }
     var excess = new IntArrayList();
     for (int seat : debtors.toIntArray()) {
       int debt = debtOfSeat.applyAsInt(seat);
-      if (debt > Debt.FREE && seats.contains(seat)) {
+      if (debt > Debt.FREE && seats.get(seat)) {
         excess.add(debt - Debt.FREE);
       }
     }

@@ -6,7 +6,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.evidence.EvidenceStore;
 import repmesh.core.evidence.Stance;
@@ -15,7 +14,8 @@ import repmesh.core.roster.Reporter;
 
 /**
  * The claims on one prefix that single seats have confirmed or contradicted, and no quorum has
- * judged. They follow from the set of verdicts and confirmations, and outlast both.
+ * judged. They follow from the set of verdicts and confirmations, and outlast both. When either
+ * changes, another takes the place of this one.
  */
 final class SparseClaims {
   /** Stands for more seats than can be liars, when they all make one claim. */
@@ -23,52 +23,42 @@ final class SparseClaims {
 
   private static final int STAMP_BITS = 44;
   private static final long STAMP_MASK = (1L << STAMP_BITS) - 1;
+  private static final Stance[] SIDES = Stance.values();
 
-  /** Is told of each seat whose claim may count differently now. */
-  interface Listener {
-    void changed(int seat, boolean isNew, boolean mayBeWrong);
-  }
+  private final Confirmers confirmers;
 
-  private final Confirmers confirmers = new Confirmers();
+  // By side: the stamps between which it was confirmed.
+  private final long[] confirmedFromMillis = {Long.MAX_VALUE, Long.MAX_VALUE};
+  private final long[] confirmedUntilMillis = {NEVER, NEVER};
 
-  // By stance: the stamps between which it was confirmed.
-  private final long[] confirmedFromMillis = new long[2];
-  private final long[] confirmedUntilMillis = new long[2];
-
-  /** By stance: claims up to then are not wrong, since a quorum or too many seats agreed. */
+  /** By side: claims up to then are not wrong, since a quorum or too many seats agreed. */
   private final long[] excusedUntilMillis = {NEVER, NEVER};
 
-  /** Sorted pairs: a seat and a stance with its first stamp, and the same with its last. */
+  /** Pairs: a seat and a side with its first stamp, and the same with its last. */
   private long[] claims = {};
 
-  boolean isEmpty() {
-    return claims.length == 0;
-  }
+  /** By side, the confirmers that have a say among {@link #sayingAmong}. */
+  private final int[][] saying = new int[2][];
 
-  /** Takes what is known of the prefix now, drops what is too old, and returns the work done. */
-  int update(
+  private @Nullable Seats sayingAmong;
+  private boolean isReplaced;
+  private int work;
+
+  /** From what is known of the prefix now, and what {@code before} kept from that time on. */
+  SparseClaims(
       Prefix prefix,
+      @Nullable SparseClaims before,
       Confirmers current,
       EvidenceStore evidence,
-      ScoredClaims scored,
+      Outcomes.Judged judged,
       Seats seats,
-      long keptFromMillis,
-      Listener listener) {
-    boolean hasChanged = confirmers.addAll(current, keptFromMillis);
-    Arrays.fill(confirmedFromMillis, Long.MAX_VALUE);
-    Arrays.fill(confirmedUntilMillis, NEVER);
-    confirmers.forEach((seat, stance, stampMillis) -> {
-      if (seats.counts(seat)) {
-        int side = stance.ordinal();
-        confirmedFromMillis[side] = Math.min(confirmedFromMillis[side], stampMillis);
-        confirmedUntilMillis[side] = Math.max(confirmedUntilMillis[side], stampMillis);
-      }
-    });
+      long keptFromMillis) {
     var verdicts = new LongArrayList();
-    for (long claim : claims) {
-      if (seatOf(claim) != FLEET && stampOf(claim) >= keptFromMillis) {
-        verdicts.add(claim);
-      }
+    if (before != null) {
+      Arrays.stream(before.claims)
+          .filter(it -> seatOf(it) != FLEET && stampOf(it) >= keptFromMillis)
+          .forEach(verdicts::add);
+      System.arraycopy(before.excusedUntilMillis, 0, excusedUntilMillis, 0, SIDES.length);
     }
     evidence.forEachVerdict(
         prefix,
@@ -77,136 +67,174 @@ final class SparseClaims {
             verdicts.add(pack(seats.seatOf(reporter), stance.ordinal(), stampMillis));
           }
         });
+    if (before == null && verdicts.longStream().allMatch(it -> isQuorums(it, it, judged))) {
+      confirmers = current;
+      work = verdicts.size() / WorkBudget.GLANCES_PER_WORK;
+      return;
+    }
+    confirmers = current.with(before == null ? current : before.confirmers, keptFromMillis);
+    confirmers.forEach((seat, stance, stampMillis) -> {
+      if (seats.counts(seat)) {
+        int side = stance.ordinal();
+        confirmedFromMillis[side] = Math.min(confirmedFromMillis[side], stampMillis);
+        confirmedUntilMillis[side] = Math.max(confirmedUntilMillis[side], stampMillis);
+      }
+    });
+    work = verdicts.size() + confirmers.count();
+    claims = claimsAmong(verdicts, judged, seats);
+  }
+
+  /** What it took to make. */
+  int work() {
+    return work;
+  }
+
+  int size() {
+    return claims.length / 2;
+  }
+
+  int seatAt(int place) {
+    return seatOf(claims[2 * place]);
+  }
+
+  boolean isAnyConfirmedSince(long millis) {
+    return Math.max(confirmedUntilMillis[0], confirmedUntilMillis[1]) >= millis;
+  }
+
+  boolean isLike(SparseClaims other) {
+    return Arrays.equals(claims, other.claims)
+        && Arrays.equals(excusedUntilMillis, other.excusedUntilMillis)
+        && Arrays.equals(confirmedFromMillis, other.confirmedFromMillis)
+        && Arrays.equals(confirmedUntilMillis, other.confirmedUntilMillis)
+        && confirmers.isLike(other.confirmers);
+  }
+
+  void replace() {
+    isReplaced = true;
+    claims = new long[0];
+  }
+
+  boolean isReplaced() {
+    return isReplaced;
+  }
+
+  /** Whether any seat may have found that claim wrong, or else right. */
+  boolean mayBe(int place, boolean wrong) {
+    return mayBe(claims[2 * place], claims[2 * place + 1], wrong);
+  }
+
+  /** That claim, with the seats that found it wrong, or else right. */
+  TrimmedCount.Claim at(int place, boolean asWrong, Seats seats) {
+    long first = claims[2 * place];
+    int side = sideOf(first) ^ (asWrong ? 1 : 0);
+    long fromMillis = stampOf(first) - (asWrong ? Outcomes.SLACK_MILLIS : 0);
+    long untilMillis = stampOf(claims[2 * place + 1]) + Minutes.JUDGED_MILLIS;
+    if (!seats.equals(sayingAmong)) {
+      sayingAmong = seats;
+      Arrays.setAll(saying, each -> sayingBetween(each, NEVER, Long.MAX_VALUE, seats));
+    }
+    boolean areAllWithin =
+        fromMillis <= confirmedFromMillis[side] && confirmedUntilMillis[side] < untilMillis;
+    return new TrimmedCount.Claim(
+        Slots.of(stampOf(first)),
+        areAllWithin || saying[side].length == 0
+            ? saying[side]
+            : sayingBetween(side, fromMillis, untilMillis, seats));
+  }
+
+  private int[] sayingBetween(int side, long fromMillis, long untilMillis, Seats seats) {
+    var found = new IntArrayList();
+    confirmers.forEach((seat, stance, stampMillis) -> {
+      if (stance.ordinal() == side
+          && seats.roughSay(seat) > 0
+          && stampMillis >= fromMillis
+          && stampMillis < untilMillis) {
+        found.add(seat);
+      }
+    });
+    return found.toIntArray();
+  }
+
+  private long[] claimsAmong(LongArrayList verdicts, Outcomes.Judged judged, Seats seats) {
     Arrays.sort(verdicts.elements(), 0, verdicts.size());
-    long[] excusedBefore = excusedUntilMillis.clone();
-    long[] next = claimsAmong(verdicts, current, scored, seats);
-    if (hasChanged
-        || !Arrays.equals(next, claims)
-        || !Arrays.equals(excusedBefore, excusedUntilMillis)) {
-      for (int i = 0; i < next.length; i += 2) {
-        listener.changed(seatOf(next[i]), !has(seatOf(next[i])), mayBeWrong(next, i));
-      }
-      for (int i = 0; i < claims.length; i += 2) {
-        listener.changed(seatOf(claims[i]), false, false);
-      }
-      claims = next;
-    }
-    return verdicts.size() + confirmers.count();
-  }
-
-  boolean has(int seat) {
-    int at = placeOf(seat);
-    return at < claims.length && seatOf(claims[at]) == seat;
-  }
-
-  /** Adds the seat's claims from that slot on that any seat found wrong, or else right. */
-  void collect(
-      int seat, boolean areWrong, int fromSlot, Seats seats, List<TrimmedCount.Claim> into) {
-    for (int i = placeOf(seat); i < claims.length && seatOf(claims[i]) == seat; i += 2) {
-      int slot = Slots.of(stampOf(claims[i]));
-      if (slot >= fromSlot && (areWrong ? mayBeWrong(claims, i) : isJudged(claims, i, false))) {
-        int side = sideOf(claims[i]) ^ (areWrong ? 1 : 0);
-        long fromMillis = stampOf(claims[i]) - (areWrong ? Outcomes.SLACK_MILLIS : 0);
-        long untilMillis = stampOf(claims[i + 1]) + Minutes.JUDGED_MILLIS;
-        var found = new IntArrayList();
-        confirmers.forEach((confirmer, stance, stampMillis) -> {
-          if (stance.ordinal() == side
-              && confirmer != seat
-              && (areWrong ? seats.say(confirmer) > 0 : seats.counts(confirmer))
-              && stampMillis >= fromMillis
-              && stampMillis < untilMillis) {
-            found.add(confirmer);
-          }
-        });
-        if (!found.isEmpty()) {
-          into.add(new TrimmedCount.Claim(slot, found.toIntArray()));
-        }
-      }
-    }
-  }
-
-  private long[] claimsAmong(
-      LongArrayList verdicts, Confirmers current, ScoredClaims scored, Seats seats) {
-    long[] all = new long[2 * verdicts.size()];
-    int size = 0;
+    var all = new LongArrayList(2 * verdicts.size() + 2 * SIDES.length);
     for (int from = 0, to = 0; from < verdicts.size(); from = to) {
-      all[size] = verdicts.getLong(from);
-      while (to < verdicts.size()
-          && verdicts.getLong(to) >>> STAMP_BITS == all[size] >>> STAMP_BITS) {
-        all[size + 1] = verdicts.getLong(to++);
+      long first = verdicts.getLong(from);
+      while (to < verdicts.size() && verdicts.getLong(to) >>> STAMP_BITS == first >>> STAMP_BITS) {
+        to++;
       }
-      size += isJudged(all, size, true) || isJudged(all, size, false) ? 2 : 0;
-    }
-    long[] quorumMillis = new long[2];
-    for (Stance stance : Stance.values()) {
-      quorumMillis[stance.ordinal()] = current.quorumMillis(stance, seats);
-    }
-    var next = new LongArrayList();
-    for (int i = 0; i < size; i += 2) {
-      // A quorum scores no verdict of a closed minute, and yet single seats must not.
-      long judgedMillis = quorumMillis[sideOf(all[i]) ^ 1];
-      boolean isQuorums =
-          stampOf(all[i]) <= judgedMillis + Outcomes.SLACK_MILLIS
-              && stampOf(all[i + 1]) + Minutes.JUDGED_MILLIS > judgedMillis;
-      if (!isQuorums && !isScored(all[i], scored) && !isScored(all[i + 1], scored)) {
-        next.addElements(next.size(), all, i, 2);
+      long last = verdicts.getLong(to - 1);
+      if (isJudged(first, last, true) || isJudged(first, last, false)) {
+        all.add(first);
+        all.add(last);
       }
     }
-    for (Stance stance : Stance.values()) {
-      if (quorumMillis[stance.ordinal()] != NEVER) {
-        excuse(stance.ordinal(), quorumMillis[stance.ordinal()] + Minutes.JUDGED_MILLIS);
+    for (Stance side : SIDES) {
+      if (judged.quorumMillis(side) != NEVER) {
+        excuse(side.ordinal(), judged.quorumMillis(side) + Minutes.JUDGED_MILLIS);
       }
-      long @Nullable [] fleet = fleetAmong(all, size, stance.ordinal(), seats);
-      if (fleet != null && scored.scores().length == 0) {
-        next.addElements(next.size(), fleet);
+      addFleet(all, side.ordinal(), seats);
+    }
+    int size = 0;
+    for (int i = 0; i < all.size(); i += 2) {
+      long first = all.getLong(i);
+      long last = all.getLong(i + 1);
+      if ((mayBe(first, last, true) || mayBe(first, last, false))
+          && !isQuorums(first, last, judged)
+          && !isScored(first, judged)
+          && !isScored(last, judged)) {
+        all.set(size++, first);
+        all.set(size++, last);
       }
     }
-    return next.toLongArray();
+    return Arrays.copyOf(all.elements(), size);
   }
 
-  /** The fleet's claim on that side, if it has one. Its seats are then excused. */
-  private long @Nullable [] fleetAmong(long[] all, int size, int side, Seats seats) {
+  /** Adds the fleet's claim on that side, if it has one. Its seats are then excused. */
+  private void addFleet(LongArrayList all, int side, Seats seats) {
     var sharers = new BitSet();
     long firstMillis = Long.MAX_VALUE;
     long lastMillis = NEVER;
-    for (int i = 0; i < size; i += 2) {
-      if (sideOf(all[i]) == side) {
-        sharers.set(seatOf(all[i]));
-        firstMillis = Math.min(firstMillis, stampOf(all[i]));
-        lastMillis = Math.max(lastMillis, stampOf(all[i + 1]));
+    for (int i = 0; i < all.size(); i += 2) {
+      if (sideOf(all.getLong(i)) == side) {
+        sharers.set(seatOf(all.getLong(i)));
+        firstMillis = Math.min(firstMillis, stampOf(all.getLong(i)));
+        lastMillis = Math.max(lastMillis, stampOf(all.getLong(i + 1)));
       }
     }
-    if (!seats.areTooManyToBeLiars(sharers)) {
-      return null;
+    if (seats.areTooManyToBeLiars(sharers)) {
+      excuse(side, lastMillis);
+      all.add(pack(FLEET, side, firstMillis));
+      all.add(pack(FLEET, side, lastMillis));
     }
-    excuse(side, lastMillis);
-    return new long[] {pack(FLEET, side, firstMillis), pack(FLEET, side, lastMillis)};
   }
 
   private void excuse(int side, long untilMillis) {
     excusedUntilMillis[side] = Math.max(excusedUntilMillis[side], untilMillis);
   }
 
-  private boolean mayBeWrong(long[] pairs, int at) {
-    return isJudged(pairs, at, true)
-        && (seatOf(pairs[at]) == FLEET
-            || stampOf(pairs[at]) > excusedUntilMillis[sideOf(pairs[at])]);
+  private boolean mayBe(long first, long last, boolean wrong) {
+    return isJudged(first, last, wrong)
+        && (!wrong || seatOf(first) == FLEET || stampOf(first) > excusedUntilMillis[sideOf(first)]);
   }
 
-  private boolean isJudged(long[] pairs, int at, boolean asWrong) {
-    int side = sideOf(pairs[at]) ^ (asWrong ? 1 : 0);
-    return stampOf(pairs[at]) - (asWrong ? Outcomes.SLACK_MILLIS : 0) <= confirmedUntilMillis[side]
-        && stampOf(pairs[at + 1]) + Minutes.JUDGED_MILLIS > confirmedFromMillis[side];
+  private boolean isJudged(long first, long last, boolean asWrong) {
+    int side = sideOf(first) ^ (asWrong ? 1 : 0);
+    return stampOf(first) - (asWrong ? Outcomes.SLACK_MILLIS : 0) <= confirmedUntilMillis[side]
+        && stampOf(last) + Minutes.JUDGED_MILLIS > confirmedFromMillis[side];
   }
 
-  private static boolean isScored(long verdict, ScoredClaims scored) {
-    Stance stance = sideOf(verdict) == Stance.ATTACK.ordinal() ? Stance.ATTACK : Stance.CLEAR;
-    return scored.has(seatOf(verdict), stance, Slots.of(stampOf(verdict)));
+  /** Scored or not: a quorum scores no verdict of a closed minute, and single seats must not. */
+  private static boolean isQuorums(long first, long last, Outcomes.Judged judged) {
+    long forMillis = judged.quorumMillis(SIDES[sideOf(first)]);
+    long againstMillis = judged.quorumMillis(SIDES[sideOf(first) ^ 1]);
+    long untilMillis = stampOf(last) + Minutes.JUDGED_MILLIS;
+    return (stampOf(first) <= forMillis && forMillis < untilMillis)
+        || (stampOf(first) <= againstMillis + Outcomes.SLACK_MILLIS && againstMillis < untilMillis);
   }
 
-  /** No stamp is 0, so the search always ends between two claims. */
-  private int placeOf(int seat) {
-    return ~Arrays.binarySearch(claims, pack(seat, 0, 0));
+  private static boolean isScored(long verdict, Outcomes.Judged judged) {
+    return judged.verdicts.has(seatOf(verdict), SIDES[sideOf(verdict)], Slots.of(stampOf(verdict)));
   }
 
   private static long pack(int seat, int side, long stampMillis) {

@@ -35,7 +35,7 @@ final class TrimmedCount {
 
   /** By slot, how many errors are left. A confirmer counts by its say. */
   Int2IntMap ofErrors(List<Claim> claims, Seats seats) {
-    return count(claims, seats, seats::say, WHOLE);
+    return count(claims, seats, seats::roughSay, WHOLE);
   }
 
   /**
@@ -44,7 +44,7 @@ final class TrimmedCount {
    */
   int mostChargedFor(List<Claim> claims, Seats seats) {
     double most = Math.min(1, Math.sqrt(FEW_LIARS / Math.max(1, seats.liarsAtMost())));
-    return count(claims, seats, seats::say, (long) (most * WHOLE)).values().intStream().sum();
+    return count(claims, seats, seats::roughSay, (long) (most * WHOLE)).values().intStream().sum();
   }
 
   Int2IntMap ofRights(List<Claim> claims, Seats seats) {

@@ -1,0 +1,36 @@
+package repmesh.core.credibility;
+
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.stream.IntStream;
+
+/**
+ * A count for each slot and reporter. A prefix brings thousands of claims of one or two slots, so
+ * those lie together.
+ */
+final class SlotCounts {
+  private final Int2ObjectOpenHashMap<Int2IntOpenHashMap> bySlot = new Int2ObjectOpenHashMap<>();
+
+  /** Returns the new count. */
+  int add(int slot, int reporter, int count) {
+    Int2IntOpenHashMap counts = bySlot.get(slot);
+    if (counts == null) {
+      counts = new Int2IntOpenHashMap();
+      bySlot.put(slot, counts);
+    }
+    return counts.addTo(reporter, count) + count;
+  }
+
+  int get(int slot, int reporter) {
+    Int2IntOpenHashMap counts = bySlot.get(slot);
+    return counts == null ? 0 : counts.get(reporter);
+  }
+
+  IntStream slots() {
+    return bySlot.keySet().intStream();
+  }
+
+  void dropBefore(int slot) {
+    bySlot.keySet().removeIf((int each) -> each < slot);
+  }
+}
