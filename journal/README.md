@@ -117,6 +117,7 @@ The core was written three times, and "the third core" is today's. **Start with 
 - [Many nodes on few cores](small-nodes.md)
 - [Cold code on crowded cores](crowded-cores.md)
 - [Running the third core on many machines](full-size.md)
+- [Collecting and judging a run on many hosts](collecting-a-large-run.md)
 - [Why a start of all is slow, and a design to mend it](slow-refill.md)
 - [Room for a flood](room-for-floods.md)
 - [The memory sets the quota](memory-sets-the-quota.md)

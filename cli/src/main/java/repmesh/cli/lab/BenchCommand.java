@@ -1,13 +1,17 @@
 package repmesh.cli.lab;
 
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -19,6 +23,8 @@ import repmesh.lab.bench.GrowthPlot;
 import repmesh.lab.bench.HostPlan;
 import repmesh.lab.bench.HostRun;
 import repmesh.lab.bench.Merge;
+import repmesh.lab.bench.PartCollector;
+import repmesh.lab.bench.PartUpload;
 import repmesh.lab.bench.RigBench;
 import repmesh.lab.cluster.Cluster;
 import repmesh.lab.cluster.Member;
@@ -89,6 +95,12 @@ public final class BenchCommand {
 
     @Option(names = "--out", required = true, paramLabel = "FILE", description = "For the result.")
     private Path out;
+
+    @Option(
+        names = "--send-to",
+        paramLabel = "URL",
+        description = "Send the result to `bench collect` too, as in http://judge:7398.")
+    private @Nullable URI collector;
 
     @Option(
         names = "--clock-port",
@@ -212,9 +224,11 @@ public final class BenchCommand {
       @Mixin WorkloadOptions traffic,
       @Mixin Share share)
       throws IOException, InterruptedException {
+    Cluster cluster = Cluster.open(share.cluster);
+    Optional<PartUpload> upload = Optional.ofNullable(share.collector).map(PartUpload::new);
     new HostRun(
             traffic.workload(scenario),
-            Cluster.open(share.cluster),
+            cluster,
             share.host,
             Instant.ofEpochSecond(share.startEpochSeconds),
             share.clockPort)
@@ -222,6 +236,35 @@ public final class BenchCommand {
             share.out,
             share.leadSeconds == null ? null : Duration.ofSeconds(share.leadSeconds),
             System.err::println);
+    if (upload.isPresent()) {
+      upload.get().send(share.out, cluster.member(cluster.namesOn(share.host).getFirst()));
+    }
+  }
+
+  @Command(description = "Take every host's file from `bench drive --send-to`, and list them.")
+  void collect(
+      @Option(names = "--cluster", required = true, paramLabel = "DIR", description = "The plan.")
+          Path plan,
+      @Option(names = "--out", required = true, paramLabel = "DIR", description = "For the files.")
+          Path folder,
+      @Option(
+              names = "--port",
+              paramLabel = "PORT",
+              defaultValue = "7398",
+              description = "To listen on.")
+          int port,
+      @Option(
+              names = "--wait",
+              paramLabel = "S",
+              defaultValue = "3600",
+              description = "Fail after so many seconds.")
+          long seconds)
+      throws IOException, InterruptedException {
+    List<Member> nodes = Cluster.open(plan).members();
+    Consumer<String> progress = System.err::println;
+    try (var collector = new PartCollector(nodes, new InetSocketAddress(port), folder, progress)) {
+      collector.await(Duration.ofSeconds(seconds)).forEach(System.out::println);
+    }
   }
 
   @Command(description = "Judge a run over many hosts from the files that `bench drive` wrote.")

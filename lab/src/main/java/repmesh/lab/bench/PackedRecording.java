@@ -5,6 +5,7 @@ import java.util.AbstractSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -73,13 +74,14 @@ record PackedRecording(Recording rest, List<String> strangers, Map<String, byte[
       columns.out("kinds").addNear(0, kind);
       columns.out("numbers" + kind).add(row.number());
     }
+    List<Row> sampledRows = rows.stream().filter(row -> View.isSampled(row.prefix())).toList();
     var views = new ArrayList<View>();
     for (View view : whole.views()) {
       put(columns, "changes", rows, view.changes());
       put(columns, "enforced", rows, view.enforced());
-      columns.out("sizes").add(view.apart().size());
-      view.apart().forEach(ofNode -> put(columns, "apart", rows, ofNode));
-      views.add(new View(view.sensors(), Map.of(), Map.of(), List.of()));
+      putByNode(columns, "apart", rows, view.apart());
+      putByNode(columns, "sampled", sampledRows, view.sampled());
+      views.add(new View(view.sensors(), Map.of(), Map.of(), List.of(), List.of()));
     }
     var lists = new ArrayList<BlocksWhenFresh>();
     for (BlocksWhenFresh list : whole.blocksWhenFresh()) {
@@ -107,15 +109,14 @@ record PackedRecording(Recording rest, List<String> strangers, Map<String, byte[
           number == STRANGER ? named.next() : addresses.of(number).toString().intern(),
           rows.size());
     }
+    List<String> sampledRows = rows.keySet().stream().filter(View::isSampled).toList();
     var views = new ArrayList<View>();
     for (View view : rest.views()) {
       Map<String, long[]> changes = take(in, "changes", rows.keySet());
       Map<String, long[]> enforced = take(in, "enforced", rows.keySet());
-      var apart = new ArrayList<Map<String, long[]>>();
-      for (long left = in.in("sizes").next(); left > 0; left--) {
-        apart.add(take(in, "apart", rows.keySet()));
-      }
-      views.add(new View(view.sensors(), changes, enforced, apart));
+      List<Map<String, long[]>> apart = takeByNode(in, "apart", rows.keySet());
+      List<Map<String, long[]>> sampled = takeByNode(in, "sampled", sampledRows);
+      views.add(new View(view.sensors(), changes, enforced, apart, sampled));
     }
     var lists = new ArrayList<BlocksWhenFresh>();
     for (BlocksWhenFresh list : rest.blocksWhenFresh()) {
@@ -151,6 +152,21 @@ record PackedRecording(Recording rest, List<String> strangers, Map<String, byte[
     return prefix.toString().equals(name) ? addresses.numberOf(prefix).orElse(STRANGER) : STRANGER;
   }
 
+  private static void putByNode(
+      Columns columns, String name, List<Row> rows, List<Map<String, long[]>> byNode) {
+    columns.out("sizes").add(byNode.size());
+    byNode.forEach(ofNode -> put(columns, name, rows, ofNode));
+  }
+
+  private static List<Map<String, long[]>> takeByNode(
+      Columns columns, String name, Collection<String> rows) {
+    var byNode = new ArrayList<Map<String, long[]>>();
+    for (long left = columns.in("sizes").next(); left > 0; left--) {
+      byNode.add(take(columns, name, rows));
+    }
+    return byNode;
+  }
+
   private static void put(Columns columns, String name, List<Row> rows, Map<String, long[]> all) {
     Columns.Out counts = columns.out(name);
     for (Row row : rows) {
@@ -166,7 +182,7 @@ record PackedRecording(Recording rest, List<String> strangers, Map<String, byte[
     }
   }
 
-  private static Map<String, long[]> take(Columns columns, String name, Set<String> rows) {
+  private static Map<String, long[]> take(Columns columns, String name, Collection<String> rows) {
     var all = new HashMap<String, long[]>();
     Columns.In counts = columns.in(name);
     for (String prefix : rows) {

@@ -14,6 +14,7 @@ import repmesh.lab.bench.recording.Recording.BlocksWhenFresh;
 import repmesh.lab.bench.recording.Recording.Fate;
 import repmesh.lab.bench.recording.Recording.Outage;
 import repmesh.lab.bench.recording.Recording.Setback;
+import repmesh.lab.bench.recording.Recording.View;
 import repmesh.lab.traffic.Label;
 import tools.jackson.databind.JsonNode;
 
@@ -31,6 +32,24 @@ class JudgeTest {
     assertThat(figure("max_ms")).isEqualTo(250);
     assertThat(figure("first_sighting_max_ms")).isEqualTo(750);
     assertThat(figure("tags/staged/attackers_blocked_share")).isEqualTo(1);
+  }
+
+  @Test
+  void aSampledBlockIsAlsoTimedToTheMedianAndThe99thOfTheConnectedNodes() {
+    run.prefix =
+        IntStream.range(0, 256)
+            .mapToObj(i -> "198.51." + i + ".0/24")
+            .filter(View::isSampled)
+            .findFirst()
+            .orElseThrow();
+    accuse();
+    run.outages.add(new Outage(APART, 0, 5_000));
+    IntStream.range(0, APART).forEach(node -> run.show(node, true, 1_100 + 100 * node));
+    run.show(APART, true, 9_000);
+
+    assertKept();
+    assertThat(figure("median_node/max_ms")).isEqualTo(400);
+    assertThat(figure("p99_node/max_ms")).isEqualTo(800);
   }
 
   @Test
@@ -281,6 +300,16 @@ class JudgeTest {
     assertKept();
 
     run.blocksWhenFresh.add(new BlocksWhenFresh(11_001, 11_100, Set.of()));
+    assertBroken("wrong_when_fresh");
+  }
+
+  @Test
+  void aNodeThatSaysFreshMayNotListWhatNoQuorumAccusedThoughNoStreamShowedIt() {
+    run.say(500, ATTACK, 0);
+    run.blocksWhenFresh.add(new BlocksWhenFresh(20_000, 20_100, Set.of()));
+    assertKept();
+
+    run.blocksWhenFresh.add(new BlocksWhenFresh(20_000, 20_100, Set.of(Staged.PREFIX)));
     assertBroken("wrong_when_fresh");
   }
 

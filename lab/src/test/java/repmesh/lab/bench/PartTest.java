@@ -118,7 +118,8 @@ class PartTest {
   }
 
   private static List<Map<String, String>> stepsOf(View view) {
-    return Stream.concat(Stream.of(view.changes(), view.enforced()), view.apart().stream())
+    return Stream.of(List.of(view.changes(), view.enforced()), view.apart(), view.sampled())
+        .flatMap(List::stream)
         .map(all ->
             all.entrySet().stream()
                 .collect(

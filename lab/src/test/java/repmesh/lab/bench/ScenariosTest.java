@@ -98,7 +98,9 @@ class ScenariosTest {
         new Recording(
             sensors,
             workload.lengthMillis(),
-            List.of(new View(sensors, new HashMap<>(changes), new HashMap<>(changes), List.of())),
+            List.of(
+                new View(
+                    sensors, new HashMap<>(changes), new HashMap<>(changes), List.of(), List.of())),
             List.of(),
             List.of(),
             List.of(),

@@ -42,6 +42,7 @@ public final class Staged implements Trace {
   final List<Outage> outages = new ArrayList<>();
   final List<BlocksWhenFresh> blocksWhenFresh = new ArrayList<>();
   final List<Setback> setbacks = new ArrayList<>();
+  String prefix = PREFIX;
   Label label = new Label("staged", Label.Truth.ATTACKER);
   private final List<Opinion> opinions = new ArrayList<>();
   private final List<Opinion> atPeers = new ArrayList<>();
@@ -51,14 +52,14 @@ public final class Staged implements Trace {
 
   void say(long atMillis, Kind kind, int... sensors) {
     for (int sensor : sensors) {
-      var entry = new Entry(kind, Prefix.parse(PREFIX), Category.SCAN, Entry.CERTAIN);
+      var entry = new Entry(kind, Prefix.parse(prefix), Category.SCAN, Entry.CERTAIN);
       events.add(new Event(atMillis, sensor, entry, label));
     }
     events.sort(Comparator.comparingLong(Event::atMillis));
   }
 
   void show(int sensor, boolean blocked, long atMillis) {
-    show(sensor, PREFIX, blocked, atMillis);
+    show(sensor, prefix, blocked, atMillis);
   }
 
   void show(int sensor, String prefix, boolean blocked, long atMillis) {
@@ -66,7 +67,7 @@ public final class Staged implements Trace {
   }
 
   void showLocal(int sensor, long atMillis) {
-    (sensor == APART ? apart : together).sawLocal(sensor, PREFIX, atMillis);
+    (sensor == APART ? apart : together).sawLocal(sensor, prefix, atMillis);
   }
 
   void showEverywhere(boolean blocked, long atMillis) {

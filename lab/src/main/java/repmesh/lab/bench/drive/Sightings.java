@@ -121,12 +121,13 @@ public final class Sightings {
    */
   public synchronized View view(List<Outage> outages) {
     List<Outage> own = outages.stream().filter(o -> places.containsKey(o.sensor())).toList();
-    List<Map<String, long[]>> apart =
-        Stream.<Map<String, long[]>>generate(HashMap::new)
-            .limit(own.isEmpty() ? 0 : sensors.size())
-            .toList();
+    List<Map<String, long[]>> apart = own.isEmpty() ? List.of() : mapForEachNode();
+    List<Map<String, long[]>> sampled = mapForEachNode();
     var together = new HashMap<String, long[]>();
     byPrefix.forEach((prefix, seen) -> {
+      if (View.isSampled(prefix)) {
+        seen.changes.forEach((long change) -> addStep(sampled, prefix, change));
+      }
       if (own.isEmpty() || isInStep(seen, own)) {
         together.put(prefix, seen.steps.toLongArray());
       } else {
@@ -136,7 +137,11 @@ public final class Sightings {
     var enforcedByAll = new HashMap<String, long[]>();
     enforced.forEach((prefix, seen) -> enforcedByAll.put(prefix, allOrNone(seen)));
     enforcedByAll.values().removeIf(steps -> steps.length == 0);
-    return new View(sensors, together, enforcedByAll, apart);
+    return new View(sensors, together, enforcedByAll, apart, sampled);
+  }
+
+  private List<Map<String, long[]>> mapForEachNode() {
+    return Stream.<Map<String, long[]>>generate(HashMap::new).limit(sensors.size()).toList();
   }
 
   /** Whether each change reached all nodes before the next began, and none was near an outage. */

@@ -50,6 +50,11 @@ final class Findings {
   /** By node, the timed blocks that it or another of its driver's showed last. */
   final Map<Integer, Long> timesLast = new TreeMap<>();
 
+  /** Of a sample of the timed blocks, the time until half of the nodes, or 99%, showed each. */
+  final Latencies toMedianNode = new Latencies();
+
+  final Latencies to99thNode = new Latencies();
+
   final Latencies toEnforce = new Latencies();
   final Latencies fromFirstSighting = new Latencies();
   final Latencies toLift = new Latencies();

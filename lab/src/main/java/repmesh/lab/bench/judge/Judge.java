@@ -76,17 +76,30 @@ public final class Judge {
     views.parallelStream()
         .flatMap(view -> Stream.concat(Stream.of(view.changes()), view.apart().stream()))
         .forEach(changes -> shown.addAll(changes.keySet()));
-    // Nearly all prefixes are never allowed and never shown, and then every view tells the same.
+    Set<String> listed = ConcurrentHashMap.newKeySet();
+    context.lists().parallelStream().forEach(list -> listed.addAll(list.prefixes()));
+    // Nearly all prefixes are never allowed, shown or listed. One view then tells all.
     List<PrefixView> anyView = viewsOf("").subList(0, 1);
+    var noLists =
+        new Context(
+            terms, context.outages(), List.of(), context.endMillis(), context.clockErrorMillis());
     List.copyOf(rulings.keySet()).parallelStream()
         .forEach(prefix -> {
           Ruling ruling = Objects.requireNonNull(rulings.get(prefix));
           String name = prefix.toString();
-          boolean matters = shown.remove(name) || ruling.phases(context.endMillis()).size() > 1;
+          boolean matters =
+              shown.remove(name)
+                  || listed.contains(name)
+                  || ruling.phases(context.endMillis()).size() > 1;
           if (terms.judged().test(prefix)) {
             Findings ofTag = byTag.computeIfAbsent(ruling.label().tag(), _ -> new Findings());
-            List<PrefixView> seen = matters ? viewsOf(name) : anyView;
-            new PrefixJudge(context, name, ruling, seen, List.of(all, ofTag)).judge();
+            List<Findings> findings = List.of(all, ofTag);
+            PrefixJudge judge =
+                matters
+                    ? new PrefixJudge(
+                        context, name, ruling, viewsOf(name), sampleOf(name), findings)
+                    : new PrefixJudge(noLists, name, ruling, anyView, List.of(), findings);
+            judge.judge();
           }
         });
     shown.stream()
@@ -121,6 +134,18 @@ public final class Judge {
       for (int i = 0; i < Math.max(1, view.apart().size()); i++) {
         BlockTimeline own = isApart ? timeline(view.apart().get(i), prefix) : together;
         seen.add(new PrefixView(view.sensors().get(i), own, enforced));
+      }
+    }
+    return seen;
+  }
+
+  /** A view for each node, or none if the prefix is not in the sample. */
+  private List<PrefixView> sampleOf(String prefix) {
+    var seen = new ArrayList<PrefixView>();
+    for (View view : View.isSampled(prefix) ? views : List.<View>of()) {
+      for (int i = 0; i < view.sampled().size(); i++) {
+        BlockTimeline own = timeline(view.sampled().get(i), prefix);
+        seen.add(new PrefixView(view.sensors().get(i), own, own));
       }
     }
     return seen;

@@ -54,9 +54,11 @@ final class PrefixJudge {
   private final String prefix;
   private final Ruling ruling;
   private final List<PrefixView> views;
+  private final List<PrefixView> sample;
   private final List<Findings> findings;
 
   /**
+   * @param sample a view for each node, or none
    * @param findings each of these is told all that is found
    */
   PrefixJudge(
@@ -64,11 +66,13 @@ final class PrefixJudge {
       String prefix,
       Ruling ruling,
       List<PrefixView> views,
+      List<PrefixView> sample,
       List<Findings> findings) {
     this.context = context;
     this.prefix = prefix;
     this.ruling = ruling;
     this.views = views;
+    this.sample = sample;
     this.findings = findings;
   }
 
@@ -125,7 +129,7 @@ final class PrefixJudge {
    * @param isNew false if the block was owed before, and only in doubt since
    */
   private void checkBlock(Phase phase, long untilMillis, boolean isNew) {
-    Spread spread = spread(phase, untilMillis, Showing.ALL);
+    Spread spread = spread(views, phase, untilMillis, Showing.ALL);
     boolean inWarmUp = phase.fromMillis() < context.terms().timedFromMillis();
     if (spread.worstMillis() == NEVER) {
       breach(Breach.MISSING_BLOCKS, phase, spread.lastSensor());
@@ -136,11 +140,11 @@ final class PrefixJudge {
       breach(Breach.FALSE_LIFTS, phase);
     }
     if (isNew) {
-      time(phase, spread);
+      time(phase, untilMillis, spread);
     }
   }
 
-  private void time(Phase phase, Spread spread) {
+  private void time(Phase phase, long untilMillis, Spread spread) {
     if (spread.returnedMillis() != UNSEEN) {
       tell(found -> found.afterOutage.add(spread.returnedMillis()));
     }
@@ -162,6 +166,24 @@ final class PrefixJudge {
         found.toEnforce.add(enforcedMillis);
         found.fromFirstSighting.add(waitMillis);
         found.early += millis == 0 ? 1 : 0;
+      });
+      timeByNode(phase, untilMillis);
+    }
+  }
+
+  /** Tells a slow mesh from a few slow nodes. The ranks are among the nodes that were connected. */
+  private void timeByNode(Phase phase, long untilMillis) {
+    long[] byNode =
+        sample.stream()
+            .mapToLong(
+                node -> spread(List.of(node), phase, untilMillis, Showing.ALL).connectedMillis())
+            .filter(millis -> millis != UNSEEN)
+            .sorted()
+            .toArray();
+    if (byNode.length > 0) {
+      tell(found -> {
+        found.toMedianNode.add(byNode[Math.ceilDiv(byNode.length, 2) - 1]);
+        found.to99thNode.add(byNode[Math.ceilDiv(byNode.length * 99, 100) - 1]);
       });
     }
   }
@@ -185,7 +207,7 @@ final class PrefixJudge {
   }
 
   private void checkLift(Phase phase, long untilMillis) {
-    Spread spread = spread(owedLift(phase), untilMillis, Showing.NONE);
+    Spread spread = spread(views, owedLift(phase), untilMillis, Showing.NONE);
     if (spread.worstMillis() > RunTerms.DEADLINE_MILLIS) {
       breach(Breach.LATE_LIFTS, phase, spread.lastSensor());
     }
@@ -198,11 +220,11 @@ final class PrefixJudge {
   }
 
   /** A node that goes out before the deadline counts for as long as it had waited by then. */
-  private Spread spread(Phase phase, long untilMillis, Showing goal) {
+  private Spread spread(List<PrefixView> among, Phase phase, long untilMillis, Showing goal) {
     long connectedMillis = UNSEEN;
     long returnedMillis = UNSEEN;
     int lastSensor = 0;
-    for (PrefixView view : views) {
+    for (PrefixView view : among) {
       long fromMillis = phase.fromMillis();
       while (fromMillis < untilMillis) {
         Span outage =

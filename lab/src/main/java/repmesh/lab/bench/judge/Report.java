@@ -49,6 +49,8 @@ public final class Report {
     putFindings(json, all);
     putFindings(
         json.putObject("slow"), judgement.byTag().getOrDefault(Label.SLOW.tag(), new Findings()));
+    putLatencies(json.putObject("median_node"), all.toMedianNode);
+    putLatencies(json.putObject("p99_node"), all.to99thNode);
     putLatencies(json.putObject("lifts"), all.toLift);
     putLatencies(json.putObject("untimed"), all.untimed);
     putLatencies(json.putObject("after_outage"), all.afterOutage);

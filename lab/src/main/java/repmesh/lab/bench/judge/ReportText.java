@@ -14,6 +14,9 @@ final class ReportText {
       ({timed_blocks} blocks, {early_blocks} early)
         of the slow ones        p50 {slow/p50_ms} ms, p99 {slow/p99_ms} ms, \
       max {slow/max_ms} ms ({slow/timed_blocks} blocks)
+        at half of the nodes    p50 {median_node/p50_ms} ms, p99 {median_node/p99_ms} ms \
+      (a sample of {median_node/count})
+        at 99% of them          p50 {p99_node/p50_ms} ms, p99 {p99_node/p99_ms} ms
         to enforcement          p50 {enforced_p50_ms} ms, p99 {enforced_p99_ms} ms, \
       max {enforced_max_ms} ms
         from first sighting     p50 {first_sighting_p50_ms} ms, p99 {first_sighting_p99_ms} ms

@@ -1,5 +1,6 @@
 package repmesh.lab.bench.recording;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -109,12 +110,19 @@ public record Recording(
    * @param enforced when all showed it, if the state {@code local} counts too
    * @param apart for each node, its own steps of the prefixes that {@code changes} leaves out.
    *     Empty if none of the nodes was ever out.
+   * @param sampled for each node, its own steps of every prefix that {@link #isSampled}
    */
   public record View(
       List<Integer> sensors,
       Map<String, long[]> changes,
       Map<String, long[]> enforced,
-      List<Map<String, long[]>> apart) {}
+      List<Map<String, long[]>> apart,
+      List<Map<String, long[]>> sampled) {
+    /** One prefix in 8, and the same at every host. No promise is judged by the sample. */
+    public static boolean isSampled(String prefix) {
+      return (HashCommon.mix(prefix.hashCode()) & 7) == 0;
+    }
+  }
 
   /** A node's cost, each figure for its own worst minute. Peers' traffic leaves the API out. */
   public record Usage(
