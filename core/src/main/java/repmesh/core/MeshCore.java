@@ -592,6 +592,7 @@ public final class MeshCore {
     clock.tick();
     membership.tick(clock.nowMillis(), clock.isKnown());
     gossip.certified(certification.newestTurnMillis());
+    gossip.holdRefill(pool.isTakingHistory());
     gossip.tick();
     router.tick();
     if (clock.isKnown()) {
@@ -746,6 +747,13 @@ public final class MeshCore {
           && number < finality.mark(log).number()
           && certification.evidence().hasLoaded(log, number)
           && !storedLogs.lacks(log, number);
+    }
+
+    @Override
+    public boolean isSettled(int log, long number) {
+      return number <= Math.min(finality.finalHead(log).number(), finality.mark(log).number())
+          && !membership.hasForked(log)
+          && !storedLogs.holdsWhole(log);
     }
 
     @Override

@@ -99,6 +99,12 @@ final class Pool implements Certification.Listener {
     return freshness.status().condition(clock);
   }
 
+  /** Whether it is not fresh, and is fetching or reviewing what would make it so. */
+  boolean isTakingHistory() {
+    return condition() != Condition.FRESH
+        && (certification.isFetchingHistory() || (freshness.isCurrent() && changed.isLong()));
+  }
+
   boolean hasCaughtUp() {
     return hasCaughtUp;
   }

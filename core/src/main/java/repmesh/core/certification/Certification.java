@@ -322,6 +322,11 @@ public final class Certification {
         || !history.holdsAll(counted.toSay(clock.nowMillis()));
   }
 
+  /** Whether honest seats are far ahead, and the ancestors of a certified claim are coming in. */
+  public boolean isFetchingHistory() {
+    return freshness.lacksHistory() && replica.isFetchingAncestors();
+  }
+
   /** Whether a neighbour names a claim that this node has yet to fetch. A liar always may. */
   public boolean lacksNamedClaims() {
     return replica.isBehindANeighbour();

@@ -89,6 +89,12 @@ final class ClaimFetcher {
     return sweptMillis;
   }
 
+  /** Only certified claims have missing ancestors, so liars cannot make this last. */
+  boolean isFetchingAncestors() {
+    return !ballots.missing().isEmpty()
+        && clock.nowMillis() - lastAncestorMillis < Timing.SPREAD_MILLIS;
+  }
+
   void heard(SeatVotes.Signed signed) {
     boolean lacksAny = false;
     for (ClaimRef ref : signed.shared().refs()) {

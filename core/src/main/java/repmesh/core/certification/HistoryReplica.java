@@ -119,6 +119,10 @@ final class HistoryReplica {
     return !fetcher.aheadNeighbours().isEmpty();
   }
 
+  boolean isFetchingAncestors() {
+    return fetcher.isFetchingAncestors();
+  }
+
   void followForks() {
     ballots.followForks();
   }

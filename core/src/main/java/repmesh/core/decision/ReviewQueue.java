@@ -26,6 +26,10 @@ public final class ReviewQueue {
     (backlog.size() >= PER_STEP / 2 && isNews.test(prefix) ? news : backlog).add(prefix);
   }
 
+  public boolean isLong() {
+    return backlog.size() > PER_STEP;
+  }
+
   public boolean isEmpty() {
     return news.isEmpty() && backlog.isEmpty();
   }

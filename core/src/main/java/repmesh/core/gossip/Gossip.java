@@ -47,6 +47,14 @@ public final class Gossip {
     }
 
     /**
+     * Whether the page is final, and this node neither holds its log nor has yet to mark it. Others
+     * can then serve it, so here it is only tallied.
+     */
+    default boolean isSettled(int log, long number) {
+      return false;
+    }
+
+    /**
      * A heartbeat that is newer than any before from its reporter, after the page that it came
      * with.
      */
@@ -252,6 +260,11 @@ public final class Gossip {
   /** The turn of the newest claim whose certificate this node holds. */
   public void certified(long turnMillis) {
     logs.certified(turnMillis);
+  }
+
+  /** Whether the node has work at hand that makes it fresh, and that older pages would delay. */
+  public void holdRefill(boolean holds) {
+    refill.yieldToHistory(holds);
   }
 
   public void linkUp(int peer) {

@@ -3,6 +3,7 @@ package repmesh.core.gossip;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
@@ -37,6 +38,8 @@ final class ItemIntake {
     RELAYED,
     /** Asked for, so it is not on its way to anyone else. */
     FETCHED,
+    /** Final, and named by the page after it. Its signature is not checked, and it is no news. */
+    CHAINED,
     /** Checked and offered by an earlier run. */
     SAVED
   }
@@ -93,7 +96,7 @@ final class ItemIntake {
       diagnostics.count("pages_not_needed");
       return false;
     }
-    if (source != Source.CHECKED && source != Source.SAVED && !isGenuine(peer, signed)) {
+    if ((source == Source.RELAYED || source == Source.FETCHED) && !isGenuine(peer, signed)) {
       return false;
     }
     boolean isRival = provesFork(item, fit);
@@ -101,6 +104,11 @@ final class ItemIntake {
     boolean isNewPage = page != null && fit == Fit.UNHEARD && !isRival && add(page, log, source);
     if (source == Source.SAVED) {
       diagnostics.count("pages_replayed");
+      return isNewPage;
+    }
+    if (source == Source.CHAINED) {
+      peers.refund(peer, isNewPage ? item.wireBytes() : 0);
+      diagnostics.count("pages_chained");
       return isNewPage;
     }
     if (heartbeat != null) {
@@ -117,6 +125,21 @@ final class ItemIntake {
       diagnostics.count(source == Source.FETCHED ? "pages_pulled" : "pages_relayed");
     }
     return sort != null;
+  }
+
+  /** Takes the answer to a refill, in which each log's pages go down. */
+  void takeRefilled(int peer, List<Page> pages) {
+    var bySettled =
+        pages.stream()
+            .collect(
+                Collectors.partitioningBy(it -> listener.isSettled(it.reporter(), it.number())));
+    forEach(
+        bySettled.getOrDefault(false, List.of()).stream().map(page -> Item.of(page, null)).toList(),
+        item -> take(peer, item, Source.FETCHED));
+    for (Page page : bySettled.getOrDefault(true, List.of())) {
+      boolean isChained = logs.of(page.reporter()).runs().beginsAfter(page);
+      take(peer, Item.of(page, null), isChained ? Source.CHAINED : Source.FETCHED);
+    }
   }
 
   boolean isAhead(SignedHead signed) {
@@ -234,6 +257,11 @@ final class ItemIntake {
     }
     logs.count(page, allowanceFor(page));
     logs.changed(log);
+    if (source == Source.CHAINED) {
+      holdings.saved().addUnchecked(page, clock.nowMillis());
+      listener.page(page, entriesOf(page));
+      return true;
+    }
     boolean isSpooled = source == Source.SAVED || holdings.add(page, clock);
     listener.page(page, entriesOf(page));
     if (isSpooled) {

@@ -82,6 +82,14 @@ final class PageRuns {
     return atOrBelow(number).lastNumber >= number;
   }
 
+  /** Whether a run begins with the next page, and that names this one's hash. */
+  boolean beginsAfter(Page page) {
+    Run above = atOrBelow(page.number() + 1);
+    return above.firstNumber == page.number() + 1
+        && !page.header().isLegacy()
+        && above.first.header.follows(page.header(), page.head().hash());
+  }
+
   PageHeader last() {
     return top.last.header;
   }

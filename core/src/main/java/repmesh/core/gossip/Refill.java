@@ -106,6 +106,7 @@ final class Refill {
   private boolean isOutOfTouch;
   private int roundsSinceReview;
   private boolean yieldsToReplay;
+  private boolean yieldsToHistory;
 
   Refill(
       Peers peers,
@@ -139,6 +140,16 @@ final class Refill {
   void yieldToReplay(boolean yields) {
     yieldsToReplay = yields;
     servedMillis = yields ? patience.nowMillis() : servedMillis;
+  }
+
+  /** The same while the certified history comes in. Each quorum that it has need not be found. */
+  void yieldToHistory(boolean yields) {
+    yieldsToHistory = yields;
+    servedMillis = yields ? patience.nowMillis() : servedMillis;
+  }
+
+  private boolean yields() {
+    return yieldsToReplay || yieldsToHistory;
   }
 
   /** Takes a partner's word for the run of pages that it has heard, if the offer names one. */
@@ -194,7 +205,7 @@ final class Refill {
             .filter(PageSearch::hasFailed)
             .mapToInt(it -> it.log().reporter()));
     long reachedMillis = Math.min(offersMillis, owedSinceMillis());
-    sweptMillis = yieldsToReplay ? sweptMillis : Math.max(sweptMillis, reachedMillis);
+    sweptMillis = yields() ? sweptMillis : Math.max(sweptMillis, reachedMillis);
     lagMillis = meshMillis - sweptMillis;
   }
 
@@ -289,7 +300,7 @@ final class Refill {
         holdings.cache().isBusy() ? 0 : (logs.isBehind() ? 1 : MAX_QUESTIONS) - questions.size();
     for (PageSearch search : room <= 0 ? List.<PageSearch>of() : List.copyOf(searches.values())) {
       int reporter = search.log().reporter();
-      if ((yieldsToReplay && reporter != peers.self())
+      if ((yields() && reporter != peers.self())
           || (search.isToBegin(patience.nowMillis()) && begun++ >= room * BEGUN_PER_QUESTION)) {
         continue;
       }
@@ -340,10 +351,7 @@ final class Refill {
 
   /** Only pages that were asked for, and now are heard, show that the holder may have more. */
   private void onRefilled(int peer, GossipMessage.Refilled refilled) {
-    intake.forEach(
-        refilled.pages().stream().map(page -> Item.of(page, null)).toList(),
-        item -> intake.take(peer, item, ItemIntake.Source.FETCHED));
-
+    intake.takeRefilled(peer, refilled.pages());
     lost.answered(peer, refilled);
     if (refilled.isFull()) {
       servedMillis = patience.nowMillis();

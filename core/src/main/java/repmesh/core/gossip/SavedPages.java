@@ -46,9 +46,18 @@ final class SavedPages {
 
   /** The page as a holder keeps it without its requests' keys, and then its tag. */
   byte[] recordOf(Page page) {
+    return recordOf(page, tagOf(page));
+  }
+
+  /** It gets no tag, so its signature is checked whenever it is read. */
+  void addUnchecked(Page page, long nowMillis) {
+    add(page, recordOf(page, 0), nowMillis);
+  }
+
+  private static byte[] recordOf(Page page, long tag) {
     var out = new ByteWriter(Item.wireBytes(page));
     new StoredPage(page, List.of()).write(out);
-    out.fixed64(tagOf(page));
+    out.fixed64(tag);
     return out.toBytes();
   }
 

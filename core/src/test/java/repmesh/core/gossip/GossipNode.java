@@ -70,6 +70,7 @@ final class GossipNode implements Gossip.Listener, Clock, PeerLinks {
   final IntSet links = new IntOpenHashSet();
   final MemoryFolder disk = new MemoryFolder(done -> later(1, done));
   final PageSigner signer;
+  boolean takesAllAsSettled;
   final Map<MessageType, Long> bytesIn = new EnumMap<>(MessageType.class);
 
   /** How fast it reads frames. */
@@ -301,6 +302,11 @@ final class GossipNode implements Gossip.Listener, Clock, PeerLinks {
     if (heardMillis.put(page.head().hash().a(), mesh.nowMillis()) != null) {
       throw new AssertionError("node %d heard %s twice".formatted(number, page.head()));
     }
+  }
+
+  @Override
+  public boolean isSettled(int log, long page) {
+    return takesAllAsSettled && log != number;
   }
 
   @Override

@@ -207,6 +207,10 @@ public final class StoredLogs {
     }
   }
 
+  public boolean holdsWhole(int log) {
+    return wholeLogs.contains(log);
+  }
+
   /** A page has been put on the disk. */
   public void stored(StoredPage stored) {
     repair.stored(stored);
