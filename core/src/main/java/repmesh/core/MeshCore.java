@@ -592,7 +592,7 @@ public final class MeshCore {
     clock.tick();
     membership.tick(clock.nowMillis(), clock.isKnown());
     gossip.certified(certification.newestTurnMillis());
-    gossip.holdRefill(pool.isTakingHistory());
+    gossip.takingHistory(pool.isTakingHistory());
     gossip.tick();
     router.tick();
     if (clock.isKnown()) {

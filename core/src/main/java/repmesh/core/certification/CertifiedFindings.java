@@ -3,7 +3,6 @@ package repmesh.core.certification;
 import static repmesh.core.host.Timing.NEVER;
 
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import java.util.Iterator;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -12,8 +11,8 @@ import repmesh.core.credibility.Credibility;
 import repmesh.core.evidence.Stance;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.roster.Rules;
+import repmesh.core.table.CompactMap;
 import repmesh.core.table.Salt;
-import repmesh.core.table.SaltedMap;
 
 /** The maximum of all certified findings, by subject. */
 final class CertifiedFindings {
@@ -25,7 +24,7 @@ final class CertifiedFindings {
   private final CertifiedHistory history;
 
   /** In the order of their last change, which is nearly that in which they end. */
-  private final SaltedMap<Prefix, QuorumTimes> quorums;
+  private final CompactMap<Prefix, QuorumTimes> quorums;
 
   /**
    * Once the history has been emptied, its debts still weigh until the next has some progress.
@@ -50,7 +49,7 @@ final class CertifiedFindings {
     this.debts = debts;
     outcomes = new CertifiedOutcomes(rules, credibility);
     rights = new CertifiedRights(rules, credibility.rights());
-    this.quorums = new SaltedMap<>(salt);
+    this.quorums = new CompactMap<>(salt);
     carried.stateIn(debts);
   }
 
@@ -133,8 +132,7 @@ final class CertifiedFindings {
       return;
     }
     switch (finding) {
-      case Finding.Quorum quorum ->
-          quorums.putAndMoveToLast(quorum.prefix(), raised(quorum, turnMillis));
+      case Finding.Quorum quorum -> quorums.putLast(quorum.prefix(), raised(quorum, turnMillis));
       case Finding.Debt(int account, int level) -> {
         debts.add(turnMillis, account, level);
         if (restated != null) {
@@ -154,7 +152,7 @@ final class CertifiedFindings {
       case Finding.Confirmed confirmed -> outcomes.certified(confirmed, turnMillis);
       case Finding.Rights counts -> rights.certified(counts, turnMillis);
       case Finding.WaitingLift(Prefix prefix, long millis) ->
-          quorums.putAndMoveToLast(prefix, of(prefix).withWaitingLift(millis));
+          quorums.putLast(prefix, of(prefix).withWaitingLift(millis));
       case Finding.Unknown() -> {}
     }
   }
@@ -186,9 +184,8 @@ final class CertifiedFindings {
   }
 
   private void forgetEnded() {
-    Iterator<QuorumTimes> oldestFirst = quorums.values().iterator();
-    while (oldestFirst.hasNext()) {
-      QuorumTimes times = oldestFirst.next();
+    while (!quorums.isEmpty()) {
+      QuorumTimes times = of(quorums.firstKey());
       // While its verdicts are in the evidence, they could be found again. And until the floor
       // has passed it, a doubt of the time may prolong its block.
       long newestMillis =
@@ -197,7 +194,7 @@ final class CertifiedFindings {
           || newestMillis >= Math.min(keptFromMillis(), history.floorMillis())) {
         return;
       }
-      oldestFirst.remove();
+      quorums.remove(quorums.firstKey());
     }
   }
 }

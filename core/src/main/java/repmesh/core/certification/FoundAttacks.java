@@ -11,9 +11,9 @@ import repmesh.core.evidence.Stance;
 import repmesh.core.host.Every;
 import repmesh.core.host.Timing;
 import repmesh.core.log.entry.Prefix;
+import repmesh.core.table.CompactMap;
 import repmesh.core.table.KeyWalk;
 import repmesh.core.table.Salt;
-import repmesh.core.table.SaltedMap;
 import repmesh.core.time.MeshClock;
 
 /**
@@ -57,8 +57,8 @@ public final class FoundAttacks {
   private final InheritedFindings inherited;
   private final MeshClock clock;
   private final Consumer<Prefix> changed;
-  private final SaltedMap<Prefix, Found> due;
-  private final SaltedMap<Prefix, Found> renewals;
+  private final CompactMap<Prefix, Found> due;
+  private final CompactMap<Prefix, Found> renewals;
 
   /** Far more often than a renewal may wait, and at once after a pause. */
   private final Every queueReviews = new Every(Timing.PROMISE_MILLIS);
@@ -88,8 +88,8 @@ public final class FoundAttacks {
     this.inherited = inherited;
     this.clock = clock;
     this.changed = changed;
-    this.due = new SaltedMap<>(salt);
-    this.renewals = new SaltedMap<>(salt);
+    this.due = new CompactMap<>(salt);
+    this.renewals = new CompactMap<>(salt);
     dueWalk = new KeyWalk<>(due);
     queueWalk = new KeyWalk<>(renewals);
     renewalsToWeigh = new KeyWalk<>(renewals);

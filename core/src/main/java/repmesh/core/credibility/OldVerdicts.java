@@ -21,6 +21,7 @@ import repmesh.core.evidence.EvidenceStore;
 import repmesh.core.evidence.Stance;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.roster.Reporter;
+import repmesh.core.table.CompactMap;
 import repmesh.core.table.Salt;
 import repmesh.core.table.SaltedMap;
 
@@ -88,7 +89,7 @@ final class OldVerdicts {
   private final EvidenceStore evidence;
 
   /** Since when each has waited. */
-  private final SaltedMap<Prefix, Long> unread;
+  private final CompactMap<Prefix, Long> unread;
 
   private final SaltedMap<Prefix, Kept> byPrefix;
   private final WorkBudget budget = new WorkBudget(WORK_PER_MILLI);
@@ -98,7 +99,7 @@ final class OldVerdicts {
 
   OldVerdicts(EvidenceStore evidence, Salt salt) {
     this.evidence = evidence;
-    this.unread = new SaltedMap<>(salt);
+    this.unread = new CompactMap<>(salt);
     this.byPrefix = new SaltedMap<>(salt);
   }
 
@@ -108,7 +109,7 @@ final class OldVerdicts {
 
   /** When the oldest tip that is not read yet came, or the highest long. Evidence must wait. */
   long waitingSinceMillis() {
-    return unread.isEmpty() ? Long.MAX_VALUE : unread.firstEntry().getValue();
+    return unread.isEmpty() ? Long.MAX_VALUE : unread.values().iterator().next();
   }
 
   List<Verdict> on(Prefix prefix) {
@@ -143,7 +144,7 @@ final class OldVerdicts {
     long work = 0;
     while (work < allowed && !unread.isEmpty()) {
       Prefix prefix = unread.firstKey();
-      unread.removeFirst();
+      unread.remove(prefix);
       work += WORK_PER_PREFIX + read(prefix, nowMillis);
       if (byPrefix.containsKey(prefix)) {
         onKept.accept(prefix);

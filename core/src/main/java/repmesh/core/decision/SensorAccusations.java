@@ -11,8 +11,8 @@ import repmesh.core.host.Timing;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
+import repmesh.core.table.CompactMap;
 import repmesh.core.table.Salt;
-import repmesh.core.table.SaltedMap;
 
 /**
  * The prefixes that this node's own sensor has accused with some confidence, each at its newest.
@@ -35,7 +35,7 @@ final class SensorAccusations {
   /** Verdicts count here even if they cannot be logged, so the allowance does not bound them. */
   private final int capacity;
 
-  private final SaltedMap<Prefix, Accusation> byPrefix;
+  private final CompactMap<Prefix, Accusation> byPrefix;
   private final NavigableSet<Accusation> byAge = new TreeSet<>(OLDEST_FIRST);
 
   /** Those that would have had to make room, but that a decision rested on. */
@@ -46,7 +46,7 @@ final class SensorAccusations {
   SensorAccusations(int leastConfidence, int capacity, Salt salt) {
     this.capacity = capacity;
     this.leastConfidence = leastConfidence;
-    this.byPrefix = new SaltedMap<>(salt);
+    this.byPrefix = new CompactMap<>(salt);
   }
 
   boolean takes(Entry entry) {

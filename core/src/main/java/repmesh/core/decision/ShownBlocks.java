@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.decision.PooledBlocks.Shown;
 import repmesh.core.host.Timing;
 import repmesh.core.log.entry.Prefix;
+import repmesh.core.table.CompactMap;
 import repmesh.core.table.Salt;
-import repmesh.core.table.SaltedMap;
 
 /**
  * The pooled blocks, by prefix and by the tick in which they end. Each step down a large tree waits
@@ -55,11 +55,11 @@ final class ShownBlocks {
     }
   }
 
-  private final SaltedMap<Prefix, Row> rows;
+  private final CompactMap<Prefix, Row> rows;
   private final NavigableMap<Long, Link> byTick = new TreeMap<>();
 
   ShownBlocks(Salt salt) {
-    rows = new SaltedMap<>(salt);
+    rows = new CompactMap<>(salt);
   }
 
   @Nullable Shown get(Prefix prefix) {

@@ -84,6 +84,7 @@ public final class Gossip {
 
   private boolean hasFailedToLoad;
   private boolean isReplayed;
+  private boolean isTakingHistory;
 
   /**
    * @param horizonMillis pages stamped before this are not wanted. It is too low until the node has
@@ -263,8 +264,13 @@ public final class Gossip {
   }
 
   /** Whether the node has work at hand that makes it fresh, and that older pages would delay. */
-  public void holdRefill(boolean holds) {
-    refill.yieldToHistory(holds);
+  public void takingHistory(boolean isSo) {
+    isTakingHistory = isSo;
+    refill.yieldToHistory(isSo);
+  }
+
+  public boolean isTakingHistory() {
+    return isTakingHistory;
   }
 
   public void linkUp(int peer) {

@@ -6,11 +6,11 @@ import java.util.function.ToIntFunction;
 
 /** Visits a large map's keys over many steps, between which the map may change. */
 public final class KeyWalk<K extends Salted> {
-  private final SaltedMap<K, ?> map;
+  private final CompactMap<K, ?> map;
   private Iterator<K> rest = Collections.emptyIterator();
   private boolean isAskedFor;
 
-  public KeyWalk(SaltedMap<K, ?> map) {
+  public KeyWalk(CompactMap<K, ?> map) {
     this.map = map;
   }
 

@@ -27,16 +27,6 @@ public final class SaltedMap<K extends Salted, V>
     return clone().keySet();
   }
 
-  /** So many of the newest keys, the newest first. It must have as many. */
-  public List<K> lastKeys(int count) {
-    var last = new ArrayList<K>(count);
-    for (var keys = count == 0 ? null : keySet().iterator(lastKey());
-        keys != null && last.size() < count; ) {
-      last.add(keys.previous());
-    }
-    return last;
-  }
-
   /** The newest values, back to the last that fails the test, oldest first. */
   public List<V> lastValuesWhile(Predicate<V> test) {
     var last = new ArrayList<V>();

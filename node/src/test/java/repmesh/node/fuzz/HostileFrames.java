@@ -125,6 +125,7 @@ final class HostileFrames {
       case "long", "Long" -> overheard.getOrDefault(name, number());
       case "byte[]" -> name.startsWith("s") ? signature() : new byte[recipe.number(Trait.COUNT)];
       case "short[]" -> new short[1];
+      case "int[]" -> random.ints(6L * Math.min(recipe.number(Trait.COUNT), 256)).toArray();
       case "BitSet" ->
           BitSet.valueOf(
               random

@@ -43,9 +43,9 @@ final class Sources {
     this.random = random;
   }
 
-  /** See {@link Gossip#isBehind}. */
+  /** See {@link Gossip#isBehind}. Upkeep also waits for the history, as the refill does. */
   boolean isBehind() {
-    return gossip.isBehind();
+    return gossip.isBehind() || gossip.isTakingHistory();
   }
 
   /** Whether answers would be read too late for a poll. */
