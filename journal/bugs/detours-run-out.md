@@ -8,10 +8,12 @@
 
 **Fix.** In part. The relay takes a quarter of what it is sure of in this mesh, which among seven is 285 kB/s.
 
-**Still open.** From 125 seats on it is 16 kB/s as before. More would let lying origins spend the relay's budget at the target, and cut its own gossip. More stops need routes that liars cannot bend, and were not tried.
+Since [receipts return through the relay](../receipts-through-the-relay.md), a detour carries only heads, and gossip brings the pages. That cured a star of 20, and senders now share each budget evenly.
+
+**Still open.** A detour has one stop. More stops need routes that liars cannot bend, and were not tried.
 
 **Test.** `SparseLinksTest`
 
 **Cost.** None.
 
-By reading, each target's budget is shared by all origins, so one liar's forwards could use it up. That has not been played.
+

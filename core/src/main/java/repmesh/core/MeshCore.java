@@ -124,6 +124,7 @@ public final class MeshCore {
   private long tickDueMillis;
   private long confidenceHeard;
   private boolean hasMore;
+  private boolean hasNamedRunKey;
   private SignedRoster announced;
   private @Nullable HostHealth health;
 
@@ -177,7 +178,7 @@ public final class MeshCore {
             this::horizonMillis,
             new Heard());
 
-    router = new Router(machine, peers, membership, clock, gossip);
+    router = new Router(machine, peers, membership, clock, gossip, diagnostics);
     finality =
         new Finality(machine, peers, signatures, membership, clock, pages, gossip, diagnostics);
 
@@ -237,6 +238,7 @@ public final class MeshCore {
         new LateOutcomes(
             machine,
             peers,
+            router,
             signatures,
             membership,
             clock,
@@ -303,6 +305,7 @@ public final class MeshCore {
 
   /** A frame that has just been admitted. */
   public void receive(int peer, byte[] frame) {
+    router.cameDirectly(peer, frame);
     peers.receive(peer, frame);
   }
 
@@ -620,7 +623,9 @@ public final class MeshCore {
         finality.hasUrgentEndorsement()
             ? Timing.pageMillis(membership.inForce().seatCount())
             : Timing.HEARTBEAT_MILLIS - Timing.TICK_MILLIS / 2;
-    if (clock.isKnown() && (hasNews || silenceMillis(peers.self()) > gapMillis)) {
+    if (clock.isKnown()
+        && (hasNews || !hasNamedRunKey || silenceMillis(peers.self()) > gapMillis)) {
+      hasNamedRunKey = true;
       gossip.publish(
           Heartbeat.sign(
               signatures, peers.self(), clock.nowMillis(), replication.head(), sectionsToSign()));
@@ -757,8 +762,15 @@ public final class MeshCore {
     }
 
     @Override
+    public void relayed(Page page) {
+      replication.relayed(page);
+    }
+
+    @Override
     public void heartbeat(Heartbeat heartbeat) {
-      router.keys().heard(heartbeat);
+      if (router.keys().heard(heartbeat)) {
+        replication.restarted(heartbeat.reporter());
+      }
       membership.heard(heartbeat);
       ceilings.heard(heartbeat);
       handover.heard(heartbeat);

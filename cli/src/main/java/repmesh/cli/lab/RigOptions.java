@@ -44,6 +44,14 @@ final class RigOptions {
   @Option(names = "--withhold", description = "Liars relay nothing.")
   private boolean withhold;
 
+  // Shows what bad relays cost an acknowledgement. Off, since it is not the benchmark's traffic.
+  // Use it after changing the route. journal/receipts-through-the-relay.md.
+  @Option(
+      names = "--drop-receipts",
+      paramLabel = "PERCENT",
+      description = "So many of the node's relays pass on no receipt.")
+  private int droppingPercent;
+
   @Option(
       names = "--wipe-at",
       paramLabel = "S",
@@ -83,7 +91,11 @@ final class RigOptions {
     try {
       return new RigPlan(
           traffic.workloadOfSeats(scenario),
-          new Collusion(flood, keepWarm, withhold ? Collusion.WITHHOLD_MILLIS : relayDelayMillis),
+          new Collusion(
+              flood,
+              keepWarm,
+              withhold ? Collusion.WITHHOLD_MILLIS : relayDelayMillis,
+              droppingPercent),
           wipeAtSeconds,
           restartAtSeconds,
           throttleAtSeconds == null

@@ -59,6 +59,9 @@ public final class Gossip {
      * with.
      */
     void heartbeat(Heartbeat heartbeat);
+
+    /** A page that has been heard, each time that a seat of this node's cell relays it. */
+    default void relayed(Page page) {}
   }
 
   private final Peers peers;
@@ -114,8 +117,8 @@ public final class Gossip {
             logs, new PageCache(), saved, new ArrivalFeed(random), pages, disk::mayHidePages);
     intake = new ItemIntake(peers, signatures, membership, clock, holdings, diagnostics, listener);
     passed = new PassedPages(logs, listener, this::hearSaved);
-    routes = new Routes(peers, membership::directory, seat -> !logs.isSilent(seat), random);
-    relayer = new Relayer(peers, membership, routes, holdings, intake);
+    routes = new Routes(peers, membership::directory, logs::mayBeLive, random);
+    relayer = new Relayer(peers, membership, routes, holdings, intake, listener);
     partners = new Partners(peers, membership, clock, logs, patience, random);
     var holders = new LikelyHolders(peers, membership, routes, logs, random);
     awaited = new AwaitedPages(logs, membership, clock, rules.spanMillis());
@@ -126,9 +129,14 @@ public final class Gossip {
     peers.on(MessageType.SWEEP, GossipMessage.Sweep::read, this::onSweep);
   }
 
-  /** Whom this node's own pages and heartbeats go to now: one live seat in each cell. */
+  /** Whom this node's own heartbeats go to now: one live seat in each cell. */
   public IntList witnesses() {
     return routes.witnesses();
+  }
+
+  /** The one of that cell, or this node if it reaches no other seat of its own. */
+  public int witnessIn(int cell) {
+    return routes.witnessIn(cell);
   }
 
   /**

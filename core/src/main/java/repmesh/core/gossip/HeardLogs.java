@@ -209,6 +209,11 @@ final class HeardLogs {
         && !isUnread(reporter, clock.nowMillis());
   }
 
+  /** Just after a start, whose heartbeat comes first says nothing of the others. */
+  boolean mayBeLive(int reporter) {
+    return clock.nowMillis() - startedMillis <= SILENT_MILLIS || !isSilent(reporter);
+  }
+
   long memoryMillis() {
     return rules.memoryMillis();
   }

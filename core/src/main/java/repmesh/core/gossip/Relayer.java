@@ -30,6 +30,7 @@ final class Relayer {
   private final Routes routes;
   private final Holdings holdings;
   private final ItemIntake intake;
+  private final Gossip.Listener listener;
   private final RelayLinks links;
   private final Int2LongMap relayedPage = new Int2LongOpenHashMap();
   private final Int2LongMap relayedMillis = new Int2LongOpenHashMap();
@@ -38,7 +39,14 @@ final class Relayer {
   private int bundleBytes;
   private long dueMillis;
 
-  Relayer(Peers peers, Membership membership, Routes routes, Holdings holdings, ItemIntake intake) {
+  Relayer(
+      Peers peers,
+      Membership membership,
+      Routes routes,
+      Holdings holdings,
+      ItemIntake intake,
+      Gossip.Listener listener) {
+    this.listener = listener;
     this.peers = peers;
     this.membership = membership;
     this.routes = routes;
@@ -117,6 +125,14 @@ final class Relayer {
     if ((peer == item.reporter() || routes.isSeatOfOwnCell(peer))
         && holdings.logs().relayed(item.reporter(), item.signed().stampMillis())) {
       links.broughtNews(peer, item.wireBytes());
+    }
+    Page page = item.page();
+    if (page != null && peer != item.reporter() && routes.isSeatOfOwnCell(peer)) {
+      // A copy that was not needed has not been checked.
+      Page heard = holdings.cache().get(page.reporter(), page.number());
+      if (heard != null) {
+        listener.relayed(heard);
+      }
     }
     if (peer != item.reporter() || (peer == peers.self() && !routes.isOwnWitness())) {
       return;

@@ -31,6 +31,7 @@ final class Routes {
 
   private IntList dialled = IntList.of();
   private @Nullable IntList witnesses;
+  private @Nullable Cells witnessed;
   private @Nullable IntList cell;
 
   /**
@@ -45,14 +46,20 @@ final class Routes {
 
   /** Never this node itself, so a cell in which it is alone has none. */
   IntList witnesses() {
-    if (witnesses == null) {
-      Cells cells = directory.get().cells();
+    return IntArrayList.toList(byCell().intStream().filter(seat -> seat != peers.self()));
+  }
+
+  int witnessIn(int cell) {
+    return byCell().getInt(cell);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private IntList byCell() {
+    Cells cells = directory.get().cells();
+    if (witnesses == null || witnessed != cells) {
+      witnessed = cells;
       witnesses =
-          IntList.of(
-              IntStream.range(0, cells.count())
-                  .map(index -> witnessIn(cells, index))
-                  .filter(seat -> seat != peers.self())
-                  .toArray());
+          IntArrayList.toList(IntStream.range(0, cells.count()).map(it -> witnessIn(cells, it)));
     }
     return witnesses;
   }

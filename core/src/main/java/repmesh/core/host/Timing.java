@@ -14,6 +14,9 @@ public final class Timing {
   /** Whatever one connected honest node has, all have within this time. */
   public static final long SPREAD_MILLIS = 2_000;
 
+  /** A link that has carried nothing for so long gets a keep-alive. */
+  public static final long KEEP_ALIVE_MILLIS = 1_000;
+
   /** Periodic work is due at multiples of this, so that an idle node wakes seldom. */
   public static final long TICK_MILLIS = 125;
 
@@ -23,7 +26,8 @@ public final class Timing {
   /** So a busy reporter needs no heartbeats between its pages. */
   private static final long MOST_PAGE_MILLIS = HEARTBEAT_MILLIS - 100;
 
-  private static final int MESH_PAGES_TO_MARK_PER_SECOND = 2_300;
+  /** It leaves as much of an author's patience for the relay, the disk and the way back. */
+  private static final long MOST_SYNC_GAP_MILLIS = 200;
 
   private Timing() {}
 
@@ -39,16 +43,13 @@ public final class Timing {
     return Math.clamp(seats * 1_000L / MESH_PAGES_PER_SECOND, LEAST_PAGE_MILLIS, MOST_PAGE_MILLIS);
   }
 
-  /**
-   * The gap that an author keeps besides. Most seats give a receipt for each page, so in the
-   * largest meshes this is the longer one.
-   */
-  public static long receiptMillis(int seats) {
-    return Math.min(seats * 1_000L / MESH_PAGES_TO_MARK_PER_SECOND, 2 * MOST_PAGE_MILLIS);
+  /** The least gap between the syncs that a seat's receipts wait for. */
+  public static long syncGapMillis(int seats) {
+    return Math.min(MOST_SYNC_GAP_MILLIS, pageMillis(seats) / 2);
   }
 
-  /** A link that carries a receipt for each page of a busy author needs no keep-alives. */
-  public static long keepAliveMillis(int seats) {
-    return Math.max(1_000, receiptMillis(seats) * 3 / 2);
+  /** The least gap between the messages in which a relay passes tagged frames on to a node. */
+  public static long forwardMillis(int seats) {
+    return bundleMillis(seats) / 2;
   }
 }

@@ -17,6 +17,7 @@ import repmesh.core.log.Page;
 import repmesh.core.log.PageHeader;
 import repmesh.core.log.PageStore;
 import repmesh.core.log.StoredPage;
+import repmesh.core.route.Router;
 import repmesh.core.wire.MessageType;
 
 /**
@@ -40,14 +41,16 @@ final class FindList {
   }
 
   private final Peers peers;
+  private final Router router;
   private final PageStore pages;
   private final Map<LateOutcome, Listed> byOutcome = new TreeMap<>();
   private final NavigableMap<Long, LateOutcome> byPosition = new TreeMap<>();
   private long lastPosition;
   private ListEnd end = ListEnd.NONE;
 
-  FindList(Peers peers, PageStore pages) {
+  FindList(Peers peers, Router router, PageStore pages) {
     this.peers = peers;
+    this.router = router;
     this.pages = pages;
     peers.on(MessageType.ASK_FINDS, AskFinds::read, this::answer);
   }
@@ -87,7 +90,7 @@ final class FindList {
       if (peer != peers.self()) {
         peers.charge(peer, answer.toFrame().length);
       }
-      peers.send(peer, answer);
+      router.answer(peer, answer);
     }
   }
 

@@ -4,6 +4,7 @@ import static repmesh.core.host.Timing.NEVER;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -34,6 +35,7 @@ import repmesh.core.policy.PolicyView;
 import repmesh.core.replication.read.StoredLogs;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Reporter;
+import repmesh.core.route.Router;
 import repmesh.core.table.Salt;
 import repmesh.core.time.MeshClock;
 import repmesh.core.wire.MessageType;
@@ -60,6 +62,7 @@ public final class LateOutcomes {
   public record Reports(long searchedMillis, List<Report> outcomes) {}
 
   private final Peers peers;
+  private final Router router;
   private final Signatures signatures;
   private final Membership membership;
   private final MeshClock clock;
@@ -91,6 +94,7 @@ public final class LateOutcomes {
   public LateOutcomes(
       Machine machine,
       Peers peers,
+      Router router,
       Signatures signatures,
       Membership membership,
       MeshClock clock,
@@ -100,6 +104,7 @@ public final class LateOutcomes {
       Policy policy,
       Certification certification) {
     this.peers = peers;
+    this.router = router;
     this.signatures = signatures;
     this.membership = membership;
     this.clock = clock;
@@ -108,7 +113,7 @@ public final class LateOutcomes {
     this.certification = certification;
     random = machine.random();
     scores = certification.credibility().lateScores();
-    list = new FindList(peers, new PageStore(machine.disk().vault()));
+    list = new FindList(peers, router, new PageStore(machine.disk().vault()));
     search = new DiskSearch(machine.disk(), index, membership, clock, list, salt);
     proofs = new LineProofs(logs, scores, membership, machine);
     savedVotes = new SavedVotes(machine, certification.credibility());
@@ -217,8 +222,13 @@ public final class LateOutcomes {
     int asks = ASKS_PER_TICK;
     int dials = NEW_LINKS_PER_TICK;
     for (ListReader reader : due) {
-      if ((peers.isUp(reader.seat()) ? asks-- : dials--) > 0) {
-        peers.send(reader.seat(), reader.ask(random, uptimeMillis));
+      // Its relay may have dropped the last question.
+      if (reader.wasAskedInVain()) {
+        if ((peers.isUp(reader.seat()) ? asks-- : dials--) > 0) {
+          peers.send(reader.seat(), reader.ask(random, uptimeMillis));
+        }
+      } else if (asks-- > 0) {
+        router.ask(IntList.of(reader.seat()), reader.ask(random, uptimeMillis), 0);
       }
     }
   }

@@ -65,6 +65,10 @@ final class ListReader {
     }
   }
 
+  boolean wasAskedInVain() {
+    return asked != null;
+  }
+
   boolean isDue(long uptimeMillis) {
     return told.position() > read.position() && uptimeMillis >= retryMillis;
   }

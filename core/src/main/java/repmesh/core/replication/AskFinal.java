@@ -10,10 +10,10 @@ import repmesh.core.wire.MessageType;
  * An author's stored page has too few marks to be acknowledged. It asks a seat for its mark of that
  * page, and for a receipt whenever its final head moves, for as long as a post can wait.
  */
-record AskFinal(Head page) implements Message {
+public record AskFinal(Head page) implements Message {
   static final long STANDS_MILLIS = Post.TIMEOUT_MILLIS;
 
-  static AskFinal read(ByteReader in) {
+  public static AskFinal read(ByteReader in) {
     return new AskFinal(Head.read(in));
   }
 

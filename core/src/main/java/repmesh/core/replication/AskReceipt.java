@@ -9,16 +9,9 @@ import repmesh.core.wire.MessageType;
 /**
  * An author asks a seat to sync its mark once gossip has brought that page.
  *
- * @param stands whether it asks the same for each page up to {@link #lastPage}
+ * @param keeps whether the seat is to keep a copy too
  */
-public record AskReceipt(Head page, boolean stands) implements Message {
-  /** A seat that is no longer needed gives at most so many more receipts. */
-  private static final int STANDING_PAGES = 32;
-
-  public long lastPage() {
-    return page.number() + (stands ? STANDING_PAGES : 0);
-  }
-
+public record AskReceipt(Head page, boolean keeps) implements Message {
   public static AskReceipt read(ByteReader in) {
     return new AskReceipt(Head.read(in), in.flag());
   }
@@ -31,6 +24,6 @@ public record AskReceipt(Head page, boolean stands) implements Message {
   @Override
   public void write(ByteWriter out) {
     page.write(out);
-    out.flag(stands);
+    out.flag(keeps);
   }
 }

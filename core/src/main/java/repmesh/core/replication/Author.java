@@ -159,8 +159,7 @@ final class Author {
   }
 
   private long gapMillis() {
-    return Math.max(
-        allowance().pageGapMillis(), Timing.receiptMillis(membership.inForce().seatCount()));
+    return allowance().pageGapMillis();
   }
 
   private void makePage() {

@@ -26,6 +26,7 @@ final class FinalRequests {
 
   private long waitingSinceMillis;
   private long askedPage;
+  private long askedMillis;
   private long dueMillis;
   private int repeats;
 
@@ -59,6 +60,7 @@ final class FinalRequests {
     if (waitingPage <= provable) {
       waitingPage = lastPage;
       waitingSinceMillis = nowMillis;
+      askedMillis = nowMillis;
       repeats = 0;
     }
     boolean isLate =
@@ -69,18 +71,21 @@ final class FinalRequests {
     if (nowMillis >= dueMillis && (isLate || wasLate || hearsTooFewToAcknowledge())) {
       dueMillis = nowMillis + Router.GAP_MILLIS;
       askedPage = lastPage;
-      IntList seats = others(seat -> !tally.hasAsFinal(seat, lastPage));
-      peers.send(seats, question());
+      if (isLate) {
+        long page = waitingPage;
+        router.timedOut(seat -> !tally.hasMarked(seat, page), askedMillis, repeats);
+      }
+      askedMillis = nowMillis;
+      router.ask(others(seat -> !tally.hasAsFinal(seat, lastPage)), question(), repeats++);
       // It may be the next maker itself.
       peers.send(peers.self(), question());
-      router.send(seats.intStream(), question(), repeats++);
     }
   }
 
   /** The seat may have lost its question. */
   void linkUp(int peer) {
     if (askedPage > tally.provable().number()) {
-      peers.send(peer, question());
+      router.ask(IntList.of(peer), question(), 0);
     }
   }
 

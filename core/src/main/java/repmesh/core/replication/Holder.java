@@ -36,7 +36,7 @@ final class Holder {
   private static final long SLACK_MILLIS = 30_000;
 
   /** So many bytes that are read from the disk and hashed are charged as one. */
-  private static final int READ_BYTES_PER_BYTE = 16;
+  static final int READ_BYTES_PER_BYTE = 16;
 
   /** Each volume is a file. An author may begin so many more than it could have filled. */
   private static final int VOLUMES_AT_ONCE = 4;

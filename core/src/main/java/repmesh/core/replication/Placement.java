@@ -7,40 +7,37 @@ import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.BitSet;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import repmesh.core.host.Peers;
+import repmesh.core.membership.LogQuorums;
 import repmesh.core.membership.Membership;
 import repmesh.core.membership.Quorums;
 import repmesh.core.roster.Cells;
+import repmesh.core.roster.Directory;
 import repmesh.core.roster.Holders;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 
 /**
- * Who holds this node's pages, and which receipts make one stored: enough marks, its own copy,
- * copies in cells that have over half the seats, and f + 2 copies besides its own.
+ * Who keeps this node's pages, and which receipts make one stored: W marks, its own copy, copies in
+ * cells that have over half the seats, and f + 2 copies besides its own.
  */
 final class Placement {
+  private static final int NO_CELL = -1;
+
   private final Peers peers;
   private final Membership membership;
 
-  /** Seats that have let a page wait, and have given no receipt since. */
+  /** Seats that have let a page wait though the mesh was quick, and have kept none since. */
   private final IntSet passedOver = new IntOpenHashSet();
 
   private Layout layout;
 
-  /** {@code lines} has each cell's seats that count, in the order in which they stand in. */
+  /** {@code cellOf} has the seats that count and are in a cell. */
   private record Layout(
-      Roster roster,
-      Cells cells,
-      List<IntList> lines,
-      Int2IntMap lineOfSeat,
-      Keepers keepers,
-      IntList order,
-      Markers markers) {}
+      Roster roster, Cells cells, IntList order, IntSet holders, Int2IntMap cellOf) {}
 
   Placement(Peers peers, Membership membership) {
     this.peers = peers;
@@ -48,62 +45,95 @@ final class Placement {
     layout = draw();
   }
 
-  /** Each cell's witness, so that it is back in use once it recovers, and meanwhile a stand-in. */
-  IntList witnesses() {
-    var seats = new IntArrayList();
-    for (IntList line : layout().lines) {
-      seats.add(line.getInt(0));
-      if (passedOver.containsAll(line)) {
-        passedOver.removeAll(line.subList(1, line.size()));
-      }
-      line.intStream().filter(seat -> !passedOver.contains(seat)).findFirst().ifPresent(seats::add);
-    }
-    return seats;
-  }
-
-  Keepers keepers() {
-    return layout().keepers;
-  }
-
   /** Every seat, in the order of this node's log: those first that are likeliest to have a page. */
   IntList order() {
     return layout().order;
   }
 
-  Markers markers() {
-    return layout().markers;
+  /** They get each page from its author, with its request keys. */
+  IntStream witnesses() {
+    Cells cells = layout().cells;
+    return IntStream.range(0, cells.count()).map(cell -> cells.witness(cell, peers.self()));
+  }
+
+  /** They keep each page that is relayed to them, unasked. */
+  IntSet holders() {
+    return layout().holders;
+  }
+
+  /**
+   * The next seats of the order in place of the keepers that have failed, and one in each cell that
+   * has none left. See journal/public-holders.md.
+   *
+   * @param asked the seats that are to keep the page already
+   * @param isOverdue whether stand-ins have failed too. Liars can be next in the order as well, so
+   *     f more are then asked
+   */
+  IntList standIns(IntSet asked, boolean isOverdue, IntPredicate isLive) {
+    Layout now = layout();
+    var covered = new BitSet();
+    long lacking =
+        Holders.withSpares(Holders.copiesNeeded(now.roster))
+            + (isOverdue ? now.roster.liarsAtMost() : 0L);
+    for (int seat : now.order) {
+      if (asked.contains(seat) && isLive.test(seat) && !passedOver.contains(seat)) {
+        covered.set(now.cellOf.get(seat) + 1);
+        lacking--;
+      }
+    }
+    var seats = new IntArrayList();
+    for (int seat : now.order) {
+      int cell = now.cellOf.get(seat) + 1;
+      if ((lacking > 0 || !covered.get(cell)) && !asked.contains(seat) && isLive.test(seat)) {
+        if (!passedOver.contains(seat)) {
+          seats.add(seat);
+          covered.set(cell);
+          lacking--;
+        } else if (isOverdue) {
+          seats.add(seat);
+        }
+      }
+    }
+    return seats;
   }
 
   void passOver(int seat) {
     passedOver.add(seat);
   }
 
-  void answered(int seat) {
+  void kept(int seat) {
     passedOver.remove(seat);
-    keepers().answered(seat);
+  }
+
+  boolean isMarked(IntSet marks) {
+    return isMarked(marks, order());
+  }
+
+  static boolean isMarked(IntSet marks, IntList seats) {
+    int needed = new LogQuorums(seats.size()).toProve();
+    return marks.size() >= needed && seats.intStream().filter(marks::contains).count() >= needed;
   }
 
   /** A guest's own copy is on no seat, and is not counted among the three. */
   boolean isStored(IntSet marks, IntSet copies) {
     int needed = Holders.copiesNeeded(layout().roster);
-    // It is asked at every receipt, so the quick tests come first.
     return copies.size() >= needed
         && copies.contains(peers.self())
-        && markers().isEnough(marks)
+        && isMarked(marks)
         && seated(copies).count() >= Holders.HONEST_COPIES
         && seated(copies).filter(seat -> seat != peers.self()).count() >= needed - 1
         && coversMostSeats(copies);
   }
 
-  private boolean coversMostSeats(IntSet receipts) {
+  private boolean coversMostSeats(IntSet copies) {
     Layout now = layout();
-    int covered =
-        seated(receipts).map(now.lineOfSeat).distinct().map(it -> now.lines.get(it).size()).sum();
-    return covered >= Quorums.majority(now.roster);
+    IntSet cells = IntOpenHashSet.toSet(seated(copies).map(now.cellOf));
+    return now.cellOf.values().intStream().filter(cells::contains).count()
+        >= Quorums.majority(now.roster);
   }
 
   private IntStream seated(IntSet receipts) {
-    return receipts.intStream().filter(layout().lineOfSeat::containsKey);
+    return receipts.intStream().filter(layout().cellOf::containsKey);
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -116,28 +146,19 @@ final class Placement {
 
   private Layout draw() {
     Roster roster = membership.inForce();
-    Cells cells = membership.directory().cells();
-    IntSet candidates = IntOpenHashSet.toSet(roster.seats().stream().mapToInt(Reporter::number));
-    Holders holders = membership.directory().holders();
-    IntSet inOrder = new IntLinkedOpenHashSet(holders.order(peers.self()));
-    inOrder.retainAll(candidates);
+    Directory directory = membership.directory();
+    IntSet order = new IntLinkedOpenHashSet(directory.holders().order(peers.self()));
+    order.retainAll(IntOpenHashSet.toSet(roster.seats().stream().mapToInt(Reporter::number)));
+    var cellOf = new Int2IntOpenHashMap();
+    cellOf.defaultReturnValue(NO_CELL);
+    order.forEach((int seat) -> cellOf.put(seat, directory.cells().cellOf(directory.get(seat))));
     // The roster in force may still have keys that the directory has retired.
-    roster.seats().forEach(seat -> inOrder.add(seat.number()));
-    var order = new IntArrayList(inOrder);
-    var lines = new ArrayList<IntList>();
-    var lineOfSeat = new Int2IntOpenHashMap();
-    IntPredicate isUnplaced = seat -> candidates.contains(seat) && !lineOfSeat.containsKey(seat);
-    for (int cell = 0; cell < cells.count(); cell++) {
-      var line = new IntArrayList();
-      for (int seat; (seat = cells.firstInLine(cell, peers.self(), isUnplaced)) >= 0; ) {
-        line.add(seat);
-        lineOfSeat.put(seat, lines.size());
-      }
-      if (!line.isEmpty()) {
-        lines.add(line);
-      }
-    }
-    var keepers = new Keepers(roster, order, holders.of(peers.self()));
-    return new Layout(roster, cells, lines, lineOfSeat, keepers, order, new Markers(order));
+    roster.seats().forEach(seat -> order.add(seat.number()));
+    return new Layout(
+        roster,
+        directory.cells(),
+        new IntArrayList(order),
+        new IntOpenHashSet(directory.holders().of(peers.self())),
+        cellOf);
   }
 }

@@ -40,7 +40,7 @@ public record Receipt(Head page, Synced synced, long term) implements Message {
     }
   }
 
-  static Receipt read(ByteReader in) {
+  public static Receipt read(ByteReader in) {
     return new Receipt(Head.read(in), in.oneOf(List.of(Synced.values())), in.number());
   }
 

@@ -22,9 +22,6 @@ final class ReceiptQueue {
 
   private static final int MAX_BATCHES = 64;
 
-  /** Between two syncs. It leaves the other half for the relay, the disk and the way back. */
-  private static final long MOST_GAP_MILLIS = Rounds.PATIENCE_MILLIS / 2;
-
   private final Disk disk;
   private final Clock clock;
   private final Router router;
@@ -74,9 +71,7 @@ final class ReceiptQueue {
     if (clock.uptimeMillis() < syncDueMillis) {
       return syncDueMillis;
     }
-    syncDueMillis =
-        clock.uptimeMillis()
-            + Math.min(MOST_GAP_MILLIS, Timing.pageMillis(membership.inForce().seatCount()) / 2);
+    syncDueMillis = clock.uptimeMillis() + Timing.syncGapMillis(membership.inForce().seatCount());
     unsynced.forEach((log, receipts) -> receipts.removeIf(it -> !pledge(log, it)));
     unsynced
         .values()

@@ -43,7 +43,7 @@ import repmesh.core.wire.MessageType;
 final class Recovery {
   private static final long ASK_AGAIN_MILLIS = 500;
 
-  /** Each question may cost a handshake, so a large mesh is asked over some seconds. */
+  /** A start has much else to read, so a large mesh is asked over some seconds. */
   private static final int QUESTIONS_PER_TICK = 16;
 
   /** Time for the last seats to answer. One of them may have a page that was never stored. */
@@ -68,7 +68,8 @@ final class Recovery {
   private final TailFile file;
   private final Placement placement;
   private final TailWindow window;
-  private final Router.Repeats repeats;
+  private final Router router;
+  private Router.Poll poll;
   private final Diagnostics diagnostics;
   private final IntSet answered = new IntOpenHashSet();
   private final IntSet agreeing = new IntOpenHashSet();
@@ -107,7 +108,8 @@ final class Recovery {
     this.file = file;
     this.placement = placement;
     this.window = window;
-    repeats = router.new Repeats();
+    this.router = router;
+    poll = router.new Poll();
     this.diagnostics = diagnostics;
     provenPage = file.markedPage();
     if (provenPage > lastPage()) {
@@ -242,6 +244,7 @@ final class Recovery {
     answered.clear();
     agreeing.clear();
     askAgainMillis.clear();
+    poll = router.new Poll();
     isVouchedFor = false;
     settleAtMillis = Long.MAX_VALUE;
     file.save(() -> {
@@ -293,14 +296,14 @@ final class Recovery {
         asked++;
       }
     }
-    repeats.sendIfDue(seats.intStream().filter(seat -> !agrees(seat)), question());
+    poll.repeatIfDue(answered::contains, question());
   }
 
   /**
    * After a reboot of all, repeats would take the time that each node needs to read its answers.
    */
   private boolean isDue(int seat) {
-    boolean mayHaveAnswered = askAgainMillis.containsKey(seat) && peers.hasUnread(seat);
+    boolean mayHaveAnswered = askAgainMillis.containsKey(seat) && router.hasUnread(seat);
     return clock.uptimeMillis()
         >= askAgainMillis.get(seat) + (mayHaveAnswered ? Timing.PROMISE_MILLIS : 0);
   }
@@ -311,7 +314,7 @@ final class Recovery {
 
   private void ask(int seat) {
     askAgainMillis.put(seat, clock.uptimeMillis() + ASK_AGAIN_MILLIS);
-    peers.send(seat, question());
+    poll.ask(IntList.of(seat), question());
   }
 
   private AskEnd question() {

@@ -59,6 +59,7 @@ public final class Replication {
   private final WantedPages wanted;
   private final ArchivedElsewhere archivedElsewhere;
   private final Holder holder;
+  private final PageQuestions questions;
   private final Placement placement;
   private final Rounds rounds;
   private final TailWindow window;
@@ -113,7 +114,7 @@ public final class Replication {
     }
     this.router = router;
     receipts = new ReceiptQueue(machine, router, membership, finality, kept);
-    markReceipts = new MarkReceipts(peers, finality, receipts);
+    markReceipts = new MarkReceipts(finality, receipts);
     finalReceipts =
         new FinalReceipts(machine, peers, pages, gossip, finality, markReceipts, receipts);
     wanted = new WantedPages(self);
@@ -130,6 +131,17 @@ public final class Replication {
             receipts,
             wanted,
             diagnostics);
+    questions =
+        new PageQuestions(
+            machine.clock(),
+            peers,
+            membership,
+            pages,
+            gossip,
+            router,
+            finality,
+            holder,
+            markReceipts);
     placement = new Placement(peers, membership);
     rounds = new Rounds(peers, router, machine.clock(), gossip, placement, holder, diagnostics);
     window = new TailWindow(machine.clock(), membership, file, rounds, gossip, pages);
@@ -271,6 +283,11 @@ public final class Replication {
     markReceipts.review(page.reporter());
   }
 
+  /** The same, once a seat of this node's cell has relayed it. */
+  public void relayed(Page page) {
+    questions.relayed(page);
+  }
+
   /** Why this node cannot write now, and for whom it waits, in words for an operator. Or null. */
   public @Nullable String obstacle() {
     return Stream.<Supplier<@Nullable String>>of(
@@ -342,7 +359,14 @@ public final class Replication {
   }
 
   public void linkDown(int peer) {
-    rounds.linkDown(peer);
+    rounds.forget(peer);
+  }
+
+  /** The seat names another run key. If it has a link, that has told of the restart already. */
+  public void restarted(int seat) {
+    if (!machine.links().isUp(seat)) {
+      rounds.forget(seat);
+    }
   }
 
   /** {@code isRestLost}: whether no seat has the pages of its own log that this disk lacks. */
@@ -357,6 +381,7 @@ public final class Replication {
       file.stored(rounds.storedThrough());
     }
     rounds.tick();
+    questions.tick();
     finalReceipts.tick();
     archivedElsewhere.save();
     file.requests()

@@ -3,10 +3,10 @@ package repmesh.core.replication;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntCollection;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -39,44 +39,35 @@ final class Rounds {
   /** Those of the tail, and old pages whose requests are retried. */
   private static final int MAX_ROUNDS = 64;
 
-  /** Who was asked for one kind of receipt and when, and who gave it. */
-  private static final class Asked {
-    final Int2LongMap atMillis = new Int2LongOpenHashMap();
-    final IntSet receipts = new IntOpenHashSet();
-
-    boolean awaits(int seat) {
-      return atMillis.containsKey(seat) && !receipts.contains(seat);
-    }
-
-    boolean takeReceipt(int seat) {
-      return atMillis.containsKey(seat) && receipts.add(seat);
-    }
-
-    IntStream silent() {
-      return atMillis.keySet().intStream().filter(this::awaits);
-    }
-  }
-
   /** One page on its way. */
   private static final class Round {
     final Store message;
-    final Asked copies = new Asked();
-    final Int2LongMap resendMillis = new Int2LongOpenHashMap();
+    final IntSet marks = new IntOpenHashSet();
+    final IntSet copies = new IntOpenHashSet();
 
-    /** Whoever is asked for a copy is asked for its mark too. */
-    final Asked marks = new Asked();
+    /** The seats that are to keep it, whether they were asked or are its holders. */
+    final IntSet keepers = new IntOpenHashSet();
 
-    /** Seats whose marks do not reach the page. */
-    final IntList lagging = new IntArrayList();
+    /** Its relays and witnesses, each with the uptime until which its copy may be on its way. */
+    final Int2LongMap sentTo = new Int2LongOpenHashMap();
 
+    /** The seats that have said that they lack it, and those that were sent it for that lately. */
+    final IntSet lacking = new IntOpenHashSet();
+
+    final IntSet supplied = new IntOpenHashSet();
     final long beganMillis;
     int timeouts;
-    int detours;
+    long sentMillis;
     long dueMillis;
+    boolean hasNews;
 
     Round(Store message, long beganMillis) {
       this.message = message;
       this.beganMillis = beganMillis;
+    }
+
+    boolean awaits(int seat) {
+      return !marks.contains(seat) || (keepers.contains(seat) && !copies.contains(seat));
     }
 
     Head page() {
@@ -95,8 +86,8 @@ final class Rounds {
   private final FinalRequests finalRequests;
   private final NavigableMap<Long, Round> rounds = new TreeMap<>();
 
-  /** A stored page whose late receipts still show who is silent. */
-  private @Nullable Round watched;
+  /** The last page that was stored. More marks may be needed to acknowledge it. */
+  private @Nullable Round lastStored;
 
   private long term;
   private long storedThrough;
@@ -109,11 +100,6 @@ final class Rounds {
 
   /** What it has lately taken to store a page. Unlike the above, slow liars cannot raise it. */
   private double storingMillis;
-
-  /**
-   * Whether the linked seats did not suffice for the last page. The next then waits for no timeout.
-   */
-  private boolean needsDetour;
 
   Rounds(
       Peers peers,
@@ -179,6 +165,9 @@ final class Rounds {
 
   /** Comes after each batch of frames. */
   void poll() {
+    if (rounds.values().stream().anyMatch(it -> it.hasNews)) {
+      List.copyOf(rounds.values()).forEach(this::review);
+    }
     if (tally.count(placement.order())) {
       completed++;
       if (tally.tookFinalHeads()) {
@@ -192,9 +181,7 @@ final class Rounds {
    * whatever its size.
    */
   long paceMillis() {
-    if (needsDetour) {
-      return Router.GAP_MILLIS;
-    }
+
     Round oldest = rounds.get(storedThrough + 1);
     double millis =
         Math.max(
@@ -219,34 +206,28 @@ final class Rounds {
     Round oldest = rounds.get(storedThrough + 1);
     return oldest == null || clock.uptimeMillis() - oldest.beganMillis < forMillis
         ? finalRequests.awaited(forMillis)
-        : IntArrayList.toList(
-            IntStream.concat(oldest.copies.silent(), oldest.marks.silent()).sorted().distinct());
+        : IntArrayList.toList(placement.order().intStream().filter(oldest::awaits).sorted());
   }
 
-  /** What was sent before the link came up may have been dropped. */
+  /** What was sent before the link came up may have been dropped, and the seat may be a new run. */
   void linkUp(int peer) {
-    placement.markers().askAgain(peer);
+    forget(peer);
     finalRequests.linkUp(peer);
     for (Round round : rounds.values()) {
-      if (round.timeouts > 0 && round.copies.awaits(peer)) {
+      if (round.timeouts > 0 && round.sentTo.containsKey(peer) && !round.copies.contains(peer)) {
         peers.send(peer, new Store(round.message.stored(), null));
-      } else if (round.timeouts > 0 && round.marks.awaits(peer)) {
-        peers.send(peer, new AskReceipt(round.page(), false));
       }
-      round.resendMillis.remove(peer);
-      round.copies.atMillis.replace(peer, clock.uptimeMillis());
-      round.marks.atMillis.replace(peer, clock.uptimeMillis());
     }
   }
 
   /**
    * The seat may have gone with its disk, so its receipts count toward no page that still waits.
    */
-  void linkDown(int peer) {
+  void forget(int peer) {
     tally.forget(peer);
     for (Round round : rounds.values()) {
-      round.copies.receipts.remove(peer);
-      round.marks.receipts.remove(peer);
+      round.copies.remove(peer);
+      round.marks.remove(peer);
     }
   }
 
@@ -254,7 +235,6 @@ final class Rounds {
   void beginTerm(long next) {
     if (term != next) {
       term = next;
-      watched = null;
       tally.forgetAll();
       for (Round round : List.copyOf(rounds.values())) {
         rounds.remove(round.page().number());
@@ -264,20 +244,17 @@ final class Rounds {
   }
 
   void tick() {
-    if (watched != null && isOverdue(watched)) {
-      judge(watched);
-      watched = null;
-    }
+
     for (Round round : List.copyOf(rounds.values())) {
       if (isOverdue(round)) {
-        round.timeouts++;
         judge(round);
+        round.timeouts++;
         diagnostics.count("pages_resent");
         send(round);
       }
     }
     Round oldest = rounds.get(storedThrough + 1);
-    boolean isMarked = oldest != null && placement.markers().isEnough(oldest.marks.receipts);
+    boolean isMarked = oldest != null && placement.isMarked(oldest.marks);
     finalRequests.review(
         lastPage,
         storedThrough + (isMarked ? 1 : 0),
@@ -291,27 +268,28 @@ final class Rounds {
   private boolean isOverdue(Round round) {
     long lateMillis = clock.uptimeMillis() - round.dueMillis;
     if (!gossip.isBehind()) {
-      return lateMillis >= 0;
+      return lateMillis >= peers.readingMillis();
     }
     return lateMillis >= Timing.PROMISE_MILLIS
         || (lateMillis >= MAX_LATENCY_MILLIS
-            && !placement.isStored(perhapsAnswered(round.marks), perhapsAnswered(round.copies)));
+            && !placement.isStored(
+                perhapsAnswered(round.marks, placement.order()),
+                perhapsAnswered(round.copies, round.keepers)));
   }
 
-  private IntSet perhapsAnswered(Asked asked) {
+  private IntSet perhapsAnswered(IntSet receipts, IntCollection asked) {
     return IntOpenHashSet.toSet(
         IntStream.concat(
-            asked.receipts.intStream(),
-            asked.silent().filter(seat -> seat == peers.self() || peers.hasUnread(seat))));
+            receipts.intStream(),
+            asked.intStream().filter(seat -> seat == peers.self() || router.hasUnread(seat))));
   }
 
   private void judge(Round round) {
-    round.copies.silent().forEach(placement::passOver);
-    round.marks.silent().forEach(placement.markers()::passOver);
     // Without the marks the fault is an overload or this node's own, and more copies add to it.
-    if (placement.markers().isEnough(round.marks.receipts)) {
-      round.copies.silent().forEach(placement.keepers()::passOver);
+    if (placement.isMarked(round.marks)) {
+      round.keepers.intStream().filter(round::awaits).forEach(placement::passOver);
     }
+    router.timedOut(seat -> !round.marks.contains(seat), round.sentMillis, round.timeouts);
   }
 
   private void onReceipt(int peer, Receipt receipt) {
@@ -319,15 +297,17 @@ final class Rounds {
       return;
     }
     boolean hasMark = tally.add(peer, receipt);
-    if (hasMark) {
-      placement.markers().answered(peer);
+    if (receipt.synced().hasCopy()) {
+      placement.kept(peer);
     }
-    long number = receipt.page().number();
-    var open = new ArrayList<>(rounds.headMap(number, true).values());
-    if (watched != null && watched.page().number() <= number) {
-      open.addFirst(watched);
+    if (receipt.synced() == Receipt.Synced.NOTHING
+        && lastStored != null
+        && lastStored.page().equals(receipt.page())
+        && tally.provable().number() < receipt.page().number()
+        && lastStored.supplied.add(peer)) {
+      router.ask(IntList.of(peer), new Store(lastStored.message.stored(), null), 0);
     }
-    for (Round round : open) {
+    for (Round round : rounds.headMap(receipt.page().number(), true).values()) {
       if (round.page().equals(receipt.page())) {
         take(round, peer, receipt.synced());
       } else if (hasMark) {
@@ -337,40 +317,49 @@ final class Rounds {
   }
 
   private void take(Round round, int peer, Receipt.Synced synced) {
-    if (synced == Receipt.Synced.NOTHING) {
-      if (round.marks.awaits(peer) && !round.lagging.contains(peer)) {
-        round.lagging.add(peer);
-      }
-      return;
+    round.hasNews = true;
+    if (synced == Receipt.Synced.NOTHING && round.awaits(peer)) {
+      round.lacking.add(peer);
     }
-    if (placement.markers().mayOwe(peer)) {
-      round.marks.atMillis.putIfAbsent(peer, round.beganMillis);
+    if (synced.hasCopy()) {
+      round.copies.add(peer);
     }
-    boolean isNewMark = synced.hasMark() && round.marks.takeReceipt(peer);
-    boolean isNewCopy = synced.hasCopy() && round.copies.takeReceipt(peer);
-    if (isNewCopy) {
-      placement.answered(peer);
-    } else if (!isNewMark) {
-      return;
-    }
-    long tookMillis =
-        clock.uptimeMillis() - (isNewCopy ? round.copies : round.marks).atMillis.get(peer);
-    // A detour begins late, and must not make the next one later.
-    if (peers.isUp(peer)) {
+    // A receipt by another way may have waited for a timeout, and must not make the next later.
+    if (synced.hasMark() && round.marks.add(peer) && peers.isUp(peer)) {
+      long tookMillis = clock.uptimeMillis() - round.beganMillis;
       latencyMillis += (Math.min(tookMillis, MAX_LATENCY_MILLIS) - latencyMillis) / 8;
-    }
-    if (round.equals(rounds.get(round.page().number()))) {
-      endIfStored(round);
     }
   }
 
-  private void endIfStored(Round round) {
-    if (!placement.isStored(round.marks.receipts, round.copies.receipts)) {
-      return;
+  private void review(Round round) {
+    round.hasNews = false;
+    if (!isRelayed(round) && !round.lacking.isEmpty()) {
+      supply(round);
     }
-    needsDetour =
-        round.detours > 0 && !placement.isStored(linked(round.marks), linked(round.copies));
+    if (placement.isStored(round.marks, round.copies)) {
+      dropGoneSeats(round);
+      if (round.timeouts == 0 || placement.isStored(round.marks, round.copies)) {
+        end(round);
+      }
+    }
+  }
+
+  /** Without a link, only its silence shows that a seat may have gone with its disk. */
+  private void dropGoneSeats(Round round) {
+    if (round.timeouts > 0) {
+      IntPredicate isGone = seat -> !isLive(seat);
+      round.marks.removeIf(isGone);
+      round.copies.removeIf(isGone);
+    }
+  }
+
+  private boolean isLive(int seat) {
+    return peers.isUp(seat) || !gossip.isSilent(seat);
+  }
+
+  private void end(Round round) {
     rounds.remove(round.page().number());
+    lastStored = round;
     completed++;
     storedEntries += round.message.stored().page().header().entryCount();
     diagnostics.count("pages_sealed");
@@ -378,86 +367,79 @@ final class Rounds {
     storingMillis +=
         (Math.min(clock.uptimeMillis() - round.beganMillis, MAX_LATENCY_MILLIS) - storingMillis)
             / 2;
-    watched = watched == null ? round : watched;
     while (storedThrough < lastPage && !rounds.containsKey(storedThrough + 1)) {
       storedThrough++;
     }
   }
 
-  private IntSet linked(Asked asked) {
-    return IntOpenHashSet.toSet(asked.receipts.intStream().filter(peers::isUp));
+  /** Whether gossip can still be trusted to bring the page, and so to be its question. */
+  private static boolean isRelayed(Round round) {
+    return round.timeouts == 0 && round.message.sections() != null;
   }
 
   private void send(Round round) {
     long patienceMillis = PATIENCE_MILLIS << Math.clamp(round.timeouts - 2L, 0, MAX_DOUBLINGS);
-    round.dueMillis = clock.uptimeMillis() + patienceMillis + Math.round(2 * latencyMillis);
-    var sent = new IntOpenHashSet(round.copies.receipts);
-    IntList unmarked = IntArrayList.toList(round.marks.silent().filter(sent::contains).sorted());
-    peers.send(unmarked, new AskReceipt(round.page(), false));
-    if (!ask(round, IntList.of(peers.self()), sent).isEmpty()) {
+    round.sentMillis = clock.uptimeMillis();
+    round.dueMillis = round.sentMillis + patienceMillis + Math.round(2 * latencyMillis);
+    round.keepers.add(peers.self());
+    round.sentTo.put(peers.self(), 0);
+    if (round.awaits(peers.self())) {
       holder.hold(round.message);
     }
-    var relays = new IntArrayList(gossip.witnesses());
-    relays.addAll(placement.witnesses());
-    peers.send(ask(round, relays, sent), round.message);
+    sendPage(round, router.relays().intStream(), round.message);
+    sendPage(round, placement.witnesses(), new Store(round.message.stored(), null));
+    dropGoneSeats(round);
+    round.keepers.addAll(placement.holders());
+    boolean isMarked = placement.isMarked(round.marks);
+    round.keepers.addAll(
+        placement.standIns(
+            round.keepers,
+            isMarked && round.timeouts > 1,
+            isMarked ? round.marks::contains : this::isLive));
+    round.supplied.clear();
+    supply(round);
 
-    Markers markers = placement.markers();
-    boolean isMarked = markers.isEnough(round.marks.receipts);
-    IntPredicate isQuick =
-        isMarked
-            ? round.marks.receipts::contains
-            : seat -> peers.isUp(seat) && !markers.isSlow(seat);
-    IntList keepers = placement.keepers().seats(sent, isMarked && round.timeouts > 1, isQuick);
-    var bare = new Store(round.message.stored(), null);
-    peers.send(ask(round, keepers, sent), bare);
-
-    if (!isMarked) {
-      round.lagging.removeAll(round.marks.receipts);
-      peers.send(ask(round, round.lagging, sent), bare);
-      askForMarks(round, markers, sent);
-    }
-    if (needsDetour || round.timeouts > 1) {
-      router.send(
-          IntStream.concat(round.copies.silent(), round.marks.silent()).distinct(),
-          bare,
-          round.detours++);
-    }
-  }
-
-  /** A question to every seat never stands, or slowness would bring lasting work. */
-  private void askForMarks(Round round, Markers markers, IntSet sent) {
-    long page = round.page().number();
-    boolean isNew = round.timeouts == 0 && round.message.sections() != null;
-    var question = new AskReceipt(round.page(), isNew);
-    var asked = new IntArrayList();
-    for (int seat :
-        round.timeouts == 0 ? markers.likeliest(sent, page, peers::isUp) : placement.order()) {
-      if (!sent.contains(seat) && !round.marks.receipts.contains(seat)) {
-        round.marks.atMillis.putIfAbsent(seat, clock.uptimeMillis());
-        if (!(isNew && markers.owes(seat, page) && peers.isUp(seat))) {
-          asked.add(seat);
-        }
+    var keepers = new IntArrayList();
+    var others = new IntArrayList();
+    for (int seat : placement.order()) {
+      boolean keeps = round.keepers.contains(seat);
+      boolean needsNoQuestion =
+          seat == peers.self()
+              || round.supplied.contains(seat)
+              || isOnItsWay(round, seat)
+              || (isRelayed(round)
+                  && router.isBehindWitness(seat)
+                  && (!keeps || placement.holders().contains(seat)));
+      if (round.awaits(seat) && (keeps || !isMarked) && !needsNoQuestion) {
+        (keeps ? keepers : others).add(seat);
       }
     }
-    if (isNew) {
-      asked.forEach((int seat) -> markers.asked(seat, question.lastPage()));
+    router.ask(keepers, new AskReceipt(round.page(), true), round.timeouts);
+    router.ask(others, new AskReceipt(round.page(), false), round.timeouts);
+  }
+
+  private void sendPage(Round round, IntStream seats, Store message) {
+    IntList unsent = IntArrayList.toList(seats.filter(it -> !round.sentTo.containsKey(it)));
+    for (int seat : unsent) {
+      round.sentTo.put(seat, round.dueMillis + Timing.SPREAD_MILLIS - PATIENCE_MILLIS);
     }
-    peers.send(asked, question);
+    round.keepers.addAll(unsent);
+    peers.send(unsent, message);
   }
 
   private boolean isOnItsWay(Round round, int seat) {
-    return peers.isUp(seat) && clock.uptimeMillis() < round.resendMillis.get(seat);
+    return clock.uptimeMillis() < round.sentTo.get(seat)
+        && peers.isUp(seat)
+        && !round.copies.contains(seat);
   }
 
-  private IntList ask(Round round, IntList seats, IntSet sent) {
-    IntList asked =
+  /** Sends the page to those that lack it, once for each timeout. */
+  private void supply(Round round) {
+
+    IntList seats =
         IntArrayList.toList(
-            seats.intStream().filter(sent::add).filter(seat -> !isOnItsWay(round, seat)));
-    for (int seat : asked) {
-      round.resendMillis.put(seat, round.dueMillis + Timing.SPREAD_MILLIS - PATIENCE_MILLIS);
-      round.copies.atMillis.putIfAbsent(seat, clock.uptimeMillis());
-      round.marks.atMillis.putIfAbsent(seat, clock.uptimeMillis());
-    }
-    return asked;
+            round.lacking.intStream().filter(round::awaits).filter(round.supplied::add).sorted());
+    round.lacking.clear();
+    router.ask(seats, new Store(round.message.stored(), null), 0);
   }
 }

@@ -75,7 +75,7 @@ final class Forwarder {
     if (!waiting.isEmpty() && clock.uptimeMillis() >= dueMillis) {
       waiting.forEach((to, frames) -> Forward.all(true, frames).forEach(it -> peers.send(to, it)));
       waiting.clear();
-      dueMillis = clock.uptimeMillis() + Timing.bundleMillis(seats()) / 2;
+      dueMillis = clock.uptimeMillis() + Timing.forwardMillis(seats());
     }
     return waiting.isEmpty() ? Long.MAX_VALUE : dueMillis;
   }

@@ -1,63 +1,79 @@
 package repmesh.core.route;
 
+import static repmesh.core.route.CellRelays.NONE;
+
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
-import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import repmesh.core.gossip.Gossip;
+import repmesh.core.host.Diagnostics;
 import repmesh.core.host.Machine;
 import repmesh.core.host.Peers;
-import repmesh.core.host.Tagging.Tagger;
 import repmesh.core.host.Timing;
 import repmesh.core.membership.Membership;
+import repmesh.core.roster.Cells;
+import repmesh.core.roster.Directory;
 import repmesh.core.roster.Reporter;
 import repmesh.core.time.MeshClock;
 import repmesh.core.wire.Message;
 import repmesh.core.wire.MessageType;
 
 /**
- * Carries questions and their answers through a third node, between two that hear each other but
- * have no link. Each frame has a tag and a rising stamp, so the third can only drop it.
+ * Brings a question to any seats, and their answers back, over the links that gossip has anyway.
+ * Either is handled as if it had come over a link of its own.
  */
 public final class Router {
-  /** Between the pages, or the repeats of a poll, that take a detour. */
+  /** Between the repeats of a question to every seat. */
   public static final long GAP_MILLIS = 1_500;
 
   /** So many bytes that are only hashed are charged as one. */
   static final int HASHED_BYTES_PER_BYTE = 16;
 
-  private static final List<MessageType> QUESTIONS =
-      List.of(MessageType.STORE, MessageType.ASK_FINAL, MessageType.ASK_MARK, MessageType.ASK_END);
-  private static final List<MessageType> ANSWERS =
-      List.of(MessageType.RECEIPT, MessageType.MARK, MessageType.LOG_END);
+  /** Who brought a node's last question, which may be that node itself. */
+  private record Way(int via, long untilMillis) {}
 
-  /** What has gone between this node and one other. */
-  private static final class Exchange {
-    long sentMillis;
+  /** The questions of one poll. Those that get no answer are asked again, by other ways. */
+  public final class Poll {
+    private final Int2LongMap firstAskedMillis = new Int2LongOpenHashMap();
+    private long repeatedMillis = clock.uptimeMillis();
+    private long dueMillis = repeatedMillis + GAP_MILLIS / 2;
+    private int repeats;
 
-    /** Questions and answers come by different relays, so each has a stamp of its own. */
-    long questionMillis;
-
-    long answerMillis;
-
-    /** The relay that brought the last question. */
-    int via;
-  }
-
-  /** The detours of one poll. The first leaves time for the links to come up. */
-  public final class Repeats {
-    private long dueMillis = clock.uptimeMillis() + GAP_MILLIS / 2;
-    private int sent;
-
-    public void sendIfDue(IntStream seats, Message question) {
-      if (clock.uptimeMillis() >= dueMillis) {
-        dueMillis = clock.uptimeMillis() + GAP_MILLIS;
-        send(seats, question, sent++);
+    public void ask(IntList seats, Message question) {
+      for (int seat : seats) {
+        if (gossip.newest(seat) != null) {
+          firstAskedMillis.putIfAbsent(seat, clock.uptimeMillis());
+        }
       }
+      Router.this.ask(seats, question, repeats);
+    }
+
+    /** Comes once a tick. A link loses nothing while it is up, so no seat on one is asked again. */
+    public void repeatIfDue(IntPredicate hasAnswered, Message question) {
+      long nowMillis = clock.uptimeMillis();
+      if (nowMillis < dueMillis) {
+        return;
+      }
+      IntPredicate isLate =
+          seat ->
+              seat != peers.self()
+                  && !hasAnswered.test(seat)
+                  && nowMillis - firstAskedMillis.getOrDefault(seat, nowMillis) >= GAP_MILLIS / 2;
+      IntList late =
+          IntArrayList.toList(firstAskedMillis.keySet().intStream().filter(isLate).sorted());
+      if (!late.isEmpty()) {
+        timedOut(isLate, repeatedMillis, repeats);
+        late.removeIf((int it) -> (isDirect(it) && peers.isUp(it)) || hasUnread(it));
+        Router.this.ask(late, question, repeats++);
+        repeatedMillis = nowMillis;
+      }
+      dueMillis = nowMillis + (late.isEmpty() ? GAP_MILLIS / 2 : GAP_MILLIS);
     }
   }
 
@@ -66,23 +82,29 @@ public final class Router {
   private final MeshClock clock;
   private final Gossip gossip;
   private final RunKeys keys;
+  private final TaggedLinks tagged;
   private final Forwarder forwarder;
-  private final Int2ObjectMap<Exchange> exchanges = new Int2ObjectOpenHashMap<>();
+  private final CellRelays relays;
+  private final Int2ObjectMap<Way> ways = new Int2ObjectOpenHashMap<>();
 
-  /** By relay. */
-  private final Map<Integer, List<TaggedFrame>> unsent = new TreeMap<>();
-
-  /** The seat that brought the last answer. */
-  private int lastVia;
+  /** The seat that brought the last answer by a detour. */
+  private int lastNeighbour;
 
   public Router(
-      Machine machine, Peers peers, Membership membership, MeshClock clock, Gossip gossip) {
+      Machine machine,
+      Peers peers,
+      Membership membership,
+      MeshClock clock,
+      Gossip gossip,
+      Diagnostics diagnostics) {
     this.peers = peers;
     this.membership = membership;
     this.clock = clock;
     this.gossip = gossip;
     keys = new RunKeys(machine.tagging(), machine.clock(), machine.random());
+    tagged = new TaggedLinks(peers, clock, keys);
     forwarder = new Forwarder(peers, membership, machine.clock());
+    relays = new CellRelays(peers, membership, clock, gossip, machine.random(), diagnostics);
     peers.on(MessageType.FORWARD, Forward::read, this::onForward);
   }
 
@@ -90,105 +112,208 @@ public final class Router {
     return keys;
   }
 
+  /** One seat of each cell, which is to pass this node's pages on. */
+  public IntList relays() {
+    return IntArrayList.toList(
+        IntStream.range(0, cells().count()).map(relays::of).filter(it -> it != peers.self()));
+  }
+
+  /** Whether that seat's relay is this node's witness, by which it answers unless it is asked. */
+  public boolean isBehindWitness(int seat) {
+    int cell = cellOfSeat(seat);
+    return cell != NONE
+        && relays.of(cell) == cells().witness(cell, peers.self())
+        && !relays.isOutOfReach(cell);
+  }
+
+  /** Whether a seat's answer may be among the frames that wait to be read. */
+  public boolean hasUnread(int seat) {
+    return peers.hasUnread(isDirect(seat) ? seat : relays.of(cellOfSeat(seat)));
+  }
+
   /**
-   * Sends the question to those of the seats that are heard but not linked.
+   * Any question may be lost.
    *
-   * @param failures how often that was in vain. Each time it goes through the next linked seat
+   * @param timeouts how often it was asked in vain. Each time a detour takes the next neighbour
    */
-  public void send(IntStream seats, Message question, int failures) {
-    int[] unlinked = seats.filter(seat -> !peers.isUp(seat) && !gossip.isSilent(seat)).toArray();
-    if (unlinked.length == 0 || !clock.isKnown()) {
+  public void ask(IntList seats, Message question, int timeouts) {
+    if (seats.isEmpty()) {
       return;
     }
-    int[] linked =
-        membership.inForce().seats().stream()
-            .mapToInt(Reporter::number)
-            .filter(seat -> seat != peers.self() && peers.isUp(seat) && !gossip.isSilent(seat))
-            .sorted()
-            .toArray();
-    if (linked.length > 0) {
-      int via =
-          linked[(Math.max(0, Arrays.binarySearch(linked, lastVia)) + failures) % linked.length];
-      byte[] frame = question.toFrame();
-      Arrays.stream(unlinked).forEach(seat -> sendVia(via, seat, frame));
+    byte[] frame = question.toFrame();
+    var direct = new IntArrayList();
+    var outOfReach = new IntArrayList();
+    for (int seat : seats) {
+      int cell = cellOfSeat(seat);
+      boolean hasRelay = cell != NONE && !relays.isOutOfReach(cell);
+      if (isDirect(seat) || (!hasRelay && peers.isUp(seat))) {
+        direct.add(seat);
+        if (peers.isUp(seat)) {
+          continue;
+        }
+      }
+      if (!hasRelay || relays.of(cell) == peers.self()) {
+        outOfReach.add(seat);
+      } else if (relays.of(cell) != seat) {
+        tagged.send(relays.of(cell), seat, frame);
+      }
+      int onTrial = cell == NONE ? NONE : relays.onTrialFor(seat, cell);
+      if (onTrial == seat && !isDirect(seat)) {
+        direct.add(seat);
+      } else if (onTrial != seat && onTrial != NONE && onTrial != peers.self()) {
+        tagged.send(onTrial, seat, frame);
+      }
+    }
+    peers.send(direct, question);
+    outOfReach.removeIf(gossip::isSilent);
+    int neighbour = outOfReach.isEmpty() ? NONE : neighbour(timeouts);
+    if (neighbour != NONE) {
+      outOfReach.forEach((int seat) -> tagged.send(neighbour, seat, frame));
     }
   }
 
-  /** Sends it over the link, and without one also back the way that the question came. */
-  public void answer(int asker, Message answer) {
-    Exchange last = exchanges.get(asker);
-    if (last != null && !peers.isUp(asker) && isRecent(last.questionMillis)) {
-      sendVia(last.via, asker, answer.toFrame());
+  /**
+   * Those seats have not answered what was asked at that uptime, which their relays may be to blame
+   * for. At a node that is behind, the answers are likelier to be unread.
+   *
+   * @param earlier how often that question had timed out before
+   */
+  public void timedOut(IntPredicate isSilent, long askedMillis, int earlier) {
+    if (earlier > 0 || !gossip.isBehind()) {
+      relays.timedOut(
+          isSilent.and(it -> keys.wasNamedAt(it, askedMillis)), askedMillis, earlier > 0);
     }
-    peers.send(asker, answer);
+  }
+
+  /** Sends it back the way that the asker's last question came, or else the way of its pages. */
+  public void answer(int asker, Message answer) {
+    Directory directory = membership.directory();
+    Reporter known = directory.find(asker);
+    Way way = ways.get(asker);
+    boolean hasWay =
+        way != null
+            && clock.uptimeMillis() < way.untilMillis
+            && (way.via == asker || peers.isUp(way.via));
+    int via = hasWay ? way.via : cells().witness(ownCell(), asker);
+    if (via == asker
+        || via == peers.self()
+        || known == null
+        || (peers.isUp(asker)
+            && (known.isSeated() ? isDirect(asker) : cells().cellOf(known) == ownCell()))) {
+      peers.send(asker, answer);
+    } else {
+      tagged.send(via, asker, answer.toFrame());
+    }
+  }
+
+  /** Sees each frame that has come over its sender's own link. */
+  public void cameDirectly(int peer, byte[] frame) {
+    if (isQuestion(frame)) {
+      asked(peer, peer);
+    } else if (isAnswer(frame)) {
+      answered(peer, peer);
+    }
   }
 
   public void tick() {
+    relays.tick();
     forwarder.tick();
   }
 
   /** Sends what has gathered, and returns the uptime at which to call again at the latest. */
   public long poll() {
-    unsent.forEach((via, frames) -> Forward.all(false, frames).forEach(it -> peers.send(via, it)));
-    unsent.clear();
+    tagged.flush();
     return forwarder.poll();
-  }
-
-  private void sendVia(int via, int to, byte[] frame) {
-    Tagger tagger = keys.with(to);
-    if (tagger != null) {
-      Exchange exchange = exchangeWith(to);
-      exchange.sentMillis = Math.max(exchange.sentMillis + 1, clock.nowMillis());
-      unsent
-          .computeIfAbsent(via, _ -> new ArrayList<>())
-          .add(TaggedFrame.of(tagger, peers.self(), to, exchange.sentMillis, frame));
-    }
   }
 
   private void onForward(int peer, Forward forward) {
     peers.charge(peer, forward.frameBytes() / HASHED_BYTES_PER_BYTE);
     if (forward.isLastHop()) {
-      forward.frames().forEach(tagged -> take(peer, tagged));
+      forward.frames().forEach(it -> take(peer, it));
     } else {
       forwarder.passOn(peer, forward.frames());
     }
   }
 
   /** A bad tag costs no penalty, since honest relays pass frames on unchecked. */
-  private void take(int via, TaggedFrame tagged) {
-    int sender = tagged.node();
-    MessageType type = MessageType.of(tagged.frame());
-    boolean isAnswer = type != null && ANSWERS.contains(type);
-    if (!(isAnswer || (type != null && QUESTIONS.contains(type)))
+  private void take(int via, TaggedFrame it) {
+    int sender = it.node();
+    boolean isAnswer = isAnswer(it.frame());
+    if (!(isAnswer || isQuestion(it.frame()))
         || sender == peers.self()
         || !membership.directory().admits(membership.directory().find(sender))
-        || !isRecent(tagged.stampMillis())) {
+        || !tagged.take(it, isAnswer)) {
       return;
     }
-    Exchange last = exchangeWith(sender);
-    Tagger tagger = keys.with(sender);
-    if (tagged.stampMillis() <= (isAnswer ? last.answerMillis : last.questionMillis)
-        || tagger == null
-        || !tagged.isGenuine(tagger, peers.self())) {
-      return;
-    }
-    if (isAnswer) {
-      last.answerMillis = tagged.stampMillis();
-      lastVia = via;
+    if (!isAnswer) {
+      asked(sender, via);
     } else {
-      last.questionMillis = tagged.stampMillis();
-      last.via = via;
+      answered(sender, via);
     }
-    if (peers.admit(sender, tagged.frame().length)) {
-      peers.receive(sender, tagged.frame());
+    if (peers.admit(sender, it.frame().length)) {
+      peers.receive(sender, it.frame());
     }
   }
 
-  private Exchange exchangeWith(int node) {
-    return exchanges.computeIfAbsent(node, _ -> new Exchange());
+  private void answered(int seat, int via) {
+    int cell = cellOfSeat(seat);
+    if (cell != cellOfSeat(via)) {
+      lastNeighbour = via;
+    } else if (cell != NONE) {
+      relays.answered(seat, via, cell);
+    }
   }
 
-  private boolean isRecent(long millis) {
-    return Math.abs(clock.nowMillis() - millis) < Timing.PROMISE_MILLIS;
+  private void asked(int asker, int via) {
+    ways.put(asker, new Way(via, clock.uptimeMillis() + Timing.PROMISE_MILLIS));
+  }
+
+  /** To use any other link that is up would keep it from ever closing. */
+  private boolean isDirect(int node) {
+    int cell = cellOfSeat(node);
+    return cell == NONE
+        || cell == ownCell()
+        || node == relays.of(cell)
+        || node == cells().witness(cell, peers.self())
+        || peers.self() == cells().witness(ownCell(), node);
+  }
+
+  private int neighbour(int timeouts) {
+    int[] linked =
+        membership.inForce().seats().stream()
+            .mapToInt(Reporter::number)
+            .filter(seat -> seat != peers.self() && peers.isUp(seat) && !gossip.isSilent(seat))
+            .sorted()
+            .toArray();
+    int last = Math.max(0, Arrays.binarySearch(linked, lastNeighbour));
+    return linked.length == 0 ? NONE : linked[(last + timeouts) % linked.length];
+  }
+
+  /** A guest is in no cell, nor is a seat that the newest roster has retired or has waiting. */
+  private int cellOfSeat(int node) {
+    Reporter known = membership.directory().find(node);
+    return known == null || !known.isSeated() ? NONE : cells().cellOf(known);
+  }
+
+  private int ownCell() {
+    return cells().cellOf(membership.directory().get(peers.self()));
+  }
+
+  private Cells cells() {
+    return membership.directory().cells();
+  }
+
+  private static boolean isQuestion(byte[] frame) {
+    return switch (MessageType.of(frame)) {
+      case STORE, ASK_RECEIPT, ASK_FINAL, ASK_MARK, ASK_END, ASK_FINDS -> true;
+      case null, default -> false;
+    };
+  }
+
+  private static boolean isAnswer(byte[] frame) {
+    return switch (MessageType.of(frame)) {
+      case RECEIPT, MARK, LOG_END, FINDS -> true;
+      case null, default -> false;
+    };
   }
 }

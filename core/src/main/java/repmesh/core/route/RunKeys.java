@@ -22,10 +22,12 @@ public final class RunKeys {
 
   private static final class Named {
     Key key;
+    long sinceMillis;
     @Nullable Tagger tagger;
     long agreeAtMillis = Long.MIN_VALUE;
 
-    Named(Key key) {
+    Named(Key key, long sinceMillis) {
+      this.sinceMillis = sinceMillis;
       this.key = key;
     }
   }
@@ -53,13 +55,21 @@ public final class RunKeys {
     if (key == null) {
       return false;
     }
-    Named known = named.computeIfAbsent(heartbeat.reporter(), _ -> new Named(key));
+    Named known =
+        named.computeIfAbsent(heartbeat.reporter(), _ -> new Named(key, clock.uptimeMillis()));
     if (known.key.equals(key)) {
       return false;
     }
     known.key = key;
+    known.sinceMillis = clock.uptimeMillis();
     known.tagger = null;
     return true;
+  }
+
+  /** Whether a frame that was sent to the node at that uptime had a tag under its present key. */
+  boolean wasNamedAt(int node, long uptimeMillis) {
+    Named known = named.get(node);
+    return known != null && known.sinceMillis <= uptimeMillis;
   }
 
   /** Null while this node shares no secret with that one. */
@@ -69,7 +79,8 @@ public final class RunKeys {
       return null;
     }
     if (known.tagger == null && clock.uptimeMillis() >= known.agreeAtMillis) {
-      known.agreeAtMillis = clock.uptimeMillis() + AGREEMENT_GAP_MILLIS;
+      known.agreeAtMillis =
+          Math.max(known.agreeAtMillis + AGREEMENT_GAP_MILLIS, clock.uptimeMillis());
       known.tagger = tagging.agree(privateKey, known.key);
     }
     return known.tagger;

@@ -33,6 +33,9 @@ public final class MeshClock {
   /** A sample has so long to settle a doubt, and those who are behind to come forward. */
   private static final long SETTLING_MILLIS = 3 * Timing.SPREAD_MILLIS;
 
+  /** A node that has lacked the time for so long no longer asks through relays, which may lie. */
+  private static final long RELAYS_MILLIS = 2 * Timing.PROMISE_MILLIS;
+
   private final Clock clock;
   private final Membership membership;
   private final Diagnostics diagnostics;
@@ -185,14 +188,15 @@ public final class MeshClock {
       follow(uptimeMillis);
     }
     boolean isDisputed = certainty == Certainty.KEPT && reviewOutage(echo(uptimeMillis));
-    // To ask all is to dial all, which a node that is merely slow to start can least afford.
+    // To ask all takes a signature of each, which a node that is slow to start can least afford.
     if (isDisputed || uptimeMillis - settledMillis > SETTLING_MILLIS / 2 + poll.askingAllMillis()) {
       poll.askAll();
     }
     poll.tick(
         certainty == Certainty.KEPT && settledMillis == uptimeMillis
             ? TimePoll.Pace.IDLE
-            : TimePoll.Pace.URGENT);
+            : TimePoll.Pace.URGENT,
+        seats -> relay.probe(seats, uptimeMillis - settledMillis > RELAYS_MILLIS));
     relay.tick(isDisputed || settledMillis != uptimeMillis);
   }
 

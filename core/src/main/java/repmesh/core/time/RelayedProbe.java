@@ -22,7 +22,7 @@ public record RelayedProbe(int asker, int seat, long nonce, List<Integer> relays
     return Stream.concat(Stream.of(asker), relays.stream()).toList();
   }
 
-  RelayedProbe through(int relay) {
+  public RelayedProbe through(int relay) {
     return new RelayedProbe(
         asker, seat, nonce, Stream.concat(relays.stream(), Stream.of(relay)).toList());
   }

@@ -1,11 +1,13 @@
 package repmesh.core.time;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import repmesh.core.host.Clock;
 import repmesh.core.host.Peers;
@@ -75,7 +77,8 @@ final class TimePoll {
     }
   }
 
-  void tick(Pace pace) {
+  /** {@code probe} asks those seats, and gives the ones whose questions are on their way. */
+  void tick(Pace pace, UnaryOperator<IntList> probe) {
     long now = clock.uptimeMillis();
     BitSet asked = asked();
     long period = (now < askAllUntilMillis ? Pace.URGENT : pace).periodMillis(asked.cardinality());
@@ -88,11 +91,11 @@ final class TimePoll {
         repeatedMillis = now;
         unanswered.clear();
       }
-      peers.send(
-          IntArrayList.toList(
-              asked.stream().filter(seat -> seat != peers.self() && !unanswered.get(seat))),
-          new Probe(now));
-      asked.stream().filter(peers::isUp).forEach(unanswered::set);
+      probe
+          .apply(
+              IntArrayList.toList(
+                  asked.stream().filter(seat -> seat != peers.self() && !unanswered.get(seat))))
+          .forEach((int seat) -> unanswered.set(seat));
     }
   }
 

@@ -1,15 +1,15 @@
 package repmesh.core.time;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
-import repmesh.core.bytes.ByteWriter;
 import repmesh.core.host.Clock;
 import repmesh.core.host.Every;
 import repmesh.core.host.Machine;
@@ -18,6 +18,8 @@ import repmesh.core.host.Signatures;
 import repmesh.core.host.Timing;
 import repmesh.core.membership.Membership;
 import repmesh.core.membership.Quorums;
+import repmesh.core.roster.Cells;
+import repmesh.core.roster.Directory;
 import repmesh.core.roster.Reporter;
 import repmesh.core.wire.MessageType;
 
@@ -34,7 +36,9 @@ final class TimeRelay {
   private static final int QUESTIONS_PER_ANSWER = 4;
 
   /** Beyond this each peer has only its share. The next node charges the relay for it all. */
-  private static final int SERVED_PER_ROUND = 1_024;
+  private static final int SERVED_PER_ROUND = 4_096;
+
+  private static final int DIALS_PER_UNLINKED_CELL = 8;
 
   private final Clock clock;
   private final RandomGenerator random;
@@ -85,6 +89,57 @@ final class TimeRelay {
     }
   }
 
+  /**
+   * Asks each seat over a link that this node has anyway, or else through one to that seat's cell.
+   * Those relays may all lie, so a node that {@code dialsAll} asks none. Returns the seats that
+   * need not be asked again soon.
+   */
+  IntList probe(IntList seats, boolean dialsAll) {
+    Directory directory = membership.directory();
+    Cells cells = directory.cells();
+    var direct = new IntArrayList();
+    var onTheirWay = new IntArrayList();
+    var relays = new TreeMap<Integer, Integer>();
+    int[] dials = new int[cells.count()];
+    long nonce = random.nextLong();
+    Collections.shuffle(seats, random);
+    for (int seat : seats) {
+      int cell = cells.cellOf(directory.get(seat));
+      if (dialsAll
+          || peers.isUp(seat)
+          || isCellmate(seat)
+          || seat == cells.witness(cell, peers.self())) {
+        direct.add(seat);
+        continue;
+      }
+      int relay = relays.computeIfAbsent(cell, this::relayIn);
+      askedMillisByNonce.put(nonce, clock.uptimeMillis());
+      peers.send(relay, new RelayedProbe(peers.self(), seat, nonce, List.of()));
+      if (peers.isUp(relay) || !poll.isAskingAll()) {
+        onTheirWay.add(seat);
+      } else if (dials[cell]++ < DIALS_PER_UNLINKED_CELL) {
+        direct.add(seat);
+      }
+    }
+    peers.send(direct, new Probe(clock.uptimeMillis()));
+    direct.intStream().filter(peers::isUp).forEach(onTheirWay::add);
+    return onTheirWay;
+  }
+
+  /** The first linked seat of the cell's line, since another's link would then never close. */
+  private int relayIn(int cell) {
+    Cells cells = membership.directory().cells();
+    int linkedSeat = cells.firstInLine(cell, peers.self(), peers::isUp);
+    return linkedSeat >= 0 ? linkedSeat : cells.witness(cell, peers.self());
+  }
+
+  private boolean isCellmate(int seat) {
+    Directory directory = membership.directory();
+    Reporter other = directory.find(seat);
+    return other != null
+        && directory.cells().cellOf(other) == directory.cells().cellOf(directory.get(peers.self()));
+  }
+
   private void ask(long nowMillis) {
     var unlinked = new ArrayList<>(otherSeats(seat -> !peers.isUp(seat)));
     if (linked.isEmpty() || unlinked.isEmpty()) {
@@ -105,9 +160,7 @@ final class TimeRelay {
     // At a relay this is for the signature and the bytes that the question will cause.
     peers.chargeSignatures(peer, 2);
     if (probe.seat() == peers.self()) {
-      Echo echo = ownEcho.get();
-      byte[] signature = signatures.sign(Signatures.Use.TIME, subject(probe, echo));
-      peers.send(peer, new RelayedEcho(probe, echo, signature));
+      peers.send(peer, RelayedEcho.sign(signatures, probe, ownEcho.get()));
     } else if (probe.path().getLast() == peer
         && probe.relays().size() < RelayedProbe.MOST_RELAYS
         && mayServe(peer)) {
@@ -117,7 +170,7 @@ final class TimeRelay {
 
   /** One copy, whose sender pays for the longest way. Through most links, enough seats answer. */
   private void passOn(int peer, RelayedProbe probe) {
-    if (peers.isUp(probe.seat())) {
+    if (peers.isUp(probe.seat()) || (probe.relays().size() == 1 && isCellmate(probe.seat()))) {
       peers.send(probe.seat(), probe);
     } else if (linked.size() + 1 < Quorums.majority(membership.directory().roster())) {
       var next = new ArrayList<>(linked);
@@ -156,8 +209,7 @@ final class TimeRelay {
       return;
     }
     peers.chargeSignatures(peer, 1);
-    if (signatures.verify(
-        seat.key(), Signatures.Use.TIME, subject(probe, answer.echo()), answer.signature())) {
+    if (answer.isSignedBy(seat.key(), signatures)) {
       answers++;
       poll.take(probe.seat(), answer.echo().askedAt(askedMillis));
     }
@@ -171,12 +223,5 @@ final class TimeRelay {
 
   private boolean isTooOld(long askedMillis) {
     return clock.uptimeMillis() - askedMillis > Timing.SPREAD_MILLIS;
-  }
-
-  private static Consumer<ByteWriter> subject(RelayedProbe probe, Echo echo) {
-    return out -> {
-      probe.write(out);
-      echo.write(out);
-    };
   }
 }

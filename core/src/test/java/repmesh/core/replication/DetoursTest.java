@@ -1,13 +1,13 @@
 package repmesh.core.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static repmesh.core.replication.Writes.forwardIn;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import repmesh.core.bytes.ByteReader;
 import repmesh.core.host.Tagging.Tagger;
 import repmesh.core.log.entry.Category;
 import repmesh.core.log.entry.Entry;
@@ -150,12 +150,6 @@ class DetoursTest {
 
     assertThat(questions).isNotEmpty();
     assertThat(answers).isEmpty();
-  }
-
-  private static Forward forwardIn(byte[] frame) {
-    var in = new ByteReader(frame);
-    in.skip(1);
-    return Forward.read(in);
   }
 
   private void withholdAnswers(List<Withheld> answers) {

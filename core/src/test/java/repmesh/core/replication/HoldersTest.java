@@ -65,12 +65,14 @@ class HoldersTest {
     write(mesh, 0, 2);
 
     var sentTo = new TreeSet<Integer>();
-    mesh.filter((_, to, frame) -> {
-      if (is(MessageType.STORE, frame)) {
-        sentTo.add(to);
-      }
-      return true;
-    });
+    Writes.filterEndToEnd(
+        mesh,
+        (from, _, frame) -> {
+          if (is(MessageType.RECEIPT, frame) && Writes.receiptIn(frame).synced().hasCopy()) {
+            sentTo.add(from);
+          }
+          return true;
+        });
     for (int seq = 3; seq <= 6; seq++) {
       sentTo.clear();
       write(mesh, 0, seq);
@@ -180,7 +182,9 @@ class HoldersTest {
   }
 
   private static void takeReceiptsOf(TestMesh mesh, IntPredicate seats) {
-    mesh.filter((from, _, frame) ->
-        is(MessageType.RECEIPT, frame) ? seats.test(from) : isNeededToWrite(frame));
+    Writes.filterEndToEnd(
+        mesh,
+        (from, _, frame) ->
+            is(MessageType.RECEIPT, frame) ? seats.test(from) : isNeededToWrite(frame));
   }
 }

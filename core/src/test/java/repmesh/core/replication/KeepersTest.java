@@ -138,8 +138,20 @@ class KeepersTest {
     return mesh;
   }
 
+  /** The others give their marks alone. */
   private static void storeOnlyAt(TestMesh mesh, IntPredicate seats) {
-    mesh.filter(
-        (_, to, frame) -> is(MessageType.STORE, frame) ? seats.test(to) : isNeededToWrite(frame));
+    Writes.filterEndToEnd(
+        mesh,
+        (from, to, frame) -> {
+          if (!is(MessageType.RECEIPT, frame)) {
+            return isNeededToWrite(frame);
+          }
+          Receipt receipt = Writes.receiptIn(frame);
+          boolean passes = !receipt.synced().hasCopy() || seats.test(from);
+          if (!passes && receipt.synced().hasMark()) {
+            mesh.inject(from, to, new Receipt(receipt.page(), Receipt.Synced.MARK, receipt.term()));
+          }
+          return passes;
+        });
   }
 }

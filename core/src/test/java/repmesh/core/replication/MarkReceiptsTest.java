@@ -30,7 +30,9 @@ class MarkReceiptsTest {
 
   @Test
   void seatsThatGossipDoesNotReachAreSentACopy() {
-    var writing = List.of(MessageType.STORE, MessageType.ASK_RECEIPT, MessageType.RECEIPT);
+    var writing =
+        List.of(
+            MessageType.STORE, MessageType.ASK_RECEIPT, MessageType.RECEIPT, MessageType.FORWARD);
     mesh.filter((_, _, frame) -> writing.contains(MessageType.of(frame)));
 
     Writes.write(mesh, 0, 1);
@@ -50,15 +52,16 @@ class MarkReceiptsTest {
   }
 
   @Test
-  void aQuestionStandsForManyPagesAndEachIsStillMarkedByMost() {
+  void aRelayedPageTakesNoQuestionAndIsStillMarkedByMost() {
     IntStream.rangeClosed(1, 3).forEach(this::writeAndRest);
     var questions = new ArrayList<Integer>();
-    mesh.filter(
+    Writes.filterEndToEnd(
+        mesh,
         (_, to, frame) -> MessageType.of(frame) != MessageType.ASK_RECEIPT || questions.add(to));
 
     IntStream.rangeClosed(4, 50).forEach(seq -> Writes.write(mesh, 0, seq));
 
-    assertThat(questions).isNotEmpty().doesNotHaveDuplicates();
+    assertThat(questions).isEmpty();
     assertThat(mesh.node(0).core().status().counts()).doesNotContainKey("pages_resent");
     mesh.nodes().forEach(TestNode::cutPower);
     assertThat(mesh.nodes()).filteredOn(it -> savedMark(it) == 50).hasSizeGreaterThan(20);

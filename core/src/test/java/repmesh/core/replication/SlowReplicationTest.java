@@ -28,7 +28,7 @@ class SlowReplicationTest {
   @Test
   void anAuthorThatIsBehindAsksNobodyAgainWhileEnoughReceiptsWaitToBeRead() {
     var author = new LoneAuthor(0, _ -> true, _ -> true);
-    author.readEachSecond(320);
+    author.readEachSecond(400);
 
     assertThat(author.storesWithin(8_000)).isTrue();
     assertThat(author.timeouts()).isZero();

@@ -25,7 +25,6 @@ class SparseLinksTest {
 
   @ParameterizedTest
   @ValueSource(ints = {7, 20})
-  @KnownBug(value = "detours-run-out", cases = "20")
   void everySeatOfAStarAcknowledgesTheBusiestUsualRate(int seats) {
     TestMesh mesh = TestMesh.ready(seats, 1);
     mesh.connect((one, other) -> one == 0 || other == 0);

@@ -15,6 +15,8 @@ import repmesh.core.log.entry.Category;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
+import repmesh.core.route.Forward;
+import repmesh.core.route.TaggedFrame;
 import repmesh.core.testing.MemoryFolder;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
@@ -89,6 +91,36 @@ final class Writes {
     return entries;
   }
 
+  /** Shows the filter each tagged frame too, as if it went straight from sender to addressee. */
+  static void filterEndToEnd(TestMesh mesh, TestMesh.Filter filter) {
+    mesh.filter((from, to, frame) -> {
+      if (!is(MessageType.FORWARD, frame)) {
+        return filter.passes(from, to, frame);
+      }
+      Forward forward = forwardIn(frame);
+      List<TaggedFrame> passing =
+          forward.frames().stream()
+              .filter(it -> forward.isLastHop() || filter.passes(from, it.node(), it.frame()))
+              .toList();
+      if (passing.size() < forward.frames().size()) {
+        mesh.inject(from, to, new Forward(false, passing));
+      }
+      return passing.size() == forward.frames().size();
+    });
+  }
+
+  static Receipt receiptIn(byte[] frame) {
+    var in = new ByteReader(frame);
+    in.skip(1);
+    return Receipt.read(in);
+  }
+
+  static Forward forwardIn(byte[] frame) {
+    var in = new ByteReader(frame);
+    in.skip(1);
+    return Forward.read(in);
+  }
+
   static boolean is(MessageType type, byte[] frame) {
     return MessageType.of(frame) == type;
   }
@@ -98,6 +130,9 @@ final class Writes {
     return Stream.of(
             MessageType.PROBE,
             MessageType.ECHO,
+            MessageType.RELAYED_PROBE,
+            MessageType.RELAYED_ECHO,
+            MessageType.FORWARD,
             MessageType.STORE,
             MessageType.RELAY,
             MessageType.ASK_RECEIPT,

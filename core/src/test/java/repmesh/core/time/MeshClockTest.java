@@ -327,9 +327,13 @@ class MeshClockTest {
     mesh.filter((from, to, frame) -> {
       if (from == 0 && MessageType.of(frame) == MessageType.PROBE) {
         asked.set(to);
+      } else if (from == 0 && MessageType.of(frame) == MessageType.RELAYED_PROBE) {
+        var in = new ByteReader(frame);
+        in.skip(1);
+        RelayedProbe probe = RelayedProbe.read(in);
+        asked.set(probe.seat(), asked.get(probe.seat()) || probe.asker() == 0);
       }
-      return MessageType.of(frame) == MessageType.PROBE
-          || MessageType.of(frame) == MessageType.ECHO;
+      return frame[0] <= MessageType.RELAYED_ECHO.tag();
     });
     nodes(36, 70).forEach(TestNode::kill);
     mesh.node(0).stepClock(YEAR);

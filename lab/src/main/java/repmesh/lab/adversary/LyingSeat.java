@@ -27,7 +27,6 @@ import repmesh.core.log.StoredPage;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
-import repmesh.core.replication.AskReceipt;
 import repmesh.core.replication.Receipt;
 import repmesh.core.replication.Store;
 import repmesh.core.roster.Directory;
@@ -113,14 +112,6 @@ public final class LyingSeat {
               List.of(peer),
               new Receipt(
                   store.stored().page().head(), Receipt.Synced.COPY_AND_MARK, liar.core().term()));
-          return false;
-        }
-      }
-      case ASK_RECEIPT -> {
-        if (liar.plays(Move.STORE_NOTHING)) {
-          liar.send(
-              List.of(peer),
-              new Receipt(AskReceipt.read(in).page(), Receipt.Synced.MARK, liar.core().term()));
           return false;
         }
       }

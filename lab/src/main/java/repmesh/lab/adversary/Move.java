@@ -45,7 +45,7 @@ public enum Move {
   WHITEWASH(0),
   /** Repeats the confirmations that it hears. */
   ECHO(0),
-  /** Relays nothing of others, and offers what it never serves. */
+  /** Relays no page, receipt or poll of others, and offers what it never serves. */
   WITHHOLD(0),
   /** Holds back all that it sends, by a little less than some likely timeout. */
   DAWDLE(0),

@@ -15,6 +15,7 @@ import repmesh.core.host.Machine;
 import repmesh.core.host.PeerLinks;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Key;
+import repmesh.core.route.Forward;
 import repmesh.core.wire.MessageType;
 import repmesh.node.Tap;
 
@@ -86,6 +87,7 @@ public final class SelfishRelay implements Tap {
                 .forEach(
                     (isOwn, items) -> send(peer, new GossipMessage.Relay(items).toFrame(), isOwn));
         case CLAIM -> send(peer, frame, ClaimMessage.SignedClaim.read(in).claim().maker() == self);
+        case FORWARD -> send(peer, frame, !Forward.read(in).isLastHop());
         case PULLED, REFILL, CLAIMS, CERTIFICATE, PROOF -> send(peer, frame, false);
         case null, default -> real.send(peer, frame);
       }

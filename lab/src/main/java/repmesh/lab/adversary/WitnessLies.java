@@ -7,6 +7,7 @@ import repmesh.core.bytes.Hash;
 import repmesh.core.certification.ClaimMessage;
 import repmesh.core.gossip.GossipMessage;
 import repmesh.core.gossip.Item;
+import repmesh.core.host.Tagging.Tagger;
 import repmesh.core.log.Head;
 import repmesh.core.log.Heartbeat;
 import repmesh.core.log.Page;
@@ -14,8 +15,10 @@ import repmesh.core.log.Sections;
 import repmesh.core.log.StoredPage;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.replication.LogEnd;
+import repmesh.core.replication.Receipt;
 import repmesh.core.replication.read.MarkReport;
 import repmesh.core.route.Forward;
+import repmesh.core.route.TaggedFrame;
 import repmesh.core.time.Certainty;
 import repmesh.core.time.Echo;
 import repmesh.core.wire.MessageType;
@@ -115,6 +118,8 @@ final class WitnessLies {
       case MEMBERSHIP_DIGEST, MEMBERSHIP_UPDATE -> hidesRosters ? null : frame;
       case ECHO -> liar.plays(Move.FAKE_TIME) ? falsified(Echo.read(in)).toFrame() : frame;
       case LOG_END -> liesAboutEnds ? falsified(LogEnd.read(in)).toFrame() : frame;
+      case RECEIPT ->
+          liar.plays(Move.STORE_NOTHING) ? falsified(Receipt.read(in)).toFrame() : frame;
       case MARK -> liesAboutEnds ? falsified(MarkReport.read(in)).toFrame() : frame;
       case null, default -> frame;
     };
@@ -126,11 +131,28 @@ final class WitnessLies {
     return new Forward(
         forward.isLastHop(),
         forward.frames().stream()
+            .filter(_ -> !forward.isLastHop() || !liar.plays(Move.WITHHOLD))
+            .map(it -> forward.isLastHop() ? it : retagged(it))
             .filter(it ->
                 bridge.carries(Bridge.Load.ALL)
                     || bridge.ringCarries(forward.isLastHop() ? it.node() : liar.seat(), peer)
                     || (bridge.ring() > 0 && MessageType.of(it.frame()) == MessageType.RECEIPT))
             .toList());
+  }
+
+  /** It tells the same lies through a relay as over a link. */
+  private TaggedFrame retagged(TaggedFrame own) {
+    byte[] frame = changed(own.node(), own.frame());
+    Tagger tagger = liar.core().runKeys().with(own.node());
+    return frame == null || tagger == null
+        ? own
+        : TaggedFrame.of(tagger, liar.seat(), own.node(), own.stampMillis(), frame);
+  }
+
+  private Receipt falsified(Receipt receipt) {
+    return receipt.synced() == Receipt.Synced.FINAL
+        ? receipt
+        : new Receipt(receipt.page(), Receipt.Synced.COPY_AND_MARK, liar.core().term());
   }
 
   private boolean serves(Bridge.Load load) {

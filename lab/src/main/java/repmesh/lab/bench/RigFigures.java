@@ -45,6 +45,7 @@ final class RigFigures {
     json.put("flood", plan.collusion().floodPerSecond())
         .put("keep_warm", plan.collusion().keepsWarm())
         .put("relay_delay_ms", plan.collusion().relayDelayMillis())
+        .put("drop_receipts", plan.collusion().droppingPercent())
         .put("pinned", plan.core() != null);
     json.put("pages_per_s", Math.round(work.pages() / seconds));
     json.put("items_per_s", Math.round(work.items() / seconds));

@@ -19,14 +19,11 @@ final class Frames {
 
   /** What a seat that keeps the mesh's time answers to a probe. */
   static byte[] echo(byte[] probe, Clock clock) {
+    return echo(read(probe, Probe::read).askedMillis(), clock).toFrame();
+  }
+
+  static Echo echo(long askedMillis, Clock clock) {
     long nowMillis = clock.wallMillis();
-    return new Echo(
-            read(probe, Probe::read).askedMillis(),
-            nowMillis,
-            nowMillis,
-            Certainty.KEPT,
-            true,
-            Echo.LAST_TERM)
-        .toFrame();
+    return new Echo(askedMillis, nowMillis, nowMillis, Certainty.KEPT, true, Echo.LAST_TERM);
   }
 }

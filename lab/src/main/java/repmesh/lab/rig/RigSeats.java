@@ -8,13 +8,17 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.Hash;
 import repmesh.core.host.Signatures;
+import repmesh.core.host.Tagging;
 import repmesh.core.roster.Cells;
 import repmesh.core.roster.Directory;
+import repmesh.core.roster.Key;
 import repmesh.core.roster.Verifier;
 import repmesh.lab.traffic.Sensor;
 import repmesh.node.crypto.Ed25519;
+import repmesh.node.crypto.X25519Tagging;
 
 /** Who the seats are, and how long things take between them. Any thread may ask. */
 final class RigSeats {
@@ -37,6 +41,9 @@ final class RigSeats {
   private final Cells cells;
   private final int[][] witnesses;
   private final RandomGenerator random = new SecureRandom();
+  private final Tagging tagging = new X25519Tagging();
+  private final byte[][] runKeys;
+  private final byte[][] runKeySections;
   private final Set<Integer> dead = ConcurrentHashMap.newKeySet();
 
   /** Sensors and keys are in the order of the roster's rows. */
@@ -52,6 +59,10 @@ final class RigSeats {
     this.node = node;
     this.collusion = collusion;
     this.cells = directory.cells();
+    runKeys = new byte[keys.size()][Tagging.PRIVATE_KEY_BYTES];
+    Arrays.stream(runKeys).forEach(random::nextBytes);
+    runKeySections =
+        Arrays.stream(runKeys).map(it -> tagging.publicKey(it).toBytes()).toArray(byte[][]::new);
     this.witnesses = new int[cells.count()][];
     Arrays.setAll(
         witnesses,
@@ -68,6 +79,27 @@ final class RigSeats {
 
   Ed25519 key(int seat) {
     return keys.get(seat);
+  }
+
+  byte[] runKeySection(int seat) {
+    return runKeySections[seat];
+  }
+
+  Tagging.@Nullable Tagger taggerOf(int seat, Key theirs) {
+    return tagging.agree(runKeys[seat], theirs);
+  }
+
+  int witnessOfNode(int cell) {
+    return witnesses[cell][node];
+  }
+
+  /**
+   * Whether it passes tagged frames on. Of the node's witnesses, just the stated share does not.
+   */
+  boolean forwards(int relay) {
+    int percent = collusion.droppingPercent();
+    long lot = witnesses(relay, node) ? cellOf(relay) * percent % 100 : scatter(relay, node, 100);
+    return isAlive(relay) && lot >= percent && relayDelayMillis(relay) < Collusion.WITHHOLD_MILLIS;
   }
 
   Hash meshId() {

@@ -65,7 +65,7 @@ final class SeatAuthor {
     this.pulse = pulse;
     signatures = cast.signatures(seat);
     allowance = Allowance.toWrite(cast.directory.roster(), seat);
-    gapMillis = Math.max(allowance.pageGapMillis(), Timing.receiptMillis(cast.seats()));
+    gapMillis = allowance.pageGapMillis();
     random = new SplittableRandom(seat);
     last = PageHeader.origin(seat);
   }

@@ -195,7 +195,7 @@ final class SeatSockets implements AutoCloseable {
         new SeatConnection(
             seat, channel, dialled, cast.oneWayMillis(seat, cast.node), wire, events);
     station.lines.add(line);
-    long keepAliveMillis = Timing.keepAliveMillis(cast.seats());
+    long keepAliveMillis = Timing.KEEP_ALIVE_MILLIS;
     channel.config().setWriteBufferWaterMark(CONGESTED);
     channel.closeFuture().addListener(_ -> events.down(line));
     channel

@@ -139,7 +139,8 @@ final class SharedCore implements AutoCloseable {
   /** What the seat's heartbeat says now. Any thread may ask. */
   Sections sectionsOf(int seat) {
     byte[] ceiling = ceilings.get(seat);
-    return ceiling == null ? sections : sections.with(Sections.Tag.CEILING, ceiling);
+    return (ceiling == null ? sections : sections.with(Sections.Tag.CEILING, ceiling))
+        .with(Sections.Tag.RUN_KEY, cast.runKeySection(seat));
   }
 
   /** Any thread may call this and the methods below. */
@@ -202,10 +203,12 @@ final class SharedCore implements AutoCloseable {
     return ByteWriter.encode(new TermProof(roster, cast.seats(), ready)::write);
   }
 
-  /** The core would relay what came from its signer. */
+  /**
+   * The core would relay what came from its signer, and give receipts for what came from its cell.
+   */
   private int anySeatBut(int signer) {
     int seat = 0;
-    while (seat == signer || seat == self) {
+    while (seat == signer || cast.cellOf(seat) == cast.cellOf(self)) {
       seat++;
     }
     return seat;

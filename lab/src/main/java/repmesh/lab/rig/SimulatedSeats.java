@@ -2,33 +2,40 @@ package repmesh.lab.rig;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import repmesh.core.gossip.GossipMessage;
 import repmesh.core.gossip.Item;
+import repmesh.core.host.Timing;
 import repmesh.core.log.Head;
 import repmesh.core.log.Page;
 import repmesh.core.log.Sections;
 import repmesh.core.log.StoredPage;
 import repmesh.core.log.entry.Entry;
-import repmesh.core.membership.Quorums;
+import repmesh.core.replication.AskFinal;
 import repmesh.core.replication.AskReceipt;
 import repmesh.core.replication.Receipt;
 import repmesh.core.replication.Store;
 import repmesh.core.roster.Holders;
 import repmesh.core.roster.SignedRoster;
+import repmesh.core.route.Forward;
 import repmesh.core.time.Probe;
+import repmesh.core.time.RelayedEcho;
+import repmesh.core.time.RelayedProbe;
 import repmesh.core.wire.MessageType;
 
 /** The simulated seats as a real node meets them. */
@@ -46,26 +53,23 @@ final class SimulatedSeats implements AutoCloseable, SeatConnection.Listener {
   private final SharedCore core;
   private final SplittableRandom random = new SplittableRandom();
   private final Set<Integer> keptByNode;
-  private final Set<Integer> markedByNode;
-  private final Map<Integer, Map.Entry<SeatConnection, AskReceipt>> askedByNode =
-      new ConcurrentHashMap<>();
-  private final Map<Integer, Long> askedOfNodeThrough = new ConcurrentHashMap<>();
+  private final RoutedSeats routed;
 
   /** The node's cellmates all get the same bundles, so only this one reads them. */
   private final int timingCellmate;
 
+  private final Map<Integer, IntSet> holdersOf = new HashMap<>();
   private final Map<Long, Head> nodesPages = new HashMap<>();
 
   SimulatedSeats(RigSeats cast, SignedRoster roster, RigHealth pulse) {
     this.cast = cast;
     this.pulse = pulse;
     Holders holders = cast.directory.holders();
-    int markers = Holders.withSpares(Quorums.wide(cast.seats()));
     keptByNode = logsWhere(log -> holders.includes(cast.node, log));
-    markedByNode = logsWhere(log -> holders.order(log).indexOf(cast.node) < markers);
     timingCellmate = cast.simulated().filter(this::isCellmate).findFirst().orElse(cast.node);
     exchange = new SeatSockets(cast, pulse, this);
     relay = new CellRelay(cast, exchange);
+    routed = new RoutedSeats(cast, exchange);
     sweeping = new SweepingSeats(cast, exchange);
     core = new SharedCore(cast, roster, this::isHeldByNode, relay::forward, pulse);
   }
@@ -107,8 +111,12 @@ final class SimulatedSeats implements AutoCloseable, SeatConnection.Listener {
   public void receive(SeatConnection line, byte[] frame) {
     switch (MessageType.of(frame)) {
       case PROBE -> line.send(Frames.echo(frame, cast.clock));
-      case STORE -> hold(line, Frames.read(frame, Store::read));
-      case ASK_RECEIPT -> mark(line, Frames.read(frame, AskReceipt::read));
+      case RELAYED_PROBE -> echo(line, Frames.read(frame, RelayedProbe::read));
+      case FORWARD -> routed.receive(line.seat, Frames.read(frame, Forward::read), this::asked);
+      case STORE, ASK_RECEIPT, ASK_FINAL, ASK_MARK, ASK_END, ASK_FINDS -> {
+        routed.askedDirectly(line.seat);
+        asked(line.seat, frame);
+      }
       case RELAY -> relayed(line.seat, frame);
       case CLAIM, CHECKPOINT -> hearIfOwn(line.seat, frame);
       case OFFER -> sweeping.offered(line.seat, Frames.read(frame, GossipMessage.Offer::read));
@@ -116,7 +124,7 @@ final class SimulatedSeats implements AutoCloseable, SeatConnection.Listener {
         sweeping.swept(line.seat, Frames.read(frame, GossipMessage.Sweep::read));
         answer(line, frame);
       }
-      case ECHO, RECEIPT, MEMBERSHIP_DIGEST -> {
+      case ECHO, RELAYED_ECHO, RECEIPT, MEMBERSHIP_DIGEST -> {
         // These cost the node its work, and change nothing here.
       }
       case null, default -> answer(line, frame);
@@ -136,52 +144,110 @@ final class SimulatedSeats implements AutoCloseable, SeatConnection.Listener {
 
   private void relayed(int seat, byte[] frame) {
     hearIfOwn(seat, frame);
-    if (seat == timingCellmate) {
+    if (!isCellmate(seat)) {
+      Frames.read(frame, GossipMessage.Relay::read).items().stream()
+          .map(Item::sections)
+          .filter(Objects::nonNull)
+          .forEach(routed::heard);
+    } else if (seat == timingCellmate) {
       for (Item item : Frames.read(frame, GossipMessage.Relay::read).items()) {
         pulse.relayWait.recordValue(
             Math.max(0, cast.clock.wallMillis() - item.signed().stampMillis()));
+        if (item.page() != null) {
+          cellOf(seat)
+              .forEach(it ->
+                  routed.sendThroughNode(
+                      it,
+                      item.signed().reporter(),
+                      receipt(it, item.signed().reporter(), item.signed().head(), false)));
+        }
       }
     }
   }
 
-  private void hold(SeatConnection holder, Store store) {
+  private void asked(int seat, byte[] question) {
+    switch (MessageType.of(question)) {
+      case STORE -> hold(seat, Frames.read(question, Store::read));
+      case ASK_RECEIPT -> {
+        AskReceipt ask = Frames.read(question, AskReceipt::read);
+        afterSync(seat, 0, ask.page(), ask.keeps());
+      }
+      case ASK_FINAL -> afterSync(seat, 0, Frames.read(question, AskFinal::read).page(), false);
+      case null, default ->
+          core.ask(
+              seat,
+              question,
+              answer -> exchange.wire().after(0, () -> routed.answer(seat, answer)));
+    }
+  }
+
+  private void hold(int seat, Store store) {
     Page page = store.stored().page();
     Head known = nodesPages.putIfAbsent(page.number(), page.head());
     if (known == null) {
-      if (!page.signed().isGenuine(cast.directory, cast.signatures(holder.seat))) {
+      if (!page.signed().isGenuine(cast.directory, cast.signatures(seat))) {
         pulse.problem("the node did not sign its page " + page.number());
       }
       core.store(store.stored());
-      markUnasked(page.head());
+
     } else if (!known.equals(page.head())) {
       pulse.problem("the node forked its log at page " + page.number());
     }
-    if (store.sections() != null) {
-      core.hear(
-          cast.node, new GossipMessage.Relay(List.of(Item.of(page, store.sections()))).toFrame());
-    }
-    afterSync(holder, new Receipt(page.head(), Receipt.Synced.COPY_AND_MARK, core.term()));
-  }
-
-  private void mark(SeatConnection seat, AskReceipt ask) {
-    if (ask.stands()) {
-      askedByNode.put(seat.seat, Map.entry(seat, ask));
-    }
-    afterSync(seat, new Receipt(ask.page(), Receipt.Synced.MARK, core.term()));
-  }
-
-  /** As the seats do to which the node has put a standing question. */
-  private void markUnasked(Head page) {
-    for (Map.Entry<SeatConnection, AskReceipt> asked : askedByNode.values()) {
-      if (asked.getValue().page().number() < page.number()
-          && page.number() <= asked.getValue().lastPage()) {
-        afterSync(asked.getKey(), new Receipt(page, Receipt.Synced.MARK, core.term()));
+    Sections sections = store.sections();
+    if (sections != null) {
+      routed.heard(sections);
+      long bundleMillis =
+          cast.relayDelayMillis(seat) + random.nextLong(Timing.bundleMillis(cast.seats()) + 1);
+      if (bundleMillis < Collusion.WITHHOLD_MILLIS) {
+        cellOf(seat)
+            .filter(it -> it != seat)
+            .forEach(it -> afterSync(it, bundleMillis, page.head(), false));
       }
+      core.hear(cast.node, new GossipMessage.Relay(List.of(Item.of(page, sections))).toFrame());
     }
+    afterSync(seat, 0, page.head(), true);
   }
 
-  private void afterSync(SeatConnection seat, Receipt receipt) {
-    exchange.wire().after(RigSeats.SYNC_MILLIS, () -> seat.send(receipt.toFrame()));
+  /** A seat waits for its next sync, of its pages and then of its marks. */
+  private void afterSync(int seat, long heardAfterMillis, Head page, boolean isAskedToKeep) {
+    long syncMillis =
+        random.nextLong(Timing.syncGapMillis(cast.seats())) + 2 * RigSeats.SYNC_MILLIS;
+    exchange
+        .wire()
+        .after(
+            heardAfterMillis + syncMillis,
+            () -> routed.answer(seat, receipt(seat, cast.node, page, isAskedToKeep)));
+  }
+
+  private byte[] receipt(int seat, int log, Head page, boolean isAskedToKeep) {
+    boolean keeps =
+        isAskedToKeep
+            || holdersOf
+                .computeIfAbsent(log, _ -> new IntOpenHashSet(cast.directory.holders().of(log)))
+                .contains(seat);
+    return new Receipt(
+            page, keeps ? Receipt.Synced.COPY_AND_MARK : Receipt.Synced.MARK, core.term())
+        .toFrame();
+  }
+
+  /** The simulated ones. */
+  private IntStream cellOf(int seat) {
+    return cast.directory
+        .cells()
+        .members(cast.cellOf(seat))
+        .intStream()
+        .filter(it -> it != cast.node);
+  }
+
+  private void echo(SeatConnection relay, RelayedProbe probe) {
+    if (probe.asker() == cast.node && cast.isAlive(probe.seat())) {
+      relay.send(
+          RelayedEcho.sign(
+                  cast.signatures(probe.seat()),
+                  probe.through(relay.seat),
+                  Frames.echo(0, cast.clock))
+              .toFrame());
+    }
   }
 
   private void publish(SeatAuthor.Signed signed) {
@@ -200,19 +266,17 @@ final class SimulatedSeats implements AutoCloseable, SeatConnection.Listener {
       return;
     }
     relay.bundle(author, signed.item());
-    if (stored != null && keptByNode.contains(author)) {
-      relay.send(author, new Store(stored, null).toFrame());
-    } else if (stored != null
-        && markedByNode.contains(author)
-        && stored.page().number() > askedOfNodeThrough.getOrDefault(author, 0L)) {
-      var ask = new AskReceipt(stored.page().head(), true);
-      askedOfNodeThrough.put(author, ask.lastPage());
-      relay.send(author, ask.toFrame());
-    }
   }
 
   private void probe(int seat) {
-    exchange.send(seat, new Probe(cast.clock.uptimeMillis()).toFrame());
+    int witness = cast.relayerOf(seat);
+    if (witness == cast.node || isCellmate(seat)) {
+      exchange.send(seat, new Probe(cast.clock.uptimeMillis()).toFrame());
+    } else {
+      exchange.send(
+          witness,
+          new RelayedProbe(seat, cast.node, random.nextLong(), List.of(witness)).toFrame());
+    }
   }
 
   private boolean isHeldByNode(int log) {

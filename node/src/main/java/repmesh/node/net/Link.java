@@ -74,8 +74,6 @@ final class Link {
 
   /** Hears what happens on the socket. */
   interface Owner {
-    /** Of the mesh. */
-    int seats();
 
     void secured(Link link, SSLEngine engine);
 
@@ -257,11 +255,11 @@ final class Link {
   /** This goes by time, since the peer's ticks do not slow down when this node's do. */
   boolean needsKeepAlive(long uptimeMillis) {
     return stage == Stage.UP
-        && uptimeMillis - writtenMillis + TICK_MILLIS / 2 >= Timing.keepAliveMillis(owner.seats());
+        && uptimeMillis - writtenMillis + TICK_MILLIS / 2 >= Timing.KEEP_ALIVE_MILLIS;
   }
 
   private long keepAliveTicks() {
-    return Math.ceilDiv(Timing.keepAliveMillis(owner.seats()), TICK_MILLIS);
+    return Math.ceilDiv(Timing.KEEP_ALIVE_MILLIS, TICK_MILLIS);
   }
 
   /** How much received memory it has tied up, and for how long. */

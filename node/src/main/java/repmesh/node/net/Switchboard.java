@@ -164,11 +164,6 @@ final class Switchboard implements Link.Owner, AutoCloseable {
   }
 
   @Override
-  public int seats() {
-    return directory.roster().seatCount();
-  }
-
-  @Override
   public void secured(Link link, SSLEngine engine) {
     Peer peer;
     try {

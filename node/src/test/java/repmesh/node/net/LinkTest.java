@@ -122,11 +122,6 @@ class LinkTest implements Link.Owner {
   }
 
   @Override
-  public int seats() {
-    return 3;
-  }
-
-  @Override
   public void secured(Link link, SSLEngine engine) {}
 
   @Override

@@ -17,7 +17,6 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Clock;
-import repmesh.core.host.Peers;
 import repmesh.core.host.Timing;
 import repmesh.core.log.Head;
 import repmesh.core.membership.Closing;
@@ -37,7 +36,7 @@ final class MarkPoll {
   private final long id;
   private final int log;
   private final Head sought;
-  private final Peers peers;
+  private final Router.Poll route;
   private final Clock clock;
   private final Sources sources;
   private final Finality finality;
@@ -64,14 +63,14 @@ final class MarkPoll {
       int log,
       Head sought,
       Membership membership,
-      Peers peers,
+      Router.Poll route,
       Clock clock,
       Sources sources,
       Finality finality) {
     this.id = id;
     this.log = log;
     this.sought = sought;
-    this.peers = peers;
+    this.route = route;
     this.clock = clock;
     this.sources = sources;
     this.finality = finality;
@@ -106,6 +105,7 @@ final class MarkPoll {
    * many it has asked.
    */
   int askIfDue() {
+    route.repeatIfDue(seat -> !waiting.contains(seat), new AskMark(id, log, sought));
     if (clock.uptimeMillis() < dueMillis) {
       return 0;
     }
@@ -117,10 +117,6 @@ final class MarkPoll {
     int before = waiting.size();
     List.of(witnesses, seats, IntList.of(log)).forEach(this::ask);
     return waiting.size() - before;
-  }
-
-  void askBy(Router.Repeats detours) {
-    detours.sendIfDue(seats.intStream(), new AskMark(id, log, sought));
   }
 
   /** This node's own mark may have moved since the answers came. */
@@ -316,7 +312,7 @@ final class MarkPoll {
   }
 
   private void ask(IntList nodes) {
-    peers.send(
+    route.ask(
         IntArrayList.toList(nodes.intStream().filter(waiting::add)), new AskMark(id, log, sought));
   }
 

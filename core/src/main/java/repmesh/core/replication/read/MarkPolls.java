@@ -12,7 +12,6 @@ import repmesh.core.log.Head;
 import repmesh.core.membership.Membership;
 import repmesh.core.replication.Replication;
 import repmesh.core.replication.finality.Finality;
-import repmesh.core.route.Router;
 import repmesh.core.wire.MessageType;
 
 /** Runs this node's polls of marks, and answers those of others. */
@@ -37,8 +36,7 @@ final class MarkPolls {
     UPKEEP
   }
 
-  private record Running(
-      Purpose purpose, MarkPoll poll, Runnable changed, Router.Repeats detours) {}
+  private record Running(Purpose purpose, MarkPoll poll, Runnable changed) {}
 
   private final Peers peers;
   private final Clock clock;
@@ -87,9 +85,17 @@ final class MarkPolls {
   /** The poll goes on until it is closed. {@code changed} is told as answers come. */
   MarkPoll open(Purpose purpose, int log, Head sought, Runnable changed) {
     var poll =
-        new MarkPoll(random.nextLong(), log, sought, membership, peers, clock, sources, finality);
+        new MarkPoll(
+            random.nextLong(),
+            log,
+            sought,
+            membership,
+            replication.router().new Poll(),
+            clock,
+            sources,
+            finality);
 
-    var running = new Running(purpose, poll, changed, replication.router().new Repeats());
+    var running = new Running(purpose, poll, changed);
     polls.put(poll.id(), running);
 
     ask(running);
@@ -110,7 +116,7 @@ final class MarkPolls {
   }
 
   private void ask(Running running) {
-    running.poll.askBy(running.detours);
+
     int asked = running.poll.askIfDue();
     if (running.purpose == Purpose.UPKEEP) {
       long nowMillis = clock.uptimeMillis();

@@ -384,10 +384,13 @@ class StolenKeyTest {
     TestMesh mesh = withFinalPast(seats);
     write(mesh, 0, 6, 8);
     var thief = new Thief(mesh, 0, 8);
+    // Holders would keep a page that their cell relays.
+    mesh.filter((from, _, frame) -> from != 0 && MessageType.of(frame) != MessageType.RELAY);
     thief.gossip(thief.forge(), _ -> true);
     IntStream.range(1, seats)
         .forEach(seat -> mesh.inject(0, seat, new AskReceipt(thief.head(), false)));
     mesh.run(100);
+    mesh.filter((from, _, _) -> from != 0);
     mesh.nodes().forEach(TestNode::cutPower);
     mesh.nodes().forEach(node -> node.data().editSpool(List::clear));
     mesh.nodes().stream().skip(1).forEach(TestNode::start);
