@@ -9,6 +9,7 @@ The core was written three times, and "the third core" is today's. **Start with 
 ### Logs
 
 - [Writing a log: a tail, and one round of receipts](tail-and-receipts.md)
+- [A long tail: pages flow whether or not they can be acknowledged](long-tail.md)
 - [Retries: an `expired` mark in place of restating, and request keys from the old log's holders](retries.md)
 - [Acknowledging on a majority of marks](majority-of-marks.md)
 - [Acknowledging on the marks of W seats](acknowledging-on-w.md)

@@ -26,3 +26,5 @@ The guess was that these cures would shrink `core`, since each replaces several 
 ## Left for later
 
 A page that flows without being acknowledged, as in an even cut, was drafted and not modelled or built: a maker lists the gap-free pages that it has, and a page over 10 s old gets its receipt only once over f watermarks cover a ceiling that has it. The ceiling now goes by marks, so that rule has to hold back the mark, and not only the receipt.
+
+It has since been [built, without that rule](long-tail.md).

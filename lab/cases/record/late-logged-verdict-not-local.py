@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
 """A verdict of 0.99 that is first signed and acknowledged after a life of retries counts in the tally, but makes no `local` at its own node (40). A restart then makes one.
 
-One of 5 seats is cut off, and its four pages in flight are taken, so the request is not signed in the cut. The life is 40 s only to save time.
+One of 5 seats is cut off, and rebooted, so the request is not signed in the cut. The life is 40 s only to save time.
 Control: the last try has a new Idempotency-Key."""
 import sys
 sys.dont_write_bytecode = True
-from asyncio import ensure_future, sleep
+from asyncio import sleep
 import rig
 
 LIFE, PREFIX = 40, "45.1.1.0/24"
@@ -13,10 +13,11 @@ LIFE, PREFIX = 40, "45.1.1.0/24"
 
 async def story(mesh):
     node, *_ = await mesh.up(5, life=LIFE)
-    cut, others = mesh.cut([node]), []
-    for k in range(12):
-        others.append(ensure_future(node.post([rig.verdict(f"46.0.{k}.0/24", .1)])))
-        await sleep(1)
+    cut = mesh.cut([node])
+    await mesh.kill(node)
+    mesh.reboot(node)
+    mesh.start(node)
+    await mesh.until([node], "/v1/status", lambda got: got["state"] == "stale")
     began, verdicts = rig.now(), [rig.verdict(PREFIX, .99)]
     while rig.now() < began + LIFE + 2:
         assert (await node.post(verdicts, "the-key"))[0] == 503

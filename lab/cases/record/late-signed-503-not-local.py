@@ -1,16 +1,17 @@
 #!/usr/bin/env python3
-"""A 0.99 verdict is retried under one key for a life while its node is cut off. 40 clients do so. Some try is first signed at the heal, and times out before its copies are stored.
+"""A 0.99 verdict is retried under one key for a life while its node is cut off, and signs nothing since it was rebooted. 40 clients do so. Some try is first signed at the heal, and times out before its copies are stored.
 The next gets 200. Control: each try has a new key. The life is 40 s only to save time. Run from a checkout."""
 import sys; sys.dont_write_bytecode = True
-from asyncio import ensure_future, sleep, gather
+from asyncio import sleep, gather
 import rig
 LIFE = 40
 async def story(mesh):
     node, *_ = await mesh.up(5, life=LIFE)
-    cut, others = mesh.cut([node]), []
-    for k in range(8):
-        others.append(ensure_future(node.post([rig.verdict(f"46.0.{k}.0/24", .1)])))
-        await sleep(1)
+    cut = mesh.cut([node])
+    await mesh.kill(node)
+    mesh.reboot(node)
+    mesh.start(node)
+    await mesh.until([node], "/v1/status", lambda got: got["state"] == "stale")
     async def client(k):
         await sleep(k * .13)
         p, tries = f"45.1.{k}.0/24", 0
