@@ -2,7 +2,9 @@ package repmesh.core.evidence;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.IntBuffer;
 import java.util.Arrays;
 
 /**
@@ -142,6 +144,12 @@ final class BlockPool {
       }
     }
     return sum;
+  }
+
+  IntBuffer ints(int block) {
+    return ByteBuffer.wrap(slab(block), offset(block), 1 << blockBits)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .asIntBuffer();
   }
 
   int getByte(int block, int at) {

@@ -481,7 +481,7 @@ public final class EvidenceStore {
       if (passedRecord == NONE) {
         retention.trimmed(pass.frees);
         pass = new Pass();
-        table.records().shrink();
+        verdicts.shrink();
       } else if (table.isInUse(passedRecord)) {
         visit(passedRecord, listener);
       }

@@ -6,7 +6,6 @@ import it.unimi.dsi.fastutil.ints.Int2LongAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2LongRBTreeMap;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.function.IntConsumer;
@@ -21,14 +20,11 @@ import repmesh.core.roster.Reporter;
 final class Retention {
   private static final long MINUTE_MILLIS = 60_000;
 
-  /** Older minutes are counted, and dropped, together. */
-  private static final int MOST_MINUTES = 128;
-
   private static final class Log {
     final int reporter;
 
     /** Verdicts, by the time at which their minute ends. */
-    final Long2LongRBTreeMap minutes = new Long2LongRBTreeMap();
+    final MinuteCounts minutes = new MinuteCounts();
 
     long verdicts;
     long floorMillis;
@@ -91,14 +87,10 @@ final class Retention {
       return;
     }
     Log log = logs.computeIfAbsent(reporter, Log::new);
-    log.minutes.addTo((stampMillis / MINUTE_MILLIS + 1) * MINUTE_MILLIS, verdicts);
+    log.minutes.add((stampMillis / MINUTE_MILLIS + 1) * MINUTE_MILLIS, verdicts);
     log.verdicts += verdicts;
     log.newestMillis = Math.max(log.newestMillis, stampMillis);
     held += verdicts;
-    if (log.minutes.size() > MOST_MINUTES) {
-      long oldest = log.minutes.remove(log.minutes.firstLongKey());
-      log.minutes.addTo(log.minutes.firstLongKey(), oldest);
-    }
     holdToShare(log);
   }
 
@@ -122,7 +114,7 @@ final class Retention {
     }
     horizonMillis = nextHorizonMillis;
     for (Log log : logs.values()) {
-      while (!log.minutes.isEmpty() && log.minutes.firstLongKey() <= horizonMillis) {
+      while (!log.minutes.isEmpty() && log.minutes.firstMillis() <= horizonMillis) {
         expired += forgetOldest(log);
       }
     }
@@ -155,7 +147,7 @@ final class Retention {
     commonFloorMillis = Math.max(commonFloorMillis, (millis / MINUTE_MILLIS + 1) * MINUTE_MILLIS);
     highestFloorMillis = Math.max(highestFloorMillis, commonFloorMillis);
     for (Log log : logs.values()) {
-      while (!log.minutes.isEmpty() && log.minutes.firstLongKey() <= commonFloorMillis) {
+      while (!log.minutes.isEmpty() && log.minutes.firstMillis() <= commonFloorMillis) {
         shedOldest(log);
       }
     }
@@ -198,7 +190,7 @@ final class Retention {
   }
 
   private static long lossMillis(Log log, Weights weights) {
-    return weights.of(log.reporter) == 0 ? NEVER : log.minutes.firstLongKey();
+    return weights.of(log.reporter) == 0 ? NEVER : log.minutes.firstMillis();
   }
 
   private void holdToShare(Log log) {
@@ -226,13 +218,13 @@ final class Retention {
   }
 
   private void dropOldest(Log log) {
-    log.floorMillis = log.minutes.firstLongKey();
+    log.floorMillis = log.minutes.firstMillis();
     highestFloorMillis = Math.max(highestFloorMillis, log.floorMillis);
     dropped += forgetOldest(log);
   }
 
   private long forgetOldest(Log log) {
-    long oldest = log.minutes.remove(log.minutes.firstLongKey());
+    long oldest = log.minutes.removeFirst();
     log.verdicts -= oldest;
     held -= oldest;
     return oldest;

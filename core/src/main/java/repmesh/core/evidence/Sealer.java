@@ -1,11 +1,7 @@
 package repmesh.core.evidence;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.ArrayDeque;
-import java.util.Arrays;
-import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.table.Salt;
 
@@ -19,13 +15,11 @@ final class Sealer {
 
   private static final int LEAST_TO_COMPACT = 64;
 
-  /** Readers pass over a tail, so a long one is sealed by itself. */
-  private static final int LEAST_LONG_TAIL_INTS = 8_192;
+  /** A busy prefix has many repeats, so a long tail is sealed by itself. */
+  private static final int LEAST_LONG_TAIL = 8_192;
 
   private static final int ROOMY_ONE_IN = 32;
   private static final int MOST_ROOMY_RECORDS = 3_500_000;
-
-  private static final int MOST_SPARE_BLOCKS = 1_024;
 
   // Work is in ints that are copied.
   private static final int WORK_PER_SHARD = 64;
@@ -39,7 +33,7 @@ final class Sealer {
   private final Alerts alerts;
   private final Repeats repeats;
   private final Salt salt;
-  private final Deque<int[]> spareBlocks = new ArrayDeque<>();
+  private final Tails tails;
   private final Run sorted = new Run();
   private final Run old = new Run();
   private final Run merged = new Run();
@@ -51,8 +45,8 @@ final class Sealer {
   private long[] orders = {};
   private long[] lows = {};
 
-  /** Open addressing, from a record to its group plus one. */
-  private int[] slots = {};
+  /** Each verdict that is sealed, and its group. */
+  private long[] taken = {};
 
   private @Nullable RunWriter writer;
   private PageTable.Dead dead = PageTable.Dead.NONE;
@@ -62,7 +56,6 @@ final class Sealer {
   private long rounds;
   private long merges;
   private long runInts;
-  private long tailInts;
 
   /** Those that were made since the round began, which it mostly does not free. */
   private long newRecords;
@@ -83,6 +76,7 @@ final class Sealer {
       Salt salt) {
     this.table = table;
     this.verdicts = verdicts;
+    this.tails = verdicts.tails();
     this.pages = pages;
     this.retention = retention;
     this.alerts = alerts;
@@ -91,12 +85,12 @@ final class Sealer {
   }
 
   long takenBytes() {
-    return (runInts + tailInts) * Integer.BYTES + pages.size() * Long.BYTES;
+    return runInts * Integer.BYTES + tails.total() * Tails.ENTRY_BYTES + pages.size() * Long.BYTES;
   }
 
   /** The most that a round can free, if nothing has expired. */
   long unsealedBytes() {
-    return tailInts * Integer.BYTES + (newRecords + earlierRecords) * RECORD_BYTES;
+    return tails.total() * Tails.ENTRY_BYTES + (newRecords + earlierRecords) * RECORD_BYTES;
   }
 
   boolean isInRound() {
@@ -122,9 +116,9 @@ final class Sealer {
   }
 
   /** The shard's tail has got one more verdict. Records may be dropped. */
-  void filed(Shard shard) {
-    tailInts += 2;
-    if (shard.tailInts() >= LEAST_LONG_TAIL_INTS && shard.tailInts() >= shard.runInts() / 4) {
+  void filed(int shard) {
+    int size = tails.size(shard);
+    if (size >= LEAST_LONG_TAIL && size >= verdicts.shard(shard).runInts() / 8) {
       var _ = seal(shard, false);
     }
   }
@@ -148,7 +142,7 @@ final class Sealer {
     long work = 0;
     while (isInRound() && work < mostWork) {
       earlierRecords -= earlierRecords / (PrefixTable.SHARDS - nextShard);
-      work += seal(verdicts.shard(nextShard), true);
+      work += seal(nextShard, true);
       if (writer != null && writer.hasFile()) {
         writer.sealed(nextShard, merged);
       }
@@ -175,21 +169,15 @@ final class Sealer {
   }
 
   /** It leaves the new run in {@link #merged}. */
-  private long seal(Shard shard, boolean isRound) {
+  private long seal(int index, boolean isRound) {
+    Shard shard = verdicts.shard(index);
     long untilPage = isRound ? roundUntilPage : pages.next();
     PageTable.Dead gone = isRound ? dead : PageTable.Dead.NONE;
-    int ints = shard.tailInts();
-    while (ints > 0 && !pages.cameBefore(shard.tail()[ints - 1], untilPage)) {
-      ints -= 2;
-    }
-    if (ints == 0 && (gone.limit() == 0 || shard.runInts() == 0)) {
-      shard.dropFromTail(0, isRound);
+    sortTail(index, untilPage);
+    if (sorted.size() == 0 && (gone.limit() == 0 || shard.runInts() == 0)) {
       shard.copyTo(merged);
       return 1L + shard.runInts();
     }
-    sort(shard.tail(), ints);
-    shard.dropFromTail(ints, isRound);
-    tailInts -= ints;
     merge(shard, gone);
     for (int key = 0; key < sorted.keyCount(); key++) {
       dropIfNeedless(groupRecords[groupsByKey[key]]);
@@ -197,7 +185,7 @@ final class Sealer {
     return WORK_PER_SHARD
         + old.size()
         + (long) old.keyCount() * WORK_PER_KEY
-        + (long) ints / 2 * WORK_PER_SORTED;
+        + (long) sorted.size() * WORK_PER_SORTED;
   }
 
   /** Too few verdicts to be news under any weights need no alert, and so no record. */
@@ -211,9 +199,37 @@ final class Sealer {
     }
   }
 
-  /** Fills {@link #sorted}. It overwrites each record in the tail with its group. */
-  private void sort(int[] tail, int ints) {
-    int groups = group(tail, ints);
+  /** Moves the verdicts of the pages before that one to {@link #sorted}. */
+  private void sortTail(int shard, long untilPage) {
+    int size = tails.size(shard);
+    taken = LongArrays.grow(taken, size, 0);
+    groupRecords = IntArrays.grow(groupRecords, size, 0);
+    groupSizes = IntArrays.grow(groupSizes, size, 0);
+    int groups = 0;
+    int count = 0;
+    // An entry that is taken gets its group for a link, and no verdict.
+    for (int i = 0, entry = 0; i < size; i++) {
+      entry = i == 0 ? tails.first(shard) : tails.after(entry);
+      int link = tails.link(entry);
+      int verdict = tails.verdict(entry);
+      if (pages.cameBefore(verdict, untilPage)) {
+        int group = link > 0 ? tails.link(link) : groups++;
+        if (link < 0) {
+          groupRecords[group] = Tails.recordIn(link);
+          groupSizes[group] = 0;
+        }
+        groupSizes[group]++;
+        taken[count++] = Run.join(group, verdict);
+        tails.set(entry, group, 0);
+      } else if (link > 0 && tails.verdict(link) == 0) {
+        tails.set(entry, Tails.linkTo(groupRecords[tails.link(link)]), verdict);
+      }
+    }
+    tails.dropFirst(shard, count);
+    sort(groups, count);
+  }
+
+  private void sort(int groups, int count) {
     touched += table.records().touch(groupRecords, groups);
     orders = LongArrays.grow(orders, groups, 0);
     lows = LongArrays.grow(lows, groups, 0);
@@ -226,7 +242,7 @@ final class Sealer {
     }
     IntArrays.quickSort(
         groupsByKey, 0, groups, (a, b) -> Run.compare(orders[a], lows[a], orders[b], lows[b]));
-    sorted.clear(groups, ints / 2);
+    sorted.clear(groups, count);
     for (int key = 0; key < groups; key++) {
       int group = groupsByKey[key];
       int start = sorted.size();
@@ -235,32 +251,9 @@ final class Sealer {
       groupSizes[group] = start;
     }
     int[] packed = sorted.verdicts();
-    for (int at = 0; at < ints; at += 2) {
-      packed[groupSizes[tail[at]]++] = tail[at + 1];
+    for (int i = 0; i < count; i++) {
+      packed[groupSizes[(int) (taken[i] >>> Integer.SIZE)]++] = (int) taken[i];
     }
-  }
-
-  private int group(int[] tail, int ints) {
-    int mask = HashCommon.nextPowerOfTwo(ints + 1) - 1;
-    slots = IntArrays.grow(slots, mask + 1, 0);
-    Arrays.fill(slots, 0, mask + 1, 0);
-    groupRecords = IntArrays.grow(groupRecords, ints / 2, 0);
-    groupSizes = IntArrays.grow(groupSizes, ints / 2, 0);
-    int groups = 0;
-    for (int at = 0; at < ints; at += 2) {
-      int slot = HashCommon.mix(tail[at]) & mask;
-      while (slots[slot] != 0 && groupRecords[slots[slot] - 1] != tail[at]) {
-        slot = (slot + 1) & mask;
-      }
-      if (slots[slot] == 0) {
-        groupRecords[groups] = tail[at];
-        groupSizes[groups] = 0;
-        slots[slot] = ++groups;
-      }
-      tail[at] = slots[slot] - 1;
-      groupSizes[tail[at]]++;
-    }
-    return groups;
   }
 
   private void merge(Shard shard, PageTable.Dead gone) {
@@ -285,11 +278,8 @@ final class Sealer {
 
   private void replace(Shard shard) {
     runInts -= shard.runInts();
-    shard.replaceWith(merged, spareBlocks);
+    shard.replaceWith(merged);
     runInts += shard.runInts();
-    while (spareBlocks.size() > MOST_SPARE_BLOCKS) {
-      spareBlocks.removeLast();
-    }
   }
 
   /**

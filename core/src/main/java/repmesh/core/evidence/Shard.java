@@ -1,33 +1,32 @@
 package repmesh.core.evidence;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.nio.IntBuffer;
 import java.util.Arrays;
-import java.util.Deque;
 
 /**
- * The verdicts of one range of hashes: a {@link Run}, and a tail of those that have come since it
- * was written. The run lies in blocks that the next one uses again, so a merge leaves no garbage.
+ * The {@link Run} of one range of hashes. It lies in blocks that the next run uses again, so a
+ * merge leaves no garbage, and the collector has nothing to copy.
  */
 final class Shard {
-  static final int BLOCK_BITS = 10;
+  private static final int BLOCK_BITS = 10;
   private static final int BLOCK_INTS = 1 << BLOCK_BITS;
+  static final int BLOCK_BYTES = BLOCK_INTS * Integer.BYTES;
 
-  /** A shorter tail is not worth keeping room for. */
-  private static final int LEAST_KEPT_INTS = 512;
+  private final BlockPool pool;
 
-  private static final int[][] NO_BLOCKS = {};
+  /** The keys, and then the verdicts. */
+  private int[] blocks = IntArrays.EMPTY_ARRAY;
 
-  /** The keys, and then the verdicts. The last block is only as long as it must be. */
-  private int[][] blocks = NO_BLOCKS;
+  /** What does not fill a block. In a small mesh that is all. */
+  private int[] rest = IntArrays.EMPTY_ARRAY;
 
   private int keyCount;
   private int size;
 
-  /** A record and a packed verdict, in turn. */
-  private int[] tail = IntArrays.EMPTY_ARRAY;
-
-  private int tailInts;
-  private int mostTailInts;
+  Shard(BlockPool pool) {
+    this.pool = pool;
+  }
 
   int keyCount() {
     return keyCount;
@@ -35,39 +34,6 @@ final class Shard {
 
   int runInts() {
     return keyCount * Run.KEY_INTS + size;
-  }
-
-  int[] tail() {
-    return tail;
-  }
-
-  int tailInts() {
-    return tailInts;
-  }
-
-  void add(int record, int verdict) {
-    if (tailInts == tail.length) {
-      tail = Arrays.copyOf(tail, tailInts + 8 + (tailInts / 4) * 2);
-    }
-    tail[tailInts] = record;
-    tail[tailInts + 1] = verdict;
-    tailInts += 2;
-  }
-
-  /** As {@link BlockPool#touch}, of where the next verdict will go. */
-  int touchTail() {
-    return tailInts < tail.length ? tail[tailInts] : 0;
-  }
-
-  /** It keeps its room, unless it has not needed a third of that since the last round. */
-  void dropFromTail(int ints, boolean isRound) {
-    mostTailInts = Math.max(mostTailInts, tailInts);
-    boolean isKept = !isRound || mostTailInts >= Math.max(LEAST_KEPT_INTS, tail.length / 3);
-    mostTailInts = isRound ? 0 : mostTailInts;
-    int[] next = isKept || tail.length == 0 ? tail : new int[tailInts - ints];
-    tailInts -= ints;
-    System.arraycopy(tail, ints, next, 0, tailInts);
-    tail = next;
   }
 
   /** The key's place in the run, or -1. Hashes are even, so each guess lands near. */
@@ -104,7 +70,10 @@ final class Shard {
   }
 
   int get(int at) {
-    return blocks[at >>> BLOCK_BITS][at & (BLOCK_INTS - 1)];
+    int offset = at & (BLOCK_INTS - 1);
+    return at >>> BLOCK_BITS < blocks.length
+        ? pool.getInt(blocks[at >>> BLOCK_BITS], offset * Integer.BYTES)
+        : rest[offset];
   }
 
   void copyTo(Run run) {
@@ -114,21 +83,21 @@ final class Shard {
     copy(keyCount * Run.KEY_INTS, run.verdicts(), size, false);
   }
 
-  void replaceWith(Run run, Deque<int[]> spareBlocks) {
+  void replaceWith(Run run) {
     keyCount = run.keyCount();
     size = run.size();
-    int[][] before = blocks;
-    blocks = Arrays.copyOf(before, Math.ceilDiv(runInts(), BLOCK_INTS));
-    for (int i = runInts() >>> BLOCK_BITS; i < before.length; i++) {
-      if (before[i].length == BLOCK_INTS) {
-        spareBlocks.push(before[i]);
-      }
+    int[] before = blocks;
+    int count = runInts() >>> BLOCK_BITS;
+    blocks = count == before.length ? before : Arrays.copyOf(before, count);
+    for (int i = count; i < before.length; i++) {
+      pool.free(before[i]);
     }
-    for (int i = Math.max(0, Math.min(before.length, blocks.length) - 1); i < blocks.length; i++) {
-      int ints = Math.min(BLOCK_INTS, runInts() - i * BLOCK_INTS);
-      if (blocks[i] == null || blocks[i].length != ints) {
-        blocks[i] = ints < BLOCK_INTS || spareBlocks.isEmpty() ? new int[ints] : spareBlocks.pop();
-      }
+    for (int i = before.length; i < count; i++) {
+      blocks[i] = pool.take();
+    }
+    int ints = runInts() & (BLOCK_INTS - 1);
+    if (count > 0 ? rest.length < BLOCK_INTS : rest.length != ints) {
+      rest = new int[count > 0 ? BLOCK_INTS : ints];
     }
     copy(0, run.keys(), keyCount * Run.KEY_INTS, true);
     copy(keyCount * Run.KEY_INTS, run.verdicts(), size, true);
@@ -136,13 +105,14 @@ final class Shard {
 
   private void copy(int first, int[] flat, int count, boolean isWrite) {
     for (int done = 0; done < count; ) {
-      int[] block = blocks[(first + done) >>> BLOCK_BITS];
+      int index = (first + done) >>> BLOCK_BITS;
       int offset = (first + done) & (BLOCK_INTS - 1);
       int ints = Math.min(count - done, BLOCK_INTS - offset);
+      IntBuffer block = index < blocks.length ? pool.ints(blocks[index]) : IntBuffer.wrap(rest);
       if (isWrite) {
-        System.arraycopy(flat, done, block, offset, ints);
+        block.put(offset, flat, done, ints);
       } else {
-        System.arraycopy(block, offset, flat, done, ints);
+        block.get(offset, flat, done, ints);
       }
       done += ints;
     }

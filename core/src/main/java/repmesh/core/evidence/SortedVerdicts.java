@@ -11,17 +11,17 @@ final class SortedVerdicts {
   private static final int NEWEST_MILLIS = PrefixTable.END;
   private static final int COUNT = NEWEST_MILLIS + 6;
   private static final int IN_TAIL = COUNT + 4;
-  static final int END = IN_TAIL + 4;
+  private static final int LAST_IN_TAIL = IN_TAIL + 4;
+  static final int END = LAST_IN_TAIL + 4;
 
   private static final int READ_AT_ONCE = 64;
-
-  /** So many verdicts of other keys are passed over in the time that it takes to read one. */
-  private static final int PASSED_PER_READ = 16;
 
   private final PrefixTable table;
   private final BlockPool records;
   private final PageTable pages;
   private final Retention retention;
+  private final Tails tails = new Tails();
+  private final BlockPool blocks = new BlockPool(Shard.BLOCK_BYTES);
   private final Shard[] shards = new Shard[PrefixTable.SHARDS];
 
   SortedVerdicts(PrefixTable table, PageTable pages, Retention retention) {
@@ -29,7 +29,7 @@ final class SortedVerdicts {
     this.records = table.records();
     this.pages = pages;
     this.retention = retention;
-    Arrays.setAll(shards, _ -> new Shard());
+    Arrays.setAll(shards, _ -> new Shard(blocks));
   }
 
   /** Reads a key's verdicts, the last to arrive first. Nothing may be sealed meanwhile. */
@@ -37,9 +37,8 @@ final class SortedVerdicts {
     private final VerdictBuffer buffer = new VerdictBuffer();
     private final int[] batch = new int[READ_AT_ONCE];
     private Shard shard = shards[0];
-    private int record;
     private int leftInTail;
-    private int tailAt;
+    private int entry;
     private int runFirst;
     private int runAt;
     private long verdictsRead;
@@ -56,11 +55,10 @@ final class SortedVerdicts {
     }
 
     /** The same for a key that may have verdicts without a record. */
-    VerdictBuffer open(int next, long hash, long low, int tag) {
-      record = next;
+    VerdictBuffer open(int record, long hash, long low, int tag) {
       shard = shardOf(hash);
       leftInTail = record == NONE ? 0 : inTail(record);
-      tailAt = shard.tailInts();
+      entry = record == NONE ? NONE : records.getInt(record, LAST_IN_TAIL);
       int key = shard.find(PrefixTable.orderOf(hash, tag), low);
       runFirst = key < 0 ? 0 : shard.start(key);
       runAt = key < 0 ? 0 : shard.start(key + 1);
@@ -112,17 +110,11 @@ final class SortedVerdicts {
     }
 
     private int takeFromTail() {
-      int[] tail = shard.tail();
       int count = Math.min(leftInTail, READ_AT_ONCE);
-      int at = tailAt;
       for (int i = 0; i < count; i++) {
-        do {
-          at -= 2;
-        } while (tail[at] != record);
-        batch[i] = tail[at + 1];
+        batch[i] = tails.verdict(entry);
+        entry = tails.link(entry);
       }
-      verdictsRead += ((tailAt - at) / 2 - count) / PASSED_PER_READ;
-      tailAt = at;
       leftInTail -= count;
       return count;
     }
@@ -136,11 +128,21 @@ final class SortedVerdicts {
     }
   }
 
+  Tails tails() {
+    return tails;
+  }
+
+  /** Gives back the memory that a flood has left empty. */
+  void shrink() {
+    records.shrink();
+    blocks.shrink();
+  }
+
   Shard shard(int index) {
     return shards[index];
   }
 
-  Shard shardOf(long hash) {
+  private Shard shardOf(long hash) {
     return shards[PrefixTable.shardOf(hash)];
   }
 
@@ -195,12 +197,14 @@ final class SortedVerdicts {
     records.putInt(record, COUNT, left + inRun);
   }
 
-  void add(Shard shard, int record, int verdict, long stampMillis) {
-    shard.add(record, verdict);
+  void add(int shard, int record, int verdict, long stampMillis) {
     byte[] slab = records.slab(record);
     int at = records.offset(record);
+    int inTail = BlockPool.getInt(slab, at + IN_TAIL);
+    int link = inTail > 0 ? BlockPool.getInt(slab, at + LAST_IN_TAIL) : Tails.linkTo(record);
+    BlockPool.putInt(slab, at + LAST_IN_TAIL, tails.add(shard, link, verdict));
     BlockPool.putInt(slab, at + COUNT, BlockPool.getInt(slab, at + COUNT) + 1);
-    BlockPool.putInt(slab, at + IN_TAIL, BlockPool.getInt(slab, at + IN_TAIL) + 1);
+    BlockPool.putInt(slab, at + IN_TAIL, inTail + 1);
     BlockPool.put48(
         slab, at + NEWEST_MILLIS, Math.max(stampMillis, BlockPool.get48(slab, at + NEWEST_MILLIS)));
   }

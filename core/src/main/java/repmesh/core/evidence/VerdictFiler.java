@@ -24,7 +24,6 @@ final class VerdictFiler {
   private final int[] tags = new int[BATCH];
   private final long[] hashes = new long[BATCH];
   private final int[] records = new int[BATCH];
-  private final Shard[] shards = new Shard[BATCH];
 
   @SuppressWarnings("UnusedVariable") // See BlockPool.touch.
   private long touched;
@@ -105,10 +104,7 @@ final class VerdictFiler {
     // Short loops of independent loads overlap their misses.
     table.findLikely(hashes, size, records);
     touched += table.records().touch(records, size);
-    for (int i = 0; i < size; i++) {
-      shards[i] = verdicts.shardOf(hashes[i]);
-      touched += shards[i].touchTail();
-    }
+    touched += verdicts.tails().touch(hashes, size);
     long weight = alerts.weights().of(reporter);
     for (int i = 0; i < size; i++) {
       long low = entries.low(batch[i]);
@@ -123,9 +119,10 @@ final class VerdictFiler {
         alerts.open(record, 0);
       }
       int confidence = entries.confidence(batch[i]);
-      verdicts.add(shards[i], record, PageTable.pack(page, confidence), stampMillis);
+      int shard = PrefixTable.shardOf(hashes[i]);
+      verdicts.add(shard, record, PageTable.pack(page, confidence), stampMillis);
       alerts.filed(record, weight * confidence);
-      sealer.filed(shards[i]);
+      sealer.filed(shard);
     }
   }
 }
