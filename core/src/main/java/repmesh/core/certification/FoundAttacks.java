@@ -188,7 +188,10 @@ public final class FoundAttacks {
     renewalsToWeigh.step(
         tallies.reviewsPerTick(),
         prefix -> {
-          refresh(prefix);
+          Found found = renewals.get(prefix);
+          if (found != null && isUnweighed(found)) {
+            refresh(prefix);
+          }
           return 1;
         });
   }

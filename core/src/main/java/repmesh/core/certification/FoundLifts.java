@@ -20,6 +20,7 @@ import repmesh.core.host.Timing;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.roster.Reporter;
+import repmesh.core.table.CompactMap;
 import repmesh.core.table.Salt;
 import repmesh.core.table.SaltedMap;
 import repmesh.core.time.MeshClock;
@@ -33,6 +34,9 @@ public final class FoundLifts {
 
   /** Even if nobody bears them out, so few do not make a claim padded. */
   private static final int WAITS_PER_CLAIM = 512;
+
+  /** A few milliseconds. More lifts than this are gone through only every few ticks. */
+  private static final int LOOKS_PER_TICK = 32_768;
 
   /** Why a quorum of clears lifts nothing yet: these shares of the seats could have outdone it. */
   public record Wait(long quorumMillis, double newerAccusers, double outOfReach) {}
@@ -52,6 +56,12 @@ public final class FoundLifts {
   /** Those that have lately gained clears, and when. They do not queue behind all that wait. */
   private final SaltedMap<Prefix, Long> recent;
 
+  /** Those that are ready for a claim, in the order in which they came to be. */
+  private final CompactMap<Prefix, Lift> proven;
+
+  private long settledMillis = NEVER;
+  private int ticksSinceSettled;
+
   FoundLifts(
       Disk disk,
       FoundAttacks attacks,
@@ -68,6 +78,7 @@ public final class FoundLifts {
     this.clock = clock;
     this.lifts = new SaltedMap<>(salt);
     this.recent = new SaltedMap<>(salt);
+    this.proven = new CompactMap<>(salt);
   }
 
   /** What a quorum of clears on the prefix waits for, or null if none does. */
@@ -134,6 +145,10 @@ public final class FoundLifts {
       Prefix prefix = lifts.firstKey();
       review(prefix, lifts.getAndMoveToLast(prefix));
     }
+    if (++ticksSinceSettled * LOOKS_PER_TICK >= lifts.size()) {
+      ticksSinceSettled = 0;
+      settledMillis = Math.min(tallies.talliedMillis(), findSettledMillis());
+    }
     file.saveIfDue(clock.uptimeMillis(), this::toSave);
   }
 
@@ -179,7 +194,7 @@ public final class FoundLifts {
   }
 
   Stream<Finding> toClaim() {
-    return lifts.entrySet().stream()
+    return proven.entrySet().stream()
         .filter(each -> each.getValue().provenMillis > attacks.waitingMillis(each.getKey()))
         .map(each -> new Finding.Quorum(Stance.CLEAR, each.getKey(), each.getValue().provenMillis));
   }
@@ -199,6 +214,7 @@ public final class FoundLifts {
    */
   Stream<Finding> waitsToClaim() {
     return lifts.entrySet().stream()
+        .limit(LOOKS_PER_TICK)
         .filter(each -> each.getValue().provenMillis <= attacks.waitingMillis(each.getKey()))
         .filter(each -> hasHadItsChance(each.getValue()) && !isLiftedOrMarked(each.getKey()))
         .limit(WAITS_PER_CLAIM)
@@ -218,10 +234,7 @@ public final class FoundLifts {
 
   /** Since when some lift has been ready for a claim, or {@link Long#MAX_VALUE}. */
   long oldestProvenMillis() {
-    return lifts.values().stream()
-        .mapToLong(lift -> lift.provenAtMillis)
-        .min()
-        .orElse(Long.MAX_VALUE);
+    return proven.isEmpty() ? Long.MAX_VALUE : proven.values().iterator().next().provenAtMillis;
   }
 
   /**
@@ -229,21 +242,25 @@ public final class FoundLifts {
    * the other seats cannot prove must not make the mesh stale, even if this seat once could.
    */
   long settledUntilMillis() {
+    return settledMillis;
+  }
+
+  private long findSettledMillis() {
     if (lifts.isEmpty()) {
       return Long.MAX_VALUE;
     }
     long usualMillis = clock.nowMillis() - USUAL_MILLIS;
     long room = tallies.weights().findBar() - outOfReach(usualMillis);
-    long settledMillis = Long.MAX_VALUE;
+    long untilMillis = Long.MAX_VALUE;
     for (Map.Entry<Prefix, Lift> each : lifts.entrySet()) {
       Lift lift = each.getValue();
-      if (lift.sinceMillis < settledMillis
+      if (lift.sinceMillis < untilMillis
           && (lift.foundMillis > usualMillis || isOwed(lift, room))
           && !isLiftedOrMarked(each.getKey())) {
-        settledMillis = lift.sinceMillis;
+        untilMillis = lift.sinceMillis;
       }
     }
-    return settledMillis;
+    return untilMillis;
   }
 
   private boolean isOwed(Lift lift, long roomForAccusers) {
@@ -281,6 +298,7 @@ public final class FoundLifts {
         && mayCount(prefix, newestMillis)) {
       lift.test(newestMillis, nowMillis);
       lift.forgetProof();
+      proven.remove(prefix);
     }
     boolean isOutdone = toBeatMillis >= lift.leadingMillis();
     if (newestMillis < lift.quorumMillis
@@ -292,6 +310,7 @@ public final class FoundLifts {
     // An attack that has no certificate may yet lapse.
     if (isOutdone) {
       lift.setAside();
+      proven.remove(prefix);
       return;
     }
     // Only its certificate is missing. Going through every log again would delay that.
@@ -308,6 +327,7 @@ public final class FoundLifts {
     if (provenMillis > toBeatMillis) {
       lift.provenMillis = Math.max(lift.provenMillis, provenMillis);
       lift.provenAtMillis = Math.min(lift.provenAtMillis, nowMillis);
+      proven.put(prefix, lift);
     }
     if (newestMillis > lift.quorumMillis
         && (!mayBeOutdone || nowMillis - lift.seenMillis > USUAL_MILLIS)) {
@@ -402,6 +422,7 @@ public final class FoundLifts {
 
   private void drop(Prefix prefix, long alertAfterMillis) {
     lifts.remove(prefix);
+    proven.remove(prefix);
     recent.remove(prefix);
     tallies.alertAfter(prefix, Stance.CLEAR, alertAfterMillis);
   }
