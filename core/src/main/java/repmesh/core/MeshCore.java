@@ -122,6 +122,7 @@ public final class MeshCore {
   private final Inquiries inquiries;
   private final LateOutcomes lateOutcomes;
   private long tickDueMillis;
+  private long signedUptimeMillis = Integer.MIN_VALUE;
   private long confidenceHeard;
   private boolean hasMore;
   private boolean hasNamedRunKey;
@@ -268,12 +269,17 @@ public final class MeshCore {
   /** Does what is due, and returns the uptime at which to call again at the latest. */
   public long poll() {
     long uptimeMillis = clock.uptimeMillis();
-    if (uptimeMillis >= tickDueMillis) {
+    boolean isTick = uptimeMillis >= tickDueMillis;
+    if (isTick) {
       tickDueMillis = (uptimeMillis / Timing.TICK_MILLIS + 1) * Timing.TICK_MILLIS;
       tick();
       hasMore = true;
     }
-    long dueMillis = Math.min(replication.poll(), Math.min(gossip.poll(), tickDueMillis));
+    long dueMillis = Math.min(replication.poll(), tickDueMillis);
+    if (isTick) {
+      beatIfDue();
+    }
+    dueMillis = Math.min(dueMillis, gossip.poll());
     // A step first waits for the filing, which a late node had better overlap with its reading.
     if (hasMore || peers.backlogMillis() <= Timing.TICK_MILLIS) {
       hasMore = pool.step();
@@ -586,6 +592,7 @@ public final class MeshCore {
   }
 
   private Sections sectionsToSign() {
+    signedUptimeMillis = clock.uptimeMillis();
     return sections()
         .with(Sections.Tag.CEILING, ceilings.ceilingSection())
         .with(Sections.Tag.RUN_KEY, router.keys().section());
@@ -616,6 +623,10 @@ public final class MeshCore {
     pageIndex.tick();
     lateOutcomes.tick(condition() == Condition.FRESH, gossip.isBehind());
     inquiries.tick(condition() == Condition.FRESH);
+  }
+
+  /** Comes after any page that is due, since each heartbeat costs every node a signature. */
+  private void beatIfDue() {
     // Nothing is acknowledged during a change of roster, so none of its steps waits for a
     // heartbeat.
     boolean hasNews = Stream.of(membership.takeNews(), handover.takeNews()).anyMatch(it -> it);
@@ -623,8 +634,11 @@ public final class MeshCore {
         finality.hasUrgentEndorsement()
             ? Timing.pageMillis(membership.inForce().seatCount())
             : Timing.HEARTBEAT_MILLIS - Timing.TICK_MILLIS / 2;
-    if (clock.isKnown()
-        && (hasNews || !hasNamedRunKey || silenceMillis(peers.self()) > gapMillis)) {
+    // A page is heard only once it is synced, and stands for a heartbeat for a moment before.
+    boolean isSilent =
+        silenceMillis(peers.self()) > gapMillis
+            && clock.uptimeMillis() - signedUptimeMillis > Math.min(gapMillis, Timing.TICK_MILLIS);
+    if (clock.isKnown() && (hasNews || !hasNamedRunKey || isSilent)) {
       hasNamedRunKey = true;
       gossip.publish(
           Heartbeat.sign(

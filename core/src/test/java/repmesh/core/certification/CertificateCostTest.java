@@ -2,15 +2,18 @@ package repmesh.core.certification;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.Hash;
+import repmesh.core.gossip.GossipMessage;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.testing.Attacks;
 import repmesh.core.testing.TestMesh;
+import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
 
 class CertificateCostTest {
@@ -50,6 +53,31 @@ class CertificateCostTest {
                 .filter(claim -> claim.findings().getFirst() instanceof Finding.Progress)
                 .count())
         .isLessThan(claims.size() / 5);
+  }
+
+  /** Each post comes as the heartbeat falls due, and its page takes a while to sync. */
+  @Test
+  void noHeartbeatGoesBesideAPageThatIsBeingSynced() {
+    var mesh = TestMesh.ready(4, 1);
+    TestNode author = mesh.node(0);
+    author.takeForEachSync(100);
+    var bare = new ArrayList<Long>();
+    mesh.filter((from, to, frame) -> {
+      if (from == 0 && to == 1 && MessageType.of(frame) == MessageType.RELAY) {
+        var body = new ByteReader(Arrays.copyOfRange(frame, 1, frame.length));
+        GossipMessage.Relay.read(body).items().stream()
+            .filter(item -> item.page() == null && item.signed().reporter() == 0)
+            .forEach(item -> bare.add(item.signed().head().number()));
+      }
+      return true;
+    });
+
+    for (int page = 0; page < 30; page++) {
+      author.post(null, Story.verdict(Kind.ATTACK, Story.prefix(page)));
+      mesh.run(670);
+    }
+
+    assertThat(bare).noneMatch(lastPage -> lastPage > 1);
   }
 
   @Test
