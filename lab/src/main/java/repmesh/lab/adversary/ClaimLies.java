@@ -48,12 +48,15 @@ final class ClaimLies {
   }
 
   void tick() {
-    long turnMillis = liar.nowMillis() / Turns.TURN_MILLIS * Turns.TURN_MILLIS;
+    long turnMillis = liar.nowMillis() / Turns.STEP_MILLIS * Turns.STEP_MILLIS;
     if (turnMillis == lastTurnMillis) {
       return;
     }
     lastTurnMillis = turnMillis;
-    drips.takeTurn(turnMillis);
+    // A spare turn takes no long claim.
+    if (turnMillis % Turns.TURN_MILLIS == 0) {
+      drips.takeTurn(turnMillis);
+    }
     // The first four have a slot wherever something is overdue.
     boolean isItsTurn =
         TurnOrder.first(4, liar.core().rosterInForce(), turnMillis).contains(liar.seat());
