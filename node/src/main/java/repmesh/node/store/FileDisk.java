@@ -341,8 +341,9 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
   }
 
+  /** Each begins soon, or a node that restarts often would never get to it. */
   private void every(long millis, Chore chore) {
-    var _ = threads.scheduleWithFixedDelay(() -> attempt(chore), millis, millis, MILLISECONDS);
+    var _ = threads.scheduleWithFixedDelay(() -> attempt(chore), UPKEEP_MILLIS, millis, MILLISECONDS);
   }
 
   /** A chore that fails loses nothing, since its source is deleted last. It is tried again. */
