@@ -24,7 +24,8 @@ import repmesh.core.table.Salt;
  * Finds the pages on this disk that may name a prefix. Each log is cut into segments, and one whose
  * pages are all here gets a hash table on the shelf: a header, and buckets of fingerprints with
  * their pages. Any of it may be missing, and then the pages themselves are read. The table is
- * gathered as the pages come. Only those that came out of order or before a start are read back.
+ * gathered as the pages come. Only a segment that began before a start, or is changed once whole,
+ * is read back.
  */
 public final class PageIndex {
   /** A log's index is on the shelf under this number plus the log's. */
@@ -73,20 +74,20 @@ public final class PageIndex {
     }
   }
 
-  /** The table of a segment's first pages: for each entry its bucket, and then its item. */
+  /** The table of some of a segment's pages: for each entry its bucket, and then its item. */
   private final class Draft {
     final Segment segment;
     final IntArrayList items = new IntArrayList();
-    long nextPage;
+    final BitSet offsets = new BitSet();
 
     Draft(Segment segment) {
       this.segment = segment;
-      nextPage = segment.firstPage();
     }
 
-    /** Writes the table after the last page, and tells whether it has. */
+    /** Writes the table once it has every page, and tells whether it has. */
     boolean add(Page page) {
-      int offset = (int) (nextPage++ - segment.firstPage());
+      int offset = (int) (page.number() - segment.firstPage());
+      offsets.set(offset);
       PackedEntries entries = PackedEntries.of(page.validEntries());
       for (int i = 0; i < entries.size(); i++) {
         long hash = hash(entries.prefix(i), salt);
@@ -94,10 +95,11 @@ public final class PageIndex {
             bucket(hash, BUCKET_COUNTS[0]) << ITEM_BITS
                 | (fingerprint(hash) * SEGMENT_PAGES + offset));
       }
-      if (page.number() == segment.lastPage()) {
+      boolean isWhole = offsets.cardinality() == SEGMENT_PAGES;
+      if (isWhole) {
         write(segment, items.toIntArray());
       }
-      return page.number() == segment.lastPage();
+      return isWhole;
     }
   }
 
@@ -110,7 +112,7 @@ public final class PageIndex {
 
   private @Nullable Draft reading;
 
-  /** For each log, that of its newest segment, if all its pages have come in order. */
+  /** Two for each log, of an even and an odd segment. A page that was replaced does no harm. */
   private final Int2ObjectMap<Draft> arriving = new Int2ObjectOpenHashMap<>();
 
   private long gathered;
@@ -154,7 +156,7 @@ public final class PageIndex {
     for (long bytes = 0; bytes < BUILD_BYTES_PER_TICK && !due.isEmpty() && !shelf.isSlow(); ) {
       Segment segment = due.element();
       reading = reading == null ? new Draft(segment) : reading;
-      StoredPage stored = pages.get(segment.log, reading.nextPage);
+      StoredPage stored = pages.get(segment.log, segment.firstPage() + reading.offsets.length());
       bytes += PrefixScan.costOf(stored);
       if (stored == null || reading.add(stored.page())) {
         due.remove();
@@ -203,29 +205,39 @@ public final class PageIndex {
   }
 
   private boolean gather(Page page, Segment segment) {
-    if (page.number() == segment.firstPage() && shelf.highest(segment.log) == page.number()) {
-      dropDraft(segment.log);
-      arriving.put(segment.log, new Draft(segment));
-    }
-    Draft draft = arriving.get(segment.log);
+    int place = 2 * segment.log + (int) (segment.number % 2);
+    Draft draft = arriving.get(place);
     if (draft == null || !draft.segment.equals(segment)) {
-      return false;
+      if (!isAlone(page, segment)) {
+        return false;
+      }
+      dropDraft(place);
+      draft = new Draft(segment);
+      arriving.put(place, draft);
     }
-    if (draft.nextPage != page.number() || gathered > MOST_GATHERED) {
-      dropDraft(segment.log);
+    if (gathered > MOST_GATHERED) {
+      dropDraft(place);
       return false;
     }
     gathered -= draft.items.size();
     boolean isWritten = draft.add(page);
     gathered += draft.items.size();
     if (isWritten) {
-      dropDraft(segment.log);
+      dropDraft(place);
     }
     return true;
   }
 
-  private void dropDraft(int log) {
-    Draft dropped = arriving.remove(log);
+  private boolean isAlone(Page page, Segment segment) {
+    if (shelf.ceiling(segment.log, segment.firstPage()) != page.number()) {
+      return false;
+    }
+    long next = shelf.ceiling(segment.log, page.number() + 1);
+    return (next == 0 || next > segment.lastPage()) && header(segment) == null;
+  }
+
+  private void dropDraft(int place) {
+    Draft dropped = arriving.remove(place);
     gathered -= dropped == null ? 0 : dropped.items.size();
   }
 

@@ -66,11 +66,14 @@ class PageIndexTest {
   }
 
   @Test
-  void pagesThatComeInOrderAreNeverReadBack() {
-    put(log);
+  void pagesThatComeNearlyInOrderAreNeverReadBack() {
+    var swapped = new ArrayList<>(log);
+    IntStream.range(1, PAGES / 10).forEach(i -> Collections.swap(swapped, 10 * i, 10 * i - 3));
+    put(swapped);
 
     assertThat(shelf.highest(PageIndex.FIRST_SHELF)).isPositive();
-    assertThat(shelf.pageReads()).isZero();
+    // It looks for each segment's header.
+    assertThat(shelf.pageReads()).isEqualTo(PAGES / PageIndex.SEGMENT_PAGES);
   }
 
   @Test
