@@ -129,7 +129,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     var cache = new KernelPageCache(store);
     journal = new Journal(dataDir, files, sizes, reads, cache);
     volumes = new Volumes(store, sizes.volumePages(), reads, cache);
-    spool = new FileSpool(store, reads, cache, journal::putElsewhere);
+    spool = new FileSpool(store, reads, cache, sizes.recentBytes(), journal::putElsewhere);
     spooled = new SpooledPages(spool, journal, volumes);
     vault = new Vault(journal, spool, spooled, volumes);
     upkeep = new Upkeep(store, files, vault, spooled, volumes);
@@ -343,7 +343,8 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   /** Each begins soon, or a node that restarts often would never get to it. */
   private void every(long millis, Chore chore) {
-    var _ = threads.scheduleWithFixedDelay(() -> attempt(chore), UPKEEP_MILLIS, millis, MILLISECONDS);
+    var _ =
+        threads.scheduleWithFixedDelay(() -> attempt(chore), UPKEEP_MILLIS, millis, MILLISECONDS);
   }
 
   /** A chore that fails loses nothing, since its source is deleted last. It is tried again. */

@@ -3,6 +3,7 @@ package repmesh.node.store;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +46,12 @@ final class FileSpool implements Spool, AutoCloseable {
   /** Guards the files. It is not the core's lock, which must never wait for the disk. */
   private final Object writing = new Object();
 
+  /** The vault's last pages stay in memory, for the same reason as {@link RecentItems}. */
+  private final Queue<SpoolRecord> recent = new ArrayDeque<>();
+
+  private final long mostRecentBytes;
+  private long recentBytes;
+
   private final Queue<byte[]> readAhead = new ConcurrentLinkedQueue<>();
   private final Semaphore roomAhead = new Semaphore(READ_AHEAD_BYTES);
   private volatile boolean isReading;
@@ -58,7 +65,13 @@ final class FileSpool implements Spool, AutoCloseable {
   private volatile boolean isFull;
   private volatile boolean isClosed;
 
-  FileSpool(StoreFolder store, WatchedReads reads, KernelPageCache cache, Runnable afterPut) {
+  FileSpool(
+      StoreFolder store,
+      WatchedReads reads,
+      KernelPageCache cache,
+      long mostRecentBytes,
+      Runnable afterPut) {
+    this.mostRecentBytes = mostRecentBytes;
     this.files = new SpoolFiles(store, reads, cache);
     this.afterPut = afterPut;
   }
@@ -260,7 +273,11 @@ final class FileSpool implements Spool, AutoCloseable {
     for (int i = 0; i < records.size(); i++) {
       SpoolRecord record = records.get(i);
       record.offset = offset;
-      record.content = null;
+      if (record.kind == Kind.HEARD) {
+        record.content = null;
+      } else {
+        keepInMemory(record);
+      }
       if (record.kind != Kind.KEPT) {
         index.put(record);
       }
@@ -268,8 +285,17 @@ final class FileSpool implements Spool, AutoCloseable {
       bytes += items.get(i).content().length;
     }
     synchronized (this) {
-      waiting.removeIf(it -> it.content == null);
+      waiting.removeIf(it -> it.isTaken && it.segment == segment);
       waitingBytes -= bytes;
+    }
+  }
+
+  private void keepInMemory(SpoolRecord record) {
+    recent.add(record);
+    recentBytes += record.bytesInMemory();
+    while (recentBytes > mostRecentBytes) {
+      recentBytes -= recent.element().bytesInMemory();
+      recent.remove().content = null;
     }
   }
 

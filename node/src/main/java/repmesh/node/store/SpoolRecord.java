@@ -1,10 +1,11 @@
 package repmesh.node.store;
 
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Spool;
 
-/** A page in a {@link FileSpool}. Its content stays in memory until it is durable. */
+/** A page in a {@link FileSpool}. Its content stays in memory at least until it is durable. */
 final class SpoolRecord {
   /** On the disk it is in the high bits of the reporter. */
   enum Kind {
@@ -58,6 +59,10 @@ final class SpoolRecord {
     var found = new SpoolRecord(segment, reporter, label.number(), Kind.of(kind), null);
     found.offset = offset;
     return found;
+  }
+
+  int bytesInMemory() {
+    return StoredRecord.HEADER_BYTES + Objects.requireNonNull(content).length;
   }
 
   RecordLabel label() {

@@ -231,7 +231,7 @@ class FileSpoolTest {
   private FileSpool open(Drive drive) throws IOException {
     StoreFolder store = StoreFolder.in(folder, drive);
     var reads = new WatchedReads(Sizes.READ_OVERDUE_MILLIS, Runnable::run);
-    return new FileSpool(store, reads, new KernelPageCache(store), () -> {});
+    return new FileSpool(store, reads, new KernelPageCache(store), 0, () -> {});
   }
 
   private static void flush(FileSpool spool) throws IOException {

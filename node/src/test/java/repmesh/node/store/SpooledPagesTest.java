@@ -26,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import repmesh.core.host.Shelf;
+import repmesh.core.host.Spool;
 
 /** The vault keeps a page where it was spooled. -Dseeds=N runs more. */
 class SpooledPagesTest {
@@ -48,6 +49,18 @@ class SpooledPagesTest {
       assertThat(small.bytesIn("store-")).isLessThan(3_100);
       small.restart();
       assertThat(small.disk.vault().get(1, 1)).hasSize(3_000);
+    }
+  }
+
+  @Test
+  void theLastPagesAreReadFromMemory() throws IOException {
+    try (var disk = FileDisk.openWithoutChores(folder, Runnable::run, Sizes.REAL, new Drive())) {
+      disk.unstartedSpool().put(1, 1, 1, new byte[1 + Spool.TAG_BYTES]);
+      disk.vault().put(1, 1, new byte[1]);
+      disk.unstartedSpool().commit();
+      Files.delete(disk.unstartedSpool().files().pathOf(1));
+
+      assertThat(disk.vault().get(1, 1)).containsExactly(0);
     }
   }
 

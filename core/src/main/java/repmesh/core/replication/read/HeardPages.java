@@ -35,9 +35,9 @@ final class HeardPages {
   }
 
   void add(Page page) {
-    if (isMissing(page)) {
-      queue.add(new Waiting(page, machine.clock().uptimeMillis() + WAIT_MILLIS));
-      bytes += bytesOf(page);
+    queue.add(new Waiting(page, machine.clock().uptimeMillis() + WAIT_MILLIS));
+    bytes += bytesOf(page);
+    if (bytes > MAX_BYTES) {
       tick();
     }
   }
