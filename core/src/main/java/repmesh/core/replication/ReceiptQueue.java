@@ -1,9 +1,9 @@
 package repmesh.core.replication;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectRBTreeMap;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import repmesh.core.host.Clock;
 import repmesh.core.host.Disk;
@@ -28,7 +28,7 @@ final class ReceiptQueue {
   private final Membership membership;
   private final Finality finality;
   private final KeptPages kept;
-  private Map<Integer, List<Receipt>> unsynced = new TreeMap<>();
+  private Int2ObjectMap<List<Receipt>> unsynced = new Int2ObjectRBTreeMap<>();
   private int batchesSyncing;
   private long syncDueMillis;
   private long syncMillis;
@@ -76,8 +76,8 @@ final class ReceiptQueue {
     unsynced
         .values()
         .forEach(receipts -> receipts.replaceAll(it -> it.under(membership.countingTerm())));
-    Map<Integer, List<Receipt>> batch = unsynced;
-    unsynced = new TreeMap<>();
+    Int2ObjectMap<List<Receipt>> batch = unsynced;
+    unsynced = new Int2ObjectRBTreeMap<>();
     batchesSyncing++;
     // The pages come first: a start takes each saved mark for a receipt, and waits for its page.
     Consumer<Runnable> saveList =
@@ -95,7 +95,7 @@ final class ReceiptQueue {
     return syncMillis;
   }
 
-  private void synced(Map<Integer, List<Receipt>> batch) {
+  private void synced(Int2ObjectMap<List<Receipt>> batch) {
     batchesSyncing--;
     batch.forEach((log, receipts) -> receipts.forEach(it -> send(log, it)));
   }

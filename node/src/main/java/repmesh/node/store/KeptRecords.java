@@ -99,7 +99,7 @@ final class KeptRecords {
   }
 
   synchronized Map<Long, Long> neededSegments() {
-    return Map.copyOf(needed);
+    return new TreeMap<>(needed);
   }
 
   synchronized boolean needs(long segment) {
