@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import repmesh.core.evidence.Stance;
 import repmesh.core.log.entry.Prefix;
@@ -136,6 +137,18 @@ public final class LateScores {
     return score != null && verdict.afterMillis() < score.earliestOf(verdict);
   }
 
+  /** Visits the verdicts of those {@linkplain JudgedVerdict#code codes} that it {@link #lacks}. */
+  public void forEachLacking(
+      LateOutcome outcome, List<Long> codes, Consumer<JudgedVerdict> visitor) {
+    Verdicts score = scores.get(outcome);
+    for (long code : codes) {
+      JudgedVerdict verdict = JudgedVerdict.decode(code);
+      if (score != null && verdict.afterMillis() < score.earliestOf(verdict)) {
+        visitor.accept(verdict);
+      }
+    }
+  }
+
   /**
    * A signed page has proved it. A quorum's outcome is held against nobody if more seats were wrong
    * than can lie, since the prefix may have changed since. Those that it scored promptly count
@@ -151,7 +164,7 @@ public final class LateScores {
     }
     score.verdicts.add(score.placeOf(verdict), verdict.code());
     count(outcome, score, Stream.of(verdict), 1);
-    if (verdict.isWrong()) {
+    if (verdict.isWrong() && claimsOn(outcome.prefix()) > SharedDebt.mostDebtors(inForce)) {
       partsOn(outcome.prefix())
           .filter(held -> !held.getKey().isSigned() && !held.getValue().isExcused)
           .filter(held -> sharesIn(held.getKey(), outcome, verdict))
@@ -278,6 +291,10 @@ public final class LateScores {
   private static boolean isNear(LateOutcome part, long fromMillis, long toMillis) {
     return toMillis >= part.fromMillis() - ConfirmedQuorums.PROMPT_MILLIS
         && fromMillis <= part.datedMillis();
+  }
+
+  private int claimsOn(Prefix prefix) {
+    return partsOn(prefix).mapToInt(held -> held.getValue().verdicts.size()).sum();
   }
 
   private long sharers(LateOutcome quorum) {

@@ -30,6 +30,9 @@ final class OpenClaims {
   /** Whether every error is made good, as it stays while only right claims are added. */
   private boolean isMadeGood = true;
 
+  /** While errors are made good, oldest first: no slot before this has a right claim left. */
+  private int spentSlot;
+
   OpenClaims(IntUnaryOperator rightBySlot) {
     right = rightBySlot;
   }
@@ -54,6 +57,7 @@ final class OpenClaims {
     lacking.clear();
     used.clear();
     used.putAll(usedByClosed);
+    spentSlot = 0;
     wrong.forEach((errors, count) -> {
       int left = makeGood(errors, count, used);
       if (left > 0) {
@@ -79,6 +83,7 @@ final class OpenClaims {
   }
 
   void closeBefore(int firstOpen) {
+    spentSlot = 0;
     while (!wrong.isEmpty() && wrong.firstKey().slot < firstOpen) {
       Map.Entry<Errors, Integer> oldest = wrong.pollFirstEntry();
       var _ = makeGood(oldest.getKey(), oldest.getValue(), usedByClosed);
@@ -89,15 +94,14 @@ final class OpenClaims {
   /** Takes the oldest right claims first, and returns how many more it would take. */
   private int makeGood(Errors errors, int count, Int2IntOpenHashMap taken) {
     int needed = count * Debt.RIGHTS_PER_ERROR;
-    for (int slot = errors.slot - Slots.NEAR;
-        needed > 0 && slot <= errors.slot + errors.grace;
-        slot++) {
-      int rights = right.applyAsInt(slot);
-      int share = rights > 0 ? Math.min(needed, rights - taken.get(slot)) : 0;
+    spentSlot = Math.max(spentSlot, errors.slot - Slots.NEAR);
+    while (needed > 0 && spentSlot <= errors.slot + errors.grace) {
+      int share = Math.min(needed, right.applyAsInt(spentSlot) - taken.get(spentSlot));
       if (share > 0) {
-        taken.addTo(slot, share);
+        taken.addTo(spentSlot, share);
         needed -= share;
       }
+      spentSlot += needed > 0 ? 1 : 0;
     }
     return needed;
   }

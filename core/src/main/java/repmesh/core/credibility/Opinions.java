@@ -86,7 +86,7 @@ final class Opinions {
   /** A quorum has judged more of the prefix. */
   void rescored(Prefix prefix) {
     if (byPrefix.containsKey(prefix)) {
-      queue.add(prefix, nowMillis);
+      queue.addAtOnce(prefix, nowMillis);
     }
   }
 

@@ -1,6 +1,7 @@
 package repmesh.core.credibility;
 
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import repmesh.core.log.entry.Prefix;
@@ -72,6 +73,15 @@ final class PrefixQueue {
     }
     wait.lastMillis = nowMillis;
     dueMillis = Math.min(dueMillis, dueMillisOf(wait));
+  }
+
+  /** Without rest or patience. */
+  void addAtOnce(Prefix prefix, long nowMillis) {
+    add(prefix, nowMillis);
+    Waiting wait = Objects.requireNonNull(waiting.get(prefix));
+    wait.lastMillis = 0;
+    wait.restsUntilMillis = 0;
+    dueMillis = 0;
   }
 
   /** When the prefix that has waited longest was added, or {@link Long#MAX_VALUE}. */

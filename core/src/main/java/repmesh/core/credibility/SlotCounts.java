@@ -2,6 +2,7 @@ package repmesh.core.credibility;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.BitSet;
 import java.util.stream.IntStream;
 
 /**
@@ -11,6 +12,9 @@ import java.util.stream.IntStream;
 final class SlotCounts {
   private final Int2ObjectOpenHashMap<Int2IntOpenHashMap> bySlot = new Int2ObjectOpenHashMap<>();
 
+  /** The reporters that have had any. Most debtors have not. */
+  private final BitSet counted = new BitSet();
+
   /** Returns the new count. */
   int add(int slot, int reporter, int count) {
     Int2IntOpenHashMap counts = bySlot.get(slot);
@@ -18,11 +22,12 @@ final class SlotCounts {
       counts = new Int2IntOpenHashMap();
       bySlot.put(slot, counts);
     }
+    counted.set(reporter);
     return counts.addTo(reporter, count) + count;
   }
 
   int get(int slot, int reporter) {
-    Int2IntOpenHashMap counts = bySlot.get(slot);
+    Int2IntOpenHashMap counts = counted.get(reporter) ? bySlot.get(slot) : null;
     return counts == null ? 0 : counts.get(reporter);
   }
 

@@ -1,13 +1,14 @@
 package repmesh.core.outcome;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.credibility.JudgedVerdict;
 import repmesh.core.credibility.LateOutcome;
 import repmesh.core.evidence.Stance;
+import repmesh.core.log.PackedEntries;
 import repmesh.core.log.Page;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
@@ -22,20 +23,24 @@ record Find(LateOutcome outcome, JudgedVerdict verdict) {
   }
 
   /** What a seat's page proves, given the outcomes on each prefix. */
-  static Stream<Find> in(Page page, int seat, Function<Prefix, List<LateOutcome>> outcomesOn) {
-    // As in a tally, a benign confirmation is a clear.
-    return page.validEntries().stream()
-        .filter(entry -> entry.kind() != Kind.CONFIRM_ATTACK && entry.confidence() > 0)
-        .mapMulti((entry, finds) -> {
-          for (LateOutcome outcome : outcomesOn.apply(entry.prefix())) {
-            boolean isWrong = (entry.kind() == Kind.ATTACK) != (outcome.truth() == Stance.ATTACK);
-            if (outcome.covers(page.stampMillis())
-                && (isWrong || !outcome.wasPromptFor(page.stampMillis()))) {
-              finds.accept(
-                  new Find(outcome, JudgedVerdict.of(outcome, seat, isWrong, page.stampMillis())));
-            }
+  static List<Find> in(Page page, int seat, Function<Prefix, List<LateOutcome>> outcomesOn) {
+    var finds = new ArrayList<Find>();
+    PackedEntries entries = PackedEntries.of(page.validEntries());
+    for (int i = 0; i < entries.size(); i++) {
+      // As in a tally, a benign confirmation is a clear.
+      Kind kind = entries.kind(i);
+      if (kind != Kind.CONFIRM_ATTACK && entries.confidence(i) > 0) {
+        for (LateOutcome outcome : outcomesOn.apply(entries.prefix(i))) {
+          boolean isWrong = (kind == Kind.ATTACK) != (outcome.truth() == Stance.ATTACK);
+          if (outcome.covers(page.stampMillis())
+              && (isWrong || !outcome.wasPromptFor(page.stampMillis()))) {
+            finds.add(
+                new Find(outcome, JudgedVerdict.of(outcome, seat, isWrong, page.stampMillis())));
           }
-        });
+        }
+      }
+    }
+    return finds;
   }
 
   /** Tells it from the other finds of its outcome. */

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -49,6 +50,7 @@ public final class LateOutcomes {
   private static final int ASKS_PER_TICK = 16;
   private static final int NEW_LINKS_PER_TICK = 4;
   private static final int PAGES_PER_TICK = 256;
+  private static final int SEATS_COUNTED_PER_MILLI = 3;
 
   /**
    * An outcome as it was given, and what its parts that stand have judged.
@@ -78,6 +80,9 @@ public final class LateOutcomes {
   private final Every whileBehind = new Every(1_000);
   private final Int2ObjectMap<ListReader> readers = new Int2ObjectOpenHashMap<>();
 
+  /** The seats that have told of finds which are not read yet. */
+  private final BitSet withNews = new BitSet();
+
   private List<PolicyView.InForce> signed = List.of();
   private long certifiedVersion;
   private boolean hasOutcomes;
@@ -87,6 +92,7 @@ public final class LateOutcomes {
   private long freshSinceMillis = Long.MAX_VALUE;
 
   private long searchedMillis = NEVER;
+  private long countedMillis;
 
   /** Pages that have come, and are not yet paid off by ticks. */
   private int owedPages;
@@ -130,8 +136,9 @@ public final class LateOutcomes {
   public void heard(Heartbeat heartbeat) {
     if (hasOutcomes && !Reporter.isGuest(heartbeat.reporter())) {
       ListEnd end = heartbeat.sections().get(Sections.Tag.OUTCOMES, ListEnd::read);
-      readerOf(heartbeat.reporter())
-          .told(end != null ? end : new ListEnd(heartbeat.stampMillis(), 0));
+      ListReader reader = readerOf(heartbeat.reporter());
+      reader.told(end != null ? end : new ListEnd(heartbeat.stampMillis(), 0));
+      withNews.set(reader.seat(), reader.isDue(Long.MAX_VALUE));
     }
   }
 
@@ -155,16 +162,20 @@ public final class LateOutcomes {
     search.tick(wasRepaired);
     if (!hasOutcomes) {
       searchedMillis = nowMillis;
+      countedMillis = NEVER;
       scores.foundUntil(nowMillis, true);
       return;
     }
     ask();
     proofs.tick();
-    searchedMillis =
-        Quorums.reachedBy(
-            Quorums.wide(membership.inForce()),
-            membership.inForce(),
-            seat -> readerOf(seat).searchedMillis());
+    if (nowMillis - countedMillis >= membership.inForce().seatCount() / SEATS_COUNTED_PER_MILLI) {
+      countedMillis = nowMillis;
+      searchedMillis =
+          Quorums.reachedBy(
+              Quorums.wide(membership.inForce()),
+              membership.inForce(),
+              seat -> readerOf(seat).searchedMillis());
+    }
     // A seat that is fresh so long after this node had an outcome has it too.
     long foundMillis = searchedMillis - Timing.PROMISE_MILLIS;
     scores.foundUntil(foundMillis, foundMillis >= freshSinceMillis);
@@ -216,7 +227,11 @@ public final class LateOutcomes {
     }
     long uptimeMillis = clock.uptimeMillis();
     var due =
-        new ArrayList<>(readers.values().stream().filter(it -> it.isDue(uptimeMillis)).toList());
+        new ArrayList<>(
+            withNews.stream()
+                .mapToObj(this::readerOf)
+                .filter(it -> it.isDue(uptimeMillis))
+                .toList());
     Collections.shuffle(due, random);
     due.sort(Comparator.comparingLong(ListReader::turnMillis));
     int asks = ASKS_PER_TICK;
@@ -255,8 +270,7 @@ public final class LateOutcomes {
     ByteReader.require(
         !Reporter.isGuest(page.reporter()) && page.signed().isGenuine(directory, signatures),
         "the page is no seat's");
-    List<Find> finds =
-        Find.in(page, directory.get(page.reporter()).seat(), search::outcomesOn).toList();
+    List<Find> finds = Find.in(page, directory.get(page.reporter()).seat(), search::outcomesOn);
     ByteReader.require(
         finds.contains(asked)
             || !search.outcomesOn(asked.outcome().prefix()).contains(asked.outcome()),

@@ -75,15 +75,21 @@ final class ListReader {
 
   /** Many seats hold the same pages, so each is asked for others first. */
   AskFinds ask(RandomGenerator random, long uptimeMillis) {
+    var chosen = new ArrayList<Find>();
+    while (chosen.size() < AskFinds.MOST_WANTED && !wanted.isEmpty()) {
+      Collections.swap(wanted, random.nextInt(wanted.size()), wanted.size() - 1);
+      Find find = wanted.removeLast();
+      if (scores.lacks(find.outcome(), find.verdict())) {
+        chosen.add(find);
+      }
+    }
+    wanted.addAll(chosen.reversed());
     dropProved();
-    Collections.shuffle(wanted, random);
     // If it is down, it is not asked again before its next heartbeat.
     told = retryMillis == 0 ? told : ListEnd.NONE;
     turnMillis = uptimeMillis;
     retryMillis = uptimeMillis + ANSWER_MILLIS;
-    asked =
-        new AskFinds(
-            random.nextLong(), position, wanted.stream().limit(AskFinds.MOST_WANTED).toList());
+    asked = new AskFinds(random.nextLong(), position, chosen);
     return asked;
   }
 
@@ -112,7 +118,8 @@ final class ListReader {
           || wanted.size() >= Finds.LISTED) {
         return false;
       }
-      row.codes().forEach(code -> wanted.add(Find.of(row.outcome(), code)));
+      scores.forEachLacking(
+          row.outcome(), row.codes(), verdict -> wanted.add(new Find(row.outcome(), verdict)));
       position = row.position();
     }
     reached = answer.end();
@@ -123,13 +130,20 @@ final class ListReader {
     for (int i = 0; i < Math.min(answer.pages().size(), ask.wanted().size()); i++) {
       Find find = ask.wanted().get(i);
       answer.pages().get(i).ifPresent(page -> prove.accept(find, page));
-      wanted.remove(find);
+      int place = wanted.lastIndexOf(find);
+      if (place >= 0) {
+        wanted.remove(place);
+      }
     }
     return !answer.pages().isEmpty();
   }
 
+  /** Only up to the last that is still lacking, so each find is looked up a few times in all. */
   private void dropProved() {
-    wanted.removeIf(find -> !scores.lacks(find.outcome(), find.verdict()));
+    while (!wanted.isEmpty()
+        && !scores.lacks(wanted.getLast().outcome(), wanted.getLast().verdict())) {
+      wanted.removeLast();
+    }
     if (wanted.isEmpty() && reached != null) {
       read =
           new ListEnd(
