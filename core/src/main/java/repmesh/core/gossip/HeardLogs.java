@@ -209,9 +209,11 @@ final class HeardLogs {
         && !isUnread(reporter, clock.nowMillis());
   }
 
-  /** Just after a start, whose heartbeat comes first says nothing of the others. */
+  /** Just after a start, or while most heartbeats wait to be read, silence says nothing. */
   boolean mayBeLive(int reporter) {
-    return clock.nowMillis() - startedMillis <= SILENT_MILLIS || !isSilent(reporter);
+    return clock.nowMillis() - startedMillis <= SILENT_MILLIS
+        || backlog.lagMillis() > Timing.SPREAD_MILLIS
+        || !isSilent(reporter);
   }
 
   long memoryMillis() {

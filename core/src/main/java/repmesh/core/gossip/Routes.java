@@ -20,6 +20,9 @@ final class Routes {
   /** A witness whose link is not up this long after it was chosen gives way to a stand-in. */
   private static final long DIAL_MILLIS = 1_000;
 
+  /** So often in a run it waits as long again, because other links have come up meanwhile. */
+  private static final int MOST_SLOW_DIALS = 5;
+
   private final Peers peers;
   private final Supplier<Directory> directory;
   private final IntPredicate isHeard;
@@ -29,6 +32,8 @@ final class Routes {
   /** Seats whose link dropped or never came up, until it does. */
   private final IntSet unreachable = new IntOpenHashSet();
 
+  private boolean hasNewLinks;
+  private int slowDials;
   private IntList dialled = IntList.of();
   private @Nullable IntList witnesses;
   private @Nullable Cells witnessed;
@@ -117,6 +122,7 @@ final class Routes {
   }
 
   void linkUp(int peer) {
+    hasNewLinks = true;
     unreachable.remove(peer);
     forget();
   }
@@ -128,7 +134,11 @@ final class Routes {
 
   void tick(long uptimeMillis) {
     if (redial.isDue(uptimeMillis)) {
-      dialled.intStream().filter(seat -> !peers.isUp(seat)).forEach(unreachable::add);
+      // At a start the dials wait for each other, and stand-ins would only add to them.
+      if (!hasNewLinks || ++slowDials > MOST_SLOW_DIALS) {
+        dialled.intStream().filter(seat -> !peers.isUp(seat)).forEach(unreachable::add);
+      }
+      hasNewLinks = false;
       forget();
       dialled = witnesses();
       dial();

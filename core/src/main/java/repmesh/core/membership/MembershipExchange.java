@@ -66,10 +66,7 @@ final class MembershipExchange {
     if (terms.proof() == null) {
       // Of its own choosing, and not only those who have dialled it.
       List<Reporter> listed = saved.roster().roster().listed();
-      random
-          .ints(DigestFlood.ASKS_PER_TICK, 0, listed.size())
-          .distinct()
-          .forEach(i -> peers.send(listed.get(i).number(), held));
+      peers.send(listed.get(random.nextInt(listed.size())).number(), held);
     }
   }
 

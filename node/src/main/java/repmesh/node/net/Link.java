@@ -215,6 +215,10 @@ final class Link {
     unusedTicks = 0;
   }
 
+  long unusedMillis() {
+    return hasUnread() ? 0 : unusedTicks * TICK_MILLIS;
+  }
+
   void write(Outbox outbox, long uptimeMillis) {
     if (writing || outbox.isEmpty()) {
       return;

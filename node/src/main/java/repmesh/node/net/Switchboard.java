@@ -152,6 +152,11 @@ final class Switchboard implements Link.Owner, AutoCloseable {
         thread.wake();
       }
     }
+    Reporter own = find(self);
+    if (own != null) {
+      List<Link> up = links.stream().filter(link -> link.stage == Stage.UP).toList();
+      LinkBudget.surplus(up, LinkBudget.of(directory, own), Link::unusedMillis).forEach(this::drop);
+    }
   }
 
   /** Closes the link of a peer that broke the rules. */
