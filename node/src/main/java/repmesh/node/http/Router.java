@@ -10,10 +10,10 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Base64;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
+import java.util.TreeMap;
 import repmesh.node.config.Tokens;
 
 /** Checks a request's token and finds its route, before any of its body is kept. */
@@ -28,7 +28,7 @@ public final class Router {
   private final List<Route> routes;
 
   /** By their paths, those that most requests name as they are: no parameter, query or escape. */
-  private final Map<String, List<Route>> byPlainPath = new HashMap<>();
+  private final Map<String, List<Route>> byPlainPath = new TreeMap<>();
 
   @SuppressWarnings("ArrayRecordComponent")
   private record Token(byte[] text, Access access) {}
