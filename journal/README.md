@@ -118,6 +118,7 @@ The core was written three times, and "the third core" is today's. **Start with 
 - [What a node costs among 3,000, and what it could](cost-at-3000-seats.md)
 - [Many nodes on few cores](small-nodes.md)
 - [Cold code on crowded cores](crowded-cores.md)
+- [The fixed cost of a node: the API, the compilers and the beat](fixed-cost.md)
 - [Running the third core on many machines](full-size.md)
 - [Collecting and judging a run on many hosts](collecting-a-large-run.md)
 - [Why a start of all is slow, and a design to mend it](slow-refill.md)
