@@ -241,7 +241,7 @@ public final class EvidenceStore {
         sealer.beginRound();
       }
     }
-    if (pages.size() > PageTable.MOST_PAGES && !sealer.isInRound()) {
+    if (pages.size() > EvidenceBudget.MOST_PAGES && !sealer.isInRound()) {
       retention.shedUpTo(pages.middleMillis());
       nextPass.fall = Weights.ANY_TALLY;
       sealer.beginRound();

@@ -13,8 +13,8 @@ final class PageTable {
   private static final int CHUNK_MASK = (1 << CHUNK_BITS) - 1;
   private static final int REPORTER_BITS = 20;
 
-  /** The rest of the numbers are for the pages that come until a seal has freed some. */
-  static final int MOST_PAGES = 3 << (ID_BITS - 2);
+  /** So that every node, and every test, soon sees the numbers wrap. */
+  private static final long FIRST_PAGE = ID_MASK - 100;
 
   /** The pages that no longer count, as of some moment. None is {@code limit} after the first. */
   record Dead(long first, long[] bits, int limit) {
@@ -39,8 +39,8 @@ final class PageTable {
 
   private final long[][] rows = new long[1 << (ID_BITS - CHUNK_BITS)][];
   private final Chunk[] chunks = new Chunk[rows.length];
-  private long first;
-  private long next;
+  private long first = FIRST_PAGE;
+  private long next = FIRST_PAGE;
   private long newestMillis = NEVER;
 
   static int pack(long page, int confidence) {

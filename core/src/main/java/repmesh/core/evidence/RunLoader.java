@@ -2,6 +2,7 @@ package repmesh.core.evidence;
 
 import static repmesh.core.host.Timing.NEVER;
 
+import repmesh.core.log.EvidenceBudget;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.nio.IntBuffer;
@@ -70,7 +71,7 @@ final class RunLoader {
     List<Long> numbers = files.earlier();
     var sources = new ArrayList<Source>();
     for (long file : numbers.subList(Math.max(0, numbers.size() - MOST_FILES), numbers.size())) {
-      byte[] list = pages.size() < PageTable.MOST_PAGES / 2 ? files.read(file, 0) : null;
+      byte[] list = pages.size() < EvidenceBudget.MOST_PAGES ? files.read(file, 0) : null;
       if (list != null && format.isSound(file, 0, list)) {
         var source = new Source(file, list, pages.next());
         PageList.read(

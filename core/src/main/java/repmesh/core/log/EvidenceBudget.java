@@ -13,6 +13,9 @@ public final class EvidenceBudget {
   public static final String SETTING = "evidence_mib";
   public static final long MOST_MIB = 1 << 20;
 
+  /** A verdict names its page in 25 bits. The rest are for those that come while some are freed. */
+  public static final int MOST_PAGES = 7 << 22;
+
   /** Whatever the life, a share holds what the quota gives in so long. */
   public static final long LEAST_KEPT_MILLIS = keptMillis(new Rules(0, 0, 0));
 
@@ -78,6 +81,12 @@ public final class EvidenceBudget {
     return bytes;
   }
 
+  /** Whether the evidence can number all the pages that the seats may sign while it keeps them. */
+  public boolean numbersAllPages() {
+    // The margin is for the burst that a seat may have saved up.
+    return pagesIn(keptMillis + 30_000) <= MOST_PAGES;
+  }
+
   public int quotaPerSecond() {
     return quotaPerSecond;
   }
@@ -122,14 +131,18 @@ public final class EvidenceBudget {
     int honest = roster.listed().size() - liars();
     long flood = liars() * allowance.mostEntriesIn(millis);
     long usual = millis * honest * Math.min(quota, USUAL_PER_SECOND) / 1_000;
-    long pages =
-        (long) (liars() * millis / allowance.pageMillis())
-            + honest * millis / allowance.pageGapMillis();
     return (flood + (flood + usual) / SPARE_ONE_IN) * mostBytesPerVerdict()
-        + pages * PAGE_BYTES
+        + pagesIn(millis) * PAGE_BYTES
         + Math.min(
             usual * mostBytesPerVerdict(),
             usual * VERDICT_BYTES + USUAL_PREFIXES * (PREFIX_BYTES + RECORD_BYTES + WATCH_BYTES));
+  }
+
+  /** Liars sign as many as readers admit, and their guests half as many again. */
+  private long pagesIn(long millis) {
+    Allowance allowance = Allowance.toWrite(roster, 0);
+    return (long) (1.5 * liars() * millis / allowance.pageMillis())
+        + (roster.listed().size() - liars()) * millis / allowance.pageGapMillis();
   }
 
   private int liars() {

@@ -3,6 +3,7 @@ package repmesh.core.evidence;
 import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.core.host.Timing.NEVER;
 
+import repmesh.core.log.PackedEntries;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -455,6 +456,27 @@ class EvidenceStoreTest {
     assertThat(store.takenBytes()).isLessThan(1 << 20);
     assertThat(reportersOf(store, 0)).containsExactly(0);
     assertThat(store.lacksLiveVerdicts()).isFalse();
+  }
+
+  @Test
+  void whileTheHorizonStandsStillPagesBeyondTheLastNumberPushOutOnlyDeadOnes() {
+    var store = new EvidenceStore(RULES, weights(100), new Salt(1));
+    List<Entry> nothing = PackedEntries.of(List.of());
+    int pagesPerStep = 1 << 20;
+    long now = START_MILLIS;
+    for (int step = 0; step < 36; step++, now += LIFE_MILLIS / 4) {
+      store.file(1, now, accusations(step, 1));
+      for (int page = 0; page < pagesPerStep; page++) {
+        store.file(2, now, nothing);
+      }
+      settle(store, now, heard);
+    }
+
+    assertThat(store.lacksLiveVerdicts()).isFalse();
+    assertThat(store.hasKept(1, START_MILLIS)).isFalse();
+    assertThat(IntStream.range(0, 14)).allMatch(step -> reportersOf(store, step).isEmpty());
+    assertThat(IntStream.range(16, 36))
+        .allMatch(step -> reportersOf(store, step).equals(Set.of(1)));
   }
 
   private static Set<Integer> reportersOf(EvidenceStore store, int number) {

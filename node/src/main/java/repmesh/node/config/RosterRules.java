@@ -19,6 +19,10 @@ public final class RosterRules {
   public static final List<String> NAMES =
       List.of("threshold", "verdict_life_seconds", "block_hold_seconds");
 
+  private static final String TOO_LONG_A_LIFE =
+      "so many seats could sign more pages in a verdict's life than the evidence holds; shorten it"
+          + " with `repmesh roster set ROSTER verdict_life_seconds=SECONDS`, as docs/sizing.md says";
+
   private RosterRules() {}
 
   /** Throws {@link ConfigException} if a value is bad. */
@@ -55,6 +59,9 @@ public final class RosterRules {
     values.keySet().retainAll(assignments.stream().map(RosterRules::nameIn).toList());
     Roster next = roster.set(values);
     checkSetting(next);
+    if (!new EvidenceBudget(next).numbersAllPages()) {
+      throw new ConfigException(TOO_LONG_A_LIFE);
+    }
     return next;
   }
 
@@ -76,7 +83,11 @@ public final class RosterRules {
 
   /** Why a heap of that size is too small for the roster, in words for an operator, or null. */
   public static @Nullable String lackOfMemory(Roster roster, long heapBytes) {
-    long needed = new EvidenceBudget(roster).bytes();
+    var budget = new EvidenceBudget(roster);
+    if (!budget.numbersAllPages()) {
+      return TOO_LONG_A_LIFE;
+    }
+    long needed = budget.bytes();
     long room = EvidenceStore.roomIn(heapBytes);
     // More than a third on top, since a JVM keeps back a part of its heap.
     return room >= needed

@@ -11,6 +11,8 @@ import org.junit.jupiter.api.Test;
 import repmesh.core.roster.Charter;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.SignedRoster;
+import java.nio.ByteBuffer;
+import repmesh.core.roster.Key;
 import repmesh.node.crypto.Ed25519;
 
 class RosterRulesTest {
@@ -32,6 +34,20 @@ class RosterRulesTest {
         .hasMessageContainingAll("needs 3000 MiB", "room for 768", "-Xmx4200m", "evidence_mib=768");
     assertThat(RosterRules.lackOfMemory(roster, 4_000L << 20)).isNull();
     assertThat(RosterRules.lackOfMemory(silent, 64 << 20)).isNull();
+  }
+
+  @Test
+  void aLifeWithMorePagesThanTheEvidenceCanNumberIsRefused() {
+    Roster large =
+        Roster.found(
+            silent.charter(), IntStream.range(0, 3_000).mapToObj(i -> new Roster.Applicant(new Key(ByteBuffer.allocate(Key.BYTES).putInt(i).array()), "node-" + i, "site", "host:1")).toList());
+
+    assertThat(RosterRules.lackOfMemory(large, 26L << 30)).isNull();
+    assertThatThrownBy(() -> RosterRules.set(large, List.of("verdict_life_seconds=3600")))
+        .hasMessageContaining("shorten it");
+    Roster unchecked = large.set(Map.of("verdict_life_seconds", List.of("3600")));
+    assertThatThrownBy(() -> RosterRules.checkHeap(unchecked, Long.MAX_VALUE))
+        .hasMessageContaining("shorten it");
   }
 
   @Test
