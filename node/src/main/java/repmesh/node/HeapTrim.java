@@ -1,5 +1,6 @@
 package repmesh.node;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.time.Duration;
@@ -20,7 +21,13 @@ public final class HeapTrim {
   private static final int GARBAGE_ONE_IN = 4;
 
   /** Most of a large heap is evidence, which has no references to walk. */
-  private static final long MOST_GARBAGE_BYTES = 320 << 20;
+  private static final long MOST_GARBAGE_BYTES = 128 << 20;
+
+  /** The young heap at its largest, and a little more. A share of the evidence would lie idle. */
+  private static final long MOST_FREE_BYTES = 200 << 20;
+
+  private static final String LEAST_FREE = "MinHeapFreeRatio";
+  private static final String MOST_FREE = "MaxHeapFreeRatio";
 
   private static final Duration LOOK = Duration.ofSeconds(1);
 
@@ -48,6 +55,9 @@ public final class HeapTrim {
   }
 
   private static void keepTrim(MemoryPoolMXBean old) throws InterruptedException {
+    var options = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+    long usualPercent = Long.parseLong(options.getVMOption(LEAST_FREE).getValue());
+    long rangePercent = Long.parseLong(options.getVMOption(MOST_FREE).getValue()) - usualPercent;
     long leastBytes = 0;
     while (true) {
       long usedBytes = old.getUsage().getUsed();
@@ -56,6 +66,12 @@ public final class HeapTrim {
       if (usedBytes
           > leastBytes
               + Math.clamp(leastBytes / GARBAGE_ONE_IN, GARBAGE_BYTES, MOST_GARBAGE_BYTES)) {
+        long percent = Math.ceilDiv(100 * MOST_FREE_BYTES, usedBytes + MOST_FREE_BYTES);
+        percent = Math.min(percent, usualPercent);
+        // The least may never be over the most.
+        options.setVMOption(LEAST_FREE, "0");
+        options.setVMOption(MOST_FREE, Long.toString(percent + Math.min(rangePercent, percent / 4)));
+        options.setVMOption(LEAST_FREE, Long.toString(percent));
         System.gc();
         leastBytes = old.getUsage().getUsed();
       }
