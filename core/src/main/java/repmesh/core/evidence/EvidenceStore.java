@@ -121,7 +121,11 @@ public final class EvidenceStore {
   private Pass nextPass = new Pass();
   private int passedRecord = NONE;
   private long nowMillis = NEVER;
+
+  // When the last pass began that trims, and whether the horizon has moved since.
   private long sealedMillis = NEVER;
+  private boolean hasExpired;
+
   private long horizonMillis = NEVER;
   private long doubtedUntilMillis = NEVER;
 
@@ -142,7 +146,7 @@ public final class EvidenceStore {
     alerts = new Alerts(table, verdicts, tally, weights);
     sealer = new Sealer(table, verdicts, pages, retention, alerts, lifeMillis, salt);
     filer = new VerdictFiler(table, verdicts, pages, sealer, retention, alerts);
-    loader = new RunLoader(pages, sealer, retention);
+    loader = new RunLoader(pages, sealer, retention, worker);
   }
 
   /** What it may take of such a heap. A quarter is left to the rest of the node. */
@@ -356,9 +360,10 @@ public final class EvidenceStore {
   public void expire(long millis, long keptMillis) {
     worker.finish();
     horizonMillis = Math.max(horizonMillis, millis);
-    nextPass.trims |= roundOf(keptMillis) > roundOf(keptFromMillis());
     if (retention.expire(keptMillis)) {
+      hasExpired = true;
       if (keptMillis > nowMillis - lifeMillis) {
+        nextPass.trims = true;
         oweReview(0, Weights.ANY_TALLY);
       }
     }
@@ -370,7 +375,7 @@ public final class EvidenceStore {
    */
   public boolean step(long nowMillis, Listener listener) {
     worker.finish();
-    if (sealer.unsealedBytes() == 0 || sealedMillis == NEVER) {
+    if (sealedMillis == NEVER || (!hasExpired && sealer.unsealedBytes() == 0)) {
       sealedMillis = nowMillis;
     }
     nextPass.trims |= nowMillis - sealedMillis >= lifeMillis / ROUNDS_PER_LIFE;
@@ -442,10 +447,6 @@ public final class EvidenceStore {
     return alerts.work();
   }
 
-  private long roundOf(long millis) {
-    return millis / Math.ceilDiv(lifeMillis, ROUNDS_PER_LIFE);
-  }
-
   private void oweReview(long rise, long fall) {
     if (rise > 0 || fall > 0) {
       nextPass.rise = Math.min(Weights.ANY_TALLY, nextPass.rise + rise);
@@ -462,6 +463,7 @@ public final class EvidenceStore {
       pass.untilRounds =
           pass.trims || pass.purges ? sealer.rounds() + (sealer.isInRound() ? 2 : 1) : 0;
       sealedMillis = pass.trims ? nowMillis : sealedMillis;
+      hasExpired &= !pass.trims;
       nextPass = new Pass();
     }
     long untilWork = alerts.work() + WORK_PER_STEP;

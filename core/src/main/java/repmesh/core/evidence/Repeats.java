@@ -27,10 +27,14 @@ final class Repeats {
     int count = end - first;
     rows = LongArrays.grow(rows, count, 0);
     older = IntArrays.grow(older, count, 0);
+    int seats = 0;
     for (int i = 0; i < count; i++) {
       rows[i] = pages.rowOf(verdicts[first + i]);
+      seats |= PageTable.reporterIn(rows[i]);
     }
-    if (!mark(verdicts, first, count, IntArrays.EMPTY_ARRAY)) {
+    newestOfSeat = IntArrays.grow(newestOfSeat, seats % Reporter.FIRST_GUEST + 1, 0);
+    // A refill leaves a few out of order, and a sort costs far more than to keep them.
+    if (mark(verdicts, first, count, IntArrays.EMPTY_ARRAY) > count / 2) {
       int[] byStamp = new int[count];
       Arrays.setAll(byStamp, i -> i);
       LongArrays.radixSortIndirect(byStamp, rows, 0, count, true);
@@ -44,8 +48,9 @@ final class Repeats {
     return kept;
   }
 
-  /** Stops at a verdict that is older than its reporter's last, and tells whether it met none. */
-  private boolean mark(int[] verdicts, int first, int count, int[] order) {
+  /** It passes over each verdict that is older than its reporter's last, and returns how many. */
+  private int mark(int[] verdicts, int first, int count, int[] order) {
+    int passed = 0;
     var ofGuests = new Int2IntOpenHashMap(0);
     Arrays.fill(newestOfSeat, 0);
     for (int step = 0; step < count; step++) {
@@ -54,9 +59,18 @@ final class Repeats {
       if (confidence == 0) {
         continue;
       }
-      int middle = noteNewest(i, ofGuests);
+      int reporter = PageTable.reporterIn(rows[i]);
+      boolean isGuest = Reporter.isGuest(reporter);
+      // Both tables add one.
+      int middle = (isGuest ? ofGuests.get(reporter) : newestOfSeat[reporter]) - 1;
       if (middle >= 0 && rows[middle] > rows[i]) {
-        return false;
+        passed++;
+        continue;
+      }
+      if (isGuest) {
+        ofGuests.put(reporter, i + 1);
+      } else {
+        newestOfSeat[reporter] = i + 1;
       }
       while (middle >= 0
           && older[middle] >= 0
@@ -68,18 +82,6 @@ final class Repeats {
       }
       older[i] = middle;
     }
-    return true;
-  }
-
-  /** Returns the verdict that was its reporter's newest until now, or -1. Both tables add one. */
-  private int noteNewest(int verdict, Int2IntOpenHashMap ofGuests) {
-    int reporter = PageTable.reporterIn(rows[verdict]);
-    if (Reporter.isGuest(reporter)) {
-      return ofGuests.put(reporter, verdict + 1) - 1;
-    }
-    newestOfSeat = IntArrays.grow(newestOfSeat, reporter + 1);
-    int before = newestOfSeat[reporter] - 1;
-    newestOfSeat[reporter] = verdict + 1;
-    return before;
+    return passed;
   }
 }

@@ -2,6 +2,7 @@ package repmesh.core.evidence;
 
 import static repmesh.core.host.Timing.NEVER;
 
+import repmesh.core.host.Worker;
 import repmesh.core.log.EvidenceBudget;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -29,7 +30,6 @@ final class RunLoader {
     final long firstPage;
     long untilPage;
     boolean isSound = true;
-    IntBuffer record = IntBuffer.allocate(0);
 
     Source(long file, byte[] list, long firstPage) {
       this.file = file;
@@ -38,9 +38,12 @@ final class RunLoader {
     }
   }
 
+  private record Part(long firstPage, IntBuffer ints) {}
+
   private final PageTable pages;
   private final Sealer sealer;
   private final Retention retention;
+  private final Worker worker;
 
   /** By reporter, the first page of each stretch that was loaded, and its last. */
   private final Int2ObjectMap<NavigableMap<Long, long[]>> loaded = new Int2ObjectOpenHashMap<>();
@@ -49,7 +52,8 @@ final class RunLoader {
   private Run merged = new Run();
   private Run spare = new Run();
 
-  RunLoader(PageTable pages, Sealer sealer, Retention retention) {
+  RunLoader(PageTable pages, Sealer sealer, Retention retention, Worker worker) {
+    this.worker = worker;
     this.pages = pages;
     this.sealer = sealer;
     this.retention = retention;
@@ -85,17 +89,28 @@ final class RunLoader {
         sources.add(source);
       }
     }
+    // The worker merges one record of each file while the next are read and checked.
     for (int index = 1; index < RunFormat.RECORDS && !sources.isEmpty(); index++) {
+      var parts = new ArrayList<Part>();
       for (Source source : sources) {
-        byte[] record =
-            source.isSound && !isFull.getAsBoolean() ? files.read(source.file, index) : null;
+        byte[] record = source.isSound ? files.read(source.file, index) : null;
         source.isSound = format.isSound(source.file, index, record);
-        source.record = record == null ? source.record : RunFormat.intsOf(record);
+        if (record != null && source.isSound) {
+          parts.add(new Part(source.firstPage, RunFormat.intsOf(record)));
+        }
+      }
+      worker.finish();
+      if (isFull.getAsBoolean()) {
+        sources.forEach(source -> source.isSound = false);
+        break;
       }
       for (int i = 0; i < RunFormat.SHARDS_PER_RECORD; i++) {
-        loadShard((index - 1) * RunFormat.SHARDS_PER_RECORD + i, sources);
+        int shard = (index - 1) * RunFormat.SHARDS_PER_RECORD + i;
+        parts.forEach(part -> worker.submit(() -> mergeNext(part)));
+        worker.submit(() -> fill(shard));
       }
     }
+    worker.finish();
     var writer =
         new RunWriter(format, files, afterSync, pages, numbers.isEmpty() ? 0 : numbers.getLast());
     for (Source source : sources) {
@@ -108,18 +123,17 @@ final class RunLoader {
     return writer;
   }
 
-  private void loadShard(int shard, List<Source> sources) {
-    merged.clear(0, 0);
-    for (Source source : sources) {
-      if (source.isSound) {
-        RunFormat.read(source.record, source.firstPage, piece);
-        Run before = merged;
-        spare.merge(before, piece, PageTable.Dead.NONE, (_, _) -> {});
-        merged = spare;
-        spare = before;
-      }
-    }
+  private void mergeNext(Part part) {
+    RunFormat.read(part.ints, part.firstPage, piece);
+    Run before = merged;
+    spare.merge(before, piece, PageTable.Dead.NONE, (_, _) -> {});
+    merged = spare;
+    spare = before;
+  }
+
+  private void fill(int shard) {
     sealer.fill(shard, merged);
+    merged.clear(0, 0);
   }
 
   /** Returns the newest stamp. */

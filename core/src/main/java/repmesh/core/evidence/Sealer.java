@@ -156,11 +156,22 @@ final class Sealer {
     return work;
   }
 
-  /** Gives an empty shard what was loaded. Files have repeats that were dropped only later. */
+  /**
+   * Gives an empty shard what was loaded. Files have repeats that were dropped only later, and a
+   * start has time only for the busiest keys.
+   */
   void fill(int index, Run loaded) {
+    int least = Math.max(LEAST_TO_COMPACT, 32 * alerts.weights().seatCount());
     old.clear(0, 0);
     merged.merge(
-        old, loaded, PageTable.Dead.NONE, (_, start) -> compactLastKey(start, merged.size()));
+        old,
+        loaded,
+        PageTable.Dead.NONE,
+        (_, start) -> {
+          if (merged.size() - start >= least) {
+            compactLastKey(start);
+          }
+        });
     replace(verdicts.shard(index));
   }
 
@@ -264,16 +275,16 @@ final class Sealer {
         gone,
         (key, start) -> {
           int added = sorted.end(key) - sorted.start(key);
-          compactLastKey(start, added);
+          if (isWorthCompacting(merged.size() - start, added)) {
+            compactLastKey(start);
+          }
           verdicts.sealed(groupRecords[groupsByKey[key]], added, merged.size() - start);
         });
     replace(shard);
   }
 
-  private void compactLastKey(int start, int added) {
-    if (isWorthCompacting(merged.size() - start, added)) {
-      merged.resize(merged.keyCount(), repeats.drop(merged.verdicts(), start, merged.size()));
-    }
+  private void compactLastKey(int start) {
+    merged.resize(merged.keyCount(), repeats.drop(merged.verdicts(), start, merged.size()));
   }
 
   private void replace(Shard shard) {
@@ -287,7 +298,7 @@ final class Sealer {
    * odds are such that each new verdict pays for reading two.
    */
   private boolean isWorthCompacting(int count, int added) {
-    return count >= Math.max(LEAST_TO_COMPACT, 2 * alerts.weights().seatCount())
+    return count >= Math.max(LEAST_TO_COMPACT, 4 * alerts.weights().seatCount())
         && Math.floorMod(salt.mix(++merges), count) < 2L * added;
   }
 }

@@ -479,6 +479,21 @@ class EvidenceStoreTest {
         .allMatch(step -> reportersOf(store, step).equals(Set.of(1)));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, -1, 7_919})
+  void repeatsInAnyOrderOfStampsTakeLittleRoom(int stride) {
+    var store = new EvidenceStore(RULES, weights(100), new Salt(1));
+    for (int page = 0; page < 200_000; page++) {
+      long stampMillis = START_MILLIS + Math.floorMod(page * stride, 200_000);
+      store.file(page % 7, stampMillis, accusations(0, 1));
+    }
+    store.seal();
+
+    var kept = new ArrayList<Long>();
+    store.forEachVerdict(prefix(0), (_, _, _, stampMillis) -> kept.add(stampMillis));
+    assertThat(kept).hasSizeLessThan(10_000).contains(START_MILLIS, START_MILLIS + 199_999);
+  }
+
   private static Set<Integer> reportersOf(EvidenceStore store, int number) {
     var reporters = new TreeSet<Integer>();
     store.forEachVerdict(prefix(number), (reporter, _, _, _) -> reporters.add(reporter));
