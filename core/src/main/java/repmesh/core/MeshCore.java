@@ -761,11 +761,13 @@ public final class MeshCore {
     }
 
     @Override
-    public boolean mayPassOver(int log, long number) {
-      return log != peers.self()
-          && number < finality.mark(log).number()
-          && certification.evidence().hasLoaded(log, number)
-          && !storedLogs.lacks(log, number);
+    public boolean hasLoaded(int log, long number) {
+      return log != peers.self() && certification.evidence().hasLoaded(log, number);
+    }
+
+    @Override
+    public boolean needs(int log, long number) {
+      return number >= finality.mark(log).number() || storedLogs.lacks(log, number);
     }
 
     @Override

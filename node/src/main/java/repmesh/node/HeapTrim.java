@@ -70,7 +70,8 @@ public final class HeapTrim {
         percent = Math.min(percent, usualPercent);
         // The least may never be over the most.
         options.setVMOption(LEAST_FREE, "0");
-        options.setVMOption(MOST_FREE, Long.toString(percent + Math.min(rangePercent, percent / 4)));
+        options.setVMOption(
+            MOST_FREE, Long.toString(percent + Math.min(rangePercent, percent / 4)));
         options.setVMOption(LEAST_FREE, Long.toString(percent));
         System.gc();
         leastBytes = old.getUsage().getUsed();

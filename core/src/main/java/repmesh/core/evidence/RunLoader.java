@@ -2,8 +2,6 @@ package repmesh.core.evidence;
 
 import static repmesh.core.host.Timing.NEVER;
 
-import repmesh.core.host.Worker;
-import repmesh.core.log.EvidenceBudget;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.nio.IntBuffer;
@@ -15,6 +13,8 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import repmesh.core.host.RunFiles;
+import repmesh.core.host.Worker;
+import repmesh.core.log.EvidenceBudget;
 
 /**
  * Fills an empty store from the files of earlier runs, a few shards of all files at a time. A file

@@ -41,8 +41,13 @@ public final class Gossip {
     /** Follows, unless the spool has no room. The disk's next sync makes that page durable. */
     default void spooled(Page page) {}
 
-    /** Whether it has all that it needs of that saved page, so that a replay may leave it out. */
-    default boolean mayPassOver(int log, long number) {
+    /** Whether it has that saved page's entries from an earlier run, and needs no {@link #page}. */
+    default boolean hasLoaded(int log, long number) {
+      return false;
+    }
+
+    /** Whether it must still be told that such a page is {@link #spooled}. */
+    default boolean needs(int log, long number) {
       return false;
     }
 
@@ -87,6 +92,7 @@ public final class Gossip {
 
   private boolean hasFailedToLoad;
   private boolean isReplayed;
+  private long passingUntilMillis = Long.MIN_VALUE;
   private boolean isTakingHistory;
 
   /**
@@ -331,11 +337,18 @@ public final class Gossip {
     if (isReplayed || loaded.isEmpty() || !clock.isKnown()) {
       return false;
     }
+    long passedBefore = passed.count();
     boolean hasMore = holdings.saved().replayStep(passed);
-    isReplayed = holdings.saved().isReplayed();
-    refill.yieldToReplay(hasMore && !isReplayed);
+    if (holdings.saved().isReplayed()) {
+      isReplayed = passed.finishStep();
+      hasMore = !isReplayed;
+    }
+    // No disk is as quick as passing over, and no refill as quick as a disk that gives such pages.
+    long nowMillis = clock.uptimeMillis();
+    passingUntilMillis =
+        passed.count() > passedBefore ? nowMillis + Timing.HEARTBEAT_MILLIS : passingUntilMillis;
+    refill.yieldToReplay(!isReplayed && (hasMore || nowMillis < passingUntilMillis));
     if (isReplayed) {
-      passed.finish();
       holdings.feed().startOver();
     }
     return hasMore;

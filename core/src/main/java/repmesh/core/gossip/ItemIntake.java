@@ -263,7 +263,9 @@ final class ItemIntake {
       return true;
     }
     boolean isSpooled = source == Source.SAVED || holdings.add(page, clock);
-    listener.page(page, entriesOf(page));
+    if (source != Source.SAVED || !listener.hasLoaded(page.reporter(), page.number())) {
+      listener.page(page, entriesOf(page));
+    }
     if (isSpooled) {
       listener.spooled(page);
     }

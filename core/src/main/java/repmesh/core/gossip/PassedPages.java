@@ -2,24 +2,34 @@ package repmesh.core.gossip;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Page;
 
 /**
- * Shortens a replay. Of saved pages in a row that have expired, or whose verdicts the evidence has
- * loaded, only the first and the last are heard. An earlier run has checked the chain between them.
+ * Shortens a replay. Of a stretch of saved pages that have expired, or whose verdicts the evidence
+ * has loaded, only the ends are heard. An earlier run has checked the chain between them.
  */
 final class PassedPages {
+  /** Of one log. A refill brings pages backwards, between those that are new. */
+  private static final int MOST_OPEN = 8;
+
+  private static final int LOGS_PER_STEP = 500;
+
   private static final class Stretch {
-    final long first;
     final boolean isExpired;
+    long first;
     long last;
+
+    // Null once it has been heard.
+    byte @Nullable [] firstRecord;
     byte @Nullable [] lastRecord;
 
-    Stretch(long first, boolean isExpired) {
-      this.first = first;
-      this.last = first;
+    Stretch(long number, boolean isExpired) {
+      this.first = number;
+      this.last = number;
       this.isExpired = isExpired;
     }
   }
@@ -27,7 +37,11 @@ final class PassedPages {
   private final HeardLogs logs;
   private final Gossip.Listener listener;
   private final Consumer<byte[]> hear;
-  private final Int2ObjectMap<Stretch> open = new Int2ObjectOpenHashMap<>();
+
+  /** The one that has grown last comes last. */
+  private final Int2ObjectMap<List<Stretch>> open = new Int2ObjectOpenHashMap<>();
+
+  private long count;
 
   PassedPages(HeardLogs logs, Gossip.Listener listener, Consumer<byte[]> hear) {
     this.logs = logs;
@@ -35,46 +49,71 @@ final class PassedPages {
     this.hear = hear;
   }
 
+  /** Of the records that it has passed over. */
+  long count() {
+    return count;
+  }
+
   /** Tells whether it has passed over the record for now. */
   boolean take(byte[] record) {
     Page.Label page = Page.peek(record);
-    if (page == null) {
-      hear.accept(record);
-      return false;
-    }
-    int log = page.reporter();
-    boolean isExpired = page.stampMillis() < logs.sinceMillis(log);
-    boolean mayPass = isExpired || listener.mayPassOver(log, page.number());
-    Stretch stretch = open.get(log);
-    if (mayPass
-        && stretch != null
-        && stretch.last + 1 == page.number()
-        && stretch.isExpired == isExpired) {
-      stretch.last++;
-      stretch.lastRecord = record;
-      return true;
-    }
-    if (stretch != null) {
-      close(log, open.remove(log));
-    }
-    if (mayPass) {
-      open.put(log, new Stretch(page.number(), isExpired));
+    if (page != null && logs.followsPages(page.reporter())) {
+      int log = page.reporter();
+      boolean isExpired = page.stampMillis() < logs.sinceMillis(log);
+      if (isExpired
+          || (listener.hasLoaded(log, page.number()) && !listener.needs(log, page.number()))) {
+        List<Stretch> stretches = open.computeIfAbsent(log, _ -> new ArrayList<>());
+        if (extend(stretches, page.number(), isExpired, record)) {
+          count++;
+          return true;
+        }
+        if (stretches.size() == MOST_OPEN) {
+          close(log, stretches.removeFirst());
+        }
+        stretches.add(new Stretch(page.number(), isExpired));
+      }
     }
     hear.accept(record);
     return false;
   }
 
-  void finish() {
-    open.forEach((log, stretch) -> close(log, stretch));
-    open.clear();
+  /** Hears the ends of some logs' stretches, and tells whether none is left. */
+  boolean finishStep() {
+    for (int log : open.keySet().intStream().limit(LOGS_PER_STEP).toArray()) {
+      open.remove(log).forEach(stretch -> close(log, stretch));
+    }
+    return open.isEmpty();
+  }
+
+  private static boolean extend(
+      List<Stretch> stretches, long number, boolean isExpired, byte[] record) {
+    for (int i = stretches.size() - 1; i >= 0; i--) {
+      Stretch stretch = stretches.get(i);
+      if (stretch.isExpired == isExpired
+          && (number == stretch.last + 1 || number == stretch.first - 1)) {
+        if (number > stretch.last) {
+          stretch.last = number;
+          stretch.lastRecord = record;
+        } else {
+          stretch.first = number;
+          stretch.firstRecord = record;
+        }
+        stretches.add(stretches.remove(i));
+        return true;
+      }
+    }
+    return false;
   }
 
   private void close(int reporter, Stretch stretch) {
+    if (stretch.firstRecord != null) {
+      hear.accept(stretch.firstRecord);
+    }
     if (stretch.lastRecord != null) {
       hear.accept(stretch.lastRecord);
-      HeardLog log = logs.of(reporter);
-      log.join(stretch.first, stretch.last);
-      logs.changed(log);
     }
+    HeardLog log = logs.of(reporter);
+    log.join(stretch.first, stretch.last);
+    logs.changed(log);
   }
 }

@@ -3,6 +3,7 @@ package repmesh.core.certification;
 import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.core.certification.Story.TARGET;
 
+import java.util.Collections;
 import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.Test;
 import repmesh.core.evidence.SmallEvidence;
@@ -33,6 +34,18 @@ class LoadedEvidenceTest {
 
     assertThat(replayed()).isBetween(2L, 8L);
     story.always(2_000, each -> Story.isFresh(each) && !each.core().isPartial());
+  }
+
+  @Test
+  void soFewAreIfARefillHadSpooledThemBackwards() {
+    node.kill();
+    node.data().editSpool(Collections::reverse);
+    node.start();
+    story.awaitReady();
+
+    story.await(each -> !each.core().isPartial());
+    assertThat(replayed()).isBetween(2L, 8L);
+    assertThat(support()).isEqualTo(0.2);
   }
 
   @Test

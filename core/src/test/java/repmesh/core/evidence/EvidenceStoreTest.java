@@ -3,7 +3,6 @@ package repmesh.core.evidence;
 import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.core.host.Timing.NEVER;
 
-import repmesh.core.log.PackedEntries;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,6 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.bytes.Hash;
 import repmesh.core.host.Worker;
 import repmesh.core.log.EvidenceBudget;
+import repmesh.core.log.PackedEntries;
 import repmesh.core.log.entry.Category;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;

@@ -27,7 +27,7 @@ import repmesh.node.store.SpoolRecord.Kind;
 final class FileSpool implements Spool, AutoCloseable {
   private static final Logbook LOG = Logbook.of(FileSpool.class);
   private static final int MOST_WAITING_BYTES = 64 << 20;
-  private static final int READ_AHEAD_BYTES = 16 << 20;
+  private static final int READ_AHEAD_BYTES = 48 << 20;
 
   /** The horizon can stand still for days. Beyond either of these old segments go, if they may. */
   private static final int MOST_SEGMENTS = 128;

@@ -3,16 +3,16 @@ package repmesh.node.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import repmesh.core.roster.Charter;
+import repmesh.core.roster.Key;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.SignedRoster;
-import java.nio.ByteBuffer;
-import repmesh.core.roster.Key;
 import repmesh.node.crypto.Ed25519;
 
 class RosterRulesTest {
@@ -40,7 +40,15 @@ class RosterRulesTest {
   void aLifeWithMorePagesThanTheEvidenceCanNumberIsRefused() {
     Roster large =
         Roster.found(
-            silent.charter(), IntStream.range(0, 3_000).mapToObj(i -> new Roster.Applicant(new Key(ByteBuffer.allocate(Key.BYTES).putInt(i).array()), "node-" + i, "site", "host:1")).toList());
+            silent.charter(),
+            IntStream.range(0, 3_000)
+                .mapToObj(i ->
+                    new Roster.Applicant(
+                        new Key(ByteBuffer.allocate(Key.BYTES).putInt(i).array()),
+                        "node-" + i,
+                        "site",
+                        "host:1"))
+                .toList());
 
     assertThat(RosterRules.lackOfMemory(large, 26L << 30)).isNull();
     assertThatThrownBy(() -> RosterRules.set(large, List.of("verdict_life_seconds=3600")))
