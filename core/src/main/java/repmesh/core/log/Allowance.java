@@ -108,10 +108,11 @@ public record Allowance(
 
   /** The most entries that the reporter can have stamped within so long a time. */
   public long mostEntriesIn(long millis) {
-    return (long)
+    // A quotient that should be whole can come out just under it.
+    return Math.round(
         Math.min(
             (millis + divisor * RATE_BURST_MILLIS) / rateEntryMillis,
-            (millis + divisor * QUOTA_BURST_MILLIS) / quotaEntryMillis);
+            (millis + divisor * QUOTA_BURST_MILLIS) / quotaEntryMillis));
   }
 
   private long overdraftMillis(Usage usage, long stampMillis) {
