@@ -49,6 +49,7 @@ The core was written three times, and "the third core" is today's. **Start with 
 - [Only a certificate makes `block`](only-certificates-block.md)
 - [Freshness rests on a ceiling](ceiling.md)
 - [Votes too full for a watermark](crowded-votes.md)
+- [Quicker and cheaper certificates](quicker-certificates.md)
 - [When clears end a local decision](local-decisions.md)
 - [Stopping a watched source at first sight](first-sight.md)
 - [A roster takes effect by a proof](roster-proofs.md)

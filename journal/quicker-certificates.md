@@ -1,0 +1,67 @@
+# Quicker and cheaper certificates
+
+## The problem
+
+Among 100 seats a block took 0.94 s at the median and 1.6 s at the p99 on free cores, of which tallying was 1 ms. The rest was timers: the gap between pages, twice, the turn, and the core's rests.
+Among 3,000, votes and certificates took 87 thousandths of a core (mcore), and heartbeats' sections a third of the relay's bytes.
+
+## How it was measured
+
+- **Simulated:** 100 whole cores on simulated time, with 27 ms a hop for the wire and the rest, 20 posts a second at each seat, and 50 blocks a second that one verdict decides. The claims of ten seats are lost. Time is to `block` at the last node. It has no queues, and all seats agree.
+- **The rig:** `bench rig --traffic steady --warmup 20 --seconds 45`, on four cores of a machine whose load was 45 to 90, with JFR's samples of CPU time. A signature took 65 µs there. Other changes landed between the runs, so only a method's own samples compare.
+
+Each figure is of one run.
+
+## Each change
+
+| change | commit | its gain |
+|---|---|---|
+| Ballots in flat arrays, and one sum for equal votes | `63114003` | With the next row and the last: counting took 26 mcore in the rig at 1,000 seats, and takes 15 with twice as many claims. They were not profiled apart. The simulated run is the same to the millisecond |
+| A ballot closes once a child covers it | `368be649` | It had kept every heartbeat alive for 30 s. The rig's peak fell from 820 to about 720 MiB, but other changes came in between |
+| Claim as the turn begins; endorse and count just before signing | `ce9c3657` | Simulated p50 and p99: from 746 and 1,176 ms to 736 and 1,116 |
+| Spare turns | `6a10b5b6` | To 676 and 986 ms, for 8 claims a second in place of 4 |
+| Sections as pieces of the one before | `bd756c67` | The rig at 1,000 takes 21 Mbit/s for 24.5, though spare turns make votes longer. A bundle among 100 has one or two items, so it gains nothing there |
+| Under 12 signatures are checked in turn | `fe152fbf` | Not measured apart. Handing over had cost 7.5 mcore among 100 |
+| No heartbeat beside a page that is due or being synced | `278b3272` | In `CertificateCostTest`, with pages 670 ms apart and syncs of 100 ms, 10 of 29 pages had one, and none has. It grew with a node's lateness |
+| A heartbeat's membership is decoded once | `add39bfc` | It had been decoded for each claim that the vote named, and by four parts besides |
+
+The rig at 100 seats now has a p50 of 629 ms and a p99 of 933. An earlier profile had 697 and 1,087, on a quieter machine.
+
+## More claims
+
+| option | outcome |
+|---|---|
+| Two claimants in each turn | Not built. It takes as many claims as spare turns, and saves only the wasted turns, not the wait for the next |
+| Turns of 125 ms | In the model, with 4 turns a round for 2, `lossy_split` went stale in 1 of 20 runs. With twice the room for short masks, which is about what a real vote has, it did in none |
+| A second seat claims if it has seen no claim of its findings | Not built. Liars with the turns could show each seat another claim that it endorses, and nobody would step in |
+| **A spare turn, which is used only while all is well** | Built. Under any stress honest seats claim just as the model has them. Liars gain one slot, for masks of 16 bytes. The model has no spare turns; the simulator's liars use them |
+
+On 14 real nodes, before spare turns, 74% of the claims with debts were certified whole at first, and 81% of those without. So keeping debts apart would gain little in a prompt mesh.
+
+## The gap between pages
+
+| gap, ms | bundles, ms | simulated p50, p99 | the rig at 1,000: p50, p99 | cores | Mbit/s |
+|--:|--:|---|---|--:|--:|
+| 650 | 110; the rig 63 | 1,086; 1,489 | 985; 1,479 | 0.76 | 21 |
+| 400 | the same | 786; 1,096 | 741; 1,081 | 0.87 | 24 |
+| 400 | 55 | 712; 1,026 | | | |
+
+The rig's second run had a gap of 434 ms, since receipts still set a least gap. Half of what it added was signatures.
+By those runs a gap of 400 ms would cost over 0.35 core more among 3,000, which is all that a node may take. So **the gap stays at 650 ms from 163 seats on, and 1 s is missed there by half a second.** It takes cheaper signatures, a gap of 350 ms, and bundles 55 ms apart.
+A page's signature is made and checked only in `SignedHead`, so that is the place to change.
+
+## A late mesh
+
+22 real nodes on four cores had a p99 of 10 s. One of them heard 1.7 claims a second, against 5 among 14 nodes, and signed 2 heartbeats a second, against 8.5. So claims and pages do level off, and spare turns go unused.
+But its votes had 590 bytes at the median, against 230. And 38 of 48 claims had a progress, on which seats differ: 13 of those were certified whole at first, against 6 of the other 10. That is not mended.
+
+## Wrong guesses
+
+- That the first simulated runs showed the changes to gain nothing. All seats had begun to post together, so their pages came in step, and every variant had the same worst block.
+- That a seat should endorse as a page arrives. Its endorsement is heard only with its next heartbeat, so to look again just before signing does the same with no further event.
+
+## Not built
+
+- **Certificates of votes alone.** That needs another hash of the sections, beside the one that saved certificates have. Pieces leave out what heartbeats share, which is most of the rest.
+- **Pages in step with the turns,** which would save the wait for a turn. Every node would then do a whole gap's work at once, and on shared cores all at the same moment.
+- **A heartbeat for each new endorsement.** It gains 0.5 s among 100, but nearly triples the signatures.
