@@ -23,6 +23,7 @@ Each figure is of one run.
 | Sections as pieces of the one before | `bd756c67` | The rig at 1,000 takes 21 Mbit/s for 24.5, though spare turns make votes longer. A bundle among 100 has one or two items, so it gains nothing there |
 | Under 12 signatures are checked in turn | `fe152fbf` | Not measured apart. Handing over had cost 7.5 mcore among 100 |
 | No heartbeat beside a page that is due or being synced | `278b3272` | In `CertificateCostTest`, with pages 670 ms apart and syncs of 100 ms, 10 of 29 pages had one, and none has. It grew with a node's lateness |
+| While storing is slow, a gap with a heartbeat in it is twice the usual one at least | | By arithmetic, one of 700 ms cost 1.9 times the signatures of one of 650. It was not measured on a late mesh of that size. To allow no gap over 650 ms, or none from there to 1,300 at any size, failed `SlowReplicationTest` |
 | A heartbeat's membership is decoded once | `add39bfc` | It had been decoded for each claim that the vote named, and by four parts besides |
 
 The rig at 100 seats now has a p50 of 629 ms and a p99 of 933. An earlier profile had 697 and 1,087, on a quieter machine.

@@ -153,7 +153,7 @@ final class Author {
 
   private long pageDueMillis() {
     boolean isFull = queue.entries() >= PageHeader.MAX_ENTRIES / 2;
-    long paceMillis = isFull ? 0 : rounds.paceMillis();
+    long paceMillis = isFull ? 0 : Timing.stretchedPageMillis(gapMillis(), rounds.paceMillis());
     return pageMillis
         + Math.max(gapMillis(), window.isFull() ? Rounds.MAX_PACE_MILLIS : paceMillis);
   }
