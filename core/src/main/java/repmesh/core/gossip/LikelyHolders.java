@@ -8,6 +8,7 @@ import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import repmesh.core.host.Peers;
+import repmesh.core.host.Timing;
 import repmesh.core.membership.Membership;
 import repmesh.core.roster.Cells;
 import repmesh.core.roster.Reporter;
@@ -21,12 +22,16 @@ final class LikelyHolders {
 
   private static final double DIALS_PER_MILLI = 0.001;
 
+  /** Within the time after which a link that is not needed can be closed. */
+  private static final int DIALS_AT_ONCE = 8;
+
   private final Peers peers;
   private final Membership membership;
   private final Routes routes;
   private final HeardLogs logs;
   private final RandomGenerator random;
   private final TokenBucket dials = new TokenBucket();
+  private final TokenBucket dialsAtOnce = new TokenBucket();
 
   LikelyHolders(
       Peers peers, Membership membership, Routes routes, HeardLogs logs, RandomGenerator random) {
@@ -69,8 +74,12 @@ final class LikelyHolders {
       return true;
     }
     boolean mayDial =
-        !logs.isSilent(holder) && dials.hasAny(nowMillis, DIALS_PER_MILLI, DIAL_BURST);
+        !logs.isSilent(holder)
+            && dials.hasAny(nowMillis, DIALS_PER_MILLI, DIAL_BURST)
+            && dialsAtOnce.hasAny(
+                nowMillis, (double) DIALS_AT_ONCE / Timing.SPREAD_MILLIS, DIALS_AT_ONCE);
     dials.spend(mayDial ? 1 : 0);
+    dialsAtOnce.spend(mayDial ? 1 : 0);
     return mayDial;
   }
 }
