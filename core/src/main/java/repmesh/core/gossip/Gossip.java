@@ -292,6 +292,13 @@ public final class Gossip {
     partners.linkUp(peer);
   }
 
+  /** A question through that seat has timed out. If it has no link, another takes its place. */
+  public void timedOut(int witness) {
+    if (!peers.isUp(witness)) {
+      routes.linkDown(witness);
+    }
+  }
+
   public void linkDown(int peer) {
     routes.linkDown(peer);
     partners.linkDown(peer);

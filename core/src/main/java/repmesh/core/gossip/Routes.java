@@ -20,8 +20,7 @@ final class Routes {
   /** A witness whose link is not up this long after it was chosen gives way to a stand-in. */
   private static final long DIAL_MILLIS = 1_000;
 
-  /** So often in a run it waits as long again, because other links have come up meanwhile. */
-  private static final int MOST_SLOW_DIALS = 5;
+  private static final int STARTING_REDIALS = 6;
 
   private final Peers peers;
   private final Supplier<Directory> directory;
@@ -33,7 +32,7 @@ final class Routes {
   private final IntSet unreachable = new IntOpenHashSet();
 
   private boolean hasNewLinks;
-  private int slowDials;
+  private long redials;
   private IntList dialled = IntList.of();
   private @Nullable IntList witnesses;
   private @Nullable Cells witnessed;
@@ -135,7 +134,7 @@ final class Routes {
   void tick(long uptimeMillis) {
     if (redial.isDue(uptimeMillis)) {
       // At a start the dials wait for each other, and stand-ins would only add to them.
-      if (!hasNewLinks || ++slowDials > MOST_SLOW_DIALS) {
+      if (++redials > STARTING_REDIALS || !hasNewLinks) {
         dialled.intStream().filter(seat -> !peers.isUp(seat)).forEach(unreachable::add);
       }
       hasNewLinks = false;

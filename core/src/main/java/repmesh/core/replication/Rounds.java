@@ -211,13 +211,15 @@ final class Rounds {
 
   /** What was sent before the link came up may have been dropped, and the seat may be a new run. */
   void linkUp(int peer) {
-    forget(peer);
     finalRequests.linkUp(peer);
     for (Round round : rounds.values()) {
-      if (round.timeouts > 0 && round.sentTo.containsKey(peer) && !round.copies.contains(peer)) {
+      if (round.marks.contains(peer) || round.copies.contains(peer)) {
+        peers.send(peer, new AskReceipt(round.page(), round.keepers.contains(peer)));
+      } else if (round.timeouts > 0 && round.sentTo.containsKey(peer)) {
         peers.send(peer, new Store(round.message.stored(), null));
       }
     }
+    forget(peer);
   }
 
   /**
@@ -324,8 +326,11 @@ final class Rounds {
     if (synced.hasCopy()) {
       round.copies.add(peer);
     }
-    // A receipt by another way may have waited for a timeout, and must not make the next later.
-    if (synced.hasMark() && round.marks.add(peer) && peers.isUp(peer)) {
+    // One that has waited for a timeout or a detour must not make the next later.
+    if (synced.hasMark()
+        && round.marks.add(peer)
+        && peers.isUp(peer)
+        && (round.timeouts == 0 || placement.witnesses().anyMatch(it -> it == peer))) {
       long tookMillis = clock.uptimeMillis() - round.beganMillis;
       latencyMillis += (Math.min(tookMillis, MAX_LATENCY_MILLIS) - latencyMillis) / 8;
     }

@@ -112,8 +112,10 @@ final class CellRelays {
                 cells.members(cell).intStream().filter(it -> it != peers.self() && isHeard(it)));
         IntSet silent = IntOpenHashSet.toSet(heard.intStream().filter(isSilent));
         if (silent.size() > (anyWillDo ? 0 : heard.size() / 2)) {
+          int failed = of(cell);
           tryAnother(cell, heard, clock.nowMillis() - (clock.uptimeMillis() - askedMillis));
           state(cell).silent = state(cell).newest() == of(cell) ? IntSet.of() : silent;
+          gossip.timedOut(failed);
         }
       }
     }
