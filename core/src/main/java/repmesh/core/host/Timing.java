@@ -53,9 +53,9 @@ public final class Timing {
     return Math.max(usualMillis, millis);
   }
 
-  /** The least gap between the syncs that a seat's receipts wait for. */
+  /** The least gap between a seat's rounds of receipts, each of which takes two syncs. */
   public static long syncGapMillis(int seats) {
-    return Math.min(MOST_SYNC_GAP_MILLIS, pageMillis(seats) / 2);
+    return Math.min(MOST_SYNC_GAP_MILLIS, pageMillis(seats));
   }
 
   /** The least gap between the messages in which a relay passes tagged frames on to a node. */
