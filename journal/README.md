@@ -24,6 +24,7 @@ The core was written three times, and "the third core" is today's. **Start with 
 - [One rule for which signatures are valid](signatures.md)
 - [Logs on nodes that are short of CPU](slow-holders.md)
 - [What it costs to store a page](cost-of-storing.md)
+- [A holder writes a page once](written-once.md)
 - [The disk](disk.md)
 - [The disk: archiving by itself, and why there is no erasure code yet](disk-growth.md)
 - [Finding a prefix's pages](page-index.md)
