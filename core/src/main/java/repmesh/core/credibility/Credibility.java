@@ -19,6 +19,7 @@ import repmesh.core.evidence.EvidenceStore;
 import repmesh.core.evidence.Stance;
 import repmesh.core.evidence.Weights;
 import repmesh.core.host.Every;
+import repmesh.core.host.Timing;
 import repmesh.core.log.PackedEntries;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
@@ -97,6 +98,9 @@ public final class Credibility {
   /** Runs on the worker, which must finish before anything reads or changes what this does. */
   private void file(
       int seat, long stampMillis, PackedEntries packed, Roster roster, long nowMillis) {
+    if (estimator != null && nowMillis - stampMillis > Timing.PROMISE_MILLIS / 2) {
+      estimator.unsettle(nowMillis);
+    }
     for (int i = 0; i < packed.size(); i++) {
       if (!packed.kind(i).isVerdict()) {
         Entry entry = packed.get(i);
@@ -170,7 +174,7 @@ public final class Credibility {
           new Estimator(
               table, evidence, oldVerdicts, quorums, rights, certified, seats(), salt, nowMillis);
     } else if (!present.equals(basis)) {
-      estimator.weigh(seats());
+      estimator.weigh(seats(), nowMillis);
     }
     basis = present;
     boolean hasMore = estimator.step(nowMillis);

@@ -46,7 +46,7 @@ final class Estimator {
   private final Opinions opinions;
   private final long beganMillis;
 
-  /** Null until it is asked for after a step. A list of all seats asks once for each. */
+  /** Null until it is asked for after a total. A list of all seats asks once for each. */
   private @Nullable Places places;
 
   private Phase phase = Phase.QUEUEING;
@@ -92,10 +92,19 @@ final class Estimator {
     }
   }
 
-  void weigh(Seats next) {
+  void weigh(Seats next, long nowMillis) {
+    if (!next.hasTheRoughSaysOf(seats)) {
+      opinions.weigh(next);
+      unsettle(nowMillis);
+    }
     seats = next;
     places = null;
-    opinions.weigh(next);
+  }
+
+  /** Something has changed that may concern any prefix. */
+  void unsettle(long nowMillis) {
+    outcomes.unsettle(nowMillis);
+    opinions.unsettle(nowMillis);
   }
 
   /** Takes a confirmation that is in the table now. */
@@ -108,7 +117,6 @@ final class Estimator {
 
   /** Does a few milliseconds of scoring, and tells whether there is more to do now. */
   boolean step(long nowMillis) {
-    places = null;
     meshRanIn(Minutes.of(nowMillis));
     if (phase == Phase.QUEUEING) {
       queueRefill();
@@ -279,6 +287,7 @@ final class Estimator {
         !certified.levels().isEmpty()
             && nowMillis / CertifiedDebts.SLOT_MILLIS > totalledMillis / CertifiedDebts.SLOT_MILLIS;
     totalledMillis = nowMillis;
+    places = null;
     // What they have pushed out of the evidence cannot be scored, so it is taken for lies.
     evidence.forEachFlooder(key -> verdicts.correct(seats.seatOf(key), minute, Debt.MOST));
     if (!opinions.takeChange()

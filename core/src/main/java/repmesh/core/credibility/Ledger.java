@@ -37,6 +37,7 @@ final class Ledger {
   private final Int2ObjectMap<OpenClaims> claims = new Int2ObjectOpenHashMap<>();
 
   private final SlotCounts rights = new SlotCounts();
+  private final Int2IntOpenHashMap openRights = new Int2IntOpenHashMap();
 
   /** The slot of the last right claim, which is open. Most come by the thousand. */
   private int lastSlot = -1;
@@ -81,6 +82,7 @@ final class Ledger {
         lastSlot = slot;
       }
       var _ = rights.add(slot, Score.seat(score), count);
+      openRights.addTo(Score.seat(score), count);
     }
     if (Score.isWrong(score) || count < 0 || Reporter.isGuest(Score.seat(score))) {
       claimsOf(Score.seat(score)).add(score, lag, count);
@@ -113,6 +115,7 @@ final class Ledger {
           .keySet()
           .removeIf((int it) ->
               !Reporter.isGuest(it) && closed.get(it).debt() + closed.get(it).gain() == 0);
+      open.headMap(firstOpen).keySet().forEach((int slot) -> rights.takeFrom(openRights, slot));
       open.headMap(firstOpen).clear();
       claims.values().forEach(each -> each.closeBefore(firstOpen));
       rights.dropBefore(firstOpen - Slots.NEAR);
@@ -158,9 +161,7 @@ final class Ledger {
 
   /** The wrong claims, or the right ones, of all open slots. */
   int lately(int seat, boolean areWrong) {
-    return areWrong
-        ? claimsOf(seat).errors()
-        : open.keySet().intStream().map(slot -> rights.get(slot, seat)).sum();
+    return areWrong ? claimsOf(seat).errors() : openRights.get(seat);
   }
 
   private Slot change(int slot) {

@@ -72,11 +72,14 @@ final class Opinions {
     closedMinute = lastClosedMinute();
   }
 
+  /** Only when a rough say has changed. */
   void weigh(Seats next) {
-    if (!next.hasTheRoughSaysOf(seats)) {
-      seats = next;
-      outdateAll();
-    }
+    seats = next;
+    outdateAll();
+  }
+
+  void unsettle(long millis) {
+    queue.unsettle(millis);
   }
 
   void confirmed(Prefix prefix, long heardMillis) {

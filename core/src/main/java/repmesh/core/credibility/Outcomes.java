@@ -101,6 +101,10 @@ final class Outcomes {
     }
   }
 
+  void unsettle(long nowMillis) {
+    queue.unsettle(nowMillis);
+  }
+
   /** When the oldest confirmation that still waits was heard, or {@link Long#MAX_VALUE}. */
   long waitingSinceMillis() {
     return queue.waitingSinceMillis();

@@ -4,13 +4,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
+import repmesh.core.host.Timing;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.table.Salt;
 import repmesh.core.table.SaltedMap;
 
 /**
- * Says when to judge each confirmed prefix: as a confirmation comes, and again and again for as
- * long as it is kept. That picks up verdicts that arrive after the confirmations which judge them.
+ * Says when to judge each confirmed prefix: as a confirmation comes, and again until it has
+ * settled. That picks up verdicts that arrive after the confirmations which judge them.
  */
 final class PrefixQueue {
   private static final int WORK_PER_MILLI = 1_200;
@@ -37,7 +38,18 @@ final class PrefixQueue {
     long restsUntilMillis;
   }
 
-  private record Judged(long atMillis, long restsUntilMillis) {}
+  /** By then every verdict has come that a confirmation can judge, unless its page is late. */
+  private static final long SETTLED_MILLIS = Outcomes.SLACK_MILLIS + Timing.PROMISE_MILLIS;
+
+  /** A settled prefix is still judged so often, to forget it in the end. */
+  private static final long SETTLED_REVIEW_MILLIS = 4 * Minutes.MILLIS;
+
+  private static final class Judged {
+    long confirmedMillis;
+    long atMillis;
+    long reviewedMillis;
+    long restsUntilMillis;
+  }
 
   /** The one that has waited longest comes first. */
   private final SaltedMap<Prefix, Waiting> waiting;
@@ -49,6 +61,8 @@ final class PrefixQueue {
   private final WorkBudget reviewBudget = new WorkBudget(REVIEW_WORK_PER_MILLI);
 
   private final LongSupplier patienceMillis;
+
+  private long unsettledMillis;
 
   /** No prefix is due before then. */
   private long dueMillis;
@@ -84,6 +98,11 @@ final class PrefixQueue {
     dueMillis = 0;
   }
 
+  /** A page has come late, or the says have changed, which may concern any prefix. */
+  void unsettle(long nowMillis) {
+    unsettledMillis = nowMillis;
+  }
+
   /** When the prefix that has waited longest was added, or {@link Long#MAX_VALUE}. */
   long waitingSinceMillis() {
     return waiting.isEmpty() ? Long.MAX_VALUE : waiting.firstEntry().getValue().sinceMillis;
@@ -102,8 +121,14 @@ final class PrefixQueue {
     long allowed = reviewBudget.forStep(nowMillis);
     while (work < allowed
         && !judged.isEmpty()
-        && nowMillis - judged.firstEntry().getValue().atMillis >= periodMillis) {
-      work += judge(judged.firstKey(), nowMillis, judge);
+        && nowMillis - judged.firstEntry().getValue().reviewedMillis >= periodMillis) {
+      Prefix prefix = judged.firstKey();
+      Judged last = Objects.requireNonNull(judged.getAndMoveToLast(prefix));
+      last.reviewedMillis = nowMillis;
+      boolean isSettled =
+          last.atMillis > Math.max(unsettledMillis, last.confirmedMillis + SETTLED_MILLIS)
+              && nowMillis - last.atMillis < SETTLED_REVIEW_MILLIS;
+      work += isSettled ? 1 : judge(prefix, last.confirmedMillis, nowMillis, judge);
     }
     reviewBudget.spend(work);
 
@@ -121,7 +146,7 @@ final class PrefixQueue {
           dueMillis = Math.min(dueMillis, dueMillisOf(next.getValue()));
         } else {
           queue.remove();
-          work += judge(prefix, nowMillis, judge);
+          work += judge(prefix, nowMillis, nowMillis, judge);
         }
       }
     }
@@ -135,13 +160,18 @@ final class PrefixQueue {
         Math.min(wait.lastMillis + PAUSE_MILLIS, wait.sinceMillis + patienceMillis.getAsLong()));
   }
 
-  private long judge(Prefix prefix, long nowMillis, ToLongFunction<Prefix> judge) {
+  private long judge(
+      Prefix prefix, long confirmedMillis, long nowMillis, ToLongFunction<Prefix> judge) {
     long work = judge.applyAsLong(prefix);
     if (work < 0) {
       judged.remove(prefix);
     } else {
-      long restMillis = Math.min(MOST_REST_MILLIS, work / WORK_PER_MILLI_OF_REST);
-      judged.putAndMoveToLast(prefix, new Judged(nowMillis, nowMillis + restMillis));
+      var last = new Judged();
+      last.confirmedMillis = confirmedMillis;
+      last.atMillis = nowMillis;
+      last.reviewedMillis = nowMillis;
+      last.restsUntilMillis = nowMillis + Math.min(MOST_REST_MILLIS, work / WORK_PER_MILLI_OF_REST);
+      judged.putAndMoveToLast(prefix, last);
     }
     return WORK_PER_PREFIX + work;
   }

@@ -31,6 +31,13 @@ final class SlotCounts {
     return counts == null ? 0 : counts.get(reporter);
   }
 
+  /** Takes each reporter's count of that slot off its sum. */
+  void takeFrom(Int2IntOpenHashMap sums, int slot) {
+    if (bySlot.containsKey(slot)) {
+      bySlot.get(slot).forEach((int reporter, int count) -> sums.addTo(reporter, -count));
+    }
+  }
+
   IntStream slots() {
     return bySlot.keySet().intStream();
   }

@@ -21,7 +21,7 @@ final class TrimmedCount {
   private static final int SEAT_BITS = 16;
 
   /** Up to so many liars, one confirmer can charge a whole error. */
-  private static final double FEW_LIARS = 6;
+  private static final double FEW_LIARS = 2;
 
   /** A claim, and the seats that confirmed it or its opposite. */
   record Claim(int slot, int[] confirmers) {}
@@ -43,7 +43,7 @@ final class TrimmedCount {
    * whole error, or rare complaints would add up against everyone.
    */
   int mostChargedFor(List<Claim> claims, Seats seats) {
-    double most = Math.min(1, Math.sqrt(FEW_LIARS / Math.max(1, seats.liarsAtMost())));
+    double most = Math.min(1, StrictMath.pow(FEW_LIARS / Math.max(1, seats.liarsAtMost()), 0.25));
     return count(claims, seats, seats::roughSay, (long) (most * WHOLE)).values().intStream().sum();
   }
 

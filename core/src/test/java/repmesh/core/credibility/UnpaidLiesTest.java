@@ -32,6 +32,21 @@ class UnpaidLiesTest {
     assertThat(node.conduct(19).wrongLately()).isEqualTo(100);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void aLieThatIsHeardMinutesAfterItsOutcomeIsScoredWithinSeconds(int confirmersOfEach) {
+    long stampMillis = node.nowMillis;
+    for (int i = 0; i < 100 * confirmersOfEach; i++) {
+      node.tell(i % 16, CONFIRM_BENIGN, i / confirmersOfEach, 1);
+    }
+    node.passSeconds(90);
+
+    node.hear(new Observer.Told(19, stampMillis, ATTACK, 0, 100));
+    node.passSeconds(8);
+
+    assertThat(node.credibilityOf(19)).isLessThan(0.1);
+  }
+
   @Test
   void alsoAfterARestartOfAll() {
     node.tellAll(0, 2, ATTACK, 0, 100);
