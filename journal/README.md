@@ -69,6 +69,7 @@ The core was written three times, and "the third core" is today's. **Start with 
 - [One rule for weights](one-rule-for-weights.md)
 - [Opinions stay, under a cap that liars cannot fill](opinions-stay.md)
 - [Opinions follow from the set, and no table forgets a lie](opinions-from-the-set.md)
+- [What credibility costs](cost-of-credibility.md)
 
 ### Sensors
 

@@ -25,6 +25,11 @@ Now a prefix keeps its claims and confirmers, and a seat's debt is worked out an
 
 Whole errors are simpler and catch more, but honest seats pay. The limit is close to what the old pieces gave, and its 6 was picked by this table and the tests: 5 left one test's debt at 57 where it asks for 60. Applied before the right verdicts were netted, it let 12% errors go free among 500 seats.
 
+Among 500 seats that limit let a lone confirmer halve a liar in 138 s, where the old code took 103. It is now the fourth root of 2/f, which is the same among 100. That gives 116 s, so **lone confirmers among 500 are still 9% to 20% slower than before.** Every other row there is as good or better. With that and [the later work on the cost](cost-of-credibility.md), the first row above is 2.0, and the last 0.979 and 0.970.
+Of the other studies only one row moved: aimed bait leaves 83.7% of the attackers blocked, for 82.5%, and two viewers differ for 4 s, for 63.
+
+A confirmer with under a sixteenth of a say is passed over.
+
 Right verdicts that quorums found make good single seats' errors too, as far as the quorums' own errors of that slot leave them over. The two kinds of error no longer add up: the larger debt stands.
 
 ## Lies that went unscored
