@@ -99,6 +99,7 @@ class PinnedBytesTest {
   private static String textOf(@Nullable Object value) throws ReflectiveOperationException {
     return switch (value) {
       case byte[] bytes -> bytes.length + ":" + Integer.toHexString(Arrays.hashCode(bytes));
+      case int[] numbers -> Arrays.toString(numbers);
       case Hash hash -> hash.toString().substring(0, 8);
       case Prefix prefix -> prefix.toString();
       case Roster roster ->
