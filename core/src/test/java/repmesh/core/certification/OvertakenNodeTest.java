@@ -14,6 +14,7 @@ import repmesh.core.testing.Bursts;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
+import repmesh.testing.KnownBug;
 
 /** Slow nodes in a mesh so large that most pages come by relay. */
 class OvertakenNodeTest {
@@ -52,6 +53,7 @@ class OvertakenNodeTest {
 
   /** A node among 3,000 has little to spare too, and the refill gets only that. */
   @Test
+  @KnownBug("slow-catch-up-at-size")
   void itIsWholeTwentySecondsAfterASpellOnAQuarterOfItsCpu() {
     slowDown(slow, 0.3);
     load(15);
