@@ -36,6 +36,7 @@ The core was written three times, and "the third core" is today's. **Start with 
 - [The third core's evidence store](evidence-store.md)
 - [How many pages a mesh signs](pages-a-second.md)
 - [A page key that is quick to check](page-keys.md)
+- [Sums in sweeps, and a refill that goes by the chain](cheaper-catching-up.md)
 - [A late node reads before it asks](late-node.md)
 - [A slow node among 3,000](slow-node-at-size.md)
 - [The outages again, on one machine](outages-on-one-machine.md)
@@ -51,6 +52,7 @@ The core was written three times, and "the third core" is today's. **Start with 
 - [Freshness rests on a ceiling](ceiling.md)
 - [Votes too full for a watermark](crowded-votes.md)
 - [Quicker and cheaper certificates](quicker-certificates.md)
+- [A backlog of blocks, in steps](steps-within-a-budget.md)
 - [When clears end a local decision](local-decisions.md)
 - [Stopping a watched source at first sight](first-sight.md)
 - [A roster takes effect by a proof](roster-proofs.md)
