@@ -574,6 +574,7 @@ Those of the third core:
 - [rotten-value-forgotten](bugs/rotten-value-forgotten.md)
 - [row-marks-dropped](bugs/row-marks-dropped.md)
 - [rule-change](bugs/rule-change.md)
+- [rosters-in-a-row](bugs/rosters-in-a-row.md)
 - [sample-ack](bugs/sample-ack.md)
 - [sampled-spray-is-a-stream](bugs/sampled-spray-is-a-stream.md)
 - [saved-debt-ends-block](bugs/saved-debt-ends-block.md)

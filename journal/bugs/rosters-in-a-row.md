@@ -1,0 +1,7 @@
+# rosters-in-a-row
+
+**Seen.** Seven seats with 50 ms of delay get a new roster every 400 ms, and turn `stale`. With one a second they stay `fresh`. The simulator has met it with rosters a few seconds apart, beside forks.
+
+**Cause, by reading.** Each later seal begins the closing anew, and a sealed seat states no watermark.
+
+**Tried.** A seat is ready for another roster only 2 s after its last change has ended, or once that has taken 5 s. That cures the story. `KeyReplacementTest.newKeysForRunningSeatsWaitForNoSeatThatIsDown` failed in a build that had it, and that was not traced. So it is not in.
