@@ -97,6 +97,11 @@ final class Ballots {
     return open.containsKey(id);
   }
 
+  /** How many seats last voted for something that was not held then, and had no ballot. */
+  int seatsAwaiting() {
+    return awaitingBallots.cardinality();
+  }
+
   /** Whether a certificate for those findings would add nothing. */
   boolean proves(ClaimRef ref) {
     Ballot ballot = open.get(ref.id());

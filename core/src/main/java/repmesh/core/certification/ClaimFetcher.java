@@ -52,9 +52,6 @@ final class ClaimFetcher {
   /** Claims without a ballot here, for which more seats vouch than can be liars. */
   private final Set<ClaimId> vouchedFor = new TreeSet<>();
 
-  /** Seats whose newest vote may be for such a claim. */
-  private final BitSet vouchersOfLacking = new BitSet();
-
   private long lastAncestorMillis = NEVER;
   private long lastAskMillis = NEVER;
 
@@ -95,14 +92,6 @@ final class ClaimFetcher {
         && clock.nowMillis() - lastAncestorMillis < Timing.SPREAD_MILLIS;
   }
 
-  void heard(SeatVotes.Signed signed) {
-    boolean lacksAny = false;
-    for (ClaimRef ref : signed.shared().refs()) {
-      lacksAny |= lacks(ref);
-    }
-    vouchersOfLacking.set(signed.heartbeat().reporter(), lacksAny);
-  }
-
   void tick(boolean isBehind) {
     long patienceMillis = isBehind ? Timing.SPREAD_MILLIS : PATIENCE_MILLIS;
     askedFor.values().removeIf(askedMillis -> clock.uptimeMillis() - askedMillis >= patienceMillis);
@@ -115,16 +104,14 @@ final class ClaimFetcher {
   private void fetchVouchedClaims() {
     Roster roster = membership.inForce();
     vouchedFor.clear();
-    if (vouchersOfLacking.cardinality() <= roster.liarsAtMost()) {
+    if (ballots.seatsAwaiting() <= roster.liarsAtMost()) {
       return;
     }
-    vouchersOfLacking.clear();
     var vouchers = new TreeMap<ClaimId, BitSet>();
     long nowMillis = clock.nowMillis();
     votes.forEachNewest(signed -> {
       for (ClaimRef ref : signed.shared().refs()) {
         if (lacks(ref) && isRecent(signed, nowMillis) && Ballot.counts(roster, signed.reporter())) {
-          vouchersOfLacking.set(signed.reporter());
           vouchers.computeIfAbsent(ref.id(), _ -> new BitSet()).set(signed.reporter());
         }
       }

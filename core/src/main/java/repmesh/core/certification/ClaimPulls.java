@@ -2,6 +2,7 @@ package repmesh.core.certification;
 
 import java.util.BitSet;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import repmesh.core.host.Peers;
 import repmesh.core.host.Timing;
@@ -32,7 +33,7 @@ final class ClaimPulls {
 
   private final Peers peers;
   private final CertifiedHistory history;
-  private final Map<ClaimId, ClaimMessage.SignedClaim> taken = new TreeMap<>();
+  private final NavigableMap<ClaimId, ClaimMessage.SignedClaim> taken = new TreeMap<>();
   private final Map<ClaimId, Asked> asked = new TreeMap<>();
 
   ClaimPulls(Peers peers, CertifiedHistory history) {
@@ -46,7 +47,9 @@ final class ClaimPulls {
   }
 
   void forgetBefore(long turnMillis) {
-    taken.keySet().removeIf(id -> id.turnMillis() < turnMillis);
+    while (!taken.isEmpty() && taken.firstKey().turnMillis() < turnMillis) {
+      taken.pollFirstEntry();
+    }
     asked.keySet().removeIf(id -> id.turnMillis() < turnMillis);
   }
 

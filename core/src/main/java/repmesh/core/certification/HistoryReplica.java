@@ -142,7 +142,6 @@ final class HistoryReplica {
       return null;
     }
     votes.heard(signed);
-    fetcher.heard(signed);
     if (ballots.count(signed)) {
       saveIfDue();
     }
@@ -249,7 +248,7 @@ final class HistoryReplica {
     }
     // A certificate grows with the mesh, and so do the odds that another node has just saved it.
     long seats = membership.inForce().seatCount();
-    saveDueUptimeMillis = clock.uptimeMillis() + Math.min(seats * seats / 4, MOST_UNSAVED_MILLIS);
+    saveDueUptimeMillis = clock.uptimeMillis() + Math.min(seats * seats / 2, MOST_UNSAVED_MILLIS);
     saved = next;
     log.saveTips(
         next.tips.reversed().stream()
