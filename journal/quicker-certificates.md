@@ -23,7 +23,7 @@ Each figure is of one run.
 | Sections as pieces of the one before | `bd756c67` | The rig at 1,000 takes 21 Mbit/s for 24.5, though spare turns make votes longer. A bundle among 100 has one or two items, so it gains nothing there |
 | Under 12 signatures are checked in turn | `fe152fbf` | Not measured apart. Handing over had cost 7.5 mcore among 100 |
 | No heartbeat beside a page that is due or being synced | `278b3272` | In `CertificateCostTest`, with pages 670 ms apart and syncs of 100 ms, 10 of 29 pages had one, and none has. It grew with a node's lateness |
-| While storing is slow, a gap with a heartbeat in it is twice the usual one at least | | By arithmetic, one of 700 ms cost 1.9 times the signatures of one of 650. It was not measured on a late mesh of that size. To allow no gap over 650 ms, or none from there to 1,300 at any size, failed `SlowReplicationTest` |
+| While storing is slow, a gap with a heartbeat in it is twice the usual one at least | `55073199` | By arithmetic, one of 700 ms cost 1.9 times the signatures of one of 650. It was not measured on a late mesh of that size. To allow no gap over 650 ms, or none from there to 1,300 at any size, failed `SlowReplicationTest` |
 | A heartbeat's membership is decoded once | `add39bfc` | It had been decoded for each claim that the vote named, and by four parts besides |
 
 The rig at 100 seats now has a p50 of 629 ms and a p99 of 933. An earlier profile had 697 and 1,087, on a quieter machine.
@@ -48,13 +48,26 @@ On 14 real nodes, before spare turns, 74% of the claims with debts were certifie
 | 400 | 55 | 712; 1,026 | | | |
 
 The rig's second run had a gap of 434 ms, since receipts still set a least gap. Half of what it added was signatures.
-By those runs a gap of 400 ms would cost over 0.35 core more among 3,000, which is all that a node may take. So **the gap stays at 650 ms from 163 seats on, and 1 s is missed there by half a second.** It takes cheaper signatures, a gap of 350 ms, and bundles 55 ms apart.
+By those runs a gap of 400 ms would cost over 0.35 core more among 3,000, which is all that a node may take. So **the gap stays at 650 ms from 163 seats on, and 1 s is missed there.** On 32 idle cores the rig at 3,000 had a p50 of 1.09 s and a p99 of 1.8 s, at `6514bbb5`.
+By the table, 1 s takes a gap of about 350 ms and bundles 55 ms apart, and so cheaper signatures.
 A page's signature is made and checked only in `SignedHead`, so that is the place to change.
+
+A longer gap does not help a crowded machine. `bench burst --nodes 100` fills 32 cores, and had a p99 of 5.1 s with 250 pages a second, and the same with 150.
 
 ## A late mesh
 
 22 real nodes on four cores had a p99 of 10 s. One of them heard 1.7 claims a second, against 5 among 14 nodes, and signed 2 heartbeats a second, against 8.5. So claims and pages do level off, and spare turns go unused.
 But its votes had 590 bytes at the median, against 230. And 38 of 48 claims had a progress, on which seats differ: 13 of those were certified whole at first, against 6 of the other 10. That is not mended.
+
+## Simulator seeds
+
+With the changes up to `747cde5d`, 4 of seeds 1100201 to 1100300 failed. Before, [5 of 200 did](bugs/liar-says-it-slept.md#the-rest-of-that-sweep).
+
+| seed | what happened |
+|---|---|
+| 1100213 | The judge, as in 1100180: a retired key that said `stale` ended a block at its `until` |
+| 1100218 | Eight rosters came within 9 s, and all turned `stale`. Only the trace was read |
+| 1100224, 1100276 | Not traced: among three seats, a roster or freshness took too long, as in two of the earlier seeds |
 
 ## Wrong guesses
 
