@@ -1,5 +1,7 @@
 package repmesh.core.evidence;
 
+import repmesh.core.bytes.Hash;
+import repmesh.core.testing.MemoryFolder;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.lang.management.ManagementFactory;
@@ -23,7 +25,7 @@ import repmesh.core.table.Salt;
  * Times the store in simulated time, on 150 verdicts a second from each of 3,000 reporters: 11
  * minutes to fill it, and 3 that are measured, one of them a burst. It is no test. Run its main
  * method with a node's flags, and the Zipf exponent as the argument. The results are in
- * journal/evidence-store.md.
+ * journal/sorted-runs.md.
  */
 final class EvidenceBenchmark implements EvidenceStore.Listener {
   private static final int REPORTERS = 3_000;
@@ -56,6 +58,7 @@ final class EvidenceBenchmark implements EvidenceStore.Listener {
 
   private final long[] nanos = new long[Stage.values().length];
   private final long[] longestNanos = new long[nanos.length];
+  private final MemoryFolder disk = new MemoryFolder(Runnable::run);
   private final double zipf;
   private int attacks;
   private int watched;
@@ -80,7 +83,7 @@ final class EvidenceBenchmark implements EvidenceStore.Listener {
 
   private void run() {
     var weights = new Weights(roster, Rules.DEFAULT.threshold(), byKey);
-    var store = new EvidenceStore(Rules.DEFAULT, weights, new Salt(1));
+    EvidenceStore store = start(weights);
     long verdicts = 0;
     long workBefore = 0;
     for (long millis = 0; millis < 14 * MINUTE; millis += TICK_MILLIS) {
@@ -91,6 +94,7 @@ final class EvidenceBenchmark implements EvidenceStore.Listener {
         Arrays.fill(nanos, 0);
         Arrays.fill(longestNanos, 0);
       }
+      long number = 1 + millis / TICK_MILLIS / TICKS_PER_PAGE;
       startAttack(millis / TICK_MILLIS);
       var pages = new TreeMap<Integer, List<Entry>>();
       for (int r = (int) (millis / TICK_MILLIS % TICKS_PER_PAGE);
@@ -102,7 +106,7 @@ final class EvidenceBenchmark implements EvidenceStore.Listener {
       }
       time(
           Stage.FILE,
-          () -> pages.forEach((r, page) -> store.file(r, now - random.nextInt(500), page)));
+          () -> pages.forEach((r, page) -> store.file(r, number, now - random.nextInt(500), page)));
       if (millis % MINUTE == 0) {
         store.expire(now - Rules.DEFAULT.memoryMillis());
       }
@@ -130,7 +134,38 @@ final class EvidenceBenchmark implements EvidenceStore.Listener {
         watched,
         blocked.size(),
         store.takenBytes() / 1_000_000,
-        ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() / 1_000_000);
+        ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() / 1_000_000 - savedBytes() / 1_000_000);
+    timeStart(weights, store.horizonMillis());
+  }
+
+  private EvidenceStore start(Weights weights) {
+    var store = new EvidenceStore(Rules.DEFAULT, weights, new Salt(1));
+    store.load(disk, Hash.NONE, key -> key, (_, _, _) -> {});
+    return store;
+  }
+
+  private long savedBytes() {
+    return disk.runs().files().values().stream()
+        .flatMap(List::stream)
+        .mapToLong(record -> record.length)
+        .sum();
+  }
+
+  /** On one thread, with warm code, and from files that are in memory. */
+  private void timeStart(Weights weights, long horizonMillis) {
+    long before = threads.getCurrentThreadCpuTime();
+    EvidenceStore store = start(weights);
+    long loaded = threads.getCurrentThreadCpuTime();
+    store.expire(horizonMillis);
+    while (store.owedSinceMillis() != Long.MAX_VALUE) {
+      store.step(START_MILLIS + 14 * MINUTE, this);
+    }
+    System.out.printf(
+        "a start: %d MB of files, %.1f s to load, %.1f s to tally, %d MB taken%n",
+        savedBytes() / 1_000_000,
+        (loaded - before) / 1e9,
+        (threads.getCurrentThreadCpuTime() - loaded) / 1e9,
+        store.takenBytes() / 1_000_000);
   }
 
   /** 500 a second, of the first blocks, which are the busiest prefixes, and of recent ones. */
