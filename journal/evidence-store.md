@@ -1,5 +1,7 @@
 # The third core's evidence store
 
+[Sorted runs](sorted-runs.md) have replaced its chains.
+
 ## The problem
 
 Every node files 450,000 verdicts a second and keeps them for 11 minutes, in a heap of 4 GiB. A prototype did that in 175 to 243 ns a verdict and 1.3 GB, off the heap.

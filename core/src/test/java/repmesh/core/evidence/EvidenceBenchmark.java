@@ -1,7 +1,5 @@
 package repmesh.core.evidence;
 
-import repmesh.core.bytes.Hash;
-import repmesh.core.testing.MemoryFolder;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.lang.management.ManagementFactory;
@@ -12,6 +10,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import repmesh.core.bytes.Hash;
 import repmesh.core.log.PackedEntries;
 import repmesh.core.log.entry.Category;
 import repmesh.core.log.entry.Entry;
@@ -20,6 +19,7 @@ import repmesh.core.log.entry.Prefix;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.Rules;
 import repmesh.core.table.Salt;
+import repmesh.core.testing.MemoryFolder;
 
 /**
  * Times the store in simulated time, on 150 verdicts a second from each of 3,000 reporters: 11
@@ -134,7 +134,8 @@ final class EvidenceBenchmark implements EvidenceStore.Listener {
         watched,
         blocked.size(),
         store.takenBytes() / 1_000_000,
-        ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() / 1_000_000 - savedBytes() / 1_000_000);
+        ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() / 1_000_000
+            - savedBytes() / 1_000_000);
     timeStart(weights, store.horizonMillis());
   }
 
