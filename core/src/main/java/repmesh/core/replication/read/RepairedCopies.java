@@ -123,6 +123,11 @@ final class RepairedCopies {
             keep(found.pages(), proceed);
             return;
           }
+          // No page is archived while its keys are still wanted.
+          if (!found.archiveEnds().isEmpty()) {
+            proceed.accept(found.archiveEnds().getLast() + 1);
+            return;
+          }
           seeksKeys = false;
           if (!found.fewAreSilent()) {
             keysMayExist.accept(first);

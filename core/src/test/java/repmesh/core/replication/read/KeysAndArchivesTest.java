@@ -35,6 +35,24 @@ class KeysAndArchivesTest {
   }
 
   @Test
+  void itWaitsForNoKeysOfPagesThatEnoughOthersHaveArchived() {
+    TestMesh mesh = TestMesh.ready(7, 1);
+    write(mesh, 0, 1, 3);
+    mesh.run(1_000);
+    TestNode holder = mesh.node(6);
+    var disk = new PageStore(holder.data());
+    for (long page = 1; page <= 2; page++) {
+      disk.put(new StoredPage(Objects.requireNonNull(disk.get(0, page)).page(), List.of()));
+    }
+    mesh.nodes().subList(0, 4).forEach(node -> node.data().archive(0, 1));
+    mesh.nodes().subList(4, 6).forEach(TestNode::kill);
+    mesh.run(2 * FINAL_MILLIS);
+
+    mesh.await(20_000, () -> isRepaired(holder));
+    assertThat(disk.getWhole(0, 2)).as("the next page with its keys").isNotNull();
+  }
+
+  @Test
   void aRetryIsAnsweredThoughItsPageIsArchived() {
     TestMesh mesh = withTwentyPages();
     mesh.node(0).data().archive(0, 8);
