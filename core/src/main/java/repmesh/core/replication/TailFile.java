@@ -37,7 +37,7 @@ final class TailFile {
 
   private final Clock clock;
   private final KeyFolder folder;
-  private final RequestIndex requests;
+  private RequestIndex requests;
 
   private final Found found;
   private Tail tail;
@@ -54,7 +54,8 @@ final class TailFile {
   TailFile(Machine machine, Reporter self, Predicate<SignedHead> isGenuine) {
     clock = machine.clock();
     folder = machine.keyFolder();
-    requests = new RequestIndex(Salt.draw(machine.random()));
+    Salt salt = Salt.draw(machine.random());
+    requests = new RequestIndex(salt);
     tail = Tail.empty(self);
     byte[] bytes = folder.tail().load();
     if (bytes == null) {
@@ -63,16 +64,19 @@ final class TailFile {
       found = Found.OWN;
     } else {
       var in = new ByteReader(bytes);
-      Tail saved = Tail.read(in, self);
-      boolean isOwn = saved.isOf(self, isGenuine);
-      found = isOwn ? Found.OWN : Found.ANOTHER_LOG;
-      if (isOwn) {
-        tail = saved;
+      tail = Tail.read(in, self);
+      if (tail.isOf(self, isGenuine)) {
         requests.load(folder.requestKeys().load(), in, tail.head().number());
         while (in.remaining() > 0) {
           in.list(1, StoredPage::read).forEach(this::add);
           tail.dropThrough(in.number());
         }
+      }
+      // A tail that was written empty shows whose it is only by the pages that were appended.
+      found = tail.isOf(self, isGenuine) ? Found.OWN : Found.ANOTHER_LOG;
+      if (found != Found.OWN) {
+        tail = Tail.empty(self);
+        requests = new RequestIndex(salt);
       }
     }
     synced = tail.head();
