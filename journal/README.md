@@ -349,6 +349,7 @@ Those of the third core:
 - [guest-place-stolen](bugs/guest-place-stolen.md)
 - [gzip-rotation-skips-a-line](bugs/gzip-rotation-skips-a-line.md)
 - [half-marked-page-bars-repaired](bugs/half-marked-page-bars-repaired.md)
+- [keys-of-archived-pages](bugs/keys-of-archived-pages.md)
 - [half-proven-lift-stalls-mesh](bugs/half-proven-lift-stalls-mesh.md)
 - [heal-ends-read-early](bugs/heal-ends-read-early.md)
 - [heal-stops-writes](bugs/heal-stops-writes.md)
