@@ -13,7 +13,6 @@ Among 3,000 seats, holding logs, marks, receipts and the spool took 207 thousand
 | The index on arrival | Each entry leaves 30 bits in a draft, in any order of pages. The format is the old one: the count of buckets now divides 63, so an entry's bucket is known before the count |
 | The spool is the vault's copy | A bit in the record says so. Once a minute such pages move to their volumes, and a note at the file's end spares a start the reading |
 | Marks in an array | The ceiling reads every mark many times a second |
-| One round for each gap between pages | There were two, below 100 seats |
 
 The core does not know that two of its writes are one. It spools a record, and puts the same bytes in the vault. The disk compares them with the record that still waits. If they differ, as a witness's do by their keys, both go to the same file and share a sync. So the simulator's disk did not change, and only `SpooledPagesTest` and real processes test this.
 
@@ -49,6 +48,7 @@ The middle run was late, with a p99 of 5.2 s where the others had 1.6 and 1.5. U
 
 ## What failed
 
+- **One round of receipts for each gap between pages,** where a mesh below 100 seats has two (`b72680a7`, and taken out again). It gained the last column above. But storing took longer, and `FloodTest` then met a 429.
 - **One sync for a round.** The pages must be durable before their marks, and the marks must outlast a wipe. Those are two files, in that order.
 - **The first index took only pages in order.** A late node has gaps in every segment, so it read all of them back, just when it could least afford to.
 - **The first spooled pages were not kept in memory,** as the journal's last 4 MB had been. Beyond a gap each page is checked against the one before, and those reads took 11 mcore at a late node.

@@ -55,7 +55,7 @@ public final class Timing {
 
   /** The least gap between a seat's rounds of receipts, each of which takes two syncs. */
   public static long syncGapMillis(int seats) {
-    return Math.min(MOST_SYNC_GAP_MILLIS, pageMillis(seats));
+    return Math.min(MOST_SYNC_GAP_MILLIS, pageMillis(seats) / 2);
   }
 
   /** The least gap between the messages in which a relay passes tagged frames on to a node. */
