@@ -2,7 +2,7 @@
 
 Receipts had begun to return through relays, holders to keep a page where it was spooled, and authors to sign a long tail in a cut.
 A model that wrote none of that code tried for half an hour, on real processes at `6514bbb5`, to make the mesh lose, alter or double an acknowledged entry. **It found no such fault, and no wrong read.**
-All runs shared four cores that were mostly full, so the times say little. Each scene ran once.
+All runs shared four cores that were mostly full, so the times say little. Each scene ran once, and `relays` held again at `fa20ff96`.
 
 ## New scenes
 
@@ -40,7 +40,7 @@ Only the tail's oldest four pages leave the author with their request keys. The 
 | `record/`: `no-writes-in-partial-cut`, `polls-take-no-detour`, `wipe-restates-acknowledged`, `wipe-forgets-unanswered`, `new-key-revives-retry`, `retries-across-new-keys` | Held |
 | `logs/journal-rot-unseen` | Its set-up failed, since the page is now in the spool. It rots that record too now, and holds |
 | `record/detour-too-late` | **Failed twice on full cores,** with 57 and 31 of 400 posts refused. I guessed that load was not the cause, but with 30% idle it refused none. The median post then took 3.1 s of the 4.5 s allowed |
-| `logs/unreadable-disks-end-refill` | **Not reached:** the four nodes never all had an uncertified block. It races a kill against the certificate. Not tried again |
+| `logs/unreadable-disks-end-refill` | **Not reached:** the four nodes never all had an uncertified block. It races a kill against the certificate, which may now be too quick. The same at `fa20ff96` |
 | `logs/stall-in-repair-ends-writes` | Stopped after 330 s, in its first try. No result |
 
 ## Not run
