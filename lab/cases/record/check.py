@@ -301,6 +301,8 @@ class Check:
                     until = when(row[0]) if row else 0
                     if row and not self.hostile:  # the record lacks a captured seat's verdicts, which can set a quorum's time
                         self.hold_that("34 until is exactly a life and a hold after an accusation", any(-.003 < until - v[0] - lasts < self.fuzz(polls[a]["t1"]) for v in votes if v[3] == "attack"), polls[a], prefix, row)
+                    elif row:
+                        self.hold_that("34 until is no later than if the captured seat always accused", until - lasts <= truth["possible"](math.ceil(polls[a]["t1"] + SLACK)) + self.fuzz(polls[a]["t1"]), polls[a], prefix, row)
                     if row and row[3]:
                         self.hold_that("159,218 since is not in the future, nor before the first accusation", min((v[0] for v in votes), default=0) - SLACK <= when(row[3]) <= polls[a]["t1"] + SLACK or polls[a]["stale"], polls[a], prefix, row)
                     if row and not row[1]:

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.gossip.GossipMessage;
 import repmesh.core.gossip.Item;
 import repmesh.core.log.ForkProof;
@@ -208,9 +210,10 @@ class UpgradedLogsTest {
     assertThat(proof.holds(node.core().directory(), node.signatures())).isTrue();
   }
 
-  @Test
-  void aStolenKeyAndALyingHolderRewriteNothing() {
-    var old = new OldMesh(12, 7);
+  @ParameterizedTest
+  @ValueSource(ints = {11, 12})
+  void aStolenKeyAndALyingHolderRewriteNothing(int seats) {
+    var old = new OldMesh(seats, 7);
     List<LegacyPage> log = old.log(0, 400, _ -> true);
     old.store(log);
     var forged = new ArrayList<>(log.subList(0, 5));
@@ -225,6 +228,10 @@ class UpgradedLogsTest {
     old.store(forged, node -> node <= 1);
     old.seal(forged.getLast());
     old.mesh.node(2).data().wipe();
+    if (seats == 11) {
+      // These do not start without the merged heads.
+      old.mergeHeads(node -> node >= 2);
+    }
     old.start(node -> node <= 2);
     old.mesh.run(15_000);
     assertThat(old.read(2, 0, 1, 1_000, false)).isInstanceOf(Reading.Unavailable.class);

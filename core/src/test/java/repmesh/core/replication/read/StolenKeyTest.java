@@ -319,8 +319,9 @@ class StolenKeyTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void seatsThatHaveLostTheirMarksMakeNoRivalOfAFinalPageFinal(boolean keepOtherFiles) {
+  @CsvSource({"false,false", "false,true", "true,true"})
+  void seatsThatHaveLostTheirMarksMakeNoRivalOfAFinalPageFinal(
+      boolean keepOtherFiles, boolean keepSeals) {
     TestMesh mesh = withFinalPast(7);
     mesh.cut(node -> node > 4);
     write(mesh, 0, 6, 6);
@@ -342,9 +343,10 @@ class StolenKeyTest {
       node.data().wipe();
       MemoryFolder.Content files = node.besideKey().backup();
       files.values().remove("marks");
-      // A seat that has lost its seals too gives no receipt at all in such a cut.
       MemoryFolder.Content seals = MemoryFolder.Content.empty();
-      seals.values().put("seals", files.values().get("seals"));
+      if (keepSeals) {
+        seals.values().put("seals", files.values().get("seals"));
+      }
       node.besideKey().restore(keepOtherFiles && node.number() > 0 ? files : seals);
       node.start();
     }
@@ -353,7 +355,9 @@ class StolenKeyTest {
     thief.send(thief.forge(), node -> node > 2);
     mesh.run(3 * FINAL_MILLIS);
 
-    assertThat(mesh.nodes().subList(3, 7)).allMatch(it -> synced(it, 0).contains(verdict(1_006)));
+    // A seat that has lost its seals too stores nothing in such a cut.
+    assertThat(mesh.nodes().subList(keepSeals ? 3 : 5, 7))
+        .allMatch(it -> synced(it, 0).contains(verdict(1_006)));
     assertThat(mesh.nodes()).noneMatch(node -> node.core().finalHead(0).equals(thief.head()));
     mesh.heal();
     mesh.run(2 * FINAL_MILLIS);
