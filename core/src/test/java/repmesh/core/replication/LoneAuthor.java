@@ -86,7 +86,8 @@ final class LoneAuthor implements Clock, PeerLinks, MeshCore.Listener {
   private boolean hasPosted;
   private long uptimeMillis;
   private long drainedMillis;
-  private long answersPerStep = Integer.MAX_VALUE;
+  private boolean chargesEachTag;
+  private long framesPerStep = Integer.MAX_VALUE;
   private long credit;
 
   LoneAuthor(int self, IntPredicate marks, IntPredicate stores) {
@@ -128,8 +129,13 @@ final class LoneAuthor implements Clock, PeerLinks, MeshCore.Listener {
   }
 
   /** Heartbeats cost nothing, and come late while answers wait. */
-  void readEachSecond(int answers) {
-    answersPerStep = answers * STEP_MILLIS / 1_000;
+  void readEachSecond(int frames) {
+    framesPerStep = frames * STEP_MILLIS / 1_000;
+  }
+
+  /** From now on each answer that a relay brings takes as long to read as a frame of its own. */
+  void chargeEachTag() {
+    chargesEachTag = true;
   }
 
   /** Signs a page, and tells whether it is stored within that time. */
@@ -156,10 +162,10 @@ final class LoneAuthor implements Clock, PeerLinks, MeshCore.Listener {
       gathered.forEach((relay, frames) ->
           Forward.all(true, frames).forEach(it -> queue(relay, it, it.frames().size())));
       gathered.clear();
-      credit = Math.min(credit, 0) + answersPerStep;
+      credit = Math.min(credit, 0) + framesPerStep;
       for (int left = unread.size(); left > 0 && credit > 0; left--) {
         Frame frame = unread.remove();
-        credit -= frame.answers;
+        credit -= chargesEachTag ? frame.answers : 1;
         unreadByPeer.addTo(frame.peer, -1);
         core.receive(frame.peer, frame.bytes);
       }

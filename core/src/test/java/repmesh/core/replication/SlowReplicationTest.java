@@ -28,9 +28,22 @@ class SlowReplicationTest {
   @Test
   void anAuthorThatIsBehindAsksNobodyAgainWhileEnoughReceiptsWaitToBeRead() {
     var author = new LoneAuthor(0, _ -> true, _ -> true);
-    author.readEachSecond(400);
+    author.readEachSecond(320);
 
     assertThat(author.storesWithin(8_000)).isTrue();
+    assertThat(author.timeouts()).isZero();
+  }
+
+  /**
+   * A page takes nine tenths of the holders, and so of all cells' receipts: over 8 s of reading.
+   */
+  @Test
+  void norIfEachTagCostsAsMuchAsAFrame() {
+    var author = new LoneAuthor(0, _ -> true, _ -> true);
+    author.readEachSecond(320);
+    author.chargeEachTag();
+
+    assertThat(author.storesWithin(9_000)).isTrue();
     assertThat(author.timeouts()).isZero();
   }
 
@@ -38,6 +51,7 @@ class SlowReplicationTest {
   void itStillTurnsToOtherSeatsIfAThirdAreSilent() {
     var author = new LoneAuthor(0, seat -> seat % 3 != 1, seat -> seat % 3 != 1);
     author.readEachSecond(320);
+    author.chargeEachTag();
 
     assertThat(author.storesWithin(3_000)).isFalse();
     assertThat(author.timeouts()).isPositive();

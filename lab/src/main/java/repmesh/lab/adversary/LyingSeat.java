@@ -16,6 +16,7 @@ import repmesh.core.gossip.GossipMessage;
 import repmesh.core.gossip.Item;
 import repmesh.core.host.Disk;
 import repmesh.core.host.PeerLinks;
+import repmesh.core.host.Tagging.Tagger;
 import repmesh.core.host.Timing;
 import repmesh.core.log.Head;
 import repmesh.core.log.Heartbeat;
@@ -27,9 +28,12 @@ import repmesh.core.log.StoredPage;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
+import repmesh.core.replication.AskReceipt;
 import repmesh.core.replication.Receipt;
 import repmesh.core.replication.Store;
 import repmesh.core.roster.Directory;
+import repmesh.core.route.Forward;
+import repmesh.core.route.TaggedFrame;
 import repmesh.core.status.Condition;
 import repmesh.core.wire.MessageType;
 
@@ -115,9 +119,42 @@ public final class LyingSeat {
           return false;
         }
       }
+      case ASK_RECEIPT -> {
+        if (liar.plays(Move.STORE_NOTHING)) {
+          liar.send(List.of(peer), emptyReceipt(frame));
+          return false;
+        }
+      }
+      case FORWARD -> {
+        Forward forward = Forward.read(in);
+        if (liar.plays(Move.STORE_NOTHING) && forward.isLastHop()) {
+          forward.frames().forEach(it -> answerAtOnce(peer, it));
+        }
+      }
       case null, default -> {}
     }
     return true;
+  }
+
+  private void answerAtOnce(int relay, TaggedFrame question) {
+    int author = question.node();
+    Tagger tagger = liar.core().runKeys().with(author);
+    if (tagger != null && MessageType.of(question.frame()) == MessageType.ASK_RECEIPT) {
+      byte[] receipt = emptyReceipt(question.frame()).toFrame();
+      liar.send(
+          List.of(relay),
+          new Forward(
+              false,
+              List.of(TaggedFrame.of(tagger, liar.seat(), author, liar.nowMillis(), receipt))));
+    }
+  }
+
+  /** For any head, whether it has heard that page or not. */
+  private Receipt emptyReceipt(byte[] question) {
+    var in = new ByteReader(question);
+    in.skip(1);
+    return new Receipt(
+        AskReceipt.read(in).page(), Receipt.Synced.COPY_AND_MARK, liar.core().term());
   }
 
   /** Does as one line of a script says. */
