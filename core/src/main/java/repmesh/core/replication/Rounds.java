@@ -36,6 +36,9 @@ final class Rounds {
   /** A post may wait so long for its page, and as long again for that to be stored. */
   static final long MAX_PACE_MILLIS = Post.TIMEOUT_MILLIS / 2;
 
+  /** A larger page would use up a neighbour's budget, so only its head takes a detour at once. */
+  private static final int MOST_DETOUR_BYTES = 8 << 10;
+
   /** Those of the tail, and old pages whose requests are retried. */
   private static final int MAX_ROUNDS = 64;
 
@@ -429,7 +432,11 @@ final class Rounds {
       round.sentTo.put(seat, round.dueMillis + Timing.SPREAD_MILLIS - PATIENCE_MILLIS);
     }
     round.keepers.addAll(unsent);
-    peers.send(unsent, message);
+    if (message.stored().page().content().length <= MOST_DETOUR_BYTES) {
+      router.ask(unsent, message, round.timeouts);
+    } else {
+      peers.send(unsent, message);
+    }
   }
 
   private boolean isOnItsWay(Round round, int seat) {

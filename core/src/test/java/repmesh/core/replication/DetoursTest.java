@@ -67,6 +67,17 @@ class DetoursTest {
   }
 
   @Test
+  void aSmallPageTakesTheDetourWholeAndWaitsForNoSweep() {
+    mesh.loseAll(MessageType.PULLED);
+    mesh.filter((_, _, frame) -> !Writes.is(MessageType.REFILL, frame));
+    mesh.delay(50);
+
+    Writes.write(mesh, 0, 1);
+
+    assertThat(mesh.node(0).core().status().counts()).doesNotContainKey("pages_resent");
+  }
+
+  @Test
   void aLogIsReadToItsEnd() {
     mesh.filter((from, _, frame) -> from != 1 || MessageType.of(frame) != MessageType.FORWARD);
     Writes.write(mesh, 5, 1);
