@@ -49,7 +49,7 @@ Receipts, polls and probes landed as one step, since any one of them alone keeps
 - **Blaming a relay for questions that were never sent.** A node that has just started knows no run keys, so it replaced every relay. A seat now counts as silent only if its key was known when it was asked.
 - **Relayed probes of the time, four times a second.** They lacked the direct probes' wait for an answer, and take four messages for two. Among 40 simulated seats that were short of CPU, a restart of all was not fresh after 24 s. It now is after 8, and was after 6 without relays.
 - **Relaying in cells of two.** Each message then carries one receipt, so it only doubles them, and 20 seats that were short of CPU refused 1% of posts. Links that gossip has anyway, in either direction, now carry frames without a relay.
-- **Only heads by a detour.** The seats then wait for a sweep to bring the page. Behind one neighbour on links of 200 ms, the median post took 2.9 s in simulation, and on real nodes up to 14% got a 503. Small pages now go whole, which takes 1.2 s.
+- **Only heads by a detour.** The seats then wait for a sweep to bring the page. Behind one neighbour on links of 200 ms, the median post took 2.9 s in simulation and 3.1 s on real nodes, where up to 14% got a 503 once the cores were full. Small pages now go whole, which takes 1.2 s in simulation.
 - **Using any link that is up** was ruled out by reasoning: each former partner of a sweep would then stay linked for good.
 - **Asking linked keepers before unlinked witnesses** for proofs saved no dial in the rig. Keepers also lack the requests' keys.
 - **The guess that this would shrink `core`.** `replication` lost the detours, the markers and the standing questions, but `route` has about 950 lines.
