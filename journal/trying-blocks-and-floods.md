@@ -42,7 +42,7 @@ The checker's other flags were traced later, on new records of the same two comm
 
 | flag | cause |
 |---|---|
-| Ends were later than any honest verdict that it knew would give | The checker. The captured seat had accused too: `support` had a vote of 1.0 that no client posted. The record has no verdict of that seat, so the rule now skips hostile runs. The rule that an end follows a quorum still applies |
+| Ends were later than any honest verdict that it knew would give | The checker. The captured seat had accused too: `support` had a vote of 1.0 that no client posted. The record has no verdict of that seat, so the rule now skips hostile runs. The rule that an end follows a quorum still applies to `why`, and [now to lists too](reading-the-changed-tests-again.md) |
 | Rows kept their `stale` mark with all in reach | [A small quorum of clears waits](../docs/limits.md). The one in the new record had clears of 25%, newer accusers of 17%, and a liar that skips pages, whose log could hide the rest |
 | `/v1/reporters` gave a log a length beyond what was read of it | The checker. All 789 were of the captured seat, whose log the recorder never saves. The rule now leaves that seat out |
 | In a ring of links with one liar, nodes gave 503s and said `stale` | [detours-run-out](bugs/detours-run-out.md). In a ring of 7, just W seats are within two links, so one liar among them stops the posts. The `stale` answers that were read were of single prefixes, as in the second row |
