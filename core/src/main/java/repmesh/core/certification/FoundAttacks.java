@@ -292,7 +292,7 @@ public final class FoundAttacks {
     if (dueWalk.hasMore()) {
       review(prefix);
     }
-    if (due.containsKey(prefix) && quorumMillis <= dueMillis(prefix)) {
+    if (due.containsKey(prefix) && tallies.standsFor(dueMillis(prefix), quorumMillis)) {
       return true;
     }
     return !tallies.isOfALaterRoster(prefix, Stance.ATTACK, quorumMillis, Timing.SPREAD_MILLIS)

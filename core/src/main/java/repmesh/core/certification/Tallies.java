@@ -157,6 +157,11 @@ final class Tallies {
     return quorumMillis + rules.lifeMillis() + Timing.PROMISE_MILLIS;
   }
 
+  /** A claim over a life older than the quorum would let a liar end its block within the hold. */
+  boolean standsFor(long quorumMillis, long claimedMillis) {
+    return claimedMillis <= quorumMillis && claimedMillis >= quorumMillis - rules.lifeMillis();
+  }
+
   /** Whether a seat that started now would still find the quorum. */
   boolean isFoundByAll(long quorumMillis) {
     return !isTooLateToFind(quorumMillis)
