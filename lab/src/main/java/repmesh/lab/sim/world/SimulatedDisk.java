@@ -188,11 +188,15 @@ public final class SimulatedDisk implements Disk, SegmentLog {
     };
   }
 
-  /** The same data folder under a new key. Both nodes are down. */
+  /**
+   * The same data folder under a new key. Both nodes are down. The new node has to refill its
+   * spool, but for pages that are archived: nobody else may be able to serve those.
+   */
   public void takeFrom(SimulatedDisk other) {
     appended = other.appended;
     medium.copyFrom(other.cache);
     cache.copyFrom(medium);
+    spool.takeFrom(other.spool, this::archivedUpTo);
   }
 
   /** The process is gone, and with it any of the writes that no sync had covered. */

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Spool;
@@ -109,6 +110,12 @@ final class SimulatedSpool implements Spool {
     all.removeIf(isIt);
     earlier.removeIf(isIt);
     logOf(reporter).remove(number);
+  }
+
+  /** Takes each log's records up to some page, while both nodes are down. */
+  void takeFrom(SimulatedSpool other, IntToLongFunction lastOf) {
+    other.all.stream().filter(it -> it.number <= lastOf.applyAsLong(it.reporter)).forEach(all::add);
+    restart();
   }
 
   /** Returns what puts the present records back while the node is down. */
