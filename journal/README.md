@@ -125,6 +125,7 @@ The core was written three times, and "the third core" is today's. **Start with 
 - [Cold code on crowded cores](crowded-cores.md)
 - [The fixed cost of a node: the API, the compilers and the beat](fixed-cost.md)
 - [Running the third core on many machines](full-size.md)
+- [What a node costs after the relay, the spool and sorted runs](cost-after-the-relay.md)
 - [Collecting and judging a run on many hosts](collecting-a-large-run.md)
 - [Why a start of all is slow, and a design to mend it](slow-refill.md)
 - [Room for a flood](room-for-floods.md)
@@ -576,6 +577,7 @@ Those of the third core:
 - [rotten-value-forgotten](bugs/rotten-value-forgotten.md)
 - [row-marks-dropped](bugs/row-marks-dropped.md)
 - [rule-change](bugs/rule-change.md)
+- [new-keys-without-the-spool](bugs/new-keys-without-the-spool.md)
 - [rosters-in-a-row](bugs/rosters-in-a-row.md)
 - [sample-ack](bugs/sample-ack.md)
 - [sampled-spray-is-a-stream](bugs/sampled-spray-is-a-stream.md)
