@@ -238,6 +238,7 @@ Those of the third core:
 - [archived-keys-stop-writes](bugs/archived-keys-stop-writes.md)
 - [archived-start](bugs/archived-start.md)
 - [attacks-lapse-first](bugs/attacks-lapse-first.md)
+- [backdated-claim](bugs/backdated-claim.md)
 - [backdated-lies](bugs/backdated-lies.md)
 - [backlog-gives-up](bugs/backlog-gives-up.md)
 - [bare-majority-keeps-lifted-block](bugs/bare-majority-keeps-lifted-block.md)

@@ -34,6 +34,8 @@ The new limits on lost pages of an earlier key, a lost seal, hidden replicas and
 
 At `6df230b7`, `simulate --scenario slow-nodes --nodes 6 --seeds 1` breaks `ONLY_EXPIRY_OR_A_QUORUM_LIFTS`. A liar claimed a true quorum with a time 43 s too early, where a block lasts 49 s. Seats endorse any time up to that of a quorum which they have found (`FoundAttacks.bearsOut`). No honest claim was certified in time, so the state was `block` for 0.1 s and then `local`.
 
-The seed passes since `71fd8438`, which only changed the timing. The cause is still there.
+The seed passes since `71fd8438`, which only changed the timing. The cause was still there.
 
-**Tried.** A found quorum vouches only for times at most a life earlier. All of `SeedSweepTest` then passed, on a commit before `71fd8438`. The other suites were not run to their end, so it is not in. A direct test passed without the cure too, so one that fails is still needed.
+**Tried.** A found quorum vouches only for times at most a life earlier. All of `SeedSweepTest` then passed, on a commit before `71fd8438`. The other suites were not run to their end, so it was left out. A direct test passed without the cure too, so one that fails was still needed.
+
+**Since then** it has [gone in, with such a test](bugs/backdated-claim.md).

@@ -13,9 +13,9 @@ import repmesh.core.roster.Rules;
 import repmesh.core.wire.MessageType;
 
 class BackdatedClaimsTest {
-  /** Only the liar's claim gets through. */
+  /** Only the liar's claim gets through. One far older would be refused for its age alone. */
   @ParameterizedTest
-  @CsvSource({"20000, true", "100000, false"})
+  @CsvSource({"59000, true", "61000, false"})
   void aTrueQuorumIsNotCertifiedAsOverALifeOlder(long olderMillis, boolean isCertified) {
     var story = new Story(7, 1, new Rules(0.21, 60_000, 60_000));
     Liar liar = story.capture(6);
