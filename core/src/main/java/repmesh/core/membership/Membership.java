@@ -83,7 +83,6 @@ public final class Membership {
   private long offsetMillis;
 
   private long unsealedUptimeMillis;
-  private long sealedUptimeMillis = Long.MIN_VALUE / 2;
   private boolean isTimeKnown;
   private View told;
 
@@ -417,7 +416,6 @@ public final class Membership {
     offsetMillis = nowMillis - clock.uptimeMillis();
     isTimeKnown = isKnown;
     unsealedUptimeMillis = isSealed() ? unsealedUptimeMillis : clock.uptimeMillis();
-    sealedUptimeMillis = seals.last() != null ? clock.uptimeMillis() : sealedUptimeMillis;
     listSealedRoster();
     terms.aimAt(newest(), dateMillis());
     if (isKnown) {
@@ -453,14 +451,7 @@ public final class Membership {
     }
     noteTerm();
     lostSeals.review(startUptimeMillis + offsetMillis);
-    change.review(nowMillis, hasAsked(), saved.isUpgraded(), hasRested());
-  }
-
-  /** Each later seal begins the closing anew, and sealed seats state no watermark. */
-  private boolean hasRested() {
-    return seals.last() != null
-        ? sealedMillis() >= Timing.PROMISE_MILLIS / 2
-        : clock.uptimeMillis() - sealedUptimeMillis >= Timing.SPREAD_MILLIS;
+    change.review(nowMillis, hasAsked(), saved.isUpgraded());
   }
 
   private void confirmInvitations() {

@@ -152,16 +152,15 @@ final class RosterChange {
    *
    * @param hasAsked whether the seats in reach have had time to show a proof
    * @param isUpgraded whether this disk ran in the mesh before rosters had proofs
-   * @param hasRested whether the last change has had its time, and the mesh some after it
    */
-  void review(long nowMillis, boolean hasAsked, boolean isUpgraded, boolean hasRested) {
+  void review(long nowMillis, boolean hasAsked, boolean isUpgraded) {
     Terms.Due due = terms.due();
     mayFound = terms.proof() == null && hasAsked && (isUpgraded || hearsFounders(nowMillis));
     Recall before = recall;
     recall = terms.proof() != null && phase() != Phase.STEADY ? successor.recall() : Recall.NONE;
     hasNews |= recall != before;
     ready.say(
-        due.term().isAfter(terms.proven()) && isReadyFor(due, hasAsked, hasRested, nowMillis)
+        due.term().isAfter(terms.proven()) && isReadyFor(due, hasAsked, nowMillis)
             ? subjects().ready
             : null,
         nowMillis);
@@ -262,7 +261,7 @@ final class RosterChange {
     return terms.proof() == null && due.term().version() == 1;
   }
 
-  private boolean isReadyFor(Terms.Due due, boolean hasAsked, boolean hasRested, long nowMillis) {
+  private boolean isReadyFor(Terms.Due due, boolean hasAsked, long nowMillis) {
     if (!Seal.speaksIn(self, due.roster(), terms.inForce())) {
       return false;
     }
@@ -271,7 +270,7 @@ final class RosterChange {
     }
     return terms.proof() == null
         ? isFirst(due) || mayFound
-        : hasRested && unableToClose(nowMillis).isEmpty() && successor.isReadyFor(due.roster());
+        : unableToClose(nowMillis).isEmpty() && successor.isReadyFor(due.roster());
   }
 
   /**
