@@ -65,6 +65,7 @@ public final class FoundAttacks {
 
   private final KeyWalk<Prefix> dueWalk;
   private final KeyWalk<Prefix> queueWalk;
+  private final KeyWalk<Prefix> renewalsToWeigh;
 
   /** No quorum that is due is older, or ends sooner. So until then none can have lapsed. */
   private long oldestDueMillis = Long.MAX_VALUE;
@@ -91,6 +92,7 @@ public final class FoundAttacks {
     this.renewals = new CompactMap<>(salt);
     dueWalk = new KeyWalk<>(due);
     queueWalk = new KeyWalk<>(renewals);
+    renewalsToWeigh = new KeyWalk<>(renewals);
   }
 
   public @Nullable Found of(Prefix prefix) {
@@ -136,14 +138,6 @@ public final class FoundAttacks {
     }
   }
 
-  /** The same, only if the weights have changed. A renewal is not tallied until it matters. */
-  public void reweigh(Prefix prefix) {
-    Found found = inEvidence(prefix);
-    if (found != null && isUnweighed(found)) {
-      refresh(prefix);
-    }
-  }
-
   /** The evidence has raised its alert. */
   void alerted(Prefix prefix, long quorumMillis) {
     if (tallies.isTooLateToFind(quorumMillis)) {
@@ -171,6 +165,7 @@ public final class FoundAttacks {
   void weighed() {
     weighing++;
     dueWalk.ask();
+    renewalsToWeigh.ask();
     step();
   }
 
@@ -190,6 +185,15 @@ public final class FoundAttacks {
       queueWalk.ask();
     }
     step();
+    renewalsToWeigh.step(
+        tallies.reviewsPerTick(),
+        prefix -> {
+          Found found = renewals.get(prefix);
+          if (found != null && isUnweighed(found)) {
+            refresh(prefix);
+          }
+          return 1;
+        });
   }
 
   /** Does a few milliseconds of the reviews that are asked for, and tells whether there is more. */
@@ -236,9 +240,7 @@ public final class FoundAttacks {
 
   private int reviewRenewal(Prefix prefix) {
     Found found = renewals.get(prefix);
-    if (found == null
-        || !isOld(found)
-        || (!isUnweighed(found) && mayWait(found.quorumMillis) && outlastsAWait(prefix))) {
+    if (found == null || !isOld(found) || (mayWait(found.quorumMillis) && outlastsAWait(prefix))) {
       return 1;
     }
     refresh(prefix);
