@@ -292,8 +292,7 @@ public final class FoundAttacks {
     if (dueWalk.hasMore()) {
       review(prefix);
     }
-    Found found = due.get(prefix);
-    if (found != null && tallies.standsFor(found, quorumMillis)) {
+    if (due.containsKey(prefix) && tallies.standsFor(dueMillis(prefix), quorumMillis)) {
       return true;
     }
     return !tallies.isOfALaterRoster(prefix, Stance.ATTACK, quorumMillis, Timing.SPREAD_MILLIS)
