@@ -50,4 +50,4 @@ The bare majority's case had to change, since four of seven no longer acknowledg
 
 - The history is still merged in one step, of about 1 s for 400,000 blocks. A claim counts as held only with all its ancestors, and a tip must have a ballot, so it cannot simply be cut up. A new attack is `local` at once, but `block` only after that: 4 to 5 s.
 - A step of the evidence counts the verdicts that it reads, and not what its alerts cause.
-- Each new debt has every queued renewal tallied again, 6% of the core's thread in the rig at 1,000 seats. A renewal could be tallied only when a claim, a lift or a decision rests on it. That was written, but not tested enough to go in.
+- Each new debt has every queued renewal tallied again, 6% of the core's thread in the rig at 1,000 seats. A renewal could be tallied only when a claim, a lift or a decision rests on it. That was written, but not tested enough to go in: `8e2ed2c0` has it, and `8ebc391b` takes it out.

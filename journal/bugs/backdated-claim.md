@@ -13,3 +13,4 @@
 **Test.** `BackdatedClaimsTest`: with a life of 60 s, a claim that is 59 s early is certified, and one that is 61 s early is not. The second fails without the fix. A first try used 100 s, which was refused for its age alone, and so proved nothing.
 
 **What is left.** The hold counts from the quorum's first verdict, not from its last. So if a quorum gathers slowly, a liar can still take up to 20 s and the watermark's lag off the hold. With two verdicts 50 s apart, a claim dated 65 s before the second was certified. With a hold of under about 30 s, such a block can still fall to `local` at once, until an honest claim is certified. The default is an hour.
+`44fcf1ac` counts the bound from when the quorum was found, which closes that in its own test. The other tests of certificates were not run to their end with it, so `a341b78f` takes it out.

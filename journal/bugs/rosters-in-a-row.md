@@ -4,4 +4,4 @@
 
 **Cause, by reading.** Each later seal begins the closing anew, and a sealed seat states no watermark.
 
-**Tried.** A seat is ready for another roster only 2 s after its last change has ended, or once that has taken 5 s. That cures the story. `KeyReplacementTest.newKeysForRunningSeatsWaitForNoSeatThatIsDown` failed in a build that had it, and that was not traced. So it is not in.
+**Tried.** A seat is ready for another roster only 2 s after its last change has ended, or once that has taken 5 s. That cures the story. `KeyReplacementTest.newKeysForRunningSeatsWaitForNoSeatThatIsDown` failed in a build that had it, and that was not traced. So it is not in: `849e578f` has it, and `1cd6bf55` takes it out.
