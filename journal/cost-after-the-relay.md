@@ -29,6 +29,9 @@ Without the burst (`--traffic steady --warmup 60 --seconds 60`), one run each at
 | plain | 1.8 s | 1.2 s | 1.09 | 175 | |
 | `--drop-receipts 20 --restart-at 30` | 3.2 s | 2.3 s | 1.36 | 183 | 13 s; 36 s |
 
+**There is no judged run of 12 minutes.** One at `aacb7566` (`--traffic steady --warmup 20 --seconds 730 --restart-at 660`) was cut off by its time limit in the last checks. Its progress shows a node that was `fresh` until the restart, and not again for 40 to 50 s.
+Several runs on shared cores, in which the node fell far behind, ended with missing and false blocks. Those were not traced.
+
 ## A hundred real nodes
 
 `./repmesh bench burst --nodes 100`, one run each. **None came near 2 s.** The cores were full in all.
@@ -40,6 +43,9 @@ Without the burst (`--traffic steady --warmup 60 --seconds 60`), one run each at
 | `d113fa35`, with earlier optimising, on a busy host | 3.2 | 8.1 | 0.30 | kept |
 | `83b0dc12`, with 8 nodes profiled | 2.4 | 5.1 | 0.27 | kept |
 | `6514bbb5`, with 150 pages a second in place of 250 | 1.9 | 5.1 | 0.26 | kept |
+| `aacb7566`, on a host that withheld a tenth of the CPU | 15.0 | 32.3 | 0.28 | **broken:** 3,271 late blocks, 1 missing, 11 false, 12 late lifts |
+
+The last mesh collapsed. The missing block and the three false ones that the report names are of prefixes that were cleared, as in [short-of-cpu](bugs/short-of-cpu.md). Whether those nodes said `stale` is not known, nor whether the host alone was the cause.
 
 The median node's p99 was 4.8 s in the first run, and enforcement took 4.6 s. So neither a few slow nodes nor the certificates' timers are the cause.
 
@@ -64,3 +70,5 @@ The profile is flat. In mcore by samples, which undercount by about a quarter:
 ## Forty real nodes
 
 `./repmesh bench burst --nodes 40`, in turn, before any of this work. Every promise was kept. `44783acd` had a p99 of 876, 861 and 852 ms, and `88f2f953` of 845, 836 and 861, both at 0.25 to 0.29 core for the mean node.
+
+One run at `aacb7566` kept every promise too, at a p99 of 2.1 s and 0.36 core. Its host withheld a fifth of the CPU.

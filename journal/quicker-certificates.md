@@ -69,6 +69,8 @@ With the changes up to `747cde5d`, 4 of seeds 1100201 to 1100300 failed. Before,
 | 1100218 | Eight rosters came within 9 s, and all turned `stale`. Only the trace was read |
 | 1100224, 1100276 | Not traced: among three seats, a roster or freshness took too long, as in two of the earlier seeds |
 
+Later, `simulate --scenario weightless-liars --nodes 11 --seeds 1..6` failed seeds 5 and 6, at `0c61cda8` too: a node was still `stale` 17 s after the heal. That is not traced, and no earlier commit was tried.
+
 ## Wrong guesses
 
 - That the first simulated runs showed the changes to gain nothing. All seats had begun to post together, so their pages came in step, and every variant had the same worst block.
