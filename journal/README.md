@@ -171,6 +171,7 @@ The core was written three times, and "the third core" is today's. **Start with 
 - [The whole check, begun](whole-check.md)
 - [Stolen keys and lost folders, on the third core](third-core-stolen-keys.md)
 - [Trying to lose an entry after the relay, the spool and the long tail](logs-under-faults.md)
+- [Trying for a wrong block after spare turns and sorted runs](blocks-under-faults.md)
 - [Sweeping the third core](third-core-sweeps.md)
 - [New seeds](new-seeds.md)
 - [Frozen watermarks](frozen-watermarks.md)
