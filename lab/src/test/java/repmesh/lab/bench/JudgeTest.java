@@ -84,6 +84,51 @@ class JudgeTest {
   }
 
   @Test
+  void aBreachSaysWhetherTheWrongNodeWasFreshAndCountsEitherWay() {
+    accuse();
+    run.showBut(4, true, 1_030);
+    run.show(4, true, 30_000);
+    run.notFresh.add(new Outage(3, 0, 90_000));
+    run.notFresh.add(new Outage(4, 11_500, 20_000));
+    assertBroken("late_blocks");
+    assertThat(figure("at_fresh_nodes/late_blocks")).isEqualTo(1);
+    assertThat(figure("at_fresh_nodes_from_200/late_blocks")).isEqualTo(1);
+
+    run.notFresh.add(new Outage(4, 20_500, 30_000));
+    assertBroken("late_blocks");
+    assertThat(figure("at_fresh_nodes/late_blocks")).isZero();
+  }
+
+  @Test
+  void aBlockThatComesAfterItsLiftIsFalseAndSaysWhetherTheNodeWasFresh() {
+    accuse();
+    run.showBut(4, true, 1_030);
+    run.say(5_000, CLEAR, 3, 4, 5);
+    run.showBut(4, false, 5_030);
+    run.show(4, true, 20_000);
+    run.show(4, false, 25_000);
+    run.notFresh.add(new Outage(4, 9_000, 25_000));
+    assertThat(figure("false_blocks")).isEqualTo(1);
+    assertThat(figure("at_fresh_nodes/false_blocks")).isZero();
+
+    run.notFresh.set(0, new Outage(4, 9_000, 24_000));
+    assertThat(figure("at_fresh_nodes/false_blocks")).isEqualTo(1);
+  }
+
+  @Test
+  void aFreshNodeThatLacksOnlyVerdictsWithoutTheir200IsToldApartButStillBreaksTheRun() {
+    accuse();
+    run.setbacks.add(new Setback(2, true, 0, 1, Fate.ACKNOWLEDGED, 25_000));
+    run.showEverywhere(true, 30_000);
+    assertBroken("late_blocks");
+    assertThat(figure("at_fresh_nodes/late_blocks")).isEqualTo(1);
+    assertThat(figure("at_fresh_nodes_from_200/late_blocks")).isZero();
+
+    run.setbacks.set(0, new Setback(2, true, 0, 1, Fate.ACKNOWLEDGED, 19_000));
+    assertThat(figure("at_fresh_nodes_from_200/late_blocks")).isEqualTo(1);
+  }
+
+  @Test
   void aBlockUnderTwentyPercentIsFalseEvenOnOneNodeThatIsCutOff() {
     run.label = new Label("smear", Label.Truth.BENIGN);
     run.say(500, ATTACK, LIAR);

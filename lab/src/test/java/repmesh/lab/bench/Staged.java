@@ -7,6 +7,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import repmesh.core.log.entry.Category;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
@@ -40,6 +41,7 @@ public final class Staged implements Trace {
   public static final String PREFIX = "198.51.100.0/24";
 
   final List<Outage> outages = new ArrayList<>();
+  final List<Outage> notFresh = new ArrayList<>();
   final List<BlocksWhenFresh> blocksWhenFresh = new ArrayList<>();
   final List<Setback> setbacks = new ArrayList<>();
   String prefix = PREFIX;
@@ -97,11 +99,12 @@ public final class Staged implements Trace {
   JsonNode judge(boolean benchmark) {
     var terms =
         new RunTerms(benchmark, 0, lengthMillis(), 0.21, 600_000, 3_600_000, this::isJudged);
+    List<Outage> unwell = Stream.concat(outages.stream(), notFresh.stream()).toList();
     var recording =
         new Recording(
             List.of(),
             lengthMillis(),
-            List.of(together.view(outages), apart.view(outages)),
+            List.of(together.view(unwell), apart.view(unwell)),
             outages,
             blocksWhenFresh,
             setbacks,
@@ -109,7 +112,7 @@ public final class Staged implements Trace {
             new Latencies(),
             new Latencies(),
             List.of(),
-            Course.UNKNOWN,
+            new Course(notFresh, List.of(), List.of()),
             0,
             0,
             0,

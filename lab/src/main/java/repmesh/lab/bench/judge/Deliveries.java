@@ -47,6 +47,7 @@ final class Deliveries {
   private final RunTerms terms;
   private final Outages outages;
   private final TraceReference reference;
+  private final boolean countsFromAcks;
 
   /** Only those with setbacks, which are few. */
   private final Int2ObjectMap<Lane> lanes = new Int2ObjectOpenHashMap<>();
@@ -58,7 +59,17 @@ final class Deliveries {
   private long unacknowledged;
   private long throttled;
 
-  Deliveries(Trace trace, RunTerms terms, Outages outages, TraceReference reference) {
+  /**
+   * @param countsFromAcks whether a verdict with a setback counts only from its acknowledgement, as
+   *     the promises have it. Only the judged prefixes are then played
+   */
+  Deliveries(
+      Trace trace,
+      RunTerms terms,
+      Outages outages,
+      TraceReference reference,
+      boolean countsFromAcks) {
+    this.countsFromAcks = countsFromAcks;
     this.trace = trace;
     this.sensors = trace.sensors();
     this.terms = terms;
@@ -79,6 +90,9 @@ final class Deliveries {
       releaseUntil(event.atMillis());
       Lane lane = lanes.get(laneOf(event.sensor(), event.entry().kind().isVerdict()));
       Setback setback = lane == null ? null : lane.setbackOfNext();
+      if (countsFromAcks && !terms.judged().test(event.entry().prefix())) {
+        continue;
+      }
       if (setback == null) {
         acknowledged(event, event.atMillis() + Setback.PROMPT_MILLIS, event.atMillis());
       } else {
@@ -129,7 +143,7 @@ final class Deliveries {
 
   /** A liar, or a sensor from elsewhere, may well be over its allowance. */
   private long countsFrom(Event event, Setback setback, boolean honest) {
-    if (setback.fate() == Fate.THROTTLED && !(honest && terms.benchmark())) {
+    if (countsFromAcks || (setback.fate() == Fate.THROTTLED && !(honest && terms.benchmark()))) {
       return setback.atMillis();
     }
     long fromMillis = event.atMillis();

@@ -3,10 +3,14 @@ package repmesh.lab.bench.judge;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import repmesh.lab.bench.recording.Course;
 import repmesh.lab.bench.recording.Latencies;
@@ -36,7 +40,7 @@ final class Findings {
 
   private record Example(long fromMillis, String words) {}
 
-  private static final int EXAMPLES = 3;
+  static final int EXAMPLES = 3;
 
   /** The time to block everywhere, of each timed block. */
   final Latencies toBlock = new Latencies();
@@ -78,6 +82,11 @@ final class Findings {
   private final Map<Breach, Long> counts = new EnumMap<>(Breach.class);
   private final Map<Breach, List<Example>> examples = new EnumMap<>(Breach.class);
 
+  private final Map<Breach, SortedSet<String>> atFreshNodes = new EnumMap<>(Breach.class);
+
+  /** The prefixes of which a node was wrong while it said that it was fresh. */
+  final Set<String> wrongAtFreshNodes = new HashSet<>();
+
   /** An attacker is blocked once every node shows it, and an innocent once any does. */
   void count(Truth truth, boolean anywhere, boolean everywhere) {
     if (truth == Truth.ATTACKER) {
@@ -115,6 +124,15 @@ final class Findings {
     }
   }
 
+  void addAtFreshNode(Breach breach, String prefix, String example) {
+    atFreshNodes.computeIfAbsent(breach, _ -> new TreeSet<>()).add(example);
+    wrongAtFreshNodes.add(prefix);
+  }
+
+  SortedSet<String> atFreshNodes(Breach breach) {
+    return atFreshNodes.getOrDefault(breach, new TreeSet<>());
+  }
+
   /** The second in which the stretch with this time begins. */
   static long stretchOf(long millis) {
     return millis / Course.STRETCH_MILLIS * Course.STRETCH_MILLIS / 1_000;
@@ -124,14 +142,19 @@ final class Findings {
     return counts.getOrDefault(breach, 0L);
   }
 
-  List<String> breachesInWords() {
+  /**
+   * @param fromAcks what is left of these findings if verdicts count from their acknowledgements
+   */
+  List<String> breachesInWords(Findings fromAcks) {
     var words = new ArrayList<String>();
     examples.forEach((breach, some) ->
         words.add(
-            "%s, %d times, such as %s"
+            "%s, %d times (at fresh nodes %d, or %d counting from the 200), such as %s"
                 .formatted(
                     breach.words,
                     count(breach),
+                    atFreshNodes(breach).size(),
+                    fromAcks.atFreshNodes(breach).size(),
                     some.stream().map(Example::words).collect(Collectors.joining("; ")))));
     return words;
   }

@@ -11,6 +11,7 @@ import java.util.SortedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import repmesh.core.log.entry.Prefix;
 import repmesh.lab.bench.judge.Findings.Breach;
@@ -31,9 +32,14 @@ import repmesh.lab.traffic.Trace;
 public final class Judge {
   private static final int FEWEST_TIMED = 1_000;
 
-  /** All that is known of a run. It kept its promises if nothing is {@code broken}. */
+  /**
+   * All that is known of a run. It kept its promises if nothing is {@code broken}.
+   *
+   * @param fromAcks of the prefixes that a fresh node had wrong, with verdicts counted from the 200
+   */
   record Judgement(
       Findings all,
+      Findings fromAcks,
       SortedMap<String, Findings> byTag,
       Deliveries deliveries,
       WeightBounds credibility,
@@ -59,16 +65,37 @@ public final class Judge {
    * @param clockErrorMillis how far the drivers' clocks may be apart
    */
   public Judgement judge(long clockErrorMillis) {
-    var outages = new Outages(gather(Recording::outages), trace, terms.threshold());
     var credibility = new WeightBounds(trace, terms, gather(Recording::opinions));
+    Deliveries deliveries = play(credibility, clockErrorMillis, false);
+    Findings fromAcks = judgeFromAcks(credibility, clockErrorMillis);
+    return new Judgement(
+        all, fromAcks, byTag, deliveries, credibility, broken(deliveries, fromAcks));
+  }
+
+  /** A late mesh is late to acknowledge too. This tells that from a fresh node's wrong answer. */
+  private Findings judgeFromAcks(WeightBounds credibility, long clockErrorMillis) {
+    if (all.wrongAtFreshNodes.isEmpty()) {
+      return new Findings();
+    }
+    Set<Prefix> wrong =
+        all.wrongAtFreshNodes.stream().map(Prefix::parse).collect(Collectors.toSet());
+    var again = new Judge(trace, terms.judging(wrong::contains), recordings);
+    again.play(credibility, clockErrorMillis, true);
+    return again.all;
+  }
+
+  private Deliveries play(WeightBounds credibility, long clockErrorMillis, boolean countsFromAcks) {
+    var outages = new Outages(gather(Recording::outages), trace, terms.threshold());
     TraceReference reference = reference(credibility);
-    var deliveries = new Deliveries(trace, terms, outages, reference);
+    var deliveries = new Deliveries(trace, terms, outages, reference, countsFromAcks);
     deliveries.play(gather(Recording::setbacks));
     long endMillis = recordings.stream().mapToLong(Recording::endMillis).max().orElseThrow();
     List<BlocksWhenFresh> lists = gather(Recording::blocksWhenFresh);
+    var fresh = new FreshSpans(gather(recording -> recording.course().notFresh()));
     judgePrefixes(
-        new Context(terms, outages, lists, endMillis, clockErrorMillis), reference.rulings());
-    return new Judgement(all, byTag, deliveries, credibility, broken(deliveries));
+        new Context(terms, outages, fresh, lists, endMillis, clockErrorMillis),
+        reference.rulings());
+    return deliveries;
   }
 
   private void judgePrefixes(Context context, Map<Prefix, Ruling> rulings) {
@@ -82,7 +109,12 @@ public final class Judge {
     List<PrefixView> anyView = viewsOf("").subList(0, 1);
     var noLists =
         new Context(
-            terms, context.outages(), List.of(), context.endMillis(), context.clockErrorMillis());
+            terms,
+            context.outages(),
+            context.fresh(),
+            List.of(),
+            context.endMillis(),
+            context.clockErrorMillis());
     List.copyOf(rulings.keySet()).parallelStream()
         .forEach(prefix -> {
           Ruling ruling = Objects.requireNonNull(rulings.get(prefix));
@@ -104,7 +136,11 @@ public final class Judge {
         });
     shown.stream()
         .filter(name -> terms.judged().test(Prefix.parse(name)))
-        .forEach(name -> all.add(Breach.FALSE_BLOCKS, 0, name + ", which no seat accused"));
+        .forEach(name -> {
+          String example = name + ", which no seat accused";
+          all.add(Breach.FALSE_BLOCKS, 0, example);
+          all.addAtFreshNode(Breach.FALSE_BLOCKS, name, example);
+        });
   }
 
   /** A verdict near the end of its life, or a block near the end of its hold, may go either way. */
@@ -156,8 +192,8 @@ public final class Judge {
     return steps == null ? BlockTimeline.EMPTY : new BlockTimeline(steps);
   }
 
-  private List<String> broken(Deliveries deliveries) {
-    var broken = new ArrayList<>(all.breachesInWords());
+  private List<String> broken(Deliveries deliveries, Findings fromAcks) {
+    var broken = new ArrayList<>(all.breachesInWords(fromAcks));
     var problems = new Problems();
     gather(Recording::problems).forEach(problems::add);
     broken.addAll(problems.list());

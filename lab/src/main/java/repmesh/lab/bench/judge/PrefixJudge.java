@@ -4,6 +4,7 @@ import static repmesh.lab.bench.recording.BlockTimeline.NEVER;
 
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import repmesh.lab.bench.judge.Findings.Breach;
 import repmesh.lab.bench.judge.Outages.Span;
 import repmesh.lab.bench.recording.BlockTimeline;
@@ -33,6 +34,7 @@ final class PrefixJudge {
   record Context(
       RunTerms terms,
       Outages outages,
+      FreshSpans fresh,
       List<BlocksWhenFresh> lists,
       long endMillis,
       long clockErrorMillis) {}
@@ -92,8 +94,9 @@ final class PrefixJudge {
       checkLists(i > 0 && phase.block() == Block.FORBIDDEN ? owedLift(phase) : phase, untilMillis);
       settled = phase.block() == Block.ALLOWED ? settled : phase.block();
     }
-    if (phases.getLast().block() == Block.ALLOWED && !agreeAtEnd()) {
-      breach(Breach.DISAGREEMENTS, phases.getLast());
+    if (phases.getLast().block() == Block.ALLOWED && !agreeAtEnd(views)) {
+      boolean amongFresh = !agreeAtEnd(views.stream().filter(this::isFreshAtEnd).toList());
+      breach(Breach.DISAGREEMENTS, phases.getLast(), "", amongFresh ? "among fresh nodes" : null);
     }
     if (ruling.firstSeenMillis() >= 0) {
       boolean anywhere =
@@ -111,7 +114,7 @@ final class PrefixJudge {
               < list.fromMillis() - RunTerms.DEADLINE_MILLIS - context.clockErrorMillis()
           && list.untilMillis() + context.clockErrorMillis() < untilMillis
           && list.prefixes().contains(prefix) != (phase.block() == Block.OWED)) {
-        breach(Breach.WRONG_WHEN_FRESH, phase);
+        breach(Breach.WRONG_WHEN_FRESH, phase, "", "listed at " + list.fromMillis() + " ms");
       }
     }
   }
@@ -121,7 +124,7 @@ final class PrefixJudge {
     long allowedMillis = untilMillis == NEVER ? NEVER : untilMillis - context.clockErrorMillis();
     if (views.stream()
         .anyMatch(view -> view.timeline().first(0, PrefixJudge::any) < allowedMillis)) {
-      breach(Breach.FALSE_BLOCKS, phase);
+      breach(Breach.FALSE_BLOCKS, phase, "", freshAndWrong(phase, untilMillis));
     }
   }
 
@@ -132,12 +135,12 @@ final class PrefixJudge {
     Spread spread = spread(views, phase, untilMillis, Showing.ALL);
     boolean inWarmUp = phase.fromMillis() < context.terms().timedFromMillis();
     if (spread.worstMillis() == NEVER) {
-      breach(Breach.MISSING_BLOCKS, phase, spread.lastSensor());
+      breach(Breach.MISSING_BLOCKS, phase, hostOf(spread), freshAndWrong(phase, untilMillis));
     } else if (spread.worstMillis() > RunTerms.DEADLINE_MILLIS && !inWarmUp) {
-      breach(Breach.LATE_BLOCKS, phase, spread.lastSensor());
+      breach(Breach.LATE_BLOCKS, phase, hostOf(spread), freshAndWrong(phase, untilMillis));
     }
     if (strays(phase, untilMillis, Showing.ALL)) {
-      breach(Breach.FALSE_LIFTS, phase);
+      breach(Breach.FALSE_LIFTS, phase, "", freshAndWrong(phase, untilMillis));
     }
     if (isNew) {
       time(phase, untilMillis, spread);
@@ -209,10 +212,10 @@ final class PrefixJudge {
   private void checkLift(Phase phase, long untilMillis) {
     Spread spread = spread(views, owedLift(phase), untilMillis, Showing.NONE);
     if (spread.worstMillis() > RunTerms.DEADLINE_MILLIS) {
-      breach(Breach.LATE_LIFTS, phase, spread.lastSensor());
+      breach(Breach.LATE_LIFTS, phase, hostOf(spread), freshAndWrong(owedLift(phase), untilMillis));
     }
     if (strays(phase, untilMillis, Showing.NONE)) {
-      breach(Breach.FALSE_BLOCKS, phase);
+      breach(Breach.FALSE_BLOCKS, phase, "", freshAndWrong(phase, untilMillis));
     }
     if (spread.connectedMillis() != UNSEEN && context.terms().isTimed(phase.fromMillis())) {
       tell(found -> found.timedLift(phase.fromMillis(), spread.connectedMillis()));
@@ -278,7 +281,29 @@ final class PrefixJudge {
     return false;
   }
 
-  private boolean agreeAtEnd() {
+  /** Names a node that was fresh while it was wrong, after the deadline or after being right. */
+  private @Nullable String freshAndWrong(Phase phase, long untilMillis) {
+    Showing goal = phase.block() == Block.OWED ? Showing.ALL : Showing.NONE;
+    boolean hasGrace = ruling.isContested() && phase.fromMillis() > 0;
+    for (PrefixView view : views) {
+      long fromMillis =
+          Math.min(
+              phase.fromMillis() + RunTerms.DEADLINE_MILLIS,
+              hasGrace ? NEVER : first(view, phase.fromMillis(), goal));
+      long atMillis = context.fresh().firstWrong(view.sensor(), view.timeline(), goal, fromMillis);
+      if (atMillis < Math.min(untilMillis, context.endMillis())) {
+        return "sensor-%d or another of its host fresh at %d ms".formatted(view.sensor(), atMillis);
+      }
+    }
+    return null;
+  }
+
+  private boolean isFreshAtEnd(PrefixView view) {
+    long lastMillis = context.endMillis() - 1;
+    return context.fresh().first(view.sensor(), lastMillis) == lastMillis;
+  }
+
+  private static boolean agreeAtEnd(List<PrefixView> views) {
     List<Showing> last = views.stream().map(view -> view.timeline().at(NEVER)).distinct().toList();
     return last.size() <= 1 && !last.contains(Showing.SOME);
   }
@@ -291,18 +316,28 @@ final class PrefixJudge {
     return showing != Showing.NONE;
   }
 
-  private void breach(Breach breach, Phase phase) {
-    breach(breach, phase, "");
+  private String hostOf(Spread spread) {
+    return views.size() == 1 ? "" : ", on the host of sensor-" + spread.lastSensor();
   }
 
-  private void breach(Breach breach, Phase phase, int sensor) {
-    breach(breach, phase, views.size() == 1 ? "" : ", on the host of sensor-" + sensor);
-  }
-
-  private void breach(Breach breach, Phase phase, String where) {
+  /**
+   * @param fresh which of the wrong nodes said that it was fresh, or null if none did
+   */
+  private void breach(Breach breach, Phase phase, String where, @Nullable String fresh) {
     String example =
-        "%s (%s, from %d ms%s)".formatted(prefix, ruling.label().tag(), phase.fromMillis(), where);
-    tell(found -> found.add(breach, phase.fromMillis(), example));
+        "%s (%s, from %d ms%s, %s)"
+            .formatted(
+                prefix,
+                ruling.label().tag(),
+                phase.fromMillis(),
+                where,
+                fresh == null ? "at no fresh node" : fresh);
+    tell(found -> {
+      found.add(breach, phase.fromMillis(), example);
+      if (fresh != null) {
+        found.addAtFreshNode(breach, prefix, example);
+      }
+    });
   }
 
   private void tell(Consumer<Findings> what) {

@@ -15,6 +15,7 @@ import repmesh.lab.traffic.Label;
 import repmesh.lab.traffic.Sensor;
 import repmesh.lab.traffic.Trace;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.util.RawValue;
@@ -69,6 +70,8 @@ public final class Report {
     putReporters(trace, parts, judgement.credibility());
     ObjectNode tags = json.putObject("tags");
     judgement.byTag().forEach((tag, findings) -> putFindings(tags.putObject(tag), findings));
+    putAtFreshNodes(json.putObject("at_fresh_nodes"), all);
+    putAtFreshNodes(json.putObject("at_fresh_nodes_from_200"), judgement.fromAcks());
     judgement.broken().forEach(json.putArray("broken")::add);
   }
 
@@ -130,6 +133,14 @@ public final class Report {
     into.put("attackers", findings.attackers).put("attackers_blocked", findings.attackersBlocked);
     put(into, "attackers_blocked_share", (double) findings.attackersBlocked / findings.attackers);
     into.put("benign", findings.benign).put("benign_blocked", findings.benignBlocked);
+  }
+
+  private static void putAtFreshNodes(ObjectNode into, Findings findings) {
+    ArrayNode examples = into.putArray("examples");
+    for (Breach breach : Breach.values()) {
+      into.put(breach.name().toLowerCase(Locale.ROOT), findings.atFreshNodes(breach).size());
+      findings.atFreshNodes(breach).stream().limit(Findings.EXAMPLES).forEach(examples::add);
+    }
   }
 
   private void putLoad(RunTerms terms, List<Recording> parts, Deliveries deliveries) {

@@ -34,6 +34,11 @@ public record RunTerms(
         _ -> true);
   }
 
+  public RunTerms judging(Predicate<Prefix> prefixes) {
+    return new RunTerms(
+        benchmark, timedFromMillis, timedUntilMillis, threshold, lifeMillis, holdMillis, prefixes);
+  }
+
   public boolean isTimed(long atMillis) {
     return atMillis >= timedFromMillis && atMillis < timedUntilMillis;
   }
