@@ -29,6 +29,9 @@ class BenchIT {
     assertThat(report.path("timed_blocks").asLong()).isGreaterThanOrEqualTo(1_000);
     assertThat(report.at("/console/searches").asLong()).isPositive();
     assertThat(report.at("/console/refused").asLong()).isZero();
+    assertThat(report.at("/time/typical/signed").isNumber()).isTrue();
+    assertThat(report.at("/time/typical/voted/half").asDouble()).isPositive().isFinite();
+    assertThat(report.at("/time/nodes/core_user/median").asDouble()).isPositive();
     // It is 0 where the temporary folder is in memory.
     assertThat(report.required("disk_write_mb_s").isNumber()).isTrue();
     for (String figure :

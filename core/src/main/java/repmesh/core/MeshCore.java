@@ -63,6 +63,7 @@ import repmesh.core.route.Router;
 import repmesh.core.route.RunKeys;
 import repmesh.core.status.Condition;
 import repmesh.core.status.HostHealth;
+import repmesh.core.status.Milestone;
 import repmesh.core.status.StatusSection;
 import repmesh.core.status.SyncStatus;
 import repmesh.core.sync.Ceilings;
@@ -95,6 +96,12 @@ public final class MeshCore {
 
     /** The networks that the policy allows from now on. It comes before the changes of state. */
     default void allowedByPolicy(List<Prefix> networks) {}
+
+    /** Only to time the steps of a block. It may come more than once. */
+    default void reached(Prefix prefix, Milestone milestone) {}
+
+    /** A heartbeat is being signed, with all that has been endorsed so far. */
+    default void voted() {}
 
     /** Something that an operator should know, in a sentence. Rare. */
     void warn(String message);
@@ -340,6 +347,7 @@ public final class MeshCore {
     // What is refused counts for nothing, and a retry that is in the log has been counted.
     if (!isLogged && (atOnce.isEmpty() || atOnce.getFirst() instanceof Outcome.NotDurable)) {
       pool.posted(entries, idempotencyKey);
+      pool.reached(entries, Milestone.POSTED);
     }
     return !isLogged && atOnce.isEmpty();
   }
@@ -593,7 +601,9 @@ public final class MeshCore {
 
   private Sections sectionsToSign() {
     signedUptimeMillis = clock.uptimeMillis();
-    return sections()
+    Sections sections = sections();
+    listener.voted();
+    return sections
         .with(Sections.Tag.CEILING, ceilings.ceilingSection())
         .with(Sections.Tag.RUN_KEY, router.keys().section());
   }
@@ -688,6 +698,7 @@ public final class MeshCore {
   /** A retry that is signed late counts from then at every node, and so at this one. */
   private void signing(List<Entry> entries) {
     pool.posted(entries, null);
+    pool.reached(entries, Milestone.SIGNED);
   }
 
   private boolean isOverloaded() {

@@ -20,10 +20,12 @@ import repmesh.core.host.Timing;
 import repmesh.core.log.Page;
 import repmesh.core.log.PageStore;
 import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.membership.Membership;
 import repmesh.core.roster.Rules;
 import repmesh.core.status.Condition;
+import repmesh.core.status.Milestone;
 import repmesh.core.sync.Freshness;
 import repmesh.core.table.Salt;
 import repmesh.core.table.SaltedSet;
@@ -132,6 +134,22 @@ final class Pool implements Certification.Listener {
   void heard(Page page, List<Entry> entries) {
     certification.heard(page, entries);
     recalled.heard(page);
+    if (page.reporter() == self) {
+      reached(entries, Milestone.SENT);
+    }
+  }
+
+  void reached(List<Entry> own, Milestone milestone) {
+    for (Entry entry : own) {
+      if (entry.kind() == Kind.ATTACK) {
+        reached(entry.prefix(), milestone);
+      }
+    }
+  }
+
+  @Override
+  public void reached(Prefix prefix, Milestone milestone) {
+    listener.reached(prefix, milestone);
   }
 
   @Override

@@ -6,7 +6,9 @@ import repmesh.core.decision.state.State;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.roster.SignedRoster;
 import repmesh.core.status.Condition;
+import repmesh.core.status.Milestone;
 import repmesh.node.api.Events;
+import repmesh.node.api.MilestoneLog;
 import repmesh.node.enforce.Enforcement;
 import repmesh.node.history.DecisionHistory;
 import repmesh.node.logbook.Logbook;
@@ -16,7 +18,11 @@ import repmesh.node.logbook.Logbook;
  * know to the log.
  */
 record Announcer(
-    Events events, Enforcement enforcement, RosterCopy rosterCopy, DecisionHistory history)
+    Events events,
+    MilestoneLog milestones,
+    Enforcement enforcement,
+    RosterCopy rosterCopy,
+    DecisionHistory history)
     implements MeshCore.Listener {
   private static final Logbook LOG = Logbook.of(Announcer.class);
 
@@ -43,6 +49,16 @@ record Announcer(
               "the node is stale: it is cut off or far behind. It marks"
                   + " its answers, and refuses confirmations until it has caught up");
     }
+  }
+
+  @Override
+  public void reached(Prefix prefix, Milestone milestone) {
+    milestones.reached(prefix, milestone);
+  }
+
+  @Override
+  public void voted() {
+    milestones.voted();
   }
 
   @Override

@@ -27,6 +27,7 @@ import repmesh.core.roster.Roster;
 import repmesh.core.roster.Verifier;
 import repmesh.node.api.Events;
 import repmesh.node.api.HttpApi;
+import repmesh.node.api.MilestoneLog;
 import repmesh.node.config.Config;
 import repmesh.node.config.RosterRules;
 import repmesh.node.config.SideFile;
@@ -111,7 +112,8 @@ public final class Node implements AutoCloseable {
       var events = new Events(history::nowMillis);
       var enforcement = new Enforcement(effective, own.key().key(), thread);
       stops.push(enforcement::close);
-      var announcer = new Announcer(events, enforcement, rosterCopy, history);
+      var milestones = new MilestoneLog(System::currentTimeMillis);
+      var announcer = new Announcer(events, milestones, enforcement, rosterCopy, history);
       var parts =
           new CoreParts(
               config,
@@ -147,6 +149,7 @@ public final class Node implements AutoCloseable {
               thread,
               core,
               events,
+              milestones,
               () -> gauges(config),
               (folder, age) ->
                   archives.ifStillThere(folder, () -> disk.archive(folder, sparing.apply(age))),

@@ -32,6 +32,7 @@ import repmesh.core.roster.Domain;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.Rules;
+import repmesh.core.status.Milestone;
 import repmesh.core.sync.EvidenceState;
 import repmesh.core.sync.Freshness;
 import repmesh.core.sync.FreshnessStatus;
@@ -46,6 +47,8 @@ public final class Certification {
     void changed(Prefix prefix);
 
     void watched(Prefix prefix, boolean isWatched);
+
+    void reached(Prefix prefix, Milestone milestone);
   }
 
   private final Rules rules;
@@ -132,7 +135,7 @@ public final class Certification {
             attacks, lifts, inherited, credibility, certified, history, freshness, membership);
     counted = new CountedClaims(replica.ballots(), history, this::weights);
     named = new NamedHistory(history);
-    endorsements = new Endorsements(history, counted, findings, this::mayVouch);
+    endorsements = new Endorsements(history, counted, findings, this::mayVouch, this::reached);
     turns =
         new Turns(
             peers,
@@ -465,10 +468,17 @@ public final class Certification {
     endorsements.consider(claim, clock.nowMillis());
   }
 
+  private void reached(Finding finding, Milestone milestone) {
+    if (finding instanceof Finding.Quorum quorum && quorum.stance() == Stance.ATTACK) {
+      listener.reached(quorum.prefix(), milestone);
+    }
+  }
+
   private void onCertified(Finding finding, long turnMillis) {
     boolean isNew = certified.isNew(finding, turnMillis);
     certified.merge(finding, turnMillis);
     if (isNew && finding instanceof Finding.Quorum quorum) {
+      reached(quorum, Milestone.CERTIFIED);
       attacks.certified(quorum.prefix(), quorum.stance());
       lifts.certified(quorum.prefix());
       inherited.certified(quorum.prefix());
@@ -480,6 +490,7 @@ public final class Certification {
     @Override
     public void quorum(Prefix prefix, Stance stance, long quorumMillis) {
       if (stance == Stance.ATTACK) {
+        listener.reached(prefix, Milestone.FOUND);
         attacks.alerted(prefix, quorumMillis);
       } else {
         attacks.refresh(prefix);

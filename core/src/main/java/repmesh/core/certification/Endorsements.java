@@ -4,8 +4,10 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import repmesh.core.host.Timing;
+import repmesh.core.status.Milestone;
 
 /**
  * What this seat endorses of the open claims. An endorsement is only a yes, and is never taken
@@ -52,10 +54,16 @@ final class Endorsements {
   private final CountedClaims counted;
   private final OwnFindings own;
   private final BooleanSupplier mayVouch;
+  private final BiConsumer<Finding, Milestone> reached;
   private final NavigableMap<ClaimId, Open> open = new TreeMap<>();
 
   Endorsements(
-      CertifiedHistory history, CountedClaims counted, OwnFindings own, BooleanSupplier mayVouch) {
+      CertifiedHistory history,
+      CountedClaims counted,
+      OwnFindings own,
+      BooleanSupplier mayVouch,
+      BiConsumer<Finding, Milestone> reached) {
+    this.reached = reached;
     this.mayVouch = mayVouch;
     this.counted = counted;
     this.history = history;
@@ -65,6 +73,7 @@ final class Endorsements {
   void consider(Claim claim, long nowMillis) {
     var fresh = new Open(claim);
     if (open.putIfAbsent(claim.id(), fresh) == null) {
+      fresh.findings.forEach(finding -> reached.accept(finding, Milestone.CLAIMED));
       read(fresh, nowMillis);
     }
   }
@@ -154,6 +163,7 @@ final class Endorsements {
       } else if (evensOut || own.bearsOut(finding, turnMillis)) {
         each.endorse(index);
         each.news++;
+        reached.accept(finding, Milestone.ENDORSED);
         each.unsettled.set(index);
       } else if (finding instanceof Finding.Quorum) {
         refusals++;

@@ -22,6 +22,7 @@ import repmesh.lab.bench.recording.Recording.Opinion;
 import repmesh.lab.bench.recording.Recording.Outage;
 import repmesh.lab.bench.recording.Recording.Setback;
 import repmesh.lab.bench.recording.RunTerms;
+import repmesh.lab.bench.recording.TimeSpent;
 import repmesh.lab.traffic.Event;
 import repmesh.lab.traffic.Fault;
 import repmesh.lab.traffic.Label;
@@ -45,6 +46,7 @@ public final class Staged implements Trace {
   final List<BlocksWhenFresh> blocksWhenFresh = new ArrayList<>();
   final List<Setback> setbacks = new ArrayList<>();
   String prefix = PREFIX;
+  TimeSpent time = TimeSpent.UNKNOWN;
   Label label = new Label("staged", Label.Truth.ATTACKER);
   private final List<Opinion> opinions = new ArrayList<>();
   private final List<Opinion> atPeers = new ArrayList<>();
@@ -112,7 +114,7 @@ public final class Staged implements Trace {
             new Latencies(),
             new Latencies(),
             List.of(),
-            new Course(notFresh, List.of(), List.of()),
+            new Course(notFresh, List.of(), List.of(), time),
             0,
             0,
             0,

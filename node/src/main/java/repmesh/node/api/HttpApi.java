@@ -76,6 +76,7 @@ public final class HttpApi implements AutoCloseable {
       Executor coreThread,
       Core node,
       Events events,
+      MilestoneLog milestones,
       Supplier<Map<String, Long>> gauges,
       Archiver archiver,
       Enforcement enforcement,
@@ -145,6 +146,7 @@ public final class HttpApi implements AutoCloseable {
     routes.add(new RecoveryRoute(core).route());
     routes.add(enforcers.route());
     routes.add(fleet.route());
+    routes.add(backing.milestones().route(answers));
     routes.addAll(
         new FeedRoutes(core, walks, offload, answers, backing.indicators()).routes(threshold));
     routes.addAll(sensors.routes());

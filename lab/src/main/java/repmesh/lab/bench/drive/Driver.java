@@ -4,6 +4,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -27,6 +28,7 @@ import repmesh.lab.bench.recording.Problems;
 import repmesh.lab.bench.recording.Recording;
 import repmesh.lab.bench.recording.Recording.Outage;
 import repmesh.lab.bench.recording.RunTerms;
+import repmesh.lab.bench.recording.TimeSpent;
 import repmesh.lab.cluster.Api;
 import repmesh.lab.cluster.Cluster;
 import repmesh.lab.cluster.ClusterException;
@@ -60,6 +62,7 @@ final class Driver implements AutoCloseable {
   private final Sightings sightings;
   private final List<BlockWatcher> watchers = new ArrayList<>();
   private final ExecutorService background = Executors.newVirtualThreadPerTaskExecutor();
+  private final ExecutorService measuring = Executors.newSingleThreadExecutor();
   private final EventLoopGroup posting;
   private final EventLoopGroup watching;
 
@@ -116,6 +119,10 @@ final class Driver implements AutoCloseable {
     var poll = new OpinionPoll(apis(honestSeats()), seats, clock, problems);
     List<String> names = localSeats().stream().map(Sensor::name).toList();
     var meter = new Meter(() -> cluster.members(names), List.copyOf(seats.values()));
+    List<Integer> honest = honestSeats().stream().map(Sensor::number).toList();
+    var milestones = new MilestonePoll(honest, seats.size(), terms, clock);
+    var shares = new TimeShares(Path.of("/proc"), () -> cluster.members(names));
+    var posted = new int[trace.sensors().size()];
     Set<Integer> numbers = local.stream().map(Sensor::number).collect(Collectors.toSet());
     Iterator<Event> events = trace.events(numbers::contains);
     try (var faults = new FaultPlayer(trace, local, cluster, clock, problems)) {
@@ -130,11 +137,21 @@ final class Driver implements AutoCloseable {
       background.submit(() -> poll.run(background));
       for (Sensor seat : honestSeats()) {
         background.submit(() -> freshness.follow(seat.number(), new Api(memberOf(seat))));
+        background.submit(() -> milestones.follow(seat.number(), new Api(memberOf(seat))));
       }
+      Future<?> sharing =
+          measuring.submit(
+              () -> shares.sampleBetween(terms.timedFromMillis(), terms.timedUntilMillis(), clock));
       background.submit(this::narrate);
       Future<?> metering = background.submit(() -> meter(meter));
       if (hasEvents) {
-        load.play(events, sybils::onEventOf);
+        load.play(
+            events,
+            event -> {
+              sybils.onEventOf(event.sensor());
+              milestones.due(event);
+              posted[event.sensor()] += terms.isTimed(event.atMillis()) ? 1 : 0;
+            });
       }
       progress.accept("waiting for the last answers and blocks");
       List<Outage> outages = faults.finish();
@@ -144,8 +161,10 @@ final class Driver implements AutoCloseable {
       clock.sleepUntil(trace.lengthMillis() + (isAmongOthers ? DRAIN_MILLIS : 0));
       clock.sleep(SETTLE_MILLIS);
       await(metering);
+      await(sharing);
       long endMillis = clock.millis();
-      var course = new Course(freshness.notFresh(), meter.costs(), meter.links());
+      TimeSpent time = timeSpent(milestones, shares, meter, posted);
+      var course = new Course(freshness.notFresh(), meter.costs(), meter.links(), time);
       progress.accept("checking the lists of blocks and the logs");
       compareLists();
       int audited =
@@ -177,6 +196,26 @@ final class Driver implements AutoCloseable {
     posting.shutdownGracefully(0, 1, TimeUnit.SECONDS);
     watching.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
     background.shutdownNow();
+    measuring.shutdownNow();
+  }
+
+  private TimeSpent timeSpent(
+      MilestonePoll milestones, TimeShares shares, Meter meter, int[] posted) {
+    double seconds = Math.max(1, terms.timedUntilMillis() - terms.timedFromMillis()) / 1e3;
+    var nodes = new ArrayList<TimeSpent.OfNode>();
+    for (Sensor seat : honestSeats()) {
+      Map<String, Double> figures = shares.of(seat.name());
+      figures.putAll(meter.peerTraffic(seat.name()));
+      figures.put("entries_per_s", Math.rint(posted[seat.number()] / seconds));
+      nodes.add(new TimeSpent.OfNode(seat.number(), figures));
+    }
+    return new TimeSpent(
+        localSeats().stream().map(seat -> memberOf(seat).address()).findFirst().orElse(""),
+        shares.machine(),
+        shares.threads(),
+        nodes,
+        milestones.blocks(sightings::firstShown),
+        milestones.gaps());
   }
 
   private void watch() {

@@ -11,7 +11,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntConsumer;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import repmesh.lab.bench.recording.Latencies;
 import repmesh.lab.bench.recording.Problems;
@@ -100,7 +100,7 @@ final class Load {
   }
 
   /** Returns when the last event is due. */
-  void play(Iterator<Event> events, IntConsumer onEventOf) {
+  void play(Iterator<Event> events, Consumer<Event> onEvent) {
     long tickMillis = Long.MIN_VALUE;
     while (events.hasNext()) {
       Event event = events.next();
@@ -110,7 +110,7 @@ final class Load {
         // A driver that is behind sends all that is due at once, and so catches up.
         tickMillis = Math.max(event.atMillis(), clock.millis() - 1);
       }
-      onEventOf.accept(event.sensor());
+      onEvent.accept(event);
       senderOf(event.sensor()).inbox().add(event);
     }
     wakeLoops();

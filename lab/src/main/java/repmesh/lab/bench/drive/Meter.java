@@ -119,6 +119,16 @@ public final class Meter {
         .toList();
   }
 
+  /** What the node exchanged with its peers, on average. */
+  synchronized Map<String, Double> peerTraffic(String node) {
+    List<Totals> history = accounts.getOrDefault(node, new Account()).history;
+    List<Totals> ends =
+        history.isEmpty() ? history : List.of(history.getFirst(), history.getLast());
+    return Map.of(
+        "peer_mbit_in", worstMbit(ends, Totals::peerIn),
+        "peer_mbit_out", worstMbit(ends, Totals::peerOut));
+  }
+
   synchronized List<SiteLink> links() {
     var links = new ArrayList<SiteLink>();
     bytesBetween.forEach(

@@ -16,6 +16,7 @@ import repmesh.lab.bench.recording.BlockTimeline.Showing;
 import repmesh.lab.bench.recording.Recording.Outage;
 import repmesh.lab.bench.recording.Recording.View;
 import repmesh.lab.bench.recording.RunTerms;
+import repmesh.lab.bench.recording.TimeSpent;
 
 /** Folds what some nodes show into one view: when the first shows a block, and when the last. */
 public final class Sightings {
@@ -101,6 +102,17 @@ public final class Sightings {
     Seen seen = byPrefix.get(prefix);
     int place = placeOf(sensor);
     return seen != null && seen.changes.longStream().anyMatch(change -> placeIn(change) == place);
+  }
+
+  /** When each node first showed the block. */
+  synchronized long[] firstShown(String prefix) {
+    var firsts = new long[sensors.size()];
+    Arrays.fill(firsts, TimeSpent.UNSEEN);
+    LongArrayList changes = byPrefix.getOrDefault(prefix, new Seen()).changes;
+    for (int i = changes.size() - 1; i >= 0; i--) {
+      firsts[placeIn(changes.getLong(i))] = changes.getLong(i) >> PLACE_BITS;
+    }
+    return firsts;
   }
 
   /** The prefixes on which a node's list of blocks differs from what it was seen to show. */

@@ -3,6 +3,7 @@ package repmesh.lab.bench.judge;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +63,9 @@ final class Findings {
   final Latencies toEnforce = new Latencies();
   final Latencies fromFirstSighting = new Latencies();
   final Latencies toLift = new Latencies();
+
+  /** When each timed block was decided, unless its prefix had been blocked before. */
+  final Map<String, Long> decided = new HashMap<>();
 
   final List<Delay> blockDelays = new ArrayList<>();
   final List<Delay> liftDelays = new ArrayList<>();

@@ -43,12 +43,14 @@ public final class Judge {
       SortedMap<String, Findings> byTag,
       Deliveries deliveries,
       WeightBounds credibility,
+      Outages outages,
       List<String> broken) {}
 
   private final Trace trace;
   private final RunTerms terms;
   private final List<Recording> recordings;
   private final List<View> views;
+  private final Outages outages;
   private final Findings all = new Findings();
   private final SortedMap<String, Findings> byTag = new ConcurrentSkipListMap<>();
 
@@ -57,6 +59,7 @@ public final class Judge {
     this.terms = terms;
     this.recordings = recordings;
     views = gather(Recording::views);
+    outages = new Outages(gather(Recording::outages), trace, terms.threshold());
   }
 
   /**
@@ -69,7 +72,7 @@ public final class Judge {
     Deliveries deliveries = play(credibility, clockErrorMillis, false);
     Findings fromAcks = judgeFromAcks(credibility, clockErrorMillis);
     return new Judgement(
-        all, fromAcks, byTag, deliveries, credibility, broken(deliveries, fromAcks));
+        all, fromAcks, byTag, deliveries, credibility, outages, broken(deliveries, fromAcks));
   }
 
   /** A late mesh is late to acknowledge too. This tells that from a fresh node's wrong answer. */
@@ -85,7 +88,6 @@ public final class Judge {
   }
 
   private Deliveries play(WeightBounds credibility, long clockErrorMillis, boolean countsFromAcks) {
-    var outages = new Outages(gather(Recording::outages), trace, terms.threshold());
     TraceReference reference = reference(credibility);
     var deliveries = new Deliveries(trace, terms, outages, reference, countsFromAcks);
     deliveries.play(gather(Recording::setbacks));

@@ -163,7 +163,13 @@ final class PrefixJudge {
       long waitMillis =
           millis == NEVER ? NEVER : phase.fromMillis() + millis - ruling.firstSeenMillis();
       long enforcedMillis = Math.min(millis, enforcedMillis(phase));
+      boolean isFirst =
+          ruling.phases(context.endMillis()).stream()
+              .noneMatch(it -> it.block() == Block.OWED && it.fromMillis() < phase.fromMillis());
       tell(found -> {
+        if (isFirst) {
+          found.decided.put(prefix, phase.fromMillis());
+        }
         found.timed(phase.fromMillis(), millis);
         found.timesLast.merge(spread.lastSensor(), 1L, Long::sum);
         found.toEnforce.add(enforcedMillis);

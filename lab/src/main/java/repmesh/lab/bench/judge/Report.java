@@ -67,6 +67,9 @@ public final class Report {
     if (parts.size() > 1) {
       CourseFigures.putSlowest(json.putObject("last_to_block"), all);
     }
+    if (parts.stream().anyMatch(part -> !part.course().time().nodes().isEmpty())) {
+      new TimeFigures(parts, terms, judgement.outages(), all.decided).put(json.putObject("time"));
+    }
     putReporters(trace, parts, judgement.credibility());
     ObjectNode tags = json.putObject("tags");
     judgement.byTag().forEach((tag, findings) -> putFindings(tags.putObject(tag), findings));

@@ -78,6 +78,9 @@ final class ReportText {
             "false"));
     report.path("tags").forEachEntry((tag, found) -> text.append(row(tag, found)));
     text.append('\n');
+    if (report.has("time")) {
+      text.append(TimeTables.of(report));
+    }
     report.path("broken").forEach(what -> text.append("BROKEN: " + what.asString() + "\n"));
     return text.append(report.path("broken").isEmpty() ? "every promise was kept\n" : "")
         .toString();
@@ -96,7 +99,7 @@ final class ReportText {
         figure(found, "false_blocks"));
   }
 
-  private static String figure(JsonNode in, String path) {
+  static String figure(JsonNode in, String path) {
     JsonNode value = in.at("/" + path);
     return value.isNull() || value.isMissingNode()
         ? "-"

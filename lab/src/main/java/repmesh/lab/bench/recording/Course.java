@@ -10,8 +10,10 @@ import repmesh.lab.bench.recording.Recording.Usage;
  * @param notFresh the spans in which an honest node did not say fresh, asked once a second
  * @param links what the connections that these nodes dialled carried in the timed seconds
  */
-public record Course(List<Outage> notFresh, List<Cost> costs, List<SiteLink> links) {
-  public static final Course UNKNOWN = new Course(List.of(), List.of(), List.of());
+public record Course(
+    List<Outage> notFresh, List<Cost> costs, List<SiteLink> links, TimeSpent time) {
+  public static final Course UNKNOWN =
+      new Course(List.of(), List.of(), List.of(), TimeSpent.UNKNOWN);
   public static final long STRETCH_MILLIS = 10_000;
 
   /** What some nodes took together in one stretch of the run. */
