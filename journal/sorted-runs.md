@@ -73,5 +73,7 @@ That last run showed the third and fourth wrong guesses below, and that a quarte
 
 ## What is left of the bug
 
+This has since been [fixed by refusing posts](refusing-before-dropping.md).
+
 Honest seats can together send more than any stated memory holds. A node cannot know which verdict a later quorum will need: the same pages so far can go on to a block of any prefix in them. So it must keep all, refuse posts, or drop some and say so.
 A quota that fits every seat at once would be about a third of today's, and the busiest honest sensors would get 429s in a mesh with room to spare. So it drops and says `partial`, which is now in [the limits](../docs/limits.md#of-pooling).

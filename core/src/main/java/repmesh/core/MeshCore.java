@@ -205,6 +205,7 @@ public final class MeshCore {
             this::sectionsToSign,
             () -> condition() == Condition.FRESH,
             this::isOverloaded,
+            this::evidenceAdmits,
             rules::lifeMillis,
             this::signing);
 
@@ -699,6 +700,10 @@ public final class MeshCore {
   private void signing(List<Entry> entries) {
     pool.posted(entries, null);
     pool.reached(entries, Milestone.SIGNED);
+  }
+
+  private boolean evidenceAdmits(int entries) {
+    return certification.evidence().admits(entries, clock.uptimeMillis());
   }
 
   private boolean isOverloaded() {

@@ -67,7 +67,9 @@ public final class EvidenceShares {
 
   void membershipChanged() {
     var newest = new EvidenceBudget(membership.directory().roster());
-    dueOfSeat = Math.max(newest.shareOf(0), new EvidenceBudget(membership.inForce()).shareOf(0));
+    var inForce = new EvidenceBudget(membership.inForce());
+    evidence.admitBy(inForce);
+    dueOfSeat = Math.max(newest.shareOf(0), inForce.shareOf(0));
     ofGuest = newest.shareOf(Reporter.FIRST_GUEST);
     take(new Known(known.version, Math.max(known.ofSeat, dueOfSeat), known.doubtedUntilMillis));
   }

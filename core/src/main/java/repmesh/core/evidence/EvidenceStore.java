@@ -9,6 +9,7 @@ import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.Hash;
 import repmesh.core.host.Disk;
+import repmesh.core.host.Every;
 import repmesh.core.host.Timing;
 import repmesh.core.host.Worker;
 import repmesh.core.log.EvidenceBudget;
@@ -111,6 +112,9 @@ public final class EvidenceStore {
   private final Alerts alerts;
   private final VerdictFiler filer;
   private final RunLoader loader;
+  private final PostingRoom room = new PostingRoom();
+  private final Every roomReviews = new Every(Timing.TICK_MILLIS);
+  private EvidenceBudget budget;
   private @Nullable RunWriter writer;
 
   /** Null while a visitor has it, which may ask for other verdicts meanwhile. */
@@ -139,7 +143,7 @@ public final class EvidenceStore {
     lifeMillis = rules.lifeMillis();
     table = new PrefixTable(salt);
     retention = new Retention();
-    var budget = new EvidenceBudget(weights.roster());
+    budget = new EvidenceBudget(weights.roster());
     retention.shareOut(budget.shareOf(0), budget.shareOf(Reporter.FIRST_GUEST));
     verdicts = new SortedVerdicts(table, pages, retention);
     tally = new Tally(verdicts, lifeMillis);
@@ -157,6 +161,11 @@ public final class EvidenceStore {
   /** Until then it has no bound. */
   public void fitIn(long heapBytes) {
     limitTo(roomIn(heapBytes));
+  }
+
+  /** Posts are admitted by the memory that this states. */
+  public void admitBy(EvidenceBudget stated) {
+    budget = stated;
   }
 
   /** Holds each reporter to so many verdicts from now on. */
@@ -383,6 +392,9 @@ public final class EvidenceStore {
     alerts.advanceTo(nowMillis);
     continuePass(listener);
     purgeWhileOverfull(listener);
+    if (roomReviews.isDue(nowMillis)) {
+      reviewRoom();
+    }
     if (writer != null) {
       writer.flush(retention.horizonMillis());
     }
@@ -400,6 +412,25 @@ public final class EvidenceStore {
     worker.finish();
     return Math.min(
         alerts.waitingSinceMillis(), Math.min(pass.owedSinceMillis, nextPass.owedSinceMillis));
+  }
+
+  /** Whether the mesh has room for such a post of this node's, which is then charged for it. */
+  public boolean admits(int entries, long uptimeMillis) {
+    return room.admits(entries, uptimeMillis);
+  }
+
+  private void reviewRoom() {
+    Weights weights = alerts.weights();
+    long bytes = budget.bytesToFill(mostBytes);
+    long liveBytes = takenBytes() - sealer.unsealedBytes();
+    if (liveBytes > bytes / 2) {
+      liveBytes = (long) (liveBytes * retention.liveFraction(deadMillis(), weights));
+    }
+    liveBytes += verdicts.tails().total() * budget.mostBytesPerVerdict();
+    room.review(
+        Math.max(0, PostingRoom.USABLE * bytes - liveBytes) / budget.mostBytesOfEachSeat(),
+        liveBytes > bytes / 2
+            && retention.liveOfAllButLiars(deadMillis(), weights) > budget.usualVerdicts());
   }
 
   /** Whether it has had no room for verdicts that could still make a quorum. */
@@ -507,8 +538,13 @@ public final class EvidenceStore {
       return;
     }
     boolean isFull = takenBytes() > mostBytes;
-    if (isFull && takenBytes() - sealer.unsealedBytes() > mostBytes - mostBytes / 32) {
-      retention.shed(deadMillis(), alerts.weights());
+    long overBytes = takenBytes() - sealer.unsealedBytes() - (mostBytes - mostBytes / 32);
+    if (isFull && overBytes > 0) {
+      retention.shed(
+          deadMillis(),
+          alerts.weights(),
+          Math.ceilDiv(overBytes, budget.mostBytesPerVerdict()),
+          mostBytes / budget.mostBytesOfEachSeat());
     }
     if (isFull || retention.isPurgeDue()) {
       nextPass.purges = true;

@@ -27,6 +27,14 @@ final class MinuteCounts {
     return pairs[used + 1];
   }
 
+  long countAfter(long millis) {
+    long count = 0;
+    for (int at = 0; at < used && pairs[at] > millis; at += 2) {
+      count += pairs[at + 1];
+    }
+    return count;
+  }
+
   void add(long minuteMillis, long count) {
     int at = 0;
     while (at < used && pairs[at] > minuteMillis) {

@@ -123,16 +123,19 @@ final class Retention {
 
   /**
    * Memory is short. Reporters without weight lose their minutes first, and then the oldest go.
-   * Those that end after {@code deadMillis} stay if the others free enough.
+   * Those that end after {@code deadMillis} stay if the others come to {@code enough} verdicts, and
+   * else are taken first from seats that have more than {@code equalPart}.
    */
-  void shed(long deadMillis, Weights weights) {
-    Comparator<Log> order = Comparator.comparingLong(log -> lossMillis(log, weights));
-    var queue = new PriorityQueue<Log>(order);
+  void shed(long deadMillis, Weights weights, long enough, long equalPart) {
+    var queue =
+        new PriorityQueue<Log>(
+            Comparator.comparing(
+                    (Log log) -> lossMillis(log, weights) > deadMillis && log.verdicts <= equalPart)
+                .thenComparingLong(log -> lossMillis(log, weights)));
     logs.values().stream().filter(log -> !log.minutes.isEmpty()).forEach(queue::add);
     while (!queue.isEmpty() && !isPurgeDue()) {
       Log log = queue.remove();
-      if (lossMillis(log, weights) > deadMillis
-          && dropped + expired >= held / EvidenceBudget.SPARE_ONE_IN) {
+      if (lossMillis(log, weights) > deadMillis && dropped + expired >= enough) {
         return;
       }
       shedOldest(log);
@@ -140,6 +143,27 @@ final class Retention {
         queue.add(log);
       }
     }
+  }
+
+  /** Of the verdicts that take memory, the part that {@link #shed} would miss. */
+  double liveFraction(long deadMillis, Weights weights) {
+    long live =
+        logs.values().stream()
+            .filter(log -> weights.of(log.reporter) > 0)
+            .mapToLong(log -> log.minutes.countAfter(deadMillis))
+            .sum();
+    return (double) live / Math.max(1, held + dropped + expired);
+  }
+
+  /** The live verdicts of the seats, but for the f that have most. Liars cannot raise that. */
+  long liveOfAllButLiars(long deadMillis, Weights weights) {
+    return logs.values().stream()
+        .filter(log -> weights.of(log.reporter) > 0)
+        .mapToLong(log -> -log.minutes.countAfter(deadMillis))
+        .sorted()
+        .skip(weights.roster().liarsAtMost())
+        .map(Math::abs)
+        .sum();
   }
 
   /** There are too many pages to number. Nothing up to that time counts any more. */

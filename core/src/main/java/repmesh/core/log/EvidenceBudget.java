@@ -22,7 +22,7 @@ public final class EvidenceBudget {
   /** A seat can then still post its largest request. */
   private static final int LEAST_QUOTA_PER_SECOND = 50;
 
-  private static final int USUAL_PER_SECOND = 150;
+  public static final int USUAL_PER_SECOND = 150;
   private static final long USUAL_PREFIXES = 2_400_000;
 
   /** What a machine of 1 GiB has. */
@@ -31,8 +31,8 @@ public final class EvidenceBudget {
   /** What one of 32 GiB has. */
   private static final long MOST_DEFAULT_BYTES = 17L << 30;
 
-  /** Full evidence makes room only if that frees this part, so so much may be dead weight. */
-  public static final int SPARE_ONE_IN = 12;
+  /** For verdicts that have expired or are not sealed, and for the posts on their way. */
+  private static final int SPARE_ONE_IN = 12;
 
   // What the evidence takes. Only a prefix with enough verdicts to be news has a record.
   private static final int VERDICT_BYTES = 4;
@@ -44,6 +44,7 @@ public final class EvidenceBudget {
   private final Roster roster;
   private final long keptMillis;
   private final long bytes;
+  private final boolean isStated;
   private final int quotaPerSecond;
 
   /** No node starts on a bad value, and a running one goes by the default. */
@@ -57,7 +58,8 @@ public final class EvidenceBudget {
     int mostQuota =
         (int) Math.round(1_000 / Math.max(widest.quotaEntryMillis(), widest.rateEntryMillis()));
     OptionalLong mib = stated(SETTING, MOST_MIB);
-    long wanted = mib.isPresent() ? mib.getAsLong() << 20 : defaultBytes(mostQuota);
+    isStated = mib.isPresent();
+    long wanted = isStated ? mib.getAsLong() << 20 : defaultBytes(mostQuota);
     bytes = Math.max(wanted, bytesFor(LEAST_QUOTA_PER_SECOND, keptMillis));
     int least = LEAST_QUOTA_PER_SECOND;
     for (int most = mostQuota; least < most; ) {
@@ -79,6 +81,14 @@ public final class EvidenceBudget {
   /** What each node must have. It is more than the roster states, if that is too little for any. */
   public long bytes() {
     return bytes;
+  }
+
+  /**
+   * What posts may fill, at a node with so much room. Seats that are too few for a liar need almost
+   * none, so unless the roster states the memory they may use the least default.
+   */
+  public long bytesToFill(long roomBytes) {
+    return isStated ? bytes : Math.max(bytes, Math.min(roomBytes, LEAST_DEFAULT_BYTES));
   }
 
   /** Whether the evidence can number all the pages that the seats may sign while it keeps them. */
@@ -118,6 +128,20 @@ public final class EvidenceBudget {
             Math.ceilDiv(PREFIX_BYTES + RECORD_BYTES + WATCH_BYTES, forWatch));
   }
 
+  /** What one verdict from every seat may take. */
+  public long mostBytesOfEachSeat() {
+    return (long) roster.listed().size() * mostBytesPerVerdict();
+  }
+
+  /** The verdicts of all seats but f, at the usual rate. */
+  public long usualVerdicts() {
+    return usualVerdicts(quotaPerSecond, keptMillis);
+  }
+
+  private long usualVerdicts(int quota, long millis) {
+    return millis * (roster.listed().size() - liars()) * Math.min(quota, USUAL_PER_SECOND) / 1_000;
+  }
+
   private long defaultBytes(int mostQuota) {
     long usualMillis = keptMillis(Rules.DEFAULT);
     long ample = bytesFor((int) Allowance.LEAST_QUOTA_PER_SECOND, usualMillis);
@@ -128,9 +152,8 @@ public final class EvidenceBudget {
 
   private long bytesFor(int quota, long millis) {
     Allowance allowance = Allowance.toWrite(roster, 0).withQuotaUpTo(quota);
-    int honest = roster.listed().size() - liars();
     long flood = liars() * allowance.mostEntriesIn(millis);
-    long usual = millis * honest * Math.min(quota, USUAL_PER_SECOND) / 1_000;
+    long usual = usualVerdicts(quota, millis);
     return (flood + (flood + usual) / SPARE_ONE_IN) * mostBytesPerVerdict()
         + pagesIn(millis) * PAGE_BYTES
         + Math.min(

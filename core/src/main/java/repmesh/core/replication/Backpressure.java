@@ -1,6 +1,7 @@
 package repmesh.core.replication;
 
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import repmesh.core.host.Timing;
 import repmesh.core.log.Allowance;
 import repmesh.core.log.PageHeader;
@@ -9,14 +10,16 @@ import repmesh.core.log.PageHeader;
  * Slows this node's clients while it, or the mesh, cannot keep up. The allowance admits far more
  * than a node can follow if every seat uses it, so only the seats can relieve an overloaded mesh.
  *
- * <p>A sensor's usual rate is always admitted. Beyond that, once answers have been slow, only as
- * many entries may wait as are stored in the target time. By Little's law that is then their wait.
+ * <p>A sensor's usual rate is admitted if the evidence has room. Beyond that, once answers have
+ * been slow, only as many entries may wait as are stored in the target time. By Little's law that
+ * is then their wait.
  */
 final class Backpressure {
   /** Besides the wait for the next page. */
   private static final long TARGET_MILLIS = Post.TIMEOUT_MILLIS / 5;
 
   private final BooleanSupplier isLagging;
+  private final IntPredicate evidenceAdmits;
   private final AdmissionRate rate = new AdmissionRate();
   private long paidUntilMillis;
   private long limitedUntilMillis;
@@ -29,8 +32,10 @@ final class Backpressure {
 
   /**
    * @param isLagging whether reading or deciding is late, which acknowledgements do not show
+   * @param evidenceAdmits takes room for so many entries in the mesh's memory, if there is any
    */
-  Backpressure(BooleanSupplier isLagging) {
+  Backpressure(BooleanSupplier isLagging, IntPredicate evidenceAdmits) {
+    this.evidenceAdmits = evidenceAdmits;
     this.isLagging = isLagging;
   }
 
@@ -56,7 +61,8 @@ final class Backpressure {
     }
     double window = storedLately(uptimeMillis) * (gapMillis + TARGET_MILLIS) / TARGET_MILLIS;
     boolean hasRoom = uptimeMillis >= limitedUntilMillis || (!lags && waiting <= window);
-    return isUsual(entries, uptimeMillis) || (hasRoom && rate.admits(entries, uptimeMillis));
+    return (isUsual(entries, uptimeMillis) || (hasRoom && rate.admits(entries, uptimeMillis)))
+        && evidenceAdmits.test(entries);
   }
 
   /**

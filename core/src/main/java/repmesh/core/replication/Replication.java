@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -93,6 +94,7 @@ public final class Replication {
       Supplier<Sections> sections,
       BooleanSupplier isFresh,
       BooleanSupplier isOverloaded,
+      IntPredicate evidenceAdmits,
       LongSupplier lifeMillis,
       Consumer<List<Entry>> signing) {
     this.machine = machine;
@@ -194,7 +196,7 @@ public final class Replication {
             window,
             acknowledgements,
             queue,
-            new Backpressure(isOverloaded),
+            new Backpressure(isOverloaded, evidenceAdmits),
             formerRequests,
             signing,
             sections,

@@ -8,10 +8,13 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import repmesh.core.evidence.EvidenceStore;
 import repmesh.core.evidence.SmallEvidence;
 import repmesh.core.evidence.Weights;
 import repmesh.core.host.Timing;
 import repmesh.core.log.EvidenceBudget;
+import repmesh.core.log.entry.Category;
+import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.replication.Outcome;
 import repmesh.core.roster.Roster;
@@ -154,6 +157,26 @@ class FloodTest {
     assertThat(story.mesh.node(0).post(null, Story.verdicts(Kind.ATTACK, 1_000)))
         .singleElement()
         .isInstanceOf(Outcome.OverAllowance.class);
+  }
+
+  @Test
+  void anAuthorRefusesWhatTheStatedMemoryCouldNotKeep() {
+    story.honest().forEach(node -> SmallEvidence.limit(node.core(), Long.MAX_VALUE));
+    stateTheLeastMemory();
+    story.mesh.run(Timing.SPREAD_MILLIS);
+    EvidenceStore evidence = SmallEvidence.storeOf(story.mesh.node(0).core());
+    for (int page = 0; page < 240; page++) {
+      List<Entry> entries =
+          Bursts.prefixes(page * 5_000, 5_000).stream()
+              .map(prefix -> new Entry(Kind.ATTACK, prefix, Category.SCAN, 1))
+              .toList();
+      evidence.file(page % 10, story.mesh.nowMillis(), entries);
+    }
+    story.mesh.run(Timing.SPREAD_MILLIS);
+
+    assertThat(story.mesh.node(0).post(null, Story.verdicts(Kind.ATTACK, 100)))
+        .singleElement()
+        .isInstanceOf(Outcome.Overloaded.class);
   }
 
   private void stateTheLeastMemory() {

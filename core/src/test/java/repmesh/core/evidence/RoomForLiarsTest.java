@@ -64,6 +64,7 @@ class RoomForLiarsTest {
 
       assertThat(store.lacksLiveVerdicts()).isFalse();
       assertThat(store.takenBytes()).isLessThanOrEqualTo(budget.bytes());
+      assertThat(store.admits(usual, step * STEP_MILLIS)).isTrue();
     }
 
     assertThat(firstOfEach.subList(30 * (SEATS - LIARS), firstOfEach.size()))
@@ -146,11 +147,59 @@ class RoomForLiarsTest {
     assertThat(IntStream.range(40, 60)).allMatch(step -> holds(store, prefix(step * 3_000)));
   }
 
+  /** Three seats name each prefix, which is dearest. Each hears of the others' posts 2 s late. */
+  @Test
+  void seatsThatAllTryToUseTheirQuotaAreRefusedAndLoseNoVerdict() {
+    Roster roomier = roster.set(Map.of(EvidenceBudget.SETTING, List.of("160")));
+    var stated = new EvidenceBudget(roomier);
+    EvidenceStore store = store(roomier);
+    int perPost = 2 * stated.quotaPerSecond();
+    int next = 0;
+    long leastInAMinute = Long.MAX_VALUE;
+    for (int minute = 0; minute < 15; minute++) {
+      long admitted = 0;
+      for (long millis = minute * 60_000L; millis < (minute + 1) * 60_000L; millis += 2_000) {
+        if (store.admits(perPost, millis)) {
+          for (int seat = 0; seat < SEATS; seat++) {
+            store.file(seat, START_MILLIS + millis, accusations(next, perPost));
+            next += seat % 3 == 2 || seat == SEATS - 1 ? perPost : 0;
+          }
+          admitted += perPost;
+        }
+        store.expire(START_MILLIS + millis - Rules.DEFAULT.memoryMillis());
+        settle(store, START_MILLIS + millis);
+        assertThat(store.lacksLiveVerdicts()).isFalse();
+      }
+      leastInAMinute = Math.min(leastInAMinute, admitted);
+    }
+
+    assertThat(leastInAMinute).isBetween(1L, 60L * stated.quotaPerSecond() / 2);
+  }
+
+  @Test
+  void aSeatWithinItsEqualPartLosesNothingToSeatsThatHeedNoRefusal() {
+    EvidenceStore store = store();
+    store.limitTo(4 << 20);
+    store.file(0, START_MILLIS, accusations(0, 1_000));
+    for (int step = 1; step < 50; step++) {
+      long nowMillis = START_MILLIS + step * STEP_MILLIS;
+      store.file(1 + step % (SEATS - 1), nowMillis, accusations(step * 6_000, 6_000));
+      settle(store, nowMillis);
+    }
+
+    assertThat(store.lacksLiveVerdicts()).isTrue();
+    assertThat(holds(store, prefix(0))).isTrue();
+  }
+
   private EvidenceStore store() {
+    return store(roster);
+  }
+
+  private static EvidenceStore store(Roster roster) {
     int[] full = IntStream.range(0, SEATS).map(_ -> Weights.FULL).toArray();
     var weights = new Weights(roster, Rules.DEFAULT.threshold(), full);
     var store = new EvidenceStore(Rules.DEFAULT, weights, new Salt(1));
-    store.limitTo(budget.bytes());
+    store.limitTo(new EvidenceBudget(roster).bytes());
     return store;
   }
 

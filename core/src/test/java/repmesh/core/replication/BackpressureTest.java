@@ -26,7 +26,7 @@ class BackpressureTest {
 
   @Test
   void theBusiestUsualSensorIsNeverRefused() {
-    var backpressure = new Backpressure(() -> true);
+    var backpressure = new Backpressure(() -> true, _ -> true);
     for (long millis = 0; millis < 600_000; millis += 100) {
       assertThat(backpressure.admits(75, 3_000, 4_000, 0, millis)).isTrue();
     }
@@ -34,7 +34,7 @@ class BackpressureTest {
 
   @Test
   void norIsOneThatPostsAsMuchInTheLargestRequests() {
-    var backpressure = new Backpressure(() -> true);
+    var backpressure = new Backpressure(() -> true, _ -> true);
     for (long millis = 0; millis < 600_000; millis += 6_700) {
       assertThat(backpressure.admits(5_000, 0, 0, 0, millis)).isTrue();
       assertThat(backpressure.admits(5_000, 0, 0, 0, millis + 3_000)).isFalse();
@@ -43,7 +43,7 @@ class BackpressureTest {
 
   @Test
   void aFloodLeavesRoomForASmallRequest() {
-    var backpressure = new Backpressure(() -> true);
+    var backpressure = new Backpressure(() -> true, _ -> true);
     for (long millis = 0; millis < 60_000; millis += 10) {
       var _ = backpressure.admits(2_000, 10_000, 4_000, 0, millis);
       assertThat(backpressure.admits(1, 10_000, 4_000, 0, millis)).isTrue();
@@ -52,7 +52,7 @@ class BackpressureTest {
 
   @Test
   void nothingIsRefusedWhileAnswersAreQuick() {
-    var backpressure = new Backpressure(() -> false);
+    var backpressure = new Backpressure(() -> false, _ -> true);
     for (int waiting = 0; waiting < 40_000; waiting += 5_000) {
       assertThat(backpressure.admits(5_000, waiting, 300, 40, 0)).isTrue();
     }
@@ -60,7 +60,7 @@ class BackpressureTest {
 
   @Test
   void tenTimesWhatCanBeStoredKeepsTheStoreBusyAndTheWaitShort() {
-    var backpressure = new Backpressure(() -> false);
+    var backpressure = new Backpressure(() -> false, _ -> true);
     var arrivals = new ArrayDeque<Long>();
     long stored = 0;
     for (long millis = 0; millis < 60_000; millis += 10) {
@@ -82,7 +82,8 @@ class BackpressureTest {
     int decidedPerMilli = 4;
     var debts = new ArrayDeque<>(Collections.nCopies(20, 0));
     var backpressure =
-        new Backpressure(() -> debts.getFirst() > decidedPerMilli * Timing.SPREAD_MILLIS);
+        new Backpressure(
+            () -> debts.getFirst() > decidedPerMilli * Timing.SPREAD_MILLIS, _ -> true);
     long stored = 0;
     int mostDebt = 0;
     for (long millis = 0; millis < 300_000; millis += 100) {

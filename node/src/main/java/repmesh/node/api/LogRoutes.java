@@ -117,7 +117,9 @@ final class LogRoutes {
               .toAnswer();
       case Outcome.Overloaded(long retryAfterMillis) ->
           new Problem(
-                  429, "This node cannot keep up with the mesh. Nothing was logged; retry later.")
+                  429,
+                  "This node cannot keep up with the mesh, or the evidence is nearly full."
+                      + " Nothing was logged; retry later.")
               .retryAfter(retryAfterMillis)
               .toAnswer();
       case Outcome.NotFresh(boolean earlierTryMayAppear) ->
