@@ -175,6 +175,16 @@ public final class Gossip {
     }
   }
 
+  /** The next poll sends the bundle that has gathered for the cell. */
+  public void relayNow() {
+    relayer.hurry();
+  }
+
+  /** The stamp of the reporter's newest heartbeat, or NEVER. Quick enough to ask of every seat. */
+  public long newestMillis(int reporter) {
+    return logs.newestMillis(reporter);
+  }
+
   public @Nullable Heartbeat newest(int reporter) {
     return logs.of(reporter).newest();
   }

@@ -200,12 +200,14 @@ final class HeardLogs {
         && backlog.readUntilMillis() - relayedMillis <= SILENT_MILLIS;
   }
 
+  long newestMillis(int reporter) {
+    return Reporter.isGuest(reporter)
+        ? of(reporter).newestMillis()
+        : index.millis(reporter, HeardIndex.Stamp.NEWEST);
+  }
+
   boolean isSilent(int reporter) {
-    long newestMillis =
-        Reporter.isGuest(reporter)
-            ? of(reporter).newestMillis()
-            : index.millis(reporter, HeardIndex.Stamp.NEWEST);
-    return clock.nowMillis() - newestMillis > SILENT_MILLIS
+    return clock.nowMillis() - newestMillis(reporter) > SILENT_MILLIS
         && !isUnread(reporter, clock.nowMillis());
   }
 

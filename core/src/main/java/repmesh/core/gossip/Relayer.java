@@ -142,6 +142,10 @@ final class Relayer {
     }
   }
 
+  void hurry() {
+    dueMillis = 0;
+  }
+
   /** The first item after a lull goes at once. Returns when to call again. */
   long poll(long uptimeMillis) {
     if (!bundle.isEmpty() && uptimeMillis >= dueMillis) {

@@ -1,7 +1,7 @@
 package repmesh.core.replication;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectRBTreeMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -28,7 +28,7 @@ final class ReceiptQueue {
   private final Membership membership;
   private final Finality finality;
   private final KeptPages kept;
-  private Int2ObjectMap<List<Receipt>> unsynced = new Int2ObjectRBTreeMap<>();
+  private Int2ObjectMap<List<Receipt>> unsynced = new Int2ObjectLinkedOpenHashMap<>();
   private int batchesSyncing;
   private long syncDueMillis;
   private long syncMillis;
@@ -54,7 +54,7 @@ final class ReceiptQueue {
     } else {
       kept.addMarkOf(log);
     }
-    List<Receipt> waiting = unsynced.computeIfAbsent(log, _ -> new ArrayList<>());
+    List<Receipt> waiting = unsynced.computeIfAbsent(log, _ -> new ArrayList<>(1));
     if (!waiting.contains(receipt)) {
       waiting.add(receipt);
     }
@@ -72,12 +72,13 @@ final class ReceiptQueue {
       return syncDueMillis;
     }
     syncDueMillis = clock.uptimeMillis() + Timing.syncGapMillis(membership.inForce().seatCount());
-    unsynced.forEach((log, receipts) -> receipts.removeIf(it -> !pledge(log, it)));
-    unsynced
-        .values()
-        .forEach(receipts -> receipts.replaceAll(it -> it.under(membership.countingTerm())));
+    long term = membership.countingTerm();
+    unsynced.forEach((log, receipts) -> {
+      receipts.removeIf(it -> !pledge(log, it));
+      receipts.replaceAll(it -> it.under(term));
+    });
     Int2ObjectMap<List<Receipt>> batch = unsynced;
-    unsynced = new Int2ObjectRBTreeMap<>();
+    unsynced = new Int2ObjectLinkedOpenHashMap<>(batch.size());
     batchesSyncing++;
     // The pages come first: a start takes each saved mark for a receipt, and waits for its page.
     Consumer<Runnable> saveList =
@@ -98,6 +99,7 @@ final class ReceiptQueue {
   private void synced(Int2ObjectMap<List<Receipt>> batch) {
     batchesSyncing--;
     batch.forEach((log, receipts) -> receipts.forEach(it -> send(log, it)));
+    router.endRoundOfReceipts();
   }
 
   private void send(int log, Receipt receipt) {

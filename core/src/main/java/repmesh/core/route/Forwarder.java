@@ -1,15 +1,13 @@
 package repmesh.core.route;
 
-import java.util.ArrayList;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import repmesh.core.host.Clock;
 import repmesh.core.host.Peers;
-import repmesh.core.host.Timing;
 import repmesh.core.membership.Membership;
+import repmesh.core.roster.Cells;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Reporter;
 import repmesh.core.wire.MessageType;
@@ -25,13 +23,29 @@ final class Forwarder {
 
   private final ForwardBudget writes = new ForwardBudget(4);
   private final ForwardBudget polls = new ForwardBudget(4);
-  private final Map<Integer, List<TaggedFrame>> waiting = new TreeMap<>();
-  private long dueMillis;
+  private final Int2ObjectMap<Gathering> waiting = new Int2ObjectLinkedOpenHashMap<>();
+  private long dueMillis = Long.MAX_VALUE;
 
   Forwarder(Peers peers, Membership membership, Clock clock) {
     this.peers = peers;
     this.membership = membership;
     this.clock = clock;
+  }
+
+  /**
+   * The author has sent a page to relay. Those whom it witnesses answer it over their own links.
+   */
+  void awaitReceipts(int author) {
+    Directory directory = membership.directory();
+    Cells cells = directory.cells();
+    int authorsCell = cells.cellOf(directory.get(author));
+    int receipts = 0;
+    for (int seat : cells.members(cells.cellOf(directory.get(peers.self())))) {
+      if (seat != peers.self() && peers.isUp(seat) && cells.witness(authorsCell, seat) != author) {
+        receipts++;
+      }
+    }
+    gatheringFor(author).await(receipts, clock.uptimeMillis());
   }
 
   void passOn(int sender, List<TaggedFrame> frames) {
@@ -41,14 +55,15 @@ final class Forwarder {
         from != null
             && directory.cells().cellOf(from)
                 == directory.cells().cellOf(directory.get(peers.self()));
+    long nowMillis = clock.uptimeMillis();
     for (TaggedFrame tagged : frames) {
       int to = tagged.node();
       MessageType type = MessageType.of(tagged.frame());
       if (type == null || to == peers.self() || to == sender || directory.find(to) == null) {
         continue;
       }
-      List<TaggedFrame> before = waiting.get(to);
-      boolean isRepeat = before != null && Arrays.equals(before.getLast().frame(), tagged.frame());
+      Gathering gathering = gatheringFor(to);
+      boolean isRepeat = gathering.endsWith(tagged.frame());
       int bytes =
           TaggedFrame.OVERHEAD_BYTES
               + tagged.frame().length / (isRepeat ? Router.HASHED_BYTES_PER_BYTE : 1);
@@ -58,26 +73,37 @@ final class Forwarder {
             case STORE, ASK_RECEIPT, ASK_FINAL -> writes;
             default -> polls;
           };
-      if (peers.mayServe(sender)
-          && budget.spend(sender, to, bytes, seats(), clock.uptimeMillis())) {
+      if (peers.mayServe(sender) && budget.spend(sender, to, bytes, seats(), nowMillis)) {
         peers.charge(sender, bytes);
-        waiting.computeIfAbsent(to, _ -> new ArrayList<>()).add(tagged.from(sender));
+        boolean isCellReceipt = isCellmate && type == MessageType.RECEIPT;
+        gathering.add(tagged.from(sender), isCellReceipt, seats(), nowMillis);
+        dueMillis = Math.min(dueMillis, gathering.dueMillis());
       }
     }
   }
 
   void tick() {
     Stream.of(cellReceipts, writes, polls).forEach(it -> it.tick(clock.uptimeMillis()));
+    waiting.values().removeIf(it -> it.isIdle(clock.uptimeMillis()));
   }
 
-  /** The first frames after a lull go at once. Returns when to call again. */
+  /** Returns when to call again. */
   long poll() {
-    if (!waiting.isEmpty() && clock.uptimeMillis() >= dueMillis) {
-      waiting.forEach((to, frames) -> Forward.all(true, frames).forEach(it -> peers.send(to, it)));
-      waiting.clear();
-      dueMillis = clock.uptimeMillis() + Timing.forwardMillis(seats());
+    long nowMillis = clock.uptimeMillis();
+    if (nowMillis >= dueMillis) {
+      dueMillis = Long.MAX_VALUE;
+      waiting.forEach((to, gathering) -> {
+        if (nowMillis >= gathering.dueMillis()) {
+          gathering.take(seats(), nowMillis).forEach(it -> peers.send(to, it));
+        }
+        dueMillis = Math.min(dueMillis, gathering.dueMillis());
+      });
     }
-    return waiting.isEmpty() ? Long.MAX_VALUE : dueMillis;
+    return dueMillis;
+  }
+
+  private Gathering gatheringFor(int node) {
+    return waiting.computeIfAbsent(node, _ -> new Gathering());
   }
 
   private int seats() {

@@ -206,10 +206,18 @@ public final class Router {
     }
   }
 
+  /** A round of receipts goes to most of the cell, so the bundle that waits shares its packets. */
+  public void endRoundOfReceipts() {
+    gossip.relayNow();
+  }
+
   /** Sees each frame that has come over its sender's own link. */
   public void cameDirectly(int peer, byte[] frame) {
     if (isQuestion(frame)) {
       asked(peer, peer);
+      if (MessageType.of(frame) == MessageType.STORE) {
+        forwarder.awaitReceipts(peer);
+      }
     } else if (isAnswer(frame)) {
       answered(peer, peer);
     }

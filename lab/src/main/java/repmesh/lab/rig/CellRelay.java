@@ -23,6 +23,7 @@ final class CellRelay {
     private final int witness;
     private final List<Item> items = new ArrayList<>();
     private boolean isWaiting;
+    private long flushes;
 
     Bundle(int witness) {
       this.witness = witness;
@@ -41,7 +42,14 @@ final class CellRelay {
         List<Item> sent = items.subList(0, Math.min(items.size(), GossipMessage.MAX_ITEMS));
         exchange.send(witness, new GossipMessage.Relay(sent).toFrame());
         sent.clear();
-        wire.after(Timing.bundleMillis(cast.seats()), this::flush);
+        long flushed = ++flushes;
+        wire.after(
+            Timing.bundleMillis(cast.seats()),
+            () -> {
+              if (flushed == flushes) {
+                flush();
+              }
+            });
       }
     }
   }
@@ -56,6 +64,14 @@ final class CellRelay {
   void bundle(int author, Item item) {
     viaWitness(
         author, witness -> bundles.computeIfAbsent(witness, _ -> new Bundle(witness)).add(item));
+  }
+
+  /** That witness sends a round of receipts, and with it what has gathered. */
+  void hurry(int witness) {
+    Bundle bundle = bundles.get(witness);
+    if (bundle != null) {
+      bundle.flush();
+    }
   }
 
   /** For a claim or a checkpoint, which waits for no bundle. */

@@ -5,7 +5,6 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +13,7 @@ import repmesh.core.host.Timing;
 import repmesh.core.log.Sections;
 import repmesh.core.roster.Key;
 import repmesh.core.route.Forward;
+import repmesh.core.route.Gathering;
 import repmesh.core.route.TaggedFrame;
 import repmesh.core.wire.MessageType;
 
@@ -21,6 +21,7 @@ import repmesh.core.wire.MessageType;
 final class RoutedSeats {
   private final RigSeats cast;
   private final SeatSockets exchange;
+  private final CellRelay bundles;
   private final TimedExecutor wire;
   private final SplittableRandom random = new SplittableRandom();
   private final @Nullable Tagger[] taggers;
@@ -31,15 +32,16 @@ final class RoutedSeats {
 
   private final long[] askedMillis;
 
-  /** By relay, the answers for the node. An empty list is a relay that has just sent some. */
-  private final Int2ObjectMap<List<TaggedFrame>> gathered = new Int2ObjectOpenHashMap<>();
+  /** By relay, the answers for the node. */
+  private final Int2ObjectMap<Gathering> gathered = new Int2ObjectOpenHashMap<>();
 
   /** The receipts for logs that the node witnesses, by the cellmate that has yet to sync them. */
   private final Int2ObjectMap<List<TaggedFrame>> unsynced = new Int2ObjectOpenHashMap<>();
 
   private @Nullable Key nodesKey;
 
-  RoutedSeats(RigSeats cast, SeatSockets exchange) {
+  RoutedSeats(RigSeats cast, SeatSockets exchange, CellRelay bundles) {
+    this.bundles = bundles;
     this.cast = cast;
     this.exchange = exchange;
     wire = exchange.wire();
@@ -91,18 +93,35 @@ final class RoutedSeats {
             ? via[seat]
             : cast.witnessOfNode(cast.cellOf(seat));
     Tagger tagger = taggers[seat];
-    if (relay == seat || cast.cellOf(seat) == cast.cellOf(cast.node)) {
+    if (relay == seat || cast.cellOf(seat) == cast.cellOf(cast.node) || cast.nodeWitnesses(seat)) {
       exchange.send(seat, frame);
     } else if (tagger != null && cast.isAlive(seat) && cast.forwards(relay)) {
       sentMillis[seat] = Math.max(sentMillis[seat] + 1, nowMillis);
-      boolean isAfterLull = !gathered.containsKey(relay);
-      gathered
-          .computeIfAbsent(relay, _ -> new ArrayList<>())
-          .add(TaggedFrame.of(tagger, seat, cast.node, sentMillis[seat], frame).from(seat));
-      if (isAfterLull) {
-        passOn(relay);
+      Gathering gathering = gathered.computeIfAbsent(relay, _ -> new Gathering());
+      long dueBeforeMillis = gathering.dueMillis();
+      gathering.add(
+          TaggedFrame.of(tagger, seat, cast.node, sentMillis[seat], frame).from(seat),
+          MessageType.of(frame) == MessageType.RECEIPT && cast.cellOf(seat) == cast.cellOf(relay),
+          cast.seats(),
+          cast.clock.uptimeMillis());
+      if (gathering.dueMillis() < dueBeforeMillis) {
+        passOn(relay, gathering, true);
       }
     }
+  }
+
+  /** That relay has passed a page of the node's on to its cell. */
+  void awaitReceipts(int relay) {
+    long receipts =
+        cast.directory
+            .cells()
+            .members(cast.cellOf(relay))
+            .intStream()
+            .filter(seat -> seat != relay && cast.isAlive(seat) && !cast.nodeWitnesses(seat))
+            .count();
+    gathered
+        .computeIfAbsent(relay, _ -> new Gathering())
+        .await((int) receipts, cast.clock.uptimeMillis());
   }
 
   /**
@@ -113,7 +132,10 @@ final class RoutedSeats {
       unsynced.put(cellmate, new ArrayList<>());
       wire.after(
           Timing.syncGapMillis(cast.seats()),
-          () -> exchange.send(cellmate, new Forward(false, unsynced.remove(cellmate)).toFrame()));
+          () -> {
+            exchange.send(cellmate, new Forward(false, unsynced.remove(cellmate)).toFrame());
+            bundles.hurry(cellmate);
+          });
     }
     unsynced
         .get(cellmate)
@@ -125,12 +147,12 @@ final class RoutedSeats {
     askedMillis[seat] = cast.clock.wallMillis();
   }
 
-  private void passOn(int relay) {
-    List<TaggedFrame> frames = Objects.requireNonNull(gathered.remove(relay));
-    if (!frames.isEmpty()) {
-      Forward.all(true, frames).forEach(it -> exchange.send(relay, it.toFrame()));
-      gathered.put(relay, new ArrayList<>());
-      wire.after(gatherMillis(), () -> passOn(relay));
+  private void passOn(int relay, Gathering gathering, boolean setsAlarm) {
+    long nowMillis = cast.clock.uptimeMillis();
+    if (nowMillis >= gathering.dueMillis()) {
+      gathering.take(cast.seats(), nowMillis).forEach(it -> exchange.send(relay, it.toFrame()));
+    } else if (setsAlarm) {
+      wire.after(gathering.dueMillis() - nowMillis + 1, () -> passOn(relay, gathering, false));
     }
   }
 

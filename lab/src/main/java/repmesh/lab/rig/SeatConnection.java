@@ -33,6 +33,7 @@ final class SeatConnection extends SimpleChannelInboundHandler<ByteBuf> {
   private final TimedExecutor wire;
   private final Listener listener;
   private boolean up;
+  private boolean awaitsFlush;
 
   SeatConnection(
       int seat,
@@ -112,7 +113,17 @@ final class SeatConnection extends SimpleChannelInboundHandler<ByteBuf> {
     if (channel.isActive() && channel.bytesBeforeWritable() < MOST_UNSENT_BYTES) {
       wire.pulse().toNode.add(kind, frame.length);
       ByteBuf out = channel.alloc().buffer(Integer.BYTES + frame.length);
-      channel.writeAndFlush(out.writeInt(frame.length).writeBytes(frame), channel.voidPromise());
+      channel.write(out.writeInt(frame.length).writeBytes(frame), channel.voidPromise());
+      // As at a real seat, the frames of one turn share a record.
+      if (!awaitsFlush) {
+        awaitsFlush = true;
+        wire.after(0, this::flush);
+      }
     }
+  }
+
+  private void flush() {
+    awaitsFlush = false;
+    channel.flush();
   }
 }

@@ -69,7 +69,7 @@ final class SimulatedSeats implements AutoCloseable, SeatConnection.Listener {
     timingCellmate = cast.simulated().filter(this::isCellmate).findFirst().orElse(cast.node);
     exchange = new SeatSockets(cast, pulse, this);
     relay = new CellRelay(cast, exchange);
-    routed = new RoutedSeats(cast, exchange);
+    routed = new RoutedSeats(cast, exchange, relay);
     sweeping = new SweepingSeats(cast, exchange);
     core = new SharedCore(cast, roster, this::isHeldByNode, relay::forward, pulse);
   }
@@ -196,6 +196,7 @@ final class SimulatedSeats implements AutoCloseable, SeatConnection.Listener {
     Sections sections = store.sections();
     if (sections != null) {
       routed.heard(sections);
+      routed.awaitReceipts(seat);
       long bundleMillis =
           cast.relayDelayMillis(seat) + random.nextLong(Timing.bundleMillis(cast.seats()) + 1);
       if (bundleMillis < Collusion.WITHHOLD_MILLIS) {
