@@ -1,9 +1,7 @@
 package repmesh.node.crypto;
 
-import java.nio.ByteBuffer;
-import java.security.GeneralSecurityException;
-import javax.crypto.Mac;
-import javax.crypto.spec.SecretKeySpec;
+import org.bouncycastle.crypto.macs.SipHash;
+import org.bouncycastle.crypto.params.KeyParameter;
 import org.bouncycastle.math.ec.rfc7748.X25519;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.Hash;
@@ -11,11 +9,11 @@ import repmesh.core.host.Tagging;
 import repmesh.core.roster.Key;
 
 /**
- * HMAC-SHA256 under the hash of an X25519 secret, cut to 64 bits. A tag can be guessed only by
- * sending it to its addressee, who charges for each try. Each tagger is for one thread at a time.
+ * SipHash-2-4 under half the hash of an X25519 secret. A tag can be guessed only by sending it to
+ * its addressee, who charges for each try. Each tagger is for one thread at a time.
  */
 public final class X25519Tagging implements Tagging {
-  private static final String ALGORITHM = "HmacSHA256";
+  private static final int KEY_BYTES = 16;
 
   @Override
   public Key publicKey(byte[] privateKey) {
@@ -30,12 +28,11 @@ public final class X25519Tagging implements Tagging {
     if (!X25519.calculateAgreement(privateKey, 0, theirs.toBytes(), 0, secret, 0)) {
       return null;
     }
-    try {
-      Mac mac = Mac.getInstance(ALGORITHM);
-      mac.init(new SecretKeySpec(Hash.of(secret).toBytes(), ALGORITHM));
-      return message -> ByteBuffer.wrap(mac.doFinal(message)).getLong();
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("every JDK has " + ALGORITHM, e);
-    }
+    var mac = new SipHash();
+    mac.init(new KeyParameter(Hash.of(secret).toBytes(), 0, KEY_BYTES));
+    return message -> {
+      mac.update(message, 0, message.length);
+      return mac.doFinal();
+    };
   }
 }

@@ -4,12 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.util.HexFormat;
-import javax.crypto.Mac;
-import javax.crypto.spec.SecretKeySpec;
+import org.bouncycastle.crypto.macs.SipHash;
+import org.bouncycastle.crypto.params.KeyParameter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -29,13 +28,22 @@ class X25519TaggingTest {
   private final Tagging tagging = new X25519Tagging();
 
   @Test
-  void bothEndsGiveTheHmacUnderTheHashOfTheirSecret() throws GeneralSecurityException {
-    Mac mac = Mac.getInstance("HmacSHA256");
-    mac.init(new SecretKeySpec(MessageDigest.getInstance("SHA-256").digest(SECRET), "HmacSHA256"));
-    long expected = ByteBuffer.wrap(mac.doFinal(MESSAGE)).getLong();
+  void bothEndsGiveTheSipHashUnderTheHashOfTheirSecret() throws GeneralSecurityException {
+    var mac = new SipHash(2, 4);
+    mac.init(new KeyParameter(MessageDigest.getInstance("SHA-256").digest(SECRET), 0, 16));
+    mac.update(MESSAGE, 0, MESSAGE.length);
+    long expected = mac.doFinal();
 
     assertThat(tag(ALICE, BOB)).isEqualTo(expected);
     assertThat(tag(BOB, ALICE)).isEqualTo(expected);
+  }
+
+  @Test
+  void aTagDoesNotDependOnEarlierOnes() {
+    Tagging.Tagger tagger = requireNonNull(tagging.agree(ALICE, tagging.publicKey(BOB)));
+    tagger.tag(SECRET);
+
+    assertThat(tagger.tag(MESSAGE)).isEqualTo(tag(BOB, ALICE));
   }
 
   @Test
