@@ -375,8 +375,10 @@ public final class MeshCore {
 
   /** The age of the reporter's last heartbeat here, or {@link Long#MAX_VALUE} if there is none. */
   public long silenceMillis(int reporter) {
-    Heartbeat newest = gossip.newest(reporter);
-    return newest == null ? Long.MAX_VALUE : Math.max(0, clock.nowMillis() - newest.stampMillis());
+    long newestMillis = gossip.newestMillis(reporter);
+    return newestMillis == Timing.NEVER
+        ? Long.MAX_VALUE
+        : Math.max(0, clock.nowMillis() - newestMillis);
   }
 
   /** Answers once, within a second. Throws {@code RefusedException} if too many are open. */

@@ -1,12 +1,8 @@
 package repmesh.core.gossip;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 import repmesh.core.host.Timing;
 import repmesh.core.log.PageHeader;
 import repmesh.core.log.SignedHead;
@@ -30,43 +26,8 @@ final class ArrivalFeed {
 
   private static final int MAX_ARRIVALS = GossipMessage.Offer.MAX_REFS / 2;
 
-  /**
-   * It is read for each partner, so it has all that an offer needs at hand, the words of the hash
-   * too.
-   */
-  record Arrival(
-      ItemRef.Sort sort,
-      int reporter,
-      long stampMillis,
-      long number,
-      long a,
-      long b,
-      long c,
-      long d,
-      long dueMillis) {
-    Arrival(ItemRef.Sort sort, SignedHead signed, long dueMillis) {
-      this(
-          sort,
-          signed.reporter(),
-          signed.stampMillis(),
-          signed.head().number(),
-          signed.head().hash().a(),
-          signed.head().hash().b(),
-          signed.head().hash().c(),
-          signed.head().hash().d(),
-          dueMillis);
-    }
-
-    ItemRef ref(Salt salt) {
-      return sort == ItemRef.Sort.HEARTBEAT
-          ? ItemRef.heartbeat(reporter, stampMillis)
-          : new ItemRef(
-              sort, reporter, stampMillis, number, ItemRef.fingerprint(a, b, c, d, salt), 0);
-    }
-  }
-
-  private final Deque<Arrival> inFlight = new ArrayDeque<>();
-  private final Deque<Arrival> offered = new ArrayDeque<>();
+  private final Arrivals inFlight = new Arrivals();
+  private final Arrivals offered = new Arrivals();
   private long cursor;
 
   /** Starts at random, so that a cursor from before a restart is not taken for one of its own. */
@@ -75,39 +36,38 @@ final class ArrivalFeed {
   }
 
   void add(ItemRef.Sort sort, SignedHead signed, boolean isInFlight, long uptimeMillis) {
-    if (isInFlight) {
-      inFlight.add(new Arrival(sort, signed, uptimeMillis + FLIGHT_MILLIS));
-    } else {
-      offer(new Arrival(sort, signed, uptimeMillis));
+    long dueMillis = uptimeMillis + (isInFlight ? FLIGHT_MILLIS : 0);
+    (isInFlight ? inFlight : offered)
+        .add(sort, signed.reporter(), signed.stampMillis(), signed.head(), dueMillis);
+    if (!isInFlight) {
+      countOffered();
     }
   }
 
   void advance(long uptimeMillis) {
-    while (!inFlight.isEmpty() && inFlight.element().dueMillis <= uptimeMillis) {
-      offer(inFlight.remove());
+    while (inFlight.size() > 0 && inFlight.dueMillis(0) <= uptimeMillis) {
+      inFlight.moveFirstTo(offered);
+      countOffered();
     }
-    while (!offered.isEmpty()
-        && offered.element().dueMillis + PageCache.KEEP_MILLIS / 2 < uptimeMillis) {
-      offered.remove();
+    while (offered.size() > 0 && offered.dueMillis(0) + PageCache.KEEP_MILLIS / 2 < uptimeMillis) {
+      offered.dropFirst();
     }
   }
 
-  /** What will be offered soon, the oldest first. */
-  Stream<Arrival> inFlight() {
-    return inFlight.stream();
+  /** What will be offered soon. */
+  Arrivals inFlight() {
+    return inFlight;
   }
 
-  /** What is in flight, and then the last that were offered. */
-  List<Arrival> recent(long uptimeMillis) {
-    var recent = new ArrayList<>(inFlight);
-    for (var older = offered.descendingIterator(); older.hasNext(); ) {
-      Arrival arrival = older.next();
-      if (arrival.dueMillis + RECENT_MILLIS < uptimeMillis + FLIGHT_MILLIS) {
-        break;
-      }
-      recent.add(arrival);
-    }
-    return recent;
+  /** How many items a sum covers now. */
+  int recentCount(long uptimeMillis) {
+    return inFlight.size() + offered.size() - firstRecent(uptimeMillis);
+  }
+
+  ItemSums sums(long salt, long nowMillis, long uptimeMillis) {
+    return ItemSums.forItems(recentCount(uptimeMillis), salt, nowMillis)
+        .add(inFlight, 0)
+        .add(offered, firstRecent(uptimeMillis));
   }
 
   /** This node has pages that it never offered, so each partner is told where every log stands. */
@@ -126,32 +86,43 @@ final class ArrivalFeed {
   /**
    * What the asker may lack, the newest first. For a cursor that is not known, that is of those
    * that may still be spreading.
-   *
-   * @param recent as {@link #recent} gives them now
    */
-  List<Arrival> since(long earlier, ItemSums sums, List<Arrival> recent, long uptimeMillis) {
-    Predicate<Arrival> askerHas = sums.hasAmong(recent);
-    int summed = recent.size() - inFlight.size();
-    long count = knows(earlier) ? cursor - earlier : offered.size();
-    var news = new ArrayList<Arrival>();
-    var older = offered.descendingIterator();
-    for (int i = 0; i < count; i++) {
-      Arrival arrival = older.next();
-      if (!knows(earlier) && arrival.dueMillis + Timing.SPREAD_MILLIS < uptimeMillis) {
+  List<ItemRef> since(long earlier, ItemSums asker, Salt salt, long uptimeMillis) {
+    int firstSummed = firstRecent(uptimeMillis);
+    ItemSums own = asker.emptied().add(inFlight, 0).add(offered, firstSummed);
+    boolean isKnown = knows(earlier);
+    long first = isKnown ? offered.size() - (cursor - earlier) : 0;
+    var news = new ArrayList<ItemRef>();
+    for (int place = offered.size() - 1; place >= first; place--) {
+      if (!isKnown && offered.dueMillis(place) + Timing.SPREAD_MILLIS < uptimeMillis) {
         break;
       }
-      if (i >= summed || !askerHas.test(arrival)) {
-        news.add(arrival);
+      if (place < firstSummed
+          || !own.agreesOn(asker, offered.reporter(place), offered.stampMillis(place))) {
+        news.add(offered.ref(place, salt));
       }
     }
     return news;
   }
 
-  private void offer(Arrival arrival) {
-    offered.add(arrival);
+  /** They are nearly in the order of their times. One that it leaves out is only offered more. */
+  private int firstRecent(long uptimeMillis) {
+    int low = 0;
+    for (int high = offered.size(); low < high; ) {
+      int middle = (low + high) / 2;
+      if (offered.dueMillis(middle) + RECENT_MILLIS < uptimeMillis + FLIGHT_MILLIS) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  private void countOffered() {
     cursor++;
     if (offered.size() > MAX_ARRIVALS) {
-      offered.remove();
+      offered.dropFirst();
     }
   }
 }

@@ -33,6 +33,10 @@ final class ByteQueue {
     return end - bytes.length;
   }
 
+  long end() {
+    return end;
+  }
+
   byte[] copy(long position, int count) {
     byte[] bytes = new byte[count];
     for (int done = 0; done < count; ) {

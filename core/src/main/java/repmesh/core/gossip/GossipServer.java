@@ -53,10 +53,8 @@ final class GossipServer {
       return;
     }
     List<ItemRef> refs = feed.knows(sweep.cursor()) ? new ArrayList<>() : listLogs(salt);
-    List<ArrivalFeed.Arrival> recent = feed.recent(clock.uptimeMillis());
-    feed.since(sweep.cursor(), sweep.sums(), recent, clock.uptimeMillis())
-        .forEach(arrival -> refs.add(arrival.ref(salt)));
-    peers.charge(peer, (long) REF_BYTES * refs.size() + recent.size());
+    refs.addAll(feed.since(sweep.cursor(), sweep.sums(), salt, clock.uptimeMillis()));
+    peers.charge(peer, (long) REF_BYTES * refs.size() + feed.recentCount(clock.uptimeMillis()));
     int count = Math.min(refs.size(), GossipMessage.Offer.MAX_REFS);
     peers.send(peer, new GossipMessage.Offer(sweep.nonce(), feed.cursor(), refs.subList(0, count)));
   }
@@ -65,17 +63,15 @@ final class GossipServer {
   private List<ItemRef> listLogs(Salt salt) {
     var beating = new IntOpenHashSet();
     var firstInFlight = new Int2LongOpenHashMap();
-    holdings
-        .feed()
-        .inFlight()
-        .forEach(arrival -> {
-          if (arrival.sort() != ItemRef.Sort.PAGE) {
-            beating.add(arrival.reporter());
-          }
-          if (arrival.sort() != ItemRef.Sort.HEARTBEAT) {
-            firstInFlight.putIfAbsent(arrival.reporter(), arrival.number());
-          }
-        });
+    Arrivals inFlight = holdings.feed().inFlight();
+    for (int i = 0; i < inFlight.size(); i++) {
+      if (inFlight.sort(i) != ItemRef.Sort.PAGE) {
+        beating.add(inFlight.reporter(i));
+      }
+      if (inFlight.sort(i) != ItemRef.Sort.HEARTBEAT) {
+        firstInFlight.putIfAbsent(inFlight.reporter(i), inFlight.number(i));
+      }
+    }
     var refs = new ArrayList<ItemRef>();
     for (HeardLog log : holdings.logs().all()) {
       if (log.newest() != null && !beating.contains(log.reporter())) {

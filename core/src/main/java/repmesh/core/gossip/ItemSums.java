@@ -1,10 +1,7 @@
 package repmesh.core.gossip;
 
-import java.util.List;
-import java.util.function.Predicate;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
-import repmesh.core.gossip.ArrivalFeed.Arrival;
 import repmesh.core.host.Timing;
 import repmesh.core.table.Salt;
 
@@ -28,20 +25,21 @@ public record ItemSums(long salt, long fromMillis, int[] sums) {
 
   private static final int MOST_GROUPS = 256;
 
-  static ItemSums of(List<Arrival> recent, long salt, long nowMillis) {
-    long perTick = recent.size() * Timing.TICK_MILLIS / ArrivalFeed.RECENT_MILLIS;
+  /** Empty, and fit for so many recent items. */
+  static ItemSums forItems(long count, long salt, long nowMillis) {
+    long perTick = count * Timing.TICK_MILLIS / ArrivalFeed.RECENT_MILLIS;
     int groups = Math.clamp(perTick / ITEMS_PER_SUM, 1, MOST_GROUPS);
-    long fromMillis = Math.max(0, nowMillis - SPAN_MILLIS);
-    return new ItemSums(salt, fromMillis, new int[TICKS * groups]).add(recent);
+    return new ItemSums(salt, Math.max(0, nowMillis - SPAN_MILLIS), new int[TICKS * groups]);
   }
 
-  /** Tells which of these, the only ones to ask about, the node that made the sums has. */
-  Predicate<Arrival> hasAmong(List<Arrival> recent) {
-    int[] own = new ItemSums(salt, fromMillis, new int[sums.length]).add(recent).sums;
-    return arrival -> {
-      int place = placeOf(arrival);
-      return place >= 0 && own[place] == sums[place];
-    };
+  ItemSums emptied() {
+    return new ItemSums(salt, fromMillis, new int[sums.length]);
+  }
+
+  /** Whether the node that made the other sums has that item, which is in these. */
+  boolean agreesOn(ItemSums other, int reporter, long stampMillis) {
+    int place = placeOf(reporter, stampMillis);
+    return place >= 0 && other.sums[place] == sums[place];
   }
 
   static ItemSums read(ByteReader in) {
@@ -65,26 +63,22 @@ public record ItemSums(long salt, long fromMillis, int[] sums) {
     }
   }
 
-  /** A page and its heartbeat add up alike, whether they came together or not. */
-  private ItemSums add(List<Arrival> arrivals) {
+  ItemSums add(Arrivals arrivals, int first) {
     var mixer = new Salt(salt);
-    for (Arrival arrival : arrivals) {
-      int place = placeOf(arrival);
-      if (place >= 0 && arrival.sort() != ItemRef.Sort.HEARTBEAT) {
-        sums[place] += (int) mixer.mix(arrival.a(), arrival.b());
-      }
-      if (place >= 0 && arrival.sort() != ItemRef.Sort.PAGE) {
-        sums[place] += (int) mixer.mix(arrival.reporter(), arrival.stampMillis());
+    for (int i = first; i < arrivals.size(); i++) {
+      int place = placeOf(arrivals.reporter(i), arrivals.stampMillis(i));
+      if (place >= 0) {
+        sums[place] += arrivals.summand(i, mixer);
       }
     }
     return this;
   }
 
-  private int placeOf(Arrival arrival) {
-    long tick = Math.floorDiv(arrival.stampMillis() - fromMillis, Timing.TICK_MILLIS);
+  private int placeOf(int reporter, long stampMillis) {
+    long millis = stampMillis - fromMillis;
     int groups = sums.length / TICKS;
-    return tick < 0 || tick >= TICKS || groups == 0
+    return millis < 0 || millis >= TICKS * Timing.TICK_MILLIS || groups == 0
         ? -1
-        : (int) tick * groups + arrival.reporter() % groups;
+        : (int) (millis / Timing.TICK_MILLIS) * groups + reporter % groups;
   }
 }

@@ -4,7 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.function.ToIntFunction;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
@@ -29,114 +29,90 @@ final class PageCache {
   /** Beyond this, a log that has more than its share is refused. */
   private static final long FULL_BYTES = 3 * USUAL_BYTES;
 
-  /** What a page takes on the heap, besides its content. */
-  private static final long PAGE_BYTES = 500;
+  /** What lies from that position on came at that uptime or later. */
+  private record Moment(long uptimeMillis, long position) {}
 
-  /** By the time that it expires the page is out of the processor's caches, so it is not read. */
-  private record Arrival(
-      long position,
-      int headLength,
-      int length,
-      int reporter,
-      long number,
-      long bytes,
-      long uptimeMillis) {}
-
-  private static final class OfLog {
-    final PagesByNumber<Arrival> recent = new PagesByNumber<>();
-    long recentBytes;
-  }
-
-  private final Int2ObjectMap<OfLog> logs = new Int2ObjectOpenHashMap<>();
-  private final Deque<Arrival> arrivals = new ArrayDeque<>();
+  private final Int2ObjectMap<PagesByNumber> logs = new Int2ObjectOpenHashMap<>();
+  private final Deque<Moment> moments = new ArrayDeque<>();
   private final ByteQueue encoded = new ByteQueue();
-  private long recentBytes;
+  private long firstKept;
+
+  /** It is mostly asked for at once, as the page that was relayed. */
+  private @Nullable Page newest;
 
   boolean isBusy() {
-    return recentBytes >= BUSY_BYTES;
+    return bytes() >= BUSY_BYTES;
   }
 
   boolean hasRoomFor(int reporter) {
-    OfLog log = logs.get(reporter);
-    return recentBytes < FULL_BYTES || log == null || log.recentBytes < BUSY_BYTES / logs.size();
+    return bytes() < FULL_BYTES || keptOf(reporter).bytes() < BUSY_BYTES / logs.size();
   }
 
   /** {@code record} begins with the page. */
   void add(Page page, byte[] record, long uptimeMillis) {
-    OfLog log = logOf(page.reporter());
     byte[] head = ByteWriter.encode(page.signed()::write);
     long position = encoded.add(head);
     encoded.add(record);
-    var arrival =
-        new Arrival(
-            position,
-            head.length,
-            head.length + record.length,
-            page.reporter(),
-            page.number(),
-            bytesOf(page),
-            uptimeMillis);
-    log.recent.add(page.number(), arrival);
-    log.recentBytes += bytesOf(page);
-    recentBytes += bytesOf(page);
-    arrivals.add(arrival);
+    if (moments.isEmpty() || moments.getLast().uptimeMillis < uptimeMillis) {
+      moments.add(new Moment(uptimeMillis, position));
+    }
+    PagesByNumber log = logs.computeIfAbsent(page.reporter(), _ -> new PagesByNumber());
+    int length = head.length + record.length;
+    newest = log.add(page.number(), position, head.length, length, firstKept) ? page : null;
   }
 
   @Nullable Page get(int reporter, long number) {
-    ByteReader in = open(reporter, number, Arrival::length);
-    if (in == null) {
-      return null;
+    if (newest != null && newest.reporter() == reporter && newest.number() == number) {
+      return newest;
     }
-    SignedHead.read(in);
-    return Page.read(in);
+    return has(reporter, number) ? floor(reporter, number) : null;
   }
 
   /** It is kept in front of the page, so that an offer of a few bytes cannot make this hash one. */
   @Nullable SignedHead signedAt(int reporter, long number) {
-    ByteReader in = open(reporter, number, Arrival::headLength);
-    return in == null ? null : SignedHead.read(in);
-  }
-
-  private @Nullable ByteReader open(int reporter, long number, ToIntFunction<Arrival> length) {
-    OfLog log = logs.get(reporter);
-    Arrival recent = log == null ? null : log.recent.get(number);
-    return recent == null
+    PagesByNumber log = keptOf(reporter);
+    int place = log.floor(number);
+    return place < 0 || log.number(place) != number
         ? null
-        : new ByteReader(encoded.copy(recent.position, length.applyAsInt(recent)));
+        : SignedHead.read(new ByteReader(encoded.copy(log.position(place), log.headLength(place))));
   }
 
   boolean has(int reporter, long number) {
-    return number > 0 && highestUpTo(reporter, number) == number;
+    PagesByNumber log = keptOf(reporter);
+    int place = log.floor(number);
+    return place >= 0 && log.number(place) == number;
   }
 
   /** The highest page of that number or less. */
   @Nullable Page floor(int reporter, long number) {
-    return get(reporter, highestUpTo(reporter, number));
-  }
-
-  private long highestUpTo(int reporter, long number) {
-    OfLog log = logs.get(reporter);
-    return log == null ? 0 : log.recent.floor(number);
+    PagesByNumber log = keptOf(reporter);
+    int place = log.floor(number);
+    if (place < 0) {
+      return null;
+    }
+    int head = log.headLength(place);
+    return Page.read(
+        new ByteReader(encoded.copy(log.position(place) + head, log.length(place) - head)));
   }
 
   void expire(long uptimeMillis) {
-    while (!arrivals.isEmpty()
-        && uptimeMillis - arrivals.element().uptimeMillis
-            >= (recentBytes > USUAL_BYTES ? LEAST_KEEP_MILLIS : KEEP_MILLIS)) {
-      Arrival old = arrivals.remove();
-      OfLog log = logOf(old.reporter);
-      log.recent.remove(old.number);
-      log.recentBytes -= old.bytes;
-      recentBytes -= old.bytes;
-      encoded.dropBefore(old.position + old.length);
+    while (!moments.isEmpty()
+        && uptimeMillis - moments.element().uptimeMillis
+            >= (bytes() > USUAL_BYTES ? LEAST_KEEP_MILLIS : KEEP_MILLIS)) {
+      moments.remove();
+      firstKept = moments.isEmpty() ? encoded.end() : moments.element().position;
     }
+    encoded.dropBefore(firstKept);
+    newest = null;
   }
 
-  private OfLog logOf(int reporter) {
-    return logs.computeIfAbsent(reporter, _ -> new OfLog());
+  private PagesByNumber keptOf(int reporter) {
+    PagesByNumber log = Objects.requireNonNullElseGet(logs.get(reporter), PagesByNumber::new);
+    log.dropBefore(firstKept);
+    return log;
   }
 
-  private static long bytesOf(Page page) {
-    return PAGE_BYTES + page.content().length;
+  private long bytes() {
+    return encoded.end() - firstKept;
   }
 }

@@ -1,49 +1,92 @@
 package repmesh.core.gossip;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
- * A few pages of one log, in order. Unlike a tree it is two arrays, so it seldom misses the cache.
+ * Where one log's pages lie in a {@link ByteQueue}, in the order of their numbers. It is one array,
+ * and learns only now and then what has left the queue, so a new page seldom misses the cache.
  */
-final class PagesByNumber<P> {
-  private final LongArrayList numbers = new LongArrayList(0);
-  private final List<P> pages = new ArrayList<>(0);
+final class PagesByNumber {
+  private static final int LONGS = 3;
+
+  /** Of each page: its number, its position, and its length with that of its head. */
+  private long[] rows = {};
+
+  private int size;
+  private long lastNumber;
+  private long leastPosition = Long.MAX_VALUE;
 
   /** Tells whether its number was free. If not, nothing changes. */
-  boolean add(long number, P page) {
-    int place = placeOf(number);
-    if (place < 0) {
-      numbers.add(~place, number);
-      pages.add(~place, page);
+  boolean add(long number, long position, int headLength, int length, long firstKept) {
+    if (number <= lastNumber || size * LONGS == rows.length) {
+      dropBefore(firstKept);
+      if (size * LONGS > rows.length * 3 / 4 - LONGS || size * LONGS < rows.length / 4 - LONGS) {
+        rows = Arrays.copyOf(rows, (size + size / 2 + 2) * LONGS);
+      }
     }
-    return place < 0;
-  }
-
-  void remove(long number) {
-    int place = placeOf(number);
-    if (place >= 0) {
-      numbers.removeLong(place);
-      pages.remove(place);
+    int place = floor(number) + 1;
+    boolean isFree = place == 0 || number > lastNumber || number(place - 1) != number;
+    if (isFree) {
+      System.arraycopy(rows, place * LONGS, rows, (place + 1) * LONGS, (size++ - place) * LONGS);
+      rows[place * LONGS] = number;
+      rows[place * LONGS + 1] = position;
+      rows[place * LONGS + 2] = (long) headLength << Integer.SIZE | length;
+      lastNumber = Math.max(lastNumber, number);
+      leastPosition = Math.min(leastPosition, position);
     }
+    return isFree;
   }
 
-  /** The highest number up to that one, or 0. */
-  long floor(long number) {
-    int place = placeOf(number);
-    int floor = place < 0 ? ~place - 1 : place;
-    return floor < 0 ? 0 : numbers.getLong(floor);
+  void dropBefore(long firstKept) {
+    if (leastPosition >= firstKept) {
+      return;
+    }
+    int kept = 0;
+    leastPosition = Long.MAX_VALUE;
+    for (int place = 0; place < size; place++) {
+      if (position(place) >= firstKept) {
+        leastPosition = Math.min(leastPosition, position(place));
+        System.arraycopy(rows, place * LONGS, rows, kept++ * LONGS, LONGS);
+      }
+    }
+    size = kept;
   }
 
-  @Nullable P get(long number) {
-    int place = placeOf(number);
-    return place < 0 ? null : pages.get(place);
+  /** The place of the highest number up to that one, or -1. */
+  int floor(long number) {
+    int low = number >= lastNumber ? size : 0;
+    for (int high = size; low < high; ) {
+      int middle = (low + high) / 2;
+      if (number(middle) <= number) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low - 1;
   }
 
-  private int placeOf(long number) {
-    return Arrays.binarySearch(numbers.elements(), 0, numbers.size(), number);
+  long number(int place) {
+    return rows[place * LONGS];
+  }
+
+  long position(int place) {
+    return rows[place * LONGS + 1];
+  }
+
+  int length(int place) {
+    return (int) rows[place * LONGS + 2];
+  }
+
+  int headLength(int place) {
+    return (int) (rows[place * LONGS + 2] >>> Integer.SIZE);
+  }
+
+  long bytes() {
+    long bytes = 0;
+    for (int place = 0; place < size; place++) {
+      bytes += length(place);
+    }
+    return bytes;
   }
 }

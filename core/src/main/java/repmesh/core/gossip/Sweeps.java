@@ -100,8 +100,7 @@ final class Sweeps {
       partners.review();
       open.add(new Sweep(clock.nowMillis(), patience.nowMillis()));
       ItemSums sums =
-          ItemSums.of(
-              holdings.feed().recent(clock.uptimeMillis()), random.nextLong(), clock.nowMillis());
+          holdings.feed().sums(random.nextLong(), clock.nowMillis(), clock.uptimeMillis());
       for (Partner partner : partners.all()) {
         if (partner.role() == Partner.Role.DRAWN) {
           peers.refund(partner.peer(), DRAWN_BYTES);

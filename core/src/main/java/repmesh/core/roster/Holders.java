@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.stream.IntStream;
 
 /**
  * Says which seats keep each whole log. Everyone knows them, and liars choose their seats, so they
@@ -29,6 +30,7 @@ public final class Holders {
   private final int[] ring;
 
   private final long[] points;
+  private final int[] placeOfRow;
 
   public Holders(Roster roster, Cells cells) {
     this.roster = roster;
@@ -39,6 +41,7 @@ public final class Holders {
             .mapToInt(Reporter::number)
             .toArray();
     points = Arrays.stream(ring).mapToLong(this::pointOf).toArray();
+    placeOfRow = IntStream.range(0, roster.rows().size()).map(this::searchPlaceOf).toArray();
   }
 
   /** So many copies include three honest ones, whichever seats lie. */
@@ -107,6 +110,10 @@ public final class Holders {
 
   /** Where a reporter is on the ring, or would be. */
   private int placeOf(int reporter) {
+    return reporter < placeOfRow.length ? placeOfRow[reporter] : searchPlaceOf(reporter);
+  }
+
+  private int searchPlaceOf(int reporter) {
     int found = Arrays.binarySearch(points, pointOf(reporter));
     return found >= 0 ? found : -found - 1;
   }

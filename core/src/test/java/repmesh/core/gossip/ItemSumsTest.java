@@ -5,15 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
-import repmesh.core.gossip.ArrivalFeed.Arrival;
+import repmesh.core.bytes.Hash;
 import repmesh.core.gossip.ItemRef.Sort;
+import repmesh.core.log.Head;
 
 class ItemSumsTest {
   private static final long NOW_MILLIS = 1_000_000;
+
+  private record Arrival(Sort sort, int reporter, long stampMillis, long a) {}
 
   private final Random random = new Random(1);
   private final List<Arrival> all =
@@ -47,18 +51,43 @@ class ItemSumsTest {
   void whatIsOutsideTheirSpanIsAlwaysOffered() {
     List<Arrival> outside = List.of(item(Sort.PAGE, 1, 1_001, 1), item(Sort.PAGE, 2, 250, 2));
 
-    assertThat(outside).noneMatch(ItemSums.of(outside, 1, NOW_MILLIS).hasAmong(outside));
-    assertThat(all).noneMatch(ItemSums.NONE.hasAmong(all));
+    assertThat(outside).noneMatch(hasAmong(sumsOf(outside, 1), outside));
+    assertThat(all).noneMatch(hasAmong(ItemSums.NONE, all));
   }
 
   private List<Arrival> offeredTo(List<Arrival> asker) {
-    byte[] sent = ByteWriter.encode(ItemSums.of(asker, random.nextLong(), NOW_MILLIS)::write);
+    byte[] sent = ByteWriter.encode(sumsOf(asker, random.nextLong())::write);
     return all.stream()
-        .filter(ByteReader.decode(sent, ItemSums::read).hasAmong(all).negate())
+        .filter(hasAmong(ByteReader.decode(sent, ItemSums::read), all).negate())
         .toList();
   }
 
   private static Arrival item(Sort sort, int reporter, long ageMillis, long hash) {
-    return new Arrival(sort, reporter, NOW_MILLIS - ageMillis, 1, hash, 0, 0, 0, 0);
+    return new Arrival(sort, reporter, NOW_MILLIS - ageMillis, hash);
+  }
+
+  private static ItemSums sumsOf(List<Arrival> items, long salt) {
+    return ItemSums.forItems(items.size(), salt, NOW_MILLIS).add(queueOf(items), 0);
+  }
+
+  private static Predicate<Arrival> hasAmong(ItemSums asker, List<Arrival> items) {
+    ItemSums own = asker.emptied().add(queueOf(items), 0);
+    return it -> own.agreesOn(asker, it.reporter, it.stampMillis);
+  }
+
+  /** They pass through another queue, whose ring wraps round as it grows. */
+  private static Arrivals queueOf(List<Arrival> items) {
+    var first = new Arrivals();
+    var second = new Arrivals();
+    for (Arrival it : items) {
+      first.add(it.sort, it.reporter, it.stampMillis, new Head(1, new Hash(it.a, 0, 0, 0)), 0);
+      if (it.reporter % 3 == 0) {
+        first.moveFirstTo(second);
+      }
+    }
+    while (first.size() > 0) {
+      first.moveFirstTo(second);
+    }
+    return second;
   }
 }

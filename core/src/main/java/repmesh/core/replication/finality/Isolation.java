@@ -5,7 +5,6 @@ import repmesh.core.host.Every;
 import repmesh.core.host.Peers;
 import repmesh.core.host.Timing;
 import repmesh.core.log.Allowance;
-import repmesh.core.log.Heartbeat;
 import repmesh.core.membership.Membership;
 import repmesh.core.membership.Quorums;
 import repmesh.core.roster.Roster;
@@ -56,7 +55,7 @@ final class Isolation {
 
   /** The stamp that the newest heartbeats of so many seats have reached. */
   long heardMillis(int seats, Roster roster) {
-    return Quorums.reachedBy(seats, roster, this::stampMillis);
+    return Quorums.reachedBy(seats, roster, gossip::newestMillis);
   }
 
   void tick(long uptimeMillis) {
@@ -80,11 +79,8 @@ final class Isolation {
 
   private long reachedMillis(Roster roster) {
     return Quorums.reachedBy(
-        Quorums.majority(roster), roster, seat -> peers.isUp(seat) ? LINKED : stampMillis(seat));
-  }
-
-  private long stampMillis(int seat) {
-    Heartbeat newest = gossip.newest(seat);
-    return newest == null ? Timing.NEVER : newest.stampMillis();
+        Quorums.majority(roster),
+        roster,
+        seat -> peers.isUp(seat) ? LINKED : gossip.newestMillis(seat));
   }
 }

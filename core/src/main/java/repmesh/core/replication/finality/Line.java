@@ -195,7 +195,7 @@ final class Line {
   }
 
   @Nullable Head inMemory(long number) {
-    Head marked = recent.get(number);
+    Head marked = number == mark.number() ? mark : recent.get(number);
     if (marked != null || number < finalHead.number()) {
       return marked;
     }
