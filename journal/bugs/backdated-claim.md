@@ -12,5 +12,6 @@
 
 **Test.** `BackdatedClaimsTest`: with a life of 60 s, a claim that is 59 s early is certified, and one that is 61 s early is not. The second fails without the fix. A first try used 100 s, which was refused for its age alone, and so proved nothing.
 
-**What is left.** The hold counts from the quorum's first verdict, not from its last. So if a quorum gathers slowly, a liar can still take up to 20 s and the watermark's lag off the hold. With two verdicts 50 s apart, a claim dated 65 s before the second was certified. With a hold of under about 30 s, such a block can still fall to `local` at once, until an honest claim is certified. The default is an hour.
-`44fcf1ac` counts the bound from when the quorum was found, which closes that in its own test. The other tests of certificates were not run to their end with it, so `a341b78f` takes it out.
+**A second fix.** The hold still counted from the quorum's first verdict, not from its last. So if a quorum gathered slowly, a liar could take up to 20 s and the watermark's lag off the hold: with two verdicts 50 s apart, a claim dated 65 s before the second was certified.
+A find now vouches for its own time, and for earlier ones only back to a life before it was found. The block then lasts a hold from the find, which is all that an honest claim is sure to give. That is the last row of the test, which fails without it.
+It was first `44fcf1ac`, which `a341b78f` took out only because the other tests had not been run.

@@ -292,7 +292,8 @@ public final class FoundAttacks {
     if (dueWalk.hasMore()) {
       review(prefix);
     }
-    if (due.containsKey(prefix) && tallies.standsFor(dueMillis(prefix), quorumMillis)) {
+    Found found = due.get(prefix);
+    if (found != null && tallies.standsFor(found, quorumMillis)) {
       return true;
     }
     return !tallies.isOfALaterRoster(prefix, Stance.ATTACK, quorumMillis, Timing.SPREAD_MILLIS)

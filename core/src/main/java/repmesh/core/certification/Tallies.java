@@ -157,9 +157,11 @@ final class Tallies {
     return quorumMillis + rules.lifeMillis() + Timing.PROMISE_MILLIS;
   }
 
-  /** A claim over a life older than the quorum would let a liar end its block within the hold. */
-  boolean standsFor(long quorumMillis, long claimedMillis) {
-    return claimedMillis <= quorumMillis && claimedMillis >= quorumMillis - rules.lifeMillis();
+  /** A claim dated over a life before the find would let a liar end its block within the hold. */
+  boolean standsFor(FoundAttacks.Found found, long claimedMillis) {
+    long earliestMillis = Math.max(found.quorumMillis(), found.foundMillis()) - rules.lifeMillis();
+    return claimedMillis <= found.quorumMillis()
+        && claimedMillis >= Math.min(found.quorumMillis(), earliestMillis);
   }
 
   /** Whether a seat that started now would still find the quorum. */
