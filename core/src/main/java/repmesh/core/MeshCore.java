@@ -45,6 +45,7 @@ import repmesh.core.membership.SavedMembership;
 import repmesh.core.outcome.LateOutcomes;
 import repmesh.core.policy.Policy;
 import repmesh.core.replication.Outcome;
+import repmesh.core.replication.PagePace;
 import repmesh.core.replication.Replication;
 import repmesh.core.replication.finality.Checkpoint;
 import repmesh.core.replication.finality.Finality;
@@ -116,6 +117,7 @@ public final class MeshCore {
   private final MeshClock clock;
   private final PageIndex pageIndex;
   private final Gossip gossip;
+  private final PagePace pace;
   private final Router router;
   private final Finality finality;
   private final Replication replication;
@@ -186,6 +188,7 @@ public final class MeshCore {
             this::horizonMillis,
             new Heard());
 
+    pace = new PagePace(gossip::ownLagMillis);
     router = new Router(machine, peers, membership, clock, gossip, diagnostics);
     finality =
         new Finality(machine, peers, signatures, membership, clock, pages, gossip, diagnostics);
@@ -206,6 +209,7 @@ public final class MeshCore {
             () -> condition() == Condition.FRESH,
             this::isOverloaded,
             this::evidenceAdmits,
+            pace,
             rules::lifeMillis,
             this::signing);
 
@@ -408,6 +412,10 @@ public final class MeshCore {
   /** Not to be shown to anyone while syncing. */
   public Decisions decisions() {
     return pool.decisions();
+  }
+
+  public PagePace pace() {
+    return pace;
   }
 
   public Policy policy() {
@@ -645,8 +653,8 @@ public final class MeshCore {
     boolean hasNews = Stream.of(membership.takeNews(), handover.takeNews()).anyMatch(it -> it);
     long gapMillis =
         finality.hasUrgentEndorsement()
-            ? Timing.pageMillis(membership.inForce().seatCount())
-            : Timing.HEARTBEAT_MILLIS - Timing.TICK_MILLIS / 2;
+            ? pace.stretched(Timing.pageMillis(membership.inForce().seatCount()))
+            : pace.heartbeatMillis();
     // A page is heard only once it is synced, and stands for a heartbeat for a moment before.
     boolean isSilent =
         silenceMillis(peers.self()) > gapMillis

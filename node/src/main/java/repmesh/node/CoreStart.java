@@ -64,6 +64,7 @@ final class CoreStart {
     Optional.ofNullable(parts.config().enforcing().early()).ifPresent(core.decisions()::blockEarly);
     core.decisions().holdRepeatsFor(parts.config().enforcing().repeatHoldMillis());
     core.decisions().announceBeneathLocal(parts.announcer().enforcement()::changedBeneathLocal);
+    core.pace().set(parts.config().pageGapMillis());
     tap.attach(core);
     return new Core(
         core,

@@ -215,6 +215,11 @@ public final class Gossip {
     return logs.isBehind() || isFarBehind();
   }
 
+  /** How old the heartbeats of a wide majority are, or 0 unless news waits to be read here. */
+  public long ownLagMillis() {
+    return logs.backlog().ownLagMillis();
+  }
+
   /** Whether frames wait, and it has read no wide majority's heartbeats of the last 2 s. */
   public boolean isFarBehind() {
     return logs.backlog().lagMillis() > Timing.SPREAD_MILLIS;

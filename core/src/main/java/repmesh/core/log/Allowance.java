@@ -91,9 +91,14 @@ public record Allowance(
     return overdraftMillis(after(before, stampMillis, entries), stampMillis);
   }
 
-  /** The gap that an author leaves between pages. It keeps half of a guest's rate for entries. */
+  /** The gap that an author usually leaves between pages. */
   public long pageGapMillis() {
-    return Math.round(pageMillis * Math.max(2, PAGES_PER_GAP / divisor));
+    return Math.max(leastGapMillis(), Math.round(pageMillis * PAGES_PER_GAP / divisor));
+  }
+
+  /** It keeps half of the rate for entries. */
+  public long leastGapMillis() {
+    return Math.round(2 * pageMillis);
   }
 
   /** With {@link Usage#NONE}, checks the page by itself. */

@@ -45,6 +45,7 @@ final class Author {
   private final BooleanSupplier isFresh;
   private final PostQueue queue;
   private final Backpressure backpressure;
+  private final PagePace pace;
   private final FormerRequests formerRequests;
   private final Consumer<List<Entry>> signing;
   private long pageMillis = Long.MIN_VALUE;
@@ -61,6 +62,7 @@ final class Author {
       Acknowledgements acknowledgements,
       PostQueue queue,
       Backpressure backpressure,
+      PagePace pace,
       FormerRequests formerRequests,
       Consumer<List<Entry>> signing,
       Supplier<Sections> sections,
@@ -75,6 +77,7 @@ final class Author {
     this.acknowledgements = acknowledgements;
     this.queue = queue;
     this.backpressure = backpressure;
+    this.pace = pace;
     this.formerRequests = formerRequests;
     this.signing = signing;
     this.sections = sections;
@@ -159,7 +162,7 @@ final class Author {
   }
 
   private long gapMillis() {
-    return allowance().pageGapMillis();
+    return pace.pageMillis(allowance());
   }
 
   private void makePage() {

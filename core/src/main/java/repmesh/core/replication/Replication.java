@@ -95,6 +95,7 @@ public final class Replication {
       BooleanSupplier isFresh,
       BooleanSupplier isOverloaded,
       IntPredicate evidenceAdmits,
+      PagePace pace,
       LongSupplier lifeMillis,
       Consumer<List<Entry>> signing) {
     this.machine = machine;
@@ -197,6 +198,7 @@ public final class Replication {
             acknowledgements,
             queue,
             new Backpressure(isOverloaded, evidenceAdmits),
+            pace,
             formerRequests,
             signing,
             sections,

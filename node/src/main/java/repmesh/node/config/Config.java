@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.entry.Prefix;
+import repmesh.core.replication.PagePace;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.Rules;
 
@@ -18,6 +19,7 @@ import repmesh.core.roster.Rules;
  * @param peerListen where it listens to peers; it dials from the same host
  * @param apiListen where the API speaks plain HTTP
  * @param apiTls null unless the API also speaks TLS
+ * @param pageGapMillis 0 for the usual gap
  */
 public record Config(
     Path keyFile,
@@ -32,6 +34,7 @@ public record Config(
     Rules rules,
     List<Prefix> allowlist,
     Path allowlistFile,
+    long pageGapMillis,
     Enforcing enforcing) {
   private static final List<String> OWN_KEYS =
       List.of(
@@ -44,6 +47,7 @@ public record Config(
           "block_hold_seconds",
           "allowlist",
           "allowlist_file",
+          "page_gap_ms",
           "peers.listen",
           "api.listen",
           "api.plain_off_loopback",
@@ -85,6 +89,7 @@ public record Config(
         shared,
         allowlist,
         allowlistFile,
+        pageGapMillis,
         enforcing.withHold(shared.holdMillis()));
   }
 
@@ -102,6 +107,7 @@ public record Config(
         rules(in),
         in.has("allowlist") ? in.texts("allowlist", Prefix::parseAnyLength) : List.of(),
         pathOrInData(in, "allowlist_file", folder, "allowlist.txt"),
+        in.has("page_gap_ms") ? in.whole("page_gap_ms", 0, PagePace.MOST_SET_MILLIS) : 0,
         Enforcing.read(in, folder, rules(in).holdMillis()));
   }
 

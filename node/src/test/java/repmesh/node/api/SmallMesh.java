@@ -95,6 +95,7 @@ final class SmallMesh implements AutoCloseable {
               Rules.DEFAULT,
               List.of(),
               folder.resolve("allowlist-" + i),
+              0,
               enforcing));
     }
     for (int i = seats; i < seats + deadSeats; i++) {
@@ -186,6 +187,7 @@ final class SmallMesh implements AutoCloseable {
             old.rules(),
             List.of(),
             old.allowlistFile(),
+            0,
             old.enforcing()));
     start(seat);
   }
@@ -207,6 +209,7 @@ final class SmallMesh implements AutoCloseable {
             like.rules(),
             List.of(),
             folder.resolve("allowlist-" + index),
+            0,
             like.enforcing());
     running.put(index, Node.start(config, new ClockAndDiskTap(index)));
   }
