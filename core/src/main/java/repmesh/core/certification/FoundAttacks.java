@@ -65,7 +65,6 @@ public final class FoundAttacks {
 
   private final KeyWalk<Prefix> dueWalk;
   private final KeyWalk<Prefix> queueWalk;
-  private final KeyWalk<Prefix> renewalsToWeigh;
 
   /** No quorum that is due is older, or ends sooner. So until then none can have lapsed. */
   private long oldestDueMillis = Long.MAX_VALUE;
@@ -92,7 +91,6 @@ public final class FoundAttacks {
     this.renewals = new CompactMap<>(salt);
     dueWalk = new KeyWalk<>(due);
     queueWalk = new KeyWalk<>(renewals);
-    renewalsToWeigh = new KeyWalk<>(renewals);
   }
 
   public @Nullable Found of(Prefix prefix) {
@@ -138,6 +136,14 @@ public final class FoundAttacks {
     }
   }
 
+  /** The same, only if the weights have changed. A renewal is not tallied until it matters. */
+  public void reweigh(Prefix prefix) {
+    Found found = inEvidence(prefix);
+    if (found != null && isUnweighed(found)) {
+      refresh(prefix);
+    }
+  }
+
   /** The evidence has raised its alert. */
   void alerted(Prefix prefix, long quorumMillis) {
     if (tallies.isTooLateToFind(quorumMillis)) {
@@ -165,7 +171,6 @@ public final class FoundAttacks {
   void weighed() {
     weighing++;
     dueWalk.ask();
-    renewalsToWeigh.ask();
     step();
   }
 
@@ -185,15 +190,6 @@ public final class FoundAttacks {
       queueWalk.ask();
     }
     step();
-    renewalsToWeigh.step(
-        tallies.reviewsPerTick(),
-        prefix -> {
-          Found found = renewals.get(prefix);
-          if (found != null && isUnweighed(found)) {
-            refresh(prefix);
-          }
-          return 1;
-        });
   }
 
   /** Does a few milliseconds of the reviews that are asked for, and tells whether there is more. */
@@ -240,7 +236,9 @@ public final class FoundAttacks {
 
   private int reviewRenewal(Prefix prefix) {
     Found found = renewals.get(prefix);
-    if (found == null || !isOld(found) || (mayWait(found.quorumMillis) && outlastsAWait(prefix))) {
+    if (found == null
+        || !isOld(found)
+        || (!isUnweighed(found) && mayWait(found.quorumMillis) && outlastsAWait(prefix))) {
       return 1;
     }
     refresh(prefix);

@@ -287,6 +287,7 @@ public final class FoundLifts {
   private void review(Prefix prefix, Lift lift) {
     long nowMillis = clock.nowMillis();
     lift.reviewedMillis = nowMillis;
+    attacks.reweigh(prefix);
     long newestMillis =
         Math.max(tallies.quorumMillis(prefix, Stance.CLEAR), copiedMillis(prefix, lift));
     QuorumTimes times = certified.of(prefix);

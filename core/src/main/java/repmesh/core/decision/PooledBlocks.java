@@ -128,6 +128,7 @@ final class PooledBlocks {
           before != null ? before.sinceMillis : Math.min(nowMillis, times.sinceMillis());
       return new Shown(prefix, times.attackMillis(), endMillis, sinceMillis, false);
     }
+    certification.attacks().reweigh(prefix);
     FoundAttacks.Found own = certification.attacks().of(prefix);
     if (own == null) {
       return null;
