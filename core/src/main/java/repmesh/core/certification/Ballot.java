@@ -23,6 +23,7 @@ import repmesh.core.wire.MessageType;
 /** The heartbeats that vouch for findings of one claim. */
 final class Ballot {
   private static final int MAX_HEARTBEATS_PER_SEAT = 4;
+  private static final int MOST_USUAL_SUPPORTS = 8;
 
   private static final int SIGNED_HEAD_BYTES = 128;
 
@@ -64,6 +65,7 @@ final class Ballot {
   private final Claim claim;
   private final long openedUptimeMillis;
   private final IntPredicate hasForked;
+  private final List<SeatSupport> usual = new ArrayList<>();
   private SeatVouchers vouchers;
 
   /** For the roster last asked about. */
@@ -98,6 +100,16 @@ final class Ballot {
 
   IntStream voters() {
     return vouchers.seats();
+  }
+
+  /** Equal ones are mostly the same object, which makes a repeat quick to tell. */
+  SeatSupport supportIn(Vote vote) {
+    SeatSupport support = SeatSupport.of(vote, claim);
+    int known = usual.indexOf(support);
+    if (known < 0 && usual.size() < MOST_USUAL_SUPPORTS) {
+      usual.add(support);
+    }
+    return known < 0 ? support : usual.get(known);
   }
 
   /** Tells whether {@link #certifiedBy} now gives more, for the roster last asked about. */

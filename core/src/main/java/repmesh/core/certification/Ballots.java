@@ -1,5 +1,6 @@
 package repmesh.core.certification;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +50,9 @@ final class Ballots {
 
   private Roster countedBy;
 
+  /** Grows whenever a ballot opens or closes. */
+  private long openVersion;
+
   private record Staged(Claim claim, boolean isOnDisk) {}
 
   Ballots(
@@ -67,16 +71,19 @@ final class Ballots {
 
   /** Counts the votes on the claim from now on, beginning with each seat's newest. */
   Ballot open(Claim claim) {
-    return open.computeIfAbsent(
-        claim.id(),
-        id -> {
-          Ballot ballot = emptyBallot(claim);
-          awaitingBallots.stream().forEach(seat -> addEarlier(votes.newestOf(seat), ballot));
-          if (!certified(ballot).isEmpty()) {
-            unsettled.add(id);
-          }
-          return ballot;
-        });
+    Ballot ballot = open.get(claim.id());
+    if (ballot == null) {
+      ballot = emptyBallot(claim);
+      open.put(claim.id(), ballot);
+      openVersion++;
+      for (int seat : awaitingBallots.stream().toArray()) {
+        add(votes.newestOf(seat));
+      }
+      if (!certified(ballot).isEmpty()) {
+        unsettled.add(claim.id());
+      }
+    }
+    return ballot;
   }
 
   @Nullable Ballot get(ClaimId id) {
@@ -97,7 +104,7 @@ final class Ballots {
     return open.containsKey(id);
   }
 
-  /** How many seats last voted for something that was not held then, and had no ballot. */
+  /** How many seats last voted for something that has had no ballot since, and was not held. */
   int seatsAwaiting() {
     return awaitingBallots.cardinality();
   }
@@ -110,29 +117,48 @@ final class Ballots {
 
   /** Tells whether the vote has completed a certificate. */
   boolean count(SeatVotes.Signed signed) {
-    List<ClaimRef> refs = signed.shared().refs();
-    boolean counts = counts(signed);
     boolean completes = false;
-    awaitingBallots.clear(signed.reporter());
-    for (int index = 0; index < refs.size(); index++) {
-      ClaimRef ref = refs.get(index);
-      Ballot ballot = open.get(ref.id());
-      if (ballot == null && !history.holds(ref)) {
-        awaitingBallots.set(signed.reporter());
-      }
-      // A tip goes on gathering votes, since a new roster will need other signers.
-      if (ballot != null
-          && counts
-          && (history.isTip(ref.id()) || !history.holds(ref))
-          && ballot.add(signed.heartbeat(), signed.shared().supportAt(index, ballot.claim()))) {
-        unsettled.add(ref.id());
-        if (history.holdsAll(ballot.claim().parents())) {
-          settle(ref.id(), new TreeMap<>());
-          completes = true;
-        }
+    for (Ballot raised : add(signed)) {
+      if (history.holdsAll(raised.claim().parents())) {
+        settle(raised.claim().id(), new TreeMap<>());
+        completes = true;
       }
     }
     return completes;
+  }
+
+  /** Returns the ballots that certify more by it. */
+  private List<Ballot> add(SeatVotes.Signed signed) {
+    SharedVote.Casts casts = signed.shared().casts(openVersion + history.version(), this::castsOf);
+    awaitingBallots.set(signed.reporter(), casts.awaitsBallot());
+    if (casts.casts().isEmpty() || !counts(signed)) {
+      return List.of();
+    }
+    var raised = new ArrayList<Ballot>();
+    for (SharedVote.Cast cast : casts.casts()) {
+      if (cast.ballot().add(signed.heartbeat(), cast.support())) {
+        unsettled.add(cast.ballot().claim().id());
+        raised.add(cast.ballot());
+      }
+    }
+    return raised;
+  }
+
+  private SharedVote.Casts castsOf(Vote vote) {
+    var casts = new ArrayList<SharedVote.Cast>();
+    var taken = new ArrayList<Ballot>();
+    boolean awaitsBallot = false;
+    for (ClaimRef ref : vote.vouchedFor()) {
+      Ballot ballot = open.get(ref.id());
+      // A tip goes on gathering votes, since a new roster will need other signers.
+      if (ballot == null) {
+        awaitsBallot |= !history.holds(ref);
+      } else if (!taken.contains(ballot) && (history.isTip(ref.id()) || !history.holds(ref))) {
+        taken.add(ballot);
+        casts.add(new SharedVote.Cast(ballot, ballot.supportIn(vote)));
+      }
+    }
+    return new SharedVote.Casts(casts, awaitsBallot);
   }
 
   /** Takes a certificate that proves something new. Only then are its signatures checked. */
@@ -154,7 +180,7 @@ final class Ballots {
     for (Heartbeat heartbeat : certificate.heartbeats()) {
       Vote vote = heartbeat.sections().get(Sections.Tag.CERTIFICATION, Vote::read);
       if (vote != null && heartbeat.reporter() < rows() && counts(heartbeat)) {
-        ballot.add(heartbeat, SeatSupport.of(vote, certificate.claim()));
+        ballot.add(heartbeat, ballot.supportIn(vote));
       }
     }
     return ballot;
@@ -223,6 +249,7 @@ final class Ballots {
             .toList();
     if (!closing.isEmpty()) {
       closing.forEach(claim -> open.remove(claim.id()));
+      openVersion++;
       closed.keepAncestors(closing, open.values().stream().map(Ballot::claim), history);
     }
   }
@@ -285,15 +312,6 @@ final class Ballots {
 
   private int rows() {
     return membership.directory().roster().rows().size();
-  }
-
-  private void addEarlier(SeatVotes.Signed signed, Ballot ballot) {
-    List<ClaimRef> refs = signed.shared().refs();
-    for (int index = 0; index < refs.size(); index++) {
-      if (refs.get(index).id().equals(ballot.claim().id()) && counts(signed)) {
-        ballot.add(signed.heartbeat(), signed.shared().supportAt(index, ballot.claim()));
-      }
-    }
   }
 
   private boolean counts(SeatVotes.Signed signed) {

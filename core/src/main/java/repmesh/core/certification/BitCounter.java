@@ -9,8 +9,18 @@ final class BitCounter {
   private final long[][] planes;
 
   private final long[] enough;
+  private final int size;
+  private boolean isFull;
+
+  /** Until so many more masks have come no bit is enough, so equal ones wait, and count at once. */
+  private int lacking;
+
+  private BitSet waiting = new BitSet();
+  private int waitingTimes;
 
   BitCounter(int bits, int needed) {
+    size = bits;
+    lacking = needed;
     int width = Integer.SIZE - Integer.numberOfLeadingZeros(needed);
     int start = (1 << width) - needed;
     enough = new long[Math.ceilDiv(bits, Long.SIZE)];
@@ -20,19 +30,33 @@ final class BitCounter {
     }
   }
 
-  /** Tells whether some bit has become enough. */
-  boolean add(long[] words) {
+  /** Tells whether some bit has become enough. No mask may be changed afterwards. */
+  boolean add(BitSet mask) {
+    if (!mask.equals(waiting)) {
+      countWaiting();
+      waiting = mask;
+    }
+    waitingTimes++;
+    return --lacking <= 0 && countWaiting();
+  }
+
+  private boolean countWaiting() {
     long gained = 0;
+    long[] words = waitingTimes == 0 || isFull ? new long[0] : waiting.toLongArray();
     for (int word = 0; word < Math.min(words.length, enough.length); word++) {
-      long carry = words[word] & ~enough[word];
-      for (int plane = 0; plane < planes.length && carry != 0; plane++) {
+      long bits = words[word] & ~enough[word];
+      long carry = 0;
+      for (int plane = 0; plane < planes.length; plane++) {
         long before = planes[plane][word];
-        planes[plane][word] = before ^ carry;
-        carry &= before;
+        long added = (waitingTimes >> plane & 1) == 0 ? 0 : bits;
+        planes[plane][word] = before ^ added ^ carry;
+        carry = (before & added) | (carry & (before ^ added));
       }
       gained |= carry;
       enough[word] |= carry;
     }
+    waitingTimes = 0;
+    isFull |= gained != 0 && enough().nextClearBit(0) >= size;
     return gained != 0;
   }
 

@@ -37,10 +37,16 @@ final class CertifiedHistory {
   private final long leastKeptMillis;
   private final Listener listener;
   private long floorMillis = NEVER;
+  private long version;
 
   CertifiedHistory(Rules rules, Listener listener) {
     this.leastKeptMillis = Math.max(rules.spanMillis(), rules.memoryMillis());
     this.listener = listener;
+  }
+
+  /** Grows with each change. */
+  long version() {
+    return version;
   }
 
   boolean holds(ClaimRef ref) {
@@ -158,6 +164,7 @@ final class CertifiedHistory {
 
   /** Drops what is older. The floor is that of a certified claim. */
   void raiseFloor(long millis) {
+    version++;
     floorMillis = Math.max(floorMillis, millis);
     while (!held.isEmpty() && held.firstKey().turnMillis() < floorMillis) {
       tips.remove(held.pollFirstEntry().getKey());
@@ -169,13 +176,13 @@ final class CertifiedHistory {
   /** Takes certified findings of a claim whose parents are held. */
   void add(Claim claim, BitSet mask) {
     if (held.putIfAbsent(claim.id(), new Held(claim, new BitSet(), new BitSet())) == null) {
-
       claim.parents().forEach(this::cover);
     }
     Held entry = get(claim.id());
     var added = (BitSet) mask.clone();
     added.andNot(entry.certified);
     entry.certified.or(added);
+    version++;
     updateTip(entry);
     List<Finding> findings = claim.findings();
     added.stream()
@@ -194,6 +201,7 @@ final class CertifiedHistory {
   /** Forgets all, and returns the claims that were held. */
   List<Claim> clear() {
     List<Claim> claims = held.values().stream().map(Held::claim).toList();
+    version++;
     held.clear();
     tips.clear();
     minutes.clear();

@@ -87,7 +87,7 @@ final class HistoryReplica {
       ballots.settle();
     }
     ballots.settle();
-    saved = log.copiesAgree() ? toSave() : null;
+    saved = log.copiesAgree() ? toSave(history.tips()) : null;
     save();
     log.judge(
         clock.savedMillis(),
@@ -226,8 +226,7 @@ final class HistoryReplica {
     return fetcher.sweptMillis();
   }
 
-  private Saved toSave() {
-    List<ClaimRef> tips = history.tips();
+  private Saved toSave(List<ClaimRef> tips) {
     Roster roster = membership.inForce();
     return new Saved(
         tips,
@@ -237,18 +236,43 @@ final class HistoryReplica {
 
   private void saveIfDue() {
     if (clock.uptimeMillis() >= saveDueUptimeMillis) {
-      save();
+      save(clock.isKnown() ? clock.nowMillis() - unsavedMillis() / 2 : Long.MAX_VALUE);
     }
   }
 
+  /** A certificate grows with the mesh, and so do the odds that another node has just saved it. */
+  private long unsavedMillis() {
+    long seats = membership.inForce().seatCount();
+    return Math.min(seats * seats / 2, MOST_UNSAVED_MILLIS);
+  }
+
   void save() {
-    Saved next = toSave();
+    save(Long.MAX_VALUE);
+  }
+
+  /**
+   * Each tip takes a certificate of its own. So one of a turn after that time waits for the next
+   * save if the newest covers its parents, and by then a child will cover it too.
+   */
+  private void save(long youngMillis) {
+    List<ClaimRef> tips = history.tips();
+    Predicate<ClaimRef> waits =
+        tip ->
+            tip.id().turnMillis() > youngMillis
+                && !tip.equals(tips.getLast())
+                && history.areCoveredBy(
+                    ballots.ofTip(tip.id()).claim().parents(), List.of(tips.getLast()));
+    Saved next = toSave(tips.stream().filter(waits.negate()).toList());
     if (next.tips.isEmpty() || next.equals(saved) || !restsOnThisTerm()) {
       return;
     }
-    // A certificate grows with the mesh, and so do the odds that another node has just saved it.
-    long seats = membership.inForce().seatCount();
-    saveDueUptimeMillis = clock.uptimeMillis() + Math.min(seats * seats / 2, MOST_UNSAVED_MILLIS);
+    long waitedMillis =
+        tips.stream()
+            .filter(waits)
+            .mapToLong(tip -> clock.nowMillis() - tip.id().turnMillis())
+            .max()
+            .orElse(0);
+    saveDueUptimeMillis = clock.uptimeMillis() + unsavedMillis() - waitedMillis;
     saved = next;
     log.saveTips(
         next.tips.reversed().stream()

@@ -2,7 +2,6 @@ package repmesh.core.certification;
 
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,19 +31,23 @@ record SeatSupport(BitSet vouched, BitSet counted, BitSet named, BitSet whole) {
   }
 
   SeatSupport and(SeatSupport other) {
-    return combine(other, SeatSupport::or);
-  }
-
-  SeatSupport beyond(SeatSupport other) {
-    return combine(other, SeatSupport::andNot);
-  }
-
-  private SeatSupport combine(SeatSupport other, BinaryOperator<BitSet> how) {
     return new SeatSupport(
-        how.apply(vouched, other.vouched),
-        how.apply(counted, other.counted),
-        how.apply(named, other.named),
-        how.apply(whole, other.whole));
+        or(vouched, other.vouched),
+        or(counted, other.counted),
+        or(named, other.named),
+        or(whole, other.whole));
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  SeatSupport beyond(SeatSupport other) {
+    if (this == other || this == NONE || other == NONE) {
+      return other == NONE ? this : NONE;
+    }
+    return new SeatSupport(
+        andNot(vouched, other.vouched),
+        andNot(counted, other.counted),
+        andNot(named, other.named),
+        andNot(whole, other.whole));
   }
 
   private static BitSet within(Claim claim, @Nullable BitSet mask) {

@@ -143,7 +143,7 @@ final class SeatVotes {
 
   private boolean holdsAllOf(Signed signed) {
     return signed.vote.namedAtMillis() != NEVER
-        && history.holdsAll(signed.vote.named())
+        && signed.shared.isHeldBy(history)
         && holdsRosterOf.test(signed.heartbeat);
   }
 

@@ -1,18 +1,28 @@
 package repmesh.core.certification;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
 
-/** The lists of a vote, which many seats state alike, and what they come to for each claim. */
+/** The lists of a vote, which many seats state alike, and what they come to at this node. */
 final class SharedVote {
+  record Cast(Ballot ballot, SeatSupport support) {}
+
+  /**
+   * @param casts one for each ballot that the vote can add to
+   * @param awaitsBallot whether it is also for something that is not held, and has none
+   */
+  record Casts(List<Cast> casts, boolean awaitsBallot) {}
+
   private final Vote vote;
   private final List<ClaimRef> refs;
-  private final @Nullable SeatSupport[] supports;
+  private Casts casts = new Casts(List.of(), false);
+  private long castVersion = -1;
+  private boolean isHeld;
+  private long heldVersion = -1;
 
   SharedVote(Vote vote) {
     this.vote = vote;
     refs = List.copyOf(vote.vouchedFor());
-    supports = new SeatSupport[refs.size()];
   }
 
   Vote with(long watermarkMillis) {
@@ -30,13 +40,21 @@ final class SharedVote {
     return refs;
   }
 
-  /** All that the vote says of the claim which that ref names. */
-  SeatSupport supportAt(int index, Claim claim) {
-    SeatSupport support = supports[index];
-    if (support == null) {
-      support = SeatSupport.of(vote, claim);
-      supports[index] = support;
+  /** Looks its claims up once for each version of the ballots. */
+  Casts casts(long version, Function<Vote, Casts> lookUp) {
+    if (castVersion != version) {
+      castVersion = version;
+      casts = lookUp.apply(vote);
     }
-    return support;
+    return casts;
+  }
+
+  /** Whether the history holds all that it names. */
+  boolean isHeldBy(CertifiedHistory history) {
+    if (heldVersion != history.version()) {
+      heldVersion = history.version();
+      isHeld = history.holdsAll(vote.named());
+    }
+    return isHeld;
   }
 }

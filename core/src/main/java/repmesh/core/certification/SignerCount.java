@@ -29,9 +29,8 @@ final class SignerCount {
 
   /** Tells whether {@link #enough} may now give more. */
   boolean add(BitSet mask, boolean hasForked) {
-    long[] words = mask.toLongArray();
-    boolean hasGained = all.add(words);
-    return (!hasForked && unforked.add(words)) || hasGained;
+    boolean hasGained = all.add(mask);
+    return (!hasForked && unforked.add(mask)) || hasGained;
   }
 
   BitSet enough() {

@@ -60,11 +60,10 @@ public record Sections(byte[] bytes) {
     try {
       var in = new ByteReader(bytes);
       while (in.remaining() > 0) {
-        long found = in.number();
-        ByteReader section = in.section();
-        if (found == tag.number) {
-          return read.apply(section);
+        if (in.number() == tag.number) {
+          return read.apply(in.section());
         }
+        in.skip(in.upTo(in.remaining()));
       }
       return null;
     } catch (MalformedException _) {

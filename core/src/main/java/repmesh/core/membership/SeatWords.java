@@ -1,7 +1,9 @@
 package repmesh.core.membership;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectRBTreeMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -11,6 +13,7 @@ import repmesh.core.bytes.Hash;
 import repmesh.core.host.Signatures;
 import repmesh.core.host.Timing;
 import repmesh.core.log.Heartbeat;
+import repmesh.core.log.Sections;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 
@@ -30,21 +33,28 @@ final class SeatWords {
   }
 
   private final Signatures signatures;
-  private final Int2ObjectMap<Said> byKey = new Int2ObjectRBTreeMap<>();
+  private final Int2ObjectMap<Said> byKey = new Int2ObjectOpenHashMap<>();
 
   private @Nullable Heartbeat lastRead;
+  private byte @Nullable [] lastBytes;
   private MembershipSection lastSection = MembershipSection.SILENT;
 
   SeatWords(Signatures signatures) {
     this.signatures = signatures;
   }
 
-  /** Each part of the node asks about a new heartbeat, so the last is decoded only once. */
+  /**
+   * Each part of the node asks about a new heartbeat, and seats say the same, so a repeat is not
+   * decoded.
+   */
   @SuppressWarnings("ReferenceEquality")
   MembershipSection sectionOf(Heartbeat heartbeat) {
     if (heartbeat != lastRead) {
       lastRead = heartbeat;
-      lastSection = MembershipSection.of(heartbeat);
+      byte[] bytes =
+          heartbeat.sections().get(Sections.Tag.MEMBERSHIP, in -> in.raw(in.remaining()));
+      lastSection = Arrays.equals(bytes, lastBytes) ? lastSection : MembershipSection.of(heartbeat);
+      lastBytes = bytes;
     }
     return lastSection;
   }
@@ -77,6 +87,7 @@ final class SeatWords {
             words.accept(word);
           }
         })
+        .sorted(Comparator.comparingInt(Readiness::seat))
         .toList();
   }
 

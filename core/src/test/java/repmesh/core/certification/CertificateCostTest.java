@@ -4,13 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.Hash;
+import repmesh.core.decision.state.State;
 import repmesh.core.gossip.GossipMessage;
+import repmesh.core.host.Timing;
+import repmesh.core.log.Sections;
 import repmesh.core.log.entry.Kind;
+import repmesh.core.log.entry.Prefix;
 import repmesh.core.testing.Attacks;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
@@ -26,6 +32,40 @@ class CertificateCostTest {
     assertThat(mesh.node(0).data().load("certificates-0"))
         .isNotEmpty()
         .isSameAs(mesh.node(0).besideKey().load("certificates-0"));
+  }
+
+  /** So many seats save every 1.8 s, and with that delay several claims are tips at any time. */
+  @Test
+  void aBusyNodeSavesOneCertificateForAllTipsAndLosesNoMoreInAPowerCut() {
+    var story = new Story(60, 1);
+    story.mesh.delay(40);
+    story.mesh.nodes().forEach(each -> each.core().pace().set(500));
+    TestNode node = story.mesh.node(0);
+    for (int i = 0; i < 50; i++) {
+      for (int seat = 0; seat < Math.min(60, 12 * i); seat++) {
+        story.mesh.node(seat).post(null, Story.verdict(Kind.ATTACK, Story.prefix(i)));
+      }
+      story.mesh.run(100);
+    }
+    long savedMillis = story.mesh.nowMillis() - 2_000;
+    List<Prefix> saved =
+        node.changes().stream()
+            .filter(change -> change.to() == State.BLOCK && change.atMillis() < savedMillis)
+            .map(TestNode.Change::prefix)
+            .toList();
+    Vote vote = node.core().sections().get(Sections.Tag.CERTIFICATION, Vote::read);
+    assertThat(Objects.requireNonNull(vote).named()).hasSizeGreaterThan(1);
+
+    story.mesh.cut(seat -> seat == 0);
+    node.cutPower();
+    var slot = new ByteReader(Objects.requireNonNull(node.data().load("certificates-0")));
+    var _ = slot.number();
+    assertThat(slot.list(Vote.MAX_REFS, ClaimMessage.Certificate::read)).hasSize(1);
+    story.mesh.nodes().stream().skip(1).forEach(TestNode::kill);
+    node.start();
+    story.mesh.run(2 * Timing.PROMISE_MILLIS);
+
+    assertThat(saved).hasSizeGreaterThan(15).allMatch(it -> node.stateOf(it) == State.BLOCK);
   }
 
   /** Seats differ on the progress, so a claim that has it mostly needs a second round. */

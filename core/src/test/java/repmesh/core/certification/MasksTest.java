@@ -24,14 +24,17 @@ class MasksTest {
       int needed = random.nextInt(1, 40);
       var counter = new BitCounter(bits, needed);
       int[] counts = new int[bits];
+      BitSet mask = mask(bits);
       for (int masks = random.nextInt(200); masks > 0; masks--) {
-        BitSet mask = mask(bits);
-        counter.add(mask.toLongArray());
+        mask = random.nextInt(1 + trial % 20) == 0 ? mask(bits) : mask;
+        BitSet before = counter.enough();
+        boolean hasGained = counter.add(mask);
         mask.stream().forEach(bit -> counts[bit]++);
-      }
 
-      assertThat(counter.enough().stream().toArray())
-          .isEqualTo(IntStream.range(0, bits).filter(bit -> counts[bit] >= needed).toArray());
+        assertThat(counter.enough().stream().toArray())
+            .isEqualTo(IntStream.range(0, bits).filter(bit -> counts[bit] >= needed).toArray());
+        assertThat(hasGained).isEqualTo(!counter.enough().equals(before));
+      }
     }
   }
 
