@@ -8,3 +8,4 @@
 2. **300 nodes on 25 machines of 8 cores,** as crowded as 3,000 would be on 2,048 cores. A hundred fill 32 cores, so one machine cannot say. What does a node cost among real peers, with tunnels and driver? Does a cold mesh survive at two thirds of a core each?
    The first try was void, and cost 27 core-hours: the class cache held machine code for a newer processor, and half the nodes died of an illegal instruction. `node.flags` now keeps code out of it.
 3. **300 nodes on 50 machines.** Run 2 was overloaded. With twice the CPU, does the mesh keep its promises, or were the selfish relays the cause? Where does the time go?
+4. **1,000 nodes on 200 machines,** the most that 2,048 cores hold with some room at today's cost. Where does the time go, and what does a node cost among that many real peers?
